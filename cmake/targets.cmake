@@ -1,0 +1,33 @@
+# One target a folder, made of that folder's .cc files. The arguments after the name are what it links.
+
+function(driftway_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(driftway_${name} STATIC ${sources})
+  target_include_directories(driftway_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(driftway_${name} PUBLIC ${ARGN})
+endfunction()
+
+function(driftway_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()
+
+function(driftway_benchmark name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_bench ${sources})
+  set_target_properties(${name}_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+  target_link_libraries(${name}_bench PRIVATE ${ARGN} benchmark::benchmark_main)
+endfunction()
+
+function(driftway_folders)
+  foreach(folder ${ARGN})
+    file(GLOB present CONFIGURE_DEPENDS ${folder}/CMakeLists.txt)
+    if(present)
+      add_subdirectory(${folder})
+    endif()
+  endforeach()
+endfunction()

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/numbers.h"
+#include "geo/claim.h"
+
+namespace driftway {
+
+enum class Status : std::uint8_t { kVerified, kRejected, kUnverified, kLast = kUnverified };
+
+enum class Reason : std::uint8_t {
+  kSupported,        // Verified.
+  kContradicted,     // Rejected: the witnesses who can tell agree that it is too slow for its claim.
+  kOutsideCountry,   // Rejected: the claimed point is not in or at the border of the claimed country.
+  kOffline,          // It answered nobody.
+  kTooFewWitnesses,  // Nobody who is believed is placed to tell the claim from some far place.
+  kInconclusive,     // The witnesses leave a far place possible.
+  kContested,        // Two sides contradict each other, and the evidence cannot separate them.
+  kLast = kContested
+};
+
+struct Estimate {
+  Position position;
+  std::uint16_t radius_km = 0;
+  bool operator==(const Estimate&) const = default;
+};
+
+// The verdict on one relay. docs/verdict.md defines the fields.
+struct Finding {
+  Status status = Status::kUnverified;
+  Reason reason = Reason::kOffline;
+  std::uint8_t score_percent = 0;
+  std::optional<Estimate> estimate;
+  std::vector<Country> countries;  // Sorted. Empty where the evidence rules out no country.
+  std::optional<Epoch> since;
+  std::uint16_t margin = 0;
+  bool operator==(const Finding&) const = default;
+};
+
+std::string_view to_string(Status status);
+std::string_view to_string(Reason reason);
+
+}  // namespace driftway

@@ -1,0 +1,68 @@
+#include "base/address.h"
+
+#include <arpa/inet.h>
+
+#include <charconv>
+#include <sstream>
+
+namespace driftway {
+
+std::optional<IpAddress> Addresses::reachable_from(Families theirs) const {
+  if (ipv4 && (theirs & kIpv4) != 0) return *ipv4;
+  if (ipv6 && (theirs & kIpv6) != 0) return *ipv6;
+  return std::nullopt;
+}
+
+IpAddress parse_ip(std::string_view text) {
+  const std::string terminated(text);
+  if (Ipv4 ip; inet_pton(AF_INET, terminated.c_str(), ip.bytes.data()) == 1) return ip;
+  if (Ipv6 ip; inet_pton(AF_INET6, terminated.c_str(), ip.bytes.data()) == 1) return ip;
+  throw Invalid("{:?} is not an IP address", text);
+}
+
+Endpoint parse_endpoint(std::string_view text) {
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) throw Invalid("{:?} is not ADDRESS:PORT", text);
+  std::uint16_t port = 0;
+  const char* end = text.data() + text.size();
+  const auto parsed = std::from_chars(text.data() + colon + 1, end, port);
+  if (parsed.ec != std::errc{} || parsed.ptr != end) throw Invalid("{:?} does not end in a port up to 65535", text);
+  const std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) return {parse_ip(host.substr(1, host.size() - 2)), port};
+  if (host.contains(':')) throw Invalid("{:?} needs brackets around its IPv6 address", text);
+  return {parse_ip(host), port};
+}
+
+Addresses parse_addresses(std::string_view text) {
+  Addresses addresses;
+  std::istringstream words{std::string(text)};
+  for (std::string word; words >> word;) {
+    const IpAddress ip = parse_ip(word);
+    const Families before = addresses.families();
+    if (const auto* ipv4 = std::get_if<Ipv4>(&ip)) addresses.ipv4 = *ipv4;
+    if (const auto* ipv6 = std::get_if<Ipv6>(&ip)) addresses.ipv6 = *ipv6;
+    if (addresses.families() == before) throw Invalid("{:?} has two addresses of one family", text);
+  }
+  require(addresses.families() != 0, "no IP address is given");
+  return addresses;
+}
+
+std::string to_string(const IpAddress& ip) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  const int family = std::holds_alternative<Ipv4>(ip) ? AF_INET : AF_INET6;
+  std::visit([&](const auto& held) { inet_ntop(family, held.bytes.data(), text.data(), text.size()); }, ip);
+  return text.data();
+}
+
+std::string to_string(const Endpoint& endpoint) {
+  if (std::holds_alternative<Ipv4>(endpoint.ip)) return fmt::format("{}:{}", to_string(endpoint.ip), endpoint.port);
+  return fmt::format("[{}]:{}", to_string(endpoint.ip), endpoint.port);
+}
+
+std::string to_string(const Addresses& addresses) {
+  std::string text = addresses.ipv4 ? to_string(IpAddress{*addresses.ipv4}) : "";
+  if (addresses.ipv6) text += (text.empty() ? "" : " ") + to_string(IpAddress{*addresses.ipv6});
+  return text;
+}
+
+}  // namespace driftway

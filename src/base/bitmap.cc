@@ -1,0 +1,100 @@
+#include "base/bitmap.h"
+
+#include <bit>
+#include <utility>
+
+namespace driftway {
+
+bool Bitmap::has(std::uint32_t member) const {
+  return member / 64 < words_.size() && ((words_[member / 64] >> (member % 64)) & 1) != 0;
+}
+
+void Bitmap::add(std::uint32_t member) {
+  require(member < kCapacity, "a set's member is too large");
+  if (member / 64 >= words_.size()) words_.resize(member / 64 + 1);
+  words_[member / 64] |= std::uint64_t{1} << (member % 64);
+}
+
+void Bitmap::remove(std::uint32_t member) {
+  if (!has(member)) return;
+  words_[member / 64] ^= std::uint64_t{1} << (member % 64);
+  trim();
+}
+
+std::size_t Bitmap::count() const {
+  std::size_t total = 0;
+  for (const std::uint64_t word : words_) total += std::popcount(word);
+  return total;
+}
+
+std::uint32_t Bitmap::bound() const {
+  return empty() ? 0 : static_cast<std::uint32_t>(64 * words_.size()) - std::countl_zero(words_.back());
+}
+
+std::vector<std::uint32_t> Bitmap::members() const {
+  std::vector<std::uint32_t> found;
+  found.reserve(count());
+  for (std::uint32_t at = 0; at < words_.size(); ++at) {
+    for (std::uint64_t word = words_[at]; word != 0; word &= word - 1)
+      found.push_back(64 * at + std::countr_zero(word));
+  }
+  return found;
+}
+
+Bitmap& Bitmap::operator|=(const Bitmap& other) {
+  words_.resize(std::max(words_.size(), other.words_.size()));
+  for (std::size_t at = 0; at < other.words_.size(); ++at) words_[at] |= other.words_[at];
+  return *this;
+}
+
+Bitmap Bitmap::operator-(const Bitmap& other) const {
+  Bitmap rest = *this;
+  for (std::size_t at = 0; at < std::min(words_.size(), other.words_.size()); ++at) {
+    rest.words_[at] &= ~other.words_[at];
+  }
+  rest.trim();
+  return rest;
+}
+
+void Bitmap::trim() {
+  while (!words_.empty() && words_.back() == 0) words_.pop_back();
+}
+
+// The number of runs of members, then for each the numbers skipped before it and its length.
+void Bitmap::write(Writer& writer) const {
+  std::vector<std::uint32_t> edges;
+  std::uint64_t carry = 0;
+  for (std::uint32_t at = 0; at < words_.size(); ++at) {
+    for (std::uint64_t flips = words_[at] ^ ((words_[at] << 1) | carry); flips != 0; flips &= flips - 1) {
+      edges.push_back(64 * at + std::countr_zero(flips));
+    }
+    carry = words_[at] >> 63;
+  }
+  if (carry != 0) edges.push_back(bound());
+  writer.count(edges.size() / 2);
+  std::uint32_t previous = 0;
+  for (const std::uint32_t edge : edges) writer.count(edge - std::exchange(previous, edge));
+}
+
+Bitmap Bitmap::read(Reader& reader) {
+  Bitmap set;
+  std::uint64_t end = 0;
+  for (std::uint64_t runs = reader.count(); runs > 0; --runs) {
+    const std::uint64_t skipped = reader.count();
+    const std::uint64_t length = reader.count();
+    require(length > 0 && (skipped > 0 || end == 0), "a set is not in its shortest form");
+    std::uint64_t at = end + skipped;
+    end = at + length;
+    require(end <= kCapacity, "a set's member is too large");
+    set.words_.resize((end + 63) / 64);
+    while (at < end) {
+      const std::uint64_t taken = std::min(end - at, 64 - at % 64);
+      set.words_[at / 64] |= (~std::uint64_t{0} >> (64 - taken)) << (at % 64);
+      at += taken;
+    }
+  }
+  reader.charge(8 * set.words_.size());
+  return set;
+}
+
+}  // namespace driftway

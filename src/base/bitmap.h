@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace driftway {
+
+// A set of small numbers. Nearly full and nearly empty sets, which are the common ones, encode in a few bytes.
+class Bitmap {
+ public:
+  static constexpr std::uint32_t kCapacity = 1 << 15;  // Every member is below this.
+
+  bool has(std::uint32_t member) const;
+  void add(std::uint32_t member);
+  void remove(std::uint32_t member);
+  bool empty() const { return words_.empty(); }
+  std::size_t count() const;
+  std::uint32_t bound() const;                 // One more than the largest member, or 0.
+  std::vector<std::uint32_t> members() const;  // Ascending.
+
+  Bitmap& operator|=(const Bitmap& other);
+  Bitmap operator-(const Bitmap& other) const;
+  Bitmap operator&(const Bitmap& other) const { return *this - (*this - other); }
+  bool operator==(const Bitmap&) const = default;
+
+  void write(Writer& writer) const;
+  static Bitmap read(Reader& reader);
+
+ private:
+  void trim();
+
+  std::vector<std::uint64_t> words_;  // The last is never zero.
+};
+
+}  // namespace driftway

@@ -1,0 +1,45 @@
+#include "base/codec.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kMemoryPerInputByte = 48;
+constexpr std::size_t kMemoryAllowanceBytes = 1 << 20;
+constexpr int kMostCountBits = 35;
+
+}  // namespace
+
+void Writer::count(std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<std::uint8_t>(value | 0x80));
+  bytes_.push_back(static_cast<std::uint8_t>(value));
+}
+
+Reader::Reader(ByteView bytes)
+    : rest_(bytes), memory_left_(kMemoryAllowanceBytes + kMemoryPerInputByte * bytes.size()) {}
+
+ByteView Reader::raw(std::size_t size) {
+  require(size <= rest_.size(), "the bytes end too early");
+  const ByteView taken = rest_.first(size);
+  rest_ = rest_.subspan(size);
+  return taken;
+}
+
+std::uint64_t Reader::count() {
+  std::uint64_t value = 0;
+  for (int shift = 0; shift < kMostCountBits; shift += 7) {
+    const std::uint8_t byte = raw(1)[0];
+    value |= std::uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) {
+      require(byte != 0 || shift == 0, "a count is not in its shortest form");
+      return value;
+    }
+  }
+  throw Invalid("a count is too large");
+}
+
+void Reader::charge(std::size_t memory_bytes) {
+  require(memory_bytes <= memory_left_, "the value is too large for its encoding");
+  memory_left_ -= memory_bytes;
+}
+
+}  // namespace driftway

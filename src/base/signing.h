@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/hash.h"
+#include "base/numbers.h"
+
+namespace driftway {
+
+inline constexpr std::uint8_t kFormatVersion = 1;
+
+using NetworkId = Digest;  // The hash of the genesis file.
+using KeySeed = Opaque<struct KeySeedTag, 32>;
+using PublicKey = Opaque<struct PublicKeyTag, 32>;
+using Signature = Opaque<struct SignatureTag, 64>;
+
+enum class Purpose : std::uint8_t {
+  kFounding,
+  kLink,
+  kReport,
+  kDealing,
+  kChange,
+  kList,
+  kProposal,
+  kVote,
+  kStatement,
+  kLast = kStatement
+};
+
+// Every signature covers one of these, so none can be replayed on another network, for another use or in another epoch.
+struct Scope {
+  NetworkId network;
+  Purpose purpose{};
+  Epoch epoch;
+};
+
+// An Ed25519 key. Its seed is a relay's one secret: its other keys are derived from it.
+class SecretKey {
+ public:
+  explicit SecretKey(const KeySeed& seed);
+  SecretKey(const SecretKey&) = default;
+  SecretKey& operator=(const SecretKey&) = default;
+  ~SecretKey();
+
+  const PublicKey& public_key() const { return public_key_; }
+  KeySeed seed() const;
+  Signature sign(const Scope& scope, ByteView payload) const;
+
+  // The X25519 secret that this key and `other` both compute. Empty if `other` is not a valid key.
+  std::optional<Digest> shared_secret(const PublicKey& other) const;
+
+ private:
+  std::array<std::uint8_t, 64> secret_{};
+  PublicKey public_key_;
+};
+
+bool verify(const PublicKey& key, const Scope& scope, ByteView payload, const Signature& signature);
+
+// A value and a signature that nobody has checked yet.
+template <typename Body>
+struct Signed {
+  Body body;
+  Signature signature;
+
+  static Signed by(const SecretKey& key, const Scope& scope, Body signed_body) {
+    const Signature made = key.sign(scope, encode(signed_body));
+    return {std::move(signed_body), made};
+  }
+  bool is_by(const PublicKey& key, const Scope& scope) const { return verify(key, scope, encode(body), signature); }
+};
+
+}  // namespace driftway

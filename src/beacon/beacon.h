@@ -1,0 +1,54 @@
+// The random beacon: publicly verifiable secret sharing (DHPVSS) on ristretto255. All functions are pure and
+// thread-safe.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/random.h"
+#include "beacon/sharing_key.h"
+
+namespace driftway {
+
+using Point = Opaque<struct PointTag, 32>;
+using EqualityProof = Opaque<struct EqualityProofTag, 64>;
+
+// One epoch's sharing. Every proof is bound to all of it.
+struct Sharing {
+  NetworkId network;
+  Epoch epoch;
+  std::vector<SharingKey> recipients;  // By seat.
+  std::uint32_t threshold = 1;         // This many openings give the beacon; one fewer give nothing.
+};
+
+// A secret shared among the recipients.
+struct EncryptedShares {
+  Point dealer_key;  // Fresh for each dealing.
+  std::vector<Point> shares;
+};
+
+struct Dealing {
+  EncryptedShares encrypted;
+  EqualityProof proof;
+};
+
+struct Opening {
+  Point share;
+  EqualityProof proof;
+};
+
+Dealing deal(const Sharing& sharing, Seat dealer, Random& secret_random);
+bool verify_dealing(const Sharing& sharing, Seat dealer, const Dealing& dealing);
+
+// The sharing of the sum of valid dealings' secrets.
+EncryptedShares sum_dealings(std::span<const Dealing> dealings);
+
+// The same arguments always give the same opening.
+Opening open_share(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const SecretKey& key);
+bool verify_opening(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const Opening& opening);
+
+// From `threshold` valid openings. Any such set gives the same value.
+Digest reveal_beacon(const Sharing& sharing, const std::map<Seat, Opening>& openings);
+
+}  // namespace driftway

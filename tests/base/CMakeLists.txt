@@ -1,0 +1,1 @@
+driftway_test(base driftway_base)
