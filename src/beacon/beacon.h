@@ -1,5 +1,5 @@
 // The random beacon: publicly verifiable secret sharing (DHPVSS) on ristretto255. All functions are pure and
-// thread-safe.
+// thread-safe. The verify functions take any input and answer false to a malformed one; the others throw Invalid.
 #pragma once
 
 #include <map>
@@ -14,7 +14,10 @@ namespace driftway {
 using Point = Opaque<struct PointTag, 32>;
 using EqualityProof = Opaque<struct EqualityProofTag, 64>;
 
-// One epoch's sharing. Every proof is bound to all of it.
+inline constexpr std::size_t kMaxRecipients = 1024;
+
+// One epoch's sharing. Every proof is bound to all of it. Each recipient has proved possession, and no relay has two
+// seats.
 struct Sharing {
   NetworkId network;
   Epoch epoch;
@@ -41,14 +44,15 @@ struct Opening {
 Dealing deal(const Sharing& sharing, Seat dealer, Random& secret_random);
 bool verify_dealing(const Sharing& sharing, Seat dealer, const Dealing& dealing);
 
-// The sharing of the sum of valid dealings' secrets.
+// The sharing of the sum of valid dealings' secrets. The sum is secret if their dealers are `threshold` distinct seats.
 EncryptedShares sum_dealings(std::span<const Dealing> dealings);
 
-// The same arguments always give the same opening.
+// The same arguments always give the same opening. An opening decrypts whatever it is given: open only the one sum that
+// a finalized block fixes.
 Opening open_share(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const SecretKey& key);
 bool verify_opening(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const Opening& opening);
 
-// From `threshold` valid openings. Any such set gives the same value.
+// From `threshold` or more valid openings. Any such set gives the same value.
 Digest reveal_beacon(const Sharing& sharing, const std::map<Seat, Opening>& openings);
 
 }  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_benchmark(beacon driftway_beacon)

@@ -1,0 +1,2 @@
+find_package(Decaf REQUIRED)
+driftway_library(beacon driftway_base decaf)

@@ -1,0 +1,37 @@
+#include "beacon/sharing_key.h"
+
+#include "beacon/key_proof.h"
+#include "beacon/sharing_secret.h"
+
+namespace driftway {
+namespace {
+
+using ristretto::Element;
+using ristretto::Scalar;
+
+ristretto::KeyStatement possession_of(const PublicKey& holder, const SharingKey& sharing_key) {
+  return {.binding = hash_of("beacon-possession", kFormatVersion, holder, sharing_key),
+          .key = Element::decode(sharing_key.bytes)};
+}
+
+}  // namespace
+
+Scalar sharing_secret_of(const SecretKey& key) {
+  Random secret_random(hash_of("beacon-sharing-secret", key.seed()), "scalar");
+  return Scalar::draw(secret_random);
+}
+
+SharingKey sharing_key_of(const SecretKey& key) { return {Element::generator_times(sharing_secret_of(key)).encode()}; }
+
+PossessionProof prove_possession(const SecretKey& key) {
+  return {ristretto::prove(possession_of(key.public_key(), sharing_key_of(key)), sharing_secret_of(key))};
+}
+
+bool verify_possession(const PublicKey& holder, const SharingKey& sharing_key, const PossessionProof& proof) try {
+  // The identity would encrypt nothing, and everybody knows its secret.
+  return sharing_key != SharingKey{} && ristretto::proves(proof.bytes, possession_of(holder, sharing_key));
+} catch (const Invalid&) {
+  return false;
+}
+
+}  // namespace driftway

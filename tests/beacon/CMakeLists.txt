@@ -1,0 +1,1 @@
+driftway_test(beacon driftway_beacon)
