@@ -5,7 +5,6 @@
 // Every value has exactly one encoding: decoding accepts no other.
 #pragma once
 
-#include <boost/pfr/core.hpp>
 #include <chrono>
 #include <concepts>
 #include <optional>
@@ -13,6 +12,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/fields.h"
 
 namespace driftway {
 
@@ -65,7 +65,7 @@ class Writer {
         for (const auto& element : value) put(element);
       }
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
+      for_each_field(value, [this](const auto& field) { this->put(field); });
     }
   }
 
@@ -116,7 +116,7 @@ class Reader {
     } else if constexpr (std::ranges::range<T>) {
       fill_sequence(value);
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->fill(field); });
+      for_each_field(value, [this](auto& field) { this->fill(field); });
     }
   }
 

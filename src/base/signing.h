@@ -21,6 +21,7 @@ enum class Purpose : std::uint8_t {
   kList,
   kProposal,
   kVote,
+  kOpening,
   kStatement,
   kLast = kStatement
 };

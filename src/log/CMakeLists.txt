@@ -1,0 +1,1 @@
+driftway_library(log driftway_roster)

@@ -1,0 +1,75 @@
+// What a node stores. A value is the encoding of the type named beside its table.
+#pragma once
+
+#include <span>
+
+#include "log/outcome.h"
+
+namespace driftway {
+
+enum class Table : std::uint8_t {
+  kHead,       // Head, under epoch 0.
+  kJournal,    // What the node signed, and what it signed on, in the open epoch; by slot, counting from 0.
+  kState,      // State at the epoch's start. Recent epochs only.
+  kCommittee,  // CommitteeKeys, under a term's first epoch.
+  kDecision,   // Decision.
+  kBlock,      // Block. Recent epochs, and a share of the older ones.
+  kOpenings,   // Openings. Kept as long as the block.
+  kSeal,       // Seal. An epoch is final for clients once it is here.
+  kVerdict,    // The canonical bytes of a Verdict.
+  kSealedAt,   // WallTime: when this node sealed the epoch.
+  kLast = kSealedAt
+};
+
+struct Key {
+  Table table{};
+  Epoch epoch;
+  std::uint32_t slot = 0;
+
+  auto operator<=>(const Key&) const = default;
+};
+
+struct Write {
+  Key key;
+  std::optional<Bytes> value;  // Empty: erase.
+};
+
+// A node that may have forgotten its votes abstains until the log shows that they can no longer matter.
+struct Quarantine {
+  Digest nonce;
+  std::optional<Epoch> votes_from;  // Known once a block holds the nonce.
+};
+
+struct Head {
+  NetworkId network;
+  Epoch epoch;  // The first that is not sealed.
+  std::optional<Epoch> last_complete;
+  std::optional<Quarantine> quarantine;
+};
+
+class Archive {
+ public:
+  virtual ~Archive() = default;
+
+  // Throws Error if the value is damaged.
+  virtual std::optional<Bytes> get(const Key& key) const = 0;
+
+  template <typename Value>
+  std::optional<Value> load(Table table, Epoch epoch = {}) const {
+    const std::optional<Bytes> bytes = get({table, epoch});
+    return bytes ? std::optional(decode<Value>(*bytes)) : std::nullopt;
+  }
+};
+
+class Store : public Archive {
+ public:
+  // All or nothing, and on the disk when it returns. Throws Error otherwise, after which the node must stop.
+  virtual void commit(std::span<const Write> writes) = 0;
+};
+
+template <typename Value>
+Write write_of(Table table, Epoch epoch, const Value& value) {
+  return {{table, epoch}, encode(value)};
+}
+
+}  // namespace driftway

@@ -1,0 +1,86 @@
+#include "log/block.h"
+
+#include "log/inclusion.h"
+
+namespace driftway {
+namespace {
+
+Digest hash_other_parts(const Body& body) {
+  return hash_of("other-parts", body[Section::kDealings], body[Section::kLists], body[Section::kChanges]);
+}
+
+bool ascends(const std::vector<Part>& section) {
+  return std::ranges::adjacent_find(section, std::greater_equal{}, &Part::slot) == section.end();
+}
+
+Header make_header(const Context& context, const Body& body, const Inclusion& inclusion) {
+  const auto relays = static_cast<std::uint32_t>(context.state.roster.size());
+  return {.network = context.network->id,
+          .epoch = context.epoch(),
+          .previous_block = context.state.previous_block,
+          .state = context.state_hash,
+          .closed_at = context.state.closes_at,
+          .next_close = inclusion.next_close,
+          .relays = relays,
+          .reports = static_cast<std::uint32_t>(body[Section::kReports].size()),
+          .directory_size = inclusion.directory_size,
+          .previous_was_late = inclusion.previous_was_late,
+          .report_root = report_tree(body, relays).root(),
+          .other_parts = hash_other_parts(body),
+          .next_committee = context.next_committee};
+}
+
+}  // namespace
+
+bool Block::body_matches_header() const {
+  const std::vector<Part>& reports = body[Section::kReports];
+  return header.relays <= kMostRelays && ascends(reports) && (reports.empty() || reports.back().slot < header.relays) &&
+         report_tree(body, header.relays).root() == header.report_root && hash_other_parts(body) == header.other_parts;
+}
+
+Block make_block(const Context& context, Body body) {
+  return {make_header(context, body, inclusion_of(context, body[Section::kLists])), std::move(body)};
+}
+
+void check_block(const Context& context, const Block& block, const BySection<Bitmap>& trusted) {
+  const Body& body = block.body;
+  require(body[Section::kLists].size() == context.thresholds.quorum(), "the block does not have a quorum of lists");
+  require(body[Section::kDealings].size() == context.sharing.threshold, "the block does not have f+1 dealings");
+  require(body[Section::kChanges].size() <= context.genesis().most_changes, "the block has too many changes");
+  for (const Section section : kSections) {
+    require(ascends(body[section]), "the block's parts are not in the order of their slots");
+    for (const Part& part : body[section]) {
+      if (trusted[section].has(part.slot)) continue;
+      check_part(context, section, part);
+      require(section != Section::kDealings || dealing_is_valid(context, part), "a dealing's proof is wrong");
+    }
+  }
+  const Inclusion inclusion = inclusion_of(context, body[Section::kLists]);
+  require(slots_of(body[Section::kReports]) == inclusion.reports,
+          "the block's reports are not those that f+1 lists name");
+  for (const Part& change : body[Section::kChanges]) {
+    require(inclusion.changes.contains(part_hash(change.bytes)), "the block has a change that f+1 lists do not name");
+  }
+  require(block.header == make_header(context, body, inclusion), "the header does not follow from the body");
+}
+
+MerkleTree report_tree(const Body& body, std::uint32_t relays) {
+  std::vector<Digest> leaves(relays, report_leaf(std::nullopt));
+  for (const Part& report : body[Section::kReports]) leaves.at(report.slot) = report_leaf(part_hash(report.bytes));
+  return MerkleTree(std::move(leaves));
+}
+
+Digest report_leaf(const std::optional<Digest>& report_hash) { return hash_of("leaf", report_hash); }
+
+const Part* find_part(const std::vector<Part>& section, std::uint32_t slot) {
+  const auto found = std::ranges::lower_bound(section, slot, {}, &Part::slot);
+  return found != section.end() && found->slot == slot ? &*found : nullptr;
+}
+
+Bitmap slots_of(const std::vector<Part>& section) {
+  Bitmap slots;
+  for (const Part& part : section) slots.add(part.slot);
+  return slots;
+}
+
+}  // namespace driftway

@@ -1,0 +1,50 @@
+#include "log/context.h"
+
+namespace driftway {
+
+Network::Network(Genesis checked_genesis, RuleBook known_rules)
+    : genesis(std::move(checked_genesis)), id(genesis.network()), rules(std::move(known_rules)) {
+  genesis.check();
+}
+
+Context::Context(std::shared_ptr<const Network> its_network, State its_state)
+    : network(std::move(its_network)),
+      state(std::move(its_state)),
+      state_hash(state.hash()),
+      rules(network->rules.find(state.rules)),
+      keys(keys_of(state.committee)),
+      thresholds{keys.size()},
+      sharing{network->id, state.epoch, {}, static_cast<std::uint32_t>(thresholds.one_honest())},
+      leader_order(Random(state.beacon, "leaders").permutation(keys.size())),
+      next_committee(committee_hash(keys_of(next_committee_of(genesis(), state)))) {
+  for (const Entry& member : state.committee) sharing.recipients.push_back(member.sharing_key);
+  for (std::uint32_t relay = 0; relay < state.roster.size(); ++relay) by_key.push_back({relay});
+  std::ranges::sort(by_key, {}, [this](RelayIndex relay) -> auto& { return state.roster[relay.value].entry.key; });
+  if (takes_reports()) {
+    schedule = rules->draw_schedule(genesis().audit, subjects(), state.beacon);
+  } else {
+    schedule.first.resize(state.roster.size() + 1);
+  }
+}
+
+std::vector<Subject> Context::subjects() const {
+  std::vector<Subject> all;
+  all.reserve(state.roster.size());
+  for (const Relay& relay : state.roster) {
+    all.push_back({relay.entry.description.claim, relay.entry.description.addresses.families(), relay.standing});
+  }
+  return all;
+}
+
+std::optional<RelayIndex> Context::relay_with(const PublicKey& key) const {
+  const auto key_of = [this](RelayIndex relay) -> auto& { return state.roster[relay.value].entry.key; };
+  const auto found = std::ranges::lower_bound(by_key, key, {}, key_of);
+  return found != by_key.end() && key_of(*found) == key ? std::optional(*found) : std::nullopt;
+}
+
+Committee next_committee_of(const Genesis& genesis, const State& state) {
+  if (!genesis.ends_term(state.epoch)) return state.committee;
+  return draw_committee(state.roster, state.epoch, genesis.seats, state.beacon);
+}
+
+}  // namespace driftway

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "beacon/beacon.h"
+#include "log/state.h"
+
+namespace driftway {
+
+using View = Number<struct ViewTag, std::uint32_t>;  // One leader's turn at deciding an epoch's block.
+
+// A network as one program sees it.
+struct Network {
+  explicit Network(Genesis checked_genesis, RuleBook known_rules = RuleBook::released());
+
+  Genesis genesis;
+  NetworkId id;
+  RuleBook rules;
+};
+
+// An epoch's state, and all that follows from it before the close. Immutable, so threads may share it.
+struct Context {
+  Context(std::shared_ptr<const Network> its_network, State its_state);  // Draws the schedule.
+
+  Epoch epoch() const { return state.epoch; }
+  const Genesis& genesis() const { return network->genesis; }
+  Scope scope(Purpose purpose) const { return {network->id, purpose, state.epoch}; }
+  Seat leader(View view) const { return {leader_order[view.value % leader_order.size()]}; }
+  bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
+  std::vector<Subject> subjects() const;
+  std::optional<RelayIndex> relay_with(const PublicKey& key) const;
+
+  std::shared_ptr<const Network> network;
+  State state;
+  Digest state_hash;
+  const Rules* rules;  // Null if this program is too old for the epoch.
+  Schedule schedule;   // Has no pairs unless the epoch takes reports.
+  CommitteeKeys keys;
+  Thresholds thresholds;
+  Sharing sharing;
+  std::vector<std::uint32_t> leader_order;
+  Digest next_committee;  // The hash of the next epoch's committee.
+  std::vector<RelayIndex> by_key;
+};
+
+// The next epoch's committee: this one, unless the epoch ends a term.
+Committee next_committee_of(const Genesis& genesis, const State& state);
+
+}  // namespace driftway

@@ -1,0 +1,65 @@
+#include "log/inclusion.h"
+
+#include <map>
+
+namespace driftway {
+namespace {
+
+// With at most f false values among 2f+1, it lies between two honest ones.
+template <typename Value>
+Value median(const std::vector<List>& lists, Value List::* field) {
+  std::vector<Value> values(lists.size());
+  std::ranges::transform(lists, values.begin(), field);
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+std::vector<std::uint32_t> marks(const Context& context, const std::vector<List>& lists, Bitmap List::* field) {
+  std::vector<std::uint32_t> by_relay(context.state.roster.size());
+  for (const List& list : lists) {
+    for (const std::uint32_t relay : (list.*field).members()) ++by_relay[relay];
+  }
+  return by_relay;
+}
+
+// The first close on the grid that leaves at least half an epoch to measure in.
+WallTime next_close(const Context& context, WallTime now) {
+  constexpr Seconds kLongestStep = std::chrono::years{100};
+  const WallTime close = context.state.closes_at;
+  const Milliseconds length = context.genesis().epoch_length;
+  const Milliseconds elapsed = std::clamp(now, close, close + kLongestStep) - close;
+  return close + (1 + (elapsed + length / 2) / length) * length;
+}
+
+}  // namespace
+
+Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
+  std::vector<List> lists;
+  for (const Part& part : parts) lists.push_back(body_of<List>(part.bytes));
+  const std::size_t enough = context.thresholds.one_honest();
+
+  Inclusion inclusion;
+  const std::vector<std::uint32_t> held = marks(context, lists, &List::reports);
+  const std::vector<std::uint32_t> listed = marks(context, lists, &List::listed);
+  std::uint32_t evictions_left = context.genesis().most_changes;
+  for (std::uint32_t relay = 0; relay < held.size(); ++relay) {
+    if (held[relay] >= enough) inclusion.reports.add(relay);
+    if (listed[relay] < enough && evictions_left > 0) {
+      inclusion.evicted.add(relay);
+      --evictions_left;
+    }
+  }
+  std::map<Digest, std::size_t> named;
+  for (const List& list : lists) {
+    for (const Digest& change : list.changes) {
+      if (++named[change] == enough) inclusion.changes.insert(change);
+    }
+  }
+  inclusion.next_close = next_close(context, median(lists, &List::time));
+  inclusion.directory_size = median(lists, &List::directory_size);
+  inclusion.previous_was_late =
+      static_cast<std::size_t>(std::ranges::count(lists, true, &List::previous_was_late)) >= enough;
+  return inclusion;
+}
+
+}  // namespace driftway

@@ -1,0 +1,24 @@
+// What a quorum of lists decides. Each result needs f+1 lists behind it, and so at least one honest member:
+// a leader can choose which quorum to use, but can neither add to the result nor take from it.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "log/parts.h"
+
+namespace driftway {
+
+struct Inclusion {
+  Bitmap reports;            // The block holds a report of exactly these relays.
+  std::set<Digest> changes;  // It may hold these changes.
+  Bitmap evicted;
+  WallTime next_close;
+  std::uint32_t directory_size = 0;
+  bool previous_was_late = false;
+};
+
+// `parts` are a quorum of checked lists.
+Inclusion inclusion_of(const Context& context, std::span<const Part> parts);
+
+}  // namespace driftway

@@ -1,0 +1,108 @@
+#include "log/outcome.h"
+
+#include "log/inclusion.h"
+
+namespace driftway {
+namespace {
+
+// The honest can reach this share of the saved reports alone, even while a fifth of them are down.
+constexpr std::size_t kUpgradePercent = 80;
+
+Verdict make_verdict(const Context& context, const Header& header, Judgement& judgement) {
+  Verdict verdict{.network = header.network,
+                  .epoch = header.epoch,
+                  .complete = judgement.complete,
+                  .closed_at = header.closed_at,
+                  .enrolled = header.relays,
+                  .directory_size = header.directory_size,
+                  .findings = std::move(judgement.findings)};
+  if (!verdict.complete) return verdict;
+  for (const Relay& relay : context.state.roster) {
+    verdict.relays.push_back({relay.id(), relay.entry.description.addresses, relay.entry.description.claim});
+  }
+  return verdict;
+}
+
+Roster next_roster(const Context& context, const Body& body, const Judgement& judgement) {
+  Roster roster = context.state.roster;
+  if (judgement.complete) {
+    for (std::size_t relay = 0; relay < roster.size(); ++relay) roster[relay].standing = judgement.standings[relay];
+  }
+  for (const Part& report : body[Section::kReports]) roster[report.slot].last_report = context.epoch();
+  std::vector<Change> changes;
+  for (const Part& change : body[Section::kChanges]) changes.push_back(body_of<Change>(change.bytes));
+  return changed_roster(std::move(roster), inclusion_of(context, body[Section::kLists]).evicted, changes);
+}
+
+// Only a complete epoch can start the notice, or a partition would leave the colluders to vote among themselves.
+std::optional<Upgrade> signalled_upgrade(const Context& context, const Body& body) {
+  const std::vector<Part>& reports = body[Section::kReports];
+  const auto ready = static_cast<std::size_t>(std::ranges::count_if(
+      reports, [&](const Part& report) { return body_of<Report>(report.bytes).newest_rules > context.state.rules; }));
+  if (ready == 0 || 100 * ready < kUpgradePercent * reports.size()) return std::nullopt;
+  return Upgrade{context.state.rules + 1, context.epoch() + 1 + context.genesis().upgrade_notice_epochs};
+}
+
+}  // namespace
+
+Measurements measurements_of(const Context& context, const Body& body) {
+  Measurements measurements(context.schedule.partners.size());
+  for (const Part& report : body[Section::kReports]) {
+    std::ranges::copy(body_of<Report>(report.bytes).round_trips,
+                      measurements.begin() + context.schedule.first[report.slot]);
+  }
+  return measurements;
+}
+
+Ruling rule_on(const Context& context, const Block& block) {
+  const State& state = context.state;
+  Judgement judgement;
+  if (context.takes_reports()) {
+    judgement = context.rules->judge(context.genesis().audit, context.subjects(), context.schedule,
+                                     measurements_of(context, block.body), state.epoch);
+  }
+  State next{.epoch = state.epoch + 1,
+             .previous_block = block.header.hash(),
+             .closes_at = block.header.next_close,
+             .rules = state.rules,
+             .upgrade = state.upgrade,
+             .committee = next_committee_of(context.genesis(), state),
+             .roster = next_roster(context, block.body, judgement)};
+  if (!next.upgrade && judgement.complete) next.upgrade = signalled_upgrade(context, block.body);
+  if (next.upgrade && next.upgrade->starts == next.epoch) next.rules = std::exchange(next.upgrade, {})->version;
+  return {judgement.complete, encode(make_verdict(context, block.header, judgement)), std::move(next)};
+}
+
+EncryptedShares summed_dealings(const Body& body) {
+  std::vector<Dealing> dealings;
+  for (const Part& dealing : body[Section::kDealings]) dealings.push_back(body_of<Dealing>(dealing.bytes));
+  return sum_dealings(dealings);
+}
+
+Digest checked_beacon(const Context& context, const EncryptedShares& sum, const Openings& openings) {
+  require(openings.size() == context.sharing.threshold, "there are not f+1 openings");
+  std::map<Seat, Opening> by_seat;
+  for (const auto& [seat, opening] : openings) {
+    require(seat.value < context.keys.size() && by_seat.emplace(seat, opening).second, "an opening's seat is wrong");
+    require(verify_opening(context.sharing, sum, seat, opening), "an opening's proof is wrong");
+  }
+  return reveal_beacon(context.sharing, by_seat);
+}
+
+Outcome conclude(const Context& context, const Header& header, Ruling ruling, const Digest& beacon) {
+  ruling.next.beacon = beacon;
+  const Statement statement{
+      .network = header.network,
+      .epoch = header.epoch,
+      .block = header.hash(),
+      .complete = ruling.complete,
+      .verdict = verdict_hash(ruling.verdict),
+      .closed_at = header.closed_at,
+      .valid_until = header.closed_at + context.genesis().valid_epochs * context.genesis().epoch_length,
+      .beacon = beacon,
+      .next_state = ruling.next.hash(),
+      .next_committee = header.next_committee};
+  return {statement, std::move(ruling.verdict), std::move(ruling.next)};
+}
+
+}  // namespace driftway

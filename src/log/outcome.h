@@ -1,0 +1,42 @@
+// What follows from a finalized block. The verdict and the beacon are independent, so they can be computed side by
+// side.
+#pragma once
+
+#include "log/seal.h"
+#include "log/verdict.h"
+
+namespace driftway {
+
+// Every function here needs a block that is valid in `context`, whose rules this program knows.
+Measurements measurements_of(const Context& context, const Body& body);
+
+struct Ruling {
+  bool complete = false;
+  Bytes verdict;
+  State next;  // Lacks its beacon.
+};
+
+Ruling rule_on(const Context& context, const Block& block);
+
+struct SeatOpening {
+  Seat seat;
+  Opening opening;
+};
+
+// The f+1 openings that gave a beacon, kept so that anyone can check it.
+using Openings = std::vector<SeatOpening>;
+
+EncryptedShares summed_dealings(const Body& body);
+
+// Throws Invalid unless the openings are valid and exactly enough.
+Digest checked_beacon(const Context& context, const EncryptedShares& sum, const Openings& openings);
+
+struct Outcome {
+  Statement statement;
+  Bytes verdict;
+  State next;
+};
+
+Outcome conclude(const Context& context, const Header& header, Ruling ruling, const Digest& beacon);
+
+}  // namespace driftway

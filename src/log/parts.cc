@@ -1,0 +1,65 @@
+#include "log/parts.h"
+
+namespace driftway {
+namespace {
+
+void check_report(const Context& context, const Part& part) {
+  const auto report = decode<Signed<Report>>(part.bytes);
+  const RelayIndex relay = report.body.relay;
+  require(context.takes_reports(), "this epoch takes no reports");
+  require(report.body.epoch == context.epoch(), "the report is for another epoch");
+  require(relay.value == part.slot && relay.value < context.state.roster.size(), "the report's relay is wrong");
+  require(report.body.round_trips.size() == context.schedule.partners_of(relay).size(),
+          "the report does not have one entry for each scheduled partner");
+  require(report.is_by(context.state.roster[relay.value].entry.key, context.scope(Purpose::kReport)),
+          "the report's signature is not its relay's");
+}
+
+void check_dealing(const Context& context, const Part& part) {
+  const auto dealing = checked_from_seat<Dealing>(context, Purpose::kDealing, {part.slot}, part.bytes);
+  require(dealing.encrypted.shares.size() == context.keys.size(), "the dealing does not have a share for each seat");
+}
+
+void check_list(const Context& context, const Part& part) {
+  const auto list = checked_from_seat<List>(context, Purpose::kList, {part.slot}, part.bytes);
+  require(std::max(list.reports.bound(), list.listed.bound()) <= context.state.roster.size(),
+          "the list names a relay outside the roster");
+  require(list.changes.size() <= context.genesis().most_changes, "the list names too many changes");
+  require(std::ranges::adjacent_find(list.changes, std::greater_equal{}) == list.changes.end(),
+          "the list's changes are not ascending");
+}
+
+void check_change(const Context& context, const Part& part) {
+  const auto change = decode<Signed<Change>>(part.bytes);
+  require(part.slot == change_slot(context, change.body.id()), "the change is in the wrong slot");
+  require(change.is_by(signer_of(change.body, context.state.roster), context.scope(Purpose::kChange)),
+          "the change's signature is not its relay's");
+}
+
+}  // namespace
+
+Digest part_hash(ByteView bytes) { return hash_bytes("part", bytes); }
+
+std::uint32_t change_slot(const Context& context, std::string_view id) {
+  return static_cast<std::uint32_t>(
+      Random(hash_of("change-slot", context.state.beacon, id), "slot").below(Bitmap::kCapacity));
+}
+
+void check_part(const Context& context, Section section, const Part& part) {
+  switch (section) {
+    case Section::kReports:
+      return check_report(context, part);
+    case Section::kDealings:
+      return check_dealing(context, part);
+    case Section::kLists:
+      return check_list(context, part);
+    case Section::kChanges:
+      return check_change(context, part);
+  }
+}
+
+bool dealing_is_valid(const Context& context, const Part& checked_dealing) {
+  return verify_dealing(context.sharing, {checked_dealing.slot}, body_of<Dealing>(checked_dealing.bytes));
+}
+
+}  // namespace driftway

@@ -1,0 +1,69 @@
+// The four kinds of signed part that a block is made of. Each has a slot, and a block holds one part a slot.
+#pragma once
+
+#include "log/context.h"
+#include "roster/change.h"
+
+namespace driftway {
+
+enum class Section : std::uint8_t { kReports, kDealings, kLists, kChanges, kLast = kChanges };
+inline constexpr std::array kSections{Section::kReports, Section::kDealings, Section::kLists, Section::kChanges};
+
+// An array with one element for each section.
+template <typename T>
+struct BySection {
+  std::array<T, kSections.size()> sections;
+
+  T& operator[](Section section) { return sections[static_cast<std::size_t>(section)]; }
+  const T& operator[](Section section) const { return sections[static_cast<std::size_t>(section)]; }
+};
+
+// The encoding of a Signed<Report>, Signed<Dealing>, Signed<List> or Signed<Change>.
+struct Part {
+  std::uint32_t slot = 0;
+  Bytes bytes;
+};
+
+// Its slot is its relay.
+struct Report {
+  Epoch epoch;
+  RelayIndex relay;
+  RuleVersion newest_rules;            // That its node knows.
+  std::vector<RoundTrip> round_trips;  // In the order of its scheduled partners.
+};
+
+// What a member held at the cutoff. Its slot, like a dealing's, is its seat.
+struct List {
+  WallTime time;
+  Bitmap reports;               // By relay.
+  std::vector<Digest> changes;  // The ones that have waited longest, as ascending part hashes.
+  Bitmap listed;                // The relays that are in the member's directory.
+  std::uint32_t directory_size = 0;
+  bool previous_was_late = false;
+};
+
+Digest part_hash(ByteView bytes);
+
+// Ids that meet in one slot wait for another epoch's beacon to part them.
+std::uint32_t change_slot(const Context& context, std::string_view id);
+
+// Throws Invalid unless `part` is well formed, in its own slot and signed by that slot's owner.
+// A dealing's proof, which is slow to check, is left to dealing_is_valid.
+void check_part(const Context& context, Section section, const Part& part);
+bool dealing_is_valid(const Context& context, const Part& checked_dealing);
+
+template <typename Body>
+Body body_of(ByteView signed_bytes) {
+  return decode<Signed<Body>>(signed_bytes).body;
+}
+
+// Throws Invalid unless the holder of `seat` signed it.
+template <typename Body>
+Body checked_from_seat(const Context& context, Purpose purpose, Seat seat, ByteView signed_bytes) {
+  require(seat.value < context.keys.size(), "there is no such seat");
+  auto message = decode<Signed<Body>>(signed_bytes);
+  require(message.is_by(context.keys[seat.value], context.scope(purpose)), "the signature is not its seat's");
+  return std::move(message.body);
+}
+
+}  // namespace driftway

@@ -1,0 +1,85 @@
+#include "log/replay.h"
+
+namespace driftway {
+namespace {
+
+template <typename Value>
+Value load_required(const Archive& archive, Table table, Epoch epoch, std::string_view what) {
+  std::optional<Value> value = archive.load<Value>(table, epoch);
+  if (!value) throw Error("this copy of the log does not hold the {} of epoch {}", what, epoch.value);
+  return std::move(*value);
+}
+
+State oldest_usable_state(const Network& network, const Archive& archive, Epoch epoch) {
+  Epoch start = epoch;
+  while (start != Epoch{0} && archive.get({Table::kOpenings, start - 1})) start = start - 1;
+  State first = first_state(network.genesis);
+  if (start == Epoch{0}) return first;
+
+  while (start < epoch && !archive.get({Table::kState, start})) start = start + 1;
+  auto state = load_required<State>(archive, Table::kState, start, "state");
+  CommitteeKeys committee = keys_of(first.committee);
+  for (Handover& handover : load_handovers(network.genesis, archive, {}, start)) {
+    handover.check(network.id, committee);
+    committee = std::move(handover.successor);
+  }
+  // The replay then shows that this committee finalized a block with this state's hash in it.
+  require(state.epoch == start && keys_of(state.committee) == committee,
+          "the stored state's committee does not descend from genesis");
+  return state;
+}
+
+}  // namespace
+
+Record load_record(const Archive& archive, Epoch epoch) {
+  auto seal = load_required<Seal>(archive, Table::kSeal, epoch, "seal");
+  return {load_required<Decision>(archive, Table::kDecision, epoch, "decision"),
+          load_required<Block>(archive, Table::kBlock, epoch, "block").body,
+          load_required<Openings>(archive, Table::kOpenings, epoch, "openings"), std::move(seal)};
+}
+
+Outcome replay(const Context& context, Record record) {
+  if (context.rules == nullptr) {
+    throw Error("epoch {} needs version {} of the rules: upgrade this program", context.epoch().value,
+                context.state.rules.value);
+  }
+  record.decision.check(context.network->id, context.keys);
+  record.seal.check(context.network->id, context.keys);
+  const Block block{record.decision.header, std::move(record.body)};
+  check_block(context, block);
+  const Digest beacon = checked_beacon(context, summed_dealings(block.body), record.openings);
+  Outcome outcome = conclude(context, block.header, rule_on(context, block), beacon);
+  require(outcome.statement == record.seal.statement, "the recomputed result is not the sealed one");
+  return outcome;
+}
+
+std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to) {
+  std::vector<Handover> handovers;
+  for (Epoch term = genesis.term_start(from); term < genesis.term_start(to);) {
+    term = term + genesis.term_epochs;
+    std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, term - 1);
+    std::optional<CommitteeKeys> successor = archive.load<CommitteeKeys>(Table::kCommittee, term);
+    if (!seal || !successor) break;
+    handovers.push_back({std::move(*seal), std::move(*successor)});
+  }
+  return handovers;
+}
+
+Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
+                  const std::function<void(const Outcome&)>& progress) {
+  load_required<Seal>(archive, Table::kSeal, epoch, "seal");
+  for (State state = oldest_usable_state(*network, archive, epoch);;) {
+    const Context context(network, std::move(state));
+    Outcome outcome;
+    try {
+      outcome = replay(context, load_record(archive, context.epoch()));
+    } catch (const Invalid& cause) {
+      throw Invalid("epoch {}: {}", context.epoch().value, cause.what());
+    }
+    if (progress) progress(outcome);
+    if (context.epoch() == epoch) return outcome;
+    state = std::move(outcome.next);
+  }
+}
+
+}  // namespace driftway

@@ -1,0 +1,29 @@
+// Checks a copy of the log, trusting nothing in it and using no network.
+#pragma once
+
+#include "log/archive.h"
+
+namespace driftway {
+
+// One epoch of the log.
+struct Record {
+  Decision decision;
+  Body body;
+  Openings openings;
+  Seal seal;
+};
+
+Record load_record(const Archive& archive, Epoch epoch);  // Throws Error if a piece is not kept here.
+
+// Checks every signature and proof, recomputes the epoch, and throws Invalid unless the seal states the result.
+Outcome replay(const Context& context, Record record);
+
+// The handovers that lead from the committee of `from` to that of `to`. Stops early where the archive ends.
+std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to);
+
+// Recomputes `epoch`: from genesis if the archive keeps every block, and otherwise from the oldest state that it can
+// continue, after checking that state against the committees' succession. Calls `progress` after each epoch.
+Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
+                  const std::function<void(const Outcome&)>& progress = {});
+
+}  // namespace driftway

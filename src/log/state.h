@@ -1,0 +1,34 @@
+#pragma once
+
+#include "log/rules.h"
+#include "roster/genesis.h"
+
+namespace driftway {
+
+struct Upgrade {
+  RuleVersion version;
+  Epoch starts;
+};
+
+// All that the log carries into an epoch. With genesis, it is enough to follow the log from there.
+struct State {
+  Epoch epoch;
+  Digest previous_block;  // Zero in epoch 0.
+  Digest beacon;  // Opened after the previous block. In epoch 0 it is the committee seed, and schedules nothing.
+  WallTime closes_at;
+  RuleVersion rules{1};
+  std::optional<Upgrade> upgrade;
+  Committee committee;
+  Roster roster;
+
+  Digest hash() const { return hash_of("state", *this); }
+};
+
+inline State first_state(const Genesis& genesis) {
+  return {.beacon = genesis.committee_seed,
+          .closes_at = genesis.first_close,
+          .committee = draw_committee(genesis.founders, {}, genesis.seats, genesis.committee_seed),
+          .roster = genesis.founders};
+}
+
+}  // namespace driftway

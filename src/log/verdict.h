@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "audit/finding.h"
+#include "base/address.h"
+#include "base/signing.h"
+
+namespace driftway {
+
+// Whom a finding is about.
+struct Audited {
+  std::string id;
+  Addresses addresses;  // Those that were measured.
+  Claim claim;
+};
+
+// The table that clients download. Its encoding is the verdict's canonical bytes.
+struct Verdict {
+  std::uint8_t format = kFormatVersion;
+  NetworkId network;
+  Epoch epoch;
+  bool complete = false;  // If not, both columns are empty.
+  WallTime closed_at;
+  std::uint32_t enrolled = 0;        // The bound on colluders holds for these, and not for the rest of the directory.
+  std::uint32_t directory_size = 0;  // The median of what the members hold.
+  // Two columns in step, sorted by id. The first rarely changes, so it costs almost nothing to refresh.
+  std::vector<Audited> relays;
+  std::vector<Finding> findings;
+};
+
+inline Digest verdict_hash(ByteView canonical_bytes) { return hash_bytes("verdict", canonical_bytes); }
+
+}  // namespace driftway

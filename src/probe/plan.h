@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "audit/round_trip.h"
+#include "base/address.h"
+#include "base/signing.h"
+
+namespace driftway {
+
+struct ProbePartner {
+  RelayIndex relay;
+  PublicKey key;
+  Endpoint endpoint;
+};
+
+struct ProbeTask {
+  RelayIndex relay;
+  PublicKey key;  // Of a relay that this node hosts.
+  std::vector<ProbePartner> partners;
+};
+
+// One epoch's probing for one node. It answers its partners from now until the next plan, and asks them between
+// `starts` and `ends`. If that window is empty it only answers, and yields no results.
+struct ProbePlan {
+  NetworkId network;
+  Epoch epoch;
+  SteadyTime starts;
+  SteadyTime ends;
+  std::vector<ProbeTask> tasks;
+};
+
+struct RelayResults {
+  RelayIndex relay;
+  std::vector<RoundTrip> round_trips;  // In the order of the task's partners.
+};
+
+// Yielded once, when the window ends.
+struct ProbeResults {
+  Epoch epoch;
+  std::vector<RelayResults> relays;
+};
+
+}  // namespace driftway

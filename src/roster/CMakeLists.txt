@@ -1,0 +1,1 @@
+driftway_library(roster driftway_audit driftway_beacon)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "roster/entry.h"
+
+namespace driftway {
+
+inline constexpr std::uint32_t kMostSeats = 1024;
+
+// All the quorum arithmetic.
+struct Thresholds {
+  std::size_t seats = 1;
+
+  std::size_t most_faulty() const { return (seats - 1) / 3; }
+  std::size_t one_honest() const { return most_faulty() + 1; }
+  // Any two quorums share an honest seat, and the honest seats alone are a quorum.
+  std::size_t quorum() const { return (seats + most_faulty()) / 2 + 1; }
+};
+
+// By seat. It keeps the entries that it was drawn with, so a member that leaves the roster serves out its term.
+using Committee = std::vector<Entry>;
+using CommitteeKeys = std::vector<PublicKey>;
+
+CommitteeKeys keys_of(const Committee& committee);
+Digest committee_hash(const CommitteeKeys& keys);
+
+// Draws from the relays that reported in the blocks just before `epoch`, topped up by latest report to three quarters
+// of the roster, so that an outage among the honest cannot hand the committee to the colluders.
+// `roster` must have been final before `beacon` was opened.
+Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon);
+
+}  // namespace driftway

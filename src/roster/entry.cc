@@ -1,0 +1,47 @@
+#include "roster/entry.h"
+
+namespace driftway {
+namespace {
+
+std::optional<Endpoint> endpoint(const Addresses& addresses, Families theirs, std::uint16_t port) {
+  const std::optional<IpAddress> ip = addresses.reachable_from(theirs);
+  return ip ? std::optional(Endpoint{*ip, port}) : std::nullopt;
+}
+
+}  // namespace
+
+void Description::check() const {
+  require(
+      !id.empty() && id.size() <= kLongestId && std::ranges::all_of(id, [](char c) { return c >= ' ' && c <= '~'; }),
+      "an id must be 1 to 64 printable ASCII characters");
+  require(addresses.families() != 0, "a relay needs an address");
+  require(probe_port != 0 && peer_port != 0, "a port must not be 0");
+  require(std::ranges::all_of(claim.country.code, [](char c) { return c >= 'A' && c <= 'Z'; }),
+          "a country must be two capital letters");
+  require(claim.position.on_earth(), "the claimed position is not on the Earth");
+}
+
+std::optional<Endpoint> Description::probe_endpoint(Families theirs) const {
+  return endpoint(addresses, theirs, probe_port);
+}
+
+std::optional<Endpoint> Description::peer_endpoint(Families theirs) const {
+  return endpoint(addresses, theirs, peer_port);
+}
+
+Enrolment Enrolment::of(const SecretKey& key, Description description) {
+  return {{std::move(description), key.public_key(), sharing_key_of(key)}, prove_possession(key)};
+}
+
+void Enrolment::check() const {
+  entry.description.check();
+  require(verify_possession(entry.key, entry.sharing_key, possession), "the sharing key's proof is wrong");
+}
+
+std::optional<RelayIndex> find_relay(const Roster& roster, std::string_view id) {
+  const auto found = std::ranges::lower_bound(roster, id, std::less<>{}, &Relay::id);
+  if (found == roster.end() || found->id() != id) return std::nullopt;
+  return RelayIndex{static_cast<std::uint32_t>(found - roster.begin())};
+}
+
+}  // namespace driftway

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "audit/standing.h"
+#include "base/address.h"
+#include "base/bitmap.h"
+#include "beacon/sharing_key.h"
+#include "geo/claim.h"
+
+namespace driftway {
+
+inline constexpr std::size_t kMostRelays = Bitmap::kCapacity;
+inline constexpr std::size_t kLongestId = 64;
+
+// What an operator chooses about a relay.
+struct Description {
+  std::string id;  // As in Driftway's directory: printable ASCII.
+  Addresses addresses;
+  std::uint16_t probe_port = 0;  // UDP.
+  std::uint16_t peer_port = 0;   // TCP. The relays of one node share it.
+  Claim claim;
+
+  bool operator==(const Description&) const = default;
+  void check() const;  // Throws Invalid.
+  std::optional<Endpoint> probe_endpoint(Families theirs) const;
+  std::optional<Endpoint> peer_endpoint(Families theirs) const;
+};
+
+struct Entry {
+  Description description;
+  PublicKey key;
+  SharingKey sharing_key;
+
+  bool operator==(const Entry&) const = default;
+};
+
+// A request to have an entry in the roster.
+struct Enrolment {
+  Entry entry;
+  PossessionProof possession;
+
+  static Enrolment of(const SecretKey& key, Description description);
+  void check() const;  // Throws Invalid.
+};
+
+struct Relay {
+  Entry entry;
+  Standing standing;
+  std::optional<Epoch> last_report;
+
+  const std::string& id() const { return entry.description.id; }
+};
+
+// Sorted by id. No id or key appears twice.
+using Roster = std::vector<Relay>;
+
+std::optional<RelayIndex> find_relay(const Roster& roster, std::string_view id);
+
+}  // namespace driftway

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "audit/parameters.h"
+#include "roster/committee.h"
+
+namespace driftway {
+
+// Everything that a network fixes at its launch. The genesis file is this struct's encoding.
+struct Genesis {
+  std::uint8_t format = kFormatVersion;
+  std::string name;
+  WallTime first_close;  // Of epoch 0. Every close is a whole number of epoch lengths after it.
+  Seconds epoch_length{3600};
+  Seconds deadline{600};  // A verdict that takes longer after the close is late.
+  std::uint32_t seats = 256;
+  std::uint32_t term_epochs = 24;
+  std::uint32_t valid_epochs = 6;    // How long after its close a client may use a verdict.
+  std::uint32_t most_changes = 128;  // In one block; it may evict as many again.
+  std::uint32_t upgrade_notice_epochs = 168;
+  Digest committee_seed;              // Public randomness that appeared after the founders were fixed.
+  std::optional<Digest> predecessor;  // After a relaunch: the last block of the network that this one continues.
+  AuditParameters audit = AuditParameters::built_in();
+  Roster founders;
+
+  void check() const;  // Throws Invalid, naming the field.
+  NetworkId network() const { return hash_of("genesis", *this); }
+  bool ends_term(Epoch epoch) const { return (epoch.value + 1) % term_epochs == 0; }
+  Epoch term_start(Epoch epoch) const { return epoch - epoch.value % term_epochs; }
+};
+
+// Founders sign before there is a genesis hash, so they sign for the network's name.
+Scope founding_scope(std::string_view network_name);
+
+}  // namespace driftway
