@@ -10,6 +10,8 @@ namespace driftway {
 struct Standing {
   bool witness = false;
   std::optional<Epoch> verified_since;
+  std::uint8_t streak = 0;                     // Judged epochs verified in a row, up to epochs_to_standing.
+  std::optional<std::uint8_t> pooled_percent;  // The running mean of its score.
 
   static Standing of_founder() { return {.witness = true}; }
   bool operator==(const Standing&) const = default;

@@ -1,0 +1,1 @@
+driftway_library(audit driftway_geo)

@@ -1,0 +1,20 @@
+#include "audit/finding.h"
+
+#include <utility>
+
+namespace driftway {
+
+std::string_view to_string(Status status) {
+  constexpr std::array kNames = {"verified", "rejected", "unverified"};
+  static_assert(kNames.size() == std::to_underlying(Status::kLast) + 1);
+  return kNames.at(std::to_underlying(status));
+}
+
+std::string_view to_string(Reason reason) {
+  constexpr std::array kNames = {"supported",         "contradicted", "outside-country", "offline",
+                                 "too-few-witnesses", "inconclusive", "contested"};
+  static_assert(kNames.size() == std::to_underlying(Reason::kLast) + 1);
+  return kNames.at(std::to_underlying(reason));
+}
+
+}  // namespace driftway

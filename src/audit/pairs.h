@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "audit/audit.h"
+
+namespace driftway {
+
+struct Pair {
+  std::uint32_t a = 0;
+  std::uint32_t b = 0;
+};
+
+// The schedule in which exactly these pairs time each other. Order, repeats and pairs of one relay make no difference.
+Schedule schedule_of(std::size_t relays, std::span<const Pair> pairs);
+
+// Where in Measurements `from` reports on `to`. Empty if they are not partners.
+std::optional<std::uint32_t> entry_of(const Schedule& schedule, RelayIndex from, RelayIndex to);
+
+// The measurements turned around: entry first[r] + k is what relay r's k-th partner reports about r.
+Measurements incoming(const Schedule& schedule, const Measurements& measurements);
+
+}  // namespace driftway

@@ -1,0 +1,22 @@
+#include "audit/parameters.h"
+
+#include "geo/zone_map.h"
+
+namespace driftway {
+
+Digest AuditParameters::pinned_map() {
+  return from_hex<Digest>("2c4a378a04ad2761bfcbbb67b53050d79b1c85541ee4efcfb52059f347bb935d");
+}
+
+void AuditParameters::check() const {
+  if (map != map_digest()) {
+    throw Invalid("the audit is fixed to zone map {}, but this program was built with {}", to_hex(map),
+                  to_hex(map_digest()));
+  }
+  model.check();
+  require(std::max({least_asked_percent, least_answered_percent, verify_now_percent, verify_pooled_percent,
+                    refute_percent, memory_percent}) <= 100,
+          "a percentage among the audit's parameters exceeds 100");
+}
+
+}  // namespace driftway

@@ -1,0 +1,43 @@
+// Inhabited land, as towns at even spacings.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "geo/claim.h"
+#include "geo/sphere.h"
+
+namespace driftway {
+
+struct Place {
+  Country country;
+  Position position;
+  std::uint32_t population = 0;
+};
+
+enum class Spacing : std::uint8_t { k960Km, k480Km, k240Km, k120Km, k60Km, k30Km };
+
+// Every town of 1,000 people lies within the spacing of one of these, and from 60 km down, of one in its own country.
+// Larger towns are preferred. A wider spacing's places are the first of a narrower one's, so they share indices.
+std::span<const Place> places(Spacing spacing);
+
+// Searches the places of one spacing. Results are indices into places().
+class PlaceIndex {
+ public:
+  explicit PlaceIndex(Spacing spacing);
+
+  std::uint32_t nearest(const Point& point) const;
+  std::vector<std::uint32_t> within(const Point& point, Kilometres radius) const;  // From south to north.
+
+ private:
+  struct Entry {
+    Point point;
+    std::uint32_t place;
+  };
+
+  std::vector<Entry>::const_iterator first_from(std::int64_t z) const;
+
+  std::vector<Entry> entries_;  // From south to north.
+};
+
+}  // namespace driftway

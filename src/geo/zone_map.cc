@@ -1,0 +1,42 @@
+#include "geo/zone_map.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "geo/map_tables.h"
+
+namespace driftway {
+
+using map_tables::kNames;
+using map_tables::kRuns;
+
+std::vector<Country> all_countries() {
+  std::vector<Country> countries;
+  for (const auto& entry : kNames) countries.push_back(entry.country);
+  return countries;
+}
+
+bool is_country(Country country) { return !country_name(country).empty(); }
+
+std::string_view country_name(Country country) {
+  const auto found = std::ranges::lower_bound(kNames, country, {}, &map_tables::Name::country);
+  return found != kNames.end() && found->country == country ? found->name : "";
+}
+
+bool in_country(const Claim& claim) {
+  if (!claim.position.on_earth()) return false;
+  auto [latitude, longitude] = claim.position;
+  if (longitude == 1800) longitude = -1800;
+  const auto after = std::ranges::upper_bound(
+      kRuns, map_tables::Run{claim.country, latitude, longitude, std::numeric_limits<std::int16_t>::max()});
+  if (after == kRuns.begin()) return false;
+  const map_tables::Run& run = *(after - 1);
+  return run.country == claim.country && run.latitude_tenths == latitude && longitude <= run.east_tenths;
+}
+
+const Digest& map_digest() {
+  static const Digest digest = hash_of("map", kRuns, map_tables::kPlaces, map_tables::kLevels);
+  return digest;
+}
+
+}  // namespace driftway
