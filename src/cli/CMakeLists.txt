@@ -1,0 +1,7 @@
+driftway_library(cli CLI11::CLI11
+  driftway_files
+)
+add_executable(driftway-audit main.cc)
+target_link_libraries(driftway-audit PRIVATE driftway_cli)
+target_compile_definitions(driftway-audit PRIVATE DRIFTWAY_VERSION="${PROJECT_VERSION}")
+install(TARGETS driftway-audit)

@@ -1,0 +1,21 @@
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  CLI::App program("Checks where Driftway's relays are, from the round trips that they measure to each other.",
+                   "driftway-audit");
+  program.set_version_flag("--version", DRIFTWAY_VERSION);
+  program.require_subcommand(1);
+  driftway::add_study_commands(program);
+
+  try {
+    program.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "driftway-audit: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}

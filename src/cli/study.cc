@@ -1,0 +1,136 @@
+// schedule, judge and fit: the node's own audit code, run on files.
+#include <memory>
+
+#include "audit/audit.h"
+#include "cli/commands.h"
+#include "files/csv_reader.h"
+#include "files/csv_writer.h"
+#include "files/model_csv.h"
+#include "files/study_files.h"
+#include "files/study_state.h"
+#include "files/whole_file.h"
+#include "geo/latency_fit.h"
+#include "geo/zone_map.h"
+
+namespace driftway {
+namespace {
+
+struct StudyOptions {
+  std::string roster;
+  std::string beacon;
+  std::string state;
+  std::string model;
+  std::string rtts;
+  bool any_pairs = false;
+};
+
+void note(std::string_view message) { fmt::print(stderr, "driftway-audit: {}\n", message); }
+
+AuditParameters parameters_of(const StudyOptions& options) {
+  AuditParameters parameters = AuditParameters::built_in();
+  if (!options.model.empty()) parameters.model = read_model(options.model);
+  parameters.check();
+  return parameters;
+}
+
+void run_schedule(const StudyOptions& options) {
+  const Digest beacon = parse_beacon(options.beacon);
+  const StudyRoster roster = read_study_roster(options.roster, note);
+  const std::vector<Subject> subjects = StudyState::load(options.state).subjects_of(roster);
+  write_output(pairs_csv(roster, draw_schedule(parameters_of(options), subjects, beacon)));
+}
+
+void run_judge(const StudyOptions& options) {
+  if (!options.any_pairs && (options.beacon.empty() || options.state.empty())) {
+    throw Error("judge needs --beacon and --state, unless --any-pairs is given");
+  }
+  AuditParameters parameters = parameters_of(options);
+  const StudyRoster roster = read_study_roster(options.roster, note);
+  StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
+  const std::vector<Subject> subjects = state.subjects_of(roster);
+  const std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
+
+  Schedule schedule;
+  Measurements measurements;
+  if (options.any_pairs) {
+    schedule = schedule_sampled(subjects.size(), samples);
+    measurements = measurements_of(schedule, samples, Missing::kNotAsked, note);
+    parameters.least_asked_percent = parameters.least_answered_percent = 0;
+  } else {
+    schedule = draw_schedule(parameters, subjects, parse_beacon(options.beacon));
+    measurements = measurements_of(schedule, samples, Missing::kNoAnswer, note);
+  }
+
+  const Judgement judgement = judge(parameters, subjects, schedule, measurements, state.next_epoch());
+  if (!judgement.complete) {
+    note(fmt::format("epoch {} is incomplete: {} has {} of the {} scheduled round trips. No relay loses its standing",
+                     state.next_epoch().value, options.rtts, std::ranges::count_if(measurements, &RoundTrip::answered),
+                     measurements.size()));
+  }
+  // The verdict goes first: if it cannot be written, the same command can be run again.
+  write_output(verdict_csv(roster, judgement));
+  state.record(roster, judgement.standings);
+  if (!options.state.empty()) state.save(options.state);
+}
+
+void run_fit(const StudyOptions& options) {
+  const StudyRoster hosts = read_study_roster(options.roster, note);
+  std::vector<Position> positions(hosts.claims.size());
+  std::ranges::transform(hosts.claims, positions.begin(), &Claim::position);
+  std::vector<LatencySample> samples = read_round_trips(options.rtts, hosts, note);
+  std::erase_if(samples, [&](const LatencySample& sample) {
+    return !in_country(hosts.claims[sample.from]) || !in_country(hosts.claims[sample.to]);
+  });
+
+  const LatencyFit fit = fit_latency(positions, samples);
+  for (const SuspectHost& suspect : fit.suspects) {
+    note(fmt::format("left out host {}: {} of its round trips are faster than light in fibre",
+                     quoted_text(hosts.ids[suspect.host]), suspect.impossible_samples));
+  }
+  const FitQuality& quality = fit.quality;
+  note(fmt::format("fitted {} round trips. The curves are measured from {} to {} km, and extended outside",
+                   quality.samples, fit.nearest.value, fit.farthest.value));
+  note(fmt::format("median error of the typical curve: {} ms, or {}%", decimal_text(quality.median_error.count(), 3),
+                   decimal_text(quality.median_error_permille, 1)));
+  note(fmt::format("{}% are below the fastest curve (ideal: {}%), and {}% above the slow one (ideal: {}%)",
+                   decimal_text(quality.below_fastest_permille, 1), LatencyModel::kFastestPercentile,
+                   decimal_text(quality.above_slow_permille, 1), 100 - LatencyModel::kSlowPercentile));
+  write_output(model_csv(fit.model));
+}
+
+void add_epoch_options(CLI::App& command, StudyOptions& options, bool required) {
+  command.add_option("--roster", options.roster, "CSV of id,country,lat,lon")->type_name("FILE")->required();
+  command.add_option("--beacon", options.beacon, "The epoch's random value")->type_name("HEX64")->required(required);
+  command.add_option("--state", options.state, "What earlier epochs left; empty or absent for the first")
+      ->type_name("DIR")
+      ->required(required);
+  command.add_option("--model", options.model, "Output of fit; the default is built in")->type_name("FILE");
+}
+
+}  // namespace
+
+void add_study_commands(CLI::App& program) {
+  const auto options = std::make_shared<StudyOptions>();
+  const auto add_command = [&](const char* name, const char* summary, void (*run)(const StudyOptions&)) {
+    return program.add_subcommand(name, summary)->group("Studies")->callback([options, run] { run(*options); });
+  };
+  const auto add_rtts = [&](CLI::App* command) {
+    command->add_option("--rtts", options->rtts, "CSV of from,to,rtt_ms")->type_name("FILE")->required();
+  };
+
+  add_epoch_options(*add_command("schedule", "Print the pairs that time each other, as CSV", run_schedule), *options,
+                    true);
+
+  CLI::App* judging = add_command("judge", "Print an epoch's verdict as CSV, and record it in --state", run_judge);
+  add_epoch_options(*judging, *options, false);
+  add_rtts(judging);
+  judging->add_flag("--any-pairs", options->any_pairs,
+                    "Use every row, scheduled or not; a missing row means \"not asked\". "
+                    "Only then may --beacon and --state be left out");
+
+  CLI::App* fitting = add_command("fit", "Print a latency model fitted to hosts at known places", run_fit);
+  fitting->add_option("--hosts", options->roster, "CSV of id,country,lat,lon")->type_name("FILE")->required();
+  add_rtts(fitting);
+}
+
+}  // namespace driftway

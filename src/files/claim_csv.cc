@@ -1,0 +1,58 @@
+#include "files/claim_csv.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <cmath>
+
+#include "base/error.h"
+#include "files/csv_writer.h"
+#include "geo/zone_map.h"
+
+namespace driftway {
+namespace {
+
+std::int16_t tenths(double degrees) { return static_cast<std::int16_t>(std::lround(degrees * 10)); }
+
+}  // namespace
+
+Country parse_country(std::string_view text) {
+  const std::string code = boost::to_upper_copy(std::string(text), std::locale::classic());
+  if (code.size() == 2 && is_country({code[0], code[1]})) return {code[0], code[1]};
+  throw Invalid("country is {}, which is not a two-letter ISO 3166 code{}", quoted_text(text),
+                code == "UK" ? "; the United Kingdom is GB" : "");
+}
+
+Claim make_claim(std::string_view country, double latitude, double longitude) {
+  const auto within = [](double degrees, double limit) { return std::abs(degrees) <= limit; };
+  if (!within(latitude, 90)) {
+    throw Invalid("lat is {}, which is not between -90 and 90{}", latitude,
+                  within(latitude, 180) && within(longitude, 90) ? "; lat and lon may be swapped" : "");
+  }
+  if (!within(longitude, 180)) throw Invalid("lon is {}, which is not between -180 and 180", longitude);
+  return {parse_country(country), {tenths(latitude), tenths(longitude)}};
+}
+
+Claim claim_in(CsvRow& row) {
+  const double latitude = row.number("lat");
+  const double longitude = row.number("lon");
+  return make_claim(row.text("country"), latitude, longitude);
+}
+
+std::optional<std::string> claim_problem(const Claim& claim) {
+  if (in_country(claim)) return std::nullopt;
+  const auto [latitude, longitude] = claim.position;
+  const auto fits = [&](int north, int east) {
+    return in_country({claim.country, {static_cast<std::int16_t>(north), static_cast<std::int16_t>(east)}});
+  };
+  std::string_view hint;
+  if (claim.position == Position{}) {
+    hint = "; 0,0 usually means that the position is missing";
+  } else if (fits(longitude, latitude)) {
+    hint = "; lat and lon seem to be swapped";
+  } else if (fits(-latitude, longitude) || fits(latitude, -longitude) || fits(-latitude, -longitude)) {
+    hint = "; a sign seems to be wrong (south and west are negative)";
+  }
+  return fmt::format("lat {}, lon {} is not in {} ({}){}", decimal_text(latitude, 1), decimal_text(longitude, 1),
+                     country_name(claim.country), claim.country.text(), hint);
+}
+
+}  // namespace driftway

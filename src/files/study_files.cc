@@ -1,0 +1,136 @@
+#include "files/study_files.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
+#include <map>
+
+#include "audit/pairs.h"
+#include "files/claim_csv.h"
+#include "files/csv_writer.h"
+#include "files/finding_csv.h"
+
+namespace driftway {
+namespace {
+
+constexpr double kLongestMs = 3'600'000;  // Longer times are read as this.
+
+}  // namespace
+
+StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice) {
+  struct Entry {
+    Claim claim;
+    std::size_t line;
+  };
+  std::map<std::string, Entry> entries;
+  read_csv(path, {{"id", "country", "lat", "lon"}}, [&](CsvRow& row) {
+    const std::string_view id = row.text("id");
+    const auto [entry, added] = entries.try_emplace(std::string(id), Entry{claim_in(row), row.line()});
+    if (!added) throw Invalid("duplicate id {}, which is also on line {}", quoted_text(id), entry->second.line);
+    if (const auto problem = claim_problem(entry->second.claim)) {
+      notice(fmt::format("{}: the claim of {} is refused: {}", row.where(), quoted_text(id), *problem));
+    }
+  });
+  StudyRoster roster;
+  for (const auto& [id, entry] : entries) {
+    roster.ids.push_back(id);
+    roster.claims.push_back(entry.claim);
+  }
+  return roster;
+}
+
+Microseconds round_trip_in(CsvRow& row, std::string_view column) {
+  const double milliseconds = row.number(column);
+  if (milliseconds <= 0) throw Invalid("{} is {}, but a round trip must be positive", column, milliseconds);
+  return Microseconds{std::max(std::llround(std::min(milliseconds, kLongestMs) * 1000), 1LL)};
+}
+
+std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,
+                                            const Notice& notice) {
+  boost::unordered_flat_map<std::string_view, std::uint32_t> index_of;
+  for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of.emplace(roster.ids[relay], relay);
+
+  std::vector<LatencySample> samples;
+  std::size_t strangers = 0;
+  std::string first_stranger;
+  read_csv(path, {{"from", "to", "rtt_ms"}}, [&](CsvRow& row) {
+    const auto from = index_of.find(row.text("from"));
+    const auto to = index_of.find(row.text("to"));
+    const Microseconds time = round_trip_in(row, "rtt_ms");
+    if (from != index_of.end() && to != index_of.end()) {
+      samples.push_back({from->second, to->second, time});
+    } else if (strangers++ == 0) {
+      first_stranger =
+          fmt::format("{}: unknown id {}", row.where(), quoted_text(row.text(from == index_of.end() ? "from" : "to")));
+    }
+  });
+  if (strangers > 0) notice(fmt::format("{}; rows ignored for an unknown id: {}", first_stranger, strangers));
+  return samples;
+}
+
+Digest parse_beacon(std::string_view hex) {
+  try {
+    return from_hex<Digest>(hex);
+  } catch (const Invalid& error) {
+    throw Error("--beacon: {}", error.what());
+  }
+}
+
+Measurements measurements_of(const Schedule& schedule, std::span<const LatencySample> samples, Missing missing,
+                             const Notice& notice) {
+  Measurements measurements(schedule.partners.size());
+  std::vector<bool> reported(schedule.first.size() - 1);
+  std::size_t unscheduled = 0;
+  std::size_t repeated = 0;
+  for (const LatencySample& sample : samples) {
+    reported[sample.from] = true;
+    const std::optional<std::uint32_t> entry = entry_of(schedule, {sample.from}, {sample.to});
+    if (!entry) {
+      ++unscheduled;
+      continue;
+    }
+    RoundTrip& least = measurements[*entry];
+    repeated += least.asked() ? 1 : 0;
+    least.units = std::min(least.units, RoundTrip::of(sample.time).units);
+  }
+  if (unscheduled > 0) notice(fmt::format("unscheduled rows ignored: {}", unscheduled));
+  if (repeated > 0)
+    notice(fmt::format("rows that repeat an earlier from and to: {}; the least time is used", repeated));
+
+  for (std::size_t relay = 0; relay < reported.size(); ++relay) {
+    if (!reported[relay] || missing == Missing::kNotAsked) continue;
+    std::replace(measurements.begin() + schedule.first[relay], measurements.begin() + schedule.first[relay + 1],
+                 RoundTrip{RoundTrip::kNotAsked}, RoundTrip{RoundTrip::kNoAnswer});
+  }
+  return measurements;
+}
+
+Schedule schedule_sampled(std::size_t relays, std::span<const LatencySample> samples) {
+  std::vector<Pair> pairs;
+  for (const LatencySample& sample : samples) pairs.push_back({sample.from, sample.to});
+  return schedule_of(relays, pairs);
+}
+
+std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule) {
+  CsvWriter writer;
+  writer.row({"a", "b"});
+  for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) {
+    for (const RelayIndex partner : schedule.partners_of({relay})) {
+      if (relay < partner.value) writer.row({roster.ids[relay], roster.ids[partner.value]});
+    }
+  }
+  return writer.take();
+}
+
+std::string verdict_csv(const StudyRoster& roster, const Judgement& judgement) {
+  auto unjudged = finding_cells({});
+  unjudged[std::ranges::find(kFindingColumns, "reason") - kFindingColumns.begin()] = "incomplete";
+  CsvWriter writer;
+  writer.cell("id").row(kFindingColumns);
+  for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
+    writer.cell(roster.ids[relay]).row(judgement.complete ? finding_cells(judgement.findings[relay]) : unjudged);
+  }
+  return writer.take();
+}
+
+}  // namespace driftway
