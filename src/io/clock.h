@@ -1,0 +1,22 @@
+#pragma once
+
+#include "protocol/protocol.h"
+
+namespace driftway {
+
+// Any thread may read a clock. Its steady time is the system's, since threads sleep by it.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  virtual Now now() const = 0;
+};
+
+class SystemClock final : public Clock {
+ public:
+  Now now() const override {
+    return {std::chrono::floor<Milliseconds>(std::chrono::system_clock::now()),
+            std::chrono::floor<Milliseconds>(std::chrono::steady_clock::now())};
+  }
+};
+
+}  // namespace driftway

@@ -1,0 +1,40 @@
+// The transport between nodes: streams of whole messages, in order, that may close at any time.
+#pragma once
+
+#include <memory>
+
+#include "protocol/protocol.h"
+
+namespace driftway {
+
+// Called on the transport's own thread, and must not block. A link's calls are `opened`, any number of `received`, and
+// `closed`, which also follows Links::close.
+class LinkHandler {
+ public:
+  virtual ~LinkHandler() = default;
+  virtual void opened(LinkId link, const Endpoint& remote, bool dialled) = 0;
+  virtual void dial_failed(const Endpoint& remote) = 0;
+  virtual void received(LinkId link, Bytes message) = 0;
+  virtual void closed(LinkId link) = 0;
+};
+
+// Any thread may call these, and only `start` and `stop` block. A call that names a closed link does nothing.
+class Links {
+ public:
+  virtual ~Links() = default;
+
+  virtual void start(LinkHandler& handler) = 0;  // Begins to listen. Throws Error if it cannot.
+  virtual void stop() = 0;                       // The handler is not called once this returns.
+
+  virtual void dial(const Endpoint& remote) = 0;  // Ends in `opened` or `dial_failed` within seconds.
+  virtual void send(LinkId link, std::shared_ptr<const Bytes> message) = 0;
+  virtual void close(LinkId link) = 0;  // Drops what is still queued.
+
+  // The receiver is done with the link's oldest message. A link reads only a little ahead of these calls, so a peer
+  // that floods waits its turn and fills no memory.
+  virtual void consumed(LinkId link) = 0;
+
+  virtual std::map<std::string, std::uint64_t> counters() const = 0;  // Since the start, named as metrics are.
+};
+
+}  // namespace driftway

@@ -1,0 +1,36 @@
+// A node's data folder: one SQLite file, and a lock.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "log/archive.h"
+
+namespace driftway {
+
+// What is on the disk is not what was written.
+class Damaged : public Error {
+ public:
+  using Error::Error;
+};
+
+bool store_exists(const std::filesystem::path& folder);
+
+// Makes the folder if need be, and a store in it that holds `first`, or else no store at all.
+// Throws Error if there is one already.
+void create_store(const std::filesystem::path& folder, std::span<const Write> first);
+
+// For the one process that writes; throws Error if another has the folder, or there is no store.
+// One thread may commit while any others get, and they see a commit only once it is on the disk.
+std::unique_ptr<Store> open_store(const std::filesystem::path& folder);
+
+// For any number of processes and threads, beside a running node or on a copy of its folder.
+std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder);
+
+// Reads every value, and throws Damaged if one is.
+void check_store(const std::filesystem::path& folder);
+
+// Moves the store into a new subfolder, which it returns. Nothing is deleted.
+std::filesystem::path set_store_aside(const std::filesystem::path& folder);
+
+}  // namespace driftway

@@ -1,0 +1,40 @@
+// A node's TOML file (docs/operating.md). Nothing in it can change a verdict.
+#pragma once
+
+#include <filesystem>
+
+#include "roster/entry.h"
+
+namespace driftway {
+
+struct RelayConfig {
+  Description description;  // Its peer port is that of `peer_listen`.
+  std::filesystem::path key_file;
+  bool leaving = false;
+
+  bool operator==(const RelayConfig&) const = default;
+};
+
+struct NodeConfig {
+  std::filesystem::path genesis;
+  std::filesystem::path data;
+  std::filesystem::path directory;    // CSV: id,key,address. Only a node with no relays may leave it empty.
+  std::vector<Endpoint> peer_listen;  // All on one port.
+  std::vector<Endpoint> public_http;  // The read-only routes.
+  std::vector<Endpoint> local_http;   // Every route. Loopback only.
+  std::vector<Endpoint> seeds;
+  bool archive = false;
+  std::uint32_t recent_epochs = 48;
+  std::uint32_t worker_threads = 2;
+  std::vector<RelayConfig> relays;
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+// Paths in the file are relative to its folder. Throws Error, naming the line.
+NodeConfig read_config(const std::filesystem::path& file);
+
+// The text of a file, with comments, that reads back as `config`.
+std::string config_text(const NodeConfig& config);
+
+}  // namespace driftway

@@ -1,0 +1,46 @@
+// Runs the protocol on a real clock, real sockets and a real disk. The lab runs this same node in another environment.
+#pragma once
+
+#include <stop_token>
+
+#include "io/clock.h"
+#include "io/datagram.h"
+#include "io/links.h"
+#include "io/tcp_links.h"
+#include "node/config.h"
+
+namespace driftway {
+
+// The arguments of make_protocol.
+struct ProtocolInputs {
+  std::shared_ptr<const Network> network;
+  NodeSettings settings;
+  std::shared_ptr<const Directory> directory;
+  const Archive& archive;
+  Digest entropy;
+};
+
+std::unique_ptr<Protocol> standard_protocol(const ProtocolInputs& inputs);
+
+// What a node touches outside its configuration's files and its HTTP ports.
+struct Environment {
+  std::shared_ptr<const Network> network;
+  std::unique_ptr<Store> store;  // Any thread may get.
+  std::shared_ptr<const Clock> clock;
+  std::unique_ptr<Links> links;  // Not yet started.
+  std::shared_ptr<DatagramNetwork> datagrams;
+  std::function<std::unique_ptr<Protocol>(const ProtocolInputs&)> protocol = standard_protocol;
+};
+
+TcpOptions tcp_options(const NodeConfig& config);
+
+// The real thing, whose parts a caller may then wrap or replace. `origin` is as in open_data_folder.
+Environment system_environment(const NodeConfig& config, std::optional<Origin> origin);
+
+// Returns after a clean shutdown once `stop` is requested. Throws Error if the node cannot start, or must stop.
+void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop);
+
+// The same, until SIGTERM or SIGINT. Call it before the process starts any thread.
+void run_node_until_signalled(const NodeConfig& config, const std::function<Environment()>& make_environment);
+
+}  // namespace driftway

@@ -1,0 +1,20 @@
+// The files that a node's configuration names. Every function throws Error, naming the file.
+#pragma once
+
+#include <filesystem>
+
+#include "log/context.h"
+#include "roster/directory.h"
+
+namespace driftway {
+
+// The seed in hex, on one line. A file that anyone but its owner may read or write is refused.
+SecretKey read_key_file(const std::filesystem::path& file);
+void write_key_file(const std::filesystem::path& file, const SecretKey& key);  // Never over another.
+
+std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);  // Holds encode(genesis).
+
+Directory read_directory_file(const std::filesystem::path& file);
+std::string directory_text(const Directory& directory);
+
+}  // namespace driftway
