@@ -1,0 +1,59 @@
+// Puts one machine's real sockets behind a wide-area network. Packets and messages are really held, and really sent
+// when they are due, so the node measures what it would measure anywhere.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "io/datagram.h"
+#include "io/links.h"
+
+namespace driftway {
+
+// A machine's line to the Internet, the same each way. Its probes and its links share it.
+struct LineSettings {
+  std::uint64_t bits_per_second = 100'000'000;
+  Microseconds queue{100'000};  // A packet that would wait longer is lost.
+  double busy_share = 0;        // Of the rate, taken by other traffic at random times. Below 1.
+};
+
+struct Path {
+  Microseconds round_trip{};  // The least.
+  Microseconds jitter{};      // The mean of an exponential extra on each round trip.
+  double loss = 0;            // The chance that a question or its answer is lost.
+};
+
+// The functions are called for each answer or each link, on the node's threads.
+struct WireSettings {
+  LineSettings line;
+  Digest seed;
+
+  // Between a relay hosted here and one that probes it.
+  std::function<Path(const Endpoint& local, const Endpoint& remote)> path;
+
+  // Optional. What a colluder adds to its answers, or nothing to stay silent. Less than zero counts as zero.
+  std::function<std::optional<Microseconds>(const Endpoint& local, const Endpoint& remote)> padding;
+
+  // To the machine at the other end of a link. If that one dialled, the port means nothing.
+  std::function<Microseconds(const Endpoint& remote)> link_round_trip;
+
+  // Optional. The round trip that the real network adds (see real_path.h), which is taken off the injected one.
+  std::function<Microseconds(const IpAddress& remote)> real_path;
+};
+
+// One for each machine. What it returns may outlive it.
+class Wire {
+ public:
+  explicit Wire(WireSettings settings);
+
+  DatagramFactory wrap(DatagramFactory real) const;
+  std::unique_ptr<Links> wrap(std::unique_ptr<Links> real) const;
+
+  struct Shared;
+
+ private:
+  std::shared_ptr<Shared> shared_;
+};
+
+}  // namespace driftway
