@@ -1,0 +1,19 @@
+#include <fmt/format.h>
+
+#include "lab/commands.h"
+
+int main(int argc, char** argv) {
+  CLI::App program("Runs Driftway Audit in made-up worlds, with injected delays, colluders and faults.",
+                   "driftway-lab");
+  program.require_subcommand(1);
+
+  try {
+    program.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "driftway-lab: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}

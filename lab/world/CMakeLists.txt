@@ -1,0 +1,1 @@
+driftway_library(lab_world driftway_audit)

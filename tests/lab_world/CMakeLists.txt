@@ -1,0 +1,1 @@
+driftway_test(lab_world driftway_lab_world)
