@@ -31,6 +31,7 @@ StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& n
       notice(fmt::format("{}: the claim of {} is refused: {}", row.where(), quoted_text(id), *problem));
     }
   });
+  if (entries.empty()) throw Error("{}: there are no rows below the header", path.string());
   StudyRoster roster;
   for (const auto& [id, entry] : entries) {
     roster.ids.push_back(id);

@@ -1,0 +1,1 @@
+driftway_test(audit driftway_audit)

@@ -1,0 +1,1 @@
+driftway_test(files driftway_files)

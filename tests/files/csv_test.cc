@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+
+#include "base/error.h"
+#include "files/claim_csv.h"
+#include "files/csv_reader.h"
+#include "files/csv_writer.h"
+#include "files/finding_csv.h"
+
+namespace driftway {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Rows = std::vector<std::pair<std::string, Claim>>;
+
+Rows read(std::string_view content) {
+  Rows rows;
+  parse_csv(content, "roster.csv", {{"id", "country", "lat", "lon"}}, [&](CsvRow& row) {
+    const Claim claim = claim_in(row);
+    rows.emplace_back(row.text("id"), claim);
+  });
+  return rows;
+}
+
+std::string complaint(std::string_view content) {
+  try {
+    read(content);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "none";
+}
+
+std::string complaint_about_row(std::string_view row) {
+  return complaint(fmt::format("id,country,lat,lon\n{}\n", row));
+}
+
+TEST(CsvReader, ReadsFilesAsPeopleSaveThem) {
+  const Rows expected{{"w", {{'N', 'A'}, {-226, 171}}}, {"007", {{'I', 'S'}, {641, -219}}}};
+  for (const std::string_view content : {
+           "id,country,lat,lon\nw,NA,-22.56,17.08\n007,IS,64.14,-21.9\n",
+           "\xef\xbb\xbfid,country,lat,lon\r\nw,NA,-22.56,17.08\r\n007,IS,64.14,-21.9",
+           "id,country,lat,lon\rw,NA,-22.56,17.08\r007,IS,64.14,-21.9\r",
+           "id;country;lat;lon\nw;NA;-22,56;17,08\n007;IS;64,14;-21,9\n",
+           "id\tcountry\tlat\tlon\nw\tNA\t-22.56\t+17.08\n007\tIS\t6.414e1\t-21.9\n",
+           "LON, Note ,Lat,\"Country\", ID\n17.08,\"a, \"\"b\"\"\nc\",-22.56,na, w \n-21.9,,64.14,is,\"007\",,\n",
+           "Our \"relays\", by id\n\n,,,\nid,country,lat,lon\n\nw,NA,-22.56,17.08\n,,,\n  \n007,IS,64.14,-21.9\n\n",
+       }) {
+    EXPECT_EQ(read(content), expected) << content;
+  }
+}
+
+TEST(CsvReader, NamesTheLineAndTheCause) {
+  EXPECT_THAT(complaint(""), HasSubstr("roster.csv: found no header"));
+  EXPECT_THAT(complaint("title\nid,country,latitude,lon\n"), HasSubstr("line 2: the header has no column named lat;"));
+  EXPECT_THAT(complaint("id,country,lat,lon,LAT\n"), HasSubstr("line 1: two columns are named lat"));
+  EXPECT_THAT(complaint(std::string_view("\xff\xfei\0d\0", 6)), HasSubstr("not UTF-8"));
+  EXPECT_THAT(complaint("t\r\nid,country,lat,lon\r\n\"a\r\nb\",DE,50,8\r\n\r\nc,DE,,8\r\n"),
+              HasSubstr("line 6: lat is empty"));
+  EXPECT_THAT(complaint("id;country;lat;lon\na;DE;50,1;8,7\nb;DE;50.100;8\n"), HasSubstr("line 3: lat is \"50.100\""));
+  EXPECT_THAT(complaint_about_row("a,DE,50,1,8,7"), HasSubstr("line 2: the row has 6 cells"));
+  EXPECT_THAT(complaint_about_row("\"a,DE,50,8\nb,DE,50,8"), HasSubstr("line 2: a quotation mark is never closed"));
+  EXPECT_THAT(complaint_about_row("a\"b,DE,50,8"), HasSubstr("line 2: a quotation mark is out of place"));
+  EXPECT_THAT(complaint_about_row("a,UK,51.5,-0.1"), HasSubstr("the United Kingdom is GB"));
+  EXPECT_THAT(complaint_about_row("a,US,-122.3,47.6"), HasSubstr("may be swapped"));
+  EXPECT_THAT(complaint_about_row("a,US,47.6,237.7"), HasSubstr("lon is 237.7"));
+  EXPECT_THAT(complaint_about_row("a,\x1b[2J,50,8"), HasSubstr("\"\\x1b[2J\""));
+  for (const std::string_view number : {"nan", "inf", "1e999", "0x10", "5 0", "+-5", "50N"}) {
+    EXPECT_THAT(complaint_about_row(fmt::format("a,DE,{},8", number)), HasSubstr("not a plain finite number"));
+  }
+}
+
+TEST(ClaimProblem, NamesTheLikelySlip) {
+  EXPECT_FALSE(claim_problem(make_claim("SG", 1.29, 103.85)));
+  EXPECT_THAT(*claim_problem(make_claim("DE", 8.68, 50.11)), HasSubstr("swapped"));
+  EXPECT_THAT(*claim_problem(make_claim("DE", 0, 0)), HasSubstr("missing"));
+  EXPECT_THAT(*claim_problem(make_claim("US", 40.7, 74)), HasSubstr("sign"));
+  EXPECT_EQ(claim_problem(make_claim("IS", 50.11, -0.5)), "lat 50.1, lon -0.5 is not in Iceland (IS)");
+}
+
+TEST(CsvWriter, KeepsTextFromBecomingAFormula) {
+  CsvWriter writer;
+  writer.row({"=1+1", "@x", "+1", "-2+3", "-21.9", "a;=b", "say \"x\"", "é"});
+  EXPECT_EQ(writer.take(), "'=1+1,'@x,'+1,'-2+3,-21.9,\"a;=b\",\"say \"\"x\"\"\",é\n");
+}
+
+TEST(CsvWriter, AnyTextIsReadBackAsItWas) {
+  EXPECT_TRUE(rc::check([] {
+    const auto text = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("'=-1a\",; \t\r\n\xc3")));
+    const std::string cut = text.substr(0, *rc::gen::inRange(0, 6));
+    CsvWriter writer;
+    writer.row({"text", "end"});
+    writer.row({cut, "."});
+    std::vector<std::string> cells;
+    parse_csv(writer.take(), "", {{"text", "end"}},
+              [&](CsvRow& row) { cells.emplace_back(row.optional_text("text")); });
+    RC_ASSERT(cells == std::vector{cut});
+  }));
+}
+
+TEST(FindingCells, RenderEveryField) {
+  const Finding finding{Status::kVerified,        Reason::kSupported, 7, Estimate{{-5, 87}, 120},
+                        {{'D', 'E'}, {'L', 'U'}}, Epoch{3},           12};
+  EXPECT_THAT(finding_cells(finding),
+              ElementsAre("verified", "supported", "0.07", "-0.5", "8.7", "120", "DE LU", "3", "12"));
+  EXPECT_THAT(finding_cells({}), ElementsAre("unverified", "offline", "0.00", "", "", "", "", "", "0"));
+}
+
+}  // namespace
+}  // namespace driftway
