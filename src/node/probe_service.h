@@ -24,7 +24,7 @@ class ProbeService {
   using Deliver = std::function<void(ProbeResults)>;  // Called on the service's thread. Must not block.
 
   // Throws Error if an endpoint cannot be bound.
-  ProbeService(std::vector<ProbeHost> hosts, const DatagramFactory& open, Deliver deliver, Pacing pacing = {});
+  ProbeService(const std::vector<ProbeHost>& hosts, const DatagramFactory& open, Deliver deliver, Pacing pacing = {});
   ~ProbeService();  // Nothing is delivered once it returns.
 
   // Returns at once. The plan replaces the last one, which yields nothing if its window has not ended.

@@ -1,0 +1,134 @@
+#include "node/probe_service.h"
+
+#include <mutex>
+#include <thread>
+
+#include "probe/prober.h"
+
+namespace driftway {
+namespace {
+
+constexpr int kQuestionsPerTurn = 8;  // Then the questions that have come get their answers.
+
+FineTime fine_now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+class ProbeService::Loop {
+ public:
+  Loop(const std::vector<ProbeHost>& hosts, const DatagramFactory& open, Deliver deliver, Pacing pacing)
+      : deliver_(std::move(deliver)), pacing_(pacing) {
+    for (const ProbeHost& host : hosts) add_host(host);
+    sockets_ = open(endpoints_);
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  }
+
+  void start(ProbePlan plan) {
+    const std::scoped_lock lock(preparer_mutex_);
+    preparer_ = {};
+    preparer_ = std::jthread([this, taken = std::move(plan)](const std::stop_token& stop) { prepare(taken, stop); });
+  }
+
+  const ProbeCounts& counts() const { return counts_; }
+
+ private:
+  using SocketByFamily = std::array<std::optional<std::size_t>, std::variant_size_v<IpAddress>>;
+
+  void add_host(const ProbeHost& host) {
+    SocketByFamily& sockets = sockets_of_host_.emplace_back();
+    for (const Endpoint& endpoint : host.endpoints) {
+      const std::size_t socket = std::ranges::find(endpoints_, endpoint) - endpoints_.begin();
+      if (socket == endpoints_.size()) endpoints_.push_back(endpoint);
+      hosts_of_socket_.resize(endpoints_.size());
+      hosts_of_socket_[socket].push_back(keys_.size());
+      sockets[endpoint.ip.index()] = socket;
+    }
+    keys_.push_back(host.key);
+  }
+
+  // Seconds of work on a large node, during which the last plan's partners are still answered.
+  void prepare(const ProbePlan& plan, const std::stop_token& stop) {
+    std::vector<ProbePair> pairs = pairs_of(plan, keys_, stop);
+    if (stop.stop_requested()) return;
+    auto prober = std::make_unique<Prober>(plan, std::move(pairs), pacing_, fine_now(), system_entropy(), counts_);
+    const std::scoped_lock lock(prepared_mutex_);
+    prepared_ = std::move(prober);
+    sockets_->wake();
+  }
+
+  void run(const std::stop_token& stop) {
+    const std::stop_callback on_stop(stop, [this] { sockets_->wake(); });
+    Arrivals arrivals;
+    while (!stop.stop_requested()) {
+      sockets_->receive(prober_->asker().wake_at(), arrivals);
+      if (const std::scoped_lock lock(prepared_mutex_); prepared_) prober_ = std::move(prepared_);
+      if (arrivals.clock_stepped) {
+        counts_.add(ProbeEvent::kClockStep);
+        prober_->asker().void_open_questions();
+      }
+      for (const Arrival& arrival : arrivals.list) take(arrival);
+      ask();
+      if (auto results = prober_->asker().take_results(fine_now())) deliver_(std::move(*results));
+    }
+  }
+
+  void take(const Arrival& arrival) {
+    if (const auto answer = prober_->receive(arrival.datagram.payload(), arrival.at)) send(*answer, &arrival.datagram);
+    if (arrival.dropped_before == 0) return;
+    counts_.add(ProbeEvent::kOverflowed, arrival.dropped_before);
+    const FineTime now = fine_now();
+    for (const std::uint32_t host : hosts_of_socket_[arrival.datagram.socket]) {
+      prober_->asker().host_lost_packets(host, now);
+    }
+  }
+
+  void ask() {
+    for (int asked = 0; asked < kQuestionsPerTurn; ++asked) {
+      const std::optional<OutgoingProbe> question = prober_->next_question(fine_now());
+      if (!question) return;
+      if (!send(*question, nullptr)) prober_->asker().last_question_was_not_sent();
+    }
+  }
+
+  bool send(const OutgoingProbe& probe, const Datagram* question) {
+    if (const std::optional<std::size_t> socket = sockets_of_host_[probe.host][probe.to.ip.index()]) {
+      const bool came_here = question != nullptr && question->socket == *socket;
+      Datagram datagram{*socket, came_here ? question->local : endpoints_[*socket].ip, probe.to, probe.bytes.size()};
+      std::ranges::copy(probe.bytes, datagram.bytes.begin());
+      if (sockets_->send(datagram)) return true;
+    }
+    counts_.add(ProbeEvent::kSendFailed);
+    return false;
+  }
+
+  Deliver deliver_;
+  Pacing pacing_;
+  std::vector<SecretKey> keys_;  // By host.
+  std::vector<SocketByFamily> sockets_of_host_;
+  std::vector<Endpoint> endpoints_;  // By socket.
+  std::vector<std::vector<std::uint32_t>> hosts_of_socket_;
+  std::unique_ptr<DatagramSockets> sockets_;
+  ProbeCounts counts_;
+
+  // Until the first plan, one with no partners.
+  std::unique_ptr<Prober> prober_ =
+      std::make_unique<Prober>(ProbePlan{}, std::vector<ProbePair>{}, pacing_, fine_now(), Digest{}, counts_);
+  std::mutex prepared_mutex_;
+  std::unique_ptr<Prober> prepared_;
+
+  std::jthread thread_;
+  std::mutex preparer_mutex_;
+  std::jthread preparer_;
+};
+
+ProbeService::ProbeService(const std::vector<ProbeHost>& hosts, const DatagramFactory& open, Deliver deliver,
+                           Pacing pacing)
+    : loop_(std::make_unique<Loop>(hosts, open, std::move(deliver), pacing)) {}
+
+ProbeService::~ProbeService() = default;
+
+void ProbeService::start(ProbePlan plan) { loop_->start(std::move(plan)); }
+
+std::map<std::string, std::uint64_t> ProbeService::counters() const { return loop_->counts().named(); }
+
+}  // namespace driftway

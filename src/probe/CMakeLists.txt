@@ -1,0 +1,1 @@
+driftway_library(probe driftway_base)

@@ -1,0 +1,66 @@
+#include "probe/prober.h"
+
+#include <boost/endian/conversion.hpp>
+
+namespace driftway {
+namespace {
+
+std::uint64_t both(RelayIndex local, RelayIndex remote) { return std::uint64_t{local.value} << 32 | remote.value; }
+
+}  // namespace
+
+Prober::Prober(const ProbePlan& plan, std::vector<ProbePair> pairs, const Pacing& pacing, FineTime now,
+               const Digest& entropy, ProbeCounts& counts)
+    : epoch_(plan.epoch),
+      pairs_(std::move(pairs)),
+      counts_(counts),
+      answered_nonces_(pairs_.size()),
+      asker_(plan, pairs_, pacing, now, entropy, counts) {
+  for (std::uint32_t pair = 0; pair < pairs_.size(); ++pair) {
+    pair_by_relays_.emplace(both(pairs_[pair].local, pairs_[pair].remote), pair);
+  }
+}
+
+std::optional<OutgoingProbe> Prober::receive(ByteView packet, FineTime at) {
+  const auto drop = [this](ProbeEvent why) {
+    counts_.add(why);
+    return std::nullopt;
+  };
+  const std::optional<Probe> probe = peek(packet);
+  if (!probe) return drop(ProbeEvent::kMalformed);
+  const bool is_question = probe->kind == Probe::kQuestion;
+  const auto found =
+      pair_by_relays_.find(is_question ? both(probe->answerer, probe->asker) : both(probe->asker, probe->answerer));
+  if (probe->epoch != epoch_ || found == pair_by_relays_.end()) return drop(ProbeEvent::kStranger);
+  const std::uint32_t pair = found->second;
+  if (!is_sealed_with(packet, pairs_[pair].key)) return drop(ProbeEvent::kForged);
+  if (is_question) return answer(pair, *probe);
+  asker_.answered(pair, *probe, at);
+  return std::nullopt;
+}
+
+std::optional<OutgoingProbe> Prober::answer(std::uint32_t pair, Probe question) {
+  std::vector<std::uint32_t>& answered = answered_nonces_[pair];
+  const std::uint32_t nonce = boost::endian::load_little_u32(question.nonce.bytes.data());
+  const bool replayed = std::ranges::find(answered, nonce) != answered.end();
+  if (replayed || answered.size() == kAllowance) {
+    counts_.add(replayed ? ProbeEvent::kReplayed : ProbeEvent::kOverAllowance);
+    return std::nullopt;
+  }
+  answered.push_back(nonce);
+  counts_.add(ProbeEvent::kAnswerSent);
+  question.kind = Probe::kAnswer;
+  return address(pair, question);
+}
+
+std::optional<OutgoingProbe> Prober::next_question(FineTime now) {
+  const std::optional<Asker::Question> question = asker_.next_question(now);
+  if (!question) return std::nullopt;
+  return address(question->pair, question->probe);
+}
+
+OutgoingProbe Prober::address(std::uint32_t pair, const Probe& probe) const {
+  return {pairs_[pair].host, pairs_[pair].endpoint, seal(probe, pairs_[pair].key)};
+}
+
+}  // namespace driftway

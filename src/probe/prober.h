@@ -1,0 +1,51 @@
+// One plan's probing for one node, with no I/O: the driver brings packets and the time, and sends what it is given.
+//
+// Only a partner gets an answer, only once for each nonce, and only at its address in the roster, whatever source the
+// question bore. So a replay is never answered twice, cannot steal an answer by arriving first, and spends nothing of
+// the partner's allowance; and nobody can aim our packets at a stranger.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "probe/asker.h"
+
+namespace driftway {
+
+// Answers to one partner in one epoch: enough for an honest one that starts again several times.
+inline constexpr std::size_t kAllowance = 4 * kRounds * kLargestBurst;
+
+struct OutgoingProbe {
+  std::uint32_t host = 0;  // Whose socket it leaves from.
+  Endpoint to;
+  ProbeBytes bytes;
+};
+
+class Prober {
+ public:
+  // `pairs` are pairs_of(plan). `entropy` is secret and fresh. `counts` outlives the prober.
+  Prober(const ProbePlan& plan, std::vector<ProbePair> pairs, const Pacing& pacing, FineTime now, const Digest& entropy,
+         ProbeCounts& counts);
+  Prober(const Prober&) = delete;
+  Prober& operator=(const Prober&) = delete;
+
+  // Takes any bytes. Returns the answer to send at once, if they call for one.
+  std::optional<OutgoingProbe> receive(ByteView packet, FineTime at);
+
+  // The question to send at once, if one is due. Call it until there is none, and again at asker().wake_at().
+  std::optional<OutgoingProbe> next_question(FineTime now);
+
+  Asker& asker() { return asker_; }
+
+ private:
+  std::optional<OutgoingProbe> answer(std::uint32_t pair, Probe question);
+  OutgoingProbe address(std::uint32_t pair, const Probe& probe) const;
+
+  Epoch epoch_;
+  std::vector<ProbePair> pairs_;
+  ProbeCounts& counts_;
+  boost::unordered_flat_map<std::uint64_t, std::uint32_t> pair_by_relays_;
+  std::vector<std::vector<std::uint32_t>> answered_nonces_;  // By pair. The first four bytes of each.
+  Asker asker_;
+};
+
+}  // namespace driftway

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "probe/time.h"
+
+namespace driftway {
+
+// Allows at most `clump + per_second * t` events in any t seconds, however long it has been idle.
+class RateLimit {
+ public:
+  RateLimit(std::uint32_t per_second, std::uint32_t clump)
+      : spacing_((Nanoseconds{std::chrono::seconds{1}} + Nanoseconds{per_second - 1}) / per_second),
+        credit_(spacing_ * (clump - 1)) {}
+
+  FineTime allows_at() const { return paid_until_ - credit_; }
+  void take(FineTime now) { paid_until_ = std::max(paid_until_, now) + spacing_; }
+
+ private:
+  Nanoseconds spacing_;
+  Nanoseconds credit_;
+  FineTime paid_until_;
+};
+
+}  // namespace driftway
