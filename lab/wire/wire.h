@@ -8,15 +8,9 @@
 
 #include "io/datagram.h"
 #include "io/links.h"
+#include "lab/wire/line.h"
 
 namespace driftway {
-
-// A machine's line to the Internet, the same each way. Its probes and its links share it.
-struct LineSettings {
-  std::uint64_t bits_per_second = 100'000'000;
-  Microseconds queue{100'000};  // A packet that would wait longer is lost.
-  double busy_share = 0;        // Of the rate, taken by other traffic at random times. Below 1.
-};
 
 struct Path {
   Microseconds round_trip{};  // The least.
@@ -42,18 +36,27 @@ struct WireSettings {
   std::function<Microseconds(const IpAddress& remote)> real_path;
 };
 
+// What a machine's probes and links share.
+struct WiredMachine {
+  explicit WiredMachine(WireSettings given);
+
+  Microseconds still_to_inject(Microseconds round_trip, const IpAddress& remote) const;
+
+  const WireSettings settings;
+  Line up;
+  Line down;
+};
+
 // One for each machine. What it returns may outlive it.
 class Wire {
  public:
-  explicit Wire(WireSettings settings);
+  explicit Wire(WireSettings settings) : machine_(std::make_shared<WiredMachine>(std::move(settings))) {}
 
   DatagramFactory wrap(DatagramFactory real) const;
   std::unique_ptr<Links> wrap(std::unique_ptr<Links> real) const;
 
-  struct Shared;
-
  private:
-  std::shared_ptr<Shared> shared_;
+  std::shared_ptr<WiredMachine> machine_;
 };
 
 }  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_library(wire driftway_io driftway_probe)
