@@ -41,6 +41,7 @@ struct Opening {
   EqualityProof proof;
 };
 
+// A dealing's proof names its dealer but is no signature: anyone can deal in any seat's name.
 Dealing deal(const Sharing& sharing, Seat dealer, Random& secret_random);
 bool verify_dealing(const Sharing& sharing, Seat dealer, const Dealing& dealing);
 
@@ -48,7 +49,7 @@ bool verify_dealing(const Sharing& sharing, Seat dealer, const Dealing& dealing)
 EncryptedShares sum_dealings(std::span<const Dealing> dealings);
 
 // The same arguments always give the same opening. An opening decrypts whatever it is given: open only the one sum that
-// a finalized block fixes.
+// a finalized block fixes, and only after verifying its dealings.
 Opening open_share(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const SecretKey& key);
 bool verify_opening(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const Opening& opening);
 

@@ -11,7 +11,7 @@ using PossessionProof = Opaque<struct PossessionProofTag, 64>;
 SharingKey sharing_key_of(const SecretKey& key);
 
 // Shows that the holder of an audit key knows the sharing key's secret, so that nobody can enrol a copy or a function
-// of another member's key. The same key always gives the same proof.
+// of another member's key. It belongs in a message that the audit key signs. The same key always gives the same proof.
 PossessionProof prove_possession(const SecretKey& key);
 bool verify_possession(const PublicKey& holder, const SharingKey& sharing_key, const PossessionProof& proof);
 

@@ -1,7 +1,7 @@
 // Straus's method: all the terms share one run of doublings, and each adds an odd multiple of its element at about one
 // bit in six.
 //
-// libdecaf 1.0.2 has a two-term sum for public scalars, but it returns the identity whenever its second scalar is zero,
+// libdecaf 1.0.2 has a two-term sum for public scalars, but it gives a wrong result when its second scalar is zero,
 // and the scalars of a proof are the prover's choice.
 #include "beacon/weighted_sum.h"
 
