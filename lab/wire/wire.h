@@ -7,10 +7,11 @@
 #include <optional>
 
 #include "io/datagram.h"
-#include "io/links.h"
 #include "lab/wire/line.h"
 
 namespace driftway {
+
+class Links;
 
 struct Path {
   Microseconds round_trip{};  // The least.

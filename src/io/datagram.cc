@@ -127,7 +127,10 @@ class SystemSockets final : public DatagramSockets {
     read_clocks();
   }
 
-  void open(const Endpoint& endpoint) { watch(sockets_.emplace_back(endpoint).descriptor, sockets_.size() - 1); }
+  void open(const Endpoint& endpoint) {
+    sockets_.emplace_back(endpoint);
+    watch(sockets_.back().descriptor, sockets_.size() - 1);
+  }
 
   bool send(const Datagram& datagram) override {
     const ByteView payload = datagram.payload();
@@ -212,6 +215,12 @@ class SystemSockets final : public DatagramSockets {
 };
 
 }  // namespace
+
+Datagram Datagram::of(std::size_t socket, const IpAddress& local, const Endpoint& remote, ByteView payload) {
+  Datagram datagram{socket, local, remote, std::min(payload.size(), kLongestDatagramBytes)};
+  std::copy_n(payload.begin(), datagram.size, datagram.bytes.begin());
+  return datagram;
+}
 
 std::unique_ptr<DatagramSockets> open_datagram_sockets(const std::vector<Endpoint>& endpoints) {
   auto sockets = std::make_unique<SystemSockets>();

@@ -19,6 +19,7 @@ struct Datagram {
   std::size_t size = 0;  // As it was sent.
   std::array<std::uint8_t, kLongestDatagramBytes> bytes{};
 
+  static Datagram of(std::size_t socket, const IpAddress& local, const Endpoint& remote, ByteView payload);
   ByteView payload() const { return ByteView(bytes).first(std::min(size, bytes.size())); }
 };
 

@@ -93,9 +93,8 @@ class ProbeService::Loop {
   bool send(const OutgoingProbe& probe, const Datagram* question) {
     if (const std::optional<std::size_t> socket = sockets_of_host_[probe.host][probe.to.ip.index()]) {
       const bool came_here = question != nullptr && question->socket == *socket;
-      Datagram datagram{*socket, came_here ? question->local : endpoints_[*socket].ip, probe.to, probe.bytes.size()};
-      std::ranges::copy(probe.bytes, datagram.bytes.begin());
-      if (sockets_->send(datagram)) return true;
+      const IpAddress& from = came_here ? question->local : endpoints_[*socket].ip;
+      if (sockets_->send(Datagram::of(*socket, from, probe.to, probe.bytes))) return true;
     }
     counts_.add(ProbeEvent::kSendFailed);
     return false;
