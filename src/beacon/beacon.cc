@@ -62,7 +62,8 @@ KeyStatement dealing_statement(const Sharing& sharing, Seat dealer, const Encryp
 }
 
 // What was taken off the encrypted share is x_i R.
-KeyStatement opening_statement(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const Point& share) {
+KeyStatement opening_statement(const Sharing& sharing, const EncryptedShares& sum, Seat seat,
+                               const EncodedPoint& share) {
   const Digest binding = hash_of("beacon-opening", binding_of("beacon-sum", sharing, seat, sum), share);
   return {.binding = binding,
           .key = Element::decode(sharing.recipients[seat.value].bytes),
@@ -90,7 +91,7 @@ Dealing deal(const Sharing& sharing, Seat dealer, Random& secret_random) {
 
 bool verify_dealing(const Sharing& sharing, Seat dealer, const Dealing& dealing) try {
   // With the identity as its key, a dealing would hold its shares in the clear.
-  return dealing.encrypted.dealer_key != Point{} &&
+  return dealing.encrypted.dealer_key != EncodedPoint{} &&
          ristretto::proves(dealing.proof.bytes, dealing_statement(sharing, dealer, dealing.encrypted));
 } catch (const Invalid&) {
   return false;
@@ -117,7 +118,7 @@ Opening open_share(const Sharing& sharing, const EncryptedShares& sum, Seat seat
   require(sharing.recipients[seat.value] == sharing_key_of(key), "the seat belongs to another key");
   const Scalar secret = sharing_secret_of(key);
   const Element mask = Element::decode(sum.dealer_key.bytes) * secret;
-  const Point share{(Element::decode(sum.shares[seat.value].bytes) - mask).encode()};
+  const EncodedPoint share{(Element::decode(sum.shares[seat.value].bytes) - mask).encode()};
   return {share, {ristretto::prove(opening_statement(sharing, sum, seat, share), secret)}};
 }
 

@@ -11,7 +11,7 @@
 
 namespace driftway {
 
-using Point = Opaque<struct PointTag, 32>;
+using EncodedPoint = Opaque<struct EncodedPointTag, 32>;
 using EqualityProof = Opaque<struct EqualityProofTag, 64>;
 
 inline constexpr std::size_t kMaxRecipients = 1024;
@@ -27,8 +27,8 @@ struct Sharing {
 
 // A secret shared among the recipients.
 struct EncryptedShares {
-  Point dealer_key;  // Fresh for each dealing.
-  std::vector<Point> shares;
+  EncodedPoint dealer_key;  // Fresh for each dealing.
+  std::vector<EncodedPoint> shares;
 };
 
 struct Dealing {
@@ -37,7 +37,7 @@ struct Dealing {
 };
 
 struct Opening {
-  Point share;
+  EncodedPoint share;
   EqualityProof proof;
 };
 

@@ -109,7 +109,7 @@ TEST(Beacon, TheDealerKeyIsFreshEvenIfTheRandomStreamRepeats) {
   TestCommittee committee(4);
   Random random(Digest{}, "test");
   const Random rolled_back = random;
-  std::set<Point> keys{deal(committee.sharing, {0}, random).encrypted.dealer_key};
+  std::set<EncodedPoint> keys{deal(committee.sharing, {0}, random).encrypted.dealer_key};
   const auto deals_with_a_new_key = [&](Seat dealer) {
     return keys.insert(deal(committee.sharing, dealer, random).encrypted.dealer_key).second;
   };

@@ -196,11 +196,11 @@ TEST_P(Tampering, TheIdentityIsAnOrdinaryValueElsewhere) {
     EXPECT_TRUE(accepts(dealings.back()));
   }
   const EncryptedShares nothing = sum_dealings(dealings);
-  ASSERT_EQ(encode(nothing), encode(Point{}, std::vector<Point>(seats)));
+  ASSERT_EQ(encode(nothing), encode(EncodedPoint{}, std::vector<EncodedPoint>(seats)));
   const auto openings = committee.openings(nothing, 0, seats);
   for (const auto& [seat, each] : openings) EXPECT_TRUE(verify_opening(sharing, nothing, seat, each));
   EXPECT_EQ(reveal_beacon(sharing, openings),
-            hash_of("beacon", hash_of("beacon-sharing", kFormatVersion, sharing), Point{}));
+            hash_of("beacon", hash_of("beacon-sharing", kFormatVersion, sharing), EncodedPoint{}));
 }
 
 TEST(Possession, HoldsOnlyForItsHolderAndKey) {

@@ -104,7 +104,7 @@ class Reference {
   }
 
   Opening open(const EncryptedShares& sum, Seat seat) const {
-    const Point share{on_generator(shares_[seat.value])};
+    const EncodedPoint share{on_generator(shares_[seat.value])};
     const Digest binding = hash_of("beacon-opening", hash_of("beacon-sum", sharing_hash_, seat, sum), share);
     return {share, {proof_of(binding, secret_of(committee_.keys[seat.value]), sum.dealer_key.bytes)}};
   }
