@@ -25,10 +25,11 @@ bool frames(const Scenario& scenario, std::uint32_t colluder, std::uint32_t hone
          claimed_km(scenario, colluder, honest) < scenario.conduct.victim_within_km;
 }
 
-RoundTrip sampled(const WorldParameters& noise, std::optional<double> least_ms, Dice& dice) {
-  if (!least_ms || dice.chance(noise.unreachable_share)) return {RoundTrip::kNoAnswer};
-  const double congestion_ms = dice.chance(noise.congested_share) ? dice.exponential(noise.congestion_mean_ms) : 0;
-  return round_trip_of(*least_ms + congestion_ms + dice.exponential(noise.jitter_mean_ms / kSamplesInMinimum));
+RoundTrip sampled(const World& world, std::optional<double> least_ms, Dice& dice) {
+  const std::optional<double> congestion_ms = least_ms ? world.draw_congestion_ms(dice) : std::nullopt;
+  if (!congestion_ms) return {RoundTrip::kNoAnswer};
+  const double jitter_ms = dice.exponential(world.parameters().jitter_mean_ms / kSamplesInMinimum);
+  return round_trip_of(*least_ms + *congestion_ms + jitter_ms);
 }
 
 }  // namespace
@@ -82,7 +83,7 @@ Measurements Scenario::measure(const Schedule& schedule, Dice& dice, double miss
     if (!cast[prober].colludes && dice.chance(missing_share)) continue;
     for (std::uint32_t entry = schedule.first[prober]; entry < schedule.first[prober + 1]; ++entry) {
       const std::uint32_t target = schedule.partners[entry].value;
-      measurements[entry] = reported(prober, target, sampled(world->parameters(), probe_ms(prober, target), dice));
+      measurements[entry] = reported(prober, target, sampled(*world, probe_ms(prober, target), dice));
     }
   }
   return measurements;

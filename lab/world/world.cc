@@ -82,4 +82,9 @@ double World::draw_access_ms(Dice& dice) const {
   return dice.exponential(parameters_.access_mean_ms) + home_ms;
 }
 
+std::optional<double> World::draw_congestion_ms(Dice& dice) const {
+  if (dice.chance(parameters_.unreachable_share)) return std::nullopt;
+  return dice.chance(parameters_.congested_share) ? dice.exponential(parameters_.congestion_mean_ms) : 0;
+}
+
 }  // namespace driftway

@@ -3,6 +3,8 @@
 // A world is a function of its parameters. Every process that has them derives the same delays, with no matrix.
 #pragma once
 
+#include <optional>
+
 #include "geo/sphere.h"
 #include "lab/world/dice.h"
 #include "lab/world/geography.h"
@@ -46,6 +48,9 @@ class World {
   double brisk_route_ms(double km) const;
 
   double draw_access_ms(Dice& dice) const;
+
+  // What every sample of one pair is late by in one epoch. Empty if they are all lost.
+  std::optional<double> draw_congestion_ms(Dice& dice) const;
 
  private:
   WorldParameters parameters_;
