@@ -18,7 +18,7 @@ class LinkHandler {
   virtual void closed(LinkId link) = 0;
 };
 
-// Any thread may call these, and only `start` and `stop` block. A call that names a closed link does nothing.
+// Any thread may call these, and only `start` and `stop` block. Sending to a closed link does nothing.
 class Links {
  public:
   virtual ~Links() = default;
@@ -30,8 +30,8 @@ class Links {
   virtual void send(LinkId link, std::shared_ptr<const Bytes> message) = 0;
   virtual void close(LinkId link) = 0;  // Drops what is still queued.
 
-  // The receiver is done with the link's oldest message. A link reads only a little ahead of these calls, so a peer
-  // that floods waits its turn and fills no memory.
+  // The receiver is done with the link's oldest message. It says so for every message, even if the link has closed.
+  // A link reads only a little ahead of these calls, so a peer that floods waits its turn and fills no memory.
   virtual void consumed(LinkId link) = 0;
 
   virtual std::map<std::string, std::uint64_t> counters() const = 0;  // Since the start, named as metrics are.

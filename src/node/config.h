@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "probe/pacing.h"
 #include "roster/entry.h"
 
 namespace driftway {
@@ -10,9 +11,11 @@ namespace driftway {
 struct RelayConfig {
   Description description;  // Its peer port is that of `peer_listen`.
   std::filesystem::path key_file;
+  std::vector<Endpoint> probe_listen;  // Behind a NAT. Empty: the description's own addresses and probe port.
   bool leaving = false;
 
   bool operator==(const RelayConfig&) const = default;
+  std::vector<Endpoint> probe_endpoints() const;  // What to bind.
 };
 
 struct NodeConfig {
@@ -26,9 +29,11 @@ struct NodeConfig {
   bool archive = false;
   std::uint32_t recent_epochs = 48;
   std::uint32_t worker_threads = 2;
+  std::uint32_t probes_per_second = Pacing{}.machine_questions_per_second;
   std::vector<RelayConfig> relays;
 
   bool operator==(const NodeConfig&) const = default;
+  Families families() const;  // That the node has an address of, and so can dial.
 };
 
 // Paths in the file are relative to its folder. Throws Error, naming the line.

@@ -12,4 +12,7 @@ namespace driftway {
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin);
 
+// Throws Error unless the store in `folder` is of this network.
+void check_network_of(const Archive& archive, const std::filesystem::path& folder, const Network& network);
+
 }  // namespace driftway

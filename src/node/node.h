@@ -28,7 +28,7 @@ struct Environment {
   std::unique_ptr<Store> store;  // Any thread may get.
   std::shared_ptr<const Clock> clock;
   std::unique_ptr<Links> links;  // Not yet started.
-  std::shared_ptr<DatagramNetwork> datagrams;
+  DatagramFactory datagrams = open_datagram_sockets;
   std::function<std::unique_ptr<Protocol>(const ProtocolInputs&)> protocol = standard_protocol;
 };
 

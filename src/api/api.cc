@@ -1,0 +1,104 @@
+#include "api/api.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/route.h"
+#include "files/csv_reader.h"
+
+namespace driftway {
+namespace {
+
+using Parameters = std::map<std::string_view, std::string_view>;
+
+constexpr Seconds kBetweenComplaints{10};
+
+// Takes what comes before `separator` off the front of `text`.
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view taken = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(taken.size() + 1, text.size()));
+  return taken;
+}
+
+std::optional<Parameters> match(std::string_view pattern, std::string_view path) {
+  if (std::ranges::count(pattern, '/') != std::ranges::count(path, '/')) return std::nullopt;
+  Parameters parameters;
+  while (!pattern.empty() || !path.empty()) {
+    const std::string_view expected = take_until(pattern, '/');
+    const std::string_view found = take_until(path, '/');
+    if (expected.starts_with('{')) {
+      parameters[expected.substr(1, expected.size() - 2)] = found;
+    } else if (expected != found) {
+      return std::nullopt;
+    }
+  }
+  return parameters;
+}
+
+// No parameter has a character that needs escaping, so none is unescaped. The path's own parameters prevail.
+void add_query(std::string_view query, Parameters& parameters) {
+  while (!query.empty()) {
+    std::string_view value = take_until(query, '&');
+    const std::string_view name = take_until(value, '=');
+    parameters.emplace(name, value);
+  }
+}
+
+}  // namespace
+
+const Routes& all_routes() {
+  static const Routes routes = [] {
+    Routes all;
+    for (const auto add :
+         {add_status_routes, add_epoch_routes, add_verdict_routes, add_log_routes, add_report_routes}) {
+      add(all);
+    }
+    return all;
+  }();
+  return routes;
+}
+
+HttpResponse Api::dispatch(const HttpRequest& request) {
+  std::string_view query = request.target;
+  const std::string_view path = take_until(query, '?');
+  for (const Route& route : all_routes()) {
+    std::optional<Parameters> parameters = match(route.path, path);
+    if (!parameters) continue;
+    if (route.audience == Audience::kLocal && audience_ != Audience::kLocal) {
+      throw HttpError(HttpStatus::kNotFound, "path", "this route is served only on the node's local address");
+    }
+    const bool reads = route.method == "GET";
+    if (request.method != route.method && !(reads && request.method == "HEAD")) {
+      HttpResponse refusal =
+          response_of(HttpError(HttpStatus::kMethodNotAllowed, "method", "this route takes {}", route.method));
+      refusal.headers["Allow"] = reads ? "GET, HEAD" : route.method;
+      return refusal;
+    }
+    add_query(query, *parameters);
+    const std::shared_ptr<const NodeView> view = sources_.view();
+    return route.handle({request, sources_, caches_, audience_, *view, std::move(*parameters)});
+  }
+  throw HttpError(HttpStatus::kNotFound, "path", "there is no route {}", quoted_text(path));
+}
+
+HttpResponse Api::answer(const HttpRequest& request) {
+  try {
+    HttpResponse response = dispatch(request);
+    const auto tag = response.headers.find("ETag");
+    if (tag != response.headers.end() &&
+        (request.if_none_match == "*" || request.if_none_match.contains(tag->second))) {
+      response.status = HttpStatus::kNotModified;
+    }
+    return response;
+  } catch (const HttpError& error) {
+    return response_of(error);
+  } catch (const std::exception& error) {
+    // Clients can repeat a failing request without end, and each failure is not worth a line.
+    if (const SteadyTime now = sources_.clock.now().steady; now >= next_complaint_) {
+      next_complaint_ = now + kBetweenComplaints;
+      spdlog::error("cannot answer {}: {}", quoted_text(request.target), error.what());
+    }
+    return response_of(HttpError(HttpStatus::kInternalError, "node", "this node has a fault, which its log describes"));
+  }
+}
+
+}  // namespace driftway

@@ -1,0 +1,46 @@
+// A node's HTTP routes (docs/http.md), as a function from request to response.
+#pragma once
+
+#include "api/render_cache.h"
+#include "log/receipt.h"
+
+namespace driftway {
+
+enum class Audience : std::uint8_t {
+  kPublic,  // Only the routes that read the finalized log.
+  kLocal,   // Every route.
+};
+
+// All that the routes may touch. Any thread may use these.
+struct ApiSources {
+  std::shared_ptr<const Network> network;
+  const Archive& archive;
+  const Clock& clock;
+  std::function<std::shared_ptr<const NodeView>()> view;  // May lag behind the archive, and never leads it.
+  std::function<std::optional<Admission>(Bytes)> submit;  // Waits for the node. Empty if it is too busy.
+};
+
+// What the routes keep between requests.
+struct ApiCaches {
+  RenderCache responses;
+  std::map<Epoch, ReceiptBook> receipt_books;
+};
+
+// For one thread.
+class Api {
+ public:
+  Api(ApiSources sources, Audience audience)
+      : sources_(std::move(sources)), audience_(audience), caches_{RenderCache(sources_.clock)} {}
+
+  HttpResponse answer(const HttpRequest& request);  // Never throws.
+
+ private:
+  HttpResponse dispatch(const HttpRequest& request);
+
+  ApiSources sources_;
+  Audience audience_;
+  ApiCaches caches_;
+  SteadyTime next_complaint_;
+};
+
+}  // namespace driftway

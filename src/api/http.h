@@ -1,0 +1,58 @@
+// HTTP requests and responses as plain values, so that the routes need no socket.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+
+namespace driftway {
+
+enum class HttpStatus : std::uint16_t {
+  kOk = 200,
+  kAccepted = 202,
+  kNotModified = 304,
+  kBadRequest = 400,
+  kNotFound = 404,
+  kMethodNotAllowed = 405,
+  kTooLarge = 413,
+  kTooManyRequests = 429,
+  kHeadersTooLarge = 431,
+  kInternalError = 500,
+  kUnavailable = 503,
+};
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;
+  std::string if_none_match;
+  std::string body;
+};
+
+// The answer to HEAD has its body too. The server sends only its length.
+struct HttpResponse {
+  HttpStatus status = HttpStatus::kOk;
+  std::map<std::string, std::string> headers;
+  std::shared_ptr<const std::string> body;  // Never null. Many responses may share one.
+};
+
+// What a route throws in order to answer with an error. `field` is the part of the request that is at fault.
+class HttpError : public Error {
+ public:
+  template <typename... Arguments>
+  HttpError(HttpStatus its_status, const char* its_field, fmt::format_string<Arguments...> format,
+            Arguments&&... arguments)
+      : Error(format, std::forward<Arguments>(arguments)...), status(its_status), field(its_field) {}
+
+  HttpStatus status;
+  const char* field;
+};
+
+inline constexpr const char* kBinaryType = "application/octet-stream";
+inline constexpr const char* kJsonType = "application/json";
+
+HttpResponse response_of(const char* content_type, std::string body, HttpStatus status = HttpStatus::kOk);
+HttpResponse response_of(const HttpError& error);
+
+}  // namespace driftway

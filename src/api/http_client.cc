@@ -1,0 +1,83 @@
+#include "api/http_client.h"
+
+#include <curl/curl.h>
+
+#include <thread>
+
+#include "api/json.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kLargestDownloadBytes = 64 << 20;
+constexpr std::size_t kLongestCauseBytes = 200;
+constexpr long kConnectTimeoutS = 10;
+constexpr long kWholeTimeoutS = 600;
+constexpr long kSlowestBytesASecond = 1000;
+constexpr long kLongestSlownessS = 15;
+constexpr int kMostAttempts = 20;
+
+std::size_t append(char* bytes, std::size_t /*one*/, std::size_t size, void* destination) {
+  auto& body = *static_cast<std::string*>(destination);
+  if (body.size() + size > kLargestDownloadBytes) return 0;
+  body.append(bytes, size);
+  return size;
+}
+
+// Whatever the server says is quoted, since it goes to a terminal.
+std::string cause_of(const std::string& url, long status, const std::string& body) {
+  const Json::json_pointer where("/error/cause");
+  const Json json = Json::parse(body.substr(0, 2 * kLongestCauseBytes), nullptr, false);
+  const std::string said = json.contains(where) && json[where].is_string() ? json[where].get<std::string>() : "";
+  return fmt::format("{} answered {}{}", url, status, said.empty() ? "" : fmt::format(": {:?}", said));
+}
+
+}  // namespace
+
+const std::string& Download::required() const {
+  if (!body) throw Error("{}", cause);
+  return *body;
+}
+
+Download download(std::string_view base, std::string_view path) {
+  if (base.ends_with('/')) base.remove_suffix(1);
+  const std::string url = fmt::format("{}{}", base, path);
+  const std::unique_ptr<CURL, void (*)(CURL*)> owner(curl_easy_init(), curl_easy_cleanup);
+  CURL* curl = owner.get();
+  std::string body;
+  curl_easy_setopt(curl, CURLOPT_URL, url.c_str());
+  curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(curl, CURLOPT_NOPROXY, "localhost,127.0.0.0/8,::1");
+  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutS);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT, kWholeTimeoutS);
+  curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, kSlowestBytesASecond);
+  curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, kLongestSlownessS);
+  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append);
+  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &body);
+
+  long status = 0;
+  for (int attempt = 1;; ++attempt) {
+    body.clear();
+    const CURLcode result = curl_easy_perform(curl);
+    if (result == CURLE_WRITE_ERROR) throw Error("{} is longer than {} bytes", url, kLargestDownloadBytes);
+    if (result != CURLE_OK) throw Error("cannot get {}: {}", url, curl_easy_strerror(result));
+    curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
+    if (status != std::to_underlying(HttpStatus::kTooManyRequests) || attempt == kMostAttempts) break;
+    std::this_thread::sleep_for(Seconds{1});
+  }
+
+  Download result;
+  if (curl_header* date = nullptr; curl_easy_header(curl, "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK) {
+    if (const auto time = curl_getdate(date->value, nullptr); time >= 0) result.date = WallTime{Seconds{time}};
+  }
+  if (status == std::to_underlying(HttpStatus::kOk)) {
+    result.body = std::move(body);
+    return result;
+  }
+  result.cause = cause_of(url, status, body);
+  if (status != std::to_underlying(HttpStatus::kNotFound)) throw Error("{}", result.cause);
+  return result;
+}
+
+}  // namespace driftway

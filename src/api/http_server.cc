@@ -1,0 +1,154 @@
+#include "api/http_server.h"
+
+#include <fmt/chrono.h>
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/span_body.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <thread>
+
+#include "io/acceptor.h"
+
+namespace driftway {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr Milliseconds kLinger{1'000};
+constexpr std::size_t kDiscardBytes = 4096;
+
+struct Shared {
+  HttpServer::Handler handler;
+  HttpLimits limits;
+  std::atomic<std::uint64_t> requests = 0;
+  std::atomic<std::uint64_t> malformed = 0;
+  std::atomic<std::uint64_t> bytes_sent = 0;
+};
+
+HttpError refusal_of(ErrorCode failure, const HttpLimits& limits) {
+  if (failure == http::error::body_limit) {
+    return {HttpStatus::kTooLarge, "body", "it is longer than {} bytes", limits.body_bytes};
+  }
+  if (failure == http::error::header_limit || failure == http::error::buffer_overflow) {
+    return {HttpStatus::kHeadersTooLarge, "headers", "they are longer than {} bytes", limits.header_bytes};
+  }
+  return {HttpStatus::kBadRequest, "request", "it is not HTTP/1.1: {}", failure.message()};
+}
+
+// One connection. It lives for as long as an operation on its socket is under way.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(TcpSocket socket, Acceptor::Ticket ticket, Shared& shared)
+      : socket_(std::move(socket)),
+        ticket_(std::move(ticket)),
+        shared_(shared),
+        timeout_(socket_.get_executor()),
+        buffer_(shared.limits.header_bytes + shared.limits.body_bytes) {}
+
+  void read() {
+    parser_.emplace();
+    parser_->header_limit(shared_.limits.header_bytes);
+    parser_->body_limit(shared_.limits.body_bytes);
+    close_after(shared_.limits.request_timeout);
+    http::async_read(socket_, buffer_, *parser_,
+                     [self = shared_from_this()](ErrorCode failure, std::size_t) { self->answer(failure); });
+  }
+
+ private:
+  void close_after(Milliseconds wait) {
+    timeout_.expires_after(wait);
+    timeout_.async_wait([session = weak_from_this()](ErrorCode failure) {
+      if (const auto self = session.lock(); self && !failure) self->socket_.close(failure);
+    });
+  }
+
+  void answer(ErrorCode failure) {
+    if (failure) {
+      const bool is_about_http = failure.category() == make_error_code(http::error::bad_method).category();
+      if (!is_about_http || failure == http::error::end_of_stream) return;
+      ++shared_.malformed;
+      return write(response_of(refusal_of(failure, shared_.limits)), false);
+    }
+    ++shared_.requests;
+    auto& request = parser_->get();
+    write(shared_.handler({std::string(request.method_string()), std::string(request.target()),
+                           std::string(request[http::field::if_none_match]), std::move(request.body())}),
+          request.keep_alive());
+  }
+
+  void write(HttpResponse response, bool keep_alive) {
+    body_ = std::move(response.body);
+    reply_ = {};
+    reply_.version(std::min(parser_->get().version(), 11U));
+    reply_.result(static_cast<unsigned>(response.status));
+    reply_.keep_alive(keep_alive);
+    reply_.set(http::field::date, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
+    for (const auto& [name, value] : response.headers) reply_.set(name, value);
+    if (response.status != HttpStatus::kNotModified) {
+      reply_.content_length(body_->size());
+      if (parser_->get().method() != http::verb::head) reply_.body() = {body_->data(), body_->size()};
+    }
+    close_after(shared_.limits.response_timeout);
+    http::async_write(socket_, reply_, [self = shared_from_this(), keep_alive](ErrorCode failure, std::size_t size) {
+      self->shared_.bytes_sent += size;
+      self->body_.reset();
+      if (failure) return;
+      if (keep_alive) return self->read();
+      self->socket_.shutdown(TcpSocket::shutdown_send, failure);
+      self->close_after(kLinger);
+      self->discard();
+    });
+  }
+
+  // Closing a socket with unread bytes resets the connection, and the client might never see the response.
+  void discard() {
+    buffer_.clear();
+    socket_.async_read_some(buffer_.prepare(std::min(kDiscardBytes, buffer_.max_size())),
+                            [self = shared_from_this()](ErrorCode failure, std::size_t) {
+                              if (!failure) self->discard();
+                            });
+  }
+
+  TcpSocket socket_;
+  Acceptor::Ticket ticket_;
+  Shared& shared_;
+  asio::steady_timer timeout_;
+  boost::beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  std::shared_ptr<const std::string> body_;
+  http::response<http::span_body<const char>> reply_;
+};
+
+}  // namespace
+
+struct HttpServer::Loop {
+  Loop(const std::vector<Endpoint>& listen, Handler handler, HttpLimits limits)
+      : shared{std::move(handler), limits},
+        acceptor(context, listen, limits.connections,
+                 [this](TcpSocket socket, const Endpoint&, Acceptor::Ticket ticket) {
+                   std::make_shared<Session>(std::move(socket), std::move(ticket), shared)->read();
+                 }),
+        thread([this] { context.run(); }) {}
+
+  Shared shared;
+  asio::io_context context{1};
+  Acceptor acceptor;
+  std::jthread thread;
+};
+
+HttpServer::HttpServer(const std::vector<Endpoint>& listen, Handler handler, HttpLimits limits)
+    : loop_(std::make_unique<Loop>(listen, std::move(handler), limits)) {}
+
+HttpServer::~HttpServer() { loop_->context.stop(); }
+
+std::map<std::string, std::uint64_t> HttpServer::counters() const {
+  return {{"http_requests", loop_->shared.requests},
+          {"http_requests_malformed", loop_->shared.malformed},
+          {"http_bytes_sent", loop_->shared.bytes_sent},
+          {"http_connections_refused", loop_->acceptor.refused()}};
+}
+
+}  // namespace driftway

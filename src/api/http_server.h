@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "api/http.h"
+#include "base/address.h"
+#include "base/numbers.h"
+#include "io/connection_limits.h"
+
+namespace driftway {
+
+struct HttpLimits {
+  ConnectionLimits connections{.most = 1024, .most_per_source = 32};
+  std::uint32_t header_bytes = 8 << 10;
+  std::size_t body_bytes = 16 << 10;
+  Milliseconds request_timeout{15'000};  // From the last response until the next request is whole.
+  Milliseconds response_timeout{120'000};
+};
+
+// Serves HTTP/1.1 on a thread of its own, from construction to destruction.
+class HttpServer {
+ public:
+  using Handler = std::function<HttpResponse(const HttpRequest&)>;  // Called on that thread. Must not throw.
+
+  // Throws Error if it cannot listen.
+  HttpServer(const std::vector<Endpoint>& listen, Handler handler, HttpLimits limits = {});
+  ~HttpServer();
+
+  std::map<std::string, std::uint64_t> counters() const;  // Since the start. For any thread.
+
+ private:
+  struct Loop;
+  std::unique_ptr<Loop> loop_;
+};
+
+}  // namespace driftway

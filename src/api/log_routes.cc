@@ -1,0 +1,50 @@
+// The evidence behind a verdict, in the canonical encoding.
+#include "api/log_tables.h"
+#include "api/route.h"
+#include "log/replay.h"
+
+namespace driftway {
+namespace {
+
+HttpResponse genesis(const Call& call) {
+  return call.brief(
+      call.caches.responses.get("genesis", false, [&] { return binary_response(encode(call.genesis())); }));
+}
+
+HttpResponse handovers(const Call& call) {
+  const Genesis& genesis = call.genesis();
+  const Epoch first = genesis.term_start({call.number("from")});
+  const Epoch unsealed = call.view.stage == Stage::kSealed ? call.view.epoch + 1 : call.view.epoch;
+  const Epoch current = genesis.term_start(unsealed);
+  if (first >= current) return call.brief(binary_response(encode(std::vector<Handover>{})));
+
+  const std::uint32_t terms_behind = (current.value - first.value) / genesis.term_epochs;
+  const Epoch last = first + std::min(terms_behind, kHandoversAPage) * genesis.term_epochs;
+  const bool more = terms_behind > kHandoversAPage;
+  const bool rationed = call.audience == Audience::kPublic && terms_behind > 1;
+  HttpResponse response =
+      call.caches.responses.get(fmt::format("handovers {} {}", first.value, last.value), rationed, [&] {
+        const std::vector<Handover> page = load_handovers(genesis, call.sources.archive, first, last);
+        if (first + page.size() * genesis.term_epochs != last) call.missing(first, "handovers from the term");
+        return binary_response(encode(page));
+      });
+  if (!more) return call.brief(std::move(response));
+  response.headers["Link"] = fmt::format("</v1/handovers?from={}>; rel=\"next\"", last.value);
+  return Call::lasting(std::move(response));
+}
+
+}  // namespace
+
+void add_log_routes(Routes& routes) {
+  routes.push_back({"GET", "/v1/genesis", Audience::kPublic, genesis});
+  routes.push_back({"GET", "/v1/handovers", Audience::kPublic, handovers});
+  for (const ServedTable& served : kServedTables) {
+    const auto handle = [served](const Call& call) {
+      return call.sealed_resource(
+          served.name, [&](Epoch epoch) { return binary_response(call.stored(served.table, epoch, served.name)); });
+    };
+    routes.push_back({"GET", fmt::format("/v1/epochs/{{epoch}}/{}", served.name), Audience::kPublic, handle});
+  }
+}
+
+}  // namespace driftway

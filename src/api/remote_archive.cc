@@ -1,0 +1,44 @@
+#include "api/remote_archive.h"
+
+#include "api/http_client.h"
+#include "api/log_tables.h"
+
+namespace driftway {
+namespace {
+
+template <typename Value>
+Value decoded(const std::string& body, std::string_view url, std::string_view what) {
+  try {
+    return decode<Value>(bytes_of(body));
+  } catch (const Invalid& cause) {
+    throw Error("{} sent a malformed {}: {}", url, what, cause.what());
+  }
+}
+
+}  // namespace
+
+void RemoteArchive::fetch_handovers(Epoch from) const {
+  const Download page = download(url_, fmt::format("/v1/handovers?from={}", from.value));
+  page_.values.clear();
+  for (const Handover& handover : decoded<std::vector<Handover>>(page.required(), url_, "page of handovers")) {
+    from = from + term_epochs_;
+    page_.values[{Table::kSeal, from - 1}] = encode(handover.seal);
+    page_.values[{Table::kCommittee, from}] = encode(handover.successor);
+  }
+}
+
+std::optional<Bytes> RemoteArchive::get(const Key& key) const {
+  if (key.table == Table::kCommittee && key.epoch.value >= term_epochs_ && !page_.values.contains(key)) {
+    fetch_handovers(key.epoch - term_epochs_);
+  }
+  const auto* served = std::ranges::find(kServedTables, key.table, &ServedTable::table);
+  if (served == kServedTables.end() || page_.values.contains(key)) return page_.get(key);
+  const auto body = download(url_, fmt::format("/v1/epochs/{}/{}", key.epoch.value, served->name)).body;
+  return body ? std::optional(Bytes(body->begin(), body->end())) : std::nullopt;
+}
+
+Epoch RemoteArchive::last_complete() const {
+  return decoded<Seal>(download(url_, "/v1/epochs/latest/seal").required(), url_, "seal").statement.epoch;
+}
+
+}  // namespace driftway

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "io/memory_archive.h"
+
+namespace driftway {
+
+// Another node's sealed epochs, over HTTP. Nothing that it returns has been checked. For one thread.
+class RemoteArchive final : public Archive {
+ public:
+  RemoteArchive(std::string url, std::uint32_t term_epochs) : url_(std::move(url)), term_epochs_(term_epochs) {}
+
+  std::optional<Bytes> get(const Key& key) const override;
+  Epoch last_complete() const;  // Throws Error if it has none.
+
+ private:
+  void fetch_handovers(Epoch from) const;
+
+  std::string url_;
+  std::uint32_t term_epochs_;
+  mutable MemoryArchive page_;  // Of handovers: the last one fetched.
+};
+
+}  // namespace driftway

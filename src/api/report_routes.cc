@@ -1,0 +1,89 @@
+// Submitting a report, and asking what became of it. `saved` and `refused` come only from a sealed block in the store.
+#include "api/json.h"
+#include "api/route.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kMostReceiptBooks = 3;
+
+struct Enquiry {
+  Epoch epoch;
+  RelayIndex relay;
+  Digest hash;
+
+  HttpResponse answer(std::string_view state, Json receipt, HttpStatus status) const {
+    return json_response(
+        {{"state", state}, {"epoch", epoch}, {"relay", relay}, {"hash", hash}, {"receipt", std::move(receipt)}},
+        status);
+  }
+  HttpResponse pending() const { return answer("pending", nullptr, HttpStatus::kAccepted); }
+};
+
+const ReceiptBook* receipt_book(const Call& call, Epoch epoch) {
+  auto& books = call.caches.receipt_books;
+  if (const auto found = books.find(epoch); found != books.end()) return &found->second;
+  std::optional<ReceiptBook> opened = ReceiptBook::open(call.sources.archive, epoch);
+  if (!opened) return nullptr;
+  if (books.size() == kMostReceiptBooks) books.erase(books.begin());
+  return &books.emplace(epoch, std::move(*opened)).first->second;
+}
+
+HttpResponse fate(const ReceiptBook& book, const Enquiry& report) {
+  try {
+    const Receipt receipt = book.receipt(report.relay);
+    return report.answer(receipt.fate_of(report.hash) == Fate::kSaved ? "saved" : "refused", to_hex(encode(receipt)),
+                         HttpStatus::kOk);
+  } catch (const Invalid& cause) {
+    throw HttpError(HttpStatus::kBadRequest, "relay", "{}", cause.what());
+  }
+}
+
+HttpResponse submit(const Call& call) {
+  const ByteView bytes = bytes_of(call.request.body);
+  Enquiry report{.hash = part_hash(bytes)};
+  try {
+    const auto sent = body_of<Report>(bytes);
+    report.epoch = sent.epoch;
+    report.relay = sent.relay;
+  } catch (const Invalid& cause) {
+    throw HttpError(HttpStatus::kBadRequest, "body", "it is not an encoded, signed report: {}", cause.what());
+  }
+
+  const std::optional<Admission> admission = call.sources.submit({bytes.begin(), bytes.end()});
+  if (!admission) throw HttpError(HttpStatus::kUnavailable, "node", "this node is too busy: send the report again");
+  switch (admission->kind) {
+    case Admission::Kind::kPending:
+      return report.pending();
+    case Admission::Kind::kNotYet:
+      throw HttpError(HttpStatus::kUnavailable, "epoch", "this node has not reached epoch {}", report.epoch.value);
+    case Admission::Kind::kInvalid:
+      throw HttpError(HttpStatus::kBadRequest, "body", "{}", admission->cause);
+    case Admission::Kind::kSealed:
+      break;
+  }
+  const ReceiptBook* book = receipt_book(call, report.epoch);
+  if (book == nullptr) call.missing(report.epoch, "block");
+  return fate(*book, report);
+}
+
+HttpResponse ask(const Call& call) {
+  Enquiry report{call.epoch(), {call.number("relay")}};
+  try {
+    report.hash = from_hex<Digest>(call.text("hash"));
+  } catch (const Invalid& cause) {
+    throw HttpError(HttpStatus::kBadRequest, "hash", "{}", cause.what());
+  }
+  if (const ReceiptBook* book = receipt_book(call, report.epoch)) return fate(*book, report);
+  if (report.epoch != call.view.epoch) call.missing(report.epoch, "block");
+  return report.pending();
+}
+
+}  // namespace
+
+void add_report_routes(Routes& routes) {
+  routes.push_back({"POST", "/v1/reports", Audience::kLocal, submit});
+  routes.push_back({"GET", "/v1/epochs/{epoch}/reports/{relay}", Audience::kLocal, ask});
+}
+
+}  // namespace driftway

@@ -1,0 +1,81 @@
+#include "api/route.h"
+
+#include <charconv>
+
+#include "files/csv_reader.h"
+
+namespace driftway {
+namespace {
+
+constexpr Seconds kLongestBriefLife{30};
+constexpr int kBriefLivesAnEpoch = 120;
+
+}  // namespace
+
+std::string_view Call::text(const char* name) const {
+  const auto found = parameters.find(name);
+  if (found == parameters.end()) throw HttpError(HttpStatus::kBadRequest, name, "it is required");
+  return found->second;
+}
+
+std::uint32_t Call::number(const char* name) const {
+  const std::string_view digits = text(name);
+  std::uint32_t value = 0;
+  const auto parsed = std::from_chars(digits.begin(), digits.end(), value);
+  if (parsed.ec != std::errc{} || parsed.ptr != digits.end()) {
+    throw HttpError(HttpStatus::kBadRequest, name, "{} is not a whole number from 0 to {}", quoted_text(digits),
+                    UINT32_MAX);
+  }
+  return value;
+}
+
+Epoch Call::epoch() const {
+  if (!wants_latest()) return {number("epoch")};
+  if (!view.caught_up) {
+    throw HttpError(HttpStatus::kUnavailable, "epoch", "this node has not yet caught up with its peers");
+  }
+  if (!view.last_complete) throw HttpError(HttpStatus::kNotFound, "epoch", "no epoch is complete yet");
+  return *view.last_complete;
+}
+
+void Call::missing(Epoch epoch, std::string_view what) const {
+  if (epoch >= view.epoch)
+    throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is not final here yet", epoch.value);
+  throw HttpError(HttpStatus::kNotFound, "epoch", "this node does not keep the {} of epoch {}", what, epoch.value);
+}
+
+Bytes Call::stored(Table table, Epoch epoch, std::string_view what) const {
+  std::optional<Bytes> bytes = sources.archive.get({table, epoch});
+  if (!bytes) missing(epoch, what);
+  return std::move(*bytes);
+}
+
+HttpResponse Call::sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const {
+  const Epoch asked = epoch();
+  const std::string path = fmt::format("/v1/epochs/{}/{}", asked.value, name);
+  const bool rationed = audience == Audience::kPublic && view.last_complete && asked < *view.last_complete;
+  HttpResponse response = caches.responses.get(path, rationed, [&] {
+    const Statement statement = decode<Seal>(stored(Table::kSeal, asked, name)).statement;
+    HttpResponse rendered = render(asked);
+    rendered.headers["Content-Location"] = path;
+    rendered.headers["Driftway-Epoch"] = std::to_string(asked.value);
+    rendered.headers["Driftway-Closed-At-Ms"] = std::to_string(statement.closed_at.time_since_epoch().count());
+    return rendered;
+  });
+  return wants_latest() ? brief(std::move(response)) : lasting(std::move(response));
+}
+
+HttpResponse Call::lasting(HttpResponse response) {
+  response.headers["Cache-Control"] = "public, max-age=31536000, immutable";
+  return response;
+}
+
+HttpResponse Call::brief(HttpResponse response) const {
+  const Seconds life = std::clamp(genesis().epoch_length / kBriefLivesAnEpoch, Seconds{1}, kLongestBriefLife);
+  response.headers["Cache-Control"] = fmt::format("public, max-age={}", life.count());
+  return response;
+}
+
+HttpResponse binary_response(ByteView bytes) { return response_of(kBinaryType, std::string(text_of(bytes))); }
+
+}  // namespace driftway

@@ -1,0 +1,56 @@
+// What a group of routes is written with. To add a group, declare it below and name it in all_routes.
+#pragma once
+
+#include <vector>
+
+#include "api/api.h"
+
+namespace driftway {
+
+// One request on its way through a route. What parses a parameter throws HttpError, naming it.
+struct Call {
+  const HttpRequest& request;
+  const ApiSources& sources;
+  ApiCaches& caches;
+  Audience audience;
+  const NodeView& view;
+  std::map<std::string_view, std::string_view> parameters;  // From the path and the query.
+
+  const Genesis& genesis() const { return sources.network->genesis; }
+  std::string_view text(const char* name) const;
+  std::uint32_t number(const char* name) const;
+
+  bool wants_latest() const { return text("epoch") == "latest"; }
+  Epoch epoch() const;  // The parameter `epoch`: a number, or the last complete epoch.
+
+  // Why the archive lacks something of an epoch: it is too early, or this node does not keep it.
+  [[noreturn]] void missing(Epoch epoch, std::string_view what) const;
+  Bytes stored(Table table, Epoch epoch, std::string_view what) const;
+
+  // Answers with something that is fixed once the request's epoch is sealed, rendering it only if it is not cached.
+  HttpResponse sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const;
+
+  // These set Cache-Control.
+  static HttpResponse lasting(HttpResponse response);
+  HttpResponse brief(HttpResponse response) const;
+};
+
+struct Route {
+  std::string_view method;
+  std::string path;  // With parameters in braces, as in docs/openapi.yaml.
+  Audience audience;
+  std::function<HttpResponse(const Call&)> handle;
+};
+using Routes = std::vector<Route>;
+
+const Routes& all_routes();
+
+void add_status_routes(Routes& routes);
+void add_epoch_routes(Routes& routes);
+void add_verdict_routes(Routes& routes);
+void add_log_routes(Routes& routes);
+void add_report_routes(Routes& routes);
+
+HttpResponse binary_response(ByteView bytes);
+
+}  // namespace driftway

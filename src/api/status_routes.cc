@@ -1,0 +1,78 @@
+// How this node is doing.
+#include "api/json.h"
+#include "api/route.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::array kStageNames{"open", "closed", "decided", "sealed"};
+
+std::optional<Milliseconds> verdict_age(const Call& call) {
+  if (!call.view.last_complete) return std::nullopt;
+  const auto seal = call.sources.archive.load<Seal>(Table::kSeal, *call.view.last_complete);
+  return seal ? std::optional(call.sources.clock.now().wall - seal->statement.closed_at) : std::nullopt;
+}
+
+HttpResponse status(const Call& call) {
+  const NodeView& view = call.view;
+  const std::optional<Milliseconds> age = verdict_age(call);
+  return json_response({
+      {"network", call.sources.network->id},
+      {"name", call.genesis().name},
+      {"time_ms", unix_ms(call.sources.clock.now().wall)},
+      {"epoch", view.epoch},
+      {"stage", kStageNames.at(static_cast<std::size_t>(view.stage))},
+      {"view", view.view},
+      {"closes_at_ms", unix_ms(view.closes_at)},
+      {"caught_up", view.caught_up},
+      {"newest_heard", view.newest_heard},
+      {"last_complete", or_null(view.last_complete)},
+      {"verdict_age_ms", age ? Json(age->count()) : Json()},
+      {"seats", view.seats},
+      {"leader", view.leader},
+      {"is_leader", std::ranges::count(view.seats, view.leader) != 0},
+      {"voting", view.voting},
+      {"abstains_because", view.abstains_because},
+      {"rules", view.rules},
+      {"upgrade", view.upgrade ? Json{{"rules", view.upgrade->version}, {"starts", view.upgrade->starts}} : Json()},
+      {"roster_size", view.roster_size},
+      {"enrolled_relays", view.enrolled_relays},
+      {"reports_held", view.reports_held},
+      {"peers", view.peers},
+      {"counters", view.counters},
+  });
+}
+
+HttpResponse metrics(const Call& call) {
+  const NodeView& view = call.view;
+  std::string text;
+  const auto gauge = [&](std::string_view name, std::string_view help, auto value) {
+    text += fmt::format("# HELP driftway_{0} {1}\n# TYPE driftway_{0} gauge\ndriftway_{0} {2}\n", name, help, value);
+  };
+  gauge("epoch", "The epoch that the node is working on.", view.epoch.value);
+  gauge("newest_heard_epoch", "The newest epoch that a peer claims.", view.newest_heard.value);
+  gauge("view", "How many leaders' turns have passed in this epoch.", view.view.value);
+  gauge("caught_up", "1 once the node is level with its peers.", int{view.caught_up});
+  gauge("voting", "1 if the node votes with its seats.", int{view.voting});
+  gauge("seats", "Committee seats that the node's relays hold.", view.seats.size());
+  gauge("peers", "Links to other nodes.", view.peers);
+  gauge("roster_relays", "Relays in the roster.", view.roster_size);
+  gauge("enrolled_relays", "Relays of this node that are in the roster.", view.enrolled_relays);
+  gauge("reports_held", "Reports held for this epoch.", view.reports_held);
+  if (const std::optional<Milliseconds> age = verdict_age(call)) {
+    gauge("verdict_age_seconds", "Since the last complete epoch closed.", std::chrono::floor<Seconds>(*age).count());
+  }
+  for (const auto& [name, value] : view.counters) {
+    text += fmt::format("# TYPE driftway_{0}_total counter\ndriftway_{0}_total {1}\n", name, value);
+  }
+  return response_of("text/plain; version=0.0.4; charset=utf-8", std::move(text));
+}
+
+}  // namespace
+
+void add_status_routes(Routes& routes) {
+  routes.push_back({"GET", "/v1/status", Audience::kLocal, status});
+  routes.push_back({"GET", "/metrics", Audience::kLocal, metrics});
+}
+
+}  // namespace driftway

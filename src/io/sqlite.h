@@ -1,0 +1,46 @@
+// The little of SQLite that the store needs, with its failures put in an operator's words.
+#pragma once
+
+#include <sqlite3.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace driftway::sqlite {
+
+// For one thread at a time. Every method throws Damaged or Error, naming the file.
+class Connection {
+ public:
+  Connection(std::filesystem::path file, int open_flags);
+
+  void execute(const char* script);
+  std::string ask(const char* query);  // The first column of the first row.
+  void check(int result) const;
+  [[noreturn]] void damaged(std::string_view cause) const;
+  sqlite3* handle() const { return handle_.get(); }
+
+ private:
+  std::filesystem::path file_;
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_{nullptr, sqlite3_close};
+};
+
+// One run of a statement. What is bound must outlive it, and a column's bytes last until the next row.
+class Query {
+ public:
+  Query(Connection& connection, const char* text);
+
+  Query& bind(std::int64_t number);
+  Query& bind(ByteView bytes);
+  bool next_row();
+  std::int64_t number(int column) const;
+  ByteView bytes(int column) const;
+
+ private:
+  Connection& connection_;
+  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_{nullptr, sqlite3_finalize};
+  int bound_ = 0;
+};
+
+}  // namespace driftway::sqlite

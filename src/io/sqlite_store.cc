@@ -1,0 +1,229 @@
+// SQLite keeps a write-ahead log and syncs it at each commit, and shows readers a commit only after that sync.
+#include "io/sqlite_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <mutex>
+
+#include "io/sqlite.h"
+#include "io/stored_value.h"
+
+namespace driftway {
+namespace {
+
+namespace fs = std::filesystem;
+using sqlite::Connection;
+using sqlite::Query;
+
+constexpr std::string_view kFormat = "1";
+constexpr std::string_view kApplicationId = "1146243412";  // "DRIT"
+constexpr const char* kFile = "log.sqlite";
+constexpr std::array kFiles{kFile, "log.sqlite-wal", "log.sqlite-shm"};
+
+void expect(bool succeeded, std::string_view action, const fs::path& path) {
+  if (!succeeded) throw Error("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno));
+}
+
+class Folder {
+ public:
+  explicit Folder(fs::path path)
+      : path_(std::move(path)), descriptor_(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+    expect(descriptor_ >= 0, "open the folder", path_);
+  }
+  Folder(const Folder&) = delete;
+  ~Folder() { close(descriptor_); }
+
+  // Held until this object or the process ends.
+  void lock() const {
+    const bool locked = flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
+    if (!locked && errno == EWOULDBLOCK) throw Error("another node is using {}", path_.string());
+    expect(locked, "lock", path_);
+  }
+  void sync() const { expect(fsync(descriptor_) == 0, "sync", path_); }
+
+ private:
+  fs::path path_;
+  int descriptor_;
+};
+
+void make_synced_folder(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  const fs::path parent = fs::absolute(folder).parent_path();
+  make_synced_folder(parent);
+  std::error_code failure;
+  fs::create_directory(folder, failure);
+  if (failure) throw Error("cannot make the folder {}: {}", folder.string(), failure.message());
+  Folder(parent).sync();
+}
+
+std::unique_ptr<Connection> connect(const fs::path& folder, int flags) {
+  const fs::path file = folder / kFile;
+  if (!store_exists(folder)) throw Error("{} holds no store", folder.string());
+  if (!fs::exists(file) || fs::is_empty(file)) {
+    throw Damaged("{} is missing or empty. Start the node once with --recover", file.string());
+  }
+  auto connection = std::make_unique<Connection>(file, flags);
+  if (connection->ask("PRAGMA application_id") != kApplicationId) connection->damaged("it is not a node's store");
+  if (const std::string format = connection->ask("PRAGMA user_version"); format != kFormat) {
+    throw Error("{} has format {}, and this program reads format {}", file.string(), format, kFormat);
+  }
+  connection->execute("PRAGMA cache_size = -256");  // KiB. Values are read whole and once; the kernel caches them.
+  return connection;
+}
+
+Query& bind_key(Query& query, const Key& key) {
+  return query.bind(static_cast<std::int64_t>(key.table)).bind(key.epoch.value).bind(key.slot);
+}
+
+Bytes checked_value(const Connection& connection, const Key& key, ByteView stored) {
+  try {
+    return unpack_value(key, stored);
+  } catch (const Invalid& cause) {
+    connection.damaged(
+        fmt::format("table {}, epoch {}: {}", static_cast<int>(key.table), key.epoch.value, cause.what()));
+  }
+}
+
+void write_all(Connection& connection, std::span<const Write> writes) {
+  connection.execute("BEGIN IMMEDIATE");
+  for (const auto& [key, value] : writes) {
+    if (value) {
+      const Bytes stored = pack_value(key, *value);
+      Query put(connection, "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)");
+      bind_key(put, key).bind(stored).next_row();
+    } else {
+      Query erase(connection, "DELETE FROM entries WHERE kind = ? AND epoch = ? AND slot = ?");
+      bind_key(erase, key).next_row();
+    }
+  }
+  connection.execute("COMMIT");
+}
+
+// Keeps as many connections as threads have read at once.
+class SqliteArchive final : public Archive {
+ public:
+  explicit SqliteArchive(fs::path folder) : folder_(std::move(folder)) { idle_.push_back(borrow()); }
+
+  std::optional<Bytes> get(const Key& key) const override {
+    std::unique_ptr<Connection> connection = borrow();
+    std::optional<Bytes> value;
+    if (Query find(*connection, "SELECT value FROM entries WHERE kind = ? AND epoch = ? AND slot = ?");
+        bind_key(find, key).next_row()) {
+      value = checked_value(*connection, key, find.bytes(0));
+    }
+    const std::lock_guard lock(mutex_);
+    idle_.push_back(std::move(connection));
+    return value;
+  }
+
+ private:
+  std::unique_ptr<Connection> borrow() const {
+    const std::lock_guard lock(mutex_);
+    if (idle_.empty()) return connect(folder_, SQLITE_OPEN_READONLY);
+    std::unique_ptr<Connection> connection = std::move(idle_.back());
+    idle_.pop_back();
+    return connection;
+  }
+
+  fs::path folder_;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::unique_ptr<Connection>> idle_;
+};
+
+class SqliteStore final : public Store {
+ public:
+  explicit SqliteStore(const fs::path& folder) : folder_(folder) {
+    folder_.lock();
+    writer_ = connect(folder, SQLITE_OPEN_READWRITE);
+    writer_->execute(
+        "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 8388608;"
+        "PRAGMA secure_delete = OFF");
+    // With the log's files left in place, a copy of the folder can be read even where nothing can be written.
+    int keep = 1;
+    writer_->check(sqlite3_file_control(writer_->handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &keep));
+    // A process that died before its sync returned may have left a commit that is only in the kernel's memory.
+    // This writes and syncs it anew, before anything is done on the strength of it.
+    if (writer_->ask("PRAGMA wal_checkpoint(TRUNCATE)") != "0") {
+      throw Error("another program is holding {} open", (folder / kFile).string());
+    }
+    folder_.sync();
+    readers_.emplace(folder);
+  }
+
+  std::optional<Bytes> get(const Key& key) const override { return readers_->get(key); }
+
+  void commit(std::span<const Write> writes) override {
+    if (std::exchange(failed_, true)) throw Error("the store takes no more writes after one has failed");
+    write_all(*writer_, writes);
+    failed_ = false;
+  }
+
+ private:
+  Folder folder_;
+  std::unique_ptr<Connection> writer_;
+  std::optional<SqliteArchive> readers_;
+  bool failed_ = false;
+};
+
+}  // namespace
+
+bool store_exists(const fs::path& folder) {
+  // SQLite would apply a lost store's write-ahead log to a new one.
+  return std::ranges::any_of(kFiles, [&](const char* name) { return fs::exists(folder / name); });
+}
+
+void create_store(const fs::path& folder, std::span<const Write> first) {
+  make_synced_folder(folder);
+  const Folder held(folder);
+  held.lock();
+  if (store_exists(folder)) throw Error("{} already holds a store", folder.string());
+
+  const fs::path draft = folder / "draft.sqlite";
+  fs::remove(draft);
+  {
+    Connection connection(draft, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
+    connection.execute(fmt::format("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = FULL;"
+                                   "PRAGMA application_id = {}; PRAGMA user_version = {};"
+                                   "CREATE TABLE entries (kind INTEGER, epoch INTEGER, slot INTEGER, value BLOB,"
+                                   "                      PRIMARY KEY (kind, epoch, slot))",
+                                   kApplicationId, kFormat)
+                           .c_str());
+    write_all(connection, first);
+  }
+  fs::rename(draft, folder / kFile);
+  held.sync();
+}
+
+std::unique_ptr<Store> open_store(const fs::path& folder) { return std::make_unique<SqliteStore>(folder); }
+
+std::unique_ptr<Archive> open_archive(const fs::path& folder) { return std::make_unique<SqliteArchive>(folder); }
+
+void check_store(const fs::path& folder) {
+  const std::unique_ptr<Connection> connection = connect(folder, SQLITE_OPEN_READONLY);
+  if (connection->ask("PRAGMA integrity_check(1)") != "ok") connection->damaged("its pages are inconsistent");
+  for (Query all(*connection, "SELECT kind, epoch, slot, value FROM entries"); all.next_row();) {
+    const Key key{static_cast<Table>(all.number(0)),
+                  {static_cast<std::uint32_t>(all.number(1))},
+                  static_cast<std::uint32_t>(all.number(2))};
+    checked_value(*connection, key, all.bytes(3));
+  }
+}
+
+fs::path set_store_aside(const fs::path& folder) {
+  const Folder held(folder);
+  held.lock();
+  fs::path aside;
+  for (int number = 1; aside.empty() || fs::exists(aside); ++number) aside = folder / fmt::format("damaged-{}", number);
+  make_synced_folder(aside);
+  // The main file goes first: without it, what an interruption leaves can never pass for a store.
+  for (const char* name : kFiles) {
+    if (fs::exists(folder / name)) fs::rename(folder / name, aside / name);
+  }
+  Folder(aside).sync();
+  held.sync();
+  return aside;
+}
+
+}  // namespace driftway

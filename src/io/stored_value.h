@@ -1,0 +1,13 @@
+// A value as it lies on the disk: a checksum, a byte that says whether it is compressed, and the rest.
+//
+// The checksum covers the key too, so a value that turns up under another key counts as damaged.
+#pragma once
+
+#include "log/archive.h"
+
+namespace driftway {
+
+Bytes pack_value(const Key& key, ByteView value);
+Bytes unpack_value(const Key& key, ByteView stored);  // Throws Invalid.
+
+}  // namespace driftway

@@ -1,0 +1,54 @@
+#include "node/data_folder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/random.h"
+#include "io/memory_archive.h"
+#include "io/sqlite_store.h"
+
+namespace driftway {
+namespace {
+
+void set_aside_if_damaged(const std::filesystem::path& folder) {
+  try {
+    spdlog::info("checking every value in {}", folder.string());
+    check_store(folder);
+    if (!open_archive(folder)->get({Table::kHead})) throw Damaged("the store has no head");
+  } catch (const Damaged&) {
+    spdlog::warn("the store is damaged, and is now in {}", set_store_aside(folder).string());
+  }
+}
+
+}  // namespace
+
+void check_network_of(const Archive& archive, const std::filesystem::path& folder, const Network& network) {
+  const std::optional<Head> head = archive.load<Head>(Table::kHead);
+  if (!head) throw Damaged("the store in {} has no head. Start the node once with --recover", folder.string());
+  if (head->network != network.id) {
+    throw Error("{} holds the log of network {}, but the genesis file is that of {}", folder.string(),
+                to_hex(head->network), to_hex(network.id));
+  }
+}
+
+std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
+                                        std::optional<Origin> origin) {
+  if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder);
+  const bool existed = store_exists(folder);
+  if (!existed && !origin) {
+    throw Error(
+        "{} holds no store. If this node's keys have never been in a running node, start it once with --new. "
+        "If they have, or you are not sure, use --recover: the node then catches up before it votes again",
+        folder.string());
+  }
+  if (existed && origin == Origin::kNew) {
+    throw Error("{} already holds a store: start the node without --new", folder.string());
+  }
+  if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy()));
+
+  std::unique_ptr<Store> store = open_store(folder);
+  check_network_of(*store, folder, network);
+  if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
+  return store;
+}
+
+}  // namespace driftway

@@ -1,0 +1,173 @@
+#include "node/driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "base/random.h"
+#include "files/claim_csv.h"
+#include "node/node_files.h"
+
+namespace driftway {
+namespace {
+
+constexpr Milliseconds kLongestViewLag{100};
+constexpr Milliseconds kDirectoryPoll{1'000};  // Also how often an idle node refreshes its counters.
+constexpr Seconds kLongestSubmissionWait{5};
+constexpr std::size_t kMostWaitingSubmissions = 16;
+
+NodeSettings settings_of(const NodeConfig& config) {
+  NodeSettings settings{.seeds = config.seeds,
+                        .families = config.families(),
+                        .archive = config.archive,
+                        .recent_epochs = config.recent_epochs};
+  std::set<PublicKey> keys;
+  for (const RelayConfig& relay : config.relays) {
+    const SecretKey key = read_key_file(relay.key_file);
+    if (!keys.insert(key.public_key()).second) throw Error("two relays have the key in {}", relay.key_file.string());
+    if (const auto problem = claim_problem(relay.description.claim)) {
+      spdlog::warn("relay {:?} cannot be verified: {}", relay.description.id, *problem);
+    }
+    settings.relays.push_back({key, relay.description, relay.leaving});
+  }
+  return settings;
+}
+
+}  // namespace
+
+Driver::Driver(const NodeConfig& config, Environment& environment)
+    : environment_(environment), directory_(config.directory) {
+  NodeSettings settings = settings_of(config);
+  std::vector<ProbeHost> hosts;
+  hosts.reserve(config.relays.size());
+  for (std::size_t index = 0; index < config.relays.size(); ++index) {
+    hosts.push_back({settings.relays[index].key, config.relays[index].probe_endpoints()});
+  }
+  probes_.emplace(
+      std::move(hosts), environment.datagrams, [this](ProbeResults results) { post(std::move(results)); },
+      Pacing{.machine_questions_per_second = config.probes_per_second});
+  protocol_ = environment.protocol(
+      {environment.network, std::move(settings), directory_.directory(), *environment.store, system_entropy()});
+  view_ = std::make_shared<const NodeView>(protocol_->view());
+
+  add_counters([this] { return counters_; });
+  add_counters([this] { return probes_->counters(); });
+  add_counters([this] { return environment_.links->counters(); });
+  for (std::uint32_t worker = 0; worker < config.worker_threads; ++worker) {
+    workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+  }
+}
+
+Driver::~Driver() { environment_.links->stop(); }
+
+void Driver::add_counters(std::function<std::map<std::string, std::uint64_t>()> source) {
+  counter_sources_.push_back(std::move(source));
+}
+
+void Driver::run(const std::stop_token& stop) {
+  environment_.links->start(*this);
+  step(Tick{});
+  for (SteadyTime poll_at; !stop.stop_requested();) {
+    // At most one tick between two events, so that neither kind can starve the other.
+    if (std::optional<Task> task = inbox_.receive(stop, std::min({wake_at_, poll_at, view_due_at_}))) (*task)();
+    const SteadyTime now = environment_.clock->now().steady;
+    if (now >= wake_at_) step(Tick{});
+    if (now >= poll_at) {
+      poll_at = now + kDirectoryPoll;
+      check_directory();
+    }
+    if (now >= view_due_at_) publish_view();
+  }
+}
+
+std::optional<Admission> Driver::step(Event event) {
+  const Now now = environment_.clock->now();
+  Effects effects = protocol_->step(now, std::move(event));
+  ++counters_["steps"];
+  view_due_at_ = std::min(view_due_at_, now.steady + kLongestViewLag);
+  if (!effects.writes.empty()) {
+    environment_.store->commit(effects.writes);
+    ++counters_["store_commits"];
+    publish_view();
+  }
+
+  Links& links = *environment_.links;
+  for (Send& send : effects.sends) links.send(send.link, std::move(send.message));
+  for (const LinkId link : effects.closes) links.close(link);
+  for (const Endpoint& remote : effects.dials) links.dial(remote);
+  for (Job& job : effects.jobs) jobs_.send(std::move(job));
+  if (effects.probe_plan) probes_->start(std::move(*effects.probe_plan));
+  for (const std::string& notice : effects.notices) spdlog::info("{}", notice);
+  for (const std::string& warning : effects.warnings) spdlog::warn("{}", warning);
+  wake_at_ = std::min(effects.wake_at, now.steady + std::chrono::days{1});  // Nanoseconds must be able to hold it.
+  return std::move(effects.admission);
+}
+
+void Driver::work(const std::stop_token& stop) {
+  while (std::optional<Job> job = jobs_.receive(stop)) {
+    try {
+      post((*job)());
+    } catch (...) {
+      inbox_.send([failure = std::current_exception()] { std::rethrow_exception(failure); });
+    }
+  }
+}
+
+void Driver::check_directory() {
+  try {
+    if (!directory_.poll()) return;
+  } catch (const Error& error) {
+    ++counters_["directory_errors"];
+    return spdlog::warn("keeping the last good directory: {}", error.what());
+  }
+  spdlog::info("the directory now lists {} relays", directory_.directory()->by_id.size());
+  step(DirectoryChanged{directory_.directory()});
+}
+
+void Driver::publish_view() {
+  auto view = std::make_shared<NodeView>(protocol_->view());
+  for (const auto& source : counter_sources_) {
+    for (const auto& [name, value] : source()) view->counters[name] += value;
+  }
+  view_due_at_ = environment_.clock->now().steady + kDirectoryPoll;
+  const std::lock_guard lock(view_mutex_);
+  view_ = std::move(view);
+}
+
+std::shared_ptr<const NodeView> Driver::view() const {
+  const std::lock_guard lock(view_mutex_);
+  return view_;
+}
+
+std::optional<Admission> Driver::submit(Bytes report) {
+  if (waiting_submissions_ >= kMostWaitingSubmissions) return std::nullopt;
+  ++waiting_submissions_;
+  const auto answer = std::make_shared<std::promise<std::optional<Admission>>>();
+  auto answered = answer->get_future();
+  inbox_.send([this, answer, report = std::move(report)]() mutable {
+    --waiting_submissions_;
+    answer->set_value(step(Submitted{std::move(report)}));
+  });
+  return answered.wait_for(kLongestSubmissionWait) == std::future_status::ready ? answered.get() : std::nullopt;
+}
+
+void Driver::post(Event event) {
+  inbox_.send([this, event = std::move(event)]() mutable { step(std::move(event)); });
+}
+
+void Driver::opened(LinkId link, const Endpoint& remote, bool dialled) {
+  post(LinkOpened{link, dialled ? std::optional(remote) : std::nullopt});
+}
+
+void Driver::dial_failed(const Endpoint& remote) { post(DialFailed{remote}); }
+
+void Driver::closed(LinkId link) { post(LinkClosed{link}); }
+
+void Driver::received(LinkId link, Bytes message) {
+  inbox_.send([this, link, message = std::move(message)]() mutable {
+    step(Received{link, std::move(message)});
+    environment_.links->consumed(link);
+  });
+}
+
+}  // namespace driftway

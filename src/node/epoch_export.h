@@ -1,0 +1,26 @@
+// One epoch as a file: the least of an archive from which `recompute` can check it against genesis.
+#pragma once
+
+#include "log/replay.h"
+
+namespace driftway {
+
+struct EpochExport {
+  std::uint8_t format = kFormatVersion;
+  NetworkId network;
+  Epoch epoch;
+  std::vector<Handover> handovers;  // From the first committee to the epoch's.
+  State state;
+  Record record;
+};
+
+using Progress = std::function<void(const Outcome&)>;
+
+// Where the archive no longer holds the epoch's state, it replays earlier epochs to get it. Throws Error if it cannot.
+EpochExport export_epoch(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
+                         const Progress& progress = {});
+
+// Trusts nothing in the export. Throws Error unless it is a sealed epoch of this network.
+Outcome recompute(const std::shared_ptr<const Network>& network, const EpochExport& exported);
+
+}  // namespace driftway

@@ -1,0 +1,25 @@
+// The files from which a network's maintainers make its genesis (docs/launch.md).
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "roster/genesis.h"
+
+namespace driftway {
+
+using FoundingRequest = Signed<Enrolment>;
+
+FoundingRequest founding_request(std::string_view network_name, const SecretKey& key, Description description);
+
+// CSV of id,key,address,request. The first three columns make it a directory file too.
+std::string requests_text(std::span<const FoundingRequest> requests);
+
+// The founders, without standing. Checks every signature and proof, and throws Error naming the row.
+Roster read_founders(std::string_view network_name, std::span<const std::filesystem::path> request_files);
+
+// Gives standing to each founder that `history`, a CSV of id,country,since, shows to have claimed its present country
+// since before `before`.
+void grant_standing(Roster& founders, const std::filesystem::path& history, WallTime before);
+
+}  // namespace driftway

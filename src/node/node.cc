@@ -1,0 +1,86 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "api/api.h"
+#include "api/http_server.h"
+#include "node/data_folder.h"
+#include "node/driver.h"
+#include "node/node_files.h"
+
+namespace driftway {
+namespace {
+
+// A node with hundreds of relays and full listeners needs more than the usual 1,024.
+void allow_many_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+std::unique_ptr<Protocol> standard_protocol(const ProtocolInputs& inputs) {
+  return make_protocol(inputs.network, inputs.settings, inputs.directory, inputs.archive, inputs.entropy);
+}
+
+TcpOptions tcp_options(const NodeConfig& config) { return {.listen = config.peer_listen}; }
+
+Environment system_environment(const NodeConfig& config, std::optional<Origin> origin) {
+  std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
+  std::unique_ptr<Store> store = open_data_folder(config.data, *network, origin);
+  return {std::move(network), std::move(store), std::make_shared<SystemClock>(), make_tcp_links(tcp_options(config))};
+}
+
+void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop) {
+  Driver driver(config, environment);
+  const ApiSources sources{environment.network, *environment.store, *environment.clock,
+                           [&driver] { return driver.view(); },
+                           [&driver](Bytes report) { return driver.submit(std::move(report)); }};
+
+  // A thread each, so that a crowd of clients cannot keep the operator out.
+  std::list<HttpServer> servers;
+  const auto serve = [&](const std::vector<Endpoint>& listen, Audience audience) {
+    if (listen.empty()) return;
+    const HttpServer& server = servers.emplace_back(
+        listen,
+        [api = std::make_shared<Api>(sources, audience)](const HttpRequest& request) { return api->answer(request); });
+    driver.add_counters([&server] { return server.counters(); });
+    spdlog::info("serving {} routes at http://{}", audience == Audience::kPublic ? "the public" : "all",
+                 to_string(listen.front()));
+  };
+  spdlog::info("network {:?} ({}); relays hosted: {}", environment.network->genesis.name,
+               to_hex(environment.network->id), config.relays.size());
+  serve(config.public_http, Audience::kPublic);
+  serve(config.local_http, Audience::kLocal);
+  driver.run(stop);
+  spdlog::info("stopping");
+}
+
+void run_node_until_signalled(const NodeConfig& config, const std::function<Environment()>& make_environment) {
+  allow_many_descriptors();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, with a message.
+
+  // Every later thread inherits the mask, so only the listener takes these.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  std::stop_source stop;
+  const std::jthread listener([&](const std::stop_token& finished) {
+    const std::stop_callback wake(finished, [self = pthread_self()] { pthread_kill(self, SIGINT); });
+    int signal = 0;
+    sigwait(&signals, &signal);
+    stop.request_stop();
+  });
+  run_node(config, make_environment(), stop.get_token());
+}
+
+}  // namespace driftway
