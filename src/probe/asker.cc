@@ -62,7 +62,7 @@ void Asker::answered(std::uint32_t pair, const Probe& answer, FineTime at) {
     return;
   }
   sent.open = false;
-  Tally& tally = tallies_[pair];
+  PairTally& tally = tallies_[pair];
   ++tally.answered;
   tally.least = std::min(tally.least, at - sent.at);
   counts_.add(ProbeEvent::kQuestionAnswered);
@@ -108,8 +108,8 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   void_open_questions();
   sent_.clear();
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
-    const Tally& tally = tallies_[pair];
-    if (tally.asked < kSamples) continue;
+    const PairTally& tally = tallies_[pair];
+    if (tally.asked < kLeastSamples) continue;
     results_->relays[pairs_[pair].task].round_trips[pairs_[pair].partner] =
         tally.answered > 0 ? RoundTrip::of(std::chrono::ceil<Microseconds>(tally.least))
                            : RoundTrip{RoundTrip::kNoAnswer};

@@ -52,7 +52,7 @@ class Asker {
   std::optional<ProbeResults> results_;  // All "not asked" until the end.
   Timetable timetable_;
   Random nonces_;
-  std::vector<Tally> tallies_;         // By pair.
+  std::vector<PairTally> tallies_;     // By pair.
   std::vector<FineTime> last_losses_;  // By host.
   std::deque<Sent> sent_;              // By serial. Its first is open.
   std::uint32_t first_serial_ = 0;

@@ -11,9 +11,9 @@ std::int64_t pairs_that_fit(std::uint32_t per_second, Nanoseconds round) {
   return questions * kBookedPercent / 100 / kUsualBurst;
 }
 
-int burst_size(const Tally& tally, int round) {
+int burst_size(const PairTally& tally, int round) {
   const int rounds_left = std::max(kRegularRounds - round, 1);
-  return std::clamp((kSamples - tally.asked + rounds_left - 1) / rounds_left, kUsualBurst, kLargestBurst);
+  return std::clamp((kLeastSamples - tally.asked + rounds_left - 1) / rounds_left, kUsualBurst, kLargestBurst);
 }
 
 }  // namespace
@@ -21,7 +21,7 @@ int burst_size(const Tally& tally, int round) {
 Timetable::Timetable(std::span<const ProbePair> pairs, FineTime starts, FineTime ends, const Pacing& pacing,
                      const Digest& entropy, ProbeCounts& counts)
     : starts_(starts),
-      round_((ends - starts) / kRounds),
+      round_((ends - starts) / kProbeRounds),
       burst_gap_(std::min<Nanoseconds>(kWidestBurstGap, round_ / (8 * kLargestBurst))),
       random_(entropy, "probe-times"),
       counts_(counts),
@@ -41,7 +41,7 @@ Timetable::Timetable(std::span<const ProbePair> pairs, FineTime starts, FineTime
 
 void Timetable::book_burst(Turn turn, int round, FineTime now) {
   const auto choices = static_cast<std::uint64_t>((round_ - kUsualBurst * burst_gap_).count());
-  for (; round < kRounds; ++round) {
+  for (; round < kProbeRounds; ++round) {
     const FineTime due = starts_ + round * round_ + Nanoseconds{random_.below(choices)};
     if (due < now) continue;  // Drawing again from what is left would crowd the end of the round.
     turns_.push({due, due, turn.pair, turn.task, round, 0});
@@ -49,13 +49,13 @@ void Timetable::book_burst(Turn turn, int round, FineTime now) {
   }
 }
 
-std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const Tally> tallies) {
+std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairTally> tallies) {
   while (next_due() <= now) {
     Turn turn = turns_.top();
     turns_.pop();
-    const Tally& tally = tallies[turn.pair];
+    const PairTally& tally = tallies[turn.pair];
     RateLimit& relay_limit = relay_limits_[turn.task];
-    if (tally.answered >= kSamples) continue;
+    if (tally.answered >= kLeastSamples) continue;
     if (now - turn.due > kLongestDelay) {
       counts_.add(ProbeEvent::kBurstSkipped);
       book_burst(turn, turn.round + 1, now);

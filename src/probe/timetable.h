@@ -18,18 +18,18 @@
 
 namespace driftway {
 
-inline constexpr int kSamples = 12;
+inline constexpr int kLeastSamples = 12;
 inline constexpr int kRegularRounds = 6;
-inline constexpr int kRounds = 8;
-inline constexpr int kUsualBurst = kSamples / kRegularRounds;
+inline constexpr int kProbeRounds = 8;
+inline constexpr int kUsualBurst = kLeastSamples / kRegularRounds;
 inline constexpr int kLargestBurst = 4;
-static_assert(kSamples / kLargestBurst >= 3, "a minimum is taken over at least three bursts");
+static_assert(kLeastSamples / kLargestBurst >= 3, "a minimum is taken over at least three bursts");
 
 inline constexpr Milliseconds kLongestDelay{250};  // Anything later than this is a pause, not a busy moment.
 inline constexpr std::uint32_t kRelayClump = 4;    // Questions that may leave back to back.
 inline constexpr std::uint32_t kMachineClump = 48;
 
-struct Tally {
+struct PairTally {
   int asked = 0;  // Less those that were voided.
   int answered = 0;
   Nanoseconds least = Nanoseconds::max();
@@ -42,7 +42,7 @@ class Timetable {
             const Digest& entropy, ProbeCounts& counts);
 
   // A pair to ask now, if any. `tallies` are by pair.
-  std::optional<std::uint32_t> take(FineTime now, std::span<const Tally> tallies);
+  std::optional<std::uint32_t> take(FineTime now, std::span<const PairTally> tallies);
   FineTime next_due() const;
 
  private:
