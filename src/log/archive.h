@@ -40,11 +40,18 @@ struct Quarantine {
   std::optional<Epoch> votes_from;  // Known once a block holds the nonce.
 };
 
+// Epochs from `first` up to, but not including, `end`.
+struct EpochRange {
+  Epoch first;
+  Epoch end;
+};
+
 struct Head {
   NetworkId network;
   Epoch epoch;  // The first that is not sealed.
   std::optional<Epoch> last_complete;
   std::optional<Quarantine> quarantine;
+  std::optional<EpochRange> skipped;  // Still to be fetched, newest first.
 };
 
 class Archive {

@@ -27,6 +27,7 @@ Header make_header(const Context& context, const Body& body, const Inclusion& in
           .previous_was_late = inclusion.previous_was_late,
           .report_root = report_tree(body, relays).root(),
           .other_parts = hash_other_parts(body),
+          .recipients = recipients_hash(context.sharing.recipients),
           .next_committee = context.next_committee};
 }
 
@@ -71,6 +72,8 @@ MerkleTree report_tree(const Body& body, std::uint32_t relays) {
 }
 
 Digest report_leaf(const std::optional<Digest>& report_hash) { return hash_of("leaf", report_hash); }
+
+Digest recipients_hash(const std::vector<SharingKey>& recipients) { return hash_of("recipients", recipients); }
 
 const Part* find_part(const std::vector<Part>& section, std::uint32_t slot) {
   const auto found = std::ranges::lower_bound(section, slot, {}, &Part::slot);

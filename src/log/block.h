@@ -21,6 +21,7 @@ struct Header {
   bool previous_was_late = false;
   Digest report_root;  // Of report_tree.
   Digest other_parts;
+  Digest recipients;  // The hash of the sharing keys that the dealings are for.
   Digest next_committee;
 
   bool operator==(const Header&) const = default;
@@ -43,6 +44,8 @@ void check_block(const Context& context, const Block& block, const BySection<Bit
 // One leaf for each relay of the roster, so that a path proves a report's absence as well as its presence.
 MerkleTree report_tree(const Body& body, std::uint32_t relays);
 Digest report_leaf(const std::optional<Digest>& report_hash);
+
+Digest recipients_hash(const std::vector<SharingKey>& recipients);
 
 const Part* find_part(const std::vector<Part>& section, std::uint32_t slot);
 Bitmap slots_of(const std::vector<Part>& section);

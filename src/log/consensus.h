@@ -46,7 +46,7 @@ class Consensus {
 
   // The view after the highest that has a certificate.
   View view() const { return view_; }
-  bool is_notarized(View view) const { return notarized_.contains(view); }
+  bool has_cast(VoteKind kind, View view) const { return cast_.contains({kind, view}); }
 
   // Votes to cast now. Each is returned once.
   std::vector<Vote> cast_votes();
@@ -61,7 +61,6 @@ class Consensus {
   std::optional<Mandate> mandate() const;
 
  private:
-  bool has_cast(VoteKind kind, View view) const { return cast_.contains({kind, view}); }
   bool justified(const Digest& block) const;
   std::vector<Vote> permitted_block_votes() const;
 

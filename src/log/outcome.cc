@@ -79,14 +79,19 @@ EncryptedShares summed_dealings(const Body& body) {
   return sum_dealings(dealings);
 }
 
-Digest checked_beacon(const Context& context, const EncryptedShares& sum, const Openings& openings) {
-  require(openings.size() == context.sharing.threshold, "there are not f+1 openings");
+Digest checked_beacon(const Block& block, const Openings& openings) {
+  require(recipients_hash(openings.recipients) == block.header.recipients, "the openings are for other recipients");
+  const std::size_t seats = openings.recipients.size();
+  const Sharing sharing{block.header.network, block.header.epoch, openings.recipients,
+                        static_cast<std::uint32_t>(Thresholds{seats}.one_honest())};
+  require(openings.shares.size() == sharing.threshold, "there are not f+1 openings");
+  const EncryptedShares sum = summed_dealings(block.body);
   std::map<Seat, Opening> by_seat;
-  for (const auto& [seat, opening] : openings) {
-    require(seat.value < context.keys.size() && by_seat.emplace(seat, opening).second, "an opening's seat is wrong");
-    require(verify_opening(context.sharing, sum, seat, opening), "an opening's proof is wrong");
+  for (const auto& [seat, opening] : openings.shares) {
+    require(seat.value < seats && by_seat.emplace(seat, opening).second, "an opening's seat is wrong");
+    require(verify_opening(sharing, sum, seat, opening), "an opening's proof is wrong");
   }
-  return reveal_beacon(context.sharing, by_seat);
+  return reveal_beacon(sharing, by_seat);
 }
 
 Outcome conclude(const Context& context, const Header& header, Ruling ruling, const Digest& beacon) {

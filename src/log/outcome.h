@@ -23,13 +23,16 @@ struct SeatOpening {
   Opening opening;
 };
 
-// The f+1 openings that gave a beacon, kept so that anyone can check it.
-using Openings = std::vector<SeatOpening>;
+// With its block, all that anyone needs to check a beacon.
+struct Openings {
+  std::vector<SharingKey> recipients;
+  std::vector<SeatOpening> shares;  // Exactly f+1.
+};
 
 EncryptedShares summed_dealings(const Body& body);
 
 // Throws Invalid unless the openings are valid and exactly enough.
-Digest checked_beacon(const Context& context, const EncryptedShares& sum, const Openings& openings);
+Digest checked_beacon(const Block& block, const Openings& openings);
 
 struct Outcome {
   Statement statement;

@@ -47,7 +47,7 @@ Outcome replay(const Context& context, Record record) {
   record.seal.check(context.network->id, context.keys);
   const Block block{record.decision.header, std::move(record.body)};
   check_block(context, block);
-  const Digest beacon = checked_beacon(context, summed_dealings(block.body), record.openings);
+  const Digest beacon = checked_beacon(block, record.openings);
   Outcome outcome = conclude(context, block.header, rule_on(context, block), beacon);
   require(outcome.statement == record.seal.statement, "the recomputed result is not the sealed one");
   return outcome;

@@ -137,7 +137,7 @@ enum class Origin : std::uint8_t {
 std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy);
 
 // `archive` is a prepared store that outlives the node. `entropy` is secret, and fresh at each start.
-std::unique_ptr<Protocol> make_protocol(std::shared_ptr<const Network> network, NodeSettings settings,
+std::unique_ptr<Protocol> make_protocol(const std::shared_ptr<const Network>& network, NodeSettings settings,
                                         std::shared_ptr<const Directory> directory, const Archive& archive,
                                         const Digest& entropy);
 

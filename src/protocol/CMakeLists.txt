@@ -1,0 +1,1 @@
+driftway_library(protocol driftway_log)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/numbers.h"
+
+namespace driftway {
+
+// How much more a peer may be served. One reply may overdraw it.
+class Allowance {
+ public:
+  bool available(SteadyTime now) const { return repaid_at_ <= now + kBurst; }
+  void spend(SteadyTime now, std::size_t bytes) {
+    repaid_at_ = std::max(repaid_at_, now) + Milliseconds(1 + bytes / kBytesPerMillisecond);
+  }
+
+ private:
+  static constexpr std::size_t kBytesPerMillisecond = 4000;
+  static constexpr Seconds kBurst{3};
+
+  SteadyTime repaid_at_;
+};
+
+}  // namespace driftway

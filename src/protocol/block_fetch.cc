@@ -1,0 +1,96 @@
+#include "protocol/block_fetch.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kLargestBlockBytes = 96 << 20;  // Above what kMostRelays and kMostSeats allow.
+
+}  // namespace
+
+void BlockFetch::advance(bool is_final) {
+  const auto holders = [&] {
+    return peers_.where([&](const Progress& theirs) {
+      return (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
+             (theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
+    });
+  };
+  if (const std::optional<LinkId> link = errand_.next(holders)) {
+    tagged_ |= header_.has_value();
+    header_.reset();
+    outbox_.send(*link, GetOutline{epoch_, hash_, tagged_});
+  }
+}
+
+std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message) {
+  if (!errand_.is_with(link)) return std::nullopt;
+  const auto* outline = std::get_if<Outline>(&message);
+  const auto* parts = std::get_if<Parts>(&message);
+  if (outline != nullptr && !header_ && outline->header.hash() == hash_) {
+    if (tagged_ && outline->tags.empty()) return std::nullopt;  // The late answer to an earlier attempt.
+    on_outline(*outline);
+  } else if (parts != nullptr && header_ && parts->block == hash_) {
+    on_parts(*parts);
+  } else {
+    const auto* unavailable = std::get_if<Unavailable>(&message);
+    if (unavailable != nullptr && unavailable->epoch == epoch_) errand_.give_up_on(link);
+    return std::nullopt;
+  }
+  return continue_with(link);
+}
+
+// Parts from an earlier attempt are used again if their tags fit, so a slow link makes headway.
+void BlockFetch::on_outline(const Outline& outline) {
+  auto tag = outline.tags.begin();
+  BySection<std::map<std::uint32_t, Part>> found;
+  missing_ = {};
+  for (const Section section : kSections) {
+    for (const std::uint32_t slot : outline.slots[section].members()) {
+      require(!tagged_ || tag != outline.tags.end(), "the outline has too few tags");
+      const auto fits = [&](const Part* part) {
+        return part != nullptr && (!tagged_ || part_tag(hash_, *part) == *tag);
+      };
+      const auto earlier = parts_[section].find(slot);
+      const Part* part = earlier == parts_[section].end() ? nullptr : &earlier->second;
+      if (!fits(part)) part = pool_.find(Shelf::of(section), slot);
+      if (fits(part)) {
+        found[section].emplace_hint(found[section].end(), slot, *part);
+      } else {
+        missing_[section].add(slot);
+      }
+      if (tagged_) ++tag;
+    }
+  }
+  parts_ = std::move(found);
+  header_ = outline.header;
+  received_bytes_ = 0;
+}
+
+void BlockFetch::on_parts(const Parts& parts) {
+  for (const Section section : kSections) {
+    for (const Part& part : parts.page[section]) {
+      if (!missing_[section].has(part.slot)) continue;
+      received_bytes_ += part.bytes.size();
+      require(received_bytes_ <= kLargestBlockBytes, "the block is too large");
+      missing_[section].remove(part.slot);
+      parts_[section].emplace(part.slot, part);
+    }
+  }
+}
+
+std::optional<Block> BlockFetch::continue_with(LinkId link) {
+  if (!std::ranges::all_of(missing_.sections, &Bitmap::empty)) {
+    outbox_.send(link, GetParts{epoch_, hash_, missing_});
+    return std::nullopt;
+  }
+  Block block{*header_};
+  for (const Section section : kSections) {
+    for (const auto& [slot, part] : parts_[section]) block.body[section].push_back(part);
+  }
+  if (block.body_matches_header()) return block;
+  require(!tagged_, "the parts are not those of the block");
+  outbox_.count("blocks_fetched_by_tags");
+  errand_.restart();
+  return std::nullopt;
+}
+
+}  // namespace driftway

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "protocol/desk.h"
+
+namespace driftway {
+
+// Whether the epoch has closed: by this node's clock, or by that of at least one honest member.
+bool has_closed(Desk& desk);
+
+// Syncs the reports that the node holds, and publishes a list of them under each of its seats that has none yet.
+void publish_lists(Desk& desk);
+
+}  // namespace driftway

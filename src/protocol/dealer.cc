@@ -1,0 +1,62 @@
+#include "protocol/dealer.h"
+
+namespace driftway {
+namespace {
+
+constexpr Shelf kDealings{Kind::kDealing};
+
+}  // namespace
+
+Dealer::Dealer(Desk& desk) : desk_(desk) {
+  const Outbox& outbox = desk.outbox;
+  const SteadyTime first = outbox.now.steady + outbox.pace.before_probing;
+  const SteadyTime last = outbox.steady_time_of(desk.context.state.closes_at) - outbox.pace.probing_ends_before_close;
+  const Milliseconds span = std::clamp(last - first, Milliseconds{}, outbox.pace.epoch);
+  const std::vector<std::uint32_t>& order = desk.context.leader_order;
+  for (std::int64_t turn = 0; turn < std::ssize(order); ++turn) {
+    if (desk.roles.seats.contains({order[turn]}))
+      turns_.emplace(first + span * turn / std::ssize(order), Seat{order[turn]});
+  }
+}
+
+void Dealer::on_dealing(Seat seat) {
+  if (!desk_.roles.is_member() || valid_.has(seat.value)) return;
+  ++under_way_;
+  desk_.outbox.run(
+      desk_.lifetime,
+      [context = desk_.shared_context, dealing = *desk_.pool.find(kDealings, seat.value)] {
+        return dealing_is_valid(*context, dealing);
+      },
+      [this, seat](bool is_valid) {
+        --under_way_;
+        if (is_valid) return valid_.add(seat.value);
+        desk_.outbox.count("invalid_dealings");
+      });
+}
+
+// A turn that was passed over stays in the queue, in case a dealing that was counted on turns out to be invalid.
+void Dealer::advance(bool closed) {
+  while (!turns_.empty() && desk_.home.caught_up_at && valid_.count() + under_way_ < desk_.context.sharing.threshold &&
+         (closed || desk_.outbox.due(turns_.begin()->first))) {
+    const Seat seat = turns_.extract(turns_.begin()).mapped();
+    if (!desk_.pool.held(kDealings).has(seat.value)) deal_for(seat);
+  }
+}
+
+void Dealer::deal_for(Seat seat) {
+  ++under_way_;
+  desk_.outbox.run(
+      desk_.lifetime,
+      [context = desk_.shared_context, seat, seed = desk_.outbox.random.digest()] {
+        Random secret(seed, "dealing");
+        return deal(context->sharing, seat, secret);
+      },
+      [this, seat](const Dealing& dealing) {
+        --under_way_;
+        if (desk_.pool.held(kDealings).has(seat.value)) return;
+        valid_.add(seat.value);
+        desk_.publish(kDealings, {desk_.sign(*desk_.roles.seats.at(seat), Purpose::kDealing, seat.value, dealing)});
+      });
+}
+
+}  // namespace driftway

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "protocol/gossip.h"
+#include "protocol/journal.h"
+
+namespace driftway {
+
+// The changes that are waiting for a block, by id, with the epoch in which this node first saw each.
+using ChangeQueue = std::map<std::string, Epoch>;
+
+// What a node carries from one epoch into the next.
+struct Home {
+  const NodeSettings settings;
+  const Archive& archive;
+  std::shared_ptr<const Directory> directory;
+  Head head;
+  ChangeQueue waiting_changes;
+  std::optional<SteadyTime> caught_up_at;
+};
+
+// What the parts of a node that work on the open epoch share.
+struct Desk {
+  Desk(Home& its_home, Outbox& its_outbox, Peers& its_peers, std::shared_ptr<const Context> its_context);
+
+  // Empty if the node may sign lists, proposals and votes.
+  std::string_view reason_to_abstain() const;
+  bool votes() const { return roles.is_member() && reason_to_abstain().empty(); }
+
+  // The network has shown this node's signature on something that it has no record of.
+  void on_forgotten_signature(std::string_view what);
+
+  // Stores the node's own items, and then spreads them.
+  void publish(Shelf shelf, std::vector<Part> parts);
+
+  // Publishes `body` under each of the node's seats that has nothing on the shelf yet.
+  template <typename Body>
+  void publish_from_seats(Shelf shelf, Purpose purpose, const Body& body) {
+    std::vector<Part> parts;
+    for (const auto& [seat, key] : roles.seats) {
+      if (!pool.held(shelf).has(seat.value)) parts.push_back(sign(*key, purpose, seat.value, body));
+    }
+    publish(shelf, std::move(parts));
+  }
+
+  template <typename Body>
+  Part sign(const SecretKey& key, Purpose purpose, std::uint32_t slot, const Body& body) const {
+    return {slot, encode(Signed<Body>::by(key, context.scope(purpose), body))};
+  }
+
+  Home& home;
+  Outbox& outbox;
+  Peers& peers;
+  const std::shared_ptr<const Context> shared_context;  // For jobs to hold.
+  const Context& context;
+  const Roles roles;
+  const SteadyTime opened_at;
+  Pool pool;
+  Gossip gossip;
+  Journal journal;
+  Lifetime lifetime;
+};
+
+}  // namespace driftway

@@ -1,0 +1,58 @@
+// Spreads the pool: nodes announce the slots that they hold, and ask one peer at a time for each that they lack. A new
+// link starts from nothing, so restarts, partitions and lost messages need no other repair.
+#pragma once
+
+#include <deque>
+
+#include "protocol/peers.h"
+#include "protocol/pool.h"
+
+namespace driftway {
+
+class Gossip {
+ public:
+  Gossip(Outbox& outbox, Peers& peers, const Pool& pool, Epoch epoch)
+      : outbox_(outbox), peers_(peers), pool_(pool), epoch_(epoch) {}
+
+  void on_have(LinkId link, const Have& have, const Progress& own);
+  void on_want(LinkId link, const Want& want);
+  void on_peer_progress() { announced_ = 0; }
+  void advance(const Progress& own);
+
+  // Sends items straight to every member, ahead of any announcement.
+  void push_to_members(Shelf shelf, std::vector<Part> parts);
+
+  // Whether at least half of the overlay's links have announced all of these slots.
+  bool has_spread(Shelf shelf, const Bitmap& slots) const;
+
+ private:
+  struct Exchange {
+    Bitmap told;
+    Bitmap served;
+    Bitmap offered;
+    Bitmap asked;
+  };
+  struct Request {
+    Shelf shelf;
+    Bitmap slots;
+    SteadyTime expires;
+  };
+
+  bool carries_reports(const Peer& peer) const;
+  void announce(const Progress& own);
+  void ask(LinkId link, Shelf shelf, Exchange& exchange, const Progress& own);
+  void ask_around(const Progress& own);
+
+  Outbox& outbox_;
+  Peers& peers_;
+  const Pool& pool_;
+  Epoch epoch_;
+  std::map<LinkId, std::map<Shelf, Exchange>> links_;
+  std::map<Shelf, Bitmap> awaited_;
+  std::deque<Request> requests_;  // Oldest first.
+  View asked_in_;
+  std::uint64_t announced_ = 0;  // The pool's additions at the last announcement.
+  SteadyTime announce_at_;
+};
+
+}  // namespace driftway

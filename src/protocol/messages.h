@@ -1,0 +1,169 @@
+// All that nodes say to each other. Everything that matters is signed, so links are neither encrypted nor trusted.
+#pragma once
+
+#include "log/outcome.h"
+#include "protocol/protocol.h"
+
+namespace driftway {
+
+// Replies that could be larger are cut into pages of about this size.
+inline constexpr std::size_t kPageBytes = kLargestMessageBytes / 2;
+
+// The first message in each direction.
+struct Hello {
+  std::uint8_t format = kFormatVersion;
+  NetworkId network;
+  Digest challenge;
+  std::uint64_t session = 0;  // Drawn when the node starts.
+};
+
+// Names the endpoint that was dialled, so that whoever answers there cannot pass the proof on to a third node.
+struct LinkProof {
+  Digest challenge;
+  Endpoint dialled;
+};
+
+// From a dialler that hosts a relay, to claim the place that the overlay gives that relay.
+struct Identify {
+  PublicKey key;
+  Epoch epoch;
+  Signed<LinkProof> proof;
+};
+
+// Sent when it changes, and as a heartbeat. It is only a claim, and only ever decides whom to ask.
+struct Progress {
+  Epoch epoch;
+  Stage stage{};
+  bool member = false;
+  bool overlay = false;        // The sender wants reports, dealings and changes to flow over this link.
+  View view;                   // Between members only.
+  std::vector<Digest> blocks;  // Likewise: the proposed blocks that it can serve.
+
+  bool operator==(const Progress&) const = default;
+  bool has_reached(Epoch other, Stage other_stage) const {
+    return std::pair(epoch, stage) >= std::pair(other, other_stage);
+  }
+};
+
+// What is gossiped within an epoch. The first four are the sections of a block.
+enum class Kind : std::uint8_t {
+  kReport,
+  kDealing,
+  kList,
+  kChange,
+  kProposal,       // Signed<Proposal>, by view.
+  kNotarizeVote,   // Signed<Vote>, by seat, on a shelf for each view.
+  kNullifyVote,    // Likewise.
+  kFinalizeVote,   // Likewise.
+  kNotarization,   // CertifiedVote, by view.
+  kNullification,  // Likewise.
+  kOpening,        // Signed<Opening>, by seat.
+  kEndorsement,    // Signed<Digest> of the statement, by seat.
+  kLast = kEndorsement
+};
+
+struct CertifiedVote {
+  Vote vote;
+  Certificate certificate;
+};
+
+// A row of slots, each of which holds at most one item.
+struct Shelf {
+  Kind kind{};
+  View view;  // Zero except for votes.
+
+  auto operator<=>(const Shelf&) const = default;
+  static Shelf of(Section section) { return {static_cast<Kind>(section)}; }
+  static Shelf of(const Vote& vote) {
+    return {static_cast<Kind>(static_cast<int>(Kind::kNotarizeVote) + static_cast<int>(vote.kind)), vote.view};
+  }
+  bool holds_votes() const { return kind >= Kind::kNotarizeVote && kind <= Kind::kFinalizeVote; }
+  bool is_for_everyone() const { return kind == Kind::kReport || kind == Kind::kDealing || kind == Kind::kChange; }
+};
+
+struct ShelfSlots {
+  Shelf shelf;
+  Bitmap slots;
+};
+
+struct Have {  // Adds to what this link has been told before.
+  Epoch epoch;
+  std::vector<ShelfSlots> shelves;
+};
+struct Want {
+  Epoch epoch;
+  ShelfSlots wanted;
+};
+struct Items {
+  Epoch epoch;
+  Shelf shelf;
+  std::vector<Part> parts;
+};
+
+struct GetDecision {
+  Epoch epoch;
+};
+
+// A block is sent as an outline, and then as the parts that the receiver does not already hold.
+struct GetOutline {
+  Epoch epoch;
+  Digest block;
+  bool tagged = false;
+};
+struct Outline {
+  Header header;
+  BySection<Bitmap> slots;
+  std::vector<std::uint64_t> tags;  // If asked for: one for each part, to tell two parts for one slot apart.
+};
+struct GetParts {
+  Epoch epoch;
+  Digest block;
+  BySection<Bitmap> slots;
+};
+struct Parts {
+  Digest block;
+  Body page;
+};
+
+struct GetSeal {
+  Epoch epoch;
+  bool with_openings = true;
+};
+struct Sealed {
+  Seal seal;
+  Openings openings;
+};
+
+// For a node that is far behind.
+struct GetCheckpoint {
+  Epoch epoch;  // The first of the last term whose committee the asker knows.
+};
+struct Checkpoint {
+  std::vector<Handover> handovers;
+  std::optional<Decision> recent;  // Once the handovers reach its committee.
+};
+struct GetState {
+  Epoch epoch;
+  std::uint32_t page = 0;
+};
+struct StatePage {  // One that is shorter than kPageBytes is the last.
+  Epoch epoch;
+  std::uint32_t page = 0;
+  Bytes bytes;
+};
+
+// The answer to any Get: ask elsewhere.
+struct Unavailable {
+  Epoch epoch;
+};
+
+using Message =
+    std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
+                 Parts, GetSeal, Sealed, GetCheckpoint, Checkpoint, GetState, StatePage, Unavailable>;
+
+// Salted with the block's hash, so that nobody can prepare two parts with one tag.
+inline std::uint64_t part_tag(const Digest& block, const Part& part) {
+  return Reader(hash_of("tag", block, part.bytes).bytes).get<std::uint64_t>();
+}
+
+}  // namespace driftway

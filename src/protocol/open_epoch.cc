@@ -1,0 +1,201 @@
+#include "protocol/open_epoch.h"
+
+#include "protocol/cutoff.h"
+#include "protocol/items.h"
+#include "protocol/registrar.h"
+
+namespace driftway {
+namespace {
+
+// The old disk can have voted no later than in the epoch whose block holds the nonce. The second epoch is slack.
+constexpr std::uint32_t kQuarantineEpochs = 2;
+
+CertifiedVote finalization_of(const Decision& decision) {
+  return {{VoteKind::kFinalize, decision.view, decision.header.hash()}, decision.certificate};
+}
+
+// Whether signing the item twice, differently, could count against safety.
+bool is_own_promise(const Desk& desk, Shelf shelf, std::uint32_t slot) {
+  if (shelf.kind == Kind::kProposal) return desk.roles.seats.contains(desk.context.leader({slot}));
+  return (shelf.holds_votes() || shelf.kind == Kind::kList) && desk.roles.seats.contains({slot});
+}
+
+void update_quarantine(Head& head, const Block& block) {
+  if (!head.quarantine) return;
+  Quarantine& quarantine = *head.quarantine;
+  const auto has_nonce = [&](const Part& change) { return body_of<Change>(change.bytes).nonce == quarantine.nonce; };
+  if (!quarantine.votes_from && std::ranges::any_of(block.body[Section::kChanges], has_nonce)) {
+    quarantine.votes_from = block.header.epoch + kQuarantineEpochs;
+  }
+  if (quarantine.votes_from && head.epoch >= *quarantine.votes_from) head.quarantine.reset();
+}
+
+}  // namespace
+
+OpenEpoch::OpenEpoch(Home& home, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context)
+    : desk_(home, outbox, peers, std::move(context)),
+      reporter_(desk_),
+      dealer_(desk_),
+      candidates_(desk_, dealer_.valid()),
+      voter_(desk_, candidates_, dealer_.valid()),
+      sealer_(desk_),
+      decision_errand_(outbox, peers) {
+  for (Block& block : desk_.journal.restore(home.archive, desk_.pool)) candidates_.restore(std::move(block));
+  dispatch_arrivals();
+  if (const auto decision = home.archive.load<Decision>(Table::kDecision, desk_.context.epoch())) {
+    candidates_.restore(home.archive.load<Block>(Table::kBlock, desk_.context.epoch()).value());
+    finalization_ = finalization_of(*decision);
+  }
+}
+
+Progress OpenEpoch::progress() const {
+  return {desk_.context.epoch(), stage_, desk_.roles.is_member(), false, voter_.view(), candidates_.held()};
+}
+
+void OpenEpoch::on_message(LinkId link, const Message& message) {
+  const Context& context = desk_.context;
+  if (context.rules == nullptr || stage_ == Stage::kSealed) return;
+  if (std::holds_alternative<Progress>(message)) {
+    desk_.gossip.on_peer_progress();
+  } else if (const auto* have = std::get_if<Have>(&message)) {
+    if (have->epoch == context.epoch()) desk_.gossip.on_have(link, *have, progress());
+  } else if (const auto* want = std::get_if<Want>(&message)) {
+    if (want->epoch == context.epoch()) desk_.gossip.on_want(link, *want);
+  } else if (const auto* items = std::get_if<Items>(&message)) {
+    if (items->epoch == context.epoch()) on_items(*items);
+  } else if (const auto* decision = std::get_if<Decision>(&message)) {
+    if (finalization_ || decision->header.epoch != context.epoch()) return;
+    decision->check(context.network->id, context.keys);
+    finalization_ = finalization_of(*decision);
+  } else {
+    const auto* unavailable = std::get_if<Unavailable>(&message);
+    if (unavailable != nullptr && unavailable->epoch == context.epoch()) decision_errand_.give_up_on(link);
+    candidates_.on_message(link, message);
+    sealer_.on_message(link, message);
+  }
+}
+
+void OpenEpoch::on_items(const Items& items) {
+  const Shelf shelf = items.shelf;
+  if (!takes_shelf(progress(), shelf)) return;
+  for (const Part& item : items.parts) {
+    if (desk_.pool.held(shelf).has(item.slot)) continue;
+    if (shelf.kind == Kind::kProposal && View{item.slot} > voter_.view() + 1) continue;
+    if (shelf.kind == Kind::kChange && !backs_change(desk_, item)) continue;
+    check_item(desk_.context, shelf, item);
+    if (is_own_promise(desk_, shelf, item.slot)) desk_.on_forgotten_signature("a list, proposal or vote");
+    desk_.pool.add(shelf, item);
+  }
+}
+
+void OpenEpoch::submit(const Part& report) {
+  check_part(desk_.context, Section::kReports, report);
+  if (stage_ >= Stage::kDecided) return;
+  desk_.pool.add({Kind::kReport}, report);
+  reporter_.watch({report.slot});
+}
+
+void OpenEpoch::advance() {
+  if (desk_.context.rules == nullptr) return;
+  for (std::uint64_t additions = ~std::uint64_t{0};
+       std::exchange(additions, desk_.pool.additions()) != desk_.pool.additions();) {
+    dispatch_arrivals();
+    if (stage_ < Stage::kDecided) advance_until_decided();
+    if (stage_ == Stage::kDecided) sealer_.advance();
+    if (stage_ == Stage::kDecided && sealer_.is_done()) commit_seal();
+  }
+  if (stage_ != Stage::kSealed) desk_.gossip.advance(progress());
+}
+
+void OpenEpoch::dispatch_arrivals() {
+  for (std::vector<Arrival> arrivals; !(arrivals = desk_.pool.take_arrivals()).empty();) {
+    for (const auto& [shelf, slot] : arrivals) {
+      const Part* item = desk_.pool.find(shelf, slot);
+      if (item == nullptr) continue;
+      if (shelf.kind == Kind::kDealing) dealer_.on_dealing({slot});
+      voter_.on_item(shelf, *item);
+      sealer_.on_item(shelf, *item);
+    }
+  }
+}
+
+void OpenEpoch::advance_until_decided() {
+  Outbox& outbox = desk_.outbox;
+  const Home& home = desk_.home;
+  const Epoch epoch = desk_.context.epoch();
+  if (!finalization_) finalization_ = voter_.finalization();
+  if (finalization_) {
+    candidates_.pursue({finalization_->vote.block}, true);
+    if (auto block = candidates_.find(finalization_->vote.block)) decide(*finalization_, std::move(block));
+    return;
+  }
+  const auto decided_peers = [&] { return desk_.peers.that_reached(epoch, Stage::kDecided); };
+  if (const std::optional<LinkId> link = decision_errand_.next(decided_peers)) outbox.send(*link, GetDecision{epoch});
+
+  const bool in_quarantine = home.head.quarantine.has_value();
+  if (std::exchange(was_in_quarantine_, in_quarantine) != in_quarantine) changes_requested_ = false;
+  if (home.caught_up_at && !std::exchange(changes_requested_, true)) request_changes(desk_);
+
+  if (stage_ == Stage::kOpen && has_closed(desk_)) stage_ = Stage::kClosed;
+  reporter_.advance();
+  dealer_.advance(stage_ == Stage::kClosed);
+  if (stage_ == Stage::kClosed && !listed_ && desk_.votes() &&
+      outbox.due(std::max(desk_.opened_at, *home.caught_up_at) + outbox.pace.settle)) {
+    publish_lists(desk_);
+    listed_ = true;
+  }
+  if (desk_.roles.is_member()) voter_.advance();
+}
+
+void OpenEpoch::decide(const CertifiedVote& finalization, std::shared_ptr<const Block> block) {
+  const Epoch epoch = desk_.context.epoch();
+  if (block->header.state != desk_.context.state_hash) {
+    throw Error("epoch {}: the finalized block follows from another state than this node's", epoch.value);
+  }
+  voter_.audit_own_votes(finalization.vote, finalization.certificate);
+  if (desk_.roles.holds_any(slots_of(block->body[Section::kLists]) - desk_.pool.held({Kind::kList}))) {
+    desk_.on_forgotten_signature("a list");
+  }
+  desk_.outbox.store(
+      write_of(Table::kDecision, epoch, Decision{block->header, finalization.vote.view, finalization.certificate}));
+  desk_.outbox.store(write_of(Table::kBlock, epoch, *block));
+  desk_.outbox.notice(fmt::format("epoch {}: decided in view {}, {} ms after its close, with {} of {} reports",
+                                  epoch.value, finalization.vote.view.value,
+                                  (desk_.outbox.now.wall - block->header.closed_at).count(), block->header.reports,
+                                  block->header.relays));
+  stage_ = Stage::kDecided;
+  final_block_ = block;
+  sealer_.begin(std::move(block));
+}
+
+void OpenEpoch::commit_seal() {
+  Outbox& outbox = desk_.outbox;
+  Head& head = desk_.home.head;
+  Outcome& outcome = sealer_.outcome();
+  const Statement& statement = outcome.statement;
+  const Epoch epoch = statement.epoch;
+  head.epoch = epoch + 1;
+  if (statement.complete) head.last_complete = epoch;
+  update_quarantine(head, *final_block_);
+
+  outbox.store(write_of(Table::kSeal, epoch, sealer_.seal()));
+  outbox.store(write_of(Table::kOpenings, epoch, sealer_.openings()));
+  outbox.store({{Table::kVerdict, epoch}, std::move(outcome.verdict)});
+  outbox.store(write_of(Table::kSealedAt, epoch, outbox.now.wall));
+  outbox.store(write_of(Table::kState, head.epoch, outcome.next));
+  if (desk_.context.genesis().ends_term(epoch)) {
+    outbox.store(write_of(Table::kCommittee, head.epoch, keys_of(outcome.next.committee)));
+  }
+  outbox.store(write_of(Table::kHead, {}, head));
+  desk_.journal.erase();
+
+  reporter_.report_fates(final_block_->body);
+  carry_change_queue(desk_, final_block_->body);
+  outbox.count("epochs_sealed");
+  outbox.notice(fmt::format("epoch {}: sealed {} ms after its close, {}", epoch.value,
+                            (outbox.now.wall - statement.closed_at).count(),
+                            statement.complete ? "with verdict " + to_hex(statement.verdict) : "incomplete"));
+  stage_ = Stage::kSealed;
+}
+
+}  // namespace driftway

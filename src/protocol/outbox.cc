@@ -1,0 +1,29 @@
+#include "protocol/outbox.h"
+
+namespace driftway {
+namespace {
+
+// The wall clock may step while the node sleeps.
+constexpr Seconds kLongestSleep{1};
+
+}  // namespace
+
+void Outbox::begin(Now time) {
+  now = time;
+  effects.wake_at = now.steady + kLongestSleep;
+}
+
+bool Outbox::due(SteadyTime time) {
+  if (time <= now.steady) return true;
+  effects.wake_at = std::min(effects.wake_at, time);
+  return false;
+}
+
+std::size_t Outbox::send(std::span<const LinkId> links, const Message& message) {
+  const auto bytes = std::make_shared<const Bytes>(encode(message));
+  for (const LinkId link : links) effects.sends.push_back({link, bytes});
+  count("peer_sent_bytes", bytes->size() * links.size());
+  return bytes->size();
+}
+
+}  // namespace driftway

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "log/context.h"
+
+namespace driftway {
+
+// Every wait in a node. They bear on speed only, never on what is decided. The hourly values shrink with a short epoch.
+struct Pace {
+  explicit Pace(Milliseconds epoch_length) : epoch(epoch_length) {}
+
+  Milliseconds epoch;
+  Milliseconds before_probing = share(40, Seconds{30});  // For partners to open the epoch too.
+  Milliseconds probing_ends_before_close = share(4, Seconds{300});
+  Milliseconds report_release = share(8, Seconds{150});  // Reports leave at random times in this, after the probing.
+  Milliseconds announce = share(400, Seconds{1}, Milliseconds{40});
+  Milliseconds announce_after_close = std::min(announce, Milliseconds{500});
+  Milliseconds request = share(8, Seconds{2}, Seconds{1});  // Then another peer is asked.
+  Milliseconds report_progress = share(30, Seconds{10}, Milliseconds{300});
+  Milliseconds settle = share(8, Seconds{5});  // A member that has just arrived gathers reports before it lists them.
+  Milliseconds heartbeat = share(8, Seconds{25}, Seconds{1});
+  Milliseconds silence = std::max<Milliseconds>(5 * heartbeat / 2, Seconds{8});  // Then a link is taken for dead.
+  Milliseconds linger = share(6, Seconds{60}, Seconds{1});  // An old link stays, for its far end to catch up over.
+  Milliseconds longest_redial = share(8, Seconds{10}, Seconds{1});
+  Milliseconds first_view = share(4, Seconds{4}, Seconds{1});
+  Milliseconds before_proposing_again = first_view / 4;  // The votes to finalize are usually on their way.
+
+  // Grows, so that it comes to exceed any network's delay. A leader that has sent no list is probably down.
+  Milliseconds view_timeout(View view, bool leader_was_heard) const {
+    return std::min<Milliseconds>(first_view * (2 + view.value / 2) / (leader_was_heard ? 2 : 8), Seconds{60});
+  }
+
+ private:
+  Milliseconds share(int divisor, Milliseconds most, Milliseconds least = {}) const {
+    return std::clamp(epoch / divisor, least, most);
+  }
+};
+
+}  // namespace driftway

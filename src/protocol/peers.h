@@ -1,0 +1,88 @@
+#pragma once
+
+#include "protocol/allowance.h"
+#include "protocol/dialler.h"
+#include "protocol/overlay.h"
+
+namespace driftway {
+
+struct Peer {
+  bool dialled = false;
+  std::optional<Endpoint> endpoint;  // Where it listens: known if this node dialled it, or if it proved a relay's key.
+  std::optional<PublicKey> key;
+  bool has_place = false;            // Otherwise a link that it dialled is a guest's.
+  bool overlay = false;              // This node wants reports to flow over the link.
+  std::optional<Progress> progress;  // Empty until the handshake ends.
+
+  Digest challenge;
+  std::optional<std::uint64_t> session;
+  SteadyTime heard_at;
+  SteadyTime progress_at;
+  SteadyTime wanted_at;
+  std::optional<Progress> told;
+  SteadyTime told_at;
+  Allowance allowance;
+};
+
+// Keeps up the links that the overlay calls for, and tells each how far this node has come.
+class Peers {
+ public:
+  Peers(Outbox& outbox, const NodeSettings& settings, std::shared_ptr<const Context> context);
+
+  void enter(std::shared_ptr<const Context> context);  // A new epoch.
+  void seek(std::vector<Endpoint> endpoints);          // Replaces the last request for links outside the overlay.
+  void link_to_members();                              // For this epoch: the overlay is not carrying our reports.
+
+  void on_opened(const LinkOpened& opened);
+  void on_dial_failed(const Endpoint& endpoint) { dialler_.on_lost(endpoint); }
+  void on_closed(LinkId link);
+  void close(LinkId link);
+
+  // Whether the link is open. Throws Invalid if the message comes out of turn or is a wrong greeting.
+  bool on_message(LinkId link, const Message& message);
+
+  void advance(const Progress& own);
+
+  const std::map<LinkId, Peer>& all() const { return peers_; }
+  template <typename Predicate>
+  std::vector<LinkId> where(Predicate holds_for_progress) const {
+    std::vector<LinkId> links;
+    for (const auto& [link, peer] : peers_) {
+      if (peer.progress && holds_for_progress(*peer.progress)) links.push_back(link);
+    }
+    return links;
+  }
+  std::vector<LinkId> that_reached(Epoch epoch, Stage stage) const {
+    return where([&](const Progress& progress) { return progress.has_reached(epoch, stage); });
+  }
+
+  // Peers that proved no key share one.
+  Allowance& allowance(LinkId link);
+
+  // Whether enough peers have said, since `since`, that they are no further than this node's epoch.
+  bool confirm_epoch(SteadyTime since) const;
+  Epoch newest_heard() const;
+
+ private:
+  void on_hello(LinkId link, Peer& peer, const Hello& hello);
+  void on_identify(LinkId link, Peer& peer, const Identify& identify);
+  void maintain();
+  std::set<Endpoint> overlay_endpoints(const std::map<Endpoint, LinkId>& linked) const;
+  std::map<Endpoint, LinkId> close_duplicates();
+  void close_surplus_guests();
+  void tell(LinkId link, Peer& peer);
+
+  Outbox& outbox_;
+  const NodeSettings& settings_;
+  std::uint64_t session_;
+  Overlay overlay_;
+  Dialler dialler_;
+  std::map<LinkId, Peer> peers_;
+  std::vector<Endpoint> sought_;
+  std::vector<Endpoint> member_shortcuts_;
+  Allowance strangers_;
+  Progress own_;
+  SteadyTime maintain_at_;
+};
+
+}  // namespace driftway

@@ -1,0 +1,50 @@
+#include "protocol/proposer.h"
+
+#include "log/inclusion.h"
+#include "protocol/registrar.h"
+
+namespace driftway {
+namespace {
+
+// The fullest lists refuse the fewest reports.
+std::vector<Part> fullest_quorum_of_lists(const Desk& desk) {
+  const Shelf shelf{Kind::kList};
+  std::multimap<std::size_t, std::uint32_t, std::greater<>> by_reports;
+  for (const auto& [seat, list] : desk.pool.racks().at(shelf).parts) {
+    by_reports.emplace(body_of<List>(list.bytes).reports.count(), seat);
+  }
+  Bitmap chosen;
+  for (const auto& [reports, seat] : by_reports) {
+    if (chosen.count() < desk.context.thresholds.quorum()) chosen.add(seat);
+  }
+  return desk.pool.copy(shelf, chosen);
+}
+
+}  // namespace
+
+std::optional<Block> block_from_pool(const Desk& desk, const Bitmap& valid_dealings) {
+  const Context& context = desk.context;
+  if (desk.pool.held({Kind::kList}).count() < context.thresholds.quorum() ||
+      valid_dealings.count() < context.sharing.threshold) {
+    return std::nullopt;
+  }
+  Body body;
+  body[Section::kLists] = fullest_quorum_of_lists(desk);
+  const Inclusion inclusion = inclusion_of(context, body[Section::kLists]);
+  if (!(inclusion.reports - desk.pool.held({Kind::kReport})).empty()) return std::nullopt;
+  body[Section::kReports] = desk.pool.copy({Kind::kReport}, inclusion.reports);
+
+  body[Section::kDealings] = desk.pool.copy({Kind::kDealing}, valid_dealings);
+  body[Section::kDealings].resize(context.sharing.threshold);
+
+  std::vector<Part>& changes = body[Section::kChanges];
+  for (const Part* change : queued_changes(desk)) {
+    if (changes.size() < context.genesis().most_changes && inclusion.changes.contains(part_hash(change->bytes))) {
+      changes.push_back(*change);
+    }
+  }
+  std::ranges::sort(changes, {}, &Part::slot);
+  return make_block(context, std::move(body));
+}
+
+}  // namespace driftway

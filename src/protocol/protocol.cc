@@ -1,0 +1,267 @@
+#include "protocol/protocol.h"
+
+#include <bit>
+
+#include "protocol/backfill.h"
+#include "protocol/librarian.h"
+#include "protocol/skipper.h"
+
+namespace driftway {
+namespace {
+
+Head load_head(const Network& network, const Archive& archive) {
+  const std::optional<Head> head = archive.load<Head>(Table::kHead);
+  if (!head) throw Error("the store is empty: it was never prepared");
+  if (head->network != network.id) {
+    throw Error("the store belongs to network {}, but the genesis file is that of {}", to_hex(head->network),
+                to_hex(network.id));
+  }
+  return *head;
+}
+
+std::shared_ptr<const Context> load_context(std::shared_ptr<const Network> network, const Archive& archive,
+                                            Epoch epoch) {
+  std::optional<State> state = archive.load<State>(Table::kState, epoch);
+  if (!state) throw Error("the store is damaged: it lacks the state of epoch {}", epoch.value);
+  return std::make_shared<const Context>(std::move(network), std::move(*state));
+}
+
+// Routes events to the open epoch and to the parts that outlive it, and moves from one epoch to the next.
+class Node final : public Protocol {
+ public:
+  Node(const std::shared_ptr<const Network>& network, NodeSettings settings, std::shared_ptr<const Directory> directory,
+       const Archive& archive, const Digest& entropy)
+      : home_{std::move(settings), archive, std::move(directory), load_head(*network, archive)},
+        context_(load_context(network, archive, home_.head.epoch)),
+        outbox_(Pace(network->genesis.epoch_length), entropy),
+        peers_(outbox_, home_.settings, context_),
+        librarian_(home_, outbox_, peers_) {}
+
+  Effects step(Now now, Event event) override {
+    // After a long pause, what the peers last said is no longer true.
+    if (!open_ || now.steady - outbox_.now.steady > outbox_.pace.silence) {
+      home_.caught_up_at.reset();
+      awake_since_ = now.steady;
+    }
+    outbox_.begin(now);
+    if (!open_) enter(context_);
+    std::visit([this](auto& held) { this->handle(held); }, event);
+    advance();
+    return outbox_.end();
+  }
+
+  NodeView view() const override;
+
+ private:
+  void handle(const Tick& /*tick*/) {}
+  void handle(const LinkOpened& opened) { peers_.on_opened(opened); }
+  void handle(const DialFailed& failed) { peers_.on_dial_failed(failed.endpoint); }
+  void handle(const LinkClosed& closed) { peers_.on_closed(closed.link); }
+  void handle(const Finished& finished) { finished.resume(); }
+  void handle(const ProbeResults& results) { open_->on_results(results); }
+  void handle(const DirectoryChanged& changed);
+  void handle(const Received& received);
+  void handle(const Submitted& submitted);
+
+  void enter(std::shared_ptr<const Context> context);
+  void advance();
+  void skip_if_far_behind();
+  void fill_in_skipped();
+
+  Home home_;
+  std::shared_ptr<const Context> context_;
+  Outbox outbox_;
+  Peers peers_;
+  Librarian librarian_;
+  std::optional<Retention> retention_;
+  std::optional<OpenEpoch> open_;
+  std::optional<Skipper> skipper_;
+  std::optional<Backfill> backfill_;
+  SteadyTime awake_since_;
+  SteadyTime look_ahead_at_;
+};
+
+void Node::handle(const DirectoryChanged& changed) {
+  home_.directory = changed.directory;
+  open_->on_directory_changed();
+}
+
+void Node::handle(const Received& received) {
+  const LinkId link = received.link;
+  outbox_.count("peer_received_bytes", received.message.size());
+  const std::optional<std::string> objection = objection_to([&] {
+    const auto message = decode<Message>(received.message);
+    if (!peers_.on_message(link, message)) return;
+    librarian_.on_message(link, message, *open_);
+    open_->on_message(link, message);
+    if (skipper_) skipper_->on_message(link, message);
+    if (backfill_) backfill_->on_message(link, message);
+  });
+  if (!objection) return;
+  outbox_.count("invalid_messages");
+  peers_.close(link);
+  // Ever more rarely, so that a flood cannot fill the log.
+  if (const std::uint64_t seen = outbox_.counters.at("invalid_messages"); std::has_single_bit(seen)) {
+    outbox_.warn(fmt::format("dropped a peer for an invalid message ({} so far): {}", seen, *objection));
+  }
+}
+
+void Node::handle(const Submitted& submitted) {
+  Admission admission{Admission::Kind::kPending};
+  const std::optional<std::string> objection = objection_to([&] {
+    const auto report = body_of<Report>(submitted.report);
+    if (report.epoch < home_.head.epoch) {
+      admission.kind = Admission::Kind::kSealed;
+    } else if (report.epoch != context_->epoch() || context_->rules == nullptr) {
+      admission = {Admission::Kind::kNotYet, fmt::format("this node has not yet opened epoch {}", report.epoch.value)};
+    } else {
+      open_->submit({report.relay.value, submitted.report});
+    }
+  });
+  if (objection) {
+    outbox_.count("invalid_submissions");
+    admission = {Admission::Kind::kInvalid, *objection};
+  }
+  outbox_.effects.admission = std::move(admission);
+}
+
+void Node::enter(std::shared_ptr<const Context> context) {
+  open_.reset();
+  context_ = std::move(context);
+  peers_.enter(context_);
+  retention_.emplace(*context_, home_.settings);
+  retention_->prune(home_.head, outbox_);
+  open_.emplace(home_, outbox_, peers_, context_);
+  look_ahead_at_ = {};
+
+  const State& state = context_->state;
+  const RuleVersion needed = state.upgrade ? state.upgrade->version : state.rules;
+  if (needed > context_->network->rules.newest()) {
+    outbox_.warn(
+        fmt::format("from epoch {} the network uses version {} of the rules, which this program does not know. "
+                    "It cannot vote or judge from then on: upgrade it.",
+                    (state.upgrade ? state.upgrade->starts : state.epoch).value, needed.value));
+  }
+}
+
+// An epoch is entered in a step of its own, because it reads what the last one wrote.
+void Node::advance() {
+  if (!home_.caught_up_at && home_.head.epoch == context_->epoch() && peers_.confirm_epoch(awake_since_)) {
+    home_.caught_up_at = outbox_.now.steady;
+    outbox_.notice(fmt::format("caught up with the network at epoch {}", context_->epoch().value));
+  }
+  if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
+  skip_if_far_behind();
+  open_->advance();
+  fill_in_skipped();
+  peers_.advance(open_->progress());
+  if (open_->successor()) outbox_.effects.wake_at = outbox_.now.steady;
+}
+
+void Node::skip_if_far_behind() {
+  Head& head = home_.head;
+  if (outbox_.now.steady >= look_ahead_at_) {
+    look_ahead_at_ = outbox_.now.steady + outbox_.pace.request;
+    const bool far_behind = peers_.newest_heard() > head.epoch + home_.settings.recent_epochs;
+    if (!far_behind) {
+      skipper_.reset();
+    } else if (home_.settings.archive) {
+      peers_.seek(retention_->some_keepers(head.epoch, outbox_.random));
+    } else if (!skipper_) {
+      skipper_.emplace(outbox_, peers_, context_);
+    }
+  }
+  if (!skipper_) return;
+  skipper_->advance();
+  const std::shared_ptr<const Context> destination = skipper_->destination();
+  if (!destination) return;
+  skipper_.reset();
+  if (destination->epoch() <= head.epoch) return;
+
+  outbox_.notice(fmt::format("catching up: skipped from epoch {} to {}", head.epoch.value, destination->epoch().value));
+  open_->abandon();
+  for (std::uint32_t ahead = 1; ahead <= home_.settings.recent_epochs + 1; ++ahead) {
+    retention_->prune({.epoch = head.epoch + ahead, .last_complete = head.last_complete}, outbox_);
+  }
+  backfill_.reset();
+  head.skipped = {head.skipped ? head.skipped->first : head.epoch, destination->epoch()};
+  head.epoch = destination->epoch();
+  home_.caught_up_at.reset();
+  outbox_.store(write_of(Table::kState, head.epoch, destination->state));
+  outbox_.store(write_of(Table::kHead, {}, head));
+  enter(destination);
+}
+
+// Only while the node has nothing more urgent to do.
+void Node::fill_in_skipped() {
+  Head& head = home_.head;
+  if (!head.skipped || !home_.caught_up_at || open_->progress().stage != Stage::kOpen) return;
+  const Epoch epoch = head.skipped->end - 1;
+  if (!backfill_) {
+    const bool wants_block = retention_->keeps_for_good(epoch) || epoch + home_.settings.recent_epochs > head.epoch + 1;
+    backfill_.emplace(home_, outbox_, peers_, context_->network, epoch, wants_block);
+  }
+  if (!backfill_->advance(*retention_)) return;
+  backfill_.reset();
+  head.skipped->end = epoch;
+  if (head.skipped->first == epoch) {
+    head.skipped.reset();
+    peers_.seek({});
+    outbox_.notice("catching up: fetched the last of the skipped epochs");
+  }
+  outbox_.store(write_of(Table::kHead, {}, head));
+  outbox_.effects.wake_at = outbox_.now.steady;
+}
+
+NodeView Node::view() const {
+  const State& state = context_->state;
+  NodeView view{.epoch = state.epoch,
+                .closes_at = state.closes_at,
+                .beacon = state.beacon,
+                .last_complete = home_.head.last_complete,
+                .caught_up = home_.caught_up_at.has_value(),
+                .newest_heard = std::max(state.epoch, peers_.newest_heard()),
+                .rules = state.rules,
+                .upgrade = state.upgrade,
+                .roster_size = state.roster.size(),
+                .peers = peers_.all().size(),
+                .counters = outbox_.counters};
+  if (!open_) return view;
+  const Desk& desk = open_->desk();
+  const Progress progress = open_->progress();
+  view.stage = progress.stage;
+  view.view = progress.view;
+  view.leader = context_->leader(progress.view);
+  for (const auto& [seat, key] : desk.roles.seats) view.seats.push_back(seat);
+  view.voting = desk.votes();
+  view.abstains_because = desk.reason_to_abstain();
+  view.enrolled_relays = desk.roles.relays.size();
+  view.reports_held = desk.pool.held({Kind::kReport}).count();
+  return view;
+}
+
+}  // namespace
+
+std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy) {
+  std::vector<Write> writes;
+  Head head{network.id};
+  if (archive.get({Table::kHead})) {
+    if (origin == Origin::kNew) throw Error("the store is not new: it already holds a log");
+    head = load_head(network, archive);
+  } else {
+    const State state = first_state(network.genesis);
+    writes.push_back(write_of(Table::kState, {}, state));
+    writes.push_back(write_of(Table::kCommittee, {}, keys_of(state.committee)));
+  }
+  if (origin == Origin::kRecovered) head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
+  writes.push_back(write_of(Table::kHead, {}, head));
+  return writes;
+}
+
+std::unique_ptr<Protocol> make_protocol(const std::shared_ptr<const Network>& network, NodeSettings settings,
+                                        std::shared_ptr<const Directory> directory, const Archive& archive,
+                                        const Digest& entropy) {
+  return std::make_unique<Node>(network, std::move(settings), std::move(directory), archive, entropy);
+}
+
+}  // namespace driftway

@@ -1,0 +1,82 @@
+#include "protocol/registrar.h"
+
+namespace driftway {
+namespace {
+
+constexpr Shelf kChanges{Kind::kChange};
+
+std::string id_of(const Part& change) { return body_of<Change>(change.bytes).id(); }
+
+Epoch waiting_since(const Desk& desk, const std::string& id) {
+  const auto found = desk.home.waiting_changes.find(id);
+  return found == desk.home.waiting_changes.end() ? desk.context.epoch() : found->second;
+}
+
+}  // namespace
+
+void request_changes(Desk& desk) {
+  const Context& context = desk.context;
+  const std::optional<Quarantine>& quarantine = desk.home.head.quarantine;
+  const bool needs_nonce = quarantine && !quarantine->votes_from;
+  std::map<std::uint32_t, Part> by_slot;
+  const auto request = [&](const SecretKey& key, decltype(Change::request) what) {
+    const Change change{std::move(what), needs_nonce ? quarantine->nonce : Digest{}};
+    const std::uint32_t slot = change_slot(context, change.id());
+    return !desk.pool.held(kChanges).has(slot) &&
+           by_slot.emplace(slot, desk.sign(key, Purpose::kChange, slot, change)).second;
+  };
+
+  // Enrolments first: a new key's takes the place of the old key's departure.
+  for (const HostedRelay& relay : desk.home.settings.relays) {
+    const std::optional<RelayIndex> index = context.relay_with(relay.key.public_key());
+    if (relay.leaving || (index && context.state.roster[index->value].entry.description == relay.description)) continue;
+    const Enrolment enrolment = Enrolment::of(relay.key, relay.description);
+    if (desk.home.directory->lists(enrolment.entry)) {
+      request(relay.key, enrolment);
+    } else {
+      desk.outbox.warn(fmt::format("relay {:?} cannot enrol: the directory does not list it with this key and address",
+                                   relay.description.id));
+    }
+  }
+  for (const HostedRelay& relay : desk.home.settings.relays) {
+    const std::optional<RelayIndex> index = context.relay_with(relay.key.public_key());
+    if (relay.leaving && index) request(relay.key, Departure{context.state.roster[index->value].id()});
+  }
+  for (const auto& [relay, key] : desk.roles.relays) {
+    if (!needs_nonce || request(*key, Presence{context.state.roster[relay.value].id()})) break;
+  }
+
+  std::vector<Part> parts;
+  for (auto& [slot, part] : by_slot) parts.push_back(std::move(part));
+  desk.publish(kChanges, std::move(parts));
+}
+
+bool backs_change(const Desk& desk, const Part& change) {
+  const auto body = body_of<Change>(change.bytes);
+  const auto* enrolment = std::get_if<Enrolment>(&body.request);
+  return enrolment == nullptr || desk.home.directory->lists(enrolment->entry);
+}
+
+// Slots, which the beacon draws, break ties in the same way at every member.
+std::vector<const Part*> queued_changes(const Desk& desk) {
+  std::multimap<Epoch, const Part*> by_age;
+  for (const std::uint32_t slot : desk.pool.held(kChanges).members()) {
+    const Part* change = desk.pool.find(kChanges, slot);
+    by_age.emplace(waiting_since(desk, id_of(*change)), change);
+  }
+  std::vector<const Part*> queue;
+  for (const auto& [since, change] : by_age) queue.push_back(change);
+  return queue;
+}
+
+void carry_change_queue(Desk& desk, const Body& final_body) {
+  ChangeQueue waiting;
+  for (const Part* change : queued_changes(desk)) {
+    const std::string id = id_of(*change);
+    waiting.emplace(id, waiting_since(desk, id));
+  }
+  for (const Part& change : final_body[Section::kChanges]) waiting.erase(id_of(change));
+  desk.home.waiting_changes = std::move(waiting);
+}
+
+}  // namespace driftway

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "protocol/desk.h"
+
+namespace driftway {
+
+// Has the node's relays probe, and sees their reports, and those that clients hand in, on their way.
+class Reporter {
+ public:
+  explicit Reporter(Desk& desk) : desk_(desk) {}
+
+  void on_results(const ProbeResults& results);
+  void watch(RelayIndex relay);  // Its report has just entered the pool here.
+  void advance();
+
+  void report_fates(const Body& final_body);  // To the operator.
+
+ private:
+  void plan();
+
+  Desk& desk_;
+  bool planned_ = false;
+  std::multimap<SteadyTime, Part> unreleased_;
+  Bitmap signed_;
+  Bitmap watched_;   // Released since the last check on progress.
+  Bitmap checking_;  // Released before it.
+  SteadyTime check_at_;
+};
+
+}  // namespace driftway

@@ -1,0 +1,36 @@
+// Who keeps an old block. Every node keeps the recent ones, and every header and certificate.
+#pragma once
+
+#include "protocol/outbox.h"
+#include "protocol/roles.h"
+
+namespace driftway {
+
+class Retention {
+ public:
+  Retention(const Context& context, const NodeSettings& settings);
+
+  bool keeps_for_good(Epoch epoch) const;
+
+  // A few of the nodes that keep the epoch's block.
+  std::vector<Endpoint> some_keepers(Epoch epoch, Random& random) const;
+
+  // Erases what stops being recent when `head.epoch` opens.
+  void prune(const Head& head, Outbox& outbox) const;
+
+ private:
+  // A node, as the roster shows it.
+  struct Site {
+    Addresses addresses;
+    std::uint16_t peer_port = 0;
+    auto operator<=>(const Site&) const = default;
+  };
+
+  bool is_keeper(const Site& site, Epoch epoch) const;
+
+  const NodeSettings& settings_;
+  std::vector<Site> sites_;
+  Site own_;
+};
+
+}  // namespace driftway

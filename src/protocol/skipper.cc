@@ -1,0 +1,79 @@
+#include "protocol/skipper.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kLargestStateBytes = 16 << 20;  // Above what kMostRelays allows.
+
+}  // namespace
+
+Skipper::Skipper(Outbox& outbox, const Peers& peers, std::shared_ptr<const Context> from)
+    : outbox_(outbox),
+      peers_(peers),
+      errand_(outbox, peers),
+      network_(from->network),
+      from_(from->epoch()),
+      term_start_(from->genesis().term_start(from_)),
+      committee_(from->keys) {}
+
+// Each attempt starts from a checkpoint, since the state that one peer holds may be gone from the next.
+void Skipper::advance() {
+  if (opening_) return;
+  const auto ahead = [this] { return peers_.that_reached(std::max(term_start_, from_ + 1), Stage::kSealed); };
+  if (const std::optional<LinkId> link = errand_.next(ahead)) {
+    target_.reset();
+    outbox_.send(*link, GetCheckpoint{term_start_});
+  }
+}
+
+void Skipper::on_message(LinkId link, const Message& message) {
+  if (opening_ || !errand_.is_with(link)) return;
+  if (const auto* checkpoint = std::get_if<Checkpoint>(&message)) {
+    if (!target_) on_checkpoint(link, *checkpoint);
+  } else if (const auto* page = std::get_if<StatePage>(&message)) {
+    if (target_ && page->epoch == target_->epoch && page->page * kPageBytes == state_.size()) on_page(link, *page);
+  } else if (const auto* unavailable = std::get_if<Unavailable>(&message)) {
+    if (unavailable->epoch == (target_ ? target_->epoch : term_start_)) errand_.give_up_on(link);
+  }
+}
+
+void Skipper::on_checkpoint(LinkId link, const Checkpoint& checkpoint) {
+  const Genesis& genesis = network_->genesis;
+  const Epoch before = term_start_;
+  for (const Handover& handover : checkpoint.handovers) {
+    const Epoch epoch = handover.seal.statement.epoch;
+    if (epoch + 1 != term_start_ + genesis.term_epochs) continue;
+    handover.check(network_->id, committee_);
+    term_start_ = epoch + 1;
+    committee_ = handover.successor;
+    outbox_.store(write_of(Table::kSeal, epoch, handover.seal));
+    outbox_.store(write_of(Table::kCommittee, term_start_, committee_));
+  }
+  const std::optional<Decision>& recent = checkpoint.recent;
+  if (!recent || recent->header.epoch <= from_ || genesis.term_start(recent->header.epoch) != term_start_) {
+    if (term_start_ == before) return errand_.give_up_on(link);
+    outbox_.notice(fmt::format("catching up: followed the committees to epoch {}", term_start_.value));
+    return errand_.restart();
+  }
+  recent->check(network_->id, committee_);
+  target_ = recent->header;
+  state_.clear();
+  outbox_.send(link, GetState{target_->epoch, 0});
+}
+
+void Skipper::on_page(LinkId link, const StatePage& page) {
+  state_.insert(state_.end(), page.bytes.begin(), page.bytes.end());
+  require(state_.size() <= kLargestStateBytes, "the state is too large");
+  if (page.bytes.size() == kPageBytes) return outbox_.send(link, GetState{page.epoch, page.page + 1});
+  auto state = decode<State>(state_);
+  require(state.hash() == target_->state, "the state is not the one that was finalized");
+  opening_ = true;
+  outbox_.run(
+      lifetime_,
+      [network = network_, state = std::move(state)]() mutable {
+        return std::make_shared<const Context>(network, std::move(state));
+      },
+      [this](std::shared_ptr<const Context> context) { destination_ = std::move(context); });
+}
+
+}  // namespace driftway

@@ -1,0 +1,101 @@
+#include "protocol/voter.h"
+
+#include "protocol/items.h"
+#include "protocol/proposer.h"
+
+namespace driftway {
+namespace {
+
+constexpr Shelf kProposals{Kind::kProposal};
+constexpr Milliseconds kBetweenTriesToPropose{50};
+
+}  // namespace
+
+void Voter::on_item(Shelf shelf, const Part& item) {
+  if (shelf.kind == Kind::kProposal) {
+    consensus_.on_proposal(body_of<Proposal>(item.bytes));
+  } else if (shelf.holds_votes()) {
+    on_vote({item.slot}, decode<Signed<Vote>>(item.bytes));
+  } else if (shelf.kind == Kind::kNotarization || shelf.kind == Kind::kNullification) {
+    // Later votes rest on it, and after a power cut everywhere nobody else may have it.
+    desk_.journal.keep(shelf, {item});
+    const auto certified = decode<CertifiedVote>(item.bytes);
+    audit_own_votes(certified.vote, certified.certificate);
+    consensus_.on_certificate(certified.vote);
+  }
+}
+
+void Voter::on_vote(Seat seat, const Signed<Vote>& signed_vote) {
+  const Vote& vote = signed_vote.body;
+  if (desk_.roles.seats.contains(seat)) consensus_.remember(vote);
+  Tally<Vote>& tally = tallies_[vote.view];
+  tally.add(seat, signed_vote);
+  std::optional<Certificate> certificate = tally.certificate(vote, desk_.context.thresholds);
+  if (!certificate) return;
+  CertifiedVote certified{vote, std::move(*certificate)};
+  if (vote.kind == VoteKind::kFinalize) {
+    finalization_ = std::move(certified);
+  } else {
+    desk_.pool.add({vote.kind == VoteKind::kNotarize ? Kind::kNotarization : Kind::kNullification},
+                   {vote.view.value, encode(certified)});
+  }
+}
+
+void Voter::audit_own_votes(const Vote& vote, const Certificate& certificate) {
+  if (desk_.roles.holds_any(certificate.seats) && !consensus_.has_cast(vote.kind, vote.view)) {
+    desk_.on_forgotten_signature("a vote");
+  }
+}
+
+void Voter::advance() {
+  if (timed_view_ != view()) {
+    timed_view_ = view();
+    view_began_.reset();
+    desk_.pool.drop_votes_before(oldest_view_kept(view()));
+    tallies_.erase(tallies_.begin(), tallies_.lower_bound(oldest_view_kept(view())));
+  }
+  if (!desk_.votes()) return;
+  run_timer();
+  if (view_began_) propose();
+  for (const Digest& block : candidates_.held()) consensus_.on_block_held(block);
+  for (const Vote& vote : consensus_.cast_votes()) {
+    if (vote.kind == VoteKind::kNullify) desk_.outbox.count("views_timed_out");
+    desk_.publish_from_seats(Shelf::of(vote), Purpose::kVote, vote);
+  }
+  candidates_.pursue(consensus_.wanted_blocks(), false);
+}
+
+// The first view begins when a leader could make a block.
+void Voter::run_timer() {
+  const Bitmap& lists = desk_.pool.held({Kind::kList});
+  if (view() == View{0} && lists.count() < desk_.context.thresholds.quorum()) return;
+  if (!view_began_) view_began_ = desk_.outbox.now.steady;
+  const Part* proposal = desk_.pool.find(kProposals, view().value);
+  const bool leader_was_heard = proposal != nullptr || lists.has(desk_.context.leader(view()).value);
+  if ((proposal != nullptr && candidates_.is_invalid(body_of<Proposal>(proposal->bytes).block)) ||
+      desk_.outbox.due(*view_began_ + desk_.outbox.pace.view_timeout(view(), leader_was_heard))) {
+    consensus_.on_timeout();
+  }
+}
+
+void Voter::propose() {
+  Outbox& outbox = desk_.outbox;
+  const auto leader = desk_.roles.seats.find(desk_.context.leader(view()));
+  if (leader == desk_.roles.seats.end() || desk_.pool.held(kProposals).has(view().value)) return;
+  const std::optional<Consensus::Mandate> mandate = consensus_.mandate();
+  if (!mandate || !outbox.due(propose_at_)) return;
+
+  std::optional<Digest> block = mandate->block;
+  if (block) {
+    if (!candidates_.find(*block) || !outbox.due(*view_began_ + outbox.pace.before_proposing_again)) return;
+  } else if (std::optional<Block> made = block_from_pool(desk_, valid_dealings_)) {
+    block = candidates_.hold(std::move(*made));
+  } else {
+    propose_at_ = outbox.now.steady + kBetweenTriesToPropose;
+    outbox.due(propose_at_);
+    return;
+  }
+  desk_.publish(kProposals, {desk_.sign(*leader->second, Purpose::kProposal, view().value, Proposal{view(), *block})});
+}
+
+}  // namespace driftway
