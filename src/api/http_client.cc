@@ -12,7 +12,6 @@ namespace {
 constexpr std::size_t kLargestDownloadBytes = 64 << 20;
 constexpr std::size_t kLongestCauseBytes = 200;
 constexpr long kConnectTimeoutS = 10;
-constexpr long kWholeTimeoutS = 600;
 constexpr long kSlowestBytesASecond = 1000;
 constexpr long kLongestSlownessS = 15;
 constexpr int kMostAttempts = 20;
@@ -39,7 +38,7 @@ const std::string& Download::required() const {
   return *body;
 }
 
-Download download(std::string_view base, std::string_view path) {
+Download download(std::string_view base, std::string_view path, Milliseconds longest) {
   if (base.ends_with('/')) base.remove_suffix(1);
   const std::string url = fmt::format("{}{}", base, path);
   const std::unique_ptr<CURL, void (*)(CURL*)> owner(curl_easy_init(), curl_easy_cleanup);
@@ -50,7 +49,7 @@ Download download(std::string_view base, std::string_view path) {
   curl_easy_setopt(curl, CURLOPT_NOPROXY, "localhost,127.0.0.0/8,::1");
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutS);
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT, kWholeTimeoutS);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, long{longest.count()});
   curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, kSlowestBytesASecond);
   curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, kLongestSlownessS);
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append);

@@ -17,6 +17,6 @@ struct Download {
 
 // GET from a node or a mirror, over HTTP or HTTPS. `base` is a URL or HOST:PORT. It waits out a few answers of 429.
 // Throws Error, naming the URL, for every other outcome than 200 and 404.
-Download download(std::string_view base, std::string_view path);
+Download download(std::string_view base, std::string_view path, Milliseconds longest = Seconds{600});
 
 }  // namespace driftway

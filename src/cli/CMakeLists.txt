@@ -1,5 +1,6 @@
 driftway_library(cli CLI11::CLI11
   driftway_files
+  driftway_node
 )
 add_executable(driftway-audit main.cc)
 target_link_libraries(driftway-audit PRIVATE driftway_cli)

@@ -7,6 +7,7 @@ int main(int argc, char** argv) {
                    "driftway-audit");
   program.set_version_flag("--version", DRIFTWAY_VERSION);
   program.require_subcommand(1);
+  driftway::add_operator_commands(program);
   driftway::add_study_commands(program);
 
   try {

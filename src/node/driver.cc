@@ -13,6 +13,7 @@ namespace {
 
 constexpr Milliseconds kLongestViewLag{100};
 constexpr Milliseconds kDirectoryPoll{1'000};  // Also how often an idle node refreshes its counters.
+constexpr Seconds kViewLife{8};
 constexpr Seconds kLongestSubmissionWait{5};
 constexpr std::size_t kMostWaitingSubmissions = 16;
 
@@ -129,14 +130,20 @@ void Driver::publish_view() {
   for (const auto& source : counter_sources_) {
     for (const auto& [name, value] : source()) view->counters[name] += value;
   }
-  view_due_at_ = environment_.clock->now().steady + kDirectoryPoll;
+  const SteadyTime now = environment_.clock->now().steady;
+  view_due_at_ = now + kDirectoryPoll;
   const std::lock_guard lock(view_mutex_);
+  view_expires_at_ = now + kViewLife;
   view_ = std::move(view);
 }
 
 std::shared_ptr<const NodeView> Driver::view() const {
   const std::lock_guard lock(view_mutex_);
-  return view_;
+  if (environment_.clock->now().steady < view_expires_at_) return view_;
+  // The process was paused, or the driver hangs on its disk. The network may have moved on meanwhile.
+  auto stale = std::make_shared<NodeView>(*view_);
+  stale->caught_up = false;
+  return stale;
 }
 
 std::optional<Admission> Driver::submit(Bytes report) {

@@ -5,7 +5,7 @@
 namespace driftway {
 
 EpochExport export_epoch(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
-                         const Progress& progress) {
+                         const AfterEachEpoch& progress) {
   Record record = load_record(archive, epoch);
   std::optional<State> state =
       epoch == Epoch{0} ? first_state(network->genesis) : archive.load<State>(Table::kState, epoch);

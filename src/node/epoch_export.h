@@ -14,11 +14,11 @@ struct EpochExport {
   Record record;
 };
 
-using Progress = std::function<void(const Outcome&)>;
+using AfterEachEpoch = std::function<void(const Outcome&)>;
 
 // Where the archive no longer holds the epoch's state, it replays earlier epochs to get it. Throws Error if it cannot.
 EpochExport export_epoch(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
-                         const Progress& progress = {});
+                         const AfterEachEpoch& progress = {});
 
 // Trusts nothing in the export. Throws Error unless it is a sealed epoch of this network.
 Outcome recompute(const std::shared_ptr<const Network>& network, const EpochExport& exported);

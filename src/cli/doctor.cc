@@ -1,0 +1,206 @@
+// Each check returns what it found, or throws an Error that says what to do. One that fails does not stop the others.
+#include <sys/timex.h>
+
+#include "api/http_client.h"
+#include "base/random.h"
+#include "cli/local_node.h"
+#include "cli/operator_commands.h"
+#include "files/claim_csv.h"
+#include "files/whole_file.h"
+#include "io/clock.h"
+#include "io/datagram.h"
+#include "io/reach.h"
+#include "io/sqlite_store.h"
+#include "node/data_folder.h"
+#include "node/node_files.h"
+
+namespace driftway {
+namespace {
+
+constexpr Seconds kLargestClockError{3};
+constexpr std::uintmax_t kLeastFreeBytes = 1'000'000'000;
+constexpr std::size_t kPeersToTry = 8;
+
+// Worth knowing, but the node may well work.
+struct Doubt : Error {
+  using Error::Error;
+};
+
+class Doctor {
+ public:
+  explicit Doctor(const HealthOptions& options) : options_(options), config_(read_config(options.config)) {}
+
+  int examine() {
+    check("genesis", [&] { return genesis(); });
+    check("directory", [&] { return directory(); });
+    if (network_) check("store", [&] { return store(); });
+    check("clock", [&] { return clock(); });
+    check("node", [&] { return node(); });
+    if (!config_.local_http.empty() && !running_) check("ports", [&] { return free_ports(); });
+    if (running_) check("ports", [&] { return open_ports(); });
+    if (network_) check("peers", [&] { return peers(); });
+    for (const RelayConfig& relay : config_.relays) {
+      const std::string name = fmt::format("{:?}", relay.description.id);
+      check("listing of " + name, [&] { return listing(relay); });
+      check("claim of " + name, [&] { return claim(relay.description); });
+    }
+    return failures_;
+  }
+
+ private:
+  void check(const std::string& subject, const std::function<std::string()>& run) {
+    const auto report = [&](std::string_view mark, std::string_view text) {
+      write_output(fmt::format("{:<5} {}: {}\n", mark, subject, text));
+    };
+    try {
+      report("ok", run());
+    } catch (const Doubt& doubt) {
+      report("warn", doubt.what());
+    } catch (const std::runtime_error& failure) {
+      ++failures_;
+      report("FAIL", failure.what());
+    }
+  }
+
+  std::string genesis() {
+    network_ = read_genesis_file(config_.genesis);
+    roster_ = network_->genesis.founders;
+    return fmt::format("network {:?} ({})", network_->genesis.name, to_hex(network_->id));
+  }
+
+  std::string directory() {
+    if (config_.directory.empty()) return "none is needed without relays";
+    directory_ = read_directory_file(config_.directory);
+    return fmt::format("{} relays", directory_->by_id.size());
+  }
+
+  std::string store() {
+    if (!store_exists(config_.data)) throw Doubt("there is none yet: start the node once with --new or --recover");
+    const std::unique_ptr<Archive> archive = open_archive(config_.data);
+    check_network_of(*archive, config_.data, *network_);
+    check_store(config_.data);
+    const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;
+    if (auto state = archive->load<State>(Table::kState, epoch)) roster_ = std::move(state->roster);
+    const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;
+    if (free_bytes < kLeastFreeBytes) throw Doubt("only {} MB are free on its disk", free_bytes / 1'000'000);
+    return fmt::format("intact, and at epoch {}", epoch.value);
+  }
+
+  std::string clock() const {
+    if (options_.node.empty()) {
+      timex state{};
+      const int condition = ntp_adjtime(&state);
+      if (condition >= 0 && condition != TIME_ERROR) return "synchronised";
+      throw Doubt("the kernel does not say that it is synchronised. Run an NTP client, or compare with --node URL");
+    }
+    const WallTime before = SystemClock().now().wall;
+    const std::optional<WallTime> theirs = download(options_.node, "/v1/epochs/0").date;
+    const WallTime after = SystemClock().now().wall;
+    if (!theirs) throw Doubt("{} did not give its time", options_.node);
+    if (*theirs < before - kLargestClockError || *theirs > after + kLargestClockError) {
+      throw Error("it differs from that of {} by {} s, so reports may miss the cutoff. Run an NTP client",
+                  options_.node, std::chrono::round<Seconds>(after - *theirs).count());
+    }
+    return fmt::format("within {} s of {}", kLargestClockError.count(), options_.node);
+  }
+
+  std::string node() {
+    try {
+      running_ = LocalNode::at(local_url(config_));
+    } catch (const Error& cause) {
+      throw Doubt("it does not seem to be running: {}", cause.what());
+    }
+    const Json& status = running_->status;
+    if (network_ && status.at("network") != to_hex(network_->id)) throw Error("it is running with another genesis");
+    if (status.at("caught_up") != true) throw Doubt("it is running, and has not caught up with its peers");
+    return fmt::format("running and caught up, with {} peers", status.at("peers").get<int>());
+  }
+
+  std::string free_ports() const {
+    std::vector<Endpoint> tcp;
+    for (const auto* each : {&config_.peer_listen, &config_.public_http, &config_.local_http}) {
+      tcp.insert(tcp.end(), each->begin(), each->end());
+    }
+    try_listening(tcp);
+    for (const RelayConfig& relay : config_.relays) open_datagram_sockets(relay.probe_endpoints());
+    return "all can be bound";
+  }
+
+  std::set<Endpoint> own_endpoints() const {
+    std::set<Endpoint> own;
+    for (const RelayConfig& relay : config_.relays) {
+      for (const Families family : {kIpv4, kIpv6}) {
+        if (const auto endpoint = relay.description.peer_endpoint(family)) own.insert(*endpoint);
+      }
+    }
+    return own;
+  }
+
+  std::string open_ports() const {
+    const std::set<Endpoint> own = own_endpoints();
+    const std::set<Endpoint> reached = reachable(own);
+    for (const Endpoint& endpoint : own) {
+      if (reached.contains(endpoint)) continue;
+      throw Doubt("TCP {} does not answer from here. Check the firewall; behind a NAT it may still answer others",
+                  to_string(endpoint));
+    }
+    return "the node answers at each relay's address";
+  }
+
+  std::string peers() const {
+    const std::set<Endpoint> own = own_endpoints();
+    std::set<Endpoint> tried(config_.seeds.begin(), config_.seeds.end());
+    for (const std::uint32_t index : Random(system_entropy(), "doctor").permutation(roster_.size())) {
+      const auto endpoint = roster_[index].entry.description.peer_endpoint(config_.families());
+      if (endpoint && !own.contains(*endpoint) && tried.size() < kPeersToTry) tried.insert(*endpoint);
+    }
+    if (tried.empty()) return "the roster has no other node";
+    const std::size_t reached = reachable(tried).size();
+    if (reached == 0) throw Error("none of {} accepts a connection. Check the firewall, or add `seeds`", tried.size());
+    return fmt::format("{} of {} tried accept a connection", reached, tried.size());
+  }
+
+  std::string listing(const RelayConfig& relay) const {
+    const Entry entry{relay.description, read_key_file(relay.key_file).public_key()};
+    if (relay.leaving) return "it is leaving";
+    if (!directory_) throw Doubt("its key is fine, but there is no directory to look it up in");
+    if (!directory_->lists(entry)) {
+      throw Error("the directory needs this id with key {} and address {}", to_hex(entry.key),
+                  to_string(relay.description.addresses));
+    }
+    const std::optional<RelayIndex> index = find_relay(roster_, relay.description.id);
+    if (!index || roster_[index->value].entry.description != entry.description ||
+        roster_[index->value].entry.key != entry.key) {
+      throw Doubt("it is in the directory, but not yet in the roster as configured. The running node asks for that");
+    }
+    return "it is in the directory and in the roster";
+  }
+
+  std::string claim(const Description& description) const {
+    if (const auto problem = claim_problem(description.claim)) throw Error("{}", *problem);
+    const Finding* finding = running_ ? running_->finding_of(description.id) : nullptr;
+    if (finding == nullptr) return "the point is in its country";
+    if (finding->reason == Reason::kOffline) {
+      throw Error("no partner got an answer from it. Open UDP port {} at {}", description.probe_port,
+                  to_string(description.addresses));
+    }
+    if (finding->status != Status::kVerified) throw Doubt("{}", describe(finding));
+    return describe(finding);
+  }
+
+  const HealthOptions& options_;
+  NodeConfig config_;
+  std::shared_ptr<const Network> network_;
+  std::optional<Directory> directory_;
+  Roster roster_;  // The newest that is known here.
+  std::optional<LocalNode> running_;
+  int failures_ = 0;
+};
+
+}  // namespace
+
+void run_doctor(const HealthOptions& options) {
+  if (const int failures = Doctor(options).examine(); failures != 0) throw Error("checks that failed: {}", failures);
+}
+
+}  // namespace driftway

@@ -1,0 +1,25 @@
+#include "node/node.h"
+
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/operator_commands.h"
+
+namespace driftway {
+
+void run_node_command(const NodeOptions& options) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("node"));
+  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
+
+  const NodeConfig config = read_config(options.config);
+  std::optional<Origin> origin;
+  if (options.is_new) origin = Origin::kNew;
+  if (options.recover) origin = Origin::kRecovered;
+  if (options.prepare_only) {
+    system_environment(config, origin);
+    return spdlog::info("the store in {} is ready", config.data.string());
+  }
+  run_node_until_signalled(config, [&] { return system_environment(config, origin); });
+}
+
+}  // namespace driftway

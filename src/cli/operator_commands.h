@@ -1,0 +1,97 @@
+// The commands of operators, maintainers and auditors, apart from the parsing of their options. Each throws Error.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "roster/genesis.h"
+
+namespace driftway {
+
+inline constexpr const char* kDefaultConfig = "/etc/driftway-audit/node.toml";
+
+void run_keygen(const std::filesystem::path& key_file);
+
+struct InitOptions {
+  std::filesystem::path folder = ".";
+  std::filesystem::path data = "data";
+  std::filesystem::path key;  // Empty: make one.
+  std::string network;        // Empty unless the relay is a founder.
+  std::string id;
+  std::string address;
+  std::string country;
+  double latitude = 0;
+  double longitude = 0;
+  std::uint16_t port = 7400;
+  std::uint16_t public_http_port = 7401;
+  std::uint16_t local_http_port = 7402;
+};
+void run_init(const InitOptions& options);
+
+struct RequestOptions {
+  std::filesystem::path config = kDefaultConfig;
+  std::string network;
+};
+void run_request(const RequestOptions& options);
+
+struct GenesisOptions {
+  Genesis genesis;  // Its name and whole-number parameters.
+  std::vector<std::string> requests;
+  std::filesystem::path out;
+  std::string seed;
+  std::string first_close;
+  std::int64_t epoch_length_s = genesis.epoch_length.count();
+  std::int64_t deadline_s = genesis.deadline.count();
+  std::filesystem::path directory;
+  std::filesystem::path model;
+  std::filesystem::path history;
+  std::string standing_before;
+};
+void run_genesis(const GenesisOptions& options);
+
+struct NodeOptions {
+  std::filesystem::path config = kDefaultConfig;
+  bool is_new = false;
+  bool recover = false;
+  bool prepare_only = false;
+};
+void run_node_command(const NodeOptions& options);
+
+struct LogOptions {
+  std::filesystem::path genesis;
+  std::filesystem::path data;  // One of these three.
+  std::filesystem::path file;
+  std::string node;
+  std::string epoch = "latest";
+  std::filesystem::path out;
+  std::string format = "bytes";
+};
+void run_recompute(const LogOptions& options);
+void run_export(const LogOptions& options);
+
+struct HealthOptions {
+  std::filesystem::path config = kDefaultConfig;
+  std::string node;
+  bool json = false;
+};
+void run_status(const HealthOptions& options);
+void run_doctor(const HealthOptions& options);
+
+// Puts the option's name before the message of any Invalid that `parse` throws.
+template <typename Parse>
+auto parse_option(std::string_view name, Parse parse) {
+  try {
+    return parse();
+  } catch (const Invalid& cause) {
+    throw Error("{}: {}", name, cause.what());
+  }
+}
+
+template <typename... Arguments>
+void tell(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  fmt::print(stderr, "driftway-audit: {}\n", fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace driftway

@@ -1,0 +1,154 @@
+// CLI11 is slow to compile, so the options of all these commands are in one file.
+#include "cli/commands.h"
+#include "cli/operator_commands.h"
+
+namespace driftway {
+namespace {
+
+constexpr const char* kOperators = "Operators";
+constexpr const char* kMaintainers = "Maintainers";
+constexpr const char* kAuditors = "Auditors";
+
+template <typename Options>
+struct Command {
+  Command(CLI::App& program, const char* group, const char* name, const char* summary, void (*run)(const Options&))
+      : app(program.add_subcommand(name, summary)->group(group)->callback([run, held = options] { run(*held); })) {}
+
+  CLI::Option* option(const char* name, std::filesystem::path& path, const char* type, const char* help) const {
+    return app->add_option_function<std::string>(
+                  name, [&path](const std::string& text) { path = text; }, help)
+        ->type_name(type)
+        ->default_str(path.string());
+  }
+  CLI::Option* option(const char* name, std::string& text, const char* type, const char* help) const {
+    return app->add_option(name, text, help)->type_name(type)->capture_default_str();
+  }
+  template <std::integral Integer>
+  CLI::Option* number(const char* name, Integer& value, const char* help) const {
+    return app->add_option(name, value, help)->type_name("N")->capture_default_str();
+  }
+  CLI::Option* config(std::filesystem::path& path) const {
+    return option("--config", path, "FILE", "The node's TOML file");
+  }
+
+  std::shared_ptr<Options> options = std::make_shared<Options>();
+  CLI::App* app;
+};
+
+void add_init(CLI::App& program) {
+  const Command init(program, kOperators, "init", "Make a relay's key and its node's configuration", run_init);
+  InitOptions& options = *init.options;
+  init.option("--id", options.id, "TEXT", "The relay's id in Driftway's directory")->required();
+  init.option("--address", options.address, "IP", "Where clients reach it; \"IPV4 IPV6\" for both")->required();
+  init.option("--country", options.country, "CODE", "Where it is, in two letters (ISO 3166)")->required();
+  init.app->add_option("--lat", options.latitude, "North is positive; rounded to 0.1")
+      ->type_name("DEGREES")
+      ->required();
+  init.app->add_option("--lon", options.longitude, "East is positive; rounded to 0.1")
+      ->type_name("DEGREES")
+      ->required();
+  init.option("--dir", options.folder, "DIR", "Where to write node.toml and relay.key");
+  init.option("--data", options.data, "DIR", "The data folder, relative to --dir");
+  init.option("--key", options.key, "FILE", "Use this key instead of making one");
+  init.option("--network", options.network, "NAME", "For a founder: also write request.csv, signed for this name");
+  init.number("--port", options.port, "TCP for peers, and UDP for probes");
+  init.number("--public-http-port", options.public_http_port, "For verdicts; 0 for none");
+  init.number("--local-http-port", options.local_http_port, "For status and metrics, on loopback; 0 for none");
+
+  const Command keygen(program, kOperators, "keygen", "Make a key file, and print its public key", run_keygen);
+  keygen.option("--out,out", *keygen.options, "FILE", "It must not exist yet")->required();
+
+  const Command request(program, kOperators, "request", "Print the founding requests of a node's relays, as CSV",
+                        run_request);
+  request.config(request.options->config);
+  request.option("--network", request.options->network, "NAME", "The name that the genesis will have")->required();
+}
+
+void add_node(CLI::App& program) {
+  const Command node(program, kOperators, "node", "Run a node, until SIGTERM or SIGINT", run_node_command);
+  node.config(node.options->config);
+  CLI::Option* is_new =
+      node.app->add_flag("--new", node.options->is_new, "Make the store: these keys have never voted");
+  node.app
+      ->add_flag("--recover", node.options->recover,
+                 "The store is lost, restored from a backup or damaged: catch up before voting again")
+      ->excludes(is_new);
+  node.app->add_flag("--prepare-only", node.options->prepare_only,
+                     "Stop once the store is ready, for a service to run");
+
+  const Command status(program, kOperators, "status", "Show how a running node and its relays are doing", run_status);
+  status.option("--node", status.options->node, "URL", "Its local HTTP address, instead of --config")
+      ->excludes(status.config(status.options->config));
+  status.app->add_flag("--json", status.options->json, "Print the answer of /v1/status");
+
+  const Command doctor(program, kOperators, "doctor", "Check the files, clock, ports, reachability and claims",
+                       run_doctor);
+  doctor.config(doctor.options->config);
+  doctor.option("--node", doctor.options->node, "URL", "Another node's public HTTP address, to compare clocks with");
+}
+
+void add_genesis(CLI::App& program) {
+  const Command command(program, kMaintainers, "genesis", "Make a network's genesis file from its founders' requests",
+                        run_genesis);
+  GenesisOptions& options = *command.options;
+  command.app->add_option("requests", options.requests, "Files that `init` or `request` wrote")
+      ->type_name("FILE")
+      ->required();
+  command.option("--network", options.genesis.name, "NAME", "The name that the founders signed for")->required();
+  command.option("--seed", options.seed, "HEX64", "Public randomness from after the founders were fixed")->required();
+  command.option("--out", options.out, "FILE", "It must not exist yet")->required();
+  command.option("--first-close", options.first_close, "TIME",
+                 "When epoch 0 closes, as 2027-03-01T12:00:00Z; the default is one to two epochs from now");
+  command.number("--epoch-seconds", options.epoch_length_s, "The length of an epoch");
+  command.number("--deadline-seconds", options.deadline_s, "A verdict that takes longer after the close is late");
+  command.number("--seats", options.genesis.seats, "The size of a committee");
+  command.number("--term-epochs", options.genesis.term_epochs, "How long a committee serves");
+  command.number("--valid-epochs", options.genesis.valid_epochs, "How long clients may use a verdict");
+  command.number("--most-changes", options.genesis.most_changes, "Joins, departures and new claims in one block");
+  command.number("--upgrade-notice-epochs", options.genesis.upgrade_notice_epochs, "Before new rules start");
+  command.option("--model", options.model, "FILE", "Output of fit; the default is built in");
+  command.option("--directory", options.directory, "FILE", "CSV of id,key,address: refuse founders that it lacks");
+  CLI::Option* history = command.option("--history", options.history, "FILE",
+                                        "CSV of id,country,since: from when each relay has claimed its country");
+  history->needs(command
+                     .option("--standing-before", options.standing_before, "DATE",
+                             "Give standing only to founders whose claim is older than this")
+                     ->needs(history));
+}
+
+void add_log_options(const Command<LogOptions>& command) {
+  LogOptions& options = *command.options;
+  command.option("--genesis", options.genesis, "FILE", "The network's genesis file, the only thing trusted")
+      ->required();
+  command.option("--data", options.data, "DIR", "A node's data folder, or a copy of one");
+  command.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
+}
+
+void add_auditing(CLI::App& program) {
+  const Command recompute(program, kAuditors, "recompute", "Check a copy of the log offline, and recompute a verdict",
+                          run_recompute);
+  add_log_options(recompute);
+  recompute.option("--file", recompute.options->file, "FILE", "Output of export, instead of --data")
+      ->excludes("--data");
+  recompute.option("--out", recompute.options->out, "FILE", "Write the verdict here, and not to standard output");
+  recompute.option("--format", recompute.options->format, "", "Of the verdict")
+      ->check(CLI::IsMember({"bytes", "csv", "json", "geojson"}));
+
+  const Command exporting(program, kAuditors, "export", "Write one epoch as a file that recompute can check",
+                          run_export);
+  add_log_options(exporting);
+  exporting.option("--node", exporting.options->node, "URL", "Any node's HTTP address, instead of --data")
+      ->excludes("--data");
+  exporting.option("--out", exporting.options->out, "FILE", "Where to write it")->required();
+}
+
+}  // namespace
+
+void add_operator_commands(CLI::App& program) {
+  add_init(program);
+  add_node(program);
+  add_genesis(program);
+  add_auditing(program);
+}
+
+}  // namespace driftway
