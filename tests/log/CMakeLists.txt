@@ -1,0 +1,1 @@
+driftway_test(log driftway_log)

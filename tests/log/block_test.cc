@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+
+#include "log/inclusion.h"
+#include "tests/log/chain.h"
+
+namespace driftway::testing {
+namespace {
+
+using std::chrono::hours;
+using std::chrono::minutes;
+using ::testing::HasSubstr;
+
+// Seven seats: f is 2, and a quorum is 5.
+class BlockTest : public ::testing::Test {
+ protected:
+  void SetUp() override { chain.close(); }
+
+  std::string objection(const Block& block) const {
+    try {
+      check_block(*chain.context, block);
+      return "";
+    } catch (const Invalid& cause) {
+      return cause.what();
+    }
+  }
+  std::string objection(const Body& body) const { return objection(make_block(*chain.context, body)); }
+  Inclusion inclusion(const std::function<void(std::uint32_t, List&)>& edit) const {
+    return inclusion_of(*chain.context, chain.body(edit)[Section::kLists]);
+  }
+
+  Chain chain{small_genesis(20, 7)};
+};
+
+TEST_F(BlockTest, ALeaderCannotDropAReportThatMoreThanFListsName) {
+  Body body = chain.body([](std::uint32_t seat, List& list) {
+    if (seat < 2) list.reports.remove(0);
+  });
+  EXPECT_EQ(objection(body), "");
+  body[Section::kReports].erase(body[Section::kReports].begin());
+  EXPECT_THAT(objection(body), HasSubstr("f+1 lists"));
+}
+
+TEST_F(BlockTest, ALeaderCannotAddAReportThatOnlyFListsName) {
+  Body body = chain.body([](std::uint32_t seat, List& list) {
+    if (seat < 3) list.reports.remove(0);
+  });
+  EXPECT_THAT(objection(body), HasSubstr("f+1 lists"));
+  body[Section::kReports].erase(body[Section::kReports].begin());
+  EXPECT_EQ(objection(body), "");
+}
+
+TEST_F(BlockTest, EitherOfARelaysTwoReportsWillDoButNotBoth) {
+  Body body = chain.body();
+  const Part second = chain.report(0, Microseconds{5000});
+  const Digest with_first = make_block(*chain.context, body).header.hash();
+  body[Section::kReports][0] = second;
+  EXPECT_EQ(objection(body), "");
+  EXPECT_NE(make_block(*chain.context, body).header.hash(), with_first);
+  body[Section::kReports].insert(body[Section::kReports].begin(), chain.report(0));
+  EXPECT_THAT(objection(body), HasSubstr("order"));
+}
+
+TEST_F(BlockTest, AReportFromAnotherEpochOrSlotIsRefused) {
+  const Part old = chain.report(0);
+  EXPECT_THROW(check_part(*chain.context, Section::kReports, {1, old.bytes}), Invalid);
+  chain.close();
+  Body body = chain.body();
+  body[Section::kReports][0] = old;
+  EXPECT_THAT(objection(body), HasSubstr("another epoch"));
+}
+
+TEST_F(BlockTest, NeedsAQuorumOfListsAndEnoughValidDealingsFromDistinctSeats) {
+  Body body = chain.body();
+  body[Section::kLists].pop_back();
+  EXPECT_THAT(objection(body), HasSubstr("quorum"));
+
+  body = chain.body();
+  body[Section::kDealings][1] = body[Section::kDealings][0];
+  EXPECT_THAT(objection(body), HasSubstr("order"));
+
+  body = chain.body();
+  auto dealing = body_of<Dealing>(body[Section::kDealings][0].bytes);
+  body[Section::kDealings][0] = chain.sign(chain.seat_key(1), Purpose::kDealing, 0, dealing);
+  EXPECT_THAT(objection(body), HasSubstr("signature"));
+  std::swap(dealing.encrypted.shares[0], dealing.encrypted.shares[1]);
+  body[Section::kDealings][0] = chain.sign(chain.seat_key(0), Purpose::kDealing, 0, dealing);
+  EXPECT_THAT(objection(body), HasSubstr("proof"));
+}
+
+TEST_F(BlockTest, ALeaderHasNoSayInTheHeader) {
+  Block block = make_block(*chain.context, chain.body());
+  block.header.next_close += hours{1};
+  EXPECT_THAT(objection(block), HasSubstr("header"));
+}
+
+TEST_F(BlockTest, FLiarsCannotMoveTheNextCloseOrCallAVerdictLate) {
+  const WallTime close = chain.context->state.closes_at;
+  for (const WallTime lie : {WallTime::min(), WallTime::max()}) {
+    const Inclusion result = inclusion([&](std::uint32_t seat, List& list) {
+      if (seat < 2) list = {.time = lie, .directory_size = 1'000'000, .previous_was_late = true};
+    });
+    EXPECT_EQ(result.next_close, close + hours{1});
+    EXPECT_EQ(result.directory_size, 20U);
+    EXPECT_FALSE(result.previous_was_late);
+    EXPECT_TRUE(result.evicted.empty());
+  }
+}
+
+TEST_F(BlockTest, AfterAStallTheNextCloseIsOnTheHourAndAtLeastHalfAnHourAway) {
+  const WallTime close = chain.context->state.closes_at;
+  const auto next_after = [&](minutes stall) {
+    return inclusion([&](std::uint32_t, List& list) { list.time += stall; }).next_close - close;
+  };
+  EXPECT_EQ(next_after(minutes{29}), hours{1});
+  EXPECT_EQ(next_after(minutes{31}), hours{2});
+  EXPECT_EQ(next_after(minutes{5 * 60 + 10}), hours{6});
+}
+
+TEST_F(BlockTest, EvictsWhatFewerThanFPlusOneDirectoriesListButOnlyAFewAtATime) {
+  const Inclusion result = inclusion([](std::uint32_t seat, List& list) {
+    for (const std::uint32_t relay : {3, 4, 5}) {
+      if (seat < 3) list.listed.remove(relay);
+    }
+    if (seat < 2) list.listed.remove(0);
+  });
+  EXPECT_THAT(result.evicted.members(), ::testing::ElementsAre(3, 4));
+}
+
+TEST_F(BlockTest, AJoinNeedsFPlusOneListsAndCountsFromTheNextEpoch) {
+  const Part join = chain.change(key_of(21), {Enrolment::of(key_of(21), description_of(21))});
+  const auto named_by = [&](std::uint32_t seats) {
+    Body body = chain.body([&](std::uint32_t seat, List& list) {
+      if (seat < seats) list.changes = {part_hash(join.bytes)};
+    });
+    body[Section::kChanges] = {join};
+    return body;
+  };
+  EXPECT_THAT(objection(named_by(2)), HasSubstr("change"));
+  const Outcome outcome = chain.close(named_by(3));
+  EXPECT_EQ(decode<Verdict>(outcome.verdict).relays.size(), 20U);
+  EXPECT_TRUE(find_relay(outcome.next.roster, description_of(21).id));
+  EXPECT_THROW(check_part(*chain.context, Section::kChanges, join), Invalid);
+}
+
+}  // namespace
+}  // namespace driftway::testing

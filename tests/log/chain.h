@@ -1,0 +1,127 @@
+// A log written by one party that holds every key, for tests of what may be in a log and of those who read one.
+#pragma once
+
+#include "log/archive.h"
+#include "tests/roster/founders.h"
+
+namespace driftway::testing {
+
+class MemoryArchive : public Store {
+ public:
+  std::optional<Bytes> get(const Key& key) const override {
+    const auto found = values.find(key);
+    return found == values.end() ? std::nullopt : std::optional(found->second);
+  }
+  void commit(std::span<const Write> writes) override {
+    for (const Write& write : writes)
+      write.value ? void(values[write.key] = *write.value) : void(values.erase(write.key));
+  }
+
+  std::map<Key, Bytes> values;
+};
+
+inline Bitmap first_slots(std::size_t count) {
+  Bitmap slots;
+  for (std::uint32_t slot = 0; slot < count; ++slot) slots.add(slot);
+  return slots;
+}
+
+class Chain {
+ public:
+  explicit Chain(Genesis genesis, RuleBook rules = RuleBook::released())
+      : network(std::make_shared<const Network>(std::move(genesis), std::move(rules))),
+        context(std::make_shared<const Context>(network, first_state(network->genesis))) {
+    for (std::uint32_t number = 0; number < network->genesis.founders.size() + 10; ++number) {
+      const SecretKey key = key_of(number);
+      keys_.emplace(key.public_key(), key);
+    }
+    archive.commit(
+        std::array{write_of(Table::kCommittee, {}, context->keys), write_of(Table::kState, {}, context->state)});
+  }
+
+  const SecretKey& seat_key(std::uint32_t seat) const { return keys_.at(context->keys[seat]); }
+
+  template <typename Value>
+  Part sign(const SecretKey& key, Purpose purpose, std::uint32_t slot, const Value& value) const {
+    return {slot, encode(Signed<Value>::by(key, context->scope(purpose), value))};
+  }
+
+  Part report(std::uint32_t relay, Microseconds time = Microseconds{900}, RuleVersion rules = {1}) const {
+    const std::vector round_trips(context->schedule.partners_of({relay}).size(), RoundTrip::of(time));
+    return sign(keys_.at(context->state.roster[relay].entry.key), Purpose::kReport, relay,
+                Report{context->epoch(), {relay}, rules, round_trips});
+  }
+
+  Part change(const SecretKey& key, const Change& request) const {
+    return sign(key, Purpose::kChange, change_slot(*context, request.id()), request);
+  }
+
+  // Every relay reports, and `edit(seat, list)` may alter each list before it is signed.
+  Body body(const std::function<void(std::uint32_t, List&)>& edit = {}) const {
+    Body made;
+    const auto relays = static_cast<std::uint32_t>(context->state.roster.size());
+    for (std::uint32_t relay = 0; context->takes_reports() && relay < relays; ++relay) {
+      made[Section::kReports].push_back(report(relay));
+    }
+    for (std::uint32_t seat = 0; seat < context->thresholds.quorum(); ++seat) {
+      List list{context->state.closes_at, slots_of(made[Section::kReports]), {}, first_slots(relays), relays};
+      if (edit) edit(seat, list);
+      made[Section::kLists].push_back(sign(seat_key(seat), Purpose::kList, seat, list));
+    }
+    Random random(context->state_hash, "dealings");
+    for (std::uint32_t seat = 0; seat < context->sharing.threshold; ++seat) {
+      made[Section::kDealings].push_back(
+          sign(seat_key(seat), Purpose::kDealing, seat, deal(context->sharing, {seat}, random)));
+    }
+    return made;
+  }
+
+  template <typename Value>
+  Certificate certify(Purpose purpose, const Value& value) const {
+    Certificate certificate{first_slots(context->thresholds.quorum())};
+    for (const std::uint32_t seat : certificate.seats.members()) {
+      certificate.signatures.push_back(seat_key(seat).sign(context->scope(purpose), encode(value)));
+    }
+    return certificate;
+  }
+
+  // Finalizes and seals the epoch, stores it as a node does, and opens the next.
+  Outcome close(Body final_body) {
+    const Epoch epoch = context->epoch();
+    const Block block = make_block(*context, std::move(final_body));
+    check_block(*context, block);
+    const EncryptedShares sum = summed_dealings(block.body);
+    Openings openings{context->sharing.recipients};
+    for (std::uint32_t seat = 0; seat < context->sharing.threshold; ++seat) {
+      openings.shares.push_back({{seat}, open_share(context->sharing, sum, {seat}, seat_key(seat))});
+    }
+    Outcome outcome = conclude(*context, block.header, rule_on(*context, block), checked_beacon(block, openings));
+    const Vote vote{VoteKind::kFinalize, {}, block.header.hash()};
+    if (outcome.statement.complete) last_complete_ = epoch;
+    std::vector writes{
+        write_of(Table::kBlock, epoch, block),
+        write_of(Table::kDecision, epoch, Decision{block.header, vote.view, certify(Purpose::kVote, vote)}),
+        write_of(Table::kOpenings, epoch, openings),
+        write_of(Table::kSeal, epoch, Seal{outcome.statement, certify(Purpose::kStatement, outcome.statement.hash())}),
+        Write{{Table::kVerdict, epoch}, outcome.verdict},
+        write_of(Table::kState, epoch + 1, outcome.next),
+        write_of(Table::kHead, {}, Head{network->id, epoch + 1, last_complete_})};
+    if (network->genesis.ends_term(epoch)) {
+      writes.push_back(write_of(Table::kCommittee, epoch + 1, keys_of(outcome.next.committee)));
+    }
+    archive.commit(writes);
+    context = std::make_shared<const Context>(network, outcome.next);
+    return outcome;
+  }
+  Outcome close() { return close(body()); }
+
+  std::shared_ptr<const Network> network;
+  std::shared_ptr<const Context> context;
+  MemoryArchive archive;
+
+ private:
+  std::map<PublicKey, SecretKey> keys_;
+  std::optional<Epoch> last_complete_;
+};
+
+}  // namespace driftway::testing

@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include "log/receipt.h"
+#include "log/replay.h"
+#include "tests/log/chain.h"
+
+namespace driftway::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+Body with_first_reports(const Chain& chain, std::size_t count) {
+  Body body = chain.body([&](std::uint32_t, List& list) { list.reports = first_slots(count); });
+  body[Section::kReports].resize(count);
+  return body;
+}
+
+TEST(Outcome, AnIncompleteEpochKeepsItsReportsAndCostsNoStanding) {
+  Chain chain(small_genesis(20, 4));
+  EXPECT_FALSE(chain.close().statement.complete);
+  const Outcome full = chain.close();
+  const Outcome sparse = chain.close(with_first_reports(chain, 5));
+  EXPECT_TRUE(full.statement.complete);
+  EXPECT_FALSE(sparse.statement.complete);
+  EXPECT_TRUE(decode<Verdict>(sparse.verdict).findings.empty());
+  EXPECT_TRUE(ReceiptBook::open(chain.archive, {2})->receipt({4}).saved_report);
+  for (std::size_t relay = 0; relay < 20; ++relay) {
+    EXPECT_EQ(sparse.next.roster[relay].standing, full.next.roster[relay].standing);
+  }
+}
+
+TEST(Outcome, TheCommitteeChangesOnlyAtTheEndOfATerm) {
+  Chain chain(small_genesis(40, 4));
+  const CommitteeKeys first = chain.context->keys;
+  chain.close();
+  EXPECT_EQ(chain.context->keys, first);
+  const Outcome last = chain.close();
+  EXPECT_NE(chain.context->keys, first);
+  EXPECT_EQ(last.statement.next_committee, committee_hash(chain.context->keys));
+
+  Handover handover = load_handovers(chain.network->genesis, chain.archive, {}, {2}).at(0);
+  EXPECT_NO_THROW(handover.check(chain.network->id, first));
+  EXPECT_THROW(handover.check(chain.network->id, chain.context->keys), Invalid);
+  handover.successor[0] = key_of(45).public_key();
+  EXPECT_THROW(handover.check(chain.network->id, first), Invalid);
+}
+
+TEST(Outcome, NewRulesStartAfterNoticeOnceFourFifthsOfTheReportsKnowThem) {
+  Chain chain(small_genesis(20, 4));
+  const auto close_with_ready = [&](std::uint32_t ready) {
+    Body body = chain.body();
+    for (std::uint32_t relay = 0; relay < ready; ++relay) {
+      body[Section::kReports][relay] = chain.report(relay, Microseconds{900}, {2});
+    }
+    return chain.close(body).next;
+  };
+  chain.close();
+  EXPECT_FALSE(close_with_ready(15).upgrade);
+  const State noticed = close_with_ready(16);
+  EXPECT_EQ(noticed.upgrade.value().starts, Epoch{4});
+  EXPECT_EQ(noticed.rules, RuleVersion{1});
+  EXPECT_EQ(close_with_ready(0).rules, RuleVersion{2});
+  EXPECT_EQ(chain.context->rules, nullptr);
+}
+
+TEST(Certificate, NeedsAQuorumOfRightSignatures) {
+  const Chain chain(small_genesis(7, 7));
+  const Scope scope = chain.context->scope(Purpose::kVote);
+  const Certificate good = chain.certify(Purpose::kVote, 1);
+  EXPECT_NO_THROW(good.check(chain.context->keys, scope, encode(1)));
+  EXPECT_THROW(good.check(chain.context->keys, scope, encode(2)), Invalid);
+  Certificate fewer = good;
+  fewer.seats.remove(4);
+  fewer.signatures.pop_back();
+  EXPECT_THROW(fewer.check(chain.context->keys, scope, encode(1)), Invalid);
+  fewer.seats.add(7);
+  fewer.signatures.push_back(good.signatures[0]);
+  EXPECT_THROW(fewer.check(chain.context->keys, scope, encode(1)), Invalid);
+}
+
+TEST(Receipt, ProvesSavedAndRefusedAndCannotBeTurnedIntoTheOther) {
+  Chain chain(small_genesis(20, 4));
+  chain.close();
+  const CommitteeKeys committee = chain.context->keys;
+  const Bytes saved = chain.report(3).bytes;
+  const Bytes second = chain.report(3, Microseconds{7000}).bytes;
+  const Bytes late = chain.report(19).bytes;
+  EXPECT_FALSE(ReceiptBook::open(chain.archive, {1}));
+  chain.close(with_first_reports(chain, 19));
+  const ReceiptBook book = ReceiptBook::open(chain.archive, {1}).value();
+  const auto fate = [&](const Receipt& receipt, const Bytes& report) {
+    return receipt.check(chain.network->id, committee, report);
+  };
+
+  EXPECT_EQ(fate(book.receipt({3}), saved), Fate::kSaved);
+  EXPECT_EQ(fate(book.receipt({3}), second), Fate::kRefused);
+  EXPECT_EQ(fate(book.receipt({19}), late), Fate::kRefused);
+  EXPECT_THROW(fate(book.receipt({19}), saved), Invalid);
+  Receipt forged = book.receipt({3});
+  forged.saved_report.reset();
+  EXPECT_THROW(fate(forged, saved), Invalid);
+  forged = book.receipt({19});
+  forged.saved_report = part_hash(late);
+  EXPECT_THROW(fate(forged, late), Invalid);
+}
+
+class RecomputeTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (int epoch = 0; epoch < 6; ++epoch) last = chain.close();
+  }
+  void prune_before(std::uint32_t epoch) {
+    for (const Table table : {Table::kBlock, Table::kOpenings, Table::kState}) {
+      for (std::uint32_t old = 0; old < epoch; ++old) chain.archive.values.erase({table, {old}});
+    }
+  }
+  Outcome recompute_last() const { return recompute(chain.network, chain.archive, {5}); }
+
+  Chain chain{small_genesis(20, 4)};
+  Outcome last;
+};
+
+TEST_F(RecomputeTest, GivesTheSameBytesFromGenesisAndFromAPrunedLog) {
+  EXPECT_EQ(recompute_last().verdict, last.verdict);
+  prune_before(4);
+  EXPECT_EQ(recompute_last().verdict, last.verdict);
+  EXPECT_THAT([&] { recompute(chain.network, chain.archive, {2}); }, ThrowsMessage<Error>(HasSubstr("epoch 2")));
+}
+
+TEST_F(RecomputeTest, NoticesARemovedReport) {
+  Block block = chain.archive.load<Block>(Table::kBlock, {3}).value();
+  block.body[Section::kReports].pop_back();
+  chain.archive.values[{Table::kBlock, {3}}] = encode(block);
+  EXPECT_THAT([&] { recompute_last(); }, ThrowsMessage<Invalid>(HasSubstr("epoch 3")));
+}
+
+TEST_F(RecomputeTest, NoticesAnAlteredStartingState) {
+  prune_before(4);
+  State state = chain.archive.load<State>(Table::kState, {4}).value();
+  state.roster[0].last_report.reset();
+  chain.archive.values[{Table::kState, {4}}] = encode(state);
+  EXPECT_THROW(recompute_last(), Invalid);
+}
+
+}  // namespace
+}  // namespace driftway::testing

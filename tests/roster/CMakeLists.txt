@@ -1,0 +1,1 @@
+driftway_test(roster driftway_roster)

@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "roster/change.h"
+#include "roster/directory.h"
+#include "tests/roster/founders.h"
+
+namespace driftway::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+Roster after(const Roster& roster, decltype(Change::request) request) {
+  return changed_roster(roster, {}, std::vector{Change{std::move(request)}});
+}
+
+TEST(Thresholds, TwoQuorumsShareAnHonestSeatAndTheHonestAreAQuorum) {
+  for (std::size_t seats = 1; seats <= kMostSeats; ++seats) {
+    const Thresholds thresholds{seats};
+    EXPECT_GT(2 * thresholds.quorum(), seats + thresholds.most_faulty()) << seats;
+    EXPECT_LE(thresholds.quorum(), seats - thresholds.most_faulty()) << seats;
+    EXPECT_GT(thresholds.quorum(), 2 * thresholds.most_faulty()) << seats;
+  }
+  EXPECT_EQ(Thresholds{256}.most_faulty(), 85U);
+  EXPECT_EQ(Thresholds{256}.quorum(), 171U);
+}
+
+TEST(Committee, SeatsEveryoneInASmallNetworkAndNobodyTwice) {
+  const CommitteeKeys keys = keys_of(draw_committee(founders(10), {5}, 256, {}));
+  EXPECT_EQ(keys.size(), 10U);
+  EXPECT_EQ(std::set(keys.begin(), keys.end()).size(), 10U);
+}
+
+// Returns the relays that ever get a seat.
+std::set<std::string> ever_seated(const Roster& roster) {
+  std::set<std::string> ids;
+  for (int draw = 0; draw < 200; ++draw) {
+    for (const Entry& member : draw_committee(roster, {50}, 10, hash_of("beacon", draw)))
+      ids.insert(member.description.id);
+  }
+  return ids;
+}
+
+TEST(Committee, LeavesOutRelaysThatHaveStoppedReporting) {
+  Roster roster = founders(40);
+  for (std::size_t relay = 0; relay < 40; ++relay) roster[relay].last_report = Epoch{relay < 36 ? 49U : 10U};
+  EXPECT_EQ(ever_seated(roster).size(), 36U);
+}
+
+TEST(Committee, AnOutageAmongTheHonestDoesNotShrinkThePoolToTheColluders) {
+  Roster roster = founders(40);
+  for (std::uint32_t relay = 0; relay < 40; ++relay) roster[relay].last_report = Epoch{relay < 6 ? 49 : 45 - relay};
+  const std::set<std::string> seated = ever_seated(roster);
+  EXPECT_EQ(seated.size(), 30U);
+  EXPECT_FALSE(seated.contains(roster[30].id()));
+}
+
+TEST(Changes, AJoinKeepsTheOrderAndStartsWithoutStanding) {
+  Description description = description_of(9);
+  description.id = "a-newcomer";
+  const Roster roster = after(founders(3), Enrolment::of(key_of(9), description));
+  ASSERT_EQ(find_relay(roster, "a-newcomer"), RelayIndex{0});
+  EXPECT_EQ(roster[0].standing, Standing{});
+  EXPECT_EQ(roster.size(), 4U);
+}
+
+TEST(Changes, StandingSurvivesANewPortButNoNewClaimAddressOrKey) {
+  const auto standing_after = [](const SecretKey& key, auto edit) {
+    Description description = description_of(1);
+    edit(description);
+    return after(founders(3), Enrolment::of(key, description))[1].standing;
+  };
+  EXPECT_EQ(standing_after(key_of(1), [](Description& relay) { ++relay.peer_port; }), Standing::of_founder());
+  EXPECT_EQ(standing_after(key_of(1), [](Description& relay) { ++relay.claim.position.latitude_tenths; }), Standing{});
+  EXPECT_EQ(standing_after(key_of(1), [](Description& relay) { relay.addresses.ipv6 = Ipv6{}; }), Standing{});
+  EXPECT_EQ(standing_after(key_of(7), [](Description&) {}), Standing{});
+}
+
+TEST(Changes, OneKeyCannotHoldTwoIds) {
+  EXPECT_EQ(after(founders(3), Enrolment::of(key_of(1), description_of(8))).size(), 3U);
+}
+
+TEST(Changes, DeparturesAndEvictionsNeverEmptyTheRoster) {
+  EXPECT_FALSE(find_relay(after(founders(3), Departure{"relay-00001"}), "relay-00001"));
+  Bitmap everyone;
+  for (const std::uint32_t relay : {0, 1, 2}) everyone.add(relay);
+  EXPECT_EQ(changed_roster(founders(3), everyone, {}).size(), 1U);
+}
+
+TEST(Changes, NobodyCanEnrolAnothersSharingKeyOrSpeakForAStranger) {
+  Enrolment copy = Enrolment::of(key_of(5), description_of(5));
+  copy.entry.key = key_of(6).public_key();
+  EXPECT_THROW(signer_of({copy}, founders(3)), Invalid);
+  EXPECT_THROW(signer_of({Departure{"stranger"}}, founders(3)), Invalid);
+}
+
+TEST(Directory, ListsAnEntryOnlyWithItsKeyAndAddress) {
+  const Roster roster = founders(2);
+  Entry entry = roster[0].entry;
+  const Directory directory{{{entry.description.id, {entry.key, entry.description.addresses}}}};
+  EXPECT_TRUE(directory.lists(entry));
+  EXPECT_FALSE(directory.lists(roster[1].entry));
+  entry.description.addresses = roster[1].entry.description.addresses;
+  EXPECT_FALSE(directory.lists(entry));
+}
+
+TEST(Genesis, NamesWhatIsWrong) {
+  Genesis genesis = small_genesis(3, 4);
+  EXPECT_NO_THROW(genesis.check());
+  genesis.term_epochs = 1;
+  EXPECT_THAT([&] { genesis.check(); }, ThrowsMessage<Invalid>(HasSubstr("term")));
+  genesis.term_epochs = 2;
+  genesis.founders[2].entry.key = genesis.founders[0].entry.key;
+  EXPECT_THAT([&] { genesis.check(); }, ThrowsMessage<Invalid>(HasSubstr("relay-00002")));
+}
+
+}  // namespace
+}  // namespace driftway::testing
