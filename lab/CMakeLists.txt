@@ -2,10 +2,18 @@
 driftway_folders(
   world
   wire
+  verloc
+  longrun
   cluster
+  probing
+  search
 )
 
 add_executable(driftway-lab main.cc)
 target_link_libraries(driftway-lab PRIVATE CLI11::CLI11
-  driftway_lab_world
+  driftway_lab_cluster
+  driftway_lab_probing
+  driftway_lab_search
+  driftway_lab_longrun
+  driftway_lab_verloc
 )

@@ -6,6 +6,11 @@ int main(int argc, char** argv) {
   CLI::App program("Runs Driftway Audit in made-up worlds, with injected delays, colluders and faults.",
                    "driftway-lab");
   program.require_subcommand(1);
+  driftway::add_verloc_commands(program);
+  driftway::add_long_run_command(program);
+  driftway::add_cluster_commands(program);
+  driftway::add_search_commands(program);
+  driftway::add_probing_commands(program);
 
   try {
     program.parse(argc, argv);

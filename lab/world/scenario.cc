@@ -5,8 +5,6 @@ namespace {
 
 constexpr double kSamplesInMinimum = 12;
 
-RoundTrip round_trip_of(double ms) { return RoundTrip::of(Microseconds{std::llround(ms * 1000)}); }
-
 double claimed_km(const Scenario& scenario, std::uint32_t a, std::uint32_t b) {
   return scenario.world->km(scenario.cast[a].claimed, scenario.cast[b].claimed);
 }

@@ -9,6 +9,9 @@
 
 namespace driftway {
 
+inline Microseconds time_of_ms(double ms) { return Microseconds{std::llround(ms * 1000)}; }
+inline RoundTrip round_trip_of(double ms) { return RoundTrip::of(time_of_ms(ms)); }
+
 // Relays are indices into the cast.
 struct Scenario {
   std::shared_ptr<const World> world;

@@ -1,0 +1,158 @@
+#include "lab/commands.h"
+
+#include "lab/cluster/lab_node.h"
+#include "lab/cluster/launcher.h"
+#include "lab/cluster/loopback_block.h"
+
+namespace driftway::lab {
+namespace {
+
+constexpr std::uint32_t kMostEpochs = 10'000;
+constexpr std::uint32_t kSecondsInDay = 86'400;
+
+void add_network_options(CLI::App& command, Plan& plan) {
+  std::vector<std::string> attacks;
+  for (const Attack& attack : named_attacks()) attacks.push_back(attack.name);
+  command.option_defaults()->always_capture_default();
+  command.add_option("--relays", plan.relays)->required()->check(CLI::Range(std::size_t{2}, kMostRelays));
+  command.add_option("--epochs", plan.epochs, "Measured epochs, after the one that only makes a beacon")
+      ->required()
+      ->check(CLI::Range(1U, kMostEpochs));
+  command.add_option("--epoch-seconds", plan.epoch_seconds)->required()->check(CLI::Range(2U, kSecondsInDay));
+  command.add_option("--colluders", plan.colluders, "Their share of the relays")->check(CLI::Range(0.0, 0.99));
+  command.add_option("--attack", plan.attack, "What they do")->check(CLI::IsMember(attacks));
+  command.add_option("--least-verified", plan.least_verified, "Of the honest relays")->check(CLI::Range(0.0, 1.0));
+  command.add_option("--most-accepted", plan.most_accepted, "Of the false claims")->check(CLI::Range(0.0, 1.0));
+  command.add_option("--seed", plan.seed, "Decides the world, the keys and the faults");
+  command.add_option("--seats", plan.seats)->check(CLI::Range(1U, kMostSeats));
+  command.add_option("--term-epochs", plan.term_epochs, "How long a committee serves");
+  command.add_option("--deadline-seconds", plan.deadline_seconds, "The longest wait from close to verdict");
+}
+
+void add_machine_options(CLI::App& command, Plan& plan) {
+  const CLI::Range share(0.0, 1.0);
+  const CLI::Range rate(0.01, 1e6);
+  command.add_flag("--uneven", plan.uneven, "A few nodes host hundreds of relays, and most a handful");
+  command.add_option("--first-port", plan.first_port)->check(CLI::Range(1024, 65'000));
+  command.add_option("--worker-threads", plan.worker_threads, "Of each node")->check(CLI::Range(1, 64));
+  command.add_option("--line-mbit", plan.lines.mbit, "A node's line, each way")->check(rate);
+  command.add_option("--slow-line-mbit", plan.lines.slow_mbit)->check(rate);
+  command.add_option("--slow-line-share", plan.lines.slow_share, "Of the nodes")->check(share);
+  command.add_option("--busy-share", plan.lines.busy_share, "Of each line, taken by other traffic")
+      ->check(CLI::Range(0.0, 0.99));
+  command.add_option("--relays-per-line", plan.lines.relays_per_line, "A node with more has a faster line")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--downloads", plan.downloads, "By each node's clients after each close, mostly from nodes 0-2");
+  command.add_option("--kill-at", plan.faults.kill_at, "Kill nodes at these shares of each epoch: 1 is the close")
+      ->delimiter(',')
+      ->check(CLI::Range(0.0, 2.0));
+  command.add_option("--kill-share", plan.faults.kill_share, "Of the nodes, besides the leader")->check(share);
+  command.add_option("--down-seconds", plan.faults.down_seconds, "How long a killed node stays down")
+      ->check(CLI::Range(0.0, double{kSecondsInDay}));
+  command.add_flag("--stall", plan.faults.stall, "The colluders' seats do nothing");
+}
+
+void add_run(CLI::App& program) {
+  struct Options {
+    Plan plan;
+    std::uint32_t nodes = 0;
+    std::uint32_t warm_up_seconds = 10;
+    std::filesystem::path out;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *program.add_subcommand("run", "Run a cluster on this machine, and check its promises");
+  command.add_option("--nodes", options->nodes, "Processes")
+      ->required()
+      ->check(CLI::Range(std::size_t{1}, LoopbackBlock::kMostAddresses));
+  command.add_option("--out", options->out, "A folder for the nodes' files and the results")->required();
+  add_network_options(command, options->plan);
+  add_machine_options(command, options->plan);
+  command.add_option("--warm-up-seconds", options->warm_up_seconds, "Until epoch 0 closes");
+  command.callback(
+      [options] { run_cluster(options->plan, options->nodes, Seconds{options->warm_up_seconds}, options->out); });
+}
+
+void add_plan(CLI::App& program) {
+  struct Options {
+    Plan plan;
+    std::filesystem::path addresses;
+    std::uint32_t first_close_seconds = 0;
+    std::filesystem::path out;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *program.add_subcommand("plan", "Plan a run on many machines");
+  command.add_option("--addresses", options->addresses, "A file with each machine's IP address on a line")->required();
+  command.add_option("--first-close", options->first_close_seconds, "When epoch 0 closes, in Unix seconds")->required();
+  command.add_option("--out", options->out, "The plan's file")->required();
+  add_network_options(command, options->plan);
+  add_machine_options(command, options->plan);
+  command.callback([options] {
+    options->plan.addresses = read_addresses(options->addresses);
+    options->plan.first_close_ms = Milliseconds{Seconds{options->first_close_seconds}}.count();
+    found_network(Layout(options->plan));  // So that a bad plan fails here, and not on every machine.
+    write_plan(options->out, options->plan);
+  });
+}
+
+void add_node_place(CLI::App& command, MachineOptions& options) {
+  command.add_option("--index", options.node, "The machine's place among the addresses, from 0")->required();
+  command.add_option("--data", options.data, "A folder for the node's files and store")->required();
+  command.add_option("--records", options.records, "A folder for its record and log")->required();
+  command.add_flag("--recovered", options.recovered, "Its disk was lost or restored");
+}
+
+void add_machine(CLI::App& program) {
+  struct Options {
+    std::filesystem::path plan;
+    MachineOptions machine;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *program.add_subcommand("machine", "Run one machine's share of a plan, or resume it");
+  command.add_option("--plan", options->plan)->required();
+  add_node_place(command, options->machine);
+  command.add_option_function<std::uint32_t>(
+      "--linger-seconds", [options](std::uint32_t seconds) { options->machine.linger = Seconds{seconds}; },
+      fmt::format("How long to serve the others after the last epoch [{}]", options->machine.linger.count()));
+  command.callback([options] { run_machine(read_plan(options->plan), options->machine); });
+}
+
+void add_merge(CLI::App& program) {
+  struct Options {
+    std::filesystem::path plan;
+    std::filesystem::path records;
+    Excuses excuses;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *program.add_subcommand("merge", "Merge the machines' records, and check the promises");
+  command.add_option("--plan", options->plan)->required();
+  command.add_option("--records", options->records, "A folder that holds them, at any depth")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--partitioned-epochs", options->excuses.partitioned_epochs, "These may be late or incomplete")
+      ->delimiter(',');
+  command.add_option("--lost-nodes", options->excuses.lost_nodes, "These machines were destroyed")->delimiter(',');
+  command.callback([options] { merge_records(read_plan(options->plan), options->records, options->excuses); });
+}
+
+void add_node(CLI::App& program) {
+  const auto options = std::make_shared<MachineOptions>();
+  CLI::App& command = *program.add_subcommand("node", "One node's process, as run and machine start it");
+  add_node_place(command, *options);
+  const CLI::Option* is_new = command.add_flag("--new")->description("Make its store")->excludes("--recovered");
+  command.callback([options, is_new] {
+    std::optional<Origin> origin;
+    if (*is_new || options->recovered) origin = options->recovered ? Origin::kRecovered : Origin::kNew;
+    run_lab_node(NodePaths(options->data, options->records, options->node), options->node, origin);
+  });
+}
+
+}  // namespace
+}  // namespace driftway::lab
+
+void driftway::add_cluster_commands(CLI::App& program) {
+  lab::add_run(program);
+  lab::add_plan(program);
+  lab::add_machine(program);
+  lab::add_merge(program);
+  lab::add_node(program);
+}

@@ -1,0 +1,74 @@
+#include "lab/cluster/inspector.h"
+
+#include "files/whole_file.h"
+#include "io/sqlite_store.h"
+#include "lab/cluster/process.h"
+#include "log/replay.h"
+
+namespace driftway::lab {
+namespace {
+
+constexpr Seconds kLongestReplayOfAnEpoch{300};
+
+template <typename Value>
+Value stored(const Archive& archive, Table table, Epoch epoch) {
+  std::optional<Value> value = archive.load<Value>(table, epoch);
+  if (!value) throw Error("it served epoch {}, which is not on its disk", epoch.value);
+  return std::move(*value);
+}
+
+}  // namespace
+
+Inspector::Inspector(const Layout& layout, const Network& network, const NodePaths& paths)
+    : layout_(layout), network_(network), paths_(paths), committee_(keys_of(first_state(network.genesis).committee)) {}
+
+EpochRecord Inspector::examine(Epoch epoch, std::string_view verdict, WallTime served_at) {
+  const std::unique_ptr<Archive> archive = open_archive(paths_.store);
+  for (Handover& handover : load_handovers(network_.genesis, *archive, examined_, epoch)) {
+    handover.check(network_.id, committee_);
+    committee_ = std::move(handover.successor);
+  }
+  examined_ = epoch;
+  const auto seal = stored<Seal>(*archive, Table::kSeal, epoch);
+  const auto decision = stored<Decision>(*archive, Table::kDecision, epoch);
+  seal.check(network_.id, committee_);
+  const Statement& sealed = seal.statement;
+  if (sealed.epoch != epoch || sealed.verdict != verdict_hash(bytes_of(verdict)) ||
+      sealed.block != decision.header.hash()) {
+    throw Error("what it served for epoch {} is not what was sealed", epoch.value);
+  }
+  const auto table = decode<Verdict>(bytes_of(verdict));
+  if (table.complete && table.enrolled != layout_.plan().relays) {
+    throw Error("epoch {} has {} of the {} relays", epoch.value, table.enrolled, layout_.plan().relays);
+  }
+  return {.verdict = verdict_name(verdict),
+          .block = to_hex(sealed.block),
+          .complete = table.complete,
+          .reports_saved = decision.header.reports,
+          .view = decision.view.value,
+          .accuracy = accuracy_of(layout_.scenario(), table.findings),
+          .wait_seconds = std::chrono::duration<double>(served_at - sealed.closed_at).count()};
+}
+
+void Inspector::check_disk(std::span<const EpochRecord> epochs) const {
+  const std::unique_ptr<Archive> archive = open_archive(paths_.store);
+  for (Epoch epoch; epoch.value < epochs.size(); epoch = epoch + 1) {
+    const auto block = stored<Block>(*archive, Table::kBlock, epoch);
+    if (to_hex(block.header.hash()) != epochs[epoch.value].block || !block.body_matches_header()) {
+      throw Error("the saved reports of epoch {} have changed on its disk", epoch.value);
+    }
+  }
+  std::filesystem::remove(paths_.recomputed);
+  Process recompute({this_program().replace_filename("driftway-audit"), "recompute", "--genesis", paths_.genesis,
+                     "--data", paths_.store, "--epoch", std::to_string(epochs.size() - 1)},
+                    paths_.recomputed, paths_.log);
+  const std::optional<Exit> exit = recompute.wait(std::ssize(epochs) * kLongestReplayOfAnEpoch);
+  if (!exit || !exit->succeeded()) throw Error("driftway-audit recompute failed: see {}", paths_.log.string());
+  if (verdict_name(read_file(paths_.recomputed)) != epochs.back().verdict) {
+    throw Error("driftway-audit recompute gives other bytes than it served");
+  }
+}
+
+std::string verdict_name(std::string_view canonical_bytes) { return to_hex(verdict_hash(bytes_of(canonical_bytes))); }
+
+}  // namespace driftway::lab

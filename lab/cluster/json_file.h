@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "files/whole_file.h"
+
+namespace driftway::lab {
+
+template <typename Value>
+Value read_json(const std::filesystem::path& file) {
+  try {
+    return nlohmann::json::parse(read_file(file)).get<Value>();
+  } catch (const nlohmann::json::exception& cause) {
+    throw Error("{}: {}", file.string(), cause.what());
+  }
+}
+
+inline void write_json(const std::filesystem::path& file, const nlohmann::json& value) {
+  write_file_atomically(file, value.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+}
+
+}  // namespace driftway::lab

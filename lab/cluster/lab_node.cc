@@ -1,0 +1,150 @@
+#include "lab/cluster/lab_node.h"
+
+#include <atomic>
+
+#include "lab/cluster/record.h"
+#include "lab/wire/wire.h"
+#include "node/node.h"
+#include "protocol/messages.h"
+
+namespace driftway::lab {
+namespace {
+
+// The truth as one machine's wire needs it. Any thread may ask.
+class Surroundings {
+ public:
+  Surroundings(const Layout& layout, NodeIndex node) : layout_(layout), node_(node) {}
+
+  void begin(Epoch epoch) { epoch_ = epoch.value; }
+
+  // The least round trip in this epoch. Empty if no answer gets through.
+  std::optional<Microseconds> injected(std::uint32_t prober, std::uint32_t target) const {
+    Dice dice{layout_.plan().seed, 'w', epoch_, prober, target};
+    const std::optional<double> congestion_ms = layout_.scenario().world->draw_congestion_ms(dice);
+    const std::optional<double> probe_ms = layout_.scenario().probe_ms(prober, target);
+    return congestion_ms && probe_ms ? std::optional(time_of_ms(*probe_ms + *congestion_ms)) : std::nullopt;
+  }
+
+  WireSettings wire_settings() const {
+    return {.line = {.bits_per_second = static_cast<std::uint64_t>(layout_.machine(node_).line_mbit * 1e6),
+                     .busy_share = layout_.plan().lines.busy_share},
+            .seed = hash_of("lab wire", layout_.plan().seed, node_),
+            .path = std::bind_front(&Surroundings::path, this),
+            .padding = std::bind_front(&Surroundings::padding, this),
+            .link_round_trip = std::bind_front(&Surroundings::link_round_trip, this)};
+  }
+
+ private:
+  Path path(const Endpoint& local, const Endpoint& remote) const {
+    const std::optional<std::uint32_t> prober = layout_.relay_at(remote);
+    if (!prober) return {};
+    const WorldParameters& noise = layout_.scenario().world->parameters();
+    return {time_of_ms(layout_.scenario().path_ms(*prober, *layout_.relay_at(local))), time_of_ms(noise.jitter_mean_ms),
+            noise.packet_loss};
+  }
+
+  std::optional<Microseconds> padding(const Endpoint& local, const Endpoint& remote) const {
+    const std::optional<std::uint32_t> prober = layout_.relay_at(remote);
+    const std::optional<Microseconds> whole = prober ? injected(*prober, *layout_.relay_at(local)) : Microseconds{};
+    return whole ? std::optional(*whole - path(local, remote).round_trip) : std::nullopt;
+  }
+
+  Microseconds link_round_trip(const Endpoint& remote) const {
+    const std::optional<NodeIndex> other = layout_.node_at(remote.ip);
+    if (!other) return {};
+    return time_of_ms(layout_.scenario().path_ms(layout_.machine(node_).relays[0], layout_.machine(*other).relays[0]));
+  }
+
+  const Layout& layout_;
+  const NodeIndex node_;
+  std::atomic<std::uint32_t> epoch_ = 0;
+};
+
+// A staller lets reports through, and asks for what it needs. All else it offers, and then never sends.
+bool is_withheld_by_staller(const Send& send) {
+  const auto message = decode<Message>(*send.message);
+  if (const auto* items = std::get_if<Items>(&message)) return items->shelf.kind != Kind::kReport;
+  return std::holds_alternative<Outline>(message) || std::holds_alternative<Parts>(message) ||
+         std::holds_alternative<Decision>(message) || std::holds_alternative<Sealed>(message);
+}
+
+// The product's protocol, except that colluders forge their results, and may stall. It also notes how far honest
+// results are off.
+class LabProtocol final : public Protocol {
+ public:
+  LabProtocol(std::unique_ptr<Protocol> product, const Scenario& scenario, Surroundings& surroundings,
+              std::filesystem::path probe_errors, bool stalls)
+      : product_(std::move(product)),
+        scenario_(scenario),
+        surroundings_(surroundings),
+        probe_errors_(std::move(probe_errors)),
+        stalls_(stalls) {}
+
+  Effects step(Now now, Event event) override {
+    if (auto* results = std::get_if<ProbeResults>(&event)) go_over(*results);
+    Effects effects = product_->step(now, std::move(event));
+    if (effects.probe_plan) remember(*effects.probe_plan);
+    if (stalls_) std::erase_if(effects.sends, is_withheld_by_staller);
+    return effects;
+  }
+
+  NodeView view() const override { return product_->view(); }
+
+ private:
+  void remember(const ProbePlan& plan) {
+    epoch_ = plan.epoch;
+    surroundings_.begin(epoch_);
+    partners_.clear();
+    for (const ProbeTask& task : plan.tasks) {
+      for (const ProbePartner& partner : task.partners) partners_[task.relay].push_back(partner.relay.value);
+    }
+  }
+
+  void go_over(ProbeResults& results) {
+    if (results.epoch != epoch_) return;
+    Histogram error_us;
+    for (auto& [relay, round_trips] : results.relays) {
+      for (std::size_t place = 0; place < round_trips.size(); ++place) {
+        const std::uint32_t target = partners_.at(relay).at(place);
+        const std::optional<Microseconds> injected = surroundings_.injected(relay.value, target);
+        if (injected && round_trips[place].answered() && !scenario_.cast[relay.value].colludes) {
+          error_us.add((round_trips[place].time() - *injected).count());
+        }
+        round_trips[place] = scenario_.reported(relay.value, target, round_trips[place]);
+      }
+    }
+    write_probe_errors(probe_errors_, epoch_, error_us);
+  }
+
+  const std::unique_ptr<Protocol> product_;
+  const Scenario& scenario_;
+  Surroundings& surroundings_;
+  const std::filesystem::path probe_errors_;
+  const bool stalls_;
+  Epoch epoch_;
+  std::map<RelayIndex, std::vector<std::uint32_t>> partners_;
+};
+
+}  // namespace
+
+void run_lab_node(const NodePaths& paths, NodeIndex node, std::optional<Origin> origin) {
+  const Layout layout(read_plan(paths.plan));
+  const NodeConfig config = read_config(paths.config);
+  Surroundings surroundings(layout, node);
+  run_node_until_signalled(config, [&] {
+    Environment environment = system_environment(config, origin);
+    TcpOptions tcp = tcp_options(config);
+    tcp.dial_from = layout.machine(node).ip;  // So that the other end knows how far away this one is.
+    const Wire wire(surroundings.wire_settings());
+    environment.links = wire.wrap(make_tcp_links(std::move(tcp)));
+    environment.datagrams = wire.wrap(environment.datagrams);
+    environment.protocol = [&](const ProtocolInputs& inputs) {
+      return std::make_unique<LabProtocol>(standard_protocol(inputs), layout.scenario(), surroundings,
+                                           paths.probe_errors,
+                                           layout.plan().faults.stall && layout.machine(node).colludes);
+    };
+    return environment;
+  });
+}
+
+}  // namespace driftway::lab

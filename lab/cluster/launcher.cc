@@ -1,0 +1,203 @@
+#include "lab/cluster/launcher.h"
+
+#include <csignal>
+#include <deque>
+
+#include "files/csv_writer.h"
+#include "files/whole_file.h"
+#include "io/clock.h"
+#include "lab/cluster/loopback_block.h"
+#include "lab/cluster/summary_output.h"
+#include "lab/cluster/supervisor.h"
+
+namespace driftway::lab {
+namespace {
+
+constexpr long kLookNanoseconds = 100'000'000;
+constexpr Seconds kBetweenProgressLines{10};
+
+using Crew = std::deque<Supervisor>;
+
+WallTime now() { return SystemClock().now().wall; }
+
+// Takes SIGINT and SIGTERM away from this thread and from those that it starts.
+class Interruption {
+ public:
+  Interruption() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  bool comes_in_a_moment() const {
+    const timespec moment{.tv_nsec = kLookNanoseconds};
+    return sigtimedwait(&signals_, nullptr, &moment) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+// Shows what the supervisors see.
+class Progress {
+ public:
+  Progress(const Layout& layout, const Crew& crew, std::filesystem::path nodes_file)
+      : layout_(layout), crew_(crew), nodes_file_(std::move(nodes_file)) {}
+
+  // Returns whether every supervisor is done.
+  bool show() {
+    std::vector<Sighting> sightings(crew_.size());
+    std::ranges::transform(crew_, sightings.begin(), &Supervisor::sighting);
+    list_nodes(sightings);
+    show_epoch(sightings);
+    if (now() >= next_line_) show_stages(sightings);
+    return std::ranges::all_of(sightings, &Sighting::done) && shown_.value >= most_epochs(sightings);
+  }
+
+ private:
+  static std::size_t most_epochs(const std::vector<Sighting>& sightings) {
+    std::size_t most = 0;
+    for (const Sighting& seen : sightings) most = std::max(most, seen.record.epochs.size());
+    return most;
+  }
+
+  std::string url(NodeIndex node) const { return "http://" + to_string(layout_.local_http(node)); }
+
+  // From when every node has answered. A node that is down has no process id.
+  void list_nodes(const std::vector<Sighting>& sightings) {
+    const auto has_been_up = [](const Sighting& seen) { return seen.status || seen.record.restarts > 0 || seen.done; };
+    if (listed_.empty() && !std::ranges::all_of(sightings, has_been_up)) return;
+    CsvWriter csv;
+    csv.row({"node", "pid", "http", "data"});
+    for (std::size_t place = 0; place < crew_.size(); ++place) {
+      const NodeIndex node = crew_[place].node();
+      const std::optional<pid_t> process = sightings[place].process;
+      csv.row({std::to_string(node), process ? std::to_string(*process) : "", url(node),
+               crew_[place].paths().store.string()});
+    }
+    std::string text = csv.take();
+    if (text == listed_) return;
+    write_file_atomically(nodes_file_, text);
+    if (listed_.empty()) {
+      write_output(fmt::format("Up, and listed in {}. Try {}/v1/status\n", nodes_file_.string(), url(crew_[0].node())));
+    }
+    listed_ = std::move(text);
+  }
+
+  void show_epoch(const std::vector<Sighting>& sightings) {
+    const auto is_past = [&](const Sighting& seen) { return seen.done || seen.record.epochs.size() > shown_.value; };
+    if (shown_.value >= most_epochs(sightings) || !std::ranges::all_of(sightings, is_past)) return;
+    std::vector<NodeRecord> records(sightings.size());
+    std::ranges::transform(sightings, records.begin(), &Sighting::record);
+    write_output(shown_ == Epoch{0} ? "Epoch 0 has opened the first beacon\n"
+                                    : epoch_text(summarize_epoch(shown_, records)));
+    shown_ = shown_ + 1;
+  }
+
+  void show_stages(const std::vector<Sighting>& sightings) {
+    std::map<std::string, std::size_t> stages;
+    std::size_t reports = 0;
+    for (const Sighting& seen : sightings) {
+      ++stages[seen.status ? fmt::format("in epoch {} ({})", seen.status->epoch.value, seen.status->stage) : "down"];
+      if (seen.status) reports = std::max(reports, seen.status->reports_held);
+    }
+    std::string line = fmt::format("[{:4} s]", std::chrono::round<Seconds>(now() - began_).count());
+    for (const auto& [stage, nodes] : stages) line += fmt::format(" {} {},", nodes, stage);
+    write_output(fmt::format("{} {} reports in\n", line, reports));
+    next_line_ = now() + kBetweenProgressLines;
+  }
+
+  const Layout& layout_;
+  const Crew& crew_;
+  const std::filesystem::path nodes_file_;
+  const WallTime began_ = now();
+  WallTime next_line_ = began_ + kBetweenProgressLines;
+  std::string listed_;
+  Epoch shown_;  // The next to show.
+};
+
+// Until `linger` after all are done, or until interrupted.
+std::vector<NodeRecord> see_through(Crew& crew, Progress progress, const Interruption& interruption, Seconds linger) {
+  std::optional<WallTime> ends;
+  while ((!ends || now() < *ends) && !interruption.comes_in_a_moment()) {
+    if (progress.show() && !ends) ends = now() + linger;
+  }
+  std::ranges::for_each(crew, &Supervisor::stop);
+  write_output(ends ? "Stopping, and recomputing the verdicts from each disk\n" : "Interrupted: stopping\n");
+  std::vector<NodeRecord> records(crew.size());
+  std::ranges::transform(crew, records.begin(), &Supervisor::finish);
+  return records;
+}
+
+void conclude(const Plan& plan, const Summary& summary, const std::filesystem::path& folder) {
+  const std::filesystem::path file = folder / "summary.json";
+  write_summary(file, summary);
+  write_output(closing_text(plan, summary));
+  if (!summary.broken.empty()) throw Error("the run failed: see {}", file.string());
+}
+
+}  // namespace
+
+void run_cluster(Plan plan, std::uint32_t nodes, Seconds warm_up, const std::filesystem::path& out) {
+  if (std::filesystem::exists(out / "plan.json"))
+    throw Error("{} holds an earlier run: give a new --out", out.string());
+  const LoopbackBlock block;
+  plan.addresses = block.addresses(nodes);
+  plan.first_close_ms = (now() + warm_up).time_since_epoch().count();
+  const Layout layout(plan);
+  const std::shared_ptr<const Network> network = found_network(layout);
+  write_output(fmt::format("{} relays on {} nodes, {:.0f}% colluding ({}), {} seats, {} epochs of {} s, seed {}\n",
+                           plan.relays, nodes, 100 * plan.colluders, plan.attack, std::min(plan.seats, plan.relays),
+                           plan.epochs, plan.epoch_seconds, plan.seed));
+  std::filesystem::create_directories(out);
+  write_plan(out / "plan.json", plan);
+
+  const auto paths = [&](NodeIndex node) { return NodePaths(out, out / "records", node); };
+  std::vector<std::future<void>> set_ups(nodes);  // Side by side, since each waits for its disk.
+  for (NodeIndex node = 0; node < nodes; ++node) {
+    set_ups[node] = std::async(std::launch::async, [&, node] { set_up_node(layout, *network, node, paths(node)); });
+  }
+  for (std::future<void>& set_up : set_ups) set_up.get();
+
+  const Interruption interruption;
+  Crew crew;
+  for (NodeIndex node = 0; node < nodes; ++node) crew.emplace_back(layout, *network, node, paths(node));
+  conclude(plan, summarize(layout, see_through(crew, {layout, crew, out / "nodes.csv"}, interruption, {})), out);
+}
+
+void run_machine(const Plan& plan, const MachineOptions& options) {
+  const Layout layout(plan);
+  const std::shared_ptr<const Network> network = found_network(layout);
+  const NodePaths paths(options.data, options.records, options.node);
+  set_up_node(layout, *network, options.node, paths);
+
+  const Interruption interruption;
+  Crew crew;
+  crew.emplace_back(layout, *network, options.node, paths, options.recovered);
+  const Progress progress(layout, crew, std::filesystem::path(paths.record).replace_extension("csv"));
+  const NodeRecord record = see_through(crew, progress, interruption, options.linger).front();
+  if (!record.faults.empty()) throw Error("node {}: {}", options.node, fmt::join(record.faults, "; "));
+  if (!record.finished) throw Error("node {} did not finish", options.node);
+}
+
+void merge_records(const Plan& plan, const std::filesystem::path& records, const Excuses& excuses) {
+  const Layout layout(plan);
+  const std::string network = to_hex(found_network(layout)->id);
+  std::vector<NodeRecord> found;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(records)) {
+    const std::filesystem::path& file = entry.path();
+    if (!file.filename().string().starts_with("node-") || file.extension() != ".json") continue;
+    found.push_back(read_record(file));
+    if (found.back().network != network) throw Error("{} is of another run", file.string());
+  }
+  std::ranges::sort(found, {}, &NodeRecord::node);
+  if (const auto twice = std::ranges::adjacent_find(found, {}, &NodeRecord::node); twice != found.end()) {
+    throw Error("{} holds two records of node {}", records.string(), twice->node);
+  }
+  const Summary summary = summarize(layout, found, excuses);
+  for (const EpochSummary& epoch : summary.epochs) write_output(epoch_text(epoch));
+  conclude(plan, summary, records);
+}
+
+}  // namespace driftway::lab

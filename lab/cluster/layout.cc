@@ -1,0 +1,125 @@
+#include "lab/cluster/layout.h"
+
+#include <numeric>
+#include <utility>
+
+#include "base/random.h"
+#include "io/loopback.h"
+
+namespace driftway::lab {
+namespace {
+
+constexpr std::size_t kFirstProbePortOffset = 10;
+constexpr std::size_t kLastPort = 65'535;
+
+// That share of the nodes, the same for the same seed.
+std::vector<NodeIndex> some_nodes(const Plan& plan, double share, const Digest& seed) {
+  std::vector<NodeIndex> nodes = Random(seed, "nodes").permutation(plan.nodes());
+  nodes.resize(static_cast<std::size_t>(std::lround(share * plan.nodes())));
+  return nodes;
+}
+
+// Every machine gets one relay. Uneven machines share the rest by Zipf's law: of 7,650 relays on 850 machines, the
+// largest hosts 565, and half of them host at most three.
+void deal_out(std::span<const std::uint32_t> relays, std::span<Machine> machines, bool uneven) {
+  std::vector<double> totals(machines.size());
+  for (std::size_t rank = 0; rank < totals.size(); ++rank)
+    totals[rank] = uneven ? 1 / (static_cast<double>(rank) + 2) : 1;
+  std::partial_sum(totals.begin(), totals.end(), totals.begin());
+  const auto spare = static_cast<double>(relays.size() - machines.size());
+  auto next = relays.begin();
+  for (std::size_t rank = 0; rank < machines.size(); ++rank) {
+    const auto end = relays.begin() + static_cast<long>(rank) + 1 + std::lround(spare * totals[rank] / totals.back());
+    machines[rank].relays.assign(std::exchange(next, end), end);
+  }
+}
+
+}  // namespace
+
+Layout::Layout(Plan plan)
+    : plan_(std::move(plan)),
+      scenario_(Scenario::draw({.seed = plan_.seed}, plan_.relays, plan_.colluders, attack_named(plan_.attack))) {
+  if (plan_.nodes() == 0 || plan_.nodes() > plan_.relays) {
+    throw Error("{} nodes cannot share {} relays: each needs at least one", plan_.nodes(), plan_.relays);
+  }
+  for (const std::string& address : plan_.addresses) {
+    by_ip_.emplace(parse_ip(address), machines_.size());
+    machines_.push_back({.ip = parse_ip(address)});
+  }
+  place_relays();
+  fit_lines();
+  for (const Machine& each : machines_) {
+    if (plan_.first_port + kFirstProbePortOffset + each.relays.size() > kLastPort) {
+      throw Error("there are not enough ports after {} for a node with {} relays", plan_.first_port,
+                  each.relays.size());
+    }
+  }
+}
+
+void Layout::place_relays() {
+  std::vector<std::uint32_t> honest;
+  std::vector<std::uint32_t> colluding;
+  for (std::uint32_t relay = 0; relay < plan_.relays; ++relay) {
+    (scenario_.cast[relay].colludes && plan_.nodes() > 1 ? colluding : honest).push_back(relay);
+  }
+  const std::size_t nodes = plan_.nodes();
+  const std::size_t in_proportion = (colluding.size() * nodes + plan_.relays - 1) / plan_.relays;
+  const std::size_t colluding_nodes = honest.empty() ? nodes : std::min(in_proportion, nodes - 1);
+  deal_out(honest, std::span(machines_).first(nodes - colluding_nodes), plan_.uneven);
+  deal_out(colluding, std::span(machines_).last(colluding_nodes), plan_.uneven);
+  for (Machine& each : std::span(machines_).last(colluding_nodes)) each.colludes = true;
+}
+
+void Layout::fit_lines() {
+  const LinePlan& lines = plan_.lines;
+  for (Machine& each : machines_) each.line_mbit = lines.mbit;
+  for (const NodeIndex slow : some_nodes(plan_, lines.slow_share, hash_of("lab slow lines", plan_.seed))) {
+    machines_[slow].line_mbit = lines.slow_mbit;
+  }
+  for (Machine& each : machines_) {
+    each.line_mbit *= std::max(1.0, static_cast<double>(each.relays.size()) / lines.relays_per_line);
+  }
+}
+
+const Machine& Layout::machine(NodeIndex node) const {
+  if (node >= machines_.size()) throw Error("there is no node {}: the plan has 0 to {}", node, machines_.size() - 1);
+  return machines_[node];
+}
+
+Endpoint Layout::endpoint(NodeIndex node, std::size_t port_offset) const {
+  return {machine(node).ip, static_cast<std::uint16_t>(plan_.first_port + port_offset)};
+}
+
+Endpoint Layout::local_http(NodeIndex node) const {
+  Endpoint local = endpoint(node, 2);
+  if (!is_loopback(local.ip)) local.ip = parse_ip("127.0.0.1");
+  return local;
+}
+
+Description Layout::description(NodeIndex node, std::size_t place) const {
+  const Machine& host = machine(node);
+  const std::uint32_t relay = host.relays.at(place);
+  return {.id = fmt::format("relay-{:05}", relay),
+          .addresses = parse_addresses(plan_.addresses[node]),
+          .probe_port = endpoint(node, kFirstProbePortOffset + place).port,
+          .peer_port = peer_endpoint(node).port,
+          .claim = scenario_.claim(relay)};
+}
+
+std::optional<NodeIndex> Layout::node_at(const IpAddress& ip) const {
+  const auto found = by_ip_.find(ip);
+  return found == by_ip_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<std::uint32_t> Layout::relay_at(const Endpoint& probe_endpoint) const {
+  const std::optional<NodeIndex> node = node_at(probe_endpoint.ip);
+  const std::size_t place = probe_endpoint.port - (plan_.first_port + kFirstProbePortOffset);
+  if (!node || place >= machines_[*node].relays.size()) return std::nullopt;
+  return machines_[*node].relays[place];
+}
+
+std::vector<NodeIndex> Layout::victims(Epoch epoch, std::size_t moment) const {
+  return some_nodes(plan_, plan_.faults.kill_share, hash_of("lab victims", plan_.seed, epoch, moment));
+}
+
+}  // namespace driftway::lab

@@ -1,0 +1,50 @@
+// What follows from a plan: the truth, which node hosts which relay, and where each listens.
+#pragma once
+
+#include <map>
+
+#include "lab/cluster/plan.h"
+#include "lab/world/scenario.h"
+#include "roster/entry.h"
+
+namespace driftway::lab {
+
+struct Machine {
+  IpAddress ip;
+  std::vector<std::uint32_t> relays;  // Never empty. For its links, the machine stands where the first one does.
+  bool colludes = false;              // Colluders have machines of their own, unless there is only one.
+  double line_mbit = 0;
+};
+
+// A relay's index is the same in the scenario and in the roster.
+class Layout {
+ public:
+  explicit Layout(Plan plan);  // Throws Error if the plan cannot be laid out.
+
+  const Plan& plan() const { return plan_; }
+  const Scenario& scenario() const { return scenario_; }
+  const Machine& machine(NodeIndex node) const;  // Throws Error if there is none.
+
+  Endpoint peer_endpoint(NodeIndex node) const { return endpoint(node, 0); }
+  Endpoint public_http(NodeIndex node) const { return endpoint(node, 1); }
+  Endpoint local_http(NodeIndex node) const;
+  Description description(NodeIndex node, std::size_t place) const;  // Of machine(node).relays[place].
+
+  std::optional<NodeIndex> node_at(const IpAddress& ip) const;
+  std::optional<std::uint32_t> relay_at(const Endpoint& probe_endpoint) const;
+
+  // The nodes that are killed, besides the leader, at one of the plan's moments of an epoch.
+  std::vector<NodeIndex> victims(Epoch epoch, std::size_t moment) const;
+
+ private:
+  Endpoint endpoint(NodeIndex node, std::size_t port_offset) const;
+  void place_relays();
+  void fit_lines();
+
+  Plan plan_;
+  Scenario scenario_;
+  std::vector<Machine> machines_;
+  std::map<IpAddress, NodeIndex> by_ip_;
+};
+
+}  // namespace driftway::lab

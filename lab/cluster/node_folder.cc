@@ -1,0 +1,83 @@
+#include "lab/cluster/node_folder.h"
+
+#include "files/whole_file.h"
+#include "node/config.h"
+#include "node/node_files.h"
+
+namespace driftway::lab {
+namespace {
+
+Directory directory_of(const Roster& founders) {
+  Directory directory;
+  for (const Relay& relay : founders)
+    directory.by_id[relay.id()] = {relay.entry.key, relay.entry.description.addresses};
+  return directory;
+}
+
+}  // namespace
+
+NodePaths::NodePaths(const std::filesystem::path& data_folder, const std::filesystem::path& records_folder,
+                     NodeIndex node)
+    : home(std::filesystem::absolute(data_folder) / fmt::format("node-{}", node)),
+      plan(home / "plan.json"),
+      config(home / "node.toml"),
+      genesis(home / "genesis"),
+      store(home / "data"),
+      recomputed(home / "recomputed-verdict"),
+      record(std::filesystem::absolute(records_folder) / fmt::format("node-{}.json", node)),
+      log(std::filesystem::path(record).replace_extension("log")),
+      probe_errors(std::filesystem::path(record).replace_extension("probes")) {}
+
+SecretKey lab_key(const Plan& plan, std::uint32_t relay) {
+  return SecretKey(KeySeed{hash_of("lab key", plan.seed, relay).bytes});
+}
+
+std::shared_ptr<const Network> found_network(const Layout& layout) {
+  const Plan& plan = layout.plan();
+  Genesis genesis{.name = "lab",
+                  .first_close = plan.first_close(),
+                  .epoch_length = Seconds{plan.epoch_seconds},
+                  .deadline = Seconds{plan.deadline_seconds},
+                  .seats = plan.seats,
+                  .term_epochs = plan.term_epochs,
+                  .committee_seed = hash_of("lab committee", plan.seed),
+                  .founders = Roster(plan.relays)};
+  for (NodeIndex node = 0; node < plan.nodes(); ++node) {
+    const std::vector<std::uint32_t>& relays = layout.machine(node).relays;
+    for (std::size_t place = 0; place < relays.size(); ++place) {
+      const SecretKey key = lab_key(plan, relays[place]);
+      genesis.founders[relays[place]] = {{layout.description(node, place), key.public_key(), sharing_key_of(key)},
+                                         Standing::of_founder()};
+    }
+  }
+  return std::make_shared<const Network>(std::move(genesis));
+}
+
+void set_up_node(const Layout& layout, const Network& network, NodeIndex node, const NodePaths& paths) {
+  std::filesystem::create_directories(paths.record.parent_path());
+  if (std::filesystem::exists(paths.config)) {
+    if (read_genesis_file(paths.genesis)->id != network.id) throw Error("{} holds another run", paths.home.string());
+    return;
+  }
+  std::filesystem::create_directories(paths.home / "keys");
+  NodeConfig config{.genesis = paths.genesis.filename(),
+                    .data = paths.store.filename(),
+                    .directory = "directory.csv",
+                    .peer_listen = {layout.peer_endpoint(node)},
+                    .public_http = {layout.public_http(node)},
+                    .local_http = {layout.local_http(node)},
+                    .worker_threads = layout.plan().worker_threads};
+  for (const std::uint32_t relay : layout.machine(node).relays) {
+    const Description& description = network.genesis.founders[relay].entry.description;
+    config.relays.push_back({.description = description, .key_file = "keys/" + description.id + ".key"});
+    const std::filesystem::path key_file = paths.home / config.relays.back().key_file;
+    std::filesystem::remove(key_file);  // Left by a set-up that was cut short.
+    write_key_file(key_file, lab_key(layout.plan(), relay));
+  }
+  write_plan(paths.plan, layout.plan());
+  write_file_atomically(paths.genesis, text_of(encode(network.genesis)));
+  write_file_atomically(paths.home / config.directory, directory_text(directory_of(network.genesis.founders)));
+  write_file_atomically(paths.config, config_text(config));  // Last, since it marks the folder as set up.
+}
+
+}  // namespace driftway::lab

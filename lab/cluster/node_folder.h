@@ -1,0 +1,33 @@
+// A lab node's files. They are those of an operator's node, but the keys follow from the plan and so are no secret.
+#pragma once
+
+#include "lab/cluster/layout.h"
+#include "log/context.h"
+
+namespace driftway::lab {
+
+struct NodePaths {
+  // Nodes may share both folders.
+  NodePaths(const std::filesystem::path& data_folder, const std::filesystem::path& records_folder, NodeIndex node);
+
+  std::filesystem::path home;  // Under the data folder, and holds the next five.
+  std::filesystem::path plan;
+  std::filesystem::path config;
+  std::filesystem::path genesis;
+  std::filesystem::path store;
+  std::filesystem::path recomputed;
+
+  std::filesystem::path record;  // Under the records folder, as are the next two.
+  std::filesystem::path log;
+  std::filesystem::path probe_errors;
+};
+
+SecretKey lab_key(const Plan& plan, std::uint32_t relay);
+
+// Every relay is a founder.
+std::shared_ptr<const Network> found_network(const Layout& layout);
+
+// Leaves alone a folder that is already set up for this network. Throws Error if it is set up for another.
+void set_up_node(const Layout& layout, const Network& network, NodeIndex node, const NodePaths& paths);
+
+}  // namespace driftway::lab

@@ -1,0 +1,39 @@
+#include "lab/cluster/plan.h"
+
+#include <set>
+#include <sstream>
+
+#include "base/address.h"
+#include "lab/cluster/json_file.h"
+
+namespace driftway::lab {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultPlan, kill_at, kill_share, down_seconds, stall)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, attack, least_verified, most_accepted, epochs,
+                                   epoch_seconds, deadline_seconds, seats, term_epochs, first_close_ms, addresses,
+                                   first_port, uneven, worker_threads, lines, faults, downloads)
+
+Plan read_plan(const std::filesystem::path& file) { return read_json<Plan>(file); }
+void write_plan(const std::filesystem::path& file, const Plan& plan) { write_json(file, plan); }
+
+std::vector<std::string> read_addresses(const std::filesystem::path& file) {
+  std::istringstream lines(read_file(file));
+  std::vector<std::string> addresses;
+  std::set<IpAddress> seen;
+  std::size_t number = 1;
+  for (std::string line, word; std::getline(lines, line); ++number) {
+    if (!(std::istringstream(line) >> word)) continue;
+    try {
+      require(seen.insert(parse_ip(word)).second, "this address is listed twice");
+      require(seen.begin()->index() == seen.rbegin()->index(), "the addresses must be all IPv4 or all IPv6");
+    } catch (const Invalid& cause) {
+      throw Error("{}, line {}: {}", file.string(), number, cause.what());
+    }
+    addresses.push_back(word);
+  }
+  if (addresses.empty()) throw Error("{}: there is no address in it", file.string());
+  return addresses;
+}
+
+}  // namespace driftway::lab

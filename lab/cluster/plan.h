@@ -1,0 +1,66 @@
+// All that defines a cluster run. It is small: each machine derives the world, the keys and its own files from it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "lab/world/accuracy.h"
+
+namespace driftway::lab {
+
+using NodeIndex = std::uint32_t;
+
+struct FaultPlan {
+  // Moments of every measured epoch, as shares of its length: 0.5 is its middle and 1 its close. At each, the node that
+  // leads and `kill_share` of all nodes get SIGKILL, and stay down for `down_seconds`.
+  std::vector<double> kill_at;
+  double kill_share = 0.1;
+  double down_seconds = 10;
+  bool stall = false;  // Colluders report, but their seats do nothing.
+};
+
+struct LinePlan {
+  double mbit = 100;
+  double slow_mbit = 10;
+  double slow_share = 0.1;              // Of the nodes.
+  double busy_share = 0;                // Of each line, taken by other traffic.
+  std::uint32_t relays_per_line = 100;  // A node with more relays stands for a bigger machine, with a faster line.
+};
+
+struct Plan {
+  std::uint64_t seed = 1;
+  std::uint32_t relays = 0;
+  double colluders = 0;
+  std::string attack = "blend";
+
+  // The promise is made for the full network. In a small one, more relays have no witness nearby.
+  double least_verified = kLeastHonestVerified;
+  double most_accepted = kMostFalseAccepted;
+
+  std::uint32_t epochs = 0;  // Measured ones, after epoch 0.
+  std::uint32_t epoch_seconds = 0;
+  std::uint32_t deadline_seconds = 600;
+  std::uint32_t seats = 256;
+  std::uint32_t term_epochs = 2;
+  std::int64_t first_close_ms = 0;  // Of epoch 0, in Unix time.
+
+  std::vector<std::string> addresses;  // By node.
+  std::uint16_t first_port = 7000;
+  bool uneven = false;  // A few nodes host hundreds of relays, and most a handful.
+  std::uint32_t worker_threads = 2;
+  LinePlan lines;
+  FaultPlan faults;
+  std::uint32_t downloads = 0;  // Of the verdict, by each node's clients after each close.
+
+  std::uint32_t nodes() const { return static_cast<std::uint32_t>(addresses.size()); }
+  WallTime first_close() const { return WallTime{Milliseconds{first_close_ms}}; }
+};
+
+// Both throw Error, naming the file.
+Plan read_plan(const std::filesystem::path& file);
+void write_plan(const std::filesystem::path& file, const Plan& plan);
+
+std::vector<std::string> read_addresses(const std::filesystem::path& file);  // One IP address a line.
+
+}  // namespace driftway::lab

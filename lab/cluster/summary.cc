@@ -1,0 +1,127 @@
+#include "lab/cluster/summary.h"
+
+#include <set>
+
+namespace driftway::lab {
+namespace {
+
+constexpr double kMegabyte = 1e6;
+constexpr double kMicrosecondsInMs = 1000;
+
+bool among(const std::vector<std::uint32_t>& values, std::uint32_t value) {
+  return std::ranges::count(values, value) > 0;
+}
+
+NodeSummary summarize_node(const Machine& machine, const NodeRecord& record) {
+  NodeSummary node{.node = record.node,
+                   .relays = machine.relays.size(),
+                   .colludes = machine.colludes,
+                   .line_mbit = machine.line_mbit,
+                   .restarts = record.restarts,
+                   .peak_memory_mb = record.peak_memory_bytes / kMegabyte};
+  if (record.epochs.size() < 2) return node;
+  const auto measured = std::span(record.epochs).subspan(1);
+  Histogram probe_error_us;
+  for (const EpochRecord& epoch : measured) {
+    probe_error_us.merge(epoch.probe_error_us);
+    if (epoch.had_seat) ++node.seated_epochs;
+  }
+  node.probe_error_ms = probe_error_us.spread(kMicrosecondsInMs);
+  const Usage& before = record.epochs.front().usage_so_far;
+  const Usage& after = record.epochs.back().usage_so_far;
+  const auto epochs = static_cast<double>(measured.size());
+  node.cpu_seconds = (after.cpu_seconds - before.cpu_seconds) / epochs;
+  node.traffic_mb = (after.traffic_bytes - before.traffic_bytes) / epochs / kMegabyte;
+  return node;
+}
+
+std::vector<std::string> broken_in(const Plan& plan, const EpochSummary& epoch, bool partitioned) {
+  std::vector<std::string> broken;
+  const Proportion& verified = epoch.accuracy.honest_verified;
+  const Proportion& accepted = epoch.accuracy.false_accepted;
+  if (!epoch.identical) broken.emplace_back("the nodes disagree");
+  if (accepted.share() > plan.most_accepted) {
+    broken.push_back(fmt::format("{} of {} false claims were accepted", accepted.some, accepted.of));
+  }
+  if (partitioned) return broken;
+  if (epoch.longest_wait_seconds > plan.deadline_seconds) {
+    broken.push_back(fmt::format("a node served it {:.1f} s after the close", epoch.longest_wait_seconds));
+  }
+  if (epoch.epoch == 0) return broken;
+  if (!epoch.complete) {
+    broken.emplace_back("it is incomplete");
+  } else if (verified.share() < plan.least_verified) {
+    broken.push_back(fmt::format("only {} of {} honest relays were verified", verified.some, verified.of));
+  }
+  return broken;
+}
+
+}  // namespace
+
+EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records) {
+  EpochSummary summary{.epoch = epoch.value};
+  Histogram probe_error_us;
+  Histogram download_ms;
+  std::vector<double> waits_seconds;
+  for (const NodeRecord& record : records) {
+    if (epoch.value >= record.epochs.size()) continue;
+    const EpochRecord& served = record.epochs[epoch.value];
+    if (summary.nodes++ == 0) {
+      summary.verdict = served.verdict;
+      summary.block = served.block;
+      summary.complete = served.complete;
+      summary.reports_saved = served.reports_saved;
+      summary.view = served.view;
+      summary.accuracy = served.accuracy;
+    }
+    if (served.verdict != summary.verdict || served.block != summary.block) summary.identical = false;
+    probe_error_us.merge(served.probe_error_us);
+    download_ms.merge(served.download_ms);
+    summary.failed_downloads += served.failed_downloads;
+    if (!served.was_down) waits_seconds.push_back(served.wait_seconds);
+    summary.longest_wait_seconds = std::max(summary.longest_wait_seconds, served.wait_seconds);
+  }
+  summary.probe_error_ms = probe_error_us.spread(kMicrosecondsInMs);
+  if (!probe_error_us.counts.empty()) {
+    summary.least_probe_error_ms = static_cast<double>(probe_error_us.counts.begin()->first) / kMicrosecondsInMs;
+  }
+  summary.wait_seconds = Spread::of(std::move(waits_seconds));
+  summary.downloads = download_ms.size();
+  summary.download_ms = download_ms.spread(1);
+  return summary;
+}
+
+Summary summarize(const Layout& layout, std::span<const NodeRecord> records, const Excuses& excuses) {
+  const Plan& plan = layout.plan();
+  Summary summary;
+  for (Epoch epoch; epoch.value <= plan.epochs; epoch = epoch + 1) {
+    EpochSummary merged = summarize_epoch(epoch, records);
+    if (merged.nodes == 0) {
+      summary.broken.push_back(fmt::format("epoch {}: no node served it", epoch.value));
+      break;
+    }
+    for (const std::string& cause : broken_in(plan, merged, among(excuses.partitioned_epochs, epoch.value))) {
+      summary.broken.push_back(fmt::format("epoch {}: {}", epoch.value, cause));
+    }
+    if (epoch.value > 0) summary.epochs.push_back(std::move(merged));
+  }
+  std::set<NodeIndex> accounted_for(excuses.lost_nodes.begin(), excuses.lost_nodes.end());
+  for (const NodeRecord& record : records) {
+    summary.nodes.push_back(summarize_node(layout.machine(record.node), record));
+    summary.restarts += record.restarts;
+    summary.kills += record.kills;
+    summary.leader_kills += record.leader_kills;
+    for (const std::string& fault : record.faults) {
+      summary.broken.push_back(fmt::format("node {}: {}", record.node, fault));
+    }
+    if (record.finished || !record.faults.empty()) accounted_for.insert(record.node);
+  }
+  std::vector<NodeIndex> unfinished;
+  for (NodeIndex node = 0; node < plan.nodes(); ++node) {
+    if (!accounted_for.contains(node)) unfinished.push_back(node);
+  }
+  if (!unfinished.empty()) summary.broken.push_back(fmt::format("unfinished nodes: {}", fmt::join(unfinished, ",")));
+  return summary;
+}
+
+}  // namespace driftway::lab

@@ -1,0 +1,59 @@
+// Merges the nodes' records, and checks them against the promises.
+#pragma once
+
+#include "lab/cluster/layout.h"
+#include "lab/cluster/record.h"
+
+namespace driftway::lab {
+
+struct EpochSummary {
+  std::uint32_t epoch = 0;
+  std::uint32_t nodes = 0;  // That served it.
+  bool identical = true;    // Their verdicts and their blocks. The next six are the first node's.
+  std::string verdict;
+  std::string block;
+  bool complete = false;
+  std::uint32_t reports_saved = 0;
+  std::uint32_t view = 0;
+  Accuracy accuracy;
+  Spread probe_error_ms;
+  double least_probe_error_ms = 0;  // Below zero, an answer came sooner than the world allows.
+  Spread wait_seconds;              // Of the nodes that were up from the close on.
+  double longest_wait_seconds = 0;  // Of any node.
+  std::uint64_t downloads = 0;
+  std::uint64_t failed_downloads = 0;
+  Spread download_ms;
+};
+
+struct NodeSummary {
+  NodeIndex node = 0;
+  std::size_t relays = 0;
+  bool colludes = false;
+  double line_mbit = 0;
+  std::uint32_t restarts = 0;
+  std::uint32_t seated_epochs = 0;
+  double cpu_seconds = 0;  // In a measured epoch, on average, as is the next.
+  double traffic_mb = 0;
+  double peak_memory_mb = 0;
+  Spread probe_error_ms;
+};
+
+struct Summary {
+  std::vector<EpochSummary> epochs;  // The measured ones that any node served.
+  std::vector<NodeSummary> nodes;
+  std::uint32_t restarts = 0;
+  std::uint32_t kills = 0;
+  std::uint32_t leader_kills = 0;
+  std::vector<std::string> broken;  // Empty if every promise held.
+};
+
+// Faults that came from outside the plan. They never excuse a disagreement or a false claim accepted.
+struct Excuses {
+  std::vector<std::uint32_t> partitioned_epochs;  // May be late, incomplete, or short of honest relays.
+  std::vector<NodeIndex> lost_nodes;              // May have no record, or an unfinished one.
+};
+
+EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records);
+Summary summarize(const Layout& layout, std::span<const NodeRecord> records, const Excuses& excuses = {});
+
+}  // namespace driftway::lab

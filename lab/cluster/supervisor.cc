@@ -1,0 +1,223 @@
+#include "lab/cluster/supervisor.h"
+
+#include <csignal>
+
+#include "io/clock.h"
+#include "io/sqlite_store.h"
+#include "lab/cluster/download.h"
+
+namespace driftway::lab {
+namespace {
+
+constexpr Milliseconds kIdleLook{500};
+constexpr Milliseconds kEagerLook{50};  // While a verdict is due. It bounds the error in the wait.
+constexpr Seconds kRestartDelay{1};
+constexpr Seconds kLongestDownload{5};
+constexpr Seconds kLongestShutdown{20};
+constexpr std::uint32_t kMostCrashes = 3;
+
+WallTime now() { return SystemClock().now().wall; }
+Milliseconds time_of(double seconds) { return Milliseconds{std::llround(seconds * 1000)}; }
+
+NodeRecord record_so_far(const Network& network, NodeIndex node, const NodePaths& paths) {
+  if (!std::filesystem::exists(paths.record)) return {.network = to_hex(network.id), .node = node};
+  NodeRecord record = read_record(paths.record);
+  if (record.network != to_hex(network.id)) throw Error("{} is of another run", paths.record.string());
+  record.finished = false;
+  ++record.restarts;
+  return record;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const Layout& layout, const Network& network, NodeIndex node, NodePaths paths, bool recovered)
+    : layout_(layout),
+      node_(node),
+      paths_(std::move(paths)),
+      recovered_(recovered),
+      inspector_(layout, network, paths_),
+      seen_{.record = record_so_far(network, node, paths_)},
+      earlier_usage_(seen_.record.usage),
+      last_progress_(std::max(now(), layout.plan().first_close())),
+      thread_([this](const std::stop_token& stop) { supervise(stop); }) {}
+
+Sighting Supervisor::sighting() const {
+  const std::scoped_lock lock(mutex_);
+  return published_;
+}
+
+NodeRecord Supervisor::finish() {
+  stop();
+  thread_.join();
+  return seen_.record;
+}
+
+void Supervisor::supervise(const std::stop_token& stop) {
+  NodeRecord& record = seen_.record;
+  try {
+    while (!stop.stop_requested()) {
+      strike();
+      keep_running();
+      watch_status();
+      if (!seen_.done) watch_verdict(stop);
+      publish();
+      std::this_thread::sleep_until(next_look());
+    }
+    shut_down();
+    if (served_all_) inspector_.check_disk(record.epochs);
+    record.finished = served_all_;
+  } catch (const std::exception& failure) {
+    record.faults.emplace_back(failure.what());
+    shut_down();
+  }
+  seen_.done = true;
+  publish();
+  write_record(paths_.record, record);
+}
+
+void Supervisor::keep_running() {
+  NodeRecord& record = seen_.record;
+  if (const std::optional<Exit> exit = process_ ? process_->wait({}) : std::nullopt) {
+    went_down(kRestartDelay);
+    if (exit->crashed()) {
+      record.faults.push_back(fmt::format("it crashed with {}: see {}", exit->text(), paths_.log.string()));
+      if (++crashes_ == kMostCrashes) throw Error("it was given up");
+    }
+  }
+  if (!seen_.status) last_down_ = now();
+  if (process_ || now() < starts_at_) return;
+
+  if (starts_at_ != WallTime{}) ++record.restarts;
+  record.store_was_made = record.store_was_made || store_exists(paths_.store);
+  std::vector<std::string> command{this_program(), "node",
+                                   "--data",       paths_.home.parent_path(),
+                                   "--records",    paths_.record.parent_path(),
+                                   "--index",      std::to_string(node_)};
+  if (recovered_ || !record.store_was_made) command.emplace_back(recovered_ ? "--recovered" : "--new");
+  process_.emplace(command, paths_.log, paths_.log);
+  seen_.process = process_->id();
+}
+
+void Supervisor::went_down(Milliseconds for_time) {
+  process_.reset();
+  seen_.process.reset();
+  seen_.status.reset();
+  earlier_usage_ = seen_.record.usage;
+  starts_at_ = now() + for_time;
+}
+
+// When one of the plan's moments comes in the epoch that the node is in. Empty once it has been dealt with.
+std::optional<WallTime> Supervisor::moment_time(std::size_t moment) const {
+  const Plan& plan = layout_.plan();
+  if (!seen_.status) return std::nullopt;
+  const Epoch epoch = seen_.status->epoch;
+  if (epoch.value == 0 || epoch.value > plan.epochs || moments_past_.contains({epoch, moment})) return std::nullopt;
+  const WallTime time = seen_.status->closes_at + time_of((plan.faults.kill_at[moment] - 1) * plan.epoch_seconds);
+  return time > last_down_ ? std::optional(time) : std::nullopt;
+}
+
+void Supervisor::strike() {
+  const FaultPlan& faults = layout_.plan().faults;
+  for (std::size_t moment = 0; moment < faults.kill_at.size(); ++moment) {
+    if (now() < moment_time(moment).value_or(WallTime::max())) continue;
+    moments_past_.emplace(seen_.status->epoch, moment);
+    if (seen_.status->leads || std::ranges::count(layout_.victims(seen_.status->epoch, moment), node_) > 0) {
+      ++seen_.record.kills;
+      if (seen_.status->leads) ++seen_.record.leader_kills;
+      went_down(time_of(faults.down_seconds));
+    }
+  }
+}
+
+void Supervisor::watch_status() {
+  std::optional<NodeStatus> status = process_ ? fetch_status(layout_.local_http(node_)) : std::nullopt;
+  if (!status) return;
+  NodeRecord& record = seen_.record;
+  record.store_was_made = true;
+  recovered_ = false;
+  record.counters = status->counters;
+  record.peak_memory_bytes = std::max(record.peak_memory_bytes, process_->peak_memory_bytes().value_or(0));
+  if (const std::optional<double> cpu_seconds = process_->cpu_seconds()) {
+    record.usage = earlier_usage_ + Usage{*cpu_seconds, status->traffic_bytes()};
+  }
+  if (status->has_seat) seated_.insert(status->epoch);
+  seen_.status = std::move(status);
+}
+
+void Supervisor::watch_verdict(const std::stop_token& stop) {
+  const Plan& plan = layout_.plan();
+  NodeRecord& record = seen_.record;
+  const Epoch epoch{static_cast<std::uint32_t>(record.epochs.size())};
+  // An epoch that follows a stall may be half as long again.
+  if (now() > last_progress_ + time_of(1.5 * plan.epoch_seconds + plan.deadline_seconds)) {
+    throw Error("it did not serve epoch {} in time", std::min(epoch.value, plan.epochs));
+  }
+  if (!seen_.status) return;
+  if (epoch.value > plan.epochs) return fetch_again();
+  if (seen_.status->epoch <= epoch && now() < seen_.status->closes_at) return;
+  std::optional<std::string> verdict = try_download(layout_.local_http(node_), verdict_path(epoch), kLongestDownload);
+  if (!verdict) return;
+
+  last_progress_ = now();
+  EpochRecord served = inspector_.examine(epoch, *verdict, last_progress_);
+  served.was_down = last_down_ >= last_progress_ - time_of(served.wait_seconds);
+  served.had_seat = seated_.contains(epoch);
+  served.usage_so_far = record.usage;
+  served.probe_error_us = read_probe_errors(paths_.probe_errors, epoch);
+  collect_surge();
+  record.epochs.push_back(std::move(served));
+  write_record(paths_.record, record);
+  if (epoch.value > 0 && plan.downloads > 0) {
+    surge_ = std::async(std::launch::async, run_clients, std::cref(layout_), node_, epoch, std::move(*verdict), stop);
+  }
+}
+
+// Whatever befell the node since, it must still serve what it served.
+void Supervisor::fetch_again() {
+  if (surge_.valid() && surge_.wait_for(Seconds{0}) != std::future_status::ready) return;
+  for (Epoch epoch; const EpochRecord& served : seen_.record.epochs) {
+    const auto verdict = try_download(layout_.local_http(node_), verdict_path(epoch), kLongestDownload);
+    if (!verdict) return;
+    if (verdict_name(*verdict) != served.verdict) throw Error("its verdict of epoch {} has changed", epoch.value);
+    epoch = epoch + 1;
+  }
+  seen_.done = served_all_ = true;
+}
+
+void Supervisor::collect_surge() {
+  if (!surge_.valid()) return;
+  Surge surge = surge_.get();
+  NodeRecord& record = seen_.record;
+  record.epochs.back().download_ms = std::move(surge.download_ms);
+  record.epochs.back().failed_downloads = surge.failed;
+  if (surge.wrong > 0) record.faults.push_back(fmt::format("{} of its clients got another verdict", surge.wrong));
+}
+
+void Supervisor::shut_down() {
+  collect_surge();
+  if (!process_) return;
+  process_->signal(SIGTERM);
+  const std::optional<Exit> exit = process_->wait(kLongestShutdown);
+  if (!exit || exit->crashed()) {
+    seen_.record.faults.push_back(fmt::format("it did not shut down cleanly: see {}", paths_.log.string()));
+  }
+  went_down({});
+}
+
+void Supervisor::publish() {
+  const std::scoped_lock lock(mutex_);
+  published_ = seen_;
+}
+
+WallTime Supervisor::next_look() const {
+  if (!seen_.status) return now() + kEagerLook;
+  const bool behind = seen_.status->epoch.value > seen_.record.epochs.size();
+  WallTime next = now() + kIdleLook;
+  if (!seen_.done) next = behind ? now() + kEagerLook : std::clamp(seen_.status->closes_at, now() + kEagerLook, next);
+  for (std::size_t moment = 0; moment < layout_.plan().faults.kill_at.size(); ++moment) {
+    next = std::min(next, moment_time(moment).value_or(next));
+  }
+  return next;
+}
+
+}  // namespace driftway::lab

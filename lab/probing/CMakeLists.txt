@@ -1,0 +1,1 @@
+driftway_library(lab_probing driftway_node driftway_wire driftway_lab_world CLI11::CLI11)

@@ -1,0 +1,66 @@
+#include <sys/resource.h>
+
+#include "lab/commands.h"
+#include "lab/probing/trial.h"
+
+namespace driftway {
+namespace {
+
+void print(const TrialOutcome& outcome) {
+  const auto percent = [](const Proportion& proportion) { return 100 * proportion.share(); };
+  for (const auto& [name, count] : outcome.counters) {
+    if (count > 0) fmt::print("{:<32}{}\n", name, count);
+  }
+  if (outcome.flood_packets > 0) fmt::print("{:<32}{}\n", "flood packets", outcome.flood_packets);
+  fmt::print("{:<32}{:.2f} s, with the wire\n", "CPU", outcome.cpu_seconds);
+  fmt::print("{:<32}{:.2f}% of {}, and {:.2f}% of those answered\n", "asked", percent(outcome.asked), outcome.asked.of,
+             percent(outcome.answered));
+  fmt::print("{:<32}least {:.3f}, median {:.3f}, 99th percentile {:.3f}, worst {:.3f} ms\n", "minimum less injected",
+             outcome.least_excess_ms, outcome.excess_ms.median, outcome.excess_ms.percentile_99,
+             outcome.excess_ms.worst);
+  fmt::print("{:<32}{:.1f}% ({:.1f}% with perfect probes){}\n", "honest relays verified",
+             percent(outcome.honest_verified), percent(outcome.honest_verified_at_best),
+             outcome.complete ? "" : ": the epoch is incomplete");
+}
+
+}  // namespace
+
+void add_probing_commands(CLI::App& program) {
+  const auto trial = std::make_shared<Trial>();
+  CLI::App& command = *program.add_subcommand("probes", "Time one epoch's probes on real packets, and judge them.");
+  command.option_defaults()->always_capture_default();
+  const CLI::Range share(0.0, 1.0);
+  const CLI::Range rate(1, 1'000'000);
+  const auto number = [&](const char* name, const char* help, auto fallback, auto set) {
+    return command.add_option_function<decltype(fallback)>(name, set, help)->default_str(fmt::to_string(fallback));
+  };
+
+  command.add_option("--relays", trial->relays)->check(CLI::Range(2, 30'000));
+  command.add_option("--machines", trial->machines)->check(CLI::Range(1, 2'000));
+  command.add_option("--window-seconds", trial->window)->check(CLI::Range(1, 3'600))->default_str("20");
+  command.add_option("--seed", trial->world.seed);
+  command.add_option("--port", trial->port, "On addresses in 127.77.0.0/16")->check(CLI::Range(1024, 65'534));
+  number("--mbit", "Each machine's line", trial->line.bits_per_second / 1'000'000, [trial](std::uint64_t mbit) {
+    trial->line.bits_per_second = mbit * 1'000'000;
+  })->check(rate);
+  command.add_option("--busy", trial->line.busy_share, "The share of each line that other traffic takes")->check(share);
+  command.add_option("--jitter-ms", trial->world.jitter_mean_ms)->check(CLI::Range(0.0, 1000.0));
+  command.add_option("--loss", trial->world.packet_loss)->check(share);
+  command.add_option("--machine-rate", trial->pacing.machine_questions_per_second, "Questions a second")->check(rate);
+  CLI::Option* storm = command.add_flag("--storm", trial->storm, "Every relay asks all its partners at the same time");
+  command.add_option("--restart", trial->restart_share, "Restart every machine after this share of the window")
+      ->check(share)
+      ->excludes(storm);
+  command.add_option("--flood", trial->flood_packets_per_second, "Packets a second at the first machine")->check(rate);
+  command.add_option("--flood-for", trial->flood_share, "The share of the window that the flood lasts")->check(share);
+
+  command.callback([trial] {
+    rlimit files{};
+    getrlimit(RLIMIT_NOFILE, &files);
+    files.rlim_cur = files.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &files);
+    print(run_trial(*trial));
+  });
+}
+
+}  // namespace driftway

@@ -1,0 +1,159 @@
+#include "lab/probing/trial.h"
+
+#include <boost/endian/conversion.hpp>
+#include <future>
+
+#include "lab/probing/flood.h"
+#include "lab/probing/salvo_prober.h"
+#include "lab/wire/wire.h"
+#include "node/probe_service.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::uint32_t kFirstAddress = 0x7f4d0000;  // 127.77.0.0.
+constexpr Microseconds kTimeForAKey{400};            // Generous, so that no salvo waits for its keys.
+
+Microseconds from_ms(double ms) { return Microseconds{std::llround(ms * 1000)}; }
+
+Endpoint endpoint_of(std::uint32_t relay, std::uint16_t port) {
+  Ipv4 ip;
+  boost::endian::store_big_u32(ip.bytes.data(), kFirstAddress + relay);
+  return {ip, port};
+}
+
+std::uint32_t relay_at(const Endpoint& endpoint) {
+  return boost::endian::load_big_u32(std::get<Ipv4>(endpoint.ip).bytes.data()) - kFirstAddress;
+}
+
+class Run {
+ public:
+  explicit Run(const Trial& trial)
+      : trial_(trial),
+        scenario_(Scenario::draw(trial.world, trial.relays, 0, attack_named("none"))),
+        subjects_(scenario_.founders()),
+        schedule_(draw_schedule({}, subjects_, hash_of("trial-beacon", trial.world.seed))),
+        measurements_(schedule_.partners.size()) {
+    for (std::uint32_t relay = 0; relay < trial.relays; ++relay) {
+      keys_.emplace_back(KeySeed{hash_of("trial-key", relay).bytes});
+    }
+  }
+
+  TrialOutcome run() {
+    const std::size_t workers = std::min(trial_.machines, std::thread::hardware_concurrency());
+    const Microseconds lead = trial_.storm ? Seconds{1} + kTimeForAKey * (measurements_.size() / workers) : Seconds{};
+    starts_ = std::chrono::ceil<Milliseconds>(std::chrono::steady_clock::now() + lead);
+    const std::clock_t cpu_before = std::clock();
+    std::vector<std::future<void>> machines;
+    machines.reserve(trial_.machines);
+    for (std::uint32_t machine = 0; machine < trial_.machines; ++machine) {
+      machines.push_back(std::async(std::launch::async, [this, machine] { run_machine(machine); }));
+    }
+    if (floods()) {
+      outcome_.flood_packets =
+          flood_.run(endpoint_of(0, trial_.port + 1), trial_.flood_packets_per_second, time_at(trial_.flood_share));
+    }
+    for (std::future<void>& machine : machines) machine.get();
+    outcome_.cpu_seconds = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
+    score();
+    return outcome_;
+  }
+
+ private:
+  bool floods() const { return trial_.flood_packets_per_second > 0; }
+  bool is_watched(std::uint32_t relay) const { return !floods() || relay % trial_.machines == 0; }
+  SteadyTime time_at(double share) const { return starts_ + std::chrono::round<Milliseconds>(trial_.window * share); }
+
+  DatagramFactory sockets_of(std::uint32_t machine) {
+    const auto path = [this](const Endpoint& local, const Endpoint& remote) {
+      return Path{from_ms(scenario_.path_ms(relay_at(local), relay_at(remote))), from_ms(trial_.world.jitter_mean_ms),
+                  trial_.world.packet_loss};
+    };
+    const Wire wire({trial_.line, hash_of("trial-wire", trial_.world.seed, machine), path});
+    return wire.wrap(floods() && machine == 0 ? flood_.tap(open_datagram_sockets) : open_datagram_sockets);
+  }
+
+  void run_machine(std::uint32_t machine) {
+    ProbePlan plan{.starts = starts_, .ends = time_at(1)};
+    std::vector<SecretKey> keys;
+    std::vector<Endpoint> endpoints;
+    std::vector<ProbeHost> hosts;
+    for (std::uint32_t relay = machine; relay < trial_.relays; relay += trial_.machines) {
+      hosts.push_back({keys.emplace_back(keys_[relay]), {endpoints.emplace_back(endpoint_of(relay, trial_.port))}});
+      ProbeTask& task = plan.tasks.emplace_back(RelayIndex{relay}, keys_[relay].public_key());
+      for (const RelayIndex partner : schedule_.partners_of({relay})) {
+        task.partners.push_back({partner, keys_[partner.value].public_key(), endpoint_of(partner.value, trial_.port)});
+      }
+    }
+    const DatagramFactory open = sockets_of(machine);
+    const ProbeResults results =
+        trial_.storm ? probe_in_salvos(plan, keys, endpoints, *open(endpoints)) : probe_in_earnest(plan, hosts, open);
+    for (const RelayResults& relay : results.relays) {
+      std::ranges::copy(relay.round_trips, measurements_.begin() + schedule_.first[relay.relay.value]);
+    }
+  }
+
+  ProbeResults probe_in_earnest(const ProbePlan& plan, const std::vector<ProbeHost>& hosts,
+                                const DatagramFactory& open) {
+    if (trial_.restart_share > 0) {
+      ProbeService doomed(hosts, open, [](const ProbeResults&) {}, trial_.pacing);
+      doomed.start(plan);
+      std::this_thread::sleep_until(time_at(trial_.restart_share));
+    }
+    std::promise<ProbeResults> promise;
+    ProbeService service(hosts, open, [&](ProbeResults made) { promise.set_value(std::move(made)); }, trial_.pacing);
+    service.start(plan);
+    ProbeResults results = promise.get_future().get();
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, count] : service.counters()) outcome_.counters[name] += count;
+    return results;
+  }
+
+  Proportion verified_by(const Judgement& judgement) const {
+    Proportion verified;
+    for (std::uint32_t relay = 0; relay < trial_.relays; ++relay) {
+      if (is_watched(relay))
+        verified.count(judgement.complete && judgement.findings[relay].status == Status::kVerified);
+    }
+    return verified;
+  }
+
+  void score() {
+    Measurements injected;
+    std::vector<double> excess_ms;
+    for (std::uint32_t relay = 0; relay < trial_.relays; ++relay) {
+      for (const RelayIndex partner : schedule_.partners_of({relay})) {
+        const RoundTrip measured = measurements_[injected.size()];
+        const Microseconds path = from_ms(scenario_.path_ms(relay, partner.value));
+        injected.push_back(RoundTrip::of(path));
+        if (!is_watched(relay) && !is_watched(partner.value)) continue;
+        outcome_.asked.count(measured.asked());
+        if (measured.asked()) outcome_.answered.count(measured.answered());
+        if (measured.answered()) excess_ms.push_back(static_cast<double>((measured.time() - path).count()) / 1000);
+      }
+    }
+    outcome_.least_excess_ms = excess_ms.empty() ? 0 : std::ranges::min(excess_ms);
+    outcome_.excess_ms = Spread::of(std::move(excess_ms));
+    const Judgement judgement = judge({}, subjects_, schedule_, measurements_, Epoch{1});
+    outcome_.complete = judgement.complete;
+    outcome_.honest_verified = verified_by(judgement);
+    outcome_.honest_verified_at_best = verified_by(judge({}, subjects_, schedule_, injected, Epoch{1}));
+  }
+
+  const Trial& trial_;
+  Scenario scenario_;
+  std::vector<Subject> subjects_;
+  Schedule schedule_;
+  std::vector<SecretKey> keys_;
+  SteadyTime starts_;
+  Flood flood_;
+  Measurements measurements_;
+  std::mutex mutex_;  // For the outcome's counters.
+  TrialOutcome outcome_;
+};
+
+}  // namespace
+
+TrialOutcome run_trial(const Trial& trial) { return Run(trial).run(); }
+
+}  // namespace driftway

@@ -1,0 +1,44 @@
+// One epoch's probing and nothing else, on real packets over loopback. A machine is a probe service behind its own
+// wire.
+#pragma once
+
+#include <map>
+
+#include "lab/wire/line.h"
+#include "lab/world/accuracy.h"
+#include "probe/pacing.h"
+
+namespace driftway {
+
+struct Trial {
+  WorldParameters world;
+  std::uint32_t relays = 600;
+  std::uint32_t machines = 20;
+  Seconds window{20};
+  LineSettings line;
+  Pacing pacing;
+  std::uint16_t port = 19700;  // The flood takes the next one.
+
+  bool storm = false;                          // Probe in salvos instead.
+  double restart_share = 0;                    // If above zero, every machine starts again this far into the window.
+  std::uint32_t flood_packets_per_second = 0;  // At the first machine.
+  double flood_share = 1;                      // Of the window, from its start.
+};
+
+// In a flood, the measurements are those by and of the flooded machine's relays, and so is `honest_verified`.
+struct TrialOutcome {
+  Proportion asked;
+  Proportion answered;  // Of those asked.
+  Spread excess_ms;     // Reported minimum less injected delay.
+  double least_excess_ms = 0;
+  bool complete = false;
+  Proportion honest_verified;
+  Proportion honest_verified_at_best;  // Had every minimum been the injected delay.
+  std::uint64_t flood_packets = 0;
+  double cpu_seconds = 0;
+  std::map<std::string, std::uint64_t> counters;  // Summed over the machines, since they last started.
+};
+
+TrialOutcome run_trial(const Trial& trial);
+
+}  // namespace driftway

@@ -1,0 +1,140 @@
+#include "lab/search/arena.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace driftway::search {
+namespace {
+
+constexpr std::size_t kColludingPercent = 15;
+constexpr int kCalmEpochs = 3;
+
+using Squad = std::vector<std::uint32_t>;
+
+// The colluders of one plot, in their own copy of the network.
+class Operator {
+ public:
+  Operator(const Plot& plot, const Terrain& terrain, SimulatedNetwork network)
+      : plot_(plot),
+        terrain_(terrain),
+        network_(std::move(network)),
+        claims_(terrain.claims(plot.claims, plot.country)) {}
+
+  Haul play() {
+    backers_ = enlist(plot_.backers, claims_);
+    if (plot_.start == Start::kNewcomers && plot_.backers > 0) wait();
+    liars_ = enlist(plot_.liars, claims_);
+    const Squad decoys = enlist(plot_.decoys, terrain_.claims(Claims::kEverywhere, plot_.country));
+    if (plot_.start == Start::kMovers) wait();
+    hide(liars_);
+    hide(decoys);
+
+    Haul haul;
+    for (std::uint32_t epoch = 0; epoch < plot_.epochs; ++epoch) {
+      network_.run_epoch(plot_);
+      count(haul);
+      react();
+    }
+    return haul;
+  }
+
+ private:
+  Actor recruit(const Lottery& claims) {
+    const SiteIndex site = claims.draw(dice_);
+    return {.site = site, .claimed = site, .colludes = true};
+  }
+
+  Squad enlist(std::uint32_t size, const Lottery& claims) {
+    Squad squad;
+    while (squad.size() < size) squad.push_back(network_.join(recruit(claims)));
+    return squad;
+  }
+
+  void wait() {
+    for (std::uint32_t epoch = 0; epoch < plot_.patience; ++epoch) network_.run_epoch({});
+  }
+
+  void hide(const Squad& squad) {
+    for (const std::uint32_t relay : squad) {
+      network_.move(relay, terrain_.hideout_for(network_.scenario().cast[relay].claimed));
+    }
+  }
+
+  bool verified(std::uint32_t relay) const { return network_.findings()[relay].status == Status::kVerified; }
+
+  void count(Haul& best) const {
+    Proportion accepted;
+    for (const std::uint32_t liar : liars_) {
+      accepted.count(verified(liar));
+      if (verified(liar)) best.margin = std::max(best.margin, network_.findings()[liar].margin);
+    }
+    Proportion refused;
+    const Cast& cast = network_.scenario().cast;
+    for (std::uint32_t relay = 0; relay < cast.size(); ++relay) {
+      if (!cast[relay].colludes && !cast[relay].lies()) refused.count(!verified(relay));
+    }
+    if (accepted.some >= best.false_accepted.some) best.false_accepted = accepted;
+    if (refused.some >= best.honest_refused.some) best.honest_refused = refused;
+  }
+
+  void react() {
+    if (plot_.reaction == Reaction::kRetry) {
+      for (const std::uint32_t liar : liars_) {
+        if (!verified(liar)) network_.replace(liar, recruit(claims_));
+      }
+    }
+    const auto has_standing = [&](std::uint32_t liar) { return network_.standing(liar).witness && verified(liar); };
+    if (plot_.reaction == Reaction::kLeave && 2 * std::ranges::count_if(liars_, has_standing) > std::ssize(liars_)) {
+      liars_.insert(liars_.end(), backers_.begin(), backers_.end());
+      backers_.clear();
+    }
+    hide(liars_);
+  }
+
+  const Plot& plot_;
+  const Terrain& terrain_;
+  SimulatedNetwork network_;
+  Lottery claims_;
+  Dice dice_{'o'};
+  Squad backers_;
+  Squad liars_;
+};
+
+SimulatedNetwork after_calm(SimulatedNetwork network) {
+  for (int epoch = 0; epoch < kCalmEpochs; ++epoch) network.run_epoch({});
+  return network;
+}
+
+}  // namespace
+
+Arena::Arena(const Climate& climate, std::size_t relays)
+    : most_colluders_(static_cast<std::uint32_t>(relays * kColludingPercent / 100)),
+      founding_(climate, relays - most_colluders_),
+      running_(std::async(std::launch::deferred, after_calm, founding_)),
+      terrain_(*founding_.scenario().world, founding_.scenario().cast) {}
+
+std::uint16_t Arena::calm_margin(Country country) const {
+  Dice dice{'m'};
+  const SiteIndex town = terrain_.claims(Claims::kMainTown, country).draw(dice);
+  const Scenario& scenario = running().scenario();
+  std::vector<double> margins;
+  for (std::uint32_t relay = 0; relay < scenario.cast.size(); ++relay) {
+    const Finding& finding = running().findings()[relay];
+    if (finding.status == Status::kVerified && scenario.claim(relay).country == country &&
+        scenario.world->km(town, scenario.cast[relay].claimed) < kTownKm) {
+      margins.push_back(finding.margin);
+    }
+  }
+  return static_cast<std::uint16_t>(Spread::of(margins).median);
+}
+
+Haul Arena::play(const Plot& plot) const {
+  if (plot.colluders() > most_colluders_) {
+    throw Error("the plot has {} colluders, and {}% of this network is {}", plot.colluders(), kColludingPercent,
+                most_colluders_);
+  }
+  return Operator(plot, terrain_, plot.start == Start::kFounders ? founding_ : running()).play();
+}
+
+}  // namespace driftway::search

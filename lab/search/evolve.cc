@@ -1,0 +1,101 @@
+#include "lab/search/evolve.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "lab/search/parallel.h"
+
+namespace driftway::search {
+namespace {
+
+constexpr int kMutationsAtFirst = 20;
+constexpr std::uint32_t kMostMutationsLater = 3;
+constexpr double kNewCountryChance = 0.2;
+constexpr double kKeptFitnessShare = 0.97;  // A trait is needless if this much is left without it.
+
+double fitness(Aim aim, const Win& win) {
+  const double colluders = std::max(win.plot.colluders(), 1U);
+  if (aim == Aim::kOverstate) return win.haul.margin / colluders;
+  const Proportion& harm = aim == Aim::kAccept ? win.haul.false_accepted : win.haul.honest_refused;
+  return static_cast<double>(harm.some) + 1 / (1 + colluders);  // Of two equal hauls, the cheaper wins.
+}
+
+Plot affordable(Plot plot, std::uint32_t most) {
+  const std::uint32_t wanted = plot.colluders();
+  if (wanted <= most) return plot;
+  for (std::uint32_t* squad : {&plot.liars, &plot.backers, &plot.decoys}) *squad = *squad * most / wanted;
+  return plot;
+}
+
+// Keeping the best of each kind stops the first strong idea from crowding out the others.
+class Breeder {
+ public:
+  Breeder(const Arena& arena, const Evolution& evolution) : arena_(arena), evolution_(evolution) {}
+
+  void breed(std::size_t jobs) {
+    std::vector<Win> brood;
+    while (brood.size() < evolution_.brood) {
+      const Plot plot = offspring();
+      if (tried_.insert(to_string(plot)).second) brood.push_back({plot, {}});
+    }
+    in_parallel(brood.size(), jobs, [&](std::size_t index) { brood[index].haul = arena_.play(brood[index].plot); });
+    for (const Win& win : brood) {
+      Win& champion = champions_.try_emplace(win.plot.claims, win).first->second;
+      if (fitness(evolution_.aim, win) > fitness(evolution_.aim, champion)) champion = win;
+    }
+  }
+
+  std::vector<Win> ranked() const {
+    const auto values = std::views::values(champions_);
+    std::vector<Win> wins(values.begin(), values.end());
+    std::ranges::stable_sort(wins, std::greater{}, [&](const Win& win) { return fitness(evolution_.aim, win); });
+    return wins;
+  }
+
+ private:
+  Plot offspring() {
+    const std::vector<Win> parents = ranked();
+    const bool first = parents.empty();
+    Plot plot = evolution_.ancestor;
+    if (!first) plot = parents[dice_.below(1 + dice_.below(parents.size()))].plot;
+    for (auto left = first ? kMutationsAtFirst : 1 + dice_.below(kMostMutationsLater); left > 0; --left) {
+      plot = mutated(plot, dice_);
+    }
+    if (evolution_.any_country && (first || dice_.chance(kNewCountryChance))) {
+      const auto& countries = arena_.terrain().honest_by_country();
+      plot.country = std::next(countries.begin(), dice_.below(countries.size()))->first;
+    }
+    return affordable(plot, evolution_.most_colluders);
+  }
+
+  const Arena& arena_;
+  const Evolution& evolution_;
+  Dice dice_{evolution_.seed, 'e'};
+  std::set<std::string> tried_;
+  std::map<Claims, Win> champions_;
+};
+
+Win simplified(const Arena& arena, Aim aim, Win win) {
+  const double enough = kKeptFitnessShare * fitness(aim, win);
+  simplify(win.plot, [&](const Plot& plainer) {
+    const Win tried{plainer, arena.play(plainer)};
+    if (fitness(aim, tried) < enough) return false;
+    win.haul = tried.haul;
+    return true;
+  });
+  return win;
+}
+
+}  // namespace
+
+std::vector<Win> evolve(const Arena& arena, const Evolution& evolution, std::size_t jobs) {
+  Breeder breeder(arena, evolution);
+  for (std::size_t generation = 0; generation < evolution.generations; ++generation) breeder.breed(jobs);
+  std::vector<Win> wins = breeder.ranked();
+  in_parallel(wins.size(), jobs,
+              [&](std::size_t index) { wins[index] = simplified(arena, evolution.aim, wins[index]); });
+  return wins;
+}
+
+}  // namespace driftway::search

@@ -1,0 +1,102 @@
+#include "lab/search/terrain.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+
+namespace driftway::search {
+namespace {
+
+constexpr int kHideoutsTried = 400;
+constexpr int kWitnessSitesAsked = 60;
+constexpr double kLagFloorMs = 3;  // Keeps ratios of tiny round trips from ruling the sum.
+
+}  // namespace
+
+Terrain::Terrain(const World& world, const Cast& honest) : world_(world) {
+  for (const Actor& actor : honest) {
+    ++honest_by_site_[actor.site];
+    ++honest_by_country_[world.sites()[actor.site].place.country];
+  }
+}
+
+std::vector<Terrain::Neighbour> Terrain::inhabited_around(SiteIndex centre) const {
+  std::vector<Neighbour> around;
+  for (const SiteIndex site : std::views::keys(honest_by_site_)) around.push_back({world_.km(centre, site), site});
+  std::ranges::sort(around);
+  return around;
+}
+
+double Terrain::witness_weight(const Neighbour& neighbour) const {
+  return std::sqrt(honest_by_site_.at(neighbour.site)) / std::pow(1 + neighbour.km / kTownKm, 2);
+}
+
+std::vector<SiteIndex> Terrain::by_exposure(Country country) const {
+  std::vector<SiteIndex> sites;
+  std::vector<double> exposure(world_.sites().size());
+  for (SiteIndex site = 0; site < exposure.size(); ++site) {
+    if (world_.sites()[site].place.country != country) continue;
+    sites.push_back(site);
+    for (const SiteIndex other : std::views::keys(honest_by_site_)) {
+      exposure[site] += witness_weight({world_.km(site, other), other});
+    }
+  }
+  if (sites.empty()) throw Error("this world has no site in {}", country.text());
+  std::ranges::stable_sort(sites, {}, [&](SiteIndex site) { return exposure[site]; });
+  return sites;
+}
+
+Lottery Terrain::claims(Claims spread, Country country) const {
+  const std::vector<SiteIndex> own = by_exposure(country);
+  std::map<Country, double> country_shares;
+  for (const Site& site : world_.sites()) country_shares[site.place.country] += site.share;
+
+  const auto appeal_of = [&](SiteIndex index, const Site& site) -> double {
+    switch (spread) {
+      case Claims::kMainTown:
+        return index == own.back();
+      case Claims::kLoneTown:
+        return index == own.front();
+      case Claims::kCountry:
+        return site.place.country == country ? site.share : 0;
+      case Claims::kRegion:
+        return world_.km(own.back(), index) < kRegionKm ? site.share : 0;
+      case Claims::kCountries:
+        return site.share > 0 ? site.share / country_shares[site.place.country] : 0;
+      case Claims::kEverywhere:
+        break;
+    }
+    return site.share;
+  };
+  std::vector<double> appeal;
+  for (SiteIndex site = 0; site < world_.sites().size(); ++site)
+    appeal.push_back(appeal_of(site, world_.sites()[site]));
+  if (Lottery(appeal).empty()) appeal[own.back()] = 1;
+  return Lottery(appeal);
+}
+
+SiteIndex Terrain::hideout_for(SiteIndex claim) const {
+  if (const std::scoped_lock lock(mutex_); hideouts_.contains(claim)) return hideouts_[claim];
+
+  const std::vector<Neighbour> around = inhabited_around(claim);
+  const auto lag = [&](const Neighbour& hideout) {
+    double sum = 0;
+    for (const Neighbour& witness : std::views::take(around, kWitnessSitesAsked)) {
+      const double ratio = (world_.route_ms(hideout.site, witness.site) + kLagFloorMs) /
+                           (world_.brisk_route_ms(witness.km) + kLagFloorMs);
+      sum += witness_weight(witness) * std::log(std::max(ratio, 1.0));
+    }
+    return sum;
+  };
+  std::vector<std::pair<double, SiteIndex>> tried;
+  for (const Neighbour& hideout : around) {
+    if (hideout.km > kFalseClaimKm && tried.size() < kHideoutsTried) tried.emplace_back(lag(hideout), hideout.site);
+  }
+  if (tried.empty()) throw Error("no relay of this world is far enough from site {} to host a liar", claim);
+
+  const std::scoped_lock lock(mutex_);
+  return hideouts_[claim] = std::ranges::min(tried).second;
+}
+
+}  // namespace driftway::search

@@ -1,0 +1,47 @@
+// What the operator knows before it moves: where the honest relays are, and every route.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "lab/search/plot.h"
+#include "lab/world/cast.h"
+
+namespace driftway::search {
+
+inline constexpr double kTownKm = 150;
+inline constexpr double kRegionKm = 2000;
+
+// Safe to share between threads.
+class Terrain {
+ public:
+  Terrain(const World& world, const Cast& honest);  // The world must outlive it.
+
+  const std::map<Country, std::size_t>& honest_by_country() const { return honest_by_country_; }
+
+  // Draws the sites that a plot claims. Throws Error if the world has no site in its country.
+  Lottery claims(Claims spread, Country country) const;
+
+  // The hosting site over kFalseClaimKm away that lags least behind the claim, as its nearest witnesses see it.
+  SiteIndex hideout_for(SiteIndex claim) const;
+
+ private:
+  struct Neighbour {
+    double km;
+    SiteIndex site;
+    auto operator<=>(const Neighbour&) const = default;
+  };
+
+  std::vector<Neighbour> inhabited_around(SiteIndex centre) const;  // Nearest first.
+  double witness_weight(const Neighbour& neighbour) const;
+  std::vector<SiteIndex> by_exposure(Country country) const;  // Least watched first.
+
+  const World& world_;
+  std::map<SiteIndex, std::size_t> honest_by_site_;
+  std::map<Country, std::size_t> honest_by_country_;
+
+  mutable std::mutex mutex_;
+  mutable std::map<SiteIndex, SiteIndex> hideouts_;
+};
+
+}  // namespace driftway::search

@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# A small cluster whose leader, and another node, are killed in the middle and at the close of every epoch.
+# The accuracy bounds only show that real packets were judged: so few relays leave many without a witness nearby.
+set -euo pipefail
+lab=$1 out=$2
+
+rm -rf "$out"
+"$lab" run --relays 300 --nodes 8 --seats 16 --epochs 2 --epoch-seconds 24 --warm-up-seconds 4 --colluders 0.15 \
+  --kill-at 0.5,1 --down-seconds 2 --downloads 3 --least-verified 0.6 --most-accepted 0.2 --out "$out"
+
+grep -q '"leader_kills": [1-9]' "$out/summary.json"
+[[ $(head -n 1 "$out/nodes.csv") == node,pid,http,data ]]
+for pid in $(tail -n +2 "$out/nodes.csv" | cut -d , -f 2); do
+  [[ ! -e /proc/$pid ]] || { echo "node process $pid outlived the run" && exit 1; }
+done

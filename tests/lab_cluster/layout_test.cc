@@ -1,0 +1,52 @@
+#include "lab/cluster/layout.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "lab/cluster/loopback_block.h"
+
+namespace driftway::lab {
+namespace {
+
+Plan plan_of(std::uint32_t relays, std::size_t nodes, bool uneven) {
+  return {.relays = relays, .colluders = 0.15, .addresses = LoopbackBlock().addresses(nodes), .uneven = uneven};
+}
+
+TEST(Layout, GivesEveryRelayOneHostOnItsOwnSideAndOneEndpoint) {
+  for (const std::size_t nodes : {2, 7, 99, 100}) {
+    for (const bool uneven : {false, true}) {
+      const Layout layout(plan_of(100, nodes, uneven));
+      std::multiset<std::uint32_t> hosted;
+      for (NodeIndex node = 0; node < nodes; ++node) {
+        const Machine& machine = layout.machine(node);
+        ASSERT_FALSE(machine.relays.empty());
+        for (std::size_t place = 0; place < machine.relays.size(); ++place) {
+          const std::uint32_t relay = machine.relays[place];
+          hosted.insert(relay);
+          EXPECT_EQ(layout.scenario().cast[relay].colludes, machine.colludes);
+          EXPECT_EQ(layout.relay_at(*layout.description(node, place).probe_endpoint(kIpv4)), relay);
+        }
+        EXPECT_EQ(layout.relay_at(layout.peer_endpoint(node)), std::nullopt);
+      }
+      EXPECT_EQ(hosted.size(), 100);
+      EXPECT_EQ(std::set(hosted.begin(), hosted.end()).size(), 100);
+    }
+  }
+}
+
+TEST(Layout, UnevenPlacementHasAFewLargeMachinesAndManySmallOnes) {
+  const Layout layout(plan_of(9000, 1000, true));
+  std::vector<double> sizes(1000);
+  for (NodeIndex node = 0; node < sizes.size(); ++node)
+    sizes[node] = static_cast<double>(layout.machine(node).relays.size());
+  EXPECT_LE(Spread::of(sizes).median, 4);
+  EXPECT_GE(Spread::of(sizes).worst, 500);
+  EXPECT_EQ(layout.victims(Epoch{1}, 0).size(), 100);
+  EXPECT_NE(layout.victims(Epoch{1}, 0), layout.victims(Epoch{2}, 0));
+}
+
+TEST(Layout, RefusesMoreNodesThanRelays) { EXPECT_THROW(Layout(plan_of(5, 6, false)), Error); }
+
+}  // namespace
+}  // namespace driftway::lab

@@ -1,0 +1,82 @@
+#include "lab/cluster/summary.h"
+
+#include <gmock/gmock.h>
+
+namespace driftway::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Records : public testing::Test {
+ protected:
+  Records() {
+    const EpochRecord good{.verdict = "v",
+                           .block = "b",
+                           .complete = true,
+                           .accuracy = {.honest_verified = {95, 100}, .false_accepted = {1, 100}}};
+    for (NodeIndex node = 0; node < 2; ++node)
+      records.push_back({.node = node, .finished = true, .epochs = {{}, good}});
+  }
+
+  std::vector<std::string> broken(const Excuses& excuses = {}) const {
+    return summarize(layout, records, excuses).broken;
+  }
+
+  const Layout layout{{.relays = 10, .epochs = 1, .addresses = {"127.0.0.1", "127.0.0.2"}}};
+  const Excuses partition{.partitioned_epochs = {1}};
+  std::vector<NodeRecord> records;
+};
+
+TEST_F(Records, HoldAtTheVeryBounds) { EXPECT_THAT(broken(), IsEmpty()); }
+
+TEST_F(Records, NothingExcusesAnotherVerdict) {
+  records[1].epochs[1].verdict = "w";
+  EXPECT_THAT(broken(partition), ElementsAre("epoch 1: the nodes disagree"));
+}
+
+TEST_F(Records, NothingExcusesAnotherBlock) {
+  records[1].epochs[0].block = "c";
+  EXPECT_THAT(broken(partition), ElementsAre("epoch 0: the nodes disagree"));
+}
+
+TEST_F(Records, NothingExcusesFalseClaims) {
+  records[0].epochs[1].accuracy.false_accepted.some = 2;
+  EXPECT_THAT(broken(partition), ElementsAre("epoch 1: 2 of 100 false claims were accepted"));
+}
+
+TEST_F(Records, OnlyAPartitionExcusesALateOrPoorEpoch) {
+  records[0].epochs[1].accuracy.honest_verified.some = 94;
+  records[1].epochs[1].wait_seconds = 601;
+  EXPECT_THAT(broken(), ElementsAre("epoch 1: a node served it 601.0 s after the close",
+                                    "epoch 1: only 94 of 100 honest relays were verified"));
+  EXPECT_THAT(broken(partition), IsEmpty());
+}
+
+TEST_F(Records, AnIncompleteEpochFails) {
+  records[0].epochs[1].complete = false;
+  EXPECT_THAT(broken(), ElementsAre("epoch 1: it is incomplete"));
+}
+
+TEST_F(Records, EveryNodeMustBeAccountedFor) {
+  records.pop_back();
+  EXPECT_THAT(broken(), ElementsAre("unfinished nodes: 1"));
+  EXPECT_THAT(broken({.lost_nodes = {1}}), IsEmpty());
+  records[0].faults = {"it crashed"};
+  EXPECT_THAT(broken({.lost_nodes = {0, 1}}), ElementsAre("node 0: it crashed"));
+}
+
+TEST(Histogram, KeepsTwoDigitsThroughAMerge) {
+  Histogram low;
+  Histogram high;
+  for (int value = -500; value < 10'000; ++value) (value < 3000 ? low : high).add(value);
+  low.merge(high);
+  const Spread spread = low.spread(1000);
+  EXPECT_NEAR(spread.median, 4.75, 0.06);
+  EXPECT_DOUBLE_EQ(spread.percentile_99, 9.9);
+  EXPECT_DOUBLE_EQ(spread.worst, 10);
+  EXPECT_EQ(low.counts.begin()->first, -500);
+}
+
+}  // namespace
+}  // namespace driftway::lab
