@@ -50,6 +50,7 @@ class Progress {
     std::vector<Sighting> sightings(crew_.size());
     std::ranges::transform(crew_, sightings.begin(), &Supervisor::sighting);
     list_nodes(sightings);
+    show_faults(sightings);
     show_epoch(sightings);
     if (now() >= next_line_) show_stages(sightings);
     return std::ranges::all_of(sightings, &Sighting::done) && shown_.value >= most_epochs(sightings);
@@ -85,6 +86,14 @@ class Progress {
     listed_ = std::move(text);
   }
 
+  void show_faults(const std::vector<Sighting>& sightings) {
+    for (const Sighting& seen : sightings) {
+      for (std::size_t& shown = faults_shown_[seen.record.node]; shown < seen.record.faults.size(); ++shown) {
+        write_output(fmt::format("Node {}: {}\n", seen.record.node, seen.record.faults[shown]));
+      }
+    }
+  }
+
   void show_epoch(const std::vector<Sighting>& sightings) {
     const auto is_past = [&](const Sighting& seen) { return seen.done || seen.record.epochs.size() > shown_.value; };
     if (shown_.value >= most_epochs(sightings) || !std::ranges::all_of(sightings, is_past)) return;
@@ -114,6 +123,7 @@ class Progress {
   const WallTime began_ = now();
   WallTime next_line_ = began_ + kBetweenProgressLines;
   std::string listed_;
+  std::map<NodeIndex, std::size_t> faults_shown_;
   Epoch shown_;  // The next to show.
 };
 

@@ -14,9 +14,11 @@ constexpr std::size_t kUdpHeadersBytes = 28;
 }  // namespace
 
 double NodeStatus::traffic_bytes() const {
+  // A node that has only just started has no counters yet.
+  const auto count = [&](const char* name) { return counters.contains(name) ? counters.at(name) : 0; };
   // As many probes come in as go out.
-  const std::uint64_t probes = 2 * (counters.at("probe_questions_sent") + counters.at("probe_answers_sent"));
-  return static_cast<double>(counters.at("link_bytes_sent") + counters.at("link_bytes_received") +
+  const std::uint64_t probes = 2 * (count("probe_questions_sent") + count("probe_answers_sent"));
+  return static_cast<double>(count("link_bytes_sent") + count("link_bytes_received") +
                              probes * (kProbeBytes + kUdpHeadersBytes));
 }
 

@@ -39,6 +39,7 @@ Supervisor::Supervisor(const Layout& layout, const Network& network, NodeIndex n
       seen_{.record = record_so_far(network, node, paths_)},
       earlier_usage_(seen_.record.usage),
       last_progress_(std::max(now(), layout.plan().first_close())),
+      published_(seen_),
       thread_([this](const std::stop_token& stop) { supervise(stop); }) {}
 
 Sighting Supervisor::sighting() const {
