@@ -1,4 +1,5 @@
-// Where the measurements put each relay. A relay's own claim and its own reports are not read.
+// Where the measurements put each relay. A relay's own claim is not read, and its own reports
+// can only make it look farther from a witness.
 #pragma once
 
 #include <optional>

@@ -1,0 +1,30 @@
+// Inhabited land as patches, coarser for a wider search, so that every search meets a few hundred at most.
+#pragma once
+
+#include <vector>
+
+#include "geo/places.h"
+
+namespace driftway {
+
+class Land {
+ public:
+  struct Patch {
+    Point centre;
+    std::vector<Country> countries;  // Those with a town in the patch.
+  };
+
+  static const Land& for_search(Kilometres radius);
+
+  Kilometres patch_radius() const { return patch_radius_; }  // No town is farther from the centre of its patch.
+  std::vector<const Patch*> touching(const Point& centre, Kilometres radius) const;
+
+ private:
+  Land(Spacing spacing, Kilometres patch_radius);
+
+  PlaceIndex index_;
+  Kilometres patch_radius_;
+  std::vector<Patch> patches_;
+};
+
+}  // namespace driftway
