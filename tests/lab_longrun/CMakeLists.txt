@@ -1,0 +1,1 @@
+driftway_test(lab_longrun driftway_lab_longrun)

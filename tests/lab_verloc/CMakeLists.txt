@@ -1,0 +1,1 @@
+driftway_test(lab_verloc driftway_lab_verloc driftway_lab_world)
