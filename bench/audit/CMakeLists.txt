@@ -1,0 +1,1 @@
+driftway_benchmark(audit driftway_lab_world driftway_files)

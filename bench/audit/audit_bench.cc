@@ -1,0 +1,75 @@
+// The schedule, the verdict and its parts on one core, in the lab's world with 15% false claims.
+#include <benchmark/benchmark.h>
+
+#include "audit/locate.h"
+#include "audit/pairs.h"
+#include "files/csv_reader.h"
+#include "files/csv_writer.h"
+#include "lab/world/scenario.h"
+
+namespace driftway {
+namespace {
+
+struct Inputs {
+  AuditParameters parameters = AuditParameters::built_in();
+  std::vector<Subject> subjects;
+  std::vector<bool> honest;
+  Schedule schedule;
+  Measurements measurements;
+
+  explicit Inputs(const benchmark::State& state) {
+    const Scenario scenario = Scenario::draw({}, state.range(0), 0.15, attack_named("blend"));
+    subjects = scenario.founders();
+    for (const Actor& actor : scenario.cast) honest.push_back(!actor.colludes);
+    schedule = draw_schedule(parameters, subjects, {});
+    Dice dice{1};
+    measurements = scenario.measure(schedule, dice);
+  }
+};
+
+void schedule(benchmark::State& state) {
+  const Inputs in(state);
+  while (state.KeepRunning()) benchmark::DoNotOptimize(draw_schedule(in.parameters, in.subjects, {}));
+}
+
+void verdict(benchmark::State& state) {
+  const Inputs in(state);
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(judge(in.parameters, in.subjects, in.schedule, in.measurements, Epoch{1}));
+  }
+}
+
+void positions(benchmark::State& state) {
+  const Inputs in(state);
+  const Measurements heard = incoming(in.schedule, in.measurements);
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(locate(in.parameters.model, in.subjects, in.schedule, heard, in.honest));
+  }
+}
+
+void round_trips_csv(benchmark::State& state) {
+  const Inputs in(state);
+  CsvWriter writer;
+  writer.row({"from", "to", "rtt_ms"});
+  for (std::size_t entry = 0; entry < in.measurements.size(); ++entry) {
+    const std::string id = std::to_string(in.schedule.partners[entry].value);
+    writer.row({id, id, decimal_text(in.measurements[entry].time().count(), 3)});
+  }
+  const std::string content = writer.take();
+  while (state.KeepRunning()) {
+    parse_csv(content, "", {{"from", "to", "rtt_ms"}},
+              [](CsvRow& row) { benchmark::DoNotOptimize(row.number("rtt_ms")); });
+  }
+}
+
+void by_relays(benchmark::internal::Benchmark* timed) {
+  timed->Arg(900)->Arg(9000)->Arg(90'000)->Unit(benchmark::kMillisecond);
+}
+
+BENCHMARK(schedule)->Apply(by_relays);
+BENCHMARK(verdict)->Apply(by_relays);
+BENCHMARK(positions)->Apply(by_relays);
+BENCHMARK(round_trips_csv)->Apply(by_relays);
+
+}  // namespace
+}  // namespace driftway
