@@ -47,7 +47,7 @@ should flow along such edges from a crowd too large to fake.
 | Outcasts by vote alone, one threshold | Half the floods stay at 100 accepted, and `move` falls to 83 verified | two thresholds |
 | The rate of outcasts taken from the whole roster | `move` 83-98; from remote places only, 96-98 | remote |
 | No test of where the outcasts stand | One badly routed host in Dallas contests the United States: 80 verified | 40% cover |
-| A dissenter must be a good host | No attack on real routes 95.9-96.9 to 96.5-98.3; two floods in 36 newly pass | yes |
+| A dissenter must be a good host | No attack on real routes 95.9-96.9 to 96.5-98.3; two floods in 45 newly pass | yes |
 | Crowds discounted by the power 0.8-1.0 in the draw, not 0.5 | `edge` on `shifted` 17, 7, 13 to 0.7, 0.5, 11 | 0.9 |
 | One vote a town | `capture-town` 58-100 accepted | no |
 | 10 backers, not 5, once lying is seen | `edge` on `fitted` 1.2-1.9 to 0-0.8, for 2 points of honest relays | 6 |

@@ -1,0 +1,1 @@
+driftway_test(search driftway_lab_search)
