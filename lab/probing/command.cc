@@ -1,6 +1,7 @@
 #include <sys/resource.h>
 
 #include "lab/commands.h"
+#include "lab/probing/real_path.h"
 #include "lab/probing/trial.h"
 
 namespace driftway {
@@ -23,9 +24,7 @@ void print(const TrialOutcome& outcome) {
              outcome.complete ? "" : ": the epoch is incomplete");
 }
 
-}  // namespace
-
-void add_probing_commands(CLI::App& program) {
+void add_trial_command(CLI::App& program) {
   const auto trial = std::make_shared<Trial>();
   CLI::App& command = *program.add_subcommand("probes", "Time one epoch's probes on real packets, and judge them.");
   command.option_defaults()->always_capture_default();
@@ -61,6 +60,36 @@ void add_probing_commands(CLI::App& program) {
     setrlimit(RLIMIT_NOFILE, &files);
     print(run_trial(*trial));
   });
+}
+
+void add_real_paths_command(CLI::App& program) {
+  struct Options {
+    std::vector<std::string> machines;
+    std::uint32_t self = 0;
+    std::uint32_t seconds = 10;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *program.add_subcommand("real-paths", "Time the real network between machines. Run it on all of them at once.");
+  command.add_option("machines", options->machines, "ADDRESS:PORT of each, in the same order everywhere")->required();
+  command.add_option("--self", options->self, "This machine's place in that list, from 0")->required();
+  command.add_option("--seconds", options->seconds)->check(CLI::Range(1, 600))->capture_default_str();
+  command.callback([options] {
+    std::vector<Endpoint> machines;
+    std::ranges::transform(options->machines, std::back_inserter(machines), parse_endpoint);
+    const auto paths = measure_real_paths(machines, options->self, Seconds{options->seconds});
+    fmt::print("address,round_trip_us\n");
+    for (std::size_t machine = 0; machine < paths.size(); ++machine) {
+      if (paths[machine]) fmt::print("{},{}\n", to_string(machines[machine].ip), paths[machine]->count());
+    }
+  });
+}
+
+}  // namespace
+
+void add_probing_commands(CLI::App& program) {
+  add_trial_command(program);
+  add_real_paths_command(program);
 }
 
 }  // namespace driftway

@@ -33,7 +33,8 @@ struct WireSettings {
   // To the machine at the other end of a link. If that one dialled, the port means nothing.
   std::function<Microseconds(const Endpoint& remote)> link_round_trip;
 
-  // Optional. The round trip that the real network adds (see real_path.h), which is taken off the injected one.
+  // Optional. The round trip that the real network adds (`driftway-lab real-paths`), which is taken off the injected
+  // one.
   std::function<Microseconds(const IpAddress& remote)> real_path;
 };
 

@@ -1,0 +1,1 @@
+driftway_test(probe driftway_probe)

@@ -1,0 +1,173 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <set>
+
+#include "tests/probe/exchange.h"
+
+namespace driftway {
+namespace {
+
+constexpr RoundTrip kTrue = RoundTrip::of(Milliseconds{30});
+constexpr RoundTrip kSilent{RoundTrip::kNoAnswer};
+constexpr RoundTrip kNotAsked{};
+constexpr auto kLosesAll = [](const Probe&) { return std::nullopt; };
+
+TEST(Asker, TakesTwelveFreshSamplesInSixBurstsAcrossTheWindow) {
+  Exchange exchange(2, 80);
+  exchange.run();
+  EXPECT_EQ(exchange.count(kTrue), 160);
+
+  std::map<std::pair<RelayIndex, RelayIndex>, std::vector<FineTime>> times;
+  std::set<Nonce> nonces;
+  for (const auto& [at, probe] : exchange.asked) {
+    times[{probe.asker, probe.answerer}].push_back(at);
+    nonces.insert(probe.nonce);
+  }
+  EXPECT_EQ(nonces.size(), exchange.asked.size());
+  for (const auto& [pair, asked] : times) {
+    ASSERT_EQ(asked.size(), 12);
+    EXPECT_GT(asked.back() - asked.front(), Seconds{28});
+  }
+  EXPECT_LT(exchange.busiest(Seconds{1}), 2 * 160 * 12 / 44);
+}
+
+TEST(Asker, DrawsItsTimesFromItsOwnSecret) {
+  Exchange one(1, 5, kStart, {}, 1);
+  Exchange other(1, 5, kStart, {}, 2);
+  one.run();
+  other.run();
+  EXPECT_NE(one.asked[0].at, other.asked[0].at);
+  EXPECT_NE(one.asked[0].probe.nonce, other.asked[0].probe.nonce);
+}
+
+TEST(Asker, ReportsEachPartnersLeastTimeInTheTasksOrderRoundedUp) {
+  Exchange exchange(1, 3);
+  std::map<RelayIndex, int> samples;
+  exchange.round_trip = [&](const Probe& probe) {
+    const Milliseconds queueing{++samples[probe.answerer] == 7 ? 0 : 500};
+    return Milliseconds{probe.answerer.value - 999} + Nanoseconds{1} + queueing;
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.results->epoch, Epoch{7});
+  EXPECT_EQ(exchange.results->relays[0].round_trips, (std::vector<RoundTrip>{{51}, {101}, {151}}));
+}
+
+TEST(Asker, MakesUpForALostPacketInASpareRound) {
+  Exchange exchange(1, 1);
+  exchange.round_trip = [&](const Probe&) {
+    return exchange.asked.size() == 3 ? std::nullopt : std::optional(Milliseconds{30});
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.count(kTrue), 1);
+  EXPECT_EQ(exchange.near.counts.of(ProbeEvent::kQuestionUnanswered), 1);
+  EXPECT_EQ(exchange.near.counts.of(ProbeEvent::kQuestionAnswered), 13);
+}
+
+TEST(Asker, CallsAPartnerSilentAfterAskingInEveryRound) {
+  Exchange exchange(1, 10);
+  exchange.round_trip = kLosesAll;
+  exchange.run();
+  EXPECT_EQ(exchange.count(kSilent), 10);
+  EXPECT_EQ(exchange.asked.size(), 10 * 16);
+}
+
+TEST(Asker, DoesNotBlamePartnersForItsOwnFullBuffer) {
+  Exchange exchange(2, 10);
+  exchange.round_trip = [&](const Probe&) {
+    exchange.near.prober.asker().host_lost_packets(1, exchange.now);
+    return std::nullopt;
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.results->relays[0].round_trips, std::vector(10, kSilent));
+  EXPECT_EQ(exchange.results->relays[1].round_trips, std::vector(10, kNotAsked));
+}
+
+TEST(Asker, DoesNotCountAQuestionThatNeverLeft) {
+  Exchange exchange(1, 10);
+  exchange.round_trip = [&](const Probe&) {
+    exchange.near.prober.asker().last_question_was_not_sent();
+    return std::nullopt;
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.count(kNotAsked), 10);
+}
+
+TEST(Asker, IgnoresAnswersThatWereInFlightWhenTheClockStepped) {
+  Exchange exchange(1, 10);
+  exchange.round_trip = [&](const Probe&) {
+    if (exchange.asked.size() != 20) return Milliseconds{30};
+    exchange.near.prober.asker().void_open_questions();
+    return Milliseconds{1};
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.count(kTrue), 10);
+}
+
+TEST(Asker, CatchesUpAfterAPauseWithoutFiringItsBacklog) {
+  Exchange exchange(10, 80);
+  exchange.run(kStart + Seconds{5});
+  exchange.now += Seconds{20};
+  const std::size_t before = exchange.asked.size();
+  exchange.run(exchange.now + Milliseconds{1});
+  EXPECT_LE(exchange.asked.size() - before, kMachineClump);
+  exchange.run();
+  EXPECT_EQ(exchange.count(kTrue), 800);
+  EXPECT_LT(exchange.busiest(Seconds{1}), 800 * 12 / 44 * 5 / 2);
+}
+
+TEST(Asker, SaysNotAskedAfterSleepingThroughMostOfTheWindow) {
+  Exchange exchange(1, 80);
+  exchange.round_trip = kLosesAll;
+  exchange.run(kStart + Seconds{10});
+  exchange.now += Seconds{44};
+  exchange.run();
+  EXPECT_EQ(exchange.count(kNotAsked), 80);
+}
+
+TEST(Asker, StartingLateAsksFewerPartnersProperlyWithinTheMachinesRate) {
+  Exchange exchange(10, 80, kStart + Seconds{50}, {.machine_questions_per_second = 500});
+  exchange.run();
+  EXPECT_LE(exchange.busiest(Seconds{1}), 500 + kMachineClump);
+  EXPECT_GT(exchange.count(kTrue), 200);
+  EXPECT_EQ(exchange.count(kTrue) + exchange.count(kNotAsked), 800);
+}
+
+TEST(Asker, KeepsARelaysRate) {
+  Exchange exchange(1, 160, kStart + Seconds{50}, {.relay_questions_per_second = 100});
+  exchange.run();
+  EXPECT_LE(exchange.busiest(Seconds{1}), 100 + kRelayClump);
+  EXPECT_GT(exchange.count(kTrue), 40);
+}
+
+TEST(Asker, StartingAfterTheWindowYieldsNotAskedOnce) {
+  Exchange exchange(1, 3, kStart + Seconds{61});
+  exchange.run();
+  EXPECT_EQ(exchange.count(kNotAsked), 3);
+  EXPECT_TRUE(exchange.asked.empty());
+  EXPECT_FALSE(exchange.near.prober.asker().take_results(kStart + Seconds{62}));
+  EXPECT_EQ(exchange.near.prober.asker().wake_at(), FineTime::max());
+}
+
+TEST(Asker, AnEmptyWindowYieldsNothing) {
+  Exchange exchange(1, 3);
+  EXPECT_FALSE(exchange.far.prober.next_question(kStart));
+  EXPECT_FALSE(exchange.far.prober.asker().take_results(kStart + Seconds{1}));
+}
+
+// A pause loses the answers that were on their way, as a full buffer or a frozen machine would.
+RC_GTEST_PROP(Asker, PausesNeverMakeAnAnsweringPartnerSilentOrSlow, ()) {
+  Exchange exchange(1, 4, kStart, {}, *rc::gen::arbitrary<std::uint32_t>());
+  const auto lengths = rc::gen::resize(rc::kNominalSize, rc::gen::inRange(0, 4000));
+  while (!exchange.results) {
+    exchange.run(exchange.now + Milliseconds{*lengths / 4});
+    if (exchange.results) break;
+    exchange.now += kLongestDelay + Milliseconds{1 + *lengths / 8};
+    exchange.answers.clear();
+  }
+  RC_ASSERT(exchange.count(kTrue) + exchange.count(kNotAsked) == 4U);
+  RC_ASSERT(exchange.near.counts.of(ProbeEvent::kQuestionUnanswered) == 0U);
+}
+
+}  // namespace
+}  // namespace driftway

@@ -1,0 +1,100 @@
+// A node that asks and a node that answers, on made-up time.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <numeric>
+
+#include "probe/prober.h"
+#include "tests/probe/plans.h"
+
+namespace driftway {
+
+inline constexpr SteadyTime kStart{Seconds{1000}};
+
+inline Endpoint made_up_endpoint(std::uint32_t relay) { return {Ipv4{}, static_cast<std::uint16_t>(relay)}; }
+
+inline std::vector<std::uint32_t> relays_from(std::uint32_t first, std::size_t count) {
+  std::vector<std::uint32_t> relays(count);
+  std::iota(relays.begin(), relays.end(), first);
+  return relays;
+}
+
+struct TestNode {
+  explicit TestNode(const ProbePlan& plan, FineTime now = kStart, Pacing pacing = {}, std::uint32_t seed = 0)
+      : prober(plan, pairs_of(plan, keys_of(plan)), pacing, now, hash_of("test-entropy", seed), counts) {}
+
+  static std::vector<SecretKey> keys_of(const ProbePlan& plan) {
+    std::vector<SecretKey> keys;
+    keys.reserve(plan.tasks.size());
+    for (const ProbeTask& task : plan.tasks) keys.push_back(key_of(task.relay.value));
+    return keys;
+  }
+
+  OutgoingProbe first_question(FineTime& now) {
+    for (;; now = prober.asker().wake_at()) {
+      if (const auto question = prober.next_question(now)) return *question;
+    }
+  }
+
+  ProbeCounts counts;
+  Prober prober;
+};
+
+struct Exchange {
+  struct Asked {
+    FineTime at;
+    Probe probe;
+  };
+  static constexpr Milliseconds kWindow{60'000};
+
+  Exchange(std::size_t relays, std::size_t partners, FineTime joins = kStart, Pacing pacing = {},
+           std::uint32_t seed = 0)
+      : near(plan_for(relays_from(0, relays), relays_from(1000, partners), kStart, kWindow, made_up_endpoint), joins,
+             pacing, seed),
+        far(plan_for(relays_from(1000, partners), relays_from(0, relays), kStart, {}, made_up_endpoint)),
+        now(joins) {}
+
+  // Runs until `until` or the results. Setting `now` forward in between is a pause.
+  void run(FineTime until = FineTime::max()) {
+    while (!results && now < until) {
+      while (!answers.empty() && answers.begin()->first <= now) {
+        near.prober.receive(answers.begin()->second, answers.begin()->first);
+        answers.erase(answers.begin());
+      }
+      while (const auto question = near.prober.next_question(now)) {
+        asked.push_back({now, *peek(question->bytes)});
+        const std::optional<Nanoseconds> delay = round_trip(asked.back().probe);
+        if (delay) answers.emplace(now + *delay, far.prober.receive(question->bytes, now).value().bytes);
+      }
+      results = near.prober.asker().take_results(now);
+      now = std::min({until, near.prober.asker().wake_at(), answers.empty() ? until : answers.begin()->first});
+    }
+  }
+
+  std::size_t count(RoundTrip wanted) const {
+    std::size_t found = 0;
+    for (const RelayResults& relay : results.value().relays) found += std::ranges::count(relay.round_trips, wanted);
+    return found;
+  }
+
+  // The most questions in any stretch of time of this length.
+  std::size_t busiest(Nanoseconds length) const {
+    std::size_t most = 0;
+    for (std::size_t first = 0, last = 0; last < asked.size(); ++last) {
+      while (asked[last].at - asked[first].at >= length) ++first;
+      most = std::max(most, last - first + 1);
+    }
+    return most;
+  }
+
+  TestNode near;
+  TestNode far;
+  FineTime now;
+  std::function<std::optional<Nanoseconds>(const Probe&)> round_trip = [](const Probe&) { return Milliseconds{30}; };
+  std::multimap<FineTime, ProbeBytes> answers;
+  std::vector<Asked> asked;
+  std::optional<ProbeResults> results;
+};
+
+}  // namespace driftway

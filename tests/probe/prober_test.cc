@@ -1,0 +1,144 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "tests/probe/exchange.h"
+
+namespace driftway {
+namespace {
+
+using enum ProbeEvent;
+
+ProbePlan plan_of(std::uint32_t relay, std::uint32_t partner) {
+  return plan_for({relay}, {partner}, kStart, Seconds{60}, made_up_endpoint);
+}
+
+struct Partners : testing::Test {
+  TestNode asker{plan_of(1, 2)};
+  TestNode answerer{plan_of(2, 1)};
+  FineTime now = kStart;
+  OutgoingProbe question = asker.first_question(now);
+  FineTime later = now + Milliseconds{10};
+  ProbeKey key = probe_key(key_of(1), key_of(2).public_key(), hash_of("test-network"), Epoch{7}).value();
+};
+
+TEST(Packet, HasTheDocumentedBytes) {
+  const Probe probe{.kind = Probe::kAnswer,
+                    .epoch = {7},
+                    .asker = {1},
+                    .answerer = {258},
+                    .serial = 3,
+                    .nonce = from_hex<Nonce>("101112131415161718191a1b1c1d1e1f")};
+  EXPECT_EQ(to_hex(seal(probe, from_hex<ProbeKey>("000102030405060708090a0b0c0d0e0f"))),
+            "010107000000010000000201000003000000101112131415161718191a1b1c1d1e1f"
+            "da42410213b97471c3333d68e5b0e129");
+}
+
+TEST_F(Partners, TheAnswerGoesToTheRostersAddressAndCounts) {
+  EXPECT_EQ(question.to, made_up_endpoint(2));
+  const OutgoingProbe answer = answerer.prober.receive(question.bytes, now).value();
+  EXPECT_EQ(answer.to, made_up_endpoint(1));
+  EXPECT_FALSE(asker.prober.receive(answer.bytes, later));
+  EXPECT_EQ(asker.counts.of(kQuestionAnswered), 1);
+}
+
+TEST_F(Partners, NoBitOfEitherPacketCanBeChanged) {
+  const OutgoingProbe answer = TestNode(plan_of(2, 1)).prober.receive(question.bytes, now).value();
+  for (std::size_t bit = 0; bit < 8 * kProbeBytes; ++bit) {
+    const auto flipped = [&](ProbeBytes bytes) {
+      bytes[bit / 8] ^= 1 << bit % 8;
+      return bytes;
+    };
+    EXPECT_FALSE(answerer.prober.receive(flipped(question.bytes), now)) << bit;
+    EXPECT_FALSE(asker.prober.receive(flipped(answer.bytes), later)) << bit;
+  }
+  EXPECT_EQ(asker.counts.of(kQuestionAnswered), 0);
+  EXPECT_TRUE(answerer.prober.receive(question.bytes, now));
+}
+
+TEST_F(Partners, AMirrorCannotAnswer) {
+  EXPECT_FALSE(asker.prober.receive(question.bytes, later));
+  Probe turned = *peek(question.bytes);
+  std::swap(turned.asker, turned.answerer);
+  ProbeBytes packet = question.bytes;
+  std::ranges::copy(encode(turned), packet.begin());
+  EXPECT_FALSE(asker.prober.receive(packet, later));
+  EXPECT_EQ(asker.counts.of(kQuestionAnswered), 0);
+}
+
+TEST_F(Partners, TheKeyHolderCannotAnswerBeforeItSeesTheNonce) {
+  Probe guess = *peek(question.bytes);
+  guess.kind = Probe::kAnswer;
+  guess.nonce.bytes.back() ^= 1;
+  asker.prober.receive(seal(guess, key), later);
+  EXPECT_EQ(asker.counts.of(kQuestionAnswered), 0);
+  asker.prober.receive(answerer.prober.receive(question.bytes, now).value().bytes, later);
+  EXPECT_EQ(asker.counts.of(kQuestionAnswered), 1);
+}
+
+TEST_F(Partners, OnePartnerCannotAnswerForAnother) {
+  TestNode both(plan_for({1}, {2, 3}, kStart, Seconds{60}, made_up_endpoint));
+  now = kStart;
+  Probe stolen = *peek(both.first_question(now).bytes);
+  stolen.kind = Probe::kAnswer;
+  stolen.answerer = {5 - stolen.answerer.value};
+  key = probe_key(key_of(stolen.answerer.value), key_of(1).public_key(), hash_of("test-network"), Epoch{7}).value();
+  both.prober.receive(seal(stolen, key), now + Milliseconds{1});
+  EXPECT_EQ(both.counts.of(kForged), 0);
+  EXPECT_EQ(both.counts.of(kQuestionAnswered), 0);
+}
+
+TEST_F(Partners, AQuestionIsNoGoodOnAnotherNetworkOrInAnotherEpoch) {
+  ProbePlan elsewhere = plan_of(2, 1);
+  elsewhere.network = hash_of("other-network");
+  EXPECT_FALSE(TestNode(elsewhere).prober.receive(question.bytes, now));
+
+  ProbePlan next = plan_of(2, 1);
+  next.epoch = Epoch{8};
+  Probe moved = *peek(question.bytes);
+  moved.epoch = next.epoch;
+  EXPECT_FALSE(TestNode(next).prober.receive(question.bytes, now));
+  EXPECT_FALSE(TestNode(next).prober.receive(seal(moved, key), now));
+}
+
+TEST_F(Partners, ReplaysGetNothingAndSpendNothing) {
+  const OutgoingProbe answer = answerer.prober.receive(question.bytes, now).value();
+  for (std::size_t replay = 0; replay < 10 * kAllowance; ++replay) {
+    ASSERT_FALSE(answerer.prober.receive(question.bytes, now));
+    asker.prober.receive(answer.bytes, later);
+  }
+  EXPECT_EQ(answerer.counts.of(kReplayed), 10 * kAllowance);
+  EXPECT_EQ(asker.counts.of(kQuestionAnswered), 1);
+  EXPECT_TRUE(answerer.prober.receive(asker.first_question(now).bytes, now));
+}
+
+TEST_F(Partners, APartnerThatStartsAgainIsAnsweredUpToItsAllowance) {
+  for (std::uint32_t start = 0; start <= kAllowance; ++start) {
+    TestNode again(plan_of(1, 2), now = kStart, {}, start);
+    EXPECT_EQ(answerer.prober.receive(again.first_question(now).bytes, now).has_value(), start < kAllowance);
+  }
+  EXPECT_EQ(answerer.counts.of(kOverAllowance), 1);
+}
+
+TEST_F(Partners, AnAnswerStampedBeforeItsQuestionIsVoid) {
+  asker.prober.receive(answerer.prober.receive(question.bytes, now).value().bytes, now - Seconds{1});
+  EXPECT_EQ(asker.counts.of(kQuestionAnswered), 0);
+  EXPECT_EQ(asker.counts.of(kQuestionVoided), 1);
+}
+
+RC_GTEST_FIXTURE_PROP(Partners, JunkIsCountedAndNeverAnswered, (Bytes junk, bool right_size, std::uint8_t kept)) {
+  if (right_size) junk.resize(kProbeBytes);
+  std::copy_n(question.bytes.begin(), std::min<std::size_t>(junk.size(), kept % 40), junk.begin());
+  RC_ASSERT(!answerer.prober.receive(junk, now));
+  RC_ASSERT(answerer.counts.of(kMalformed) + answerer.counts.of(kStranger) + answerer.counts.of(kForged) == 1U);
+}
+
+TEST(Pairs, LeaveOutKeysThatAreNotHostedOrNotValid) {
+  ProbePlan plan = plan_for({1, 2}, {3, 4}, kStart, Seconds{60}, made_up_endpoint);
+  plan.tasks[1].partners[0].key = {};
+  const std::vector<ProbePair> pairs = pairs_of(plan, std::vector{key_of(9), key_of(2)});
+  ASSERT_EQ(pairs.size(), 1);
+  EXPECT_EQ(std::tuple(pairs[0].host, pairs[0].task, pairs[0].partner), std::tuple(1, 1, 1));
+}
+
+}  // namespace
+}  // namespace driftway
