@@ -54,8 +54,9 @@ void run_play(const SearchOptions& options) {
 
 void run_worst(const SearchOptions& options) {
   Evolution evolution = options.evolution;
-  evolution.ancestor = plot_from(options.plot);
-  evolution.any_country = !options.plot.contains("country=");
+  const Plot given = plot_from(options.plot);
+  evolution.start = given.start;
+  if (options.plot.contains("country=")) evolution.country = given.country;
   evolution.seed = options.seed;
   const Arena arena = options.arena();
   if (evolution.most_colluders == 0) evolution.most_colluders = arena.most_colluders();

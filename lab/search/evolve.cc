@@ -9,10 +9,26 @@
 namespace driftway::search {
 namespace {
 
-constexpr int kMutationsAtFirst = 20;
-constexpr std::uint32_t kMostMutationsLater = 3;
+constexpr std::uint32_t kMostMutations = 3;
 constexpr double kNewCountryChance = 0.2;
 constexpr double kKeptFitnessShare = 0.97;  // A trait is needless if this much is left without it.
+
+// Where the search starts. Most traits do nothing alone, so random plots would take long to find these.
+constexpr std::array kOpenings{
+    "liars=1350",
+    "liars=300 decoys=300 discreet=yes",
+    "liars=300 backers=600",
+    "claims=lone-town liars=30",
+    "claims=country liars=800 timing=exact",
+    "claims=region liars=1350 slander=slow victims=country",
+    "claims=countries liars=1350",
+    "claims=everywhere liars=1350",
+    "claims=everywhere liars=200 epochs=5 reaction=retry",
+    "claims=everywhere backers=1350 slander=stall victims=near",
+    "claims=countries backers=1350 slander=stall",
+    "claims=region backers=1350 slander=slow victims=near",
+    "claims=country backers=300 slander=stall",
+};
 
 double fitness(Aim aim, const Win& win) {
   const double colluders = std::max(win.plot.colluders(), 1U);
@@ -54,15 +70,20 @@ class Breeder {
   }
 
  private:
+  Plot opening() {
+    Plot plot = plot_from(kOpenings[openings_used_++ % kOpenings.size()]);
+    plot.start = evolution_.start;
+    plot.country = evolution_.country.value_or(plot.country);
+    return plot;
+  }
+
   Plot offspring() {
     const std::vector<Win> parents = ranked();
     const bool first = parents.empty();
-    Plot plot = evolution_.ancestor;
-    if (!first) plot = parents[dice_.below(1 + dice_.below(parents.size()))].plot;
-    for (auto left = first ? kMutationsAtFirst : 1 + dice_.below(kMostMutationsLater); left > 0; --left) {
-      plot = mutated(plot, dice_);
-    }
-    if (evolution_.any_country && (first || dice_.chance(kNewCountryChance))) {
+    Plot plot = first ? opening() : parents[dice_.below(1 + dice_.below(parents.size()))].plot;
+    const bool plain = first && openings_used_ <= kOpenings.size();
+    for (auto left = plain ? 0 : 1 + dice_.below(kMostMutations); left > 0; --left) plot = mutated(plot, dice_);
+    if (!evolution_.country && (first || dice_.chance(kNewCountryChance))) {
       const auto& countries = arena_.terrain().honest_by_country();
       plot.country = std::next(countries.begin(), dice_.below(countries.size()))->first;
     }
@@ -72,6 +93,7 @@ class Breeder {
   const Arena& arena_;
   const Evolution& evolution_;
   Dice dice_{evolution_.seed, 'e'};
+  std::size_t openings_used_ = 0;
   std::set<std::string> tried_;
   std::map<Claims, Win> champions_;
 };
@@ -79,6 +101,7 @@ class Breeder {
 Win simplified(const Arena& arena, Aim aim, Win win) {
   const double enough = kKeptFitnessShare * fitness(aim, win);
   simplify(win.plot, [&](const Plot& plainer) {
+    if (plainer.claims != win.plot.claims) return false;
     const Win tried{plainer, arena.play(plainer)};
     if (fitness(aim, tried) < enough) return false;
     win.haul = tried.haul;

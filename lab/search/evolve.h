@@ -13,8 +13,8 @@ enum class Aim : std::uint8_t {
 
 struct Evolution {
   Aim aim = Aim::kAccept;
-  Plot ancestor;  // Its start is kept.
-  bool any_country = true;
+  Start start = Start::kFounders;
+  std::optional<Country> country;  // Empty: any.
   std::uint32_t most_colluders = 0;
   std::size_t generations = 8;
   std::size_t brood = 32;  // Plots played in a generation.
