@@ -1,0 +1,1 @@
+driftway_test(wire driftway_lab_probing)
