@@ -24,8 +24,9 @@ struct Subject {
 
 // Who times whom. Symmetric: both ends time a pair.
 struct Schedule {
-  std::vector<std::uint32_t> first;  // Relay r's partners are partners[first[r]] up to partners[first[r + 1]].
-  std::vector<RelayIndex> partners;  // Ascending for each relay.
+  std::vector<std::uint32_t> first;      // Relay r's partners are partners[first[r]] up to partners[first[r + 1]].
+  std::vector<RelayIndex> partners;      // Ascending for each relay.
+  std::vector<std::uint32_t> strangers;  // The entries of `partners` that were drawn without regard to any claim.
 
   std::span<const RelayIndex> partners_of(RelayIndex relay) const {
     return std::span(partners).subspan(first[relay.value], first[relay.value + 1] - first[relay.value]);

@@ -1,15 +1,24 @@
+// The verdict, in four steps: who may witness, what they agree on (vote.h), where that agreement is itself in doubt
+// (dispute.h), and a last count without the doubted. docs/verdict.md gives the argument.
 #include <algorithm>
+#include <limits>
 
 #include "audit/audit.h"
+#include "audit/dispute.h"
 #include "audit/locate.h"
-#include "audit/pairs.h"
-#include "audit/vote.h"
 #include "geo/zone_map.h"
 
 namespace driftway {
 namespace {
 
-constexpr int kMostRecounts = 2;
+using scoring::Evidence;
+using scoring::kFullVoice;
+using scoring::Tally;
+using scoring::Voices;
+
+constexpr int kJuniorVoice = kFullVoice / 4;
+constexpr int kLeastVoiceToLocate = kJuniorVoice / 2;
+constexpr std::uint32_t kBackersPerMargin = 4;
 
 bool has_enough(const AuditParameters& parameters, const Measurements& measurements) {
   const auto reaches = [&](auto which, std::size_t percent) {
@@ -19,31 +28,33 @@ bool has_enough(const AuditParameters& parameters, const Measurements& measureme
          reaches(&RoundTrip::answered, parameters.least_answered_percent);
 }
 
-// A witness that this epoch refutes does not vote in it, so it is struck from `believed`.
-std::vector<Tally> count_without_refuted(const Vote& vote, std::vector<bool>& believed) {
-  for (int recounts = 0;; ++recounts) {
-    std::vector<Tally> tallies = vote.count(believed);
-    const std::vector<bool> before = believed;
-    for (std::size_t relay = 0; relay < believed.size(); ++relay) {
-      if (tallies[relay].refuted) believed[relay] = false;
-    }
-    if (believed == before || recounts == kMostRecounts) return tallies;
-  }
-}
-
 // Why a claim cannot be put to the vote, if it cannot.
-std::optional<Reason> obstacle(const Claim& claim, std::span<const RoundTrip> heard) {
-  if (!in_country(claim)) return Reason::kOutsideCountry;
+std::optional<Reason> obstacle(const Evidence& evidence, std::uint32_t relay) {
+  const std::span<const RoundTrip> heard = evidence.heard_of(relay);
+  if (!in_country(evidence.subjects[relay].claim)) return Reason::kOutsideCountry;
   if (std::ranges::none_of(heard, &RoundTrip::asked)) return Reason::kTooFewWitnesses;
   if (std::ranges::none_of(heard, &RoundTrip::answered)) return Reason::kOffline;
   return std::nullopt;
 }
 
-Reason outcome(const AuditParameters& parameters, const Tally& tally, std::uint8_t pooled_percent) {
-  if (tally.refuted) return Reason::kContradicted;
-  if (tally.support_percent >= parameters.verify_now_percent && pooled_percent >= parameters.verify_pooled_percent) {
-    return Reason::kSupported;
-  }
+// A voice grows with its age, so that whoever wants to outvote a place in a hurry needs four times the relays.
+std::uint8_t voice_of(const AuditParameters& parameters, const Standing& standing) {
+  if (!standing.witness) return 0;
+  const int age = std::min(standing.seniority, parameters.epochs_to_full_voice);
+  return static_cast<std::uint8_t>(kJuniorVoice + (kFullVoice - kJuniorVoice) * age / parameters.epochs_to_full_voice);
+}
+
+bool passes(const AuditParameters& parameters, std::uint8_t score_percent, std::uint8_t pooled_percent) {
+  return score_percent >= parameters.verify_outright_percent ||
+         (score_percent >= parameters.verify_now_percent && pooled_percent >= parameters.verify_pooled_percent);
+}
+
+// `before` is the relay's tally while the contested still had their voices.
+Reason outcome(const AuditParameters& parameters, const Tally& before, const Tally& tally,
+               std::uint8_t pooled_percent) {
+  if (passes(parameters, tally.score_percent, pooled_percent)) return Reason::kSupported;
+  if (before.score_percent >= parameters.verify_outright_percent) return Reason::kContested;
+  if (tally.contradicted) return Reason::kContradicted;
   return tally.has_witnesses ? Reason::kInconclusive : Reason::kTooFewWitnesses;
 }
 
@@ -52,21 +63,24 @@ Status status_of(Reason reason) {
   return reason == Reason::kContradicted || reason == Reason::kOutsideCountry ? Status::kRejected : Status::kUnverified;
 }
 
-std::uint8_t pool(const AuditParameters& parameters, std::optional<std::uint8_t> before, std::uint8_t now) {
-  const int memory = parameters.memory_percent;
-  return static_cast<std::uint8_t>((before.value_or(now) * memory + now * (100 - memory) + 50) / 100);
+void increment(std::uint8_t& count) {
+  if (count < std::numeric_limits<std::uint8_t>::max()) ++count;
 }
 
+// Only a long run of contradictions costs a witness its standing: not silence, a dispute or a lack of witnesses.
 void advance(const AuditParameters& parameters, Status status, Epoch epoch, Standing& standing) {
-  if (status != Status::kVerified) {
-    standing.streak = 0;
-    standing.verified_since.reset();
-    if (status == Status::kRejected) standing.witness = false;
+  if (status == Status::kVerified) {
+    if (!standing.verified_since) standing.verified_since = epoch;
+    if (standing.witness) increment(standing.seniority);
+    if (standing.streak < parameters.epochs_to_standing) ++standing.streak;
+    if (standing.streak >= parameters.epochs_to_standing) standing.witness = true;
+    standing.contradictions = 0;
     return;
   }
-  if (!standing.verified_since) standing.verified_since = epoch;
-  if (standing.streak < parameters.epochs_to_standing) ++standing.streak;
-  if (standing.streak >= parameters.epochs_to_standing) standing.witness = true;
+  standing.verified_since.reset();
+  if (standing.streak < parameters.epochs_to_standing) standing.streak = 0;
+  if (status == Status::kRejected) increment(standing.contradictions);
+  if (standing.contradictions >= parameters.epochs_to_dismissal) standing = {.pooled_percent = standing.pooled_percent};
 }
 
 }  // namespace
@@ -77,26 +91,42 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
   for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
   if (!judgement.complete) return judgement;
 
+  const Evidence evidence(parameters, subjects, schedule, measurements);
+  std::vector<std::optional<Reason>> obstacles;
+  Voices entitled;
+  for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
+    obstacles.push_back(obstacle(evidence, relay));
+    entitled.push_back(obstacles.back() || evidence.estranged[relay] ? 0
+                                                                     : voice_of(parameters, subjects[relay].standing));
+  }
+  const scoring::Consensus consensus = find_consensus(evidence, entitled);
+  const scoring::Settlement settlement = settle_disputes(evidence, entitled, consensus);
+
+  scoring::Poll poll(evidence, settlement.voices);
+  const std::vector<std::uint32_t> backers = poll.backers();
   std::vector<bool> believed;
-  for (const Subject& subject : subjects) believed.push_back(subject.standing.witness && in_country(subject.claim));
-  const Measurements heard = incoming(schedule, measurements);
-  const Towns towns(subjects);
-  const std::vector<Tally> tallies = count_without_refuted(Vote(parameters, towns, schedule, heard), believed);
-  std::vector<Location> locations = locate(parameters.model, subjects, schedule, heard, believed);
+  for (const std::uint8_t voice : settlement.voices) believed.push_back(voice >= kLeastVoiceToLocate);
+  std::vector<Location> locations = locate(parameters.model, subjects, schedule, evidence.heard, believed);
 
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
     Standing& standing = judgement.standings[relay];
     Finding finding{.estimate = locations[relay].estimate, .countries = std::move(locations[relay].countries)};
-    const auto about_it = std::span(heard).subspan(schedule.first[relay], schedule.partners_of({relay}).size());
-    if (const std::optional<Reason> reason = obstacle(subjects[relay].claim, about_it)) {
-      finding.reason = *reason;
+    if (obstacles[relay]) {
+      finding.reason = *obstacles[relay];
     } else {
-      finding.score_percent = tallies[relay].support_percent;
-      standing.pooled_percent = pool(parameters, standing.pooled_percent, finding.score_percent);
-      finding.reason = outcome(parameters, tallies[relay], *standing.pooled_percent);
+      const Tally tally = poll.tally(relay);
+      finding.score_percent = tally.score_percent;
+      standing.pooled_percent = (standing.pooled_percent.value_or(tally.score_percent) + tally.score_percent) / 2;
+      finding.reason = settlement.contested[relay]
+                           ? Reason::kContested
+                           : outcome(parameters, consensus.tallies[relay], tally, *standing.pooled_percent);
     }
     finding.status = status_of(finding.reason);
-    if (finding.status == Status::kVerified) finding.margin = tallies[relay].margin;
+    if (finding.status == Status::kVerified) {
+      finding.margin =
+          std::clamp<std::uint32_t>(backers[relay] / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
+    }
+    standing.pressure = settlement.pressure[relay];
     advance(parameters, finding.status, epoch, standing);
     finding.since = standing.verified_since;
     judgement.findings.push_back(std::move(finding));

@@ -15,11 +15,15 @@ struct AuditParameters {
   Digest map = pinned_map();
   LatencyModel model = LatencyModel::built_in();
 
-  std::uint8_t verify_now_percent = 35;  // Shares of the vote against a claim's least excluded far place.
-  std::uint8_t verify_pooled_percent = 45;
-  std::uint8_t refute_percent = 70;
-  std::uint8_t memory_percent = 60;  // The weight of earlier epochs in the pooled share.
-  std::uint8_t epochs_to_standing = 3;
+  std::uint8_t colluding_percent = 15;  // Of the witnesses. No story that needs more liars is entertained.
+
+  std::uint8_t verify_now_percent = 30;       // Bars for a claim's score: in this epoch,
+  std::uint8_t verify_pooled_percent = 40;    // and as a running mean;
+  std::uint8_t verify_outright_percent = 60;  // or in this epoch alone, whatever went before.
+
+  std::uint8_t epochs_to_standing = 3;      // Verified in a row.
+  std::uint8_t epochs_to_full_voice = 168;  // Verified as a witness.
+  std::uint8_t epochs_to_dismissal = 24;    // Contradicted with no verified epoch between.
 
   static AuditParameters built_in() { return {}; }
   static Digest pinned_map();  // The map_digest() of a correct build of this release.

@@ -1,4 +1,5 @@
-// Each relay draws witnesses from widening rings around its claim, since only a near witness can expose a lie.
+// Each relay draws witnesses from widening rings around its claim, since only a near witness can expose a lie, and a
+// few strangers from the whole roster, since they are the one sample that no choice of claims can stack.
 #include <algorithm>
 #include <array>
 
@@ -10,12 +11,17 @@
 namespace driftway {
 namespace {
 
-constexpr std::array kRingEndsKm = {100, 300, 600, 1200, 2500, 5000, 10000};
+using scoring::Towns;
+
+constexpr std::array kRingEndsKm = {100, 300, 600, 1200, 2500};
 constexpr std::size_t kRings = kRingEndsKm.size() + 1;
-constexpr std::array<std::size_t, kRings> kPicksByRing = {11, 10, 8, 6, 4, 3, 1, 1};
-constexpr std::size_t kMostPicks = 44;
-constexpr std::size_t kMostPicked = kMostPartners - kMostPicks;
+using PicksByRing = std::array<std::size_t, kRings>;
+constexpr PicksByRing kWitnessPicks = {15, 11, 6, 4, 2, 1};
+constexpr PicksByRing kNewcomerPicks = {28, 20, 10, 6, 3, 1};  // More, because nobody picks a newcomer.
+constexpr std::size_t kStrangers = 6;
 constexpr std::size_t kDrawsPerPick = 8;
+constexpr std::size_t kKeptForNewcomers = 30;  // Of each witness's partners.
+constexpr std::size_t kDecidingPicks = 20;     // A newcomer's nearest.
 
 // The witnesses of one town that have the same address families.
 struct Group {
@@ -30,20 +36,42 @@ struct Ring {
   std::vector<std::uint64_t> odds_so_far;
   std::size_t witnesses = 0;
 
-  void add(const Group& group) {
-    odds_so_far.push_back((groups.empty() ? 0 : odds_so_far.back()) + group.odds);
+  void add(const Group& group, std::uint64_t odds) {
+    odds_so_far.push_back((groups.empty() ? 0 : odds_so_far.back()) + odds);
     groups.push_back(&group);
     witnesses += group.witnesses.size();
   }
 
-  std::uint32_t draw(Random& random) const {
-    const auto drawn = std::ranges::upper_bound(odds_so_far, random.below(odds_so_far.back()));
-    const Group& group = *groups[drawn - odds_so_far.begin()];
-    return group.witnesses[random.below(group.witnesses.size())];
+  // Adds witnesses to `picks` until it holds `end`, or the ring has no more to give.
+  void draw(std::uint32_t relay, std::size_t end, Random& random, std::vector<std::uint32_t>& picks) const {
+    const auto pick = [&](std::uint32_t witness) {
+      if (witness != relay && std::ranges::find(picks, witness) == picks.end()) picks.push_back(witness);
+    };
+    const std::size_t wanted = end - picks.size();
+    if (witnesses <= wanted) {
+      for (const Group* group : groups) std::ranges::for_each(group->witnesses, pick);
+      return;
+    }
+    for (std::size_t tries = 0; tries < wanted * kDrawsPerPick && picks.size() < end; ++tries) {
+      const auto drawn = std::ranges::upper_bound(odds_so_far, random.below(odds_so_far.back()));
+      const Group& group = *groups[drawn - odds_so_far.begin()];
+      pick(group.witnesses[random.below(group.witnesses.size())]);
+    }
   }
 };
 
-// A witness among k within the first ring's radius is drawn with odds of 1 / sqrt(k).
+// The witnesses that a relay with certain families can be paired with, as seen from one town.
+struct Surroundings {
+  std::array<Ring, kRings> rings;
+  Ring everyone;
+};
+
+struct Picks {
+  std::vector<std::uint32_t> strangers;
+  std::vector<std::uint32_t> ringed;  // From the nearest ring outward.
+};
+
+// A witness among k within the first ring's radius has odds of k^(-3/4), so that a ring's picks spread over its towns.
 std::vector<Group> group_witnesses(std::span<const Subject> subjects, const Towns& towns) {
   std::vector<Group> groups;
   for (std::size_t town = 0; town < towns.centres.size(); ++town) {
@@ -61,67 +89,126 @@ std::vector<Group> group_witnesses(std::span<const Subject> subjects, const Town
     for (const Group& other : groups) {
       if (chord_squared(group.centre, other.centre) < near) crowd += other.witnesses.size();
     }
-    group.odds = (group.witnesses.size() << 24) / square_root(crowd << 16);
+    group.odds = (group.witnesses.size() << 16) * square_root(square_root(crowd << 32)) / crowd;
   }
   return groups;
 }
 
-std::array<Ring, kRings> rings_around(const Point& centre, Families families, const std::vector<Group>& groups) {
+Surroundings surroundings_of(const Point& centre, Families families, const std::vector<Group>& groups) {
   std::array<std::int64_t, kRings - 1> ends{};
   std::ranges::transform(kRingEndsKm, ends.begin(), [](std::int32_t km) { return chord_squared(Kilometres{km}); });
-  std::array<Ring, kRings> rings;
+  Surroundings around;
   for (const Group& group : groups) {
     if ((group.families & families) == 0) continue;
-    rings[std::ranges::upper_bound(ends, chord_squared(centre, group.centre)) - ends.begin()].add(group);
+    const auto ring = std::ranges::upper_bound(ends, chord_squared(centre, group.centre)) - ends.begin();
+    around.rings[ring].add(group, group.odds);
+    around.everyone.add(group, group.witnesses.size());
   }
-  return rings;
+  return around;
 }
 
 // What a thin ring cannot supply is drawn from the next.
-void pick_witnesses(std::uint32_t relay, const std::array<Ring, kRings>& rings, Random& random,
-                    std::vector<Pair>& picks) {
-  const std::size_t start = picks.size();
-  const auto pick = [&](std::uint32_t witness) {
-    const auto own = std::span(picks).subspan(start);
-    if (witness != relay && std::ranges::find(own, witness, &Pair::b) == own.end()) picks.push_back({relay, witness});
-  };
-  std::size_t end = start;
-  for (std::size_t index = 0; index < kRings; ++index) {
-    const Ring& ring = rings[index];
-    end += kPicksByRing[index];
-    const std::size_t wanted = end - picks.size();
-    if (ring.witnesses <= wanted) {
-      for (const Group* group : ring.groups) std::ranges::for_each(group->witnesses, pick);
-      continue;
-    }
-    for (std::size_t draw = 0; draw < wanted * kDrawsPerPick && picks.size() < end; ++draw) pick(ring.draw(random));
+Picks pick_for(std::uint32_t relay, const PicksByRing& quotas, const Surroundings& around, Random& random) {
+  Picks picks;
+  around.everyone.draw(relay, kStrangers, random, picks.strangers);
+  std::size_t end = 0;
+  for (std::size_t ring = 0; ring < kRings; ++ring) {
+    end += quotas[ring];
+    around.rings[ring].draw(relay, end, random, picks.ringed);
   }
+  return picks;
 }
+
+std::vector<Picks> pick_for_all(std::span<const Subject> subjects, Random& random) {
+  const Towns towns(subjects);
+  const std::vector<Group> groups = group_witnesses(subjects, towns);
+  std::vector<Picks> picks(subjects.size());
+  for (std::size_t town = 0; town < towns.centres.size(); ++town) {
+    std::array<std::optional<Surroundings>, (kIpv4 | kIpv6) + 1> by_families;
+    for (const std::uint32_t relay : towns.relays[town]) {
+      const Families families = subjects[relay].families & (kIpv4 | kIpv6);
+      auto& around = by_families[families];
+      if (!around) around = surroundings_of(towns.centres[town], families, groups);
+      picks[relay] =
+          pick_for(relay, subjects[relay].standing.witness ? kWitnessPicks : kNewcomerPicks, *around, random);
+    }
+  }
+  return picks;
+}
+
+// Turns picks into pairs while both ends have room.
+class Pairing {
+ public:
+  explicit Pairing(std::size_t relays) : load_(relays) {}
+
+  // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first.
+  void pair_witnesses(std::span<const std::uint32_t> witnesses, const std::vector<Picks>& picks) {
+    constexpr std::size_t kMost = kMostPartners - kKeptForNewcomers;
+    for (const std::uint32_t relay : witnesses) {
+      for (const std::uint32_t stranger : picks[relay].strangers) {
+        if (add(relay, stranger, kMost)) strangers_.push_back(pairs_.back());
+      }
+    }
+    for (std::size_t rank = 0; rank < kMostPartners; ++rank) {
+      for (const std::uint32_t relay : witnesses) {
+        if (rank < picks[relay].ringed.size()) add(relay, picks[relay].ringed[rank], kMost);
+      }
+    }
+  }
+
+  // A newcomer gets most of its nearest picks or none: in a crowd of newcomers, none is judged by a lucky few.
+  void pair_newcomers(std::span<const std::uint32_t> newcomers, const std::vector<Picks>& picks) {
+    std::vector<std::uint32_t> admitted;
+    for (const std::uint32_t relay : newcomers) {
+      const auto deciding = std::span(picks[relay].ringed).first(std::min(kDecidingPicks, picks[relay].ringed.size()));
+      const auto has_room = [&](std::uint32_t witness) { return load_[witness] < kMostPartners; };
+      if (3 * static_cast<std::size_t>(std::ranges::count_if(deciding, has_room)) < 2 * deciding.size()) continue;
+      for (const std::uint32_t witness : deciding) add(relay, witness, kMostPartners);
+      admitted.push_back(relay);
+    }
+    for (const std::uint32_t relay : admitted) {
+      const std::vector<std::uint32_t>& ringed = picks[relay].ringed;
+      for (std::size_t rank = kDecidingPicks; rank < ringed.size(); ++rank) add(relay, ringed[rank], kMostPartners);
+    }
+  }
+
+  Schedule schedule() const {
+    Schedule result = schedule_of(load_.size(), pairs_);
+    for (const auto [a, b] : strangers_) {
+      result.strangers.push_back(*entry_of(result, {a}, {b}));
+      result.strangers.push_back(*entry_of(result, {b}, {a}));
+    }
+    return result;
+  }
+
+ private:
+  bool add(std::uint32_t relay, std::uint32_t witness, std::size_t most) {
+    if (load_[relay] >= most || load_[witness] >= most) return false;
+    ++load_[relay];
+    ++load_[witness];
+    pairs_.push_back({relay, witness});
+    return true;
+  }
+
+  std::vector<std::size_t> load_;  // By relay. A pair picked from both ends counts twice.
+  std::vector<Pair> pairs_;
+  std::vector<Pair> strangers_;
+};
 
 }  // namespace
 
 Schedule draw_schedule(const AuditParameters& /*parameters*/, std::span<const Subject> subjects, const Digest& beacon) {
-  const Towns towns(subjects);
-  const std::vector<Group> groups = group_witnesses(subjects, towns);
   Random random(beacon, "schedule");
-  std::vector<Pair> picks;
-  for (std::size_t town = 0; town < towns.centres.size(); ++town) {
-    std::array<std::optional<std::array<Ring, kRings>>, (kIpv4 | kIpv6) + 1> rings_by_families;
-    for (const std::uint32_t relay : towns.relays[town]) {
-      const Families families = subjects[relay].families & (kIpv4 | kIpv6);
-      auto& rings = rings_by_families[families];
-      if (!rings) rings = rings_around(towns.centres[town], families, groups);
-      pick_witnesses(relay, *rings, random, picks);
-    }
+  const std::vector<Picks> picks = pick_for_all(subjects, random);
+  std::vector<std::uint32_t> witnesses;
+  std::vector<std::uint32_t> newcomers;
+  for (const std::uint32_t relay : random.permutation(subjects.size())) {
+    (subjects[relay].standing.witness ? witnesses : newcomers).push_back(relay);
   }
-
-  random.shuffle(picks);
-  std::vector<std::size_t> times_picked(subjects.size());
-  std::vector<Pair> kept;
-  for (const Pair& pick : picks) {
-    if (++times_picked[pick.b] <= kMostPicked) kept.push_back(pick);
-  }
-  return schedule_of(subjects.size(), kept);
+  Pairing pairing(subjects.size());
+  pairing.pair_witnesses(witnesses, picks);
+  pairing.pair_newcomers(newcomers, picks);
+  return pairing.schedule();
 }
 
 }  // namespace driftway

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "base/numbers.h"
@@ -10,10 +11,14 @@ namespace driftway {
 struct Standing {
   bool witness = false;
   std::optional<Epoch> verified_since;
-  std::uint8_t streak = 0;                     // Judged epochs verified in a row, up to epochs_to_standing.
   std::optional<std::uint8_t> pooled_percent;  // The running mean of its score.
+  std::uint8_t streak = 0;          // Epochs verified in a row. Once it reaches epochs_to_standing, it stays there.
+  std::uint8_t seniority = 0;       // Epochs verified as a witness, up to 255.
+  std::uint8_t contradictions = 0;  // Epochs contradicted since it was last verified.
+  std::uint8_t pressure = 0;        // What is left of the objections that contested it; see dispute.h.
 
-  static Standing of_founder() { return {.witness = true}; }
+  // A founder witnesses with a full voice, but is unproven until its streak is complete.
+  static Standing of_founder() { return {.witness = true, .seniority = 255}; }
   bool operator==(const Standing&) const = default;
 };
 

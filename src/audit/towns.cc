@@ -4,27 +4,28 @@
 
 #include "geo/places.h"
 
-namespace driftway {
+namespace driftway::scoring {
 
 Towns::Towns(std::span<const Subject> subjects) {
   static const PlaceIndex index(Spacing::k60Km);
-  std::map<Position, std::uint32_t> town_at;
+  std::map<Position, std::uint32_t> first_at;
   std::map<std::uint32_t, std::uint32_t> town_of_place;
-  for (const Subject& subject : subjects) {
-    const Point point = point_at(subject.claim.position);
-    const auto [site, new_site] = town_at.try_emplace(subject.claim.position);
-    if (new_site) {
-      const auto [town, new_town] = town_of_place.try_emplace(index.nearest(point), centres.size());
-      if (new_town) {
-        centres.push_back(point_at(places(Spacing::k60Km)[town->first].position));
-        relays.emplace_back();
-      }
-      site->second = town->second;
+  const auto town_near = [&](const Point& point) {
+    const auto [town, is_new] = town_of_place.try_emplace(index.nearest(point), centres.size());
+    if (is_new) {
+      centres.push_back(point_at(places(Spacing::k60Km)[town->first].position));
+      relays.emplace_back();
     }
-    relays[site->second].push_back(static_cast<std::uint32_t>(town_of.size()));
-    town_of.push_back(site->second);
-    claimed.push_back(point);
+    return town->second;
+  };
+  for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
+    const Position position = subjects[relay].claim.position;
+    const std::uint32_t first = first_at.try_emplace(position, relay).first->second;
+    claimed.push_back(point_at(position));
+    site_of.push_back(first);
+    town_of.push_back(first == relay ? town_near(claimed.back()) : town_of[first]);
+    relays[town_of.back()].push_back(relay);
   }
 }
 
-}  // namespace driftway
+}  // namespace driftway::scoring

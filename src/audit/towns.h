@@ -7,15 +7,16 @@
 #include "audit/audit.h"
 #include "geo/sphere.h"
 
-namespace driftway {
+namespace driftway::scoring {
 
 struct Towns {
   std::vector<Point> centres;                      // By town. Only towns that somebody claims are here.
   std::vector<std::vector<std::uint32_t>> relays;  // By town, ascending.
   std::vector<std::uint32_t> town_of;              // By relay.
+  std::vector<std::uint32_t> site_of;              // By relay. Relays that claim the very same point share a number.
   std::vector<Point> claimed;                      // By relay.
 
   explicit Towns(std::span<const Subject> subjects);
 };
 
-}  // namespace driftway
+}  // namespace driftway::scoring

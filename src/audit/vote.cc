@@ -1,149 +1,140 @@
 #include "audit/vote.h"
 
 #include <algorithm>
-#include <map>
 
-#include "geo/places.h"
-
-namespace driftway {
+namespace driftway::scoring {
 namespace {
 
-constexpr Kilometres kFalse{1000};  // A claim this far off must not be verified.
+constexpr std::int16_t kRamp = 32;  // Scaled. Over this much, a vote turns from for to against.
 
-// On the scale of scaled():
-constexpr std::int16_t kFullWeightGap = 307;
-constexpr std::int16_t kRampWidth = 32;  // Over this much, a vote turns from for to against.
+// A witness next door weighs about half of Rivals::kFullWeight on the nearest circle.
+constexpr std::uint32_t kDoubt = Rivals::kFullWeight / 128;  // An imaginary witness who always votes against.
+constexpr std::uint32_t kBenefitOfDoubt = Rivals::kFullWeight / 16;
+constexpr std::uint32_t kContradictingPercent = 75;
 
-constexpr std::int32_t kFullVoice = 64;
-constexpr std::int32_t kFullWeight = kFullVoice * kFullWeightGap;
-constexpr std::int32_t kDoubt = kFullWeight / 20;  // An imaginary witness who always votes against the claim.
-constexpr std::int32_t kBenefitOfDoubt = kFullWeight * 3 / 10;
+constexpr int kRounds = 5;
+constexpr int kMuteScorePercent = 30;
+constexpr int kFullVoiceScorePercent = 70;
 
-// 256 ln(t + 3 ms): on this scale the spread of round trips is about the same at every distance.
-std::int16_t scaled(Microseconds time) {
-  return static_cast<std::int16_t>(logarithm(static_cast<std::uint32_t>(time.count() + 3000)) / (kLogOne / 256));
+// Witnesses that claim one point tend to share a route, so k of them weigh k^(3/4). A steeper discount would verify
+// more honest relays, but colluders can claim as many points as they like.
+std::uint16_t discounted(std::uint8_t voice, std::uint32_t voices_at_site) {
+  static const auto shares = [] {
+    std::array<std::uint16_t, kMostPartners> by_crowd{};
+    for (std::size_t crowd = 0; crowd < by_crowd.size(); ++crowd) {
+      by_crowd[crowd] = square_root(square_root((std::uint64_t{1} << 32) / std::max<std::size_t>(crowd, 1)));
+    }
+    return by_crowd;
+  }();
+  return voice * shares[std::min<std::size_t>((voices_at_site + kFullVoice / 2) / kFullVoice, shares.size() - 1)];
 }
 
-// The places that a claim must be told from, as indices into places(). Farther ones differ less, so fewer will do.
-std::vector<std::uint32_t> rivals_of(const Point& centre, const std::vector<Point>& points) {
-  std::vector<std::uint32_t> rivals;
-  const std::int64_t nearest = chord_squared(kFalse);
-  std::uint32_t place = 0;
-  for (const auto& [spacing, reach] :
-       {std::pair{Spacing::k960Km, kFarthest}, std::pair{Spacing::k240Km, Kilometres{3500}},
-        std::pair{Spacing::k120Km, Kilometres{1600}}}) {
-    const std::int64_t farthest = chord_squared(reach);
-    for (; place < places(spacing).size(); ++place) {
-      const std::int64_t away = chord_squared(centre, points[place]);
-      if (away > nearest && away <= farthest) rivals.push_back(place);
-    }
-  }
-  return rivals;
+std::uint8_t earned(std::uint8_t entitled, int score_percent) {
+  constexpr int kSpan = kFullVoiceScorePercent - kMuteScorePercent;
+  return static_cast<std::uint8_t>(entitled * std::clamp(score_percent - kMuteScorePercent, 0, kSpan) / kSpan);
 }
 
 }  // namespace
 
-struct Vote::Ballot {
-  std::uint32_t town = 0;
-  std::int16_t measured = 0;
-  std::int16_t typical = 0;  // From the claim.
-  std::int16_t voice = 0;
-  const std::int16_t* floors = nullptr;  // By rival.
-
-  std::int16_t weight(std::size_t rival) const {
-    const auto gap = static_cast<std::int16_t>(floors[rival] - typical);
-    return static_cast<std::int16_t>(voice * std::min(std::max(gap, std::int16_t{0}), kFullWeightGap));
-  }
-  std::int16_t support(std::size_t rival) const {
-    const auto lead = static_cast<std::int16_t>(floors[rival] - measured + kRampWidth / 2);
-    return static_cast<std::int16_t>(weight(rival) / kRampWidth *
-                                     std::min(std::max(lead, std::int16_t{0}), kRampWidth));
-  }
-};
-
-Vote::Vote(const AuditParameters& parameters, const Towns& towns, const Schedule& schedule, const Measurements& heard)
-    : parameters_(parameters), towns_(towns), schedule_(schedule), heard_(heard) {
-  std::vector<std::int16_t> fastest_by_km;
-  for (Kilometres km; km <= kFarthest; ++km.value) {
-    const LatencyModel::Knot expected = parameters.model.at(km);
-    fastest_by_km.push_back(scaled(expected.fastest));
-    typical_by_km_.push_back(scaled(expected.typical));
-  }
-  for (const Place& place : places(Spacing::k120Km)) places_.push_back(point_at(place.position));
-  floors_.reserve(towns.centres.size() * places_.size());
-  for (const Point& centre : towns.centres) {
-    for (const Point& place : places_) floors_.push_back(fastest_by_km[distance(centre, place).value]);
-  }
+std::uint16_t Poll::Ballot::weight(std::size_t rival) const {
+  return static_cast<std::uint16_t>((std::uint32_t{view->weight[rival]} * voice) >> 16);
 }
 
-std::vector<Tally> Vote::count(const std::vector<bool>& believed) const {
-  std::vector<Tally> tallies(believed.size());
-  for (std::size_t town = 0; town < towns_.centres.size(); ++town) {
-    const std::vector<std::uint32_t> rivals = rivals_of(towns_.centres[town], places_);
-    std::map<std::uint32_t, std::vector<std::int16_t>> floors_by_town;
-    for (const std::uint32_t relay : towns_.relays[town]) {
-      std::vector<Ballot> ballots = ballots_on(relay, believed);
-      for (Ballot& ballot : ballots) {
-        std::vector<std::int16_t>& floors = floors_by_town[ballot.town];
-        if (floors.empty()) floors = floors_from(ballot.town, rivals);
-        ballot.floors = floors.data();
-      }
-      tallies[relay] = tally(ballots, rivals.size());
-    }
-  }
-  return tallies;
+std::uint16_t Poll::Ballot::support(std::size_t rival) const {
+  const auto lead = static_cast<std::int16_t>(view->floor[rival] - time + kRamp / 2);
+  return static_cast<std::uint16_t>(weight(rival) * std::min(std::max(lead, std::int16_t{0}), kRamp));
 }
 
-std::vector<Vote::Ballot> Vote::ballots_on(std::uint32_t relay, const std::vector<bool>& believed) const {
-  std::vector<Ballot> ballots;
-  for (std::uint32_t entry = schedule_.first[relay]; entry < schedule_.first[relay + 1]; ++entry) {
-    const std::uint32_t witness = schedule_.partners[entry].value;
-    if (!believed[witness] || !heard_[entry].asked()) continue;
-    const Kilometres away = distance(towns_.claimed[relay], towns_.claimed[witness]);
-    ballots.push_back({towns_.town_of[witness], scaled(heard_[entry].time()), typical_by_km_[away.value]});
-  }
-  for (Ballot& ballot : ballots) {
-    const auto crowd = std::ranges::count(ballots, ballot.town, &Ballot::town);
-    ballot.voice = static_cast<std::int16_t>(square_root(square(kFullVoice) / crowd));
-  }
-  return ballots;
-}
+Poll::Poll(const Evidence& evidence, const Voices& voices)
+    : evidence_(evidence), voices_(voices), crowds_(evidence.relays()) {}
 
-std::vector<std::int16_t> Vote::floors_from(std::uint32_t town, const std::vector<std::uint32_t>& rivals) const {
-  std::vector<std::int16_t> floors(rivals.size());
-  std::ranges::transform(rivals, floors.begin(),
-                         [&](std::uint32_t place) { return floors_[town * places_.size() + place]; });
-  return floors;
-}
+void Poll::count(std::uint32_t relay) {
+  const std::vector<std::uint32_t>& site_of = evidence_.towns.site_of;
+  ballots_.clear();
+  for (const std::uint32_t entry : evidence_.entries_of(relay)) {
+    const std::uint32_t witness = evidence_.partner(entry);
+    if (voices_[witness] == 0 || !evidence_.heard[entry].asked()) continue;
+    ballots_.push_back({witness, &evidence_.rivals.from(evidence_.offsets[entry]), evidence_.scaled_testimony[entry]});
+    crowds_[site_of[witness]] += voices_[witness];
+  }
+  for (Ballot& ballot : ballots_) ballot.voice = discounted(voices_[ballot.witness], crowds_[site_of[ballot.witness]]);
 
-Tally Vote::tally(const std::vector<Ballot>& ballots, std::size_t rivals) const {
-  std::vector<std::int32_t> weight(rivals);
-  std::vector<std::int32_t> support(rivals);
-  for (const Ballot ballot : ballots) {
-    for (std::size_t rival = 0; rival < rivals; ++rival) {
+  // Local sums and a copied ballot let the compiler vectorize the loop.
+  ByRival<std::uint32_t> weight{};
+  ByRival<std::uint32_t> support{};
+  for (const Ballot ballot : ballots_) {
+    crowds_[site_of[ballot.witness]] = 0;
+    for (std::size_t rival = 0; rival < kRivals; ++rival) {
       weight[rival] += ballot.weight(rival);
       support[rival] += ballot.support(rival);
     }
   }
+  weight_ = weight;
+  support_ = support;
+}
 
-  Tally result;
-  const auto cast = [&](std::size_t rival) { return std::int64_t{weight[rival]} + kDoubt; };
-  std::size_t worst = 0;
-  for (std::size_t rival = 0; rival < rivals; ++rival) {
-    if (support[rival] * cast(worst) < support[worst] * cast(rival)) worst = rival;
-    result.refuted |= 100 * std::int64_t{weight[rival] - support[rival]} >
-                      parameters_.refute_percent * (std::int64_t{weight[rival]} + kBenefitOfDoubt);
-  }
-  result.support_percent = static_cast<std::uint8_t>(100 * std::int64_t{support[worst]} / cast(worst));
-  result.has_witnesses = weight[worst] > 2 * kDoubt;
-
-  std::vector<std::int16_t> backers(ballots.size());
-  std::ranges::transform(ballots, backers.begin(), [worst](const Ballot& ballot) { return ballot.support(worst); });
-  std::ranges::sort(backers, std::greater{});
-  for (std::int64_t left = support[worst]; left > 0 && 100 * left >= parameters_.verify_now_percent * cast(worst);) {
-    left -= backers[result.margin++];
+Tally Poll::tally(std::uint32_t relay) {
+  count(relay);
+  Tally result{.score_percent = 100, .has_witnesses = std::ranges::min(weight_) >= 2 * kDoubt};
+  for (std::size_t rival = 0; rival < kRivals; ++rival) {
+    const std::uint32_t for_claim = 100 * (support_[rival] / kRamp);
+    const auto share = static_cast<std::uint8_t>(for_claim / (weight_[rival] + kDoubt));
+    result.score_percent = std::min(result.score_percent, share);
+    result.contradicted |=
+        100 * weight_[rival] - for_claim > kContradictingPercent * (weight_[rival] + kBenefitOfDoubt);
   }
   return result;
 }
 
-}  // namespace driftway
+std::vector<std::uint32_t> Poll::backers() {
+  std::vector<std::uint32_t> witnesses_by_town(evidence_.towns.centres.size());
+  for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
+    if (voices_[relay] > 0) ++witnesses_by_town[evidence_.towns.town_of[relay]];
+  }
+  std::vector<std::uint32_t> result;
+  for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
+    result.push_back(backers_of(relay, witnesses_by_town));
+  }
+  return result;
+}
+
+std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town) {
+  constexpr std::uint64_t kOneWitness = 256;
+  const std::vector<std::uint32_t>& town_of = evidence_.towns.town_of;
+  count(relay);
+  const std::size_t rival = std::ranges::min_element(support_) - support_.begin();
+
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> shares;  // Support for each witness stood for, and in all.
+  for (const Ballot& ballot : ballots_) ++crowds_[town_of[ballot.witness]];
+  for (const Ballot& ballot : ballots_) {
+    const std::uint32_t town = town_of[ballot.witness];
+    const std::uint64_t support = ballot.support(rival) * kOneWitness;
+    if (support >= witnesses_by_town[town])
+      shares.emplace_back(support * crowds_[town] / witnesses_by_town[town], support);
+  }
+  for (const Ballot& ballot : ballots_) crowds_[town_of[ballot.witness]] = 0;
+  std::ranges::sort(shares, std::greater{});
+
+  std::uint64_t wanted = support_[rival] * kOneWitness / 2;
+  std::uint64_t witnesses = 0;
+  for (const auto& [each, all] : shares) {
+    const std::uint64_t taken = std::min(wanted, all);
+    witnesses += taken * kOneWitness / each;
+    wanted -= taken;
+  }
+  return static_cast<std::uint32_t>((witnesses + kOneWitness - 1) / kOneWitness);
+}
+
+Consensus find_consensus(const Evidence& evidence, const Voices& entitled) {
+  Consensus consensus{std::vector<Tally>(evidence.relays()), entitled};
+  Poll poll(evidence, consensus.voices);
+  for (int round = 0; round < kRounds; ++round) {
+    for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) consensus.tallies[relay] = poll.tally(relay);
+    for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+      consensus.voices[relay] = earned(entitled[relay], consensus.tallies[relay].score_percent);
+    }
+  }
+  return consensus;
+}
+
+}  // namespace driftway::scoring

@@ -1,46 +1,65 @@
-// For each place far from a claim, witnesses vote on "it answered too fast to be there".
+// For each rival place, a relay's witnesses vote on "it answered too fast to be there".
 //
-// A witness weighs by how well it can tell the claim from that place, and k witnesses in one town weigh sqrt(k).
-// A relay is judged only by what others measured, and silence counts as slow.
+// A relay is judged only by what others measured, silence counts as slow, and a faster answer never lowers its score.
+// So a liar's best timing is to add no delay, and what it can win depends only on who its witnesses are.
 #pragma once
 
 #include <vector>
 
-#include "audit/audit.h"
-#include "audit/towns.h"
+#include "audit/evidence.h"
 
-namespace driftway {
+namespace driftway::scoring {
+
+using Voices = std::vector<std::uint8_t>;  // By relay: how much its testimony weighs.
+inline constexpr std::uint8_t kFullVoice = 255;
 
 struct Tally {
-  // Of the far place that is least ruled out:
-  std::uint8_t support_percent = 0;  // The share of the vote against that place.
-  bool has_witnesses = false;        // Whether the weight cast there could have verified the claim.
-  std::uint16_t margin = 0;          // The fewest witnesses whose changed votes would leave that place standing.
-
-  bool refuted = false;  // For some far place, the witnesses who can tell agree that it is too slow for its claim.
+  std::uint8_t score_percent = 0;  // The share of the vote against the rival that is least ruled out.
+  bool has_witnesses = false;      // Enough weight was cast on every rival for the claim to have a chance.
+  bool contradicted = false;       // On some rival, witnesses who can tell agree that the relay is too slow.
 };
 
-class Vote {
+class Poll {
  public:
-  // `heard` is incoming() of the measurements. The arguments must outlive the vote.
-  Vote(const AuditParameters& parameters, const Towns& towns, const Schedule& schedule, const Measurements& heard);
+  // The arguments must outlive the poll. `voices` may change between calls.
+  Poll(const Evidence& evidence, const Voices& voices);
 
-  std::vector<Tally> count(const std::vector<bool>& believed) const;  // Both by relay.
+  Tally tally(std::uint32_t relay);
+
+  // By relay: the fewest witnesses in the roster who supply half of its support against its least opposed rival.
+  // A witness that was drawn stands for those of its town that were not.
+  std::vector<std::uint32_t> backers();
 
  private:
-  struct Ballot;
+  struct Ballot {
+    std::uint32_t witness = 0;
+    const Rivals::View* view = nullptr;
+    std::int16_t time = 0;    // Scaled.
+    std::uint16_t voice = 0;  // In 65536ths.
 
-  std::vector<Ballot> ballots_on(std::uint32_t relay, const std::vector<bool>& believed) const;
-  std::vector<std::int16_t> floors_from(std::uint32_t town, const std::vector<std::uint32_t>& rivals) const;
-  Tally tally(const std::vector<Ballot>& ballots, std::size_t rivals) const;
+    std::uint16_t weight(std::size_t rival) const;
+    std::uint16_t support(std::size_t rival) const;  // In 32nds of the weight's unit.
+  };
 
-  const AuditParameters& parameters_;
-  const Towns& towns_;
-  const Schedule& schedule_;
-  const Measurements& heard_;
-  std::vector<Point> places_;
-  std::vector<std::int16_t> typical_by_km_;
-  std::vector<std::int16_t> floors_;  // By town, then place: the fastest credible answer, scaled.
+  void count(std::uint32_t relay);
+  std::uint32_t backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town);
+
+  const Evidence& evidence_;
+  const Voices& voices_;
+  std::vector<std::uint32_t> crowds_;  // By site or by town. All zero between calls.
+
+  // Of the relay last counted:
+  std::vector<Ballot> ballots_;
+  ByRival<std::uint32_t> weight_{};
+  ByRival<std::uint32_t> support_{};
 };
 
-}  // namespace driftway
+struct Consensus {
+  std::vector<Tally> tallies;  // By relay.
+  Voices voices;               // What is left of each voice, given its owner's own score.
+};
+
+// Votes several times, each time weighing the witnesses by how their own claims did the time before.
+Consensus find_consensus(const Evidence& evidence, const Voices& entitled);
+
+}  // namespace driftway::scoring

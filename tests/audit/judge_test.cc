@@ -28,7 +28,15 @@ TEST(Judge, RejectsFrankfurtClaimingReykjavikWhateverItReports) {
   });
   EXPECT_EQ(judgement.findings[liar].status, Status::kRejected);
   EXPECT_EQ(judgement.findings[liar].margin, 0);
-  EXPECT_FALSE(judgement.standings[liar].witness);
+}
+
+TEST(Judge, DismissesAWitnessThatIsContradictedForLong) {
+  Network network(200);
+  network.parameters.epochs_to_dismissal = 4;
+  const std::uint32_t liar = network.add(kReykjavik, kFrankfurt.position, Standing::of_founder());
+  for (int epoch = 1; epoch < network.parameters.epochs_to_dismissal; ++epoch) network.run();
+  EXPECT_TRUE(network.subjects[liar].standing.witness);
+  EXPECT_FALSE(network.run().standings[liar].witness);
 }
 
 TEST(Judge, SilenceTowardNearWitnessesDoesNotHelpALiar) {

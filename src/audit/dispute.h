@@ -1,0 +1,19 @@
+// Where the evidence cannot separate two sides, neither is verified, and neither witnesses for anybody else.
+#pragma once
+
+#include <vector>
+
+#include "audit/vote.h"
+
+namespace driftway::scoring {
+
+// All by relay.
+struct Settlement {
+  Voices voices;  // The consensus's, without the contested.
+  std::vector<bool> contested;
+  std::vector<std::uint8_t> pressure;  // To carry over, so that a dispute outlasts a short silence of its objectors.
+};
+
+Settlement settle_disputes(const Evidence& evidence, const Voices& entitled, const Consensus& consensus);
+
+}  // namespace driftway::scoring

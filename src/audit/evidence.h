@@ -1,0 +1,51 @@
+// One epoch's measurements, laid out for judging. Nothing here depends on whom we believe.
+#pragma once
+
+#include <ranges>
+#include <span>
+#include <vector>
+
+#include "audit/audit.h"
+#include "audit/rivals.h"
+#include "audit/towns.h"
+
+namespace driftway::scoring {
+
+// The arguments must outlive it.
+struct Evidence {
+  Evidence(const AuditParameters& rules, std::span<const Subject> roster, const Schedule& pairs,
+           const Measurements& measurements);
+
+  const AuditParameters& parameters;
+  std::span<const Subject> subjects;
+  const Schedule& schedule;
+  Towns towns;
+  Rivals rivals;
+
+  // By entry of the schedule:
+  const Measurements& told;     // What the relay reports about the partner.
+  Measurements heard;           // What the partner reports about the relay.
+  std::vector<Offset> offsets;  // Of the partner, from the relay.
+  std::vector<std::int16_t> scaled_testimony;
+
+  // By relay:
+  std::vector<Microseconds> lines;  // What its access line adds to every round trip that it reports.
+  std::vector<bool> estranged;      // It is far too slow, one way or the other, with most of its strangers.
+
+  std::uint32_t relays() const { return static_cast<std::uint32_t>(subjects.size()); }
+  auto entries_of(std::uint32_t relay) const {
+    return std::views::iota(schedule.first[relay], schedule.first[relay + 1]);
+  }
+  std::uint32_t partner(std::uint32_t entry) const { return schedule.partners[entry].value; }
+  std::span<const RoundTrip> heard_of(std::uint32_t relay) const;
+
+  // What the partner measured, less its own line. A relay's own line is never taken off: a liar could hide behind it.
+  Microseconds testimony(std::uint32_t entry) const { return heard[entry].time() - lines[partner(entry)]; }
+
+  // A witness whose claim has never been verified for epochs_to_standing in a row. Only a founder can be one.
+  bool unproven(std::uint32_t relay) const {
+    return subjects[relay].standing.witness && subjects[relay].standing.streak < parameters.epochs_to_standing;
+  }
+};
+
+}  // namespace driftway::scoring

@@ -1,0 +1,105 @@
+#include "audit/objection.h"
+
+#include <algorithm>
+
+namespace driftway::scoring {
+namespace {
+
+constexpr Kilometres kLeastReach{100};
+constexpr Microseconds kAlwaysAQuarrel = Milliseconds{25};  // Over the typical time.
+constexpr int kQuarrelPercent = 160;                        // Of the typical time.
+constexpr int kLeastQuarrelsPercent = 80;                   // Of the partners within reach.
+
+constexpr std::size_t kReferees = 12;
+constexpr int kLeastContentPercent = 50;                 // Of the referees.
+constexpr int kGoodHostPercent = 115;                    // Of the typical time.
+constexpr Microseconds kOrdinaryLag = Milliseconds{30};  // A bad route can add this much.
+constexpr Microseconds kLongestLag = Milliseconds{200};
+
+constexpr int kSignsOfMistake = 2;
+constexpr Microseconds kLightGrace = Milliseconds{1};
+
+struct Contact {
+  Kilometres away;  // Between the centres of towns.
+  std::uint32_t entry = 0;
+  auto operator<=>(const Contact&) const = default;
+};
+
+std::vector<Contact> contacts_of(const Evidence& evidence, const Voices& believed, std::uint32_t relay) {
+  const Towns& towns = evidence.towns;
+  std::vector<Contact> contacts;
+  for (const std::uint32_t entry : evidence.entries_of(relay)) {
+    const std::uint32_t partner = evidence.partner(entry);
+    if (believed[partner] == 0 || !evidence.told[entry].asked() || !evidence.heard[entry].asked()) continue;
+    contacts.push_back({distance(towns.centres[towns.town_of[relay]], towns.centres[towns.town_of[partner]]), entry});
+  }
+  std::ranges::sort(contacts);
+  return contacts;
+}
+
+// The slower of the two reports. Either end can make a pair slow, and neither can make it fast.
+Microseconds agreed_time(const Evidence& evidence, const Contact& contact) {
+  return std::max(evidence.told[contact.entry].time(), evidence.heard[contact.entry].time());
+}
+
+Microseconds typical_time(const Evidence& evidence, const Contact& contact) {
+  return evidence.rivals.expected(evidence.offsets[contact.entry]).typical;
+}
+
+Microseconds lag_of(const Evidence& evidence, const Contact& contact) {
+  return agreed_time(evidence, contact) - evidence.lines[evidence.partner(contact.entry)] -
+         typical_time(evidence, contact);
+}
+
+// A relay that outruns light, by its own word and its partners', has mistaken its position.
+bool is_misplaced(const Evidence& evidence, std::span<const Contact> contacts) {
+  return std::ranges::count_if(contacts, [&](const Contact& contact) {
+           return agreed_time(evidence, contact) + kLightGrace < fibre_time(evidence.offsets[contact.entry].distance());
+         }) >= kSignsOfMistake;
+}
+
+// How many of the nearest contacts it accuses: the number at which quarrels have their greatest lead.
+std::size_t count_accused(const Evidence& evidence, std::span<const Contact> contacts) {
+  const Microseconds least_time = evidence.parameters.model.at(kFalse).fastest;
+  int lead = 0;
+  int best_lead = 0;
+  int accused = 0;
+  for (int seen = 0; const Contact& contact : contacts) {
+    const Microseconds typical = typical_time(evidence, contact);
+    const Microseconds bar = std::max(least_time, std::min(typical * kQuarrelPercent / 100, typical + kAlwaysAQuarrel));
+    lead += typical + lag_of(evidence, contact) > bar ? 1 : -1;
+    ++seen;
+    if (lead > best_lead) {
+      best_lead = lead;
+      accused = seen;
+    }
+  }
+  return 100 * best_lead >= (2 * kLeastQuarrelsPercent - 100) * accused ? accused : 0;
+}
+
+// A host that is merely slow is as slow with the nearest partners that it does not accuse.
+bool satisfies_referees(const Evidence& evidence, std::span<const Contact> beyond, Microseconds lag) {
+  const auto referees = beyond.first(std::min(beyond.size(), kReferees));
+  const Microseconds allowance = std::max(lag - kOrdinaryLag, Microseconds{}) / 3;
+  const auto content = std::ranges::count_if(referees, [&](const Contact& referee) {
+    return evidence.testimony(referee.entry) < typical_time(evidence, referee) * kGoodHostPercent / 100 + allowance;
+  });
+  return content > 0 && 100 * content >= kLeastContentPercent * std::ssize(referees);
+}
+
+}  // namespace
+
+std::optional<Objection> objection_of(const Evidence& evidence, const Voices& believed, std::uint32_t relay) {
+  const std::vector<Contact> contacts = contacts_of(evidence, believed, relay);
+  const std::size_t accused = count_accused(evidence, contacts);
+  if (accused == 0 || is_misplaced(evidence, contacts)) return std::nullopt;
+
+  std::vector<Microseconds> lags;
+  for (const Contact& contact : std::span(contacts).first(accused)) lags.push_back(lag_of(evidence, contact));
+  std::ranges::sort(lags);
+  const Microseconds lag = std::min(lags[accused / 2], kLongestLag);
+  if (!satisfies_referees(evidence, std::span(contacts).subspan(accused), lag)) return std::nullopt;
+  return Objection{std::max(contacts[accused - 1].away, kLeastReach), lag};
+}
+
+}  // namespace driftway::scoring

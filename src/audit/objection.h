@@ -1,0 +1,20 @@
+// An outvoted witness may be the one honest relay in a town of liars. Its objection is the story that it tells:
+// "everybody who is believed within this distance of me is somewhere else".
+#pragma once
+
+#include <optional>
+
+#include "audit/vote.h"
+
+namespace driftway::scoring {
+
+struct Objection {
+  Kilometres reach;  // Between the centres of towns.
+  Microseconds lag;  // How much slower than is typical the accused are, at the median.
+};
+
+// Empty unless the relay quarrels with nearly all of its believed partners out to some distance, and beyond it behaves
+// like a good host at its claim. That leaves out bad lines, mistaken claims and most single bad routes.
+std::optional<Objection> objection_of(const Evidence& evidence, const Voices& believed, std::uint32_t relay);
+
+}  // namespace driftway::scoring

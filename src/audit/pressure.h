@@ -1,0 +1,23 @@
+// How many objections it takes to put a place in doubt.
+//
+// Many liars over a few honest relays report the same times as a few hecklers among many honest ones, so this is a
+// matter of odds, not proof. Each witness has one objection to spend, and it is spread over everybody that it accuses.
+#pragma once
+
+#include <vector>
+
+#include "audit/vote.h"
+
+namespace driftway::scoring {
+
+inline constexpr std::uint32_t kContestingPressure = 16;
+
+struct Pressure {
+  std::vector<std::uint32_t> by_town;  // A town is in doubt from kContestingPressure on.
+  std::uint32_t witnesses = 0;
+  std::uint32_t outcasts = 0;  // Objectors and the estranged: unless their stories are true, these are colluders.
+};
+
+Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, const Consensus& consensus);
+
+}  // namespace driftway::scoring
