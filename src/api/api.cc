@@ -48,8 +48,8 @@ void add_query(std::string_view query, Parameters& parameters) {
 const Routes& all_routes() {
   static const Routes routes = [] {
     Routes all;
-    for (const auto add :
-         {add_status_routes, add_epoch_routes, add_verdict_routes, add_log_routes, add_report_routes}) {
+    for (const auto add : {add_status_routes, add_epoch_routes, add_verdict_routes, add_bundle_routes, add_log_routes,
+                           add_report_routes}) {
       add(all);
     }
     return all;

@@ -48,6 +48,7 @@ const Routes& all_routes();
 void add_status_routes(Routes& routes);
 void add_epoch_routes(Routes& routes);
 void add_verdict_routes(Routes& routes);
+void add_bundle_routes(Routes& routes);
 void add_log_routes(Routes& routes);
 void add_report_routes(Routes& routes);
 

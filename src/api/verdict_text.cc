@@ -81,4 +81,9 @@ std::string verdict_as_geojson(const Verdict& verdict) {
       });
 }
 
+std::string verdict_as(std::string_view format, const Verdict& verdict) {
+  if (format == "csv") return verdict_as_csv(verdict);
+  return format == "json" ? verdict_as_json(verdict) : verdict_as_geojson(verdict);
+}
+
 }  // namespace driftway

@@ -11,4 +11,6 @@ std::string verdict_as_csv(const Verdict& verdict);
 std::string verdict_as_json(const Verdict& verdict);
 std::string verdict_as_geojson(const Verdict& verdict);  // A point for each relay, at its claim.
 
+std::string verdict_as(std::string_view format, const Verdict& verdict);  // "csv", "json" or "geojson".
+
 }  // namespace driftway

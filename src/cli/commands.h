@@ -6,6 +6,7 @@
 namespace driftway {
 
 void add_operator_commands(CLI::App& program);
+void add_client_commands(CLI::App& program);
 void add_study_commands(CLI::App& program);
 
 }  // namespace driftway

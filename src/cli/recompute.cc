@@ -68,10 +68,7 @@ std::string summary_of(const Statement& statement) {
 }
 
 std::string verdict_in(std::string_view format, const Bytes& verdict) {
-  if (format == "csv") return verdict_as_csv(decode<Verdict>(verdict));
-  if (format == "json") return verdict_as_json(decode<Verdict>(verdict));
-  if (format == "geojson") return verdict_as_geojson(decode<Verdict>(verdict));
-  return std::string(text_of(verdict));
+  return format == "bytes" ? std::string(text_of(verdict)) : verdict_as(format, decode<Verdict>(verdict));
 }
 
 }  // namespace

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "api/http_client.h"
+#include "client/client.h"
+
+namespace driftway {
+
+inline constexpr Seconds kDefaultSourcePatience{20};
+
+// A node or a mirror, as a client's source. `patience` bounds each download.
+inline client::Source http_source(std::string url, Milliseconds patience = kDefaultSourcePatience) {
+  return [url = std::move(url), patience](const std::string& path) {
+    const Download file = download(url, path, patience);
+    return Bytes(file.required().begin(), file.required().end());
+  };
+}
+
+}  // namespace driftway

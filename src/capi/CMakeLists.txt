@@ -1,0 +1,16 @@
+add_library(driftway_capi SHARED capi.cc)
+target_link_libraries(driftway_capi PRIVATE driftway_api)
+target_include_directories(driftway_capi INTERFACE $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>
+                                                   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_link_options(driftway_capi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+                                          LINKER:--gc-sections LINKER:--as-needed)
+set_target_properties(driftway_capi PROPERTIES OUTPUT_NAME driftway-audit EXPORT_NAME client SOVERSION 0
+                      VERSION ${PROJECT_VERSION} PUBLIC_HEADER driftway_audit.h
+                      LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+file(RELATIVE_PATH include_from_pkgconfig /${CMAKE_INSTALL_LIBDIR}/pkgconfig /${CMAKE_INSTALL_INCLUDEDIR})
+configure_file(driftway-audit.pc.in driftway-audit.pc @ONLY)
+install(TARGETS driftway_capi EXPORT DriftwayAudit)
+install(EXPORT DriftwayAudit NAMESPACE DriftwayAudit:: FILE DriftwayAuditConfig.cmake
+        DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/DriftwayAudit)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/driftway-audit.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)

@@ -1,0 +1,132 @@
+#include <cmath>
+#include <ranges>
+
+#include "api/http_source.h"
+#include "capi/driftway_audit.h"
+#include "client/filter.h"
+#include "files/claim_csv.h"
+
+using namespace driftway;
+
+struct driftway_client {  // NOLINT(readability-identifier-naming): named by the C interface.
+  std::optional<client::Client> loaded;
+  std::string error;
+  Bytes saved;
+};
+
+namespace {
+
+template <typename Work>
+int guarded(driftway_client* handle, Work work) {
+  try {
+    handle->error.clear();
+    work();
+    return 0;
+  } catch (const std::exception& cause) {
+    handle->error = cause.what();
+    return 1;
+  }
+}
+
+client::Client& loaded(driftway_client* handle) {
+  if (!handle->loaded) throw Error("no checkpoint is loaded");
+  return *handle->loaded;
+}
+
+WallTime time_of(std::int64_t seconds) {
+  if (seconds < 0 || seconds > std::int64_t{1} << 36) throw Error("the time {} is not in Unix seconds", seconds);
+  return WallTime{Seconds{seconds}};
+}
+
+std::int64_t seconds_of(WallTime time) { return std::chrono::floor<Seconds>(time.time_since_epoch()).count(); }
+
+std::vector<Country> countries_in(const char* list) {
+  std::vector<Country> countries;
+  for (const auto code : std::views::split(std::string_view(list == nullptr ? "" : list), ',')) {
+    countries.push_back(parse_country({code.begin(), code.end()}));
+  }
+  return countries;
+}
+
+client::Source source_of(const char* name, driftway_download download, void* user) {
+  if (download == nullptr) return http_source(name);
+  return [=](const std::string& path) {
+    driftway_bytes file{};
+    if (download(user, name, path.c_str(), &file) != 0) throw Error("cannot get {}", path);
+    return Bytes(file.data, file.data + file.size);
+  };
+}
+
+void show(const Audited& relay, const Finding& finding, driftway_visit visit, void* user) {
+  const std::string addresses = to_string(relay.addresses);
+  const std::string country(relay.claim.country.text());
+  const std::string status(to_string(finding.status));
+  const std::string reason(to_string(finding.reason));
+  const std::string possible =
+      fmt::format("{}", fmt::join(std::views::transform(finding.countries, &Country::text), ","));
+  const std::optional<Estimate>& estimate = finding.estimate;
+  const driftway_relay row{relay.id.c_str(),
+                           addresses.c_str(),
+                           country.c_str(),
+                           status.c_str(),
+                           reason.c_str(),
+                           possible.c_str(),
+                           finding.score_percent / 100.0,
+                           estimate ? estimate->position.latitude_tenths / 10.0 : NAN,
+                           estimate ? estimate->position.longitude_tenths / 10.0 : NAN,
+                           estimate ? static_cast<double>(estimate->radius_km) : NAN,
+                           finding.since ? std::int64_t{finding.since->value} : -1,
+                           finding.margin};
+  visit(user, &row);
+}
+
+}  // namespace
+
+driftway_client* driftway_new() { return new (std::nothrow) driftway_client; }
+void driftway_free(driftway_client* client) { delete client; }
+const char* driftway_error(const driftway_client* client) { return client->error.c_str(); }
+
+int driftway_load(driftway_client* client, driftway_bytes trusted) {
+  return guarded(client, [&] { client->loaded = client::Client::open({trusted.data, trusted.size}); });
+}
+
+int driftway_save(driftway_client* client, driftway_bytes* state) {
+  return guarded(client, [&] {
+    client->saved = loaded(client).saved();
+    *state = {client->saved.data(), client->saved.size()};
+  });
+}
+
+int driftway_refresh(driftway_client* client, const char* const* sources, size_t source_count,
+                     driftway_download download, void* user, int64_t now) {
+  std::string problems;
+  const int failed = guarded(client, [&] {
+    std::vector<client::Source> all;
+    for (const char* name : std::span(sources, source_count)) all.push_back(source_of(name, download, user));
+    const std::vector<std::string> tried = loaded(client).refresh(all, time_of(now));
+    for (std::size_t at = 0; at < tried.size(); ++at) problems += fmt::format("; {}: {}", sources[at], tried[at]);
+    loaded(client).verdict(time_of(now));
+  });
+  if (failed != 0) client->error += problems;
+  return failed;
+}
+
+int driftway_summarize(driftway_client* client, int64_t now, driftway_summary* summary) {
+  return guarded(client, [&] {
+    const Verdict verdict = loaded(client).verdict(time_of(now));
+    *summary = {verdict.epoch.value, seconds_of(verdict.closed_at), seconds_of(loaded(client).statement()->valid_until),
+                verdict.enrolled, verdict.directory_size};
+  });
+}
+
+int driftway_select(driftway_client* client, const driftway_filter* filter, int64_t now, driftway_visit visit,
+                    void* user) {
+  return guarded(client, [&] {
+    const driftway_filter asked = filter == nullptr ? driftway_filter{} : *filter;
+    const Verdict chosen = client::filtered(loaded(client).verdict(time_of(now)),
+                                            {countries_in(asked.countries), countries_in(asked.excluded_countries),
+                                             asked.least_margin, asked.include_unverified == 0});
+    for (std::size_t row = 0; row < chosen.relays.size(); ++row)
+      show(chosen.relays[row], chosen.findings[row], visit, user);
+  });
+}

@@ -1,0 +1,86 @@
+/* Driftway Audit's client library: relays that are where they say, without trusting the node that answers.
+ *
+ * A client is for one thread at a time. A function that fails returns nonzero, and driftway_error says why.
+ * Times are Unix seconds, from the caller's clock. */
+#ifndef DRIFTWAY_AUDIT_H
+#define DRIFTWAY_AUDIT_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* NOLINTBEGIN(modernize-use-using,readability-identifier-naming): this is C. */
+typedef struct driftway_client driftway_client;
+
+typedef struct {
+  const uint8_t* data;
+  size_t size;
+} driftway_bytes;
+
+/* Gets `path` from `source`, over a circuit for instance, and returns 0. `file` must last until the next call. */
+typedef int (*driftway_download)(void* user, const char* source, const char* path, driftway_bytes* file);
+
+/* All zero passes every verified relay. Country lists are ISO codes with commas between them, such as "IS,NO". */
+typedef struct {
+  const char* countries;          /* The claim is in one of these. */
+  const char* excluded_countries; /* The evidence rules out every one of these. */
+  uint16_t least_margin;
+  int include_unverified;
+} driftway_filter;
+
+/* Valid during the call that receives it. */
+typedef struct {
+  const char* id;
+  const char* addresses; /* As measured, with a space between IPv4 and IPv6. */
+  const char* country;   /* As claimed. */
+  const char* status;    /* Only "verified" is acceptance. */
+  const char* reason;
+  const char* possible_countries; /* Empty if the evidence rules out none. */
+  double score;
+  double latitude; /* Estimated. These three are NaN if there is no estimate. */
+  double longitude;
+  double radius_km;
+  int64_t verified_since_epoch; /* Or -1. */
+  uint16_t margin;
+} driftway_relay;
+
+typedef struct {
+  uint32_t epoch;
+  int64_t closed_at;
+  int64_t valid_until;
+  uint32_t enrolled; /* The bound on colluders holds for these relays, out of the directory's. */
+  uint32_t directory_size;
+} driftway_summary;
+
+typedef void (*driftway_visit)(void* user, const driftway_relay* relay);
+/* NOLINTEND(modernize-use-using,readability-identifier-naming) */
+
+driftway_client* driftway_new(void); /* NULL if memory has run out. */
+void driftway_free(driftway_client* client);
+const char* driftway_error(const driftway_client* client); /* Lasts until the next call with this client. */
+
+/* Starts from a checkpoint, from a genesis file under 30 days old, or from what driftway_save gave. */
+int driftway_load(driftway_client* client, driftway_bytes trusted);
+
+/* Keep this between runs: it is what refuses a rollback, and what keeps the checkpoint young.
+ * `state` lasts until the next call with this client. */
+int driftway_save(driftway_client* client, driftway_bytes* state);
+
+/* Tries the sources in order until one gives the current verdict, and succeeds if the client then holds a valid one.
+ * With `download` NULL the sources are URLs, and the library uses HTTP. */
+int driftway_refresh(driftway_client* client, const char* const* sources, size_t source_count,
+                     driftway_download download, void* user, int64_t now);
+
+/* These fail if the verdict has expired. `filter` may be NULL. */
+int driftway_summarize(driftway_client* client, int64_t now, driftway_summary* summary);
+int driftway_select(driftway_client* client, const driftway_filter* filter, int64_t now, driftway_visit visit,
+                    void* user);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,128 @@
+// fetch and checkpoint: the client library on the command line.
+#include "api/http_source.h"
+#include "api/verdict_text.h"
+#include "cli/commands.h"
+#include "cli/operator_commands.h"
+#include "client/filter.h"
+#include "files/claim_csv.h"
+#include "files/utc_time.h"
+#include "files/whole_file.h"
+
+namespace driftway {
+namespace {
+
+struct FetchOptions {
+  std::filesystem::path checkpoint;
+  std::filesystem::path state;
+  std::vector<std::string> sources;
+  std::vector<std::string> countries;
+  std::vector<std::string> excluded;
+  std::uint16_t least_margin = 0;
+  bool all = false;
+  int timeout_s = kDefaultSourcePatience.count();
+  std::string format = "csv";
+};
+
+struct CheckpointOptions {
+  std::filesystem::path genesis;
+  std::string node;
+  std::filesystem::path out;
+};
+
+client::Client open_client(const std::filesystem::path& path) {
+  const std::string bytes = read_file(path);
+  try {
+    return client::Client::open(bytes_of(bytes));
+  } catch (const Invalid& cause) {
+    throw Error("{} is not a checkpoint, a saved state or a genesis file: {}", path.string(), cause.what());
+  }
+}
+
+// A checkpoint that is newer than the saved state is how a client returns after more than a month away.
+client::Client starting_client(const FetchOptions& options) {
+  if (!std::filesystem::exists(options.state)) {
+    if (options.checkpoint.empty()) throw Error("fetch needs --checkpoint, or a --state file from an earlier run");
+    return open_client(options.checkpoint);
+  }
+  client::Client saved = open_client(options.state);
+  if (options.checkpoint.empty()) return saved;
+  client::Client given = open_client(options.checkpoint);
+  if (given.checkpoint().network != saved.checkpoint().network) {
+    throw Error("{} and {} are from different networks", options.state.string(), options.checkpoint.string());
+  }
+  return given.checkpoint().term_start > saved.checkpoint().term_start ? given : saved;
+}
+
+std::vector<Country> countries_of(std::string_view option, const std::vector<std::string>& codes) {
+  std::vector<Country> countries(codes.size());
+  parse_option(option, [&] { std::ranges::transform(codes, countries.begin(), parse_country); });
+  return countries;
+}
+
+void run_fetch(const FetchOptions& options) {
+  const client::Filter filter{countries_of("--country", options.countries), countries_of("--not-in", options.excluded),
+                              options.least_margin, !options.all};
+  client::Client client = starting_client(options);
+  std::vector<client::Source> sources;
+  for (const std::string& url : options.sources) sources.push_back(http_source(url, Seconds{options.timeout_s}));
+  const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
+  const std::vector<std::string> problems = client.refresh(sources, now);
+  for (std::size_t tried = 0; tried < problems.size(); ++tried) {
+    if (!problems[tried].empty()) tell("passed over {}: {}", options.sources[tried], problems[tried]);
+  }
+  const Verdict chosen = client::filtered(client.verdict(now), filter);
+  if (!options.state.empty()) write_file_atomically(options.state, text_of(client.saved()));
+  tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", chosen.epoch.value,
+       utc_text(chosen.closed_at), utc_text(client.statement()->valid_until), chosen.relays.size(), chosen.enrolled,
+       chosen.directory_size);
+  write_output(verdict_as(options.format, chosen));
+}
+
+void run_checkpoint(const CheckpointOptions& options) {
+  client::Checkpoint checkpoint = open_client(options.genesis).checkpoint();
+  const client::Source source = http_source(options.node);
+  try {
+    const auto seal = decode<Seal>(source("/v1/epochs/latest/seal"));
+    client::follow_to(checkpoint, seal.statement.epoch, source);
+    seal.check(checkpoint.network, checkpoint.committee);
+  } catch (const Invalid& cause) {
+    throw Error("the log of {} fails the check against {}: {}", options.node, options.genesis.string(), cause.what());
+  }
+  write_file_atomically(options.out, text_of(client::Client(checkpoint).saved()));
+  write_output(fmt::format("committee {}, from epoch {}; good until {}\n", to_hex(committee_hash(checkpoint.committee)),
+                           checkpoint.term_start.value, utc_text(checkpoint.took_office + client::kLongestTrust)));
+}
+
+}  // namespace
+
+void add_client_commands(CLI::App& program) {
+  const auto options = std::make_shared<FetchOptions>();
+  CLI::App& fetch =
+      *program.add_subcommand("fetch", "Download the latest verdict, check it, and list the relays that match");
+  fetch.add_option("--checkpoint", options->checkpoint, "A checkpoint, or a genesis file under 30 days old");
+  fetch.add_option("--state", options->state,
+                   "A file to carry between runs: refuses rollbacks, and makes refreshes small");
+  fetch.add_option("--from", options->sources, "Nodes or mirrors, tried in order")->required()->type_name("URL");
+  fetch.add_option("--country", options->countries, "Only relays that claim one of these")->delimiter(',');
+  fetch.add_option("--not-in", options->excluded, "Only relays that cannot be in any of these countries")
+      ->delimiter(',');
+  fetch.add_option("--least-margin", options->least_margin, "Only relays with at least this margin");
+  fetch.add_flag("--all", options->all, "List rejected and unverified relays too");
+  fetch.add_option("--timeout", options->timeout_s, "Seconds for each download")
+      ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
+  fetch.add_option("--format", options->format)
+      ->check(CLI::IsMember({"csv", "json", "geojson"}))
+      ->capture_default_str();
+  fetch.callback([options] { run_fetch(*options); });
+
+  const auto wanted = std::make_shared<CheckpointOptions>();
+  CLI::App& checkpoint =
+      *program.add_subcommand("checkpoint", "Write a fresh checkpoint for clients, from a node that you trust");
+  checkpoint.add_option("--genesis", wanted->genesis, "The genesis file, or an older checkpoint")->required();
+  checkpoint.add_option("--node", wanted->node, "Your own node")->required()->type_name("URL");
+  checkpoint.add_option("--out", wanted->out, "The file to write")->required();
+  checkpoint.callback([wanted] { run_checkpoint(*wanted); });
+}
+
+}  // namespace driftway

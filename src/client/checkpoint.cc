@@ -1,0 +1,33 @@
+#include "client/checkpoint.h"
+
+namespace driftway::client {
+
+Checkpoint Checkpoint::of(const Network& network) {
+  const Genesis& genesis = network.genesis;
+  return {.network = network.id,
+          .term_epochs = genesis.term_epochs,
+          .refresh_interval = genesis.epoch_length + std::min(genesis.deadline, genesis.epoch_length),
+          .took_office = genesis.first_close,
+          .committee = keys_of(first_state(genesis).committee)};
+}
+
+void Checkpoint::check() const {
+  require(format == kFormatVersion, "its format is not one that this program reads");
+  require(term_epochs > 0 && term_start.value % term_epochs == 0 && !committee.empty(), "it names no committee");
+  require(refresh_interval > Seconds{} && refresh_interval < kLongestTrust, "its refresh interval is out of range");
+}
+
+bool Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch) {
+  const Epoch before = term_start;
+  for (const Handover& handover : handovers) {
+    const Statement& statement = handover.seal.statement;
+    if (statement.epoch >= epoch || statement.epoch + 1 != term_start + term_epochs) continue;
+    handover.check(network, committee);
+    term_start = statement.epoch + 1;
+    took_office = statement.closed_at;
+    committee = handover.successor;
+  }
+  return term_start != before;
+}
+
+}  // namespace driftway::client

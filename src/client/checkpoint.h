@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+
+#include "log/seal.h"
+
+namespace driftway::client {
+
+// An old committee's keys may have leaked, so nothing that it signs later than this is believed.
+inline constexpr std::chrono::days kLongestTrust{30};
+
+// A committee that a client trusts, and what it needs in order to follow that committee's successors.
+struct Checkpoint {
+  std::uint8_t format = kFormatVersion;
+  NetworkId network;
+  std::uint32_t term_epochs = 0;
+  Seconds refresh_interval{};  // After a close, the next verdict is due within this.
+  Epoch term_start;
+  WallTime took_office;
+  CommitteeKeys committee;
+
+  static Checkpoint of(const Network& network);  // The first committee.
+
+  void check() const;  // Throws Invalid unless well formed.
+  bool serves(Epoch epoch) const { return epoch >= term_start && epoch.value - term_start.value < term_epochs; }
+
+  // Moves on through the handovers, but not past the committee of `epoch`. Those already passed are ignored.
+  // Returns whether it moved. Throws Invalid at one that is not genuine.
+  bool follow(std::span<const Handover> handovers, Epoch epoch);
+};
+
+}  // namespace driftway::client

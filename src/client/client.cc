@@ -1,0 +1,106 @@
+#include "client/client.h"
+
+namespace driftway::client {
+namespace {
+
+constexpr std::chrono::minutes kClockSlack{10};
+
+std::int64_t whole_minutes(Milliseconds time) { return std::chrono::floor<std::chrono::minutes>(time).count(); }
+
+void check_is_current(const Statement& statement, WallTime now) {
+  if (now > statement.valid_until) {
+    throw Error("the verdict of epoch {} expired {} minutes ago", statement.epoch.value,
+                whole_minutes(now - statement.valid_until));
+  }
+  // A clock that is far behind would take any old verdict for a current one.
+  if (now + kClockSlack < statement.closed_at) {
+    throw Error("epoch {} closed {} minutes after the time on this clock, which must be wrong", statement.epoch.value,
+                whole_minutes(statement.closed_at - now));
+  }
+}
+
+}  // namespace
+
+Client::Client(Checkpoint checkpoint) : memory_{.checkpoint = std::move(checkpoint)} { memory_.checkpoint.check(); }
+
+Client Client::open(ByteView bytes) {
+  const Memory blank;
+  if (!text_of(bytes).starts_with({blank.magic.data(), blank.magic.size()})) {
+    return Client(Checkpoint::of(Network(decode<Genesis>(bytes))));
+  }
+  auto memory = decode<Memory>(bytes);
+  require(!memory.held || verdict_hash(memory.held->verdict) == memory.held->statement.verdict,
+          "its verdict is damaged");
+  Client client(std::move(memory.checkpoint));
+  client.memory_.held = std::move(memory.held);
+  return client;
+}
+
+Bytes Client::saved() const { return encode(memory_); }
+
+Bundle Client::download_bundle(const Source& source) const {
+  if (const Statement* held = statement()) {
+    auto update = decode<Bundle>(source("/v1/epochs/latest/update"));
+    if (!update.base || update.base == held->verdict || update.seal.statement.epoch <= held->epoch) return update;
+  }
+  return decode<Bundle>(source("/v1/epochs/latest/bundle"));
+}
+
+void Client::refresh(const Source& source, WallTime now) {
+  if (memory_.checkpoint.took_office < now - kLongestTrust) {
+    throw Error("the checkpoint is over {} days old, and its committee's keys may have leaked: get a new one",
+                kLongestTrust.count());
+  }
+  const Bundle bundle = download_bundle(source);
+  const Statement& offered = bundle.seal.statement;
+  require(bundle.format == kFormatVersion, "the bundle's format is not one that this program reads");
+  require(offered.network == memory_.checkpoint.network, "the verdict is from another network");
+  if (const Statement* held = statement()) {
+    if (offered == *held) return check_is_current(offered, now);
+    if (offered.epoch <= held->epoch) {
+      throw Error("it offers epoch {} in place of epoch {}, which is already held", offered.epoch.value,
+                  held->epoch.value);
+    }
+  }
+  // On a copy: a liar must not lead the client past the committee of the true latest verdict.
+  Checkpoint checkpoint = memory_.checkpoint;
+  follow_to(checkpoint, offered.epoch, source);
+  bundle.seal.check(checkpoint.network, checkpoint.committee);
+  require(offered.complete, "the epoch is incomplete, and has no verdict");
+  check_is_current(offered, now);
+  memory_.held = Held{offered, bundle.unpack(memory_.held ? memory_.held->verdict : ByteView{})};
+  memory_.checkpoint = std::move(checkpoint);
+}
+
+std::vector<std::string> Client::refresh(std::span<const Source> sources, WallTime now) {
+  std::vector<std::string> problems;
+  for (const Source& source : sources) {
+    try {
+      refresh(source, now);
+      const bool overdue = now > statement()->closed_at + checkpoint().refresh_interval;
+      problems.push_back(overdue ? fmt::format("it has nothing newer than epoch {}", statement()->epoch.value) : "");
+      if (!overdue) break;
+    } catch (const Error& cause) {
+      problems.emplace_back(cause.what());
+    }
+  }
+  return problems;
+}
+
+Verdict Client::verdict(WallTime now) const {
+  if (!memory_.held) throw Error("no source has given a verdict that passes the checks");
+  check_is_current(memory_.held->statement, now);
+  return decode<Verdict>(memory_.held->verdict);
+}
+
+void follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source) {
+  if (epoch < checkpoint.term_start) throw Error("epoch {} is older than the checkpoint", epoch.value);
+  while (!checkpoint.serves(epoch)) {
+    const Bytes page = source(fmt::format("/v1/handovers?from={}", checkpoint.term_start.value));
+    if (!checkpoint.follow(decode<std::vector<Handover>>(page), epoch)) {
+      throw Error("it does not show who succeeded the committee of epoch {}", checkpoint.term_start.value);
+    }
+  }
+}
+
+}  // namespace driftway::client

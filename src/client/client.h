@@ -1,0 +1,55 @@
+// What a client believes, and the checks by which it comes to. It does no I/O, and trusts no source.
+#pragma once
+
+#include <functional>
+
+#include "client/bundle.h"
+#include "client/checkpoint.h"
+#include "log/verdict.h"
+
+namespace driftway::client {
+
+// Returns the file at a path such as "/v1/epochs/latest/bundle". Throws Error if it cannot.
+using Source = std::function<Bytes(const std::string& path)>;
+
+class Client {
+ public:
+  // From the bytes of a genesis file, a checkpoint or `saved()`. Throws Invalid.
+  static Client open(ByteView bytes);
+  explicit Client(Checkpoint checkpoint);
+
+  Bytes saved() const;  // Without a verdict, this is a checkpoint file.
+  const Checkpoint& checkpoint() const { return memory_.checkpoint; }
+
+  // Takes the source's latest verdict. Throws Error, and changes nothing, if the source fails, or offers a verdict that
+  // is altered, expired or older than the one held, or if the checkpoint is too old to trust.
+  void refresh(const Source& source, WallTime now);
+
+  // Tries the sources in order until it holds a verdict that no newer one should have replaced yet.
+  // Returns what went wrong with each that it tried, and an empty string where nothing did.
+  std::vector<std::string> refresh(std::span<const Source> sources, WallTime now);
+
+  // Throws Error if there is none, or if it has expired.
+  Verdict verdict(WallTime now) const;
+  const Statement* statement() const { return memory_.held ? &memory_.held->statement : nullptr; }
+
+ private:
+  struct Held {
+    Statement statement;
+    Bytes verdict;
+  };
+  struct Memory {
+    std::array<char, 8> magic{'d', 'r', 'i', 'f', 't', 'c', 'k', 'p'};
+    Checkpoint checkpoint;
+    std::optional<Held> held;
+  };
+
+  Bundle download_bundle(const Source& source) const;
+
+  Memory memory_;
+};
+
+// Asks `source` for handovers until `checkpoint` is the committee of `epoch`. Throws Error if it cannot get there.
+void follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source);
+
+}  // namespace driftway::client

@@ -1,0 +1,63 @@
+#include <driftway_audit.h>
+#include <gmock/gmock.h>
+
+#include "tests/client/mirror.h"
+
+namespace driftway::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+struct Transport {
+  Mirror mirror;
+  Bytes file;
+};
+
+int download(void* user, const char* source, const char* path, driftway_bytes* file) {
+  auto& transport = *static_cast<Transport*>(user);
+  if (std::string_view(source) == "down") return 1;
+  transport.file = transport.mirror(path);
+  *file = {transport.file.data(), transport.file.size()};
+  return 0;
+}
+
+void collect(void* user, const driftway_relay* relay) {
+  static_cast<std::vector<std::string>*>(user)->emplace_back(relay->id);
+}
+
+TEST(CInterface, RefreshesThroughTheCallersTransportAndSelects) {
+  Chain chain(small_genesis(30, 4));
+  for (int epoch = 0; epoch < 4; ++epoch) chain.close();
+  Transport transport{{chain, {3}}};
+  const std::int64_t now = transport.mirror.bundle.seal.statement.closed_at.time_since_epoch() / Seconds{1};
+  const std::unique_ptr<driftway_client, void (*)(driftway_client*)> owner(driftway_new(), driftway_free);
+  driftway_client* client = owner.get();
+  const std::array sources{"down", "up"};
+  const Bytes genesis = encode(chain.network->genesis);
+
+  EXPECT_NE(driftway_load(client, {genesis.data(), 10}), 0);
+  ASSERT_EQ(driftway_load(client, {genesis.data(), genesis.size()}), 0);
+  EXPECT_NE(driftway_refresh(client, sources.data(), 1, download, &transport, now), 0);
+  EXPECT_THAT(driftway_error(client), HasSubstr("down: cannot get"));
+  ASSERT_EQ(driftway_refresh(client, sources.data(), 2, download, &transport, now), 0) << driftway_error(client);
+
+  driftway_bytes state{};
+  ASSERT_EQ(driftway_save(client, &state), 0);
+  ASSERT_EQ(driftway_load(client, state), 0);
+  driftway_summary summary{};
+  ASSERT_EQ(driftway_summarize(client, now, &summary), 0);
+  EXPECT_EQ(summary.epoch, 3U);
+
+  std::vector<std::string> ids;
+  driftway_filter filter{.countries = "IS,DE", .include_unverified = 1};
+  EXPECT_EQ(driftway_select(client, &filter, now, collect, &ids), 0);
+  EXPECT_EQ(ids.size(), 30U);
+  EXPECT_NE(driftway_select(client, &filter, summary.valid_until + 1, collect, &ids), 0);
+  filter.countries = "UK";
+  EXPECT_NE(driftway_select(client, &filter, now, collect, &ids), 0);
+  EXPECT_THAT(driftway_error(client), HasSubstr("GB"));
+  EXPECT_EQ(ids.size(), 30U);
+}
+
+}  // namespace
+}  // namespace driftway::testing

@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include "client/filter.h"
+#include "tests/client/mirror.h"
+
+namespace driftway::testing {
+namespace {
+
+using client::Client;
+using std::chrono::days;
+using std::chrono::hours;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+// Terms of two epochs, and epochs 0 to 7 sealed.
+class ClientTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (int epoch = 0; epoch < 8; ++epoch) chain.close();
+  }
+  WallTime after(std::uint32_t epoch) const { return chain.network->genesis.first_close + hours{epoch} + Seconds{30}; }
+  Mirror at(std::uint32_t epoch) const { return {chain, {epoch}}; }
+
+  // Also checks that a refusal changes nothing.
+  std::string refusal(const Mirror& mirror, WallTime now) {
+    const Bytes before = client.saved();
+    try {
+      client.refresh(mirror, now);
+      return "";
+    } catch (const Error& cause) {
+      EXPECT_EQ(client.saved(), before);
+      return cause.what();
+    }
+  }
+
+  Chain chain{small_genesis(30, 4)};
+  Client client = Client::open(encode(chain.network->genesis));
+};
+
+TEST_F(ClientTest, FollowsTheCommitteesFromGenesisAndThenNeedsOnlyUpdates) {
+  client.refresh(at(4), after(4));
+  EXPECT_EQ(client.checkpoint().term_start, Epoch{4});
+  client = Client::open(client.saved());
+  const Mirror next = at(5);
+  client.refresh(next, after(5));
+  EXPECT_THAT(*next.asked, ElementsAre("/v1/epochs/latest/update"));
+  EXPECT_EQ(encode(client.verdict(after(5))), chain.archive.get({Table::kVerdict, {5}}));
+  client.refresh(at(7), after(7));
+  EXPECT_EQ(client.verdict(after(7)).epoch, Epoch{7});
+}
+
+TEST_F(ClientTest, RefusesAnAlteredVerdictOrStatement) {
+  Mirror liar = at(4);
+  Bytes verdict = liar.bundle.unpack({});
+  verdict.back() ^= 1;
+  liar.bundle = client::Bundle::pack(liar.bundle.seal, verdict, {});
+  EXPECT_THAT(refusal(liar, after(4)), HasSubstr("not the one that the committee signed"));
+  liar.bundle.seal.statement.verdict = verdict_hash(verdict);
+  EXPECT_THAT(refusal(liar, after(4)), HasSubstr("wrong signature"));
+}
+
+TEST_F(ClientTest, RefusesAForgedOrBrokenSuccession) {
+  Mirror liar = at(4);
+  liar.handovers[1].successor[0] = key_of(39).public_key();
+  EXPECT_THAT(refusal(liar, after(4)), HasSubstr("another successor"));
+  liar.handovers.erase(liar.handovers.begin() + 1);
+  EXPECT_THAT(refusal(liar, after(4)), HasSubstr("who succeeded"));
+}
+
+TEST_F(ClientTest, RefusesARollbackAndAnythingOutOfItsTime) {
+  EXPECT_THAT(refusal(at(0), after(0)), HasSubstr("incomplete"));
+  EXPECT_THAT(refusal(at(1), after(8)), HasSubstr("expired"));
+  EXPECT_THAT(refusal(at(7), after(2)), HasSubstr("clock"));
+  EXPECT_THAT(refusal(at(7), after(0) + days{31}), HasSubstr("over 30 days old"));
+  client.refresh(at(5), after(5));
+  EXPECT_THAT(refusal(at(4), after(5)), HasSubstr("already held"));
+  EXPECT_THROW(client.verdict(after(12)), Error);
+}
+
+TEST_F(ClientTest, GoesOnToTheNextSourceWhenOneFailsLiesOrLags) {
+  Mirror liar = at(7);
+  liar.bundle.seal.statement.epoch = {100};
+  const Mirror unused = at(7);
+  const std::vector<client::Source> sources{[](const std::string&) -> Bytes { throw Error("timed out"); }, liar, at(5),
+                                            at(7), unused};
+  EXPECT_THAT(client.refresh(sources, after(7)),
+              ElementsAre("timed out", HasSubstr("who succeeded"), HasSubstr("nothing newer"), ""));
+  EXPECT_EQ(client.statement()->epoch, Epoch{7});
+  EXPECT_TRUE(unused.asked->empty());
+}
+
+TEST(Filter, ExcludesWhateverTheEvidenceLeavesPossible) {
+  const Country germany{{'D', 'E'}};
+  const Country luxembourg{{'L', 'U'}};
+  const Country russia{{'R', 'U'}};
+  const Audited relay{.claim = {luxembourg}};
+  Finding finding{.status = Status::kVerified, .countries = {germany, luxembourg}, .margin = 5};
+  const auto passes = [&](const client::Filter& filter) { return filter.passes(relay, finding); };
+  EXPECT_TRUE(passes({.claimed = {luxembourg}, .excluded = {russia}, .least_margin = 5}));
+  EXPECT_FALSE(passes({.claimed = {germany}}));
+  EXPECT_FALSE(passes({.excluded = {germany}}));
+  EXPECT_FALSE(passes({.least_margin = 6}));
+  finding.countries.clear();
+  EXPECT_FALSE(passes({.excluded = {russia}}));
+  finding.status = Status::kUnverified;
+  EXPECT_FALSE(passes({}));
+  EXPECT_TRUE(passes({.only_verified = false}));
+}
+
+}  // namespace
+}  // namespace driftway::testing
