@@ -21,10 +21,11 @@ everything:
 	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=ON $(CMAKE_FLAGS)
 	cmake --build $(BUILD)
 
+# What two cores can probe. So few relays leave more of them without a witness nearby, hence the wider bounds.
 demo: programs
 	rm -rf $(OUT)/demo
-	$(BUILD)/driftway-lab run --relays 1000 --nodes 7 --seats 32 --epochs 3 --epoch-seconds 45 \
-	  --colluders 0.15 --attack blend --out $(OUT)/demo
+	$(BUILD)/driftway-lab run --relays 1000 --nodes 7 --seats 32 --epochs 2 --epoch-seconds 60 --warm-up-seconds 5 \
+	  --colluders 0.15 --attack blend --least-verified 0.85 --most-accepted 0.05 --out $(OUT)/demo
 
 test: everything
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)

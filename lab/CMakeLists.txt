@@ -2,10 +2,11 @@
 driftway_folders(
   world
   wire
+  sim
   verloc
   longrun
-  cluster
   probing
+  cluster
   search
 )
 

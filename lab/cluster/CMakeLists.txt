@@ -1,1 +1,1 @@
-driftway_library(lab_cluster driftway_lab_world driftway_wire driftway_node CLI11::CLI11)
+driftway_library(lab_cluster driftway_lab_probing)

@@ -8,6 +8,7 @@ namespace driftway::lab {
 namespace {
 
 constexpr std::uint32_t kMostEpochs = 10'000;
+constexpr std::uint32_t kCalibrationSeconds = 20;
 constexpr std::uint32_t kSecondsInDay = 86'400;
 
 void add_network_options(CLI::App& command, Plan& plan) {
@@ -26,6 +27,7 @@ void add_network_options(CLI::App& command, Plan& plan) {
   command.add_option("--seed", plan.seed, "Decides the world, the keys and the faults");
   command.add_option("--seats", plan.seats)->check(CLI::Range(1U, kMostSeats));
   command.add_option("--term-epochs", plan.term_epochs, "How long a committee serves");
+  command.add_option("--warm-up-seconds", plan.warm_up_seconds, "From the nodes' start until epoch 0 closes");
   command.add_option("--deadline-seconds", plan.deadline_seconds, "The longest wait from close to verdict");
 }
 
@@ -56,7 +58,6 @@ void add_run(CLI::App& program) {
   struct Options {
     Plan plan;
     std::uint32_t nodes = 0;
-    std::uint32_t warm_up_seconds = 10;
     std::filesystem::path out;
   };
   const auto options = std::make_shared<Options>();
@@ -67,9 +68,7 @@ void add_run(CLI::App& program) {
   command.add_option("--out", options->out, "A folder for the nodes' files and the results")->required();
   add_network_options(command, options->plan);
   add_machine_options(command, options->plan);
-  command.add_option("--warm-up-seconds", options->warm_up_seconds, "Until epoch 0 closes");
-  command.callback(
-      [options] { run_cluster(options->plan, options->nodes, Seconds{options->warm_up_seconds}, options->out); });
+  command.callback([options] { run_cluster(options->plan, options->nodes, options->out); });
 }
 
 void add_plan(CLI::App& program) {
@@ -86,6 +85,10 @@ void add_plan(CLI::App& program) {
   command.add_option("--out", options->out, "The plan's file")->required();
   add_network_options(command, options->plan);
   add_machine_options(command, options->plan);
+  command
+      .add_option("--calibration-seconds", options->plan.calibration_seconds,
+                  "To measure the real paths in, before the warm-up")
+      ->default_val(kCalibrationSeconds);
   command.callback([options] {
     options->plan.addresses = read_addresses(options->addresses);
     options->plan.first_close_ms = Milliseconds{Seconds{options->first_close_seconds}}.count();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "lab/cluster/calibration.h"
 #include "lab/cluster/record.h"
 #include "lab/wire/wire.h"
 #include "node/node.h"
@@ -13,7 +14,8 @@ namespace {
 // The truth as one machine's wire needs it. Any thread may ask.
 class Surroundings {
  public:
-  Surroundings(const Layout& layout, NodeIndex node) : layout_(layout), node_(node) {}
+  Surroundings(const Layout& layout, NodeIndex node, std::vector<Microseconds> real_paths)
+      : layout_(layout), node_(node), real_paths_(std::move(real_paths)) {}
 
   void begin(Epoch epoch) { epoch_ = epoch.value; }
 
@@ -31,7 +33,8 @@ class Surroundings {
             .seed = hash_of("lab wire", layout_.plan().seed, node_),
             .path = std::bind_front(&Surroundings::path, this),
             .padding = std::bind_front(&Surroundings::padding, this),
-            .link_round_trip = std::bind_front(&Surroundings::link_round_trip, this)};
+            .link_round_trip = std::bind_front(&Surroundings::link_round_trip, this),
+            .real_path = std::bind_front(&Surroundings::real_path, this)};
   }
 
  private:
@@ -55,8 +58,14 @@ class Surroundings {
     return time_of_ms(layout_.scenario().path_ms(layout_.machine(node_).relays[0], layout_.machine(*other).relays[0]));
   }
 
+  Microseconds real_path(const IpAddress& remote) const {
+    const std::optional<NodeIndex> other = layout_.node_at(remote);
+    return other ? real_paths_.at(*other) : Microseconds{};
+  }
+
   const Layout& layout_;
   const NodeIndex node_;
+  const std::vector<Microseconds> real_paths_;
   std::atomic<std::uint32_t> epoch_ = 0;
 };
 
@@ -130,7 +139,7 @@ class LabProtocol final : public Protocol {
 void run_lab_node(const NodePaths& paths, NodeIndex node, std::optional<Origin> origin) {
   const Layout layout(read_plan(paths.plan));
   const NodeConfig config = read_config(paths.config);
-  Surroundings surroundings(layout, node);
+  Surroundings surroundings(layout, node, read_real_paths(layout.plan(), paths));
   run_node_until_signalled(config, [&] {
     Environment environment = system_environment(config, origin);
     TcpOptions tcp = tcp_options(config);

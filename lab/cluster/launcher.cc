@@ -6,6 +6,7 @@
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
 #include "io/clock.h"
+#include "lab/cluster/calibration.h"
 #include "lab/cluster/loopback_block.h"
 #include "lab/cluster/summary_output.h"
 #include "lab/cluster/supervisor.h"
@@ -149,12 +150,12 @@ void conclude(const Plan& plan, const Summary& summary, const std::filesystem::p
 
 }  // namespace
 
-void run_cluster(Plan plan, std::uint32_t nodes, Seconds warm_up, const std::filesystem::path& out) {
+void run_cluster(Plan plan, std::uint32_t nodes, const std::filesystem::path& out) {
   if (std::filesystem::exists(out / "plan.json"))
     throw Error("{} holds an earlier run: give a new --out", out.string());
   const LoopbackBlock block;
   plan.addresses = block.addresses(nodes);
-  plan.first_close_ms = (now() + warm_up).time_since_epoch().count();
+  plan.first_close_ms = (now() + Seconds{plan.warm_up_seconds}).time_since_epoch().count();
   const Layout layout(plan);
   const std::shared_ptr<const Network> network = found_network(layout);
   write_output(fmt::format("{} relays on {} nodes, {:.0f}% colluding ({}), {} seats, {} epochs of {} s, seed {}\n",
@@ -181,6 +182,7 @@ void run_machine(const Plan& plan, const MachineOptions& options) {
   const std::shared_ptr<const Network> network = found_network(layout);
   const NodePaths paths(options.data, options.records, options.node);
   set_up_node(layout, *network, options.node, paths);
+  calibrate(layout, options.node, paths);
 
   const Interruption interruption;
   Crew crew;

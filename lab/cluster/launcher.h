@@ -6,8 +6,8 @@
 
 namespace driftway::lab {
 
-// All nodes on this machine. It fills in the plan's addresses and first close, which comes after `warm_up`.
-void run_cluster(Plan plan, std::uint32_t nodes, Seconds warm_up, const std::filesystem::path& out);
+// All nodes on this machine. It fills in the plan's addresses and first close.
+void run_cluster(Plan plan, std::uint32_t nodes, const std::filesystem::path& out);
 
 struct MachineOptions {
   NodeIndex node = 0;

@@ -28,6 +28,7 @@ class Layout {
   Endpoint peer_endpoint(NodeIndex node) const { return endpoint(node, 0); }
   Endpoint public_http(NodeIndex node) const { return endpoint(node, 1); }
   Endpoint local_http(NodeIndex node) const;
+  Endpoint calibration_endpoint(NodeIndex node) const { return endpoint(node, 3); }
   Description description(NodeIndex node, std::size_t place) const;  // Of machine(node).relays[place].
 
   std::optional<NodeIndex> node_at(const IpAddress& ip) const;

@@ -24,6 +24,7 @@ NodePaths::NodePaths(const std::filesystem::path& data_folder, const std::filesy
       genesis(home / "genesis"),
       store(home / "data"),
       recomputed(home / "recomputed-verdict"),
+      real_paths(home / "real-paths.json"),
       record(std::filesystem::absolute(records_folder) / fmt::format("node-{}.json", node)),
       log(std::filesystem::path(record).replace_extension("log")),
       probe_errors(std::filesystem::path(record).replace_extension("probes")) {}

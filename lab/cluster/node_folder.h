@@ -10,12 +10,13 @@ struct NodePaths {
   // Nodes may share both folders.
   NodePaths(const std::filesystem::path& data_folder, const std::filesystem::path& records_folder, NodeIndex node);
 
-  std::filesystem::path home;  // Under the data folder, and holds the next five.
+  std::filesystem::path home;  // Under the data folder, and holds the next six.
   std::filesystem::path plan;
   std::filesystem::path config;
   std::filesystem::path genesis;
   std::filesystem::path store;
   std::filesystem::path recomputed;
+  std::filesystem::path real_paths;
 
   std::filesystem::path record;  // Under the records folder, as are the next two.
   std::filesystem::path log;

@@ -43,7 +43,9 @@ struct Plan {
   std::uint32_t deadline_seconds = 600;
   std::uint32_t seats = 256;
   std::uint32_t term_epochs = 2;
-  std::int64_t first_close_ms = 0;  // Of epoch 0, in Unix time.
+  std::int64_t first_close_ms = 0;        // Of epoch 0, in Unix time.
+  std::uint32_t warm_up_seconds = 10;     // Nodes start this long before it, or earlier.
+  std::uint32_t calibration_seconds = 0;  // Before that, the machines measure their real paths.
 
   std::vector<std::string> addresses;  // By node.
   std::uint16_t first_port = 7000;
