@@ -1,0 +1,43 @@
+// The one history that the honest nodes must share: No fork and Identical.
+#pragma once
+
+#include "lab/sim/machine.h"
+
+namespace driftway::sim {
+
+// What the first honest node to get that far stored about an epoch.
+struct Chapter {
+  std::shared_ptr<const Context> context;
+  std::optional<Digest> decided;
+  std::optional<Block> block;
+  std::optional<Statement> statement;
+  std::optional<Digest> verdict;
+  Time opened_at{};
+  Time sealed_at{};
+
+  Time closes_at() const { return context->state.closes_at - kBeginning; }
+};
+
+class Chronicle {
+ public:
+  Chronicle(Timeline& timeline, std::shared_ptr<const Network> network);
+
+  void on_commit(const Machine& honest, std::span<const Write> writes);  // Throws Violation.
+
+  // The first epoch that no honest node has sealed. There is a chapter for it and for each before it.
+  Epoch open_epoch() const { return {static_cast<std::uint32_t>(chapters_.size() - 1)}; }
+  const Chapter& operator[](Epoch epoch) const { return chapters_.at(epoch.value); }
+  const Chapter& open() const { return chapters_.back(); }
+
+  // The node's own copy of the log gives the sealed statement, when checked from scratch.
+  void check_recompute(const Machine& honest) const;
+
+ private:
+  void on_write(const Machine& honest, const Key& key, const Bytes& value);
+  void open_chapter(std::shared_ptr<const Network> network, State state);
+
+  Timeline& timeline_;
+  std::deque<Chapter> chapters_;
+};
+
+}  // namespace driftway::sim

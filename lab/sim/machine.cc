@@ -1,0 +1,175 @@
+#include "lab/sim/machine.h"
+
+namespace driftway::sim {
+namespace {
+
+// A real steady clock does not start at zero either.
+constexpr SteadyTime kSteadyBeginning{std::chrono::hours{1}};
+
+}  // namespace
+
+Digest draw_digest(Dice& dice) { return hash_of("simulation", dice.next()); }
+
+Machine::Machine(Host its_host, Installation its_installation, Timeline& timeline, Fabric& fabric,
+                 Surroundings& surroundings)
+    : host(its_host),
+      installation(std::move(its_installation)),
+      timeline_(timeline),
+      fabric_(fabric),
+      surroundings_(surroundings) {}
+
+void Machine::prepare(Origin origin) {
+  disk.commit(prepare_store(*installation.network, disk, origin, draw_digest(timeline_.dice)));
+}
+
+void Machine::start() {
+  if (is_up()) return;
+  timeline_.note("node {} starts", host);
+  protocol_ = make_protocol(installation.network, installation.settings, installation.directory, disk,
+                            draw_digest(timeline_.dice));
+  if (installation.colludes) protocol_ = surroundings_.corrupt(*this, std::move(protocol_));
+  fabric_.attach(host, installation.addresses, installation.line);
+  step(Tick{});
+}
+
+void Machine::stop(std::string_view why, bool closes_links) {
+  if (!is_up()) return;
+  timeline_.note("node {} {}", host, why);
+  protocol_.reset();
+  ++boots_;
+  paused_ = false;
+  backlog_.clear();
+  alarm_.reset();
+  probing_.reset();
+  invalid_messages_ = 0;
+  fabric_.detach(host, closes_links);
+}
+
+void Machine::restart() {
+  kill();
+  start();
+}
+
+void Machine::pause() {
+  if (!is_running()) return;
+  timeline_.note("node {} is paused", host);
+  paused_ = true;
+}
+
+void Machine::resume() {
+  if (!std::exchange(paused_, false)) return;
+  timeline_.note("node {} resumes", host);
+  for (Event& event : std::exchange(backlog_, {})) deliver(std::move(event));
+}
+
+void Machine::set_directory(std::shared_ptr<const Directory> directory) {
+  installation.directory = directory;
+  deliver(DirectoryChanged{std::move(directory)});
+}
+
+bool Machine::hosts(const PublicKey& key) const {
+  return std::ranges::any_of(installation.settings.relays,
+                             [&](const HostedRelay& relay) { return relay.key.public_key() == key; });
+}
+
+void Machine::deliver(Event event) {
+  if (paused_) return backlog_.push_back(std::move(event));
+  if (is_up()) step(std::move(event));
+}
+
+std::optional<Admission> Machine::submit(const Bytes& report) {
+  return is_running() ? step(Submitted{report}) : std::nullopt;
+}
+
+void Machine::later(Time time, std::function<void()> action) {
+  timeline_.at(time, [this, boot = boots_, action = std::move(action)] {
+    if (boot == boots_) action();
+  });
+}
+
+std::optional<Admission> Machine::step(Event event) {
+  const auto* received = std::get_if<Received>(&event);
+  const std::optional<LinkId> source = received != nullptr ? std::optional(received->link) : std::nullopt;
+  Effects effects;
+  try {
+    const Time now = timeline_.now();
+    effects = protocol_->step({kBeginning + now + clock_error, kSteadyBeginning + now}, std::move(event));
+  } catch (const Violation&) {
+    throw;
+  } catch (const std::exception& failure) {
+    throw Violation(fmt::format("node {} stopped by itself: {}", host, failure.what()));
+  }
+  if (!commit(effects)) return std::nullopt;
+  if (is_honest()) {
+    for (const std::string& notice : effects.notices) timeline_.note("node {}: {}", host, notice);
+    for (const std::string& warning : effects.warnings) timeline_.note("node {} warns: {}", host, warning);
+  }
+  if (source && !effects.closes.empty()) {
+    const std::uint64_t invalid = view().counters["invalid_messages"];
+    if (std::exchange(invalid_messages_, invalid) != invalid) surroundings_.on_invalid_message(*this, *source);
+  }
+  act(effects);
+  return std::move(effects.admission);
+}
+
+bool Machine::commit(Effects& effects) {
+  if (effects.writes.empty()) return true;
+  if (disk_is_full) {
+    stop("finds its disk full, and stops", true);
+    return false;
+  }
+  std::optional<Trap> sprung;
+  if (trap && trap->commits_to_pass-- == 0) sprung = std::exchange(trap, {});
+  if (!sprung || sprung->point != CrashPoint::kBeforeSync) {
+    disk.commit(effects.writes);
+    surroundings_.on_commit(*this, effects.writes);
+  }
+  if (!sprung) return true;
+  if (sprung->point == CrashPoint::kWhileSending) {
+    effects.sends.resize(timeline_.dice.below(effects.sends.size() + 1));
+    send(effects.sends);
+  }
+  constexpr std::array kWhen{"loses power before a sync", "loses power after a sync", "loses power while sending"};
+  stop(kWhen.at(static_cast<std::size_t>(sprung->point)), false);
+  timeline_.after({}, std::move(sprung->then));
+  return false;
+}
+
+void Machine::send(const std::vector<Send>& sends) {
+  const Bytes* previous = nullptr;
+  for (const Send& sent : sends) {
+    if (std::exchange(previous, sent.message.get()) != sent.message.get()) surroundings_.on_send(*this, *sent.message);
+    fabric_.send(sent.link, sent.message);
+  }
+}
+
+void Machine::act(Effects& effects) {
+  send(effects.sends);
+  for (const LinkId link : effects.closes) fabric_.close(link);
+  for (const Endpoint& endpoint : effects.dials) fabric_.dial(host, endpoint);
+  for (Job& job : effects.jobs) {
+    later(timeline_.now() + timeline_.draw({}, slowest_job), [this, job = std::move(job)] { deliver(job()); });
+  }
+  if (std::optional<ProbePlan>& plan = effects.probe_plan) {
+    probing_ = plan->epoch;
+    const Time ends = plan->ends - kSteadyBeginning;
+    later(ends, [this, number = ++plans_, plan = std::move(*plan)] {
+      if (number == plans_ && plan.starts < plan.ends) deliver(surroundings_.probe(*this, plan));
+    });
+  }
+  wake_at(effects.wake_at - kSteadyBeginning);
+}
+
+// An alarm that rings too early is set again, which is cheaper than one alarm for every step.
+void Machine::wake_at(Time time) {
+  wake_at_ = std::max(time, timeline_.now());
+  if (alarm_ && *alarm_ <= wake_at_) return;
+  alarm_ = wake_at_;
+  timeline_.at(wake_at_, [this] {
+    if (alarm_ != timeline_.now()) return;
+    alarm_.reset();
+    wake_at_ <= timeline_.now() ? deliver(Tick{}) : wake_at(wake_at_);
+  });
+}
+
+}  // namespace driftway::sim

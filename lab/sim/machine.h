@@ -1,0 +1,98 @@
+// One computer: it drives the real Protocol as the node's driver does, with a fake disk, clock and job scheduler.
+#pragma once
+
+#include "lab/sim/disk.h"
+#include "lab/sim/fabric.h"
+
+namespace driftway::sim {
+
+class Machine;
+
+// What an operator sets. A change takes effect at the next start.
+struct Installation {
+  std::shared_ptr<const Network> network;
+  NodeSettings settings;
+  std::shared_ptr<const Directory> directory;
+  Addresses addresses;
+  Line line;
+  bool colludes = false;
+};
+
+// What lies outside a machine, apart from the network.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+  virtual std::unique_ptr<Protocol> corrupt(Machine& machine, std::unique_ptr<Protocol> honest) = 0;
+  virtual ProbeResults probe(Machine& machine, const ProbePlan& plan) = 0;
+  virtual void on_commit(Machine& machine, std::span<const Write> writes) = 0;
+  virtual void on_send(Machine& machine, const Bytes& message) = 0;
+  virtual void on_invalid_message(Machine& machine, LinkId link) = 0;
+};
+
+enum class CrashPoint : std::uint8_t { kBeforeSync, kAfterSync, kWhileSending };
+
+// Cuts the power in the middle of a step that writes.
+struct Trap {
+  CrashPoint point{};
+  std::uint32_t commits_to_pass = 0;
+  std::function<void()> then;
+};
+
+class Machine {
+ public:
+  Machine(Host its_host, Installation its_installation, Timeline& timeline, Fabric& fabric, Surroundings& surroundings);
+
+  void prepare(Origin origin);  // As `init`, or with kRecovered as `run --recover`.
+  void start();                 // Does nothing if it is up.
+  void kill() { stop("is killed", true); }
+  void lose_power() { stop("loses power", false); }
+  void restart();
+  void pause();
+  void resume();
+  void set_directory(std::shared_ptr<const Directory> directory);
+
+  void deliver(Event event);
+  std::optional<Admission> submit(const Bytes& report);  // Empty if the machine does not answer.
+
+  bool is_up() const { return protocol_ != nullptr; }
+  bool is_running() const { return is_up() && !paused_; }
+  bool is_honest() const { return !installation.colludes; }
+  bool hosts(const PublicKey& key) const;
+  bool answers_probes(Epoch epoch) const { return is_running() && probing_ == epoch; }
+  NodeView view() const { return protocol_->view(); }
+  Head head() const { return disk.load<Head>(Table::kHead).value(); }
+
+  const Host host;
+  Installation installation;
+  Disk disk;
+  bool disk_is_full = false;
+  std::optional<Trap> trap;
+  Milliseconds clock_error{};
+  Time slowest_job{30};
+
+ private:
+  void stop(std::string_view why, bool closes_links);
+  void later(Time time, std::function<void()> action);  // Unless the machine stops first.
+  std::optional<Admission> step(Event event);
+  bool commit(Effects& effects);  // Whether the machine is still up.
+  void send(const std::vector<Send>& sends);
+  void act(Effects& effects);
+  void wake_at(Time time);
+
+  Timeline& timeline_;
+  Fabric& fabric_;
+  Surroundings& surroundings_;
+  std::unique_ptr<Protocol> protocol_;
+  std::uint64_t boots_ = 0;
+  bool paused_ = false;
+  std::deque<Event> backlog_;
+  Time wake_at_{};
+  std::optional<Time> alarm_;
+  std::optional<Epoch> probing_;
+  std::uint64_t plans_ = 0;
+  std::uint64_t invalid_messages_ = 0;
+};
+
+Digest draw_digest(Dice& dice);
+
+}  // namespace driftway::sim

@@ -1,0 +1,101 @@
+#include "lab/sim/population.h"
+
+#include "lab/sim/quick_rules.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::uint16_t kPort = 7000;
+constexpr std::uint32_t kMostNewcomers = 64;
+constexpr std::uint32_t kUpgradeNoticeEpochs = 2;
+
+Scenario draw_truth(const Shape& shape, Dice& dice) {
+  static const auto kWorld = std::make_shared<const World>(WorldParameters{});
+  Cast cast = draw_cast(*kWorld, shape.honest_relays + shape.colluding_relays + kMostNewcomers, 0, dice);
+  for (std::uint32_t relay = 0; relay < shape.colluding_relays; ++relay) {
+    cast[shape.honest_relays + relay].colludes = true;
+  }
+  const Attack& attack = attack_named("blend");
+  return {kWorld, shape.real_audit ? under_attack(*kWorld, std::move(cast), attack, dice) : cast, attack.conduct};
+}
+
+Listing listing_of(const HostedRelay& relay) { return {relay.key.public_key(), relay.description.addresses}; }
+
+}  // namespace
+
+std::string Shape::describe() const {
+  return fmt::format(
+      "{} honest relays on {} nodes, {} colluders on {}, {} followers; {} seats for {} epochs of {} s; {} recent; {} "
+      "audit",
+      honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, seats, term_epochs,
+      epoch_length.count(), recent_epochs, real_audit ? "real" : "quick");
+}
+
+Population::Population(const Shape& shape, std::uint64_t seed)
+    : shape_(shape), dice_{seed, 'p'}, truth_(draw_truth(shape, dice_)) {
+  for (std::uint32_t node = 0; node < shape.honest_nodes + shape.colluding_nodes + shape.followers; ++node) {
+    founders_.push_back(empty_node(shape.families[node % shape.families.size()]));
+  }
+  Genesis genesis{.name = "simulation",
+                  .first_close = kBeginning + shape.epoch_length,
+                  .epoch_length = shape.epoch_length,
+                  .deadline = shape.deadline,
+                  .seats = shape.seats,
+                  .term_epochs = shape.term_epochs,
+                  .most_changes = shape.most_changes,
+                  .upgrade_notice_epochs = kUpgradeNoticeEpochs,
+                  .committee_seed = draw_digest(dice_)};
+  Directory directory;
+  for (std::uint32_t index = 0; index < shape.honest_relays + shape.colluding_relays; ++index) {
+    const bool honest = index < shape.honest_relays;
+    Installation& node =
+        founders_[honest ? index % shape.honest_nodes : shape.honest_nodes + index % shape.colluding_nodes];
+    node.colludes = !honest;
+    const HostedRelay& relay = node.settings.relays.emplace_back(new_relay(node.addresses));
+    genesis.founders.push_back(
+        {{relay.description, relay.key.public_key(), sharing_key_of(relay.key)}, Standing::of_founder()});
+    directory.by_id[relay.description.id] = listing_of(relay);
+  }
+  network_ = std::make_shared<const Network>(genesis, shape.real_audit ? RuleBook::released() : quick_rules());
+  directory_ = std::make_shared<const Directory>(std::move(directory));
+  for (Installation& node : founders_) {
+    node.network = network_;
+    node.directory = directory_;
+  }
+}
+
+// The addresses exist only in the fabric.
+Installation Population::empty_node(Families families) {
+  const std::uint32_t number = ++addresses_used_;
+  Addresses addresses;
+  if ((families & kIpv4) != 0)
+    addresses.ipv4 = std::get<Ipv4>(parse_ip(fmt::format("127.1.{}.{}", number / 256, number % 256)));
+  if ((families & kIpv6) != 0) addresses.ipv6 = std::get<Ipv6>(parse_ip(fmt::format("2001:db8::{:x}", number)));
+  return {.network = network_,
+          .settings = {.families = families, .recent_epochs = shape_.recent_epochs},
+          .directory = directory_,
+          .addresses = addresses,
+          .line = {.delay = Time(2 + dice_.below(70))}};
+}
+
+HostedRelay Population::new_relay(const Addresses& addresses) {
+  const auto actor = static_cast<std::uint32_t>(actors_.size());
+  if (actor == truth_.cast.size()) throw Error("a simulation has room for {} new relays", kMostNewcomers);
+  const std::string id = fmt::format("relay-{:04}", actor);
+  actors_[id] = actor;
+  return {new_key(id), {id, addresses, kPort, kPort, truth_.claim(actor)}};
+}
+
+SecretKey Population::new_key(const std::string& id) {
+  const SecretKey key(KeySeed{draw_digest(dice_).bytes});
+  keys_.emplace(key.public_key(), Holder{key, actors_.at(id)});
+  return key;
+}
+
+std::shared_ptr<const Directory> with_listing(const Directory& directory, const HostedRelay& relay) {
+  auto changed = std::make_shared<Directory>(directory);
+  changed->by_id[relay.description.id] = listing_of(relay);
+  return changed;
+}
+
+}  // namespace driftway::sim

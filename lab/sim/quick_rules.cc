@@ -1,0 +1,54 @@
+#include "lab/sim/quick_rules.h"
+
+#include "audit/pairs.h"
+#include "base/random.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::size_t kPartnersEachWay = 3;
+
+Schedule draw_ring(const AuditParameters& /*parameters*/, std::span<const Subject> subjects, const Digest& beacon) {
+  const std::vector<std::uint32_t> ring = Random(beacon, "ring").permutation(subjects.size());
+  std::vector<Pair> pairs;
+  for (std::size_t at = 0; at < ring.size(); ++at) {
+    for (std::size_t step = 1; step <= kPartnersEachWay; ++step) {
+      const Pair pair{ring[at], ring[(at + step) % ring.size()]};
+      if ((subjects[pair.a].families & subjects[pair.b].families) != 0) pairs.push_back(pair);
+    }
+  }
+  return schedule_of(subjects.size(), pairs);
+}
+
+Judgement judge_by_answers(std::uint16_t version, const AuditParameters& parameters, std::span<const Subject> subjects,
+                           const Schedule& schedule, const Measurements& measurements) {
+  const auto asked = static_cast<std::size_t>(std::ranges::count_if(measurements, &RoundTrip::asked));
+  Judgement judgement{.complete = 100 * asked >= parameters.least_asked_percent * measurements.size()};
+  for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
+  if (!judgement.complete) return judgement;
+  const Measurements heard = incoming(schedule, measurements);
+  for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
+    Finding finding{.margin = version};
+    for (std::uint32_t entry = schedule.first[relay]; entry < schedule.first[relay + 1]; ++entry) {
+      finding.margin = static_cast<std::uint16_t>(31 * finding.margin + heard[entry].units);
+      if (heard[entry].answered()) finding.status = Status::kVerified;
+    }
+    judgement.findings.push_back(std::move(finding));
+  }
+  return judgement;
+}
+
+}  // namespace
+
+RuleBook quick_rules(std::uint16_t versions) {
+  RuleBook book;
+  for (std::uint16_t version = 1; version <= versions; ++version) {
+    book.versions.push_back({draw_ring, [version](const AuditParameters& parameters, std::span<const Subject> subjects,
+                                                  const Schedule& schedule, const Measurements& measurements, Epoch) {
+                               return judge_by_answers(version, parameters, subjects, schedule, measurements);
+                             }});
+  }
+  return book;
+}
+
+}  // namespace driftway::sim

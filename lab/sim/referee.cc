@@ -1,0 +1,150 @@
+#include "lab/sim/referee.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::uint32_t kEpochsOfAbstention = 2;
+
+// Stated apart from Thresholds, so that a mistake there cannot hide here.
+bool is_quorum(std::size_t some, std::size_t seats) { return 2 * some > seats + (seats - 1) / 3; }
+
+std::string name_of(Shelf shelf) {
+  if (shelf.kind == Kind::kList) return "list";
+  if (shelf.kind == Kind::kProposal) return "proposal";
+  constexpr std::array kNames{"notarize", "nullify", "finalize"};
+  return fmt::format("vote to {} view {}",
+                     kNames.at(static_cast<std::size_t>(shelf.kind) - static_cast<std::size_t>(Kind::kNotarizeVote)),
+                     shelf.view.value);
+}
+
+}  // namespace
+
+void Referee::on_recovery(const Machine& machine) { amnesia_[machine.host].nonce = machine.head().quarantine->nonce; }
+
+void Referee::on_rollback(const Machine& machine) { amnesia_[machine.host] = {{}, chronicle_.open_epoch() + 1}; }
+
+bool Referee::is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const {
+  const Kind kind = items.shelf.kind;
+  if (kind != Kind::kList && kind != Kind::kProposal && !items.shelf.holds_votes()) return false;
+  const Context& context = *chronicle_[items.epoch].context;
+  return machine.hosts(context.keys.at(kind == Kind::kProposal ? context.leader({slot}).value : slot));
+}
+
+void Referee::on_commit(const Machine& honest, std::span<const Write> writes, const std::deque<Machine>& everyone) {
+  std::vector<Items> kept;
+  for (const Write& write : writes) {
+    const Epoch epoch = write.key.epoch;
+    if (!write.value) continue;
+    if (write.key.table == Table::kDecision) check_side(honest, epoch, everyone);
+    if (write.key.table == Table::kBlock) check_final_block(epoch);
+    if (write.key.table != Table::kJournal) continue;
+    auto record = decode<std::variant<Items, Block>>(*write.value);
+    if (const auto* block = std::get_if<Block>(&record)) {
+      epochs_[epoch].blocks_synced[honest.host].insert(block->header.hash());
+      continue;
+    }
+    const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
+    if (items.shelf.kind == Kind::kReport) epochs_[epoch].reports_synced[honest.host] |= slots_of(items.parts);
+  }
+  for (const Items& items : kept) {
+    for (const Part& part : items.parts) {
+      if (is_own_promise(honest, items, part.slot)) on_signed(honest, items, part);
+    }
+  }
+}
+
+void Referee::on_signed(const Machine& machine, const Items& items, const Part& part) {
+  const Host node = machine.host;
+  const std::uint32_t epoch = items.epoch.value;
+  Signatures& signatures = epochs_[items.epoch];
+  const bool excused = items.epoch <= amnesia_[node].excused_through;
+  const auto [first, is_new] = signatures.synced.try_emplace({items.shelf, part.slot}, part.bytes);
+  demand(first->second == part.bytes || excused, "Equivocation: node {} signed a second {} in epoch {}", node,
+         name_of(items.shelf), epoch);
+  if (is_new) check_abstention(machine, items.epoch);
+  ++timeline_.counts["check: signatures audited"];
+
+  if (items.shelf.kind == Kind::kList) {
+    const Bitmap reports = body_of<List>(part.bytes).reports;
+    demand((reports - signatures.reports_synced[node]).empty(),
+           "Sync: node {} listed a report of epoch {} that is not on its disk", node, epoch);
+    signatures.lists[{part.slot}] = reports;
+    signatures.ever_listed |= reports;
+  }
+  if (!items.shelf.holds_votes()) return;
+  const auto vote = body_of<driftway::Vote>(part.bytes);
+  if (is_new && machine.installation.settings.relays.size() == 1) {
+    timeline_.note("node {} casts its {} of epoch {} {}", node, name_of(items.shelf), epoch,
+                   vote.kind == VoteKind::kNullify ? "" : to_hex(vote.block).substr(0, 6));
+  }
+  if (!signatures.first_vote_at) signatures.first_vote_at = timeline_.now();
+  demand(vote.kind == VoteKind::kNullify || signatures.blocks_synced[node].contains(vote.block),
+         "Sync: node {} voted in epoch {} for a block that is not on its disk", node, epoch);
+  const auto has = [&](Kind kind) { return signatures.synced.contains({{kind, vote.view}, part.slot}); };
+  demand(!has(Kind::kNullifyVote) || !has(Kind::kFinalizeVote) || excused,
+         "Equivocation: node {} voted both to nullify and to finalize view {} of epoch {}", node, vote.view.value,
+         epoch);
+}
+
+void Referee::check_abstention(const Machine& machine, Epoch epoch) {
+  std::optional<Digest>& nonce = amnesia_[machine.host].nonce;
+  if (!nonce) return;
+  const auto has_nonce = [&](const Part& change) { return body_of<Change>(change.bytes).nonce == nonce; };
+  bool served = false;
+  for (Epoch earlier; earlier + kEpochsOfAbstention <= epoch; earlier = earlier + 1) {
+    served |= std::ranges::any_of(chronicle_[earlier].block->body[Section::kChanges], has_nonce);
+  }
+  demand(served, "Abstention: node {} signs in epoch {}, before two epochs have followed a block with its nonce",
+         machine.host, epoch.value);
+  nonce.reset();
+  ++timeline_.counts["check: abstentions served"];
+}
+
+// Colluders count on every side, whether or not they have a machine there.
+void Referee::check_side(const Machine& machine, Epoch epoch, const std::deque<Machine>& everyone) {
+  const Cut& cut = fabric_.cut();
+  if (cut.sides.empty() || cut.one_way || epochs_[epoch].first_vote_at <= cut.since) return;
+  const CommitteeKeys& keys = chronicle_[epoch].context->keys;
+  const auto is_on_its_side = [&](const PublicKey& key) {
+    return population_.colludes(key) || std::ranges::any_of(everyone, [&](const Machine& other) {
+             return cut.side_of(other.host) == cut.side_of(machine.host) && other.hosts(key);
+           });
+  };
+  demand(is_quorum(std::ranges::count_if(keys, is_on_its_side), keys.size()),
+         "No fork: node {} finalized epoch {} on a side without a quorum", machine.host, epoch.value);
+  ++timeline_.counts["check: decisions during a cut"];
+}
+
+void Referee::check_final_block(Epoch epoch) {
+  Signatures& signatures = epochs_[epoch];
+  if (std::exchange(signatures.block_checked, true)) return;
+  const Chapter& chapter = chronicle_[epoch];
+  const Body& body = chapter.block->body;
+  demand((slots_of(body[Section::kReports]) - signatures.ever_listed).empty(),
+         "Refused: the block of epoch {} holds a report that no honest member had at the cutoff", epoch.value);
+  for (const Part& dealing : body[Section::kDealings]) {
+    demand(dealing_is_valid(*chapter.context, dealing), "Beacon: the block of epoch {} holds a false dealing",
+           epoch.value);
+  }
+  std::set<std::vector<std::uint32_t>> inboxes;
+  for (const auto& [seat, reports] : signatures.lists) inboxes.insert(reports.members());
+  if (inboxes.size() > 1) ++timeline_.counts["seen: epochs whose members' inboxes differed"];
+}
+
+void Referee::on_send(const Machine& honest, const Bytes& message) {
+  demand(message.size() <= kLargestMessageBytes, "Bounds: node {} sent a message of {} bytes", honest.host,
+         message.size());
+  static const std::size_t kItemsTag = Message(Items{}).index();
+  if (message.front() != kItemsTag) return;
+  const auto items = std::get<Items>(decode<Message>(message));
+  for (const Part& part : items.parts) {
+    if (items.shelf.kind == Kind::kOpening && honest.hosts(chronicle_[items.epoch].context->keys.at(part.slot))) {
+      demand(chronicle_[items.epoch].decided.has_value(), "Beacon: node {} opened epoch {} before it was final",
+             honest.host, items.epoch.value);
+    }
+    demand(!is_own_promise(honest, items, part.slot) || epochs_[items.epoch].synced.contains({items.shelf, part.slot}),
+           "Sync: node {} sent a signature in epoch {} before it was on its disk", honest.host, items.epoch.value);
+  }
+}
+
+}  // namespace driftway::sim

@@ -1,0 +1,56 @@
+// Watches all that honest nodes store and send, and holds each seat to the rules that safety rests on.
+// Every method throws Violation.
+#pragma once
+
+#include <set>
+
+#include "lab/sim/chronicle.h"
+#include "lab/sim/population.h"
+#include "protocol/messages.h"
+
+namespace driftway::sim {
+
+class Referee {
+ public:
+  Referee(Timeline& timeline, const Fabric& fabric, const Population& population, const Chronicle& chronicle)
+      : timeline_(timeline), fabric_(fabric), population_(population), chronicle_(chronicle) {}
+
+  void on_commit(const Machine& honest, std::span<const Write> writes, const std::deque<Machine>& everyone);
+  void on_send(const Machine& honest, const Bytes& message);
+
+  void on_recovery(const Machine& machine);  // It must abstain from now on.
+  void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
+
+  // The reports that each honest seat listed.
+  const std::map<Seat, Bitmap>& lists(Epoch epoch) { return epochs_[epoch].lists; }
+
+ private:
+  struct Signatures {
+    std::map<std::pair<Shelf, std::uint32_t>, Bytes> synced;
+    std::map<Host, std::set<Digest>> blocks_synced;
+    std::map<Host, Bitmap> reports_synced;
+    std::map<Seat, Bitmap> lists;
+    Bitmap ever_listed;
+    std::optional<Time> first_vote_at;
+    bool block_checked = false;
+  };
+  struct Amnesia {
+    std::optional<Digest> nonce;
+    std::optional<Epoch> excused_through;
+  };
+
+  bool is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const;
+  void on_signed(const Machine& machine, const Items& items, const Part& part);
+  void check_abstention(const Machine& machine, Epoch epoch);
+  void check_side(const Machine& machine, Epoch epoch, const std::deque<Machine>& everyone);
+  void check_final_block(Epoch epoch);
+
+  Timeline& timeline_;
+  const Fabric& fabric_;
+  const Population& population_;
+  const Chronicle& chronicle_;
+  std::map<Epoch, Signatures> epochs_;
+  std::map<Host, Amnesia> amnesia_;
+};
+
+}  // namespace driftway::sim

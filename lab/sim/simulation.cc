@@ -1,0 +1,115 @@
+#include "lab/sim/simulation.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr Time kBetweenQuestions{250};
+constexpr double kProbeJitterMs = 0.1;
+
+}  // namespace
+
+Simulation::Simulation(const Shape& its_shape, std::uint64_t seed)
+    : shape(its_shape),
+      timeline(seed),
+      population(shape, seed),
+      fabric(timeline, [this](Host host, Event event) { machines[host].deliver(std::move(event)); }),
+      chronicle(timeline, population.network()),
+      referee(timeline, fabric, population, chronicle) {
+  timeline.note("{}", shape.describe());
+  for (const Installation& founder : population.founders()) {
+    timeline.after(timeline.draw({}, Seconds{1}), [&machine = add_machine(founder)] { machine.start(); });
+  }
+}
+
+Machine& Simulation::add_machine(Installation installation) {
+  Machine& machine = machines.emplace_back(static_cast<Host>(machines.size()), std::move(installation), timeline,
+                                           fabric, static_cast<Surroundings&>(*this));
+  machine.prepare(Origin::kNew);
+  return machine;
+}
+
+std::vector<Machine*> Simulation::honest_machines() {
+  std::vector<Machine*> honest;
+  for (Machine& machine : machines) {
+    if (machine.is_honest()) honest.push_back(&machine);
+  }
+  return honest;
+}
+
+void Simulation::run_for(Time duration) {
+  for (const Time end = timeline.now() + duration; timeline.run_next(end);) {
+  }
+}
+
+bool Simulation::run_until(const std::function<bool()>& holds, Time at_most) {
+  for (const Time end = timeline.now() + at_most; !holds(); run_for(kBetweenQuestions)) {
+    if (timeline.now() >= end) return false;
+  }
+  return true;
+}
+
+bool Simulation::all_sealed(Epoch epoch) {
+  return chronicle.open_epoch() > epoch && std::ranges::all_of(machines, [&](const Machine& machine) {
+           return !machine.is_honest() || !machine.is_running() || machine.head().epoch > epoch;
+         });
+}
+
+void Simulation::run_epochs(std::uint32_t count) {
+  for (; count > 0; --count) {
+    const Epoch epoch = chronicle.open_epoch();
+    const Time until_close = std::max(chronicle.open().closes_at() - timeline.now(), Time{});
+    demand(run_until([&] { return all_sealed(epoch); }, until_close + shape.deadline),
+           "Timely: not every node has sealed epoch {} by the deadline", epoch.value);
+  }
+}
+
+std::unique_ptr<Protocol> Simulation::corrupt(Machine& machine, std::unique_ptr<Protocol> honest) {
+  return corruption ? corruption(machine, std::move(honest)) : std::move(honest);
+}
+
+// A partner answers if it can be reached when the window ends.
+ProbeResults Simulation::probe(Machine& machine, const ProbePlan& plan) {
+  const Scenario& truth = population.truth();
+  ProbeResults results{plan.epoch};
+  for (const ProbeTask& task : plan.tasks) {
+    const std::uint32_t prober = population.actor_of(task.key);
+    RelayResults& own = results.relays.emplace_back(task.relay);
+    for (const ProbePartner& partner : task.partners) {
+      const std::uint32_t target = population.actor_of(partner.key);
+      const std::optional<Host> host = fabric.reach(machine.host, partner.endpoint.ip);
+      const std::optional<double> least_ms = truth.probe_ms(prober, target);
+      RoundTrip measured{RoundTrip::kNoAnswer};
+      if (host && machines[*host].answers_probes(plan.epoch) && least_ms) {
+        measured =
+            RoundTrip::of(Microseconds(std::llround(1000 * (*least_ms + timeline.dice.exponential(kProbeJitterMs)))));
+      }
+      own.round_trips.push_back(truth.reported(prober, target, measured));
+    }
+  }
+  if (on_results) on_results(machine, results);
+  return results;
+}
+
+void Simulation::on_commit(Machine& machine, std::span<const Write> writes) {
+  if (!machine.is_honest()) return;
+  chronicle.on_commit(machine, writes);
+  referee.on_commit(machine, writes, machines);
+  for (const Write& write : writes) {
+    if (write.key.table != Table::kVerdict || !write.value || !on_sealed) continue;
+    timeline.after({}, [this, &machine, epoch = write.key.epoch] { on_sealed(machine, epoch); });
+  }
+}
+
+void Simulation::on_send(Machine& machine, const Bytes& message) {
+  if (machine.is_honest()) referee.on_send(machine, message);
+}
+
+void Simulation::on_invalid_message(Machine& machine, LinkId link) {
+  const Machine& sender = machines[fabric.far_host(link).value()];
+  if (!machine.is_honest()) return;
+  demand(!sender.is_honest(), "Peers: node {} dropped honest node {} for an invalid message", machine.host,
+         sender.host);
+  ++timeline.counts["seen: colluders dropped for invalid messages"];
+}
+
+}  // namespace driftway::sim

@@ -1,0 +1,47 @@
+// A whole network in one thread. The same shape and seed give the same run, to the byte.
+//
+// The promises that hold at all times are checked as it runs: any method that advances time throws Violation.
+#pragma once
+
+#include "lab/sim/referee.h"
+
+namespace driftway::sim {
+
+class Simulation final : private Surroundings {
+ public:
+  Simulation(const Shape& its_shape, std::uint64_t seed);  // Every node is started.
+
+  Machine& add_machine(Installation installation);  // With a new store. It is not started.
+  std::vector<Machine*> honest_machines();
+
+  void run_for(Time duration);
+  bool run_until(const std::function<bool()>& holds, Time at_most);  // Asks a few times a second.
+
+  // Until every honest node that is running has sealed the open epoch, `count` times over.
+  void run_epochs(std::uint32_t count);
+
+  // Whether every honest node that is running has sealed the epoch.
+  bool all_sealed(Epoch epoch);
+
+  const Shape shape;
+  Timeline timeline;
+  Population population;
+  Fabric fabric;
+  Chronicle chronicle;
+  Referee referee;
+  std::deque<Machine> machines;
+
+  // Hooks, for clients and colluders.
+  std::function<std::unique_ptr<Protocol>(Machine&, std::unique_ptr<Protocol>)> corruption;
+  std::function<void(Machine&, ProbeResults&)> on_results;  // May take some away from the node.
+  std::function<void(Machine&, Epoch)> on_sealed;           // Called after the honest node's step.
+
+ private:
+  std::unique_ptr<Protocol> corrupt(Machine& machine, std::unique_ptr<Protocol> honest) override;
+  ProbeResults probe(Machine& machine, const ProbePlan& plan) override;
+  void on_commit(Machine& machine, std::span<const Write> writes) override;
+  void on_send(Machine& machine, const Bytes& message) override;
+  void on_invalid_message(Machine& machine, LinkId link) override;
+};
+
+}  // namespace driftway::sim

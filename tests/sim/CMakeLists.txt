@@ -1,0 +1,1 @@
+driftway_test(sim driftway_lab_sim)
