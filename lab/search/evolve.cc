@@ -65,7 +65,8 @@ class Breeder {
   std::vector<Win> ranked() const {
     const auto values = std::views::values(champions_);
     std::vector<Win> wins(values.begin(), values.end());
-    std::ranges::stable_sort(wins, std::greater{}, [&](const Win& win) { return fitness(evolution_.aim, win); });
+    std::ranges::sort(wins, {},
+                      [&](const Win& win) { return std::pair(-fitness(evolution_.aim, win), win.plot.claims); });
     return wins;
   }
 

@@ -43,7 +43,7 @@ std::vector<SiteIndex> Terrain::by_exposure(Country country) const {
     }
   }
   if (sites.empty()) throw Error("this world has no site in {}", country.text());
-  std::ranges::stable_sort(sites, {}, [&](SiteIndex site) { return exposure[site]; });
+  std::ranges::sort(sites, {}, [&](SiteIndex site) { return std::pair(exposure[site], site); });
   return sites;
 }
 
@@ -69,9 +69,8 @@ Lottery Terrain::claims(Claims spread, Country country) const {
     }
     return site.share;
   };
-  std::vector<double> appeal;
-  for (SiteIndex site = 0; site < world_.sites().size(); ++site)
-    appeal.push_back(appeal_of(site, world_.sites()[site]));
+  std::vector<double> appeal(world_.sites().size());
+  for (SiteIndex site = 0; site < appeal.size(); ++site) appeal[site] = appeal_of(site, world_.sites()[site]);
   if (Lottery(appeal).empty()) appeal[own.back()] = 1;
   return Lottery(appeal);
 }
