@@ -17,7 +17,7 @@ PlaceIndex::PlaceIndex(Spacing spacing) {
   for (const Place& place : places(spacing)) {
     entries_.push_back({point_at(place.position), static_cast<std::uint32_t>(entries_.size())});
   }
-  std::ranges::stable_sort(entries_, {}, [](const Entry& entry) { return entry.point.z; });
+  std::ranges::sort(entries_, {}, [](const Entry& entry) { return std::pair{entry.point.z, entry.place}; });
 }
 
 std::vector<PlaceIndex::Entry>::const_iterator PlaceIndex::first_from(std::int64_t z) const {
@@ -26,7 +26,7 @@ std::vector<PlaceIndex::Entry>::const_iterator PlaceIndex::first_from(std::int64
 
 std::uint32_t PlaceIndex::nearest(const Point& point) const {
   std::pair best{std::numeric_limits<std::int64_t>::max(), std::uint32_t{0}};
-  const auto search = [&](auto entry, auto end) {
+  const auto search = [&](auto entry, const auto& end) {
     for (; entry != end && square(std::int64_t{entry->point.z} - point.z) <= best.first; ++entry) {
       best = std::min(best, {chord_squared(entry->point, point), entry->place});
     }

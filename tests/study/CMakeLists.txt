@@ -1,0 +1,1 @@
+add_test(NAME Study.Commands COMMAND bash ${CMAKE_CURRENT_SOURCE_DIR}/commands.sh $<TARGET_FILE:driftway-audit>)

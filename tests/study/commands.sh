@@ -1,0 +1,62 @@
+#!/bin/bash
+# Runs schedule, judge and fit as docs/studies.md describes them. The argument is driftway-audit.
+set -euo pipefail
+trap 'echo "failed at line $LINENO" >&2' ERR
+audit=$(realpath "$1")
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+cd "$scratch"
+beacon=$(printf 'ab%.0s' {1..32})
+
+# Thirty relays in each of ten cities, and one in Frankfurt that claims Reykjavik.
+{
+  echo id,country,lat,lon
+  for city in DE,50.1,8.7 NL,52.4,4.9 FR,48.9,2.3 GB,51.5,-0.1 IS,64.1,-21.9 ES,40.4,-3.7 SE,59.3,18.1 PL,52.2,21.0 \
+    US,40.7,-74.0 SG,1.3,103.9; do
+    for number in {1..30}; do echo "${city%%,*}-$number,$city"; done
+  done
+} >honest.csv
+{ cat honest.csv && echo "=liar,IS,64.1,-21.9"; } >roster.csv
+{ cat honest.csv && echo "'=liar,DE,50.1,8.7"; } >truth.csv
+
+measure() {
+  awk -F, 'BEGIN { print "from,to,rtt_ms"; radian = atan2(0, -1) / 180 }
+    FNR == 1 { next }
+    NR == FNR { lat[$1] = $3 * radian; lon[$1] = $4 * radian; next }
+    { c = sin(lat[$1]) * sin(lat[$2]) + cos(lat[$1]) * cos(lat[$2]) * cos(lon[$1] - lon[$2])
+      ms = 0.6 + 6371 * atan2(sqrt(c < 1 ? 1 - c * c : 0), c) / 55
+      print $1 "," $2 "," ms; print $2 "," $1 "," ms }' truth.csv -
+}
+reversed() { head -n 1 "$1" && tail -n +2 "$1" | tac; }
+refuses() { ! "$audit" "${@:2}" >/dev/null 2>message && grep -qF -- "$1" message; }
+
+"$audit" schedule --roster roster.csv --beacon "$beacon" --state state >pairs.csv
+[[ ! -e state ]]
+measure <pairs.csv >rtts.csv
+"$audit" judge --roster roster.csv --beacon "$beacon" --state state --rtts rtts.csv >verdict.csv
+[[ $(head -n 1 verdict.csv) == id,status,reason,score,lat,lon,radius_km,countries,since,margin ]]
+(($(grep -c ,verified, verdict.csv) >= 285))
+grep -qE "^'=liar,(rejected|unverified)," verdict.csv
+
+# The order of rows makes no difference.
+"$audit" judge --roster <(reversed roster.csv) --beacon "$beacon" --state other --rtts <(reversed rtts.csv) | cmp - verdict.csv
+cmp state/state other/state
+
+# A refused file leaves the state alone, and an incomplete epoch is said to be so.
+refuses "line 2: rtt_ms is -1" judge --roster roster.csv --beacon "$beacon" --state state --rtts <(printf 'from,to,rtt_ms\na,b,-1\n')
+refuses "--beacon: expected 64 hex digits" schedule --roster roster.csv --beacon ab --state state
+refuses "needs --beacon and --state" judge --roster roster.csv --rtts rtts.csv
+cmp state/state other/state
+"$audit" judge --roster roster.csv --beacon "$beacon" --state state --rtts <(head -n 50 rtts.csv) >incomplete.csv 2>message
+grep -q "epoch 2 is incomplete" message
+(($(grep -c ,unverified,incomplete, incomplete.csv) == 301))
+
+# The third epoch remembers the first.
+"$audit" schedule --roster roster.csv --beacon "$beacon" --state state | measure >later.csv
+"$audit" judge --roster roster.csv --beacon "$beacon" --state state --rtts later.csv >third.csv
+grep -qE '^DE-1,verified,.*,1,[0-9]+$' third.csv
+
+"$audit" fit --hosts roster.csv --rtts rtts.csv >model.csv 2>message
+grep -qF 'left out host "=liar"' message
+"$audit" judge --any-pairs --roster roster.csv --rtts rtts.csv --model model.csv >any.csv
+(($(grep -c ,verified, any.csv) >= 285))
