@@ -45,6 +45,10 @@ void run_keygen(const fs::path& key_file) { write_output(to_hex(make_key_file(ke
 
 void run_init(const InitOptions& options) {
   const Description description = description_of(options);
+  for (const auto& [name, port] : {std::pair("--public-http-port", options.public_http_port),
+                                   std::pair("--local-http-port", options.local_http_port)}) {
+    if (port == options.port) throw Error("--port and {} are both {}", name, port);
+  }
   const fs::path config_file = options.folder / "node.toml";
   if (fs::exists(config_file)) throw Error("{} exists already: edit it, or choose another --dir", config_file.string());
   std::error_code failure;

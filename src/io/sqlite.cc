@@ -35,6 +35,7 @@ void Connection::damaged(std::string_view cause) const {
 
 void Connection::check(int result) const {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return;
+  const int system_error = errno;  // sqlite3_system_errno misses a failure inside COMMIT.
   const char* message = sqlite3_errmsg(handle());
   const int detail = sqlite3_extended_errcode(handle());
   // Our statements are fixed, so SQLITE_ERROR means that the file no longer has the table that they name.
@@ -46,9 +47,9 @@ void Connection::check(int result) const {
     throw Error("cannot write {}: the disk is full. Nothing is lost: free some space and start the node again",
                 file_.string());
   }
-  const int system_error = sqlite3_system_errno(handle());
+  const bool is_systems = (result == SQLITE_IOERR || result == SQLITE_CANTOPEN) && system_error != 0;
   throw Error("cannot {} {}: {}", detail == SQLITE_IOERR_FSYNC ? "sync" : "use", file_.string(),
-              system_error != 0 ? std::generic_category().message(system_error) : message);
+              is_systems ? std::generic_category().message(system_error) : message);
 }
 
 Query::Query(Connection& connection, const char* text) : connection_(connection) {

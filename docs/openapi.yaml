@@ -1,0 +1,243 @@
+openapi: 3.1.0
+info:
+  title: Driftway Audit node
+  version: "1"
+  description: >
+    Routes tagged `local` are served only at the node's `local_http` address. Every GET also answers HEAD.
+    Times are Unix milliseconds. See http.md.
+servers:
+  - {url: "http://127.0.0.1:7402", description: The local address.}
+  - {url: "http://127.0.0.1:7401", description: The public address.}
+paths:
+  /v1/status:
+    get:
+      tags: [local]
+      summary: How this node is doing.
+      responses:
+        "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      tags: [local]
+      summary: Gauges and counters for Prometheus.
+      responses:
+        "200": {description: The text format., content: {text/plain: {}}}
+        default: *error
+  /v1/genesis:
+    get:
+      tags: [public]
+      summary: The genesis file. Compare its hash with one that you trust.
+      responses: &bytes
+        "200": {description: The canonical encoding., content: {application/octet-stream: {}}}
+        "304": &unchanged {description: It matches If-None-Match.}
+        default: *error
+  /v1/handovers:
+    get:
+      tags: [public]
+      summary: Up to 32 handovers, from the committee of an epoch on. A Link header names the next page.
+      parameters:
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Whole"}}
+      responses: *bytes
+  /v1/epochs/{epoch}:
+    parameters: &epoch [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      tags: [public]
+      summary: Where an epoch stands.
+      responses:
+        "200": {description: Its state., content: {application/json: {schema: {$ref: "#/components/schemas/Epoch"}}}}
+        default: *error
+  /v1/epochs/{epoch}/verdict:
+    parameters: *epoch
+    get: {tags: [public], summary: The verdict's canonical bytes. They are the same on every node., responses: *bytes}
+  /v1/epochs/{epoch}/verdict.csv:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The verdict, with the fields of Relay as columns.
+      responses:
+        "200": {description: One row a relay., content: {text/csv: {}}}
+        "304": *unchanged
+        default: *error
+  /v1/epochs/{epoch}/verdict.json:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The verdict as JSON.
+      responses:
+        "200": {description: The table., content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}}
+        "304": *unchanged
+        default: *error
+  /v1/epochs/{epoch}/verdict.geojson:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The verdict, with a point at each relay's claim.
+      responses:
+        "200": {description: The map., content: {application/geo+json: {schema: {$ref: "#/components/schemas/Map"}}}}
+        "304": *unchanged
+        default: *error
+  /v1/epochs/{epoch}/seal:
+    parameters: *epoch
+    get: {tags: [public], summary: A quorum's signatures on the epoch's result., responses: *bytes}
+  /v1/epochs/{epoch}/decision:
+    parameters: *epoch
+    get: {tags: [public], summary: The block's header and the votes that finalized it., responses: *bytes}
+  /v1/epochs/{epoch}/block:
+    parameters: *epoch
+    get: {tags: [public], summary: The whole block., responses: *bytes}
+  /v1/epochs/{epoch}/openings:
+    parameters: *epoch
+    get: {tags: [public], summary: The openings that gave the beacon., responses: *bytes}
+  /v1/epochs/{epoch}/state:
+    parameters: *epoch
+    get: {tags: [public], summary: The roster and committee at a recent epoch's start., responses: *bytes}
+  /v1/reports:
+    post:
+      tags: [local]
+      summary: Submit a signed report. Sending it again is harmless.
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses: &fate
+        "200":
+          description: Saved or refused.
+          content: &fateBody {application/json: {schema: {$ref: "#/components/schemas/Fate"}}}
+        "202": {description: Pending. Keep the report and ask again., content: *fateBody}
+        default: *error
+  /v1/epochs/{epoch}/reports/{relay}:
+    parameters: *epoch
+    get:
+      tags: [local]
+      summary: Ask what became of a report.
+      parameters:
+        - name: relay
+          in: path
+          required: true
+          description: Its place in the epoch's roster.
+          schema: {$ref: "#/components/schemas/Whole"}
+        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses: *fate
+components:
+  parameters:
+    Epoch:
+      name: epoch
+      in: path
+      required: true
+      description: A number, or `latest` for the last complete epoch.
+      schema: {type: string, pattern: "^([0-9]+|latest)$"}
+  responses:
+    Error:
+      description: Any status from 400 up.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [field, cause]
+                properties: {field: {type: string}, cause: {type: string}}
+  schemas:
+    Whole: &whole {type: integer, minimum: 0, maximum: 4294967295}
+    Hash: &hash {type: string, pattern: "^[0-9a-f]{64}$"}
+    Status:
+      type: object
+      additionalProperties: false
+      properties:
+        network: *hash
+        name: {type: string}
+        time_ms: {type: integer}
+        epoch: *whole
+        stage: {enum: [open, closed, decided, sealed]}
+        view: *whole
+        closes_at_ms: {type: integer}
+        caught_up: {type: boolean}
+        newest_heard: *whole
+        last_complete: &maybeInteger {type: [integer, "null"]}
+        verdict_age_ms: *maybeInteger
+        seats: {type: array, items: *whole}
+        leader: *whole
+        is_leader: {type: boolean}
+        voting: {type: boolean}
+        abstains_because: {type: string}
+        rules: *whole
+        upgrade: {type: [object, "null"], properties: {rules: *whole, starts: *whole}}
+        roster_size: *whole
+        enrolled_relays: *whole
+        reports_held: *whole
+        peers: *whole
+        counters: {type: object, additionalProperties: {type: integer}}
+      minProperties: 23
+    Epoch:
+      type: object
+      additionalProperties: false
+      properties:
+        epoch: *whole
+        state: {enum: [open, closed, decided, complete, incomplete]}
+        final: {type: boolean}
+        late: {type: [boolean, "null"]}
+        closed_at_ms: {type: integer}
+        sealed_at_ms: *maybeInteger
+        valid_until_ms: *maybeInteger
+        age_ms: *maybeInteger
+        block: &maybeHash {type: [string, "null"], pattern: "^[0-9a-f]{64}$"}
+        verdict: *maybeHash
+        scheduled_by: *maybeHash
+        beacon: *maybeHash
+        relays: *maybeInteger
+        reports: *maybeInteger
+      minProperties: 14
+    Relay:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        address: {type: string}
+        claimed_country: &country {type: string, pattern: "^[A-Z]{2}$"}
+        claimed_lat: {type: number}
+        claimed_lon: {type: number}
+        status: {enum: [verified, rejected, unverified]}
+        reason: {type: string}
+        score: {type: number, minimum: 0, maximum: 1}
+        lat: {type: [number, "null"]}
+        lon: {type: [number, "null"]}
+        radius_km: *maybeInteger
+        countries: {type: array, items: *country}
+        since: *maybeInteger
+        margin: *whole
+      minProperties: 14
+    Heading:
+      type: object
+      required: [network, epoch, complete, closed_at_ms, enrolled, directory_size]
+      properties:
+        network: *hash
+        epoch: *whole
+        complete: {type: boolean}
+        closed_at_ms: {type: integer}
+        enrolled: *whole
+        directory_size: *whole
+    Verdict:
+      allOf: [{$ref: "#/components/schemas/Heading"}]
+      required: [relays]
+      properties:
+        relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+    Map:
+      allOf: [{$ref: "#/components/schemas/Heading"}]
+      required: [type, features]
+      properties:
+        type: {const: FeatureCollection}
+        features:
+          type: array
+          items:
+            required: [type, geometry, properties]
+            properties:
+              properties: {$ref: "#/components/schemas/Relay"}
+    Fate:
+      type: object
+      additionalProperties: false
+      required: [state, epoch, relay, hash, receipt]
+      properties:
+        state: {enum: [pending, saved, refused]}
+        epoch: *whole
+        relay: *whole
+        hash: *hash
+        receipt: {type: [string, "null"], description: The encoded Receipt in hex., pattern: "^[0-9a-f]+$"}

@@ -1,0 +1,265 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "api/json.h"
+#include "api/log_tables.h"
+#include "api/route.h"
+#include "files/whole_file.h"
+#include "tests/api/served_log.h"
+
+namespace driftway::test {
+namespace {
+
+using testing::HasSubstr;
+using enum HttpStatus;
+
+class RoutesTest : public testing::Test {
+ protected:
+  HttpResponse get(const std::string& target) { return local.answer({.target = target}); }
+  Json json(const std::string& target) { return Json::parse(*get(target).body); }
+  HttpResponse post(const Bytes& body) { return local.answer({"POST", "/v1/reports", "", std::string(text_of(body))}); }
+
+  static std::pair<HttpStatus, std::string> error_of(const HttpResponse& response) {
+    return {response.status, Json::parse(*response.body).at("error").at("field")};
+  }
+  static auto is(HttpStatus status, const std::string& field) { return std::pair(status, field); }
+
+  ServedLog log{3};
+  Api local{log.sources(), Audience::kLocal};
+  Api open{log.sources(), Audience::kPublic};
+};
+
+TEST_F(RoutesTest, AnEpochPassesThroughItsStates) {
+  for (const auto& [stage, name] :
+       {std::pair(Stage::kOpen, "open"), {Stage::kClosed, "closed"}, {Stage::kDecided, "decided"}}) {
+    log.view.stage = stage;
+    EXPECT_EQ(json("/v1/epochs/0")["state"], name);
+  }
+  EXPECT_EQ(error_of(get("/v1/epochs/1")), is(kNotFound, "epoch"));
+  log.seal();
+  const Json sealed = json("/v1/epochs/0");
+  EXPECT_EQ(sealed["state"], "complete");
+  EXPECT_EQ(sealed["verdict"], to_hex(verdict_hash(bytes_of(*get("/v1/epochs/0/verdict").body))));
+  EXPECT_EQ(sealed["sealed_at_ms"], 3000);
+  EXPECT_EQ(json("/v1/epochs/1")["scheduled_by"], sealed["beacon"]);
+}
+
+TEST_F(RoutesTest, AnOverdueEpochIsIncompleteUntilItsVerdictComesAndIsThenLate) {
+  log.clock.time.wall = log.view.closes_at + Seconds{599};
+  EXPECT_EQ(json("/v1/epochs/0")["state"], "open");
+  log.clock.time.wall += Seconds{1};
+  EXPECT_EQ(json("/v1/epochs/0")["state"], "incomplete");
+  EXPECT_EQ(json("/v1/epochs/0")["final"], false);
+  EXPECT_EQ(get("/v1/epochs/0").headers["Cache-Control"], "no-store");
+
+  log.seal();
+  EXPECT_EQ(json("/v1/epochs/0")["state"], "complete");
+  EXPECT_EQ(json("/v1/epochs/0")["late"], nullptr);
+  log.seal(true, true);
+  EXPECT_EQ(json("/v1/epochs/0")["late"], true);
+}
+
+TEST_F(RoutesTest, LatestIsTheLastCompleteEpochWithItsTrueAge) {
+  EXPECT_EQ(error_of(get("/v1/epochs/latest")), is(kNotFound, "epoch"));
+  log.seal();
+  log.seal(false);
+  EXPECT_EQ(json("/v1/epochs/1")["state"], "incomplete");
+  EXPECT_EQ(json("/v1/epochs/latest")["epoch"], 0);
+  EXPECT_EQ(json("/v1/epochs/latest")["age_ms"], 3'605'000);
+
+  log.view.caught_up = false;
+  EXPECT_EQ(error_of(get("/v1/epochs/latest/verdict")), is(kUnavailable, "epoch"));
+  EXPECT_EQ(get("/v1/epochs/0/verdict").status, kOk);
+}
+
+TEST_F(RoutesTest, NothingOfAnEpochIsServedBeforeItsSeal) {
+  log.seal();
+  log.archive.values.erase({Table::kSeal, {0}});
+  log.view.epoch = {0};
+  log.admission = Admission{Admission::Kind::kSealed};
+  for (const char* name : {"verdict", "verdict.csv", "block", "decision"}) {
+    EXPECT_EQ(get(std::string("/v1/epochs/0/") + name).status, kNotFound) << name;
+  }
+  EXPECT_EQ(post(ServedLog::report({0}, 0)).status, kNotFound);
+}
+
+TEST_F(RoutesTest, RenderingsAreSharedAndCacheable) {
+  log.seal();
+  HttpResponse numbered = get("/v1/epochs/0/verdict");
+  HttpResponse latest = get("/v1/epochs/latest/verdict?ignored=1");
+  EXPECT_EQ(numbered.body.get(), latest.body.get());
+  EXPECT_THAT(numbered.headers["Cache-Control"], HasSubstr("immutable"));
+  EXPECT_EQ(latest.headers["Cache-Control"], "public, max-age=30");
+  EXPECT_EQ(latest.headers["Content-Location"], "/v1/epochs/0/verdict");
+
+  const HttpRequest again{"HEAD", "/v1/epochs/latest/verdict", "\"other\", W/" + latest.headers["ETag"]};
+  EXPECT_EQ(local.answer(again).status, kNotModified);
+  log.seal();
+  EXPECT_EQ(local.answer(again).status, kOk);
+}
+
+TEST_F(RoutesTest, ARelaysTextStaysTextInEveryFormat) {
+  const std::string id = "=cmd|\"x\",<b>";
+  log.table.relays[0] = {id, parse_addresses("127.0.0.9 ::1"), {{'N', 'A'}, {-226, 171}}};
+  log.table.findings[0] = {};
+  log.seal();
+  EXPECT_THAT(*get("/v1/epochs/0/verdict.csv").body,
+              HasSubstr("\n\"'=cmd|\"\"x\"\",<b>\",127.0.0.9 ::1,NA,-22.6,17.1,unverified,offline,0.00,,,,,,0\n"));
+  const Json rows = json("/v1/epochs/0/verdict.json")["relays"];
+  ASSERT_EQ(rows.size(), 3);
+  EXPECT_EQ(rows[0]["id"], id);
+  EXPECT_EQ(rows[0]["lat"], nullptr);
+  EXPECT_EQ(rows[1]["countries"], Json::array({"DE", "LU"}));
+  const Json feature = json("/v1/epochs/0/verdict.geojson")["features"][0];
+  EXPECT_EQ(feature["geometry"]["coordinates"], Json::array({17.1, -22.6}));
+  EXPECT_EQ(feature["properties"], rows[0]);
+}
+
+TEST_F(RoutesTest, OldEpochsAreRationedButNotTheLatestOrTheOperator) {
+  for (int epoch = 0; epoch < 20; ++epoch) log.seal();
+  log.clock.step = Milliseconds{200};
+  const auto status_of = [&](int epoch) {
+    return open.answer({.target = fmt::format("/v1/epochs/{}/verdict.json", epoch)}).status;
+  };
+  int epoch = 0;
+  while (epoch < 19 && status_of(epoch) == kOk) ++epoch;
+  EXPECT_THAT(epoch, testing::AllOf(testing::Gt(1), testing::Lt(8)));
+  log.clock.step = {};
+  EXPECT_EQ(status_of(18), kTooManyRequests);
+  EXPECT_EQ(status_of(0), kOk);
+  EXPECT_EQ(status_of(19), kOk);
+  EXPECT_EQ(get("/v1/epochs/18/verdict.json").status, kOk);
+  log.clock.time.steady += Seconds{2};
+  EXPECT_EQ(status_of(18), kOk);
+}
+
+TEST(RenderCacheTest, ForgetsTheLeastRecentlyUsedAndCountsWhatSlowClientsHold) {
+  const SetClock clock;
+  RenderCache cache(clock);
+  int renderings = 0;
+  const auto get = [&](const std::string& name) {
+    return cache.get(name, true, [&] {
+      ++renderings;
+      return response_of(kBinaryType, std::string(RenderCache::kCapacityBytes * 2 / 5, 'x'));
+    });
+  };
+  for (const char* name : {"a", "b", "a", "c", "d", "a"}) get(name);
+  EXPECT_EQ(renderings, 4);
+
+  std::vector held{get("a"), get("c"), get("d")};
+  EXPECT_THROW(get("b"), HttpError);
+  held.clear();
+  get("b");
+  EXPECT_EQ(renderings, 5);
+}
+
+TEST_F(RoutesTest, HandoversComeInPages) {
+  for (std::uint32_t epoch = 0; epoch < 2 * kHandoversAPage + 5; ++epoch) log.seal();
+  const auto page_of = [](const HttpResponse& response) {
+    return decode<std::vector<Handover>>(bytes_of(*response.body));
+  };
+  HttpResponse first = get("/v1/handovers?from=1");
+  EXPECT_EQ(page_of(first).size(), kHandoversAPage);
+  EXPECT_EQ(page_of(first).front().seal.statement.epoch, Epoch{1});
+  EXPECT_EQ(first.headers["Link"], "</v1/handovers?from=64>; rel=\"next\"");
+
+  const HttpResponse last = get("/v1/handovers?from=64");
+  EXPECT_EQ(page_of(last).size(), 2);
+  EXPECT_FALSE(last.headers.contains("Link"));
+  EXPECT_TRUE(page_of(get("/v1/handovers?from=4294967295")).empty());
+  log.seal();
+  EXPECT_EQ(page_of(get("/v1/handovers?from=64")).size(), 3);
+
+  log.archive.values.erase({Table::kSeal, {11}});
+  EXPECT_EQ(get("/v1/handovers?from=2").status, kNotFound);
+}
+
+TEST_F(RoutesTest, AReportIsPendingAndThenSavedOrRefusedWithAPath) {
+  const Bytes included = ServedLog::report({0}, 1);
+  const std::string asking = "/v1/epochs/0/reports/1?hash=" + to_hex(part_hash(included));
+  log.admission = Admission{Admission::Kind::kPending};
+  EXPECT_EQ(post(included).status, kAccepted);
+  EXPECT_EQ(json(asking)["state"], "pending");
+
+  log.seal();
+  log.admission = Admission{Admission::Kind::kSealed};
+  const Json saved = json(asking);
+  EXPECT_EQ(saved["state"], "saved");
+  EXPECT_EQ(Json::parse(*post(included).body), saved);
+  const auto receipt = decode<Receipt>(from_hex(saved["receipt"].get<std::string>()));
+  EXPECT_EQ(merkle_root(report_leaf(part_hash(included)), 1, 3, receipt.path), receipt.header.report_root);
+
+  for (const Bytes& other : {ServedLog::report({0}, 2), ServedLog::report({0}, 1, 5)}) {
+    EXPECT_EQ(Json::parse(*post(other).body)["state"], "refused");
+  }
+  EXPECT_EQ(error_of(post(ServedLog::report({0}, 3))), is(kBadRequest, "relay"));
+}
+
+TEST_F(RoutesTest, ASubmissionThatIsNotTakenSaysWhy) {
+  const Bytes report = ServedLog::report({0}, 0);
+  EXPECT_EQ(error_of(post({1, 2, 3})), is(kBadRequest, "body"));
+  EXPECT_EQ(error_of(post(report)), is(kUnavailable, "node"));
+  log.admission = Admission{Admission::Kind::kNotYet};
+  EXPECT_EQ(error_of(post(report)), is(kUnavailable, "epoch"));
+  log.admission = Admission{Admission::Kind::kInvalid, "the signature is wrong"};
+  EXPECT_THAT(*post(report).body, HasSubstr("the signature is wrong"));
+}
+
+TEST_F(RoutesTest, OnlyReadsOfTheLogArePublic) {
+  for (const char* target : {"/v1/status", "/metrics", "/v1/epochs/0/reports/0?hash=00"}) {
+    EXPECT_EQ(error_of(open.answer({.target = target})), is(kNotFound, "path")) << target;
+  }
+  EXPECT_EQ(error_of(open.answer({"POST", "/v1/reports"})), is(kNotFound, "path"));
+  for (const Route& route : all_routes()) EXPECT_TRUE(route.method == "GET" || route.audience == Audience::kLocal);
+}
+
+// tests/operator checks each described route against a running node.
+TEST(Routes, AreAllInTheOpenApiDescription) {
+  const std::string description = read_file(OPENAPI_FILE);
+  for (const Route& route : all_routes()) EXPECT_THAT(description, HasSubstr("\n  " + route.path + ":\n"));
+}
+
+TEST_F(RoutesTest, MalformedRequestsNameTheField) {
+  for (const std::string epoch : {"x", "-1", "+1", "1.0", "4294967296", "", "%31", "\xff"}) {
+    EXPECT_EQ(error_of(get("/v1/epochs/" + epoch + "/verdict")), is(kBadRequest, "epoch")) << epoch;
+  }
+  for (const char* target : {"", "/", "/v1/epochs/0/verdict/", "/v1/epochs/0/../../status", "//v1/status"}) {
+    EXPECT_EQ(error_of(get(target)), is(kNotFound, "path")) << target;
+  }
+  EXPECT_EQ(error_of(get("/v1/handovers")), is(kBadRequest, "from"));
+  EXPECT_EQ(error_of(get("/v1/epochs/0/reports/0")), is(kBadRequest, "hash"));
+  EXPECT_EQ(error_of(get("/v1/epochs/0/reports/0?hash=zz")), is(kBadRequest, "hash"));
+  EXPECT_EQ(error_of(get("/v1/epochs/0/reports/me?hash=zz")), is(kBadRequest, "relay"));
+  EXPECT_EQ(local.answer({"DELETE", "/v1/epochs/0"}).headers["Allow"], "GET, HEAD");
+  EXPECT_EQ(error_of(get("/v1/reports")), is(kMethodNotAllowed, "method"));
+}
+
+RC_GTEST_PROP(Routes, NoTargetIsTheNodesFault, (const std::string& noise)) {
+  ServedLog log(2);
+  log.seal();
+  const std::string prefix = *rc::gen::element<std::string>("", "/v1/epochs/", "/v1/epochs/0/", "/v1/handovers?",
+                                                            "/v1/handovers?from=", "/v1/epochs/0/reports/0?hash=");
+  RC_ASSERT(Api(log.sources(), Audience::kLocal).answer({.target = prefix + noise}).status != kInternalError);
+}
+
+TEST_F(RoutesTest, DamageIsAnErrorAndNeverAnAnswer) {
+  log.seal();
+  log.archive.values[{Table::kSeal, {0}}].pop_back();
+  EXPECT_EQ(error_of(get("/v1/epochs/0/verdict")), is(kInternalError, "node"));
+}
+
+TEST_F(RoutesTest, StatusAndMetricsShowTheView) {
+  log.seal();
+  log.view.seats = {{4}, {9}};
+  log.view.leader = {9};
+  log.view.counters["invalid_messages"] = 7;
+  const Json status = json("/v1/status");
+  EXPECT_EQ(status["is_leader"], true);
+  EXPECT_EQ(status["verdict_age_ms"], 5000);
+  EXPECT_THAT(*get("/metrics").body,
+              testing::AllOf(HasSubstr("\ndriftway_seats 2\n"), HasSubstr("\ndriftway_verdict_age_seconds 5\n"),
+                             HasSubstr("\ndriftway_invalid_messages_total 7\n")));
+}
+
+}  // namespace
+}  // namespace driftway::test

@@ -1,0 +1,112 @@
+#include "api/http_client.h"
+#include "api/http_server.h"
+#include "api/remote_archive.h"
+#include "log/replay.h"
+#include "tests/api/served_log.h"
+#include "tests/io/fixtures.h"
+
+namespace driftway::test {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr std::size_t kLargeBytes = 32 << 20;
+
+HttpResponse echo(const HttpRequest& request) {
+  if (request.target == "/large") return response_of(kBinaryType, std::string(kLargeBytes, 'x'));
+  return response_of("text/plain", fmt::format("<{} {} {}>", request.method, request.target, request.body),
+                     request.if_none_match.empty() ? HttpStatus::kOk : HttpStatus::kNotModified);
+}
+
+struct EchoServer {
+  explicit EchoServer(const HttpLimits& limits = {}) : server({endpoint}, echo, limits) {}
+
+  std::string exchange(std::string_view bytes) const {
+    const RawClient client(endpoint);
+    client.send(bytes);
+    return client.read_until_closed();
+  }
+
+  Endpoint endpoint = unused_endpoint();
+  HttpServer server;
+};
+
+TEST(HttpServerTest, AnswersPipelinedRequestsInOrder) {
+  const std::string replies = EchoServer().exchange(
+      "GET /a HTTP/1.1\r\n\r\nPOST /b HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n"
+      "GET /c HTTP/1.1\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(replies, AllOf(HasSubstr("<GET /a >HTTP/1.1 200"), HasSubstr("<POST /b hi>HTTP"), EndsWith("<GET /c >")));
+}
+
+TEST(HttpServerTest, SendsNoBodyForHeadOrNotModified) {
+  const EchoServer echoing;
+  EXPECT_THAT(echoing.exchange("HEAD /a HTTP/1.0\r\n\r\n"),
+              AllOf(HasSubstr("Content-Length: 10\r\n"), EndsWith("\r\n\r\n")));
+  EXPECT_THAT(echoing.exchange("GET /a HTTP/1.0\r\nIf-None-Match: *\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.0 304"), EndsWith("\r\n\r\n"), Not(HasSubstr("Content-Length"))));
+}
+
+TEST(HttpServerTest, RefusesWhatIsMalformedOrTooLargeAndCarriesOn) {
+  const EchoServer echoing;
+  EXPECT_THAT(echoing.exchange("\x16\x03\x01 hello\r\n\r\n"),
+              AllOf(HasSubstr(" 400 "), HasSubstr("\"field\":\"request\"")));
+  EXPECT_THAT(echoing.exchange("POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n"), HasSubstr(" 400 "));
+  EXPECT_THAT(echoing.exchange("GET / HTTP/1.1\r\nX: " + std::string(50'000, 'x') + "\r\n\r\n"), HasSubstr(" 431 "));
+  EXPECT_THAT(echoing.exchange("POST / HTTP/1.1\r\nContent-Length: 50000\r\n\r\n" + std::string(50'000, 'x')),
+              HasSubstr(" 413 "));
+  EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), HasSubstr(" 200 "));
+  EXPECT_EQ(echoing.server.counters().at("http_requests_malformed"), 4);
+}
+
+TEST(HttpServerTest, DropsClientsThatDawdle) {
+  EXPECT_EQ(EchoServer({.request_timeout = Milliseconds{50}}).exchange("GET /never-finished HTT"), "");
+
+  const EchoServer echoing({.response_timeout = Milliseconds{50}});
+  const RawClient never_reads(echoing.endpoint);
+  never_reads.send("GET /large HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > 0; }));
+  EXPECT_LT(never_reads.read_until_closed().size(), kLargeBytes);
+}
+
+TEST(HttpServerTest, BoundsItsConnections) {
+  const EchoServer echoing({.connections = {.most = 1}});
+  std::optional<RawClient> first(echoing.endpoint);
+  EXPECT_EQ(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), "");
+  first.reset();
+  EXPECT_TRUE(eventually([&] { return echoing.exchange("GET / HTTP/1.0\r\n\r\n").contains(" 200 "); }));
+}
+
+TEST(RemoteArchiveTest, ReadsAnotherNodesLog) {
+  ServedLog log(2);
+  for (int epoch = 0; epoch < 71; ++epoch) log.seal();
+  Api api(log.sources(), Audience::kPublic);
+  const Endpoint endpoint = unused_endpoint();
+  const HttpServer server({endpoint}, [&](const HttpRequest& request) { return api.answer(request); });
+
+  const RemoteArchive remote("http://" + to_string(endpoint) + "/", 2);
+  EXPECT_EQ(remote.last_complete(), Epoch{70});
+  EXPECT_EQ(remote.get({Table::kBlock, {3}}), log.archive.get({Table::kBlock, {3}}));
+  EXPECT_EQ(remote.get({Table::kBlock, {71}}), std::nullopt);
+  EXPECT_EQ(encode(load_handovers(log.network->genesis, remote, {0}, {70})),
+            encode(load_handovers(log.network->genesis, log.archive, {0}, {70})));
+  EXPECT_LT(server.counters().at("http_requests"), 10);
+}
+
+TEST(Download, NamesTheUrlAndTheCause) {
+  const Endpoint endpoint = unused_endpoint();
+  const std::string base = to_string(endpoint);
+  EXPECT_THAT(failure_of([&] { download(base, "/x"); }), StartsWith("cannot get " + base + "/x"));
+  const HttpServer server({endpoint}, [](const HttpRequest& request) {
+    if (request.target.ends_with("seal")) return response_of(kBinaryType, "garbage");
+    return response_of(HttpError(HttpStatus::kUnavailable, "node", "resting\x1b[2J"));
+  });
+  EXPECT_THAT(failure_of([&] { download(base, "/x"); }), EndsWith("/x answered 503: \"resting\\x1b[2J\""));
+  EXPECT_THAT(failure_of([&] { RemoteArchive(base, 2).last_complete(); }), HasSubstr("sent a malformed seal"));
+}
+
+}  // namespace
+}  // namespace driftway::test

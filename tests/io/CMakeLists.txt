@@ -1,0 +1,1 @@
+driftway_test(io driftway_io)

@@ -1,0 +1,1 @@
+driftway_test(node driftway_node)

@@ -1,0 +1,123 @@
+"""Mistakes on the command line get a message that names the cause, and change nothing."""
+
+import resource
+import socket
+import subprocess
+import unittest
+
+from operators import PATIENCE_S, PEER_PORT, PROGRAM, SEED, OperatorTest, failure, run
+
+
+class Options(OperatorTest):
+    def test_keygen_makes_a_private_key_that_init_can_use(self) -> None:
+        key = self.folder / "my.key"
+        public = run("keygen", "--out", key).decode().strip()
+        self.assertEqual(key.stat().st_mode & 0o777, 0o600)
+        self.assertIn("File exists", failure("keygen", key))
+        operator = self.enlist("ada", "--key", key, "--network", "trial")
+        self.assertIn(public, operator.directory_row)
+        again = run("request", "--config", operator.config, "--network", "trial")
+        self.assertEqual(again, (operator.folder / "request.csv").read_bytes())
+
+    def test_init_refuses_a_claim_that_could_never_be_verified(self) -> None:
+        good = {"--id": "ada", "--address": "127.0.0.1", "--country": "IS", "--lat": "64.1", "--lon": "-21.9"}
+        for mistake, message in [
+            ({"--country": "UK"}, "GB"),
+            ({"--lat": "-21.9", "--lon": "64.1"}, "swapped"),
+            ({"--lon": "21.9"}, "a sign"),
+            ({"--lat": "0", "--lon": "0"}, "missing"),
+            ({"--lat": "64,1"}, "--lat"),
+            ({"--lat": "nan"}, "lat"),
+            ({"--address": "relay.example"}, "--address"),
+            ({"--address": "0.0.0.0"}, "wildcard"),
+            ({"--id": "x" * 65}, "1 to 64"),
+            ({"--port": "70000"}, "--port"),
+            ({"--port": "0"}, "port"),
+            ({"--port": "7401"}, "--public-http-port"),
+        ]:
+            with self.subTest(mistake):
+                options = [f"{name}={value}" for name, value in (good | mistake).items()]
+                self.assertIn(message, failure("init", "--dir", self.folder / "new", *options))
+                self.assertFalse((self.folder / "new").exists())
+
+    def test_genesis_is_reproducible_and_checks_its_options(self) -> None:
+        ada, ben = (self.enlist(name, "--network", "trial") for name in ("ada", "ben"))
+        requests = [ada.folder / "request.csv", ben.folder / "request.csv"]
+        history = self.folder / "history.csv"
+        history.write_text("id,country,since\nada,DE,2020-01-01\n")
+        stale = self.folder / "stale.csv"
+        stale.write_text(f"id,key,address\n{ada.directory_row}\n")
+        good = {"--network": "trial", "--seed": SEED, "--first-close": "2030-01-01", "--out": str(self.genesis)}
+        for mistake, message in [
+            ({"--seed": "1234"}, "--seed: expected 64 hex digits"),
+            ({"--network": "other"}, "request.csv, line 2"),
+            ({"--first-close": "1/2/2030"}, "--first-close"),
+            ({"--seats": "0"}, "seats"),
+            ({"--seats": "-1"}, "seats"),
+            ({"--epoch-seconds": "0"}, "epoch length"),
+            ({"--directory": str(stale)}, 'does not list founder "ben"'),
+            ({"--history": str(history)}, "--standing-before"),
+            ({"--history": str(history), "--standing-before": "2019-01-01"}, "no founder would have standing"),
+        ]:
+            with self.subTest(mistake):
+                options = [f"{name}={value}" for name, value in (good | mistake).items()]
+                self.assertIn(message, failure("genesis", *requests, *options))
+                self.assertFalse(self.genesis.exists())
+
+        options = [f"{name}={value}" for name, value in good.items()]
+        options += [f"--history={history}", "--standing-before=2021-01-01"]
+        first = run("genesis", *requests, *options)
+        self.assertIn(b"2, of which 1 have standing", first)
+        self.assertIn("exists already", failure("genesis", *requests, *options))
+        self.genesis.unlink()
+        self.assertEqual(run("genesis", *reversed(requests), *options), first)
+
+    def test_a_node_that_cannot_start_says_why(self) -> None:
+        (ada,) = self.found("ada")
+        self.assertIn("excludes", failure("node", "--config", ada.config, "--new", "--recover"))
+        self.assertIn("cannot read", failure("node", "--config", self.folder / "absent.toml"))
+        self.assertIn("cannot get", failure("status", "--config", ada.config))
+
+        (ada.folder / "relay.key").chmod(0o644)
+        self.assertIn("chmod 600", failure("node", "--config", ada.config, "--new"))
+        self.assertFalse(ada.data.exists())
+        (ada.folder / "relay.key").chmod(0o600)
+        run("node", "--config", ada.config, "--new", "--prepare-only")
+
+        for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+            with socket.socket(socket.AF_INET, kind) as squatter:
+                squatter.bind((ada.address, PEER_PORT))
+                for command in ("node", "doctor"):
+                    self.assertIn(f"{ada.address}:{PEER_PORT}", failure(command, "--config", ada.config))
+
+    def test_a_node_that_cannot_write_stops_and_later_carries_on(self) -> None:
+        (ada,) = self.found("ada")
+        run("node", "--config", ada.config, "--new", "--prepare-only")
+        stopped = subprocess.run(
+            [PROGRAM, "node", "--config", ada.config],
+            capture_output=True,
+            timeout=PATIENCE_S,
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (33_000, 33_000)),
+        )
+        self.assertEqual(stopped.returncode, 1)
+        self.assertIn(b"log.sqlite: File too large", stopped.stderr)
+        ada.start()
+        ada.wait_for("/v1/epochs/0", lambda epoch: epoch["final"])
+
+    def test_recompute_and_export_name_what_is_missing(self) -> None:
+        (ada,) = self.found("ada")
+        recompute = ["recompute", "--genesis", self.genesis]
+        self.assertIn("--data or --file", failure(*recompute))
+        self.assertIn("holds no store", failure(*recompute, "--data", ada.data))
+        self.assertIn("fails the check", failure(*recompute, "--file", ada.config))
+        self.assertIn("not a genesis file", failure("recompute", "--genesis", ada.config, "--data", ada.data))
+        run("node", "--config", ada.config, "--new", "--prepare-only")
+        self.assertIn("no complete epoch", failure(*recompute, "--data", ada.data))
+        self.assertIn("--epoch", failure(*recompute, "--data", ada.data, "--epoch", "3rd"))
+        self.assertIn("seal of epoch 3", failure(*recompute, "--data", ada.data, "--epoch", 3))
+        export = ["export", "--genesis", self.genesis, "--out", self.folder / "out"]
+        self.assertIn(ada.public_url, failure(*export, "--node", ada.public_url))
+
+
+if __name__ == "__main__":
+    unittest.main()

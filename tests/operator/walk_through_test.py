@@ -1,0 +1,93 @@
+"""docs/launch.md and docs/operating.md, followed with real processes."""
+
+import shutil
+import signal
+import unittest
+from typing import Any
+
+from operators import Operator, OperatorTest, failure, run
+
+
+def verified(verdict: Any) -> set[str]:
+    return {relay["id"] for relay in verdict["relays"] if relay["status"] == "verified"}
+
+
+class WalkThrough(OperatorTest):
+    def test_a_networks_first_days(self) -> None:
+        ada, ben, cy, dee = self.launch()
+        self.audit(ada, ben)
+        self.crash_and_return(cy)
+        self.recover_from_damage(dee)
+        self.join_and_leave(ada)
+        self.agree_and_shut_down([ada, ben, cy, dee])
+
+    def launch(self) -> list[Operator]:
+        founders = self.found("ada", "ben", "cy", "dee")
+        ada = founders[0]
+        self.assertIn("--new", failure("node", "--config", ada.config))
+        self.assertIn("FAIL  peers", failure("doctor", "--config", ada.config))
+        run("node", "--config", ada.config, "--new", "--prepare-only")
+        for founder in founders:
+            founder.start(*([] if founder is ada else ["--new"]))
+        ada.wait_for("/v1/epochs/latest/verdict.json", lambda verdict: len(verified(verdict)) == 4)
+
+        self.assertIn("another node is using", failure("node", "--config", ada.config))
+        self.assertRegex(run("status", "--config", ada.config).decode(), r'(?s)seats +1; voting.*"ada": verified')
+        report = run("doctor", "--config", ada.config, "--node", founders[1].public_url).decode()
+        self.assertRegex(report, r'(?s)ok +clock.*ok +ports.*3 of 3 tried.*ok +claim of "ada": verified')
+        return founders
+
+    def audit(self, ada: Operator, ben: Operator) -> None:
+        for operator in (ada, ben):
+            operator.wait_for("/v1/epochs/2", lambda epoch: epoch["final"])
+        served = ada.request("/v1/epochs/2/verdict")[1]
+        self.assertEqual(run("recompute", "--genesis", self.genesis, "--data", ben.data, "--epoch", 2), served)
+
+        export = self.folder / "epoch.bin"
+        run("export", "--genesis", self.genesis, "--node", ben.public_url, "--epoch", 2, "--out", export)
+        check = ["recompute", "--genesis", self.genesis, "--file", export]
+        self.assertEqual(run(*check), served)
+        self.assertEqual(run(*check, "--format", "csv"), ada.request("/v1/epochs/2/verdict.csv")[1])
+        self.assertIn("it holds epoch 2", failure(*check, "--epoch", 1))
+        altered = bytearray(export.read_bytes())
+        altered[-1] ^= 1
+        export.write_bytes(altered)
+        self.assertIn("fails the check", failure(*check))
+
+    def crash_and_return(self, operator: Operator) -> None:
+        operator.stop(signal.SIGKILL)
+        copy = shutil.copytree(operator.data, self.folder / "copy")
+        run("recompute", "--genesis", self.genesis, "--data", copy, "--epoch", 0)
+        operator.start()
+        operator.wait_for("/v1/status", lambda status: status["voting"])
+
+    def recover_from_damage(self, operator: Operator) -> None:
+        self.assertEqual(operator.stop(), 0)
+        with (operator.data / "log.sqlite").open("r+b") as store:
+            store.write(b"a bad sector")
+        self.assertIn("--recover", failure("node", "--config", operator.config))
+        self.assertIn("FAIL  store", failure("doctor", "--config", operator.config))
+        operator.start("--recover")
+        self.assertFalse(operator.wait_for("/v1/status", lambda status: status["caught_up"])["voting"])
+        self.assertTrue((operator.data / "damaged-1/log.sqlite").read_bytes().startswith(b"a bad sector"))
+        operator.wait_for("/v1/status", lambda status: status["voting"])
+
+    def join_and_leave(self, witness: Operator) -> None:
+        eve = self.enlist("eve")
+        eve.start("--new")
+        witness.wait_for("/v1/epochs/latest/verdict.json", lambda verdict: "eve" in verified(verdict))
+        eve.stop()
+        eve.edit("leaving = false", "leaving = true")
+        eve.start()
+        witness.wait_for("/v1/status", lambda status: status["roster_size"] == 4)
+
+    def agree_and_shut_down(self, operators: list[Operator]) -> None:
+        last = operators[0].json("/v1/status")["last_complete"]
+        for epoch in range(last + 1):
+            answers = [each.wait_for(f"/v1/epochs/{epoch}", lambda found: found["final"]) for each in operators]
+            self.assertEqual(len({answer["verdict"] for answer in answers}), 1)
+        self.assertEqual([operator.stop() for operator in operators], [0] * len(operators))
+
+
+if __name__ == "__main__":
+    unittest.main()
