@@ -51,7 +51,8 @@ struct Head {
   Epoch epoch;  // The first that is not sealed.
   std::optional<Epoch> last_complete;
   std::optional<Quarantine> quarantine;
-  std::optional<EpochRange> skipped;  // Still to be fetched, newest first.
+  std::optional<std::vector<PublicKey>> hosted;  // Sorted: the keys of the last start, if there was one.
+  std::optional<EpochRange> skipped;             // Still to be fetched, newest first.
 };
 
 class Archive {

@@ -60,7 +60,7 @@ void check_block(const Context& context, const Block& block, const BySection<Bit
   require(slots_of(body[Section::kReports]) == inclusion.reports,
           "the block's reports are not those that f+1 lists name");
   for (const Part& change : body[Section::kChanges]) {
-    require(inclusion.changes.contains(part_hash(change.bytes)), "the block has a change that f+1 lists do not name");
+    require(inclusion.permits(context, change), "the block has a change that f+1 directories do not list");
   }
   require(block.header == make_header(context, body, inclusion), "the header does not follow from the body");
 }

@@ -33,6 +33,11 @@ WallTime next_close(const Context& context, WallTime now) {
 
 }  // namespace
 
+bool Inclusion::permits(const Context& context, const Part& checked_change) const {
+  const std::optional<Digest> needed = listing_needed(body_of<Change>(checked_change.bytes), context.state.roster);
+  return !needed || listings.contains(*needed);
+}
+
 Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
   std::vector<List> lists;
   for (const Part& part : parts) lists.push_back(body_of<List>(part.bytes));
@@ -51,8 +56,8 @@ Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
   }
   std::map<Digest, std::size_t> named;
   for (const List& list : lists) {
-    for (const Digest& change : list.changes) {
-      if (++named[change] == enough) inclusion.changes.insert(change);
+    for (const Digest& listing : list.listings) {
+      if (++named[listing] == enough) inclusion.listings.insert(listing);
     }
   }
   inclusion.next_close = next_close(context, median(lists, &List::time));

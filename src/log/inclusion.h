@@ -10,12 +10,14 @@
 namespace driftway {
 
 struct Inclusion {
-  Bitmap reports;            // The block holds a report of exactly these relays.
-  std::set<Digest> changes;  // It may hold these changes.
+  Bitmap reports;  // The block holds a report of exactly these relays.
+  std::set<Digest> listings;
   Bitmap evicted;
   WallTime next_close;
   std::uint32_t directory_size = 0;
   bool previous_was_late = false;
+
+  bool permits(const Context& context, const Part& checked_change) const;
 };
 
 // `parts` are a quorum of checked lists.

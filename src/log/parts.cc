@@ -24,9 +24,9 @@ void check_list(const Context& context, const Part& part) {
   const auto list = checked_from_seat<List>(context, Purpose::kList, {part.slot}, part.bytes);
   require(std::max(list.reports.bound(), list.listed.bound()) <= context.state.roster.size(),
           "the list names a relay outside the roster");
-  require(list.changes.size() <= context.genesis().most_changes, "the list names too many changes");
-  require(std::ranges::adjacent_find(list.changes, std::greater_equal{}) == list.changes.end(),
-          "the list's changes are not ascending");
+  require(list.listings.size() <= 2 * context.genesis().most_changes, "the list names too many listings");
+  require(std::ranges::adjacent_find(list.listings, std::greater_equal{}) == list.listings.end(),
+          "the list's listings are not ascending");
 }
 
 void check_change(const Context& context, const Part& part) {

@@ -35,9 +35,9 @@ struct Report {
 // What a member held at the cutoff. Its slot, like a dealing's, is its seat.
 struct List {
   WallTime time;
-  Bitmap reports;               // By relay.
-  std::vector<Digest> changes;  // The ones that have waited longest, as ascending part hashes.
-  Bitmap listed;                // The relays that are in the member's directory.
+  Bitmap reports;                // By relay.
+  std::vector<Digest> listings;  // Ascending: what waiting enrolments need, and the member's directory has.
+  Bitmap listed;                 // The relays that are in the member's directory.
   std::uint32_t directory_size = 0;
   bool previous_was_late = false;
 };

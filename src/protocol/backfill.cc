@@ -76,7 +76,7 @@ bool Backfill::advance(const Retention& retention) {
   if (fetch_ && !block_) {
     fetch_->advance(true);
   } else if (!checking_) {
-    if (const auto link = errand_.next([this] { return peers_.that_reached(epoch_, Stage::kSealed); })) {
+    if (const auto link = errand_.next(peers_.that_reached(epoch_, Stage::kSealed))) {
       outbox_.send(*link, decision_ ? Message{GetSeal{epoch_, wants_block_}} : Message{GetDecision{epoch_}});
     }
   }

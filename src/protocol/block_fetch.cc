@@ -3,18 +3,23 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kLargestBlockBytes = 96 << 20;  // Above what kMostRelays and kMostSeats allow.
+// An upper bound, with room for each part's fixed fields.
+std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
+  constexpr std::size_t kFixedBytes = 400;
+  const std::size_t report = kFixedBytes + kMostPartners * sizeof(RoundTrip);
+  const std::size_t dealing = kFixedBytes + genesis.seats * sizeof(Digest);
+  const std::size_t list = kFixedBytes + 2 * relays + 2 * genesis.most_changes * sizeof(Digest);
+  return relays * report + genesis.seats * (dealing + list) + genesis.most_changes * kFixedBytes;
+}
 
 }  // namespace
 
-void BlockFetch::advance(bool is_final) {
-  const auto holders = [&] {
-    return peers_.where([&](const Progress& theirs) {
-      return (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
-             (theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
-    });
-  };
-  if (const std::optional<LinkId> link = errand_.next(holders)) {
+void BlockFetch::advance(bool is_final, const std::optional<Endpoint>& proposer) {
+  const std::vector<LinkId> holders = peers_.where([&](const Progress& theirs) {
+    return (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
+           (theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
+  });
+  if (const std::optional<LinkId> link = errand_.next(holders, proposer)) {
     tagged_ |= header_.has_value();
     header_.reset();
     outbox_.send(*link, GetOutline{epoch_, hash_, tagged_});
@@ -66,11 +71,14 @@ void BlockFetch::on_outline(const Outline& outline) {
 }
 
 void BlockFetch::on_parts(const Parts& parts) {
+  const Context& context = peers_.overlay().context();
+  const std::size_t largest_bytes =
+      largest_block_bytes(context.genesis(), std::min<std::size_t>(header_->relays, kMostRelays));
   for (const Section section : kSections) {
     for (const Part& part : parts.page[section]) {
       if (!missing_[section].has(part.slot)) continue;
       received_bytes_ += part.bytes.size();
-      require(received_bytes_ <= kLargestBlockBytes, "the block is too large");
+      require(received_bytes_ <= largest_bytes, "the block is too large");
       missing_[section].remove(part.slot);
       parts_[section].emplace(part.slot, part);
     }

@@ -9,10 +9,10 @@ namespace driftway {
 // a small outline. If someone signed two parts that fails, and later attempts ask for a tag of each part.
 class BlockFetch {
  public:
-  BlockFetch(Outbox& outbox, const Peers& peers, const Pool& pool, Epoch epoch, const Digest& hash)
+  BlockFetch(Outbox& outbox, Peers& peers, const Pool& pool, Epoch epoch, const Digest& hash)
       : outbox_(outbox), peers_(peers), pool_(pool), errand_(outbox, peers), epoch_(epoch), hash_(hash) {}
 
-  void advance(bool is_final);
+  void advance(bool is_final, const std::optional<Endpoint>& proposer = {});
 
   // Each returns the block once it is whole and has the wanted hash. Throws Invalid if the peer has lied.
   std::optional<Block> on_message(LinkId link, const Message& message);

@@ -16,13 +16,15 @@ void Candidates::remember(std::shared_ptr<const Block> block) {
   if (held_.emplace(hash, std::move(block)).second) order_.push_back(hash);
 }
 
-void Candidates::pursue(const std::vector<Digest>& wanted, bool is_final) {
+void Candidates::pursue(const std::vector<Digest>& wanted, bool is_final, View view) {
   pursuing_final_ = is_final;
   std::erase_if(fetches_, [&](const auto& fetch) { return std::ranges::count(wanted, fetch.first) == 0; });
   for (const Digest& hash : wanted) {
     if (held_.contains(hash) || checking_.contains(hash) || (invalid_.contains(hash) && !is_final)) continue;
     const auto fetch = fetches_.try_emplace(hash, desk_.outbox, desk_.peers, desk_.pool, desk_.context.epoch(), hash);
-    fetch.first->second.advance(is_final);
+    // A final block has many holders, and its leader would be swamped by the whole network.
+    const PublicKey& leader = desk_.context.keys[desk_.context.leader(view).value];
+    fetch.first->second.advance(is_final, is_final ? std::nullopt : desk_.peers.overlay().endpoint_of(leader));
   }
 }
 
@@ -40,15 +42,20 @@ std::shared_ptr<const Block> Candidates::find(const Digest& hash) const {
   return found == held_.end() ? nullptr : found->second;
 }
 
-void Candidates::check(Block block) {
+BySection<Bitmap> Candidates::checked_in_pool(const Body& body) const {
   BySection<Bitmap> trusted;
   for (const Section section : kSections) {
-    for (const Part& part : block.body[section]) {
+    for (const Part& part : body[section]) {
       const Part* pooled = desk_.pool.find(Shelf::of(section), part.slot);
       if (pooled != nullptr && pooled->bytes == part.bytes) trusted[section].add(part.slot);
     }
   }
   trusted[Section::kDealings] = trusted[Section::kDealings] & valid_dealings_;
+  return trusted;
+}
+
+void Candidates::check(Block block) {
+  const BySection<Bitmap> trusted = checked_in_pool(block.body);
   const auto shared = std::make_shared<Block>(std::move(block));
   checking_.insert(shared->header.hash());
   desk_.outbox.run(

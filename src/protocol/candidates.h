@@ -14,11 +14,12 @@ class Candidates {
   Digest hold(Block valid_block);
 
   // Fetches these blocks, and gives up on any others. A final block was checked by a quorum, and is not checked again.
-  void pursue(const std::vector<Digest>& wanted, bool is_final);
+  void pursue(const std::vector<Digest>& wanted, bool is_final, View view);
   void on_message(LinkId link, const Message& message);
 
   std::shared_ptr<const Block> find(const Digest& hash) const;
   const std::vector<Digest>& held() const { return order_; }
+  BySection<Bitmap> checked_in_pool(const Body& body) const;
   bool is_invalid(const Digest& hash) const { return invalid_.contains(hash); }
 
  private:

@@ -14,9 +14,14 @@ bool previous_was_late(const Desk& desk) {
 
 }  // namespace
 
+// F+1 lists show only that one honest clock says so, and that clock may have stepped.
 bool has_closed(Desk& desk) {
-  return desk.pool.held({Kind::kList}).count() >= desk.context.thresholds.one_honest() ||
-         desk.outbox.due(desk.outbox.steady_time_of(desk.context.state.closes_at));
+  Outbox& outbox = desk.outbox;
+  const SteadyTime close = outbox.steady_time_of(desk.context.state.closes_at);
+  const std::size_t lists = desk.pool.held({Kind::kList}).count();
+  if (lists >= desk.context.thresholds.quorum() || outbox.due(close)) return true;
+  return lists >= desk.context.thresholds.one_honest() &&
+         outbox.due(std::min(close - outbox.pace.report_release / 8, desk.opened_at + outbox.pace.epoch));
 }
 
 void publish_lists(Desk& desk) {
@@ -24,16 +29,12 @@ void publish_lists(Desk& desk) {
   const Roster& roster = desk.context.state.roster;
   List list{.time = desk.outbox.now.wall,
             .reports = desk.pool.held({Kind::kReport}),
+            .listings = listings_to_name(desk),
             .directory_size = static_cast<std::uint32_t>(directory.by_id.size()),
             .previous_was_late = previous_was_late(desk)};
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     if (directory.lists(roster[relay].entry)) list.listed.add(relay);
   }
-  for (const Part* change : queued_changes(desk)) {
-    if (list.changes.size() == desk.context.genesis().most_changes) break;
-    if (backs_change(desk, *change)) list.changes.push_back(part_hash(change->bytes));
-  }
-  std::ranges::sort(list.changes);
   desk.journal.keep({Kind::kReport}, desk.pool.copy({Kind::kReport}, list.reports));
   desk.publish_from_seats({Kind::kList}, Purpose::kList, list);
 }

@@ -4,7 +4,7 @@
 
 namespace driftway {
 
-// Whether the epoch has closed: by this node's clock, or by that of at least one honest member.
+// Whether the epoch has closed: by this node's clock, or, if that is slow, by the lists of others.
 bool has_closed(Desk& desk);
 
 // Syncs the reports that the node holds, and publishes a list of them under each of its seats that has none yet.

@@ -36,11 +36,15 @@ void Dealer::on_dealing(Seat seat) {
 
 // A turn that was passed over stays in the queue, in case a dealing that was counted on turns out to be invalid.
 void Dealer::advance(bool closed) {
-  while (!turns_.empty() && desk_.home.caught_up_at && valid_.count() + under_way_ < desk_.context.sharing.threshold &&
+  while (!turns_.empty() && desk_.home.caught_up_at && (is_short() || member_in_need_) &&
          (closed || desk_.outbox.due(turns_.begin()->first))) {
     const Seat seat = turns_.extract(turns_.begin()).mapped();
     if (!desk_.pool.held(kDealings).has(seat.value)) deal_for(seat);
   }
+}
+
+bool Dealer::is_in_need() const {
+  return desk_.roles.is_member() && is_short() && desk_.pool.held(kDealings).count() >= desk_.context.sharing.threshold;
 }
 
 void Dealer::deal_for(Seat seat) {

@@ -5,23 +5,27 @@
 namespace driftway {
 
 // A member's part in the next beacon before the close. A block needs only f+1 dealings, so seats take turns through the
-// epoch, and one deals only if the pool is still short at its turn. Dealings are verified as they come, off this
-// thread.
+// epoch, and one deals only if its own pool or another member's is still short at its turn. Dealings are verified as
+// they come, off this thread.
 class Dealer {
  public:
   explicit Dealer(Desk& desk);
 
   void on_dealing(Seat seat);
+  void on_member_in_need() { member_in_need_ = true; }
   void advance(bool closed);
+  bool is_in_need() const;
 
   const Bitmap& valid() const { return valid_; }  // Of the pool's dealings.
 
  private:
+  bool is_short() const { return valid_.count() + under_way_ < desk_.context.sharing.threshold; }
   void deal_for(Seat seat);
 
   Desk& desk_;
   std::multimap<SteadyTime, Seat> turns_;
   Bitmap valid_;
+  bool member_in_need_ = false;
   std::size_t under_way_ = 0;  // Being made or verified.
 };
 

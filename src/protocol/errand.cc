@@ -6,6 +6,12 @@ namespace {
 constexpr Milliseconds kAfterRefusal{20};
 constexpr int kMostLengthenings = 14;
 
+constexpr int kFavouriteRank = 0;
+constexpr int kNeighbourRank = 1;
+constexpr int kPlacedRank = 2;
+constexpr int kGuestRank = 4;
+constexpr int kRanksLostByFailing = 3;
+
 }  // namespace
 
 void Errand::give_up_on(LinkId link) {
@@ -16,23 +22,38 @@ void Errand::give_up_on(LinkId link) {
 
 void Errand::restart() {
   link_.reset();
-  tried_.clear();
+  tries_.clear();
+  guest_tries_ = 0;
   until_ = {};
   attempts_ = 0;
 }
 
-bool Errand::is_idle() {
-  if (link_ && !peers_.all().contains(*link_)) give_up_on(*link_);
-  return outbox_.due(until_);
+int Errand::rank(LinkId link, const std::optional<Endpoint>& favourite) const {
+  const Peer& peer = peers_.all().at(link);
+  const auto tried = tries_.find(link);
+  const int failures = (peer.let_us_down ? 1 : 0) + (tried != tries_.end() ? tried->second : 0);
+  int place = peer.overlay ? kNeighbourRank : kPlacedRank;
+  if (peer.is_guest() && !peer.overlay) place = kGuestRank + kRanksLostByFailing * guest_tries_;
+  if (favourite && peer.endpoint == favourite) place = kFavouriteRank;
+  return place + kRanksLostByFailing * failures;
 }
 
-std::optional<LinkId> Errand::begin(std::vector<LinkId> candidates) {
-  if (candidates.empty()) return std::nullopt;
-  const auto was_tried = [this](LinkId link) { return tried_.contains(link); };
-  if (std::ranges::all_of(candidates, was_tried) || tried_.size() > peers_.all().size()) tried_.clear();
-  std::erase_if(candidates, was_tried);
-  link_ = candidates[outbox_.random.below(candidates.size())];
-  tried_.insert(*link_);
+std::optional<LinkId> Errand::next(const std::vector<LinkId>& candidates, const std::optional<Endpoint>& favourite) {
+  if (link_ && !peers_.all().contains(*link_)) give_up_on(*link_);
+  const bool is_idle = outbox_.due(until_);
+  if (is_idle && link_) peers_.set_let_us_down(*std::exchange(link_, {}), true);
+
+  std::map<int, std::vector<LinkId>> by_rank;
+  for (const LinkId link : candidates) by_rank[rank(link, favourite)].push_back(link);
+  if (by_rank.empty()) return std::nullopt;
+  const auto& [best_rank, best] = *by_rank.begin();
+  if (!is_idle && best_rank + kRanksLostByFailing > rank_) return std::nullopt;
+
+  link_ = best[outbox_.random.below(best.size())];
+  rank_ = best_rank;
+  std::erase_if(tries_, [this](const auto& entry) { return !peers_.all().contains(entry.first); });
+  ++tries_[*link_];
+  if (peers_.all().at(*link_).is_guest()) ++guest_tries_;
   until_ = outbox_.now.steady + outbox_.pace.request * (2 + std::min(attempts_++, kMostLengthenings)) / 2;
   outbox_.due(until_);
   return link_;

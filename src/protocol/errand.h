@@ -5,29 +5,32 @@
 namespace driftway {
 
 // One request at a time, to one peer after another until it is answered. Later attempts get longer, so a slow link
-// gets through in the end, while a peer that dawdles costs one attempt.
+// gets through in the end.
+//
+// Anyone can claim to have the answer, so peers are ranked by how hard their place is to come by, and by how they have
+// served. Guests are ranked as one, since new ones cost nothing, and a clearly better peer cuts an attempt short.
 class Errand {
  public:
-  Errand(Outbox& outbox, const Peers& peers) : outbox_(outbox), peers_(peers) {}
+  Errand(Outbox& outbox, Peers& peers) : outbox_(outbox), peers_(peers) {}
 
-  // The peer to ask now, if no attempt is running. `candidates` returns those that claim to have the answer.
-  template <typename Candidates>
-  std::optional<LinkId> next(Candidates candidates) {
-    return is_idle() ? begin(candidates()) : std::nullopt;
-  }
+  // The peer to ask now, if any, out of those that claim to have the answer. `favourite` is known to have it, if
+  // honest.
+  std::optional<LinkId> next(const std::vector<LinkId>& candidates, const std::optional<Endpoint>& favourite = {});
+
   bool is_with(LinkId link) const { return link_ == link; }
   void give_up_on(LinkId link);
   void restart();  // An answer came, and there is more to ask.
   int attempts() const { return attempts_; }
 
  private:
-  bool is_idle();
-  std::optional<LinkId> begin(std::vector<LinkId> candidates);
+  int rank(LinkId link, const std::optional<Endpoint>& favourite) const;  // Lower is better.
 
   Outbox& outbox_;
-  const Peers& peers_;
+  Peers& peers_;
   std::optional<LinkId> link_;
-  std::set<LinkId> tried_;
+  int rank_ = 0;  // Of the last peer asked, when it was asked.
+  std::map<LinkId, int> tries_;
+  int guest_tries_ = 0;
   SteadyTime until_;
   int attempts_ = 0;
 };

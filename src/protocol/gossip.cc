@@ -8,13 +8,24 @@ namespace {
 constexpr std::size_t kMostShelvesAnnounced = 32;
 constexpr std::size_t kMostRequests = 4096;
 
+// Takes about a page of parts off the front.
+std::vector<Part> take_page(std::span<Part>& parts) {
+  std::vector<Part> page;
+  for (std::size_t bytes = 0; !parts.empty() && bytes < kPageBytes; parts = parts.subspan(1)) {
+    bytes += parts.front().bytes.size();
+    page.push_back(std::move(parts.front()));
+  }
+  return page;
+}
+
 }  // namespace
 
 void Gossip::on_have(LinkId link, const Have& have, const Progress& own) {
   require(have.shelves.size() <= kMostShelvesAnnounced, "too many shelves are announced");
   for (const auto& [shelf, slots] : have.shelves) {
     if (!takes_shelf(own, shelf)) continue;
-    Exchange& exchange = links_[link][shelf];
+    require(slots.bound() <= slots_on(peers_.overlay().context(), shelf), "a slot that does not exist is announced");
+    Exchange& exchange = exchange_with(link, shelf);
     exchange.offered |= slots;
     ask(link, shelf, exchange, own);
   }
@@ -22,39 +33,56 @@ void Gossip::on_have(LinkId link, const Have& have, const Progress& own) {
 
 void Gossip::on_want(LinkId link, const Want& want) {
   const Shelf shelf = want.wanted.shelf;
-  Allowance& allowance = peers_.allowance(link);
   if (pool_.held(shelf).empty()) return;
-  if (!allowance.available(outbox_.now.steady)) {
-    outbox_.count("requests_over_allowance");
-    return peers_.close(link);  // Each slot is asked of a link once, so only a new link can make up for this one.
+  Exchange& exchange = exchange_with(link, shelf);
+  exchange.owed |= want.wanted.slots - exchange.served;
+  serve(link, shelf, exchange);
+}
+
+Gossip::Exchange& Gossip::exchange_with(LinkId link, Shelf shelf) {
+  if (!links_.contains(link)) {
+    std::erase_if(links_, [this](const auto& other) { return !peers_.all().contains(other.first); });
   }
-  Bitmap& served = links_[link][shelf].served;
-  const std::vector<Part> parts = pool_.copy(shelf, want.wanted.slots - served);
-  for (auto next = parts.begin(); next != parts.end();) {
-    Items page{epoch_, shelf};
-    for (std::size_t bytes = 0; next != parts.end() && bytes < kPageBytes; bytes += next++->bytes.size()) {
-      served.add(next->slot);
-      page.parts.push_back(*next);
+  return links_[link][shelf];
+}
+
+void Gossip::serve(LinkId link, Shelf shelf, Exchange& exchange) {
+  if (!exchange.owed.empty() && peers_.may_serve(link)) {
+    exchange.owed = exchange.owed & pool_.held(shelf);
+    std::vector<Part> parts = pool_.copy(shelf, exchange.owed);
+    for (std::span rest(parts); !rest.empty() && peers_.may_serve(link);) {
+      Items page{epoch_, shelf, take_page(rest)};
+      exchange.served |= slots_of(page.parts);
+      peers_.charge(link, outbox_.send(std::span(&link, 1), std::move(page)));
     }
-    allowance.spend(outbox_.now.steady, outbox_.send(std::span(&link, 1), std::move(page)));
+    exchange.owed = exchange.owed - exchange.served;
   }
+  round_is_needed_ |= !exchange.owed.empty();
 }
 
 void Gossip::advance(const Progress& own) {
-  bool reconsider = std::exchange(asked_in_, own.view) != own.view;
-  while (!requests_.empty() && outbox_.due(requests_.front().expires)) {
-    const Request& request = requests_.front();
-    reconsider |= !(request.slots - pool_.held(request.shelf)).empty();
-    awaited_[request.shelf] = awaited_[request.shelf] - request.slots;
-    requests_.pop_front();
-  }
-  if (reconsider) ask_around(own);
+  expire_requests();
+  if (std::exchange(asked_in_, own.view) != own.view || (round_is_needed_ && outbox_.due(round_at_))) go_round(own);
   if (announced_ != pool_.additions() && outbox_.due(announce_at_)) announce(own);
 }
 
+// Only reports and lists count for or against a peer: other items may go unheld because this node has no use for them.
+void Gossip::expire_requests() {
+  for (; !requests_.empty() && outbox_.due(requests_.front().expires); requests_.pop_front()) {
+    const Request& request = requests_.front();
+    const bool failed = !(request.slots - pool_.held(request.shelf)).empty();
+    if (request.shelf.kind == Kind::kReport || request.shelf.kind == Kind::kList)
+      peers_.set_let_us_down(request.link, failed);
+    round_is_needed_ |= failed;
+    Bitmap& awaited = awaited_[{request.is_relied_on, request.shelf}];
+    awaited = awaited - request.slots;
+  }
+}
+
 void Gossip::push_to_members(Shelf shelf, std::vector<Part> parts) {
-  const auto takes_it = [&](const Progress& theirs) { return theirs.epoch == epoch_ && theirs.member; };
-  outbox_.send(peers_.where(takes_it), Items{epoch_, shelf, std::move(parts)});
+  const std::vector<LinkId> members =
+      peers_.where([&](const Progress& theirs) { return theirs.epoch == epoch_ && theirs.member; });
+  for (std::span rest(parts); !rest.empty();) outbox_.send(members, Items{epoch_, shelf, take_page(rest)});
 }
 
 bool Gossip::has_spread(Shelf shelf, const Bitmap& slots) const {
@@ -80,13 +108,12 @@ void Gossip::announce(const Progress& own) {
   announced_ = pool_.additions();
   announce_at_ =
       outbox_.now.steady + (own.stage == Stage::kOpen ? outbox_.pace.announce : outbox_.pace.announce_after_close);
-  std::erase_if(links_, [this](const auto& link) { return !peers_.all().contains(link.first); });
   for (const auto& [link, peer] : peers_.all()) {
     if (!peer.progress || peer.progress->epoch != epoch_) continue;
     Have have{epoch_};
     for (const auto& [shelf, rack] : pool_.racks()) {
       if (!takes_shelf(*peer.progress, shelf) || (shelf.is_for_everyone() && !carries_reports(peer))) continue;
-      Bitmap& told = links_[link][shelf].told;
+      Bitmap& told = exchange_with(link, shelf).told;
       if (told != rack.held) have.shelves.push_back({shelf, rack.held - std::exchange(told, rack.held)});
     }
     if (!have.shelves.empty()) outbox_.send(link, have);
@@ -94,7 +121,10 @@ void Gossip::announce(const Progress& own) {
 }
 
 void Gossip::ask(LinkId link, Shelf shelf, Exchange& exchange, const Progress& own) {
-  Bitmap slots = exchange.offered - pool_.held(shelf) - exchange.asked - awaited_[shelf];
+  const Peer& peer = peers_.all().at(link);
+  const bool is_relied_on = (peer.overlay || !peer.is_guest()) && !peer.let_us_down;
+  Bitmap slots = exchange.offered - pool_.held(shelf) - exchange.asked - awaited_[{true, shelf}];
+  if (!is_relied_on) slots = slots - awaited_[{false, shelf}];
   if (shelf.kind == Kind::kProposal) {
     Bitmap current;
     current.add(std::min(own.view.value, Bitmap::kCapacity - 1));
@@ -104,24 +134,29 @@ void Gossip::ask(LinkId link, Shelf shelf, Exchange& exchange, const Progress& o
   exchange.asked |= slots;
   outbox_.send(link, Want{epoch_, {shelf, slots}});
   if (requests_.size() == kMostRequests) return;  // The slots may then be asked of several peers at once.
-  awaited_[shelf] |= slots;
-  requests_.push_back({shelf, std::move(slots), outbox_.now.steady + outbox_.pace.request});
+  awaited_[{is_relied_on, shelf}] |= slots;
+  requests_.push_back({link, is_relied_on, shelf, std::move(slots), outbox_.now.steady + outbox_.pace.request});
 }
 
 // In random order, so that peers who offer and never deliver cannot line up ahead of an honest one.
-void Gossip::ask_around(const Progress& own) {
+void Gossip::go_round(const Progress& own) {
+  round_is_needed_ = false;
+  round_at_ = outbox_.now.steady + outbox_.pace.announce_after_close;
   std::vector<LinkId> order = peers_.where([this](const Progress& theirs) { return theirs.epoch == epoch_; });
+  std::erase_if(order, [this](LinkId link) { return !links_.contains(link); });
   outbox_.random.shuffle(order);
   for (const LinkId link : order) {
-    std::map<Shelf, Exchange>& shelves = links_[link];
+    std::map<Shelf, Exchange>& shelves = links_.at(link);
     std::erase_if(shelves, [&](const auto& entry) {
       return entry.first.holds_votes() && entry.first.view < oldest_view_kept(own.view);
     });
     for (auto& [shelf, exchange] : shelves) {
+      serve(link, shelf, exchange);
       if (takes_shelf(own, shelf)) ask(link, shelf, exchange, own);
     }
   }
   if (!requests_.empty()) outbox_.due(requests_.front().expires);
+  if (round_is_needed_) outbox_.due(round_at_);
 }
 
 }  // namespace driftway

@@ -28,29 +28,38 @@ class Gossip {
  private:
   struct Exchange {
     Bitmap told;
+    Bitmap owed;  // Wanted, and held back by the peer's allowance.
     Bitmap served;
     Bitmap offered;
     Bitmap asked;
   };
   struct Request {
+    LinkId link;
+    bool is_relied_on = false;
     Shelf shelf;
     Bitmap slots;
     SteadyTime expires;
   };
 
+  Exchange& exchange_with(LinkId link, Shelf shelf);
   bool carries_reports(const Peer& peer) const;
+  void serve(LinkId link, Shelf shelf, Exchange& exchange);
   void announce(const Progress& own);
   void ask(LinkId link, Shelf shelf, Exchange& exchange, const Progress& own);
-  void ask_around(const Progress& own);
+  void expire_requests();
+  void go_round(const Progress& own);
 
   Outbox& outbox_;
   Peers& peers_;
   const Pool& pool_;
   Epoch epoch_;
   std::map<LinkId, std::map<Shelf, Exchange>> links_;
-  std::map<Shelf, Bitmap> awaited_;
+  // By whether the request is relied on. One to a guest, or to a peer that has failed before, holds up only its like.
+  std::map<std::pair<bool, Shelf>, Bitmap> awaited_;
   std::deque<Request> requests_;  // Oldest first.
   View asked_in_;
+  bool round_is_needed_ = false;
+  SteadyTime round_at_;
   std::uint64_t announced_ = 0;  // The pool's additions at the last announcement.
   SteadyTime announce_at_;
 };

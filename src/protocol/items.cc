@@ -32,6 +32,20 @@ bool takes_shelf(const Progress& progress, Shelf shelf) {
   return progress.stage < (follows_decision ? Stage::kSealed : Stage::kDecided);
 }
 
+std::size_t slots_on(const Context& context, Shelf shelf) {
+  switch (shelf.kind) {
+    case Kind::kReport:
+      return context.state.roster.size();
+    case Kind::kChange:
+    case Kind::kProposal:
+    case Kind::kNotarization:
+    case Kind::kNullification:
+      return Bitmap::kCapacity;
+    default:
+      return context.keys.size();
+  }
+}
+
 void check_item(const Context& context, Shelf shelf, const Part& item) {
   const Seat seat{item.slot};
   switch (shelf.kind) {

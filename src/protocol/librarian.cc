@@ -8,6 +8,7 @@ namespace {
 // What a handover weighs for each seat: a key, and at most one signature.
 constexpr std::size_t kHandoverBytesPerSeat = sizeof(PublicKey) + sizeof(Signature);
 constexpr std::size_t kHandoverFixedBytes = 512;
+constexpr std::size_t kWorkBytesPerSentByte = 4;
 
 }  // namespace
 
@@ -15,15 +16,13 @@ void Librarian::on_message(LinkId link, const Message& message, const OpenEpoch&
   std::visit(
       [&](const auto& request) {
         if constexpr (requires { this->answer(request, open); }) {
-          Allowance& allowance = peers_.allowance(link);
-          const SteadyTime now = outbox_.now.steady;
-          if (!allowance.available(now)) {
+          if (!peers_.may_serve(link)) {
             outbox_.count("requests_over_allowance");
             return outbox_.send(link, Unavailable{request.epoch});
           }
           work_bytes_ = 0;
           const Message reply = this->answer(request, open).value_or(Unavailable{request.epoch});
-          allowance.spend(now, outbox_.send(std::span(&link, 1), reply) + work_bytes_ / 4);
+          peers_.charge(link, outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte);
         }
       },
       message);

@@ -30,14 +30,17 @@ struct Identify {
   Signed<LinkProof> proof;
 };
 
+inline constexpr std::size_t kMostBlocksNamed = 64;
+
 // Sent when it changes, and as a heartbeat. It is only a claim, and only ever decides whom to ask.
 struct Progress {
   Epoch epoch;
   Stage stage{};
   bool member = false;
-  bool overlay = false;        // The sender wants reports, dealings and changes to flow over this link.
-  View view;                   // Between members only.
-  std::vector<Digest> blocks;  // Likewise: the proposed blocks that it can serve.
+  bool overlay = false;         // The sender wants reports, dealings and changes to flow over this link.
+  View view;                    // Between members only.
+  std::vector<Digest> blocks;   // Likewise: the latest proposed blocks that it can serve.
+  bool needs_dealings = false;  // Likewise: invalid dealings have taken slots that others may count as valid.
 
   bool operator==(const Progress&) const = default;
   bool has_reached(Epoch other, Stage other_stage) const {

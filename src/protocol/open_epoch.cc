@@ -49,13 +49,21 @@ OpenEpoch::OpenEpoch(Home& home, Outbox& outbox, Peers& peers, std::shared_ptr<c
 }
 
 Progress OpenEpoch::progress() const {
-  return {desk_.context.epoch(), stage_, desk_.roles.is_member(), false, voter_.view(), candidates_.held()};
+  const std::vector<Digest>& blocks = candidates_.held();
+  return {.epoch = desk_.context.epoch(),
+          .stage = stage_,
+          .member = desk_.roles.is_member(),
+          .view = voter_.view(),
+          .blocks = {blocks.end() - std::min<std::ptrdiff_t>(std::ssize(blocks), kMostBlocksNamed), blocks.end()},
+          .needs_dealings = dealer_.is_in_need()};
 }
 
 void OpenEpoch::on_message(LinkId link, const Message& message) {
   const Context& context = desk_.context;
   if (context.rules == nullptr || stage_ == Stage::kSealed) return;
   if (std::holds_alternative<Progress>(message)) {
+    const Progress& theirs = *desk_.peers.all().at(link).progress;
+    if (theirs.member && theirs.needs_dealings && theirs.epoch == context.epoch()) dealer_.on_member_in_need();
     desk_.gossip.on_peer_progress();
   } else if (const auto* have = std::get_if<Have>(&message)) {
     if (have->epoch == context.epoch()) desk_.gossip.on_have(link, *have, progress());
@@ -125,12 +133,12 @@ void OpenEpoch::advance_until_decided() {
   const Epoch epoch = desk_.context.epoch();
   if (!finalization_) finalization_ = voter_.finalization();
   if (finalization_) {
-    candidates_.pursue({finalization_->vote.block}, true);
+    candidates_.pursue({finalization_->vote.block}, true, finalization_->vote.view);
     if (auto block = candidates_.find(finalization_->vote.block)) decide(*finalization_, std::move(block));
     return;
   }
-  const auto decided_peers = [&] { return desk_.peers.that_reached(epoch, Stage::kDecided); };
-  if (const std::optional<LinkId> link = decision_errand_.next(decided_peers)) outbox.send(*link, GetDecision{epoch});
+  if (const auto link = decision_errand_.next(desk_.peers.that_reached(epoch, Stage::kDecided)))
+    outbox.send(*link, GetDecision{epoch});
 
   const bool in_quarantine = home.head.quarantine.has_value();
   if (std::exchange(was_in_quarantine_, in_quarantine) != in_quarantine) changes_requested_ = false;
@@ -153,7 +161,8 @@ void OpenEpoch::decide(const CertifiedVote& finalization, std::shared_ptr<const 
     throw Error("epoch {}: the finalized block follows from another state than this node's", epoch.value);
   }
   voter_.audit_own_votes(finalization.vote, finalization.certificate);
-  if (desk_.roles.holds_any(slots_of(block->body[Section::kLists]) - desk_.pool.held({Kind::kList}))) {
+  const BySection<Bitmap> known = candidates_.checked_in_pool(block->body);
+  if (desk_.roles.holds_any(slots_of(block->body[Section::kLists]) - known[Section::kLists])) {
     desk_.on_forgotten_signature("a list");
   }
   desk_.outbox.store(
@@ -165,7 +174,7 @@ void OpenEpoch::decide(const CertifiedVote& finalization, std::shared_ptr<const 
                                   block->header.relays));
   stage_ = Stage::kDecided;
   final_block_ = block;
-  sealer_.begin(std::move(block));
+  sealer_.begin(block, slots_of(block->body[Section::kDealings]) - known[Section::kDealings]);
 }
 
 void OpenEpoch::commit_seal() {

@@ -19,6 +19,9 @@ class Overlay {
   const std::map<Endpoint, std::size_t>& seats_by_endpoint() const { return seats_by_endpoint_; }  // Of other nodes.
 
   bool is_own(const Endpoint& endpoint) const { return own_.contains(endpoint); }
+  bool knows(const PublicKey& key) const {
+    return context_->relay_with(key) || std::ranges::count(context_->keys, key) != 0;
+  }
   bool has_place_here(const PublicKey& key) const;
   std::optional<Endpoint> endpoint_of(const PublicKey& key) const;
 

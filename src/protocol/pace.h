@@ -28,7 +28,8 @@ struct Pace {
 
   // Grows, so that it comes to exceed any network's delay. A leader that has sent no list is probably down.
   Milliseconds view_timeout(View view, bool leader_was_heard) const {
-    return std::min<Milliseconds>(first_view * (2 + view.value / 2) / (leader_was_heard ? 2 : 8), Seconds{60});
+    return std::min<Milliseconds>(first_view * (2 + view.value / 2) / (leader_was_heard ? 2 : 8),
+                                  Seconds{60 + view.value / 16});
   }
 
  private:

@@ -6,7 +6,8 @@ namespace {
 constexpr std::size_t kNeighbours = 8;  // All eight are colluders for one node in four million.
 constexpr std::size_t kMostGuests = 128;
 constexpr std::size_t kConfirmingPeers = 3;
-constexpr std::size_t kMostBlocksNamed = 1024;
+constexpr std::size_t kMostHandshakes = 256;
+constexpr std::size_t kCongestionCharge = 16;
 constexpr Seconds kHandshakeLimit{10};
 
 PublicKey random_key(Random& random) { return {random.digest().bytes}; }
@@ -23,7 +24,10 @@ Peers::Peers(Outbox& outbox, const NodeSettings& settings, std::shared_ptr<const
 void Peers::enter(std::shared_ptr<const Context> context) {
   overlay_ = Overlay(std::move(context), settings_, random_key(outbox_.random));
   member_shortcuts_.clear();
-  for (auto& [link, peer] : peers_) peer.has_place = peer.key && overlay_.has_place_here(*peer.key);
+  for (auto& [link, peer] : peers_) {
+    peer.has_place = peer.key && overlay_.has_place_here(*peer.key);
+    judge_claims(peer);
+  }
   maintain_at_ = {};
 }
 
@@ -51,8 +55,10 @@ void Peers::on_opened(const LinkOpened& opened) {
                          .wanted_at = now};
   outbox_.send(opened.link,
                Hello{.network = overlay_.context().network->id, .challenge = challenge, .session = session_});
-  if (opened.dialled) dialler_.on_opened(*opened.dialled);
-  close_surplus_guests();
+  if (opened.dialled) return dialler_.on_opened(*opened.dialled);
+  if (!everyone_.available(now)) peers_.at(opened.link).allowance.exhaust(now);  // Or reconnecting would renew it.
+  const std::vector<LinkId> handshakes = inbound_where([](const Peer& peer) { return !peer.progress; });
+  if (handshakes.size() > kMostHandshakes) close(handshakes.front());
 }
 
 void Peers::on_closed(LinkId link) {
@@ -75,11 +81,7 @@ bool Peers::on_message(LinkId link, const Message& message) {
   } else if (const auto* identify = std::get_if<Identify>(&message)) {
     on_identify(link, peer, *identify);
   } else if (const auto* progress = std::get_if<Progress>(&message)) {
-    require(progress->blocks.size() <= kMostBlocksNamed, "too many blocks are named");
-    if (!peer.progress && peer.dialled) dialler_.on_working(*peer.endpoint);
-    peer.progress = *progress;
-    peer.progress_at = peer.heard_at = outbox_.now.steady;
-    tell(link, peer);
+    on_progress(link, peer, *progress);
   } else {
     require(peer.progress.has_value(), "the handshake is not over");
     peer.heard_at = outbox_.now.steady;
@@ -116,6 +118,33 @@ void Peers::on_identify(LinkId link, Peer& peer, const Identify& identify) {
   identified.key = identify.key;
   identified.endpoint = overlay_.endpoint_of(identify.key);
   identified.has_place = overlay_.has_place_here(identify.key);
+}
+
+void Peers::on_progress(LinkId link, Peer& peer, const Progress& progress) {
+  require(progress.blocks.size() <= kMostBlocksNamed, "too many blocks are named");
+  const bool is_new = !peer.progress;
+  if (is_new && peer.dialled) dialler_.on_working(*peer.endpoint);
+  peer.progress = progress;
+  peer.says_member = progress.member;
+  peer.progress_at = peer.heard_at = outbox_.now.steady;
+  judge_claims(peer);
+  tell(link, peer);
+  if (!is_new || !peer.is_guest()) return;
+  // At random, so that nobody can arrange to be the one who stays.
+  const std::vector<LinkId> guests =
+      inbound_where([](const Peer& other) { return other.progress && other.is_guest(); });
+  if (guests.size() <= kMostGuests) return;
+  outbox_.count("guests_turned_away");
+  close(guests[outbox_.random.below(guests.size())]);
+}
+
+void Peers::judge_claims(Peer& peer) const {
+  if (!peer.progress) return;
+  peer.progress->member = peer.says_member && peer.endpoint && overlay_.seats_by_endpoint().contains(*peer.endpoint);
+}
+
+void Peers::set_let_us_down(LinkId link, bool it_did) {
+  if (const auto found = peers_.find(link); found != peers_.end()) found->second.let_us_down = it_did;
 }
 
 void Peers::advance(const Progress& own) {
@@ -185,16 +214,12 @@ std::map<Endpoint, LinkId> Peers::close_duplicates() {
   return linked;
 }
 
-// The oldest guest without a relay's key goes first.
-void Peers::close_surplus_guests() {
-  std::vector<std::pair<bool, LinkId>> guests;
+std::vector<LinkId> Peers::inbound_where(bool (*holds)(const Peer&)) const {
+  std::vector<LinkId> links;
   for (const auto& [link, peer] : peers_) {
-    const bool had_its_chance = peer.heard_at < outbox_.now.steady || peer.progress;
-    if (!peer.dialled && !peer.has_place) guests.emplace_back(peer.endpoint || !had_its_chance, link);
+    if (!peer.dialled && holds(peer)) links.push_back(link);
   }
-  if (guests.size() <= kMostGuests) return;
-  outbox_.count("guests_turned_away");
-  close(std::ranges::min(guests).second);
+  return links;
 }
 
 void Peers::tell(LinkId link, Peer& peer) {
@@ -203,6 +228,7 @@ void Peers::tell(LinkId link, Peer& peer) {
   if (own_.member && peer.progress && peer.progress->member) {
     progress.view = own_.view;
     progress.blocks = own_.blocks;
+    progress.needs_dealings = own_.needs_dealings;
   }
   if (peer.told == progress && outbox_.now.steady < peer.told_at + outbox_.pace.heartbeat) return;
   outbox_.send(link, progress);
@@ -210,29 +236,34 @@ void Peers::tell(LinkId link, Peer& peer) {
   peer.told_at = outbox_.now.steady;
 }
 
-Allowance& Peers::allowance(LinkId link) {
-  Peer& peer = peers_.at(link);
-  return peer.endpoint ? peer.allowance : strangers_;
+void Peers::charge(LinkId link, std::size_t bytes) {
+  const SteadyTime now = outbox_.now.steady;
+  const bool congested = !everyone_.available(now);
+  peers_.at(link).allowance.spend(now, congested ? bytes * kCongestionCharge : bytes);
+  if (!congested) everyone_.spend(now, bytes);
 }
 
-// Either test is enough. The first cannot be held back by liars while a quorum can talk, and the second serves a node
-// without a seat, which has only its neighbours to ask.
+// Either test is enough. The first cannot be held back by liars while a quorum can talk. The second serves a node
+// without a seat, which has only its neighbours to ask, and gives them time, since the first to answer may be liars.
 bool Peers::confirm_epoch(SteadyTime since) const {
   const Context& context = overlay_.context();
-  std::set<Endpoint> level;
-  std::size_t neighbours_level = 0;
-  std::size_t neighbours_ahead = 0;
+  std::set<Endpoint> not_ahead;
+  std::set<Endpoint> neighbours_level;
+  std::set<Endpoint> neighbours_ahead;
   for (const auto& [link, peer] : peers_) {
     if (!peer.endpoint || !peer.progress || peer.progress_at < since) continue;
-    const bool ahead = peer.progress->has_reached(context.epoch(), Stage::kSealed);
-    const bool counted = !ahead && !level.insert(*peer.endpoint).second;
-    if (peer.overlay && !counted) ++(ahead ? neighbours_ahead : neighbours_level);
+    if (peer.progress->has_reached(context.epoch(), Stage::kSealed)) {
+      if (peer.overlay) neighbours_ahead.insert(*peer.endpoint);
+      continue;
+    }
+    not_ahead.insert(*peer.endpoint);
+    if (peer.overlay && peer.progress->epoch == context.epoch()) neighbours_level.insert(*peer.endpoint);
   }
   std::size_t seats = overlay_.roles().seats.size();
-  for (const auto& [endpoint, held] : overlay_.seats_by_endpoint()) seats += level.contains(endpoint) ? held : 0;
-  return seats >= context.thresholds.quorum() ||
-         (neighbours_level >= std::min(kConfirmingPeers, overlay_.neighbours().size()) &&
-          neighbours_level > neighbours_ahead);
+  for (const auto& [endpoint, held] : overlay_.seats_by_endpoint()) seats += not_ahead.contains(endpoint) ? held : 0;
+  if (seats >= context.thresholds.quorum()) return true;
+  return neighbours_level.size() >= std::min(kConfirmingPeers, overlay_.neighbours().size()) &&
+         neighbours_level.size() > neighbours_ahead.size() && outbox_.due(since + outbox_.pace.request);
 }
 
 // The median, so that a few liars cannot set it.

@@ -12,7 +12,11 @@ struct Peer {
   std::optional<PublicKey> key;
   bool has_place = false;            // Otherwise a link that it dialled is a guest's.
   bool overlay = false;              // This node wants reports to flow over the link.
-  std::optional<Progress> progress;  // Empty until the handshake ends.
+  std::optional<Progress> progress;  // Empty until the handshake ends. `member` is set only if it has a seat.
+  bool says_member = false;
+  bool let_us_down = false;  // It claimed to have something, and did not deliver in time.
+
+  bool is_guest() const { return !dialled && !has_place; }
 
   Digest challenge;
   std::optional<std::uint64_t> session;
@@ -37,12 +41,14 @@ class Peers {
   void on_dial_failed(const Endpoint& endpoint) { dialler_.on_lost(endpoint); }
   void on_closed(LinkId link);
   void close(LinkId link);
+  void set_let_us_down(LinkId link, bool it_did);
 
   // Whether the link is open. Throws Invalid if the message comes out of turn or is a wrong greeting.
   bool on_message(LinkId link, const Message& message);
 
   void advance(const Progress& own);
 
+  const Overlay& overlay() const { return overlay_; }
   const std::map<LinkId, Peer>& all() const { return peers_; }
   template <typename Predicate>
   std::vector<LinkId> where(Predicate holds_for_progress) const {
@@ -56,8 +62,9 @@ class Peers {
     return where([&](const Progress& progress) { return progress.has_reached(epoch, stage); });
   }
 
-  // Peers that proved no key share one.
-  Allowance& allowance(LinkId link);
+  // Each link may be served so much a second, and much less while all of them together take too much.
+  bool may_serve(LinkId link) const { return peers_.at(link).allowance.available(outbox_.now.steady); }
+  void charge(LinkId link, std::size_t bytes);
 
   // Whether enough peers have said, since `since`, that they are no further than this node's epoch.
   bool confirm_epoch(SteadyTime since) const;
@@ -66,10 +73,12 @@ class Peers {
  private:
   void on_hello(LinkId link, Peer& peer, const Hello& hello);
   void on_identify(LinkId link, Peer& peer, const Identify& identify);
+  void on_progress(LinkId link, Peer& peer, const Progress& progress);
+  void judge_claims(Peer& peer) const;
   void maintain();
   std::set<Endpoint> overlay_endpoints(const std::map<Endpoint, LinkId>& linked) const;
   std::map<Endpoint, LinkId> close_duplicates();
-  void close_surplus_guests();
+  std::vector<LinkId> inbound_where(bool (*holds)(const Peer&)) const;
   void tell(LinkId link, Peer& peer);
 
   Outbox& outbox_;
@@ -80,7 +89,7 @@ class Peers {
   std::map<LinkId, Peer> peers_;
   std::vector<Endpoint> sought_;
   std::vector<Endpoint> member_shortcuts_;
-  Allowance strangers_;
+  Allowance everyone_;
   Progress own_;
   SteadyTime maintain_at_;
 };

@@ -39,7 +39,7 @@ std::optional<Block> block_from_pool(const Desk& desk, const Bitmap& valid_deali
 
   std::vector<Part>& changes = body[Section::kChanges];
   for (const Part* change : queued_changes(desk)) {
-    if (changes.size() < context.genesis().most_changes && inclusion.changes.contains(part_hash(change->bytes))) {
+    if (changes.size() < context.genesis().most_changes && inclusion.permits(context, *change)) {
       changes.push_back(*change);
     }
   }

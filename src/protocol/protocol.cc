@@ -44,7 +44,10 @@ class Node final : public Protocol {
       awake_since_ = now.steady;
     }
     outbox_.begin(now);
-    if (!open_) enter(context_);
+    if (!open_) {
+      record_hosted_keys();
+      enter(context_);
+    }
     std::visit([this](auto& held) { this->handle(held); }, event);
     advance();
     return outbox_.end();
@@ -63,6 +66,7 @@ class Node final : public Protocol {
   void handle(const Received& received);
   void handle(const Submitted& submitted);
 
+  void record_hosted_keys();
   void enter(std::shared_ptr<const Context> context);
   void advance();
   void skip_if_far_behind();
@@ -125,6 +129,22 @@ void Node::handle(const Submitted& submitted) {
   outbox_.effects.admission = std::move(admission);
 }
 
+// A key that has come from another node has left its votes there.
+void Node::record_hosted_keys() {
+  Head& head = home_.head;
+  std::vector<PublicKey> keys;
+  for (const HostedRelay& relay : home_.settings.relays) {
+    const PublicKey& key = relay.key.public_key();
+    keys.push_back(key);
+    if (!head.hosted || std::ranges::binary_search(*head.hosted, key) || !peers_.overlay().knows(key)) continue;
+    head.quarantine = Quarantine{outbox_.random.digest()};
+    outbox_.warn(fmt::format("relay {:?} may have voted on another node, so this one abstains for a few epochs",
+                             relay.description.id));
+  }
+  std::ranges::sort(keys);
+  if (std::exchange(head.hosted, keys) != keys) outbox_.store(write_of(Table::kHead, {}, head));
+}
+
 void Node::enter(std::shared_ptr<const Context> context) {
   open_.reset();
   context_ = std::move(context);
@@ -162,6 +182,7 @@ void Node::skip_if_far_behind() {
   Head& head = home_.head;
   if (outbox_.now.steady >= look_ahead_at_) {
     look_ahead_at_ = outbox_.now.steady + outbox_.pace.request;
+    if (peers_.newest_heard() > head.epoch + 1 && !peers_.confirm_epoch(awake_since_)) home_.caught_up_at.reset();
     const bool far_behind = peers_.newest_heard() > head.epoch + home_.settings.recent_epochs;
     if (!far_behind) {
       skipper_.reset();

@@ -54,7 +54,7 @@ void request_changes(Desk& desk) {
 bool backs_change(const Desk& desk, const Part& change) {
   const auto body = body_of<Change>(change.bytes);
   const auto* enrolment = std::get_if<Enrolment>(&body.request);
-  return enrolment == nullptr || desk.home.directory->lists(enrolment->entry);
+  return !listing_needed(body, desk.context.state.roster) || desk.home.directory->lists(enrolment->entry);
 }
 
 // Slots, which the beacon draws, break ties in the same way at every member.
@@ -67,6 +67,26 @@ std::vector<const Part*> queued_changes(const Desk& desk) {
   std::vector<const Part*> queue;
   for (const auto& [since, change] : by_age) queue.push_back(change);
   return queue;
+}
+
+// The oldest, and as many again by slot. Colluders can make members disagree on which are oldest, by showing theirs to
+// some members just before the cutoff, but they can only push an honest enrolment down the order of the slots.
+std::vector<Digest> listings_to_name(const Desk& desk) {
+  std::set<Digest> named;
+  std::vector<const Part*> changes = queued_changes(desk);
+  const auto name_first = [&] {
+    std::uint32_t left = desk.context.genesis().most_changes;
+    for (const Part* change : changes) {
+      const std::optional<Digest> needed = listing_needed(body_of<Change>(change->bytes), desk.context.state.roster);
+      if (!needed || !backs_change(desk, *change)) continue;
+      named.insert(*needed);
+      if (--left == 0) break;
+    }
+  };
+  name_first();
+  std::ranges::sort(changes, {}, &Part::slot);
+  name_first();
+  return {named.begin(), named.end()};
 }
 
 void carry_change_queue(Desk& desk, const Body& final_body) {

@@ -14,6 +14,9 @@ bool backs_change(const Desk& desk, const Part& change);
 // The pool's changes, those that have waited longest first.
 std::vector<const Part*> queued_changes(const Desk& desk);
 
+// For this member's list.
+std::vector<Digest> listings_to_name(const Desk& desk);
+
 // Carries the places of those that the final block left waiting into the next epoch.
 void carry_change_queue(Desk& desk, const Body& final_body);
 

@@ -3,33 +3,39 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kKeepers = 300;  // For each block. A network with no more nodes than this drops nothing.
+// A network with no more nodes than this drops nothing. In a larger one each block goes to this many relays' nodes: the
+// draw is by relay, or colluders could dilute it by running many nodes. No node is asked to keep more than half.
+constexpr std::size_t kKeepers = 300;
 constexpr std::size_t kKeepersTried = 4;
 
 }  // namespace
 
-Retention::Retention(const Context& context, const NodeSettings& settings) : settings_(settings) {
-  const auto site_of = [](const Description& relay) { return Site{relay.addresses, relay.peer_port}; };
-  for (const Relay& relay : context.state.roster) sites_.push_back(site_of(relay.entry.description));
-  std::ranges::sort(sites_);
-  sites_.erase(std::ranges::unique(sites_).begin(), sites_.end());
-  if (!settings.relays.empty()) own_ = site_of(settings.relays.front().description);
+Retention::Retention(const Context& context, const NodeSettings& settings)
+    : settings_(settings), relays_(context.state.roster.size()) {
+  for (const Relay& relay : context.state.roster) ++relays_by_site_[site_of(relay.entry.description)];
 }
 
 bool Retention::is_keeper(const Site& site, Epoch epoch) const {
-  return Random(hash_of("keeper", site, epoch), "draw").below(sites_.size()) < kKeepers;
+  if (relays_by_site_.size() <= kKeepers) return true;
+  const auto found = relays_by_site_.find(site);
+  const std::size_t share = std::min(kKeepers * (found == relays_by_site_.end() ? 0 : found->second), relays_ / 2);
+  return Random(hash_of("keeper", site, epoch), "draw").below(relays_) < share;
 }
 
-bool Retention::keeps_for_good(Epoch epoch) const { return settings_.archive || is_keeper(own_, epoch); }
+bool Retention::keeps_for_good(Epoch epoch) const {
+  return settings_.archive || is_keeper({}, epoch) ||
+         std::ranges::any_of(settings_.relays,
+                             [&](const HostedRelay& relay) { return is_keeper(site_of(relay.description), epoch); });
+}
 
 std::vector<Endpoint> Retention::some_keepers(Epoch epoch, Random& random) const {
   std::vector<Endpoint> keepers;
-  for (const std::uint32_t index : random.permutation(sites_.size())) {
-    const Site& site = sites_[index];
+  for (const auto& [site, relays] : relays_by_site_) {
     const std::optional<IpAddress> ip = site.addresses.reachable_from(settings_.families);
     if (ip && is_keeper(site, epoch)) keepers.push_back({*ip, site.peer_port});
-    if (keepers.size() == kKeepersTried) break;
   }
+  random.shuffle(keepers);
+  keepers.resize(std::min(keepers.size(), kKeepersTried));
   return keepers;
 }
 

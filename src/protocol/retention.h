@@ -26,11 +26,12 @@ class Retention {
     auto operator<=>(const Site&) const = default;
   };
 
+  static Site site_of(const Description& relay) { return {relay.addresses, relay.peer_port}; }
   bool is_keeper(const Site& site, Epoch epoch) const;
 
   const NodeSettings& settings_;
-  std::vector<Site> sites_;
-  Site own_;
+  std::size_t relays_;
+  std::map<Site, std::size_t> relays_by_site_;
 };
 
 }  // namespace driftway

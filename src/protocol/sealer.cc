@@ -2,13 +2,20 @@
 
 namespace driftway {
 
-void Sealer::begin(std::shared_ptr<const Block> final_block) {
+void Sealer::begin(std::shared_ptr<const Block> final_block, const Bitmap& unverified) {
   block_ = std::move(final_block);
   std::map<Seat, SecretKey> keys;
   for (const auto& [seat, key] : desk_.roles.seats) keys.emplace(seat, *key);
   desk_.outbox.run(
       desk_.lifetime,
-      [context = desk_.shared_context, block = block_, keys] {
+      [context = desk_.shared_context, block = block_, keys, unverified] {
+        // Opening decrypts whatever it is given, so a member takes not even a quorum's word for a dealing.
+        for (const Part& dealing : block->body[Section::kDealings]) {
+          if (!keys.empty() && unverified.has(dealing.slot) && !dealing_is_valid(*context, dealing)) {
+            throw Error("epoch {}: a quorum finalized an invalid dealing, so the committee is captured",
+                        context->epoch().value);
+          }
+        }
         Opened opened{std::make_shared<const EncryptedShares>(summed_dealings(block->body))};
         for (const auto& [seat, key] : keys)
           opened.own.emplace(seat, open_share(context->sharing, *opened.sum, seat, key));
@@ -66,7 +73,7 @@ void Sealer::advance() {
         context.epoch().value, to_hex(outcome_->statement.verdict), to_hex(seal_->statement.verdict));
   }
   if (seal_ && (verified_.beacon || verifying_ || has_enough)) return;
-  const auto sealed_peers = [&] { return desk_.peers.that_reached(context.epoch(), Stage::kSealed); };
+  const std::vector<LinkId> sealed_peers = desk_.peers.that_reached(context.epoch(), Stage::kSealed);
   if (const std::optional<LinkId> link = errand_.next(sealed_peers)) desk_.outbox.send(*link, GetSeal{context.epoch()});
 }
 

@@ -11,7 +11,8 @@ class Sealer {
  public:
   explicit Sealer(Desk& desk) : desk_(desk), errand_(desk.outbox, desk.peers) {}
 
-  void begin(std::shared_ptr<const Block> final_block);
+  // The dealings in `unverified` slots are verified before a share of them is opened.
+  void begin(std::shared_ptr<const Block> final_block, const Bitmap& unverified);
   void on_item(Shelf shelf, const Part& item);
   void on_message(LinkId link, const Message& message);
 

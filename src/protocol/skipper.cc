@@ -7,7 +7,7 @@ constexpr std::size_t kLargestStateBytes = 16 << 20;  // Above what kMostRelays 
 
 }  // namespace
 
-Skipper::Skipper(Outbox& outbox, const Peers& peers, std::shared_ptr<const Context> from)
+Skipper::Skipper(Outbox& outbox, Peers& peers, std::shared_ptr<const Context> from)
     : outbox_(outbox),
       peers_(peers),
       errand_(outbox, peers),
@@ -19,7 +19,7 @@ Skipper::Skipper(Outbox& outbox, const Peers& peers, std::shared_ptr<const Conte
 // Each attempt starts from a checkpoint, since the state that one peer holds may be gone from the next.
 void Skipper::advance() {
   if (opening_) return;
-  const auto ahead = [this] { return peers_.that_reached(std::max(term_start_, from_ + 1), Stage::kSealed); };
+  const std::vector<LinkId> ahead = peers_.that_reached(std::max(term_start_, from_ + 1), Stage::kSealed);
   if (const std::optional<LinkId> link = errand_.next(ahead)) {
     target_.reset();
     outbox_.send(*link, GetCheckpoint{term_start_});

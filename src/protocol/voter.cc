@@ -62,7 +62,7 @@ void Voter::advance() {
     if (vote.kind == VoteKind::kNullify) desk_.outbox.count("views_timed_out");
     desk_.publish_from_seats(Shelf::of(vote), Purpose::kVote, vote);
   }
-  candidates_.pursue(consensus_.wanted_blocks(), false);
+  candidates_.pursue(consensus_.wanted_blocks(), false, view());
 }
 
 // The first view begins when a leader could make a block.

@@ -34,6 +34,17 @@ const std::string& Change::id() const {
   return std::get<Presence>(request).id;
 }
 
+std::optional<Digest> listing_needed(const Change& change, const Roster& roster) {
+  const auto* enrolment = std::get_if<Enrolment>(&change.request);
+  if (enrolment == nullptr) return std::nullopt;
+  const auto listing_of = [](const Entry& entry) {
+    return hash_of("listing", entry.description.id, entry.key, entry.description.addresses);
+  };
+  const Digest listing = listing_of(enrolment->entry);
+  const std::optional<RelayIndex> relay = find_relay(roster, change.id());
+  return relay && listing_of(roster[relay->value].entry) == listing ? std::nullopt : std::optional(listing);
+}
+
 const PublicKey& signer_of(const Change& change, const Roster& roster) {
   if (const auto* enrolment = std::get_if<Enrolment>(&change.request)) {
     enrolment->check();

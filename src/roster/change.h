@@ -25,6 +25,10 @@ struct Change {
   const std::string& id() const;
 };
 
+// What members must find in their directories before `change` may enter a block: the hash of its id, key and addresses,
+// which its sender cannot vary. Empty if it asks for nothing that the roster does not already vouch for.
+std::optional<Digest> listing_needed(const Change& change, const Roster& roster);
+
 // The key that must have signed `change`. Throws Invalid if the change cannot apply to `roster`.
 const PublicKey& signer_of(const Change& change, const Roster& roster);
 

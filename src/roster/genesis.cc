@@ -33,6 +33,7 @@ void Genesis::check() const {
     if (previous != nullptr && previous->id() >= founder.id()) {
       throw Invalid("founder {:?} appears twice or out of order", founder.id());
     }
+    if (founder.last_report) throw Invalid("founder {:?} has reported before there is a log", founder.id());
     if (!keys.insert(founder.entry.key).second) throw Invalid("founder {:?} has another founder's key", founder.id());
     previous = &founder;
   }

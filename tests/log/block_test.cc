@@ -130,7 +130,8 @@ TEST_F(BlockTest, AJoinNeedsFPlusOneListsAndCountsFromTheNextEpoch) {
   const Part join = chain.change(key_of(21), {Enrolment::of(key_of(21), description_of(21))});
   const auto named_by = [&](std::uint32_t seats) {
     Body body = chain.body([&](std::uint32_t seat, List& list) {
-      if (seat < seats) list.changes = {part_hash(join.bytes)};
+      if (seat < seats)
+        list.listings = {listing_needed(body_of<Change>(join.bytes), chain.context->state.roster).value()};
     });
     body[Section::kChanges] = {join};
     return body;
@@ -140,6 +141,21 @@ TEST_F(BlockTest, AJoinNeedsFPlusOneListsAndCountsFromTheNextEpoch) {
   EXPECT_EQ(decode<Verdict>(outcome.verdict).relays.size(), 20U);
   EXPECT_TRUE(find_relay(outcome.next.roster, description_of(21).id));
   EXPECT_THROW(check_part(*chain.context, Section::kChanges, join), Invalid);
+}
+
+TEST_F(BlockTest, AChangeThatNeedsNoDirectoryStandsOnItsSignature) {
+  Description moved = description_of(3);
+  ++moved.claim.position.latitude_tenths;
+  Body body = chain.body();
+  for (const Change& change :
+       {Change{Enrolment::of(key_of(3), moved)}, Change{Departure{moved.id}}, Change{Presence{moved.id}}}) {
+    body[Section::kChanges] = {chain.change(key_of(3), change)};
+    EXPECT_EQ(objection(body), "");
+    body[Section::kChanges] = {chain.change(key_of(4), change)};
+    EXPECT_THAT(objection(body), HasSubstr("signature"));
+  }
+  body[Section::kChanges] = {chain.change(key_of(25), {Enrolment::of(key_of(25), moved)})};
+  EXPECT_THAT(objection(body), HasSubstr("directories"));
 }
 
 }  // namespace
