@@ -1,0 +1,52 @@
+# Estimating position and countries
+
+**Problem.** Give `lat`, `lon`, `radius_km` and `countries` without reading the relay's claim, with 15% lying witnesses,
+in about 16 µs a relay. The accuracy check flatters any estimator here, because most of its relays share a site with a
+witness. So we added two worlds: `towns` (4,000 sites at real towns, with the check's fitted delays) and `anchors` (one
+relay at each of about 540 anchors, on real routes). The figures below are means over those and the check's three worlds,
+each with no attack, `blend` and `frame-fast`, under the starting rule. The score is the geometric mean of error + 10 km.
+
+| Estimator | Score, km | 90th percentile | 99th | True country listed |
+|---|---|---|---|---|
+| The fastest witness's place, and its disc | 28.6 | 479 | 3,274 | 91.9% (86% under `frame-fast`) |
+| Two-sided likelihood, fitted access line, first guess | not scored | 459 | 2,214 | |
+| The same, tuned on 15 constants | 23.7 | 229 | 1,123 | |
+| The fastest witness, by the slower of the two directions | 22.7 | 219 | 901 | 99.99% |
+| That, moved when another place fits clearly better (chosen) | 22.1 | 196 | 868 | 99.99% |
+
+**The wrong guess** was that a proper likelihood would win. It lost to the fastest witness wherever nobody lied (90th
+percentile 107 km against 19 km in `fitted`). Routes are not independent: a badly connected host is slow to everybody, and
+seventy slow answers outvote the three near ones and push the estimate away. Tuning then removed the model piece by piece.
+It lowered the ceiling on a slow answer's cost from 80 until that cost was flat (24), kept only the 24 fastest answers, and
+found the fitted access line worth nothing. What was left is the physics: a slow answer proves nothing. The loser is in
+`position-estimate/two_sided_likelihood.cc`.
+
+**What mattered most** was taking the slower of a pair's two directions. A relay gains nothing by it, since it could always
+answer late, and a witness can no longer make an honest relay look near. Without it the same estimator scores 26.0 in place
+of 22.9, and the radius covers 98.2% in place of 99.9%.
+
+The relay's own report can be missing, so the estimator still has to outvote fast lies. Starting only from the three
+fastest witnesses' places failed a test in which all three were liars. It now tries ranks 1 to 23, at a price for leaving the first.
+
+**Countries** are a bound and not a likelihood, since a client asks "could it be in X?" about a relay that may be padding
+its delays. Each answer is a disc, and land is ruled out when 1.5 witnesses, plus a share of those who would usually be able
+to, put it outside theirs.
+
+| Setting | Mean list | Median radius, km | Honest relay inside | A liar's true country listed |
+|---|---|---|---|---|
+| Discs by the model's fastest curve, share 25% | 6.4 | 174 | 99.79% | 99.0% |
+| Discs by light in fibre, share 25% | 10.1 | 298 | 99.91% | 99.5% |
+| Halfway, share 15% | 7.0 | 200 | 99.92% | 99.2% |
+| Halfway, share 25% | 7.8 | 222 | 99.93% | 99.5% |
+| Halfway, share 30% (chosen) | 8.7 | 257 | 99.96% | 99.96% |
+
+The last column is what protects a person, so it decided. The means are high because `anchors` is sparse; in the check's
+worlds the median list has 2 or 3 countries. On a seed and four attacks that tuning had not seen, the true country was listed
+for 99.97% of honest relays and 99.87% of liars. The worst case was 98.2% of liars, in `measured` with `mute`.
+
+**Speed.** Testing each 30 km place took 3 s under `blend`, because a liar's region is a continent. Patches that grow with the
+region, and 16-bit arithmetic that compilers vectorise, brought it to 0.16 s for 9,000 relays.
+
+**Limits.** The region is only as honest as the witnesses that the rule believes: where colluders outnumber a town's relays,
+they can place an accomplice in it. The estimate for a relay with no near witness is pulled toward the nearest one, and its
+radius says so.
