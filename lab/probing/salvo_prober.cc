@@ -1,5 +1,6 @@
 #include "lab/probing/salvo_prober.h"
 
+#include "node/probe_service.h"
 #include "probe/prober.h"
 
 namespace driftway {
@@ -21,6 +22,7 @@ ProbeResults probe_in_salvos(const ProbePlan& plan, std::span<const SecretKey> k
   }
 
   std::vector<std::pair<const ProbePair*, FineTime>> sent;  // By serial.
+  raise_thread_priority();
   Arrivals arrivals;
   for (int salvo = 0; now() < plan.ends;) {
     const FineTime due = salvo < kLeastSamples ? plan.starts + Seconds{salvo} : plan.ends;

@@ -1,5 +1,7 @@
 #include "node/probe_service.h"
 
+#include <sys/resource.h>
+
 #include <mutex>
 #include <thread>
 
@@ -9,10 +11,13 @@ namespace driftway {
 namespace {
 
 constexpr int kQuestionsPerTurn = 8;  // Then the questions that have come get their answers.
+constexpr int kNiceness = -10;
 
 FineTime fine_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
+
+void raise_thread_priority() { setpriority(PRIO_PROCESS, 0, kNiceness); }
 
 class ProbeService::Loop {
  public:
@@ -58,6 +63,7 @@ class ProbeService::Loop {
 
   void run(const std::stop_token& stop) {
     const std::stop_callback on_stop(stop, [this] { sockets_->wake(); });
+    raise_thread_priority();
     Arrivals arrivals;
     while (!stop.stop_requested()) {
       sockets_->receive(prober_->asker().wake_at(), arrivals);

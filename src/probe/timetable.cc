@@ -3,7 +3,7 @@
 namespace driftway {
 namespace {
 
-constexpr Milliseconds kWidestBurstGap{20};  // The path is still warm, but a passing queue has drained.
+constexpr Milliseconds kWidestBurstGap{20};  // Long enough for a passing queue to drain.
 constexpr int kBookedPercent = 85;           // Of a rate limit. Random times need the rest as slack.
 
 std::int64_t pairs_that_fit(std::uint32_t per_second, Nanoseconds round) {
@@ -22,7 +22,7 @@ Timetable::Timetable(std::span<const ProbePair> pairs, FineTime starts, FineTime
                      const Digest& entropy, ProbeCounts& counts)
     : starts_(starts),
       round_((ends - starts) / kProbeRounds),
-      burst_gap_(std::min<Nanoseconds>(kWidestBurstGap, round_ / (8 * kLargestBurst))),
+      burst_gap_(std::min<Nanoseconds>(kWidestBurstGap, round_ / 8)),
       random_(entropy, "probe-times"),
       counts_(counts),
       machine_limit_(pacing.machine_questions_per_second, kMachineClump) {
@@ -40,7 +40,7 @@ Timetable::Timetable(std::span<const ProbePair> pairs, FineTime starts, FineTime
 }
 
 void Timetable::book_burst(Turn turn, int round, FineTime now) {
-  const auto choices = static_cast<std::uint64_t>((round_ - kUsualBurst * burst_gap_).count());
+  const auto choices = static_cast<std::uint64_t>((round_ - burst_gap_).count());
   for (; round < kProbeRounds; ++round) {
     const FineTime due = starts_ + round * round_ + Nanoseconds{random_.below(choices)};
     if (due < now) continue;  // Drawing again from what is left would crowd the end of the round.

@@ -1,8 +1,9 @@
 // When to ask whom.
 //
-// The window is cut into rounds, and a pair has one burst in each, at a private random time. The regular rounds give
-// it its samples. The spare rounds are used only by pairs that still lack answers. A burst that is overdue is skipped
-// and never made up at once: later bursts grow instead, so after a pause a node asks at most twice as fast as usual.
+// The window is cut into rounds, and a pair has one burst in each, at a private random time. A burst is usually one
+// question, since samples that are close in time are late together. The regular rounds give a pair its samples. The
+// spare rounds are used only by pairs that still lack answers. A burst that is overdue is skipped and never made up at
+// once: later bursts grow instead, so after a pause a node asks at most twice as fast as usual.
 #pragma once
 
 #include <optional>
@@ -19,10 +20,10 @@
 namespace driftway {
 
 inline constexpr int kLeastSamples = 12;
-inline constexpr int kRegularRounds = 6;
-inline constexpr int kProbeRounds = 8;
+inline constexpr int kRegularRounds = 12;
+inline constexpr int kProbeRounds = 16;
 inline constexpr int kUsualBurst = kLeastSamples / kRegularRounds;
-inline constexpr int kLargestBurst = 4;
+inline constexpr int kLargestBurst = 2;
 static_assert(kLeastSamples / kLargestBurst >= 3, "a minimum is taken over at least three bursts");
 
 inline constexpr Milliseconds kLongestDelay{250};  // Anything later than this is a pause, not a busy moment.

@@ -13,7 +13,7 @@ constexpr RoundTrip kSilent{RoundTrip::kNoAnswer};
 constexpr RoundTrip kNotAsked{};
 constexpr auto kLosesAll = [](const Probe&) { return std::nullopt; };
 
-TEST(Asker, TakesTwelveFreshSamplesInSixBurstsAcrossTheWindow) {
+TEST(Asker, TakesTwelveFreshSamplesAcrossTheWindow) {
   Exchange exchange(2, 80);
   exchange.run();
   EXPECT_EQ(exchange.count(kTrue), 160);
@@ -27,7 +27,7 @@ TEST(Asker, TakesTwelveFreshSamplesInSixBurstsAcrossTheWindow) {
   EXPECT_EQ(nonces.size(), exchange.asked.size());
   for (const auto& [pair, asked] : times) {
     ASSERT_EQ(asked.size(), 12);
-    EXPECT_GT(asked.back() - asked.front(), Seconds{28});
+    EXPECT_GT(asked.back() - asked.front(), Seconds{36});
   }
   EXPECT_LT(exchange.busiest(Seconds{1}), 2 * 160 * 12 / 44);
 }
@@ -61,7 +61,7 @@ TEST(Asker, MakesUpForALostPacketInASpareRound) {
   exchange.run();
   EXPECT_EQ(exchange.count(kTrue), 1);
   EXPECT_EQ(exchange.near.counts.of(ProbeEvent::kQuestionUnanswered), 1);
-  EXPECT_EQ(exchange.near.counts.of(ProbeEvent::kQuestionAnswered), 13);
+  EXPECT_EQ(exchange.near.counts.of(ProbeEvent::kQuestionAnswered), 12);
 }
 
 TEST(Asker, CallsAPartnerSilentAfterAskingInEveryRound) {
