@@ -1,0 +1,39 @@
+/* Prints the relays that really are in one country.
+ *
+ *   cc verified_relays.c $(pkg-config --cflags --libs driftway-audit) -o verified_relays
+ *   ./verified_relays checkpoint.bin IS http://192.0.2.7:7401 https://mirror.example
+ */
+#include <driftway_audit.h>
+#include <stdio.h>
+#include <time.h>
+
+static uint8_t checkpoint[16 << 20];
+
+static void print_relay(void* user, const driftway_relay* relay) {
+  (void)user;
+  printf("%s\t%s\t%u\n", relay->id, relay->addresses, relay->margin);
+}
+
+int main(int argc, char** argv) {
+  if (argc < 4) {
+    fprintf(stderr, "usage: %s CHECKPOINT COUNTRY URL...\n", argv[0]);
+    return 2;
+  }
+  FILE* file = fopen(argv[1], "rb");
+  if (file == NULL) {
+    perror(argv[1]);
+    return 1;
+  }
+  const driftway_bytes trusted = {checkpoint, fread(checkpoint, 1, sizeof checkpoint, file)};
+  fclose(file);
+
+  driftway_client* client = driftway_new();
+  if (client == NULL) return 1;
+  const driftway_filter filter = {.countries = argv[2]};
+  const int failed = driftway_load(client, trusted) ||
+                     driftway_refresh(client, (const char* const*)argv + 3, argc - 3, NULL, NULL, time(NULL)) ||
+                     driftway_select(client, &filter, time(NULL), print_relay, NULL);
+  if (failed) fprintf(stderr, "%s\n", driftway_error(client));
+  driftway_free(client);
+  return failed;
+}
