@@ -47,7 +47,10 @@ class Operator {
 
   Squad enlist(std::uint32_t size, const Lottery& claims) {
     Squad squad;
-    while (squad.size() < size) squad.push_back(network_.join(recruit(claims)));
+    while (squad.size() < size) {
+      squad.push_back(network_.join(recruit(claims)));
+      if (plot_.scattered) network_.nudge_claim(squad.back());
+    }
     return squad;
   }
 
@@ -81,7 +84,9 @@ class Operator {
   void react() {
     if (plot_.reaction == Reaction::kRetry) {
       for (const std::uint32_t liar : liars_) {
-        if (!verified(liar)) network_.replace(liar, recruit(claims_));
+        if (verified(liar)) continue;
+        network_.replace(liar, recruit(claims_));
+        if (plot_.scattered) network_.nudge_claim(liar);
       }
     }
     const auto has_standing = [&](std::uint32_t liar) { return network_.standing(liar).witness && verified(liar); };

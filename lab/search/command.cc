@@ -26,6 +26,7 @@ struct SearchOptions {
   std::vector<std::string> plots;
   std::string plot;
   std::vector<std::string> countries;
+  bool escorted = false;
   Evolution evolution;
 
   Arena arena() const { return {climate_named(world, seed), relays}; }
@@ -74,8 +75,10 @@ void run_prices(const SearchOptions& options) {
     for (const auto& served : honest) goals.emplace_back(goal).country = served.first;
   }
 
+  const Machines machines = options.escorted ? Machines::kPresent : Machines::kAbroad;
   std::vector<std::optional<Win>> wins(goals.size());
-  in_parallel(goals.size(), options.jobs, [&](std::size_t index) { wins[index] = cheapest_win(arena, goals[index]); });
+  in_parallel(goals.size(), options.jobs,
+              [&](std::size_t index) { wins[index] = cheapest_win(arena, goals[index], machines); });
 
   fmt::print("country,honest_relays,price,honest_margin,liar_margin,overstated,plot\n");
   std::size_t overstated = 0;
@@ -131,6 +134,7 @@ void add_search_commands(CLI::App& program) {
 
   CLI::App* prices = add_command("prices", "Find the fewest colluders that fool each country", run_prices);
   prices->add_option("--plot", options->plot, "What all attempts share, such as \"claims=lone-town start=movers\"");
+  prices->add_flag("--escorted", options->escorted, "All colluders but one are really at the claim");
   prices->add_option("--country", options->countries, "ISO codes; the default is every country with a relay");
 }
 

@@ -24,10 +24,13 @@ constexpr std::array kOpenings{
     "claims=countries liars=1350",
     "claims=everywhere liars=1350",
     "claims=everywhere liars=200 epochs=5 reaction=retry",
-    "claims=everywhere backers=1350 slander=stall victims=near",
+    "claims=everywhere backers=1350 slander=stall victim-km=1000",
     "claims=countries backers=1350 slander=stall",
-    "claims=region backers=1350 slander=slow victims=near",
+    "claims=region backers=1350 slander=slow victim-km=1000",
     "claims=country backers=300 slander=stall",
+    "claims=countries backers=50 slander=stall victim-km=600 slander-ms=100",
+    "liars=300 slander=unasked",
+    "liars=300 slander=vouch",
 };
 
 double fitness(Aim aim, const Win& win) {

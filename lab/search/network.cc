@@ -1,9 +1,12 @@
 #include "lab/search/network.h"
 
+#include "geo/zone_map.h"
 #include "lab/search/tricks.h"
 
 namespace driftway::search {
 namespace {
+
+constexpr int kNudgeTenths = 2;
 
 Lottery hosting_lottery(const World& world) {
   std::vector<double> shares;
@@ -39,6 +42,14 @@ void SimulatedNetwork::replace(std::uint32_t relay, const Actor& actor) {
   scenario_.cast[relay] = actor;
   subjects_[relay] = {.claim = scenario_.claim(relay),
                       .standing = last_epoch_ == Epoch{0} ? Standing::of_founder() : Standing{}};
+}
+
+void SimulatedNetwork::nudge_claim(std::uint32_t relay) {
+  Claim claim = subjects_[relay].claim;
+  for (std::int16_t* tenths : {&claim.position.latitude_tenths, &claim.position.longitude_tenths}) {
+    *tenths = static_cast<std::int16_t>(*tenths + dice_.below(2 * kNudgeTenths + 1) - kNudgeTenths);
+  }
+  if (in_country(claim)) subjects_[relay].claim = claim;
 }
 
 void SimulatedNetwork::run_epoch(const Plot& conduct) {

@@ -19,6 +19,8 @@ class SimulatedNetwork {
   // Before the first epoch a relay joins as a founder, and afterwards as a newcomer.
   std::uint32_t join(const Actor& actor);
   void replace(std::uint32_t relay, const Actor& actor);  // Under a new key.
+  // Shifts its claim by up to some 30 km, within its country. Only for a relay that has just joined.
+  void nudge_claim(std::uint32_t relay);
   void move(std::uint32_t relay, SiteIndex site) { scenario_.cast[relay].site = site; }
 
   void run_epoch(const Plot& conduct);

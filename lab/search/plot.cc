@@ -20,6 +20,7 @@ template <typename Visit>
 void each_free_trait(Visit visit) {
   const Steps squads{0, 0, 1, 2, 3, 5, 8, 12, 20, 30, 50, 80, 120, 200, 300, 500, 800, 1100, 1350};
   visit("claims", &Plot::claims, Names{"main-town", "lone-town", "country", "region", "countries", "everywhere"});
+  visit("scattered", &Plot::scattered, Names{"no", "yes"});
   visit("liars", &Plot::liars, squads);
   visit("backers", &Plot::backers, squads);
   visit("decoys", &Plot::decoys, squads);
@@ -28,8 +29,9 @@ void each_free_trait(Visit visit) {
   visit("timing", &Plot::timing, Names{"brisk", "exact", "unpadded"});
   visit("mute-km", &Plot::mute_km, Steps{0, 0, 150, 600, 1500});
   visit("discreet", &Plot::discreet, Names{"no", "yes"});
-  visit("slander", &Plot::slander, Names{"none", "slow", "stall", "fast", "silent", "unasked"});
-  visit("victims", &Plot::victims, Names{"town", "near", "country", "all"});
+  visit("slander", &Plot::slander, Names{"none", "slow", "stall", "vouch", "fast", "silent", "unasked"});
+  visit("victims", &Plot::victims, Names{"near", "country"});
+  visit("victim-km", &Plot::victim_km, Steps{150, 300, 600, 1000, 2000, 20000});
   visit("victim-percent", &Plot::victim_percent, Steps{25, 50, 80, 100});
   visit("slander-ms", &Plot::slander_ms, Steps{12, 20, 45, 100, 400});
   visit("reaction", &Plot::reaction, Names{"none", "retry", "leave"});

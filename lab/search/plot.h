@@ -33,16 +33,15 @@ enum class Slander : std::uint8_t {
   kNone,
   kSlow,     // Report `slander_ms` more than they measured.
   kStall,    // That, and answer as much later, so that both ends agree.
+  kVouch,    // Report what suits both claims, so that the victim is not outvoted.
   kFast,     // Report a time that light could not make.
   kSilent,   // Report no answer.
   kUnasked,  // Report that they did not ask.
 };
 
 enum class Victims : std::uint8_t {
-  kTown,     // Honest relays that claim to be within 150 km of the colluder's claim.
-  kNear,     // Within 1,000 km.
+  kNear,     // Honest relays that claim to be within `victim_km` of the colluder's claim.
   kCountry,  // Those of the plot's country, whoever reports on them.
-  kAll,
 };
 
 // What the operator does on seeing each verdict.
@@ -55,6 +54,7 @@ enum class Reaction : std::uint8_t {
 struct Plot {
   Country country{{'I', 'S'}};
   Claims claims = Claims::kMainTown;
+  bool scattered = false;  // Each colluder claims a point of its own, near the site that it drew.
   Start start = Start::kFounders;
 
   std::uint32_t liars = 0;    // Each runs at the best host over 1,000 km from its claim.
@@ -69,7 +69,8 @@ struct Plot {
   bool discreet = false;      // Colluders vouch only for those who claim the same country.
 
   Slander slander = Slander::kNone;
-  Victims victims = Victims::kTown;
+  Victims victims = Victims::kNear;
+  std::uint32_t victim_km = 150;
   std::uint32_t victim_percent = 100;
   std::uint32_t slander_ms = 45;
 

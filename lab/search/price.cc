@@ -27,10 +27,9 @@ Plot escort(Plot goal, std::uint32_t colluders) {
   return flood(goal, 1);
 }
 
-std::vector<Tactic> tactics_for(Start start) {
-  if (start == Start::kNewcomers) return {escort};
-  if (start == Start::kMovers) return {flood};
-  return {escort, flood, flood_with_decoys};
+std::vector<Tactic> tactics_for(Machines machines) {
+  if (machines == Machines::kPresent) return {escort};
+  return {flood, flood_with_decoys};
 }
 
 std::optional<Win> cheapest_with(const Arena& arena, const Plot& goal, const Tactic& tactic, std::uint32_t most) {
@@ -51,9 +50,9 @@ std::optional<Win> cheapest_with(const Arena& arena, const Plot& goal, const Tac
 
 }  // namespace
 
-std::optional<Win> cheapest_win(const Arena& arena, const Plot& goal) {
+std::optional<Win> cheapest_win(const Arena& arena, const Plot& goal, Machines machines) {
   std::optional<Win> best;
-  for (const Tactic& tactic : tactics_for(goal.start)) {
+  for (const Tactic& tactic : tactics_for(machines)) {
     const std::uint32_t most = best ? best->plot.colluders() - 1 : arena.most_colluders();
     if (std::optional<Win> win = cheapest_with(arena, goal, tactic, most)) best = win;
   }

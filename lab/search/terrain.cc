@@ -90,7 +90,7 @@ SiteIndex Terrain::hideout_for(SiteIndex claim) const {
   };
   std::vector<std::pair<double, SiteIndex>> tried;
   for (const Neighbour& hideout : around) {
-    if (hideout.km > kFalseClaimKm && tried.size() < kHideoutsTried) tried.emplace_back(lag(hideout), hideout.site);
+    if (hideout.km > kHideoutKm && tried.size() < kHideoutsTried) tried.emplace_back(lag(hideout), hideout.site);
   }
   if (tried.empty()) throw Error("no relay of this world is far enough from site {} to host a liar", claim);
 

@@ -11,6 +11,7 @@ namespace driftway::search {
 
 inline constexpr double kTownKm = 150;
 inline constexpr double kRegionKm = 2000;
+inline constexpr double kHideoutKm = kFalseClaimKm + 35;  // A nudged claim is still false.
 
 // Safe to share between threads.
 class Terrain {
@@ -22,7 +23,7 @@ class Terrain {
   // Draws the sites that a plot claims. Throws Error if the world has no site in its country.
   Lottery claims(Claims spread, Country country) const;
 
-  // The hosting site over kFalseClaimKm away that lags least behind the claim, as its nearest witnesses see it.
+  // The hosting site over kHideoutKm away that lags least behind the claim, as its nearest witnesses see it.
   SiteIndex hideout_for(SiteIndex claim) const;
 
  private:

@@ -1,6 +1,6 @@
 #include "lab/search/tricks.h"
 
-#include "lab/search/terrain.h"
+#include <algorithm>
 
 namespace driftway::search {
 namespace {
@@ -11,17 +11,17 @@ RoundTrip later(RoundTrip measured, std::uint32_t ms) {
 
 bool is_victim(const Plot& plot, const Scenario& scenario, std::uint32_t colluder, std::uint32_t honest) {
   if (plot.slander == Slander::kNone || Dice{'v', honest}.below(100) >= plot.victim_percent) return false;
-  if (plot.victims == Victims::kAll) return true;
   if (plot.victims == Victims::kCountry) return scenario.claim(honest).country == plot.country;
-  return scenario.world->km(scenario.cast[colluder].claimed, scenario.cast[honest].claimed) <
-         (plot.victims == Victims::kTown ? kTownKm : kFalseClaimKm);
+  return scenario.world->km(scenario.cast[colluder].claimed, scenario.cast[honest].claimed) < plot.victim_km;
 }
 
-RoundTrip slandered(const Plot& plot, RoundTrip measured) {
+RoundTrip slandered(const Plot& plot, RoundTrip measured, double brisk_ms) {
   switch (plot.slander) {
     case Slander::kSlow:
     case Slander::kStall:
       return later(measured, plot.slander_ms);
+    case Slander::kVouch:
+      return round_trip_of(brisk_ms);
     case Slander::kFast:
       return RoundTrip::of(Microseconds{1});
     case Slander::kSilent:
@@ -45,7 +45,10 @@ RoundTrip tricked(const Plot& plot, const Scenario& scenario, std::uint32_t prob
     return {std::max(report.units, round_trip_of(scenario.world->route_ms(from.claimed, to.site)).units)};
   }
   if (plot.timing == Timing::kUnpadded && report.answered()) report = round_trip_of(scenario.path_ms(prober, target));
-  if (from.colludes) return is_victim(plot, scenario, prober, target) ? slandered(plot, report) : report;
+  if (from.colludes) {
+    if (!is_victim(plot, scenario, prober, target)) return report;
+    return slandered(plot, report, scenario.world->brisk_route_ms(scenario.world->km(from.claimed, to.claimed)));
+  }
   const bool stalls = plot.slander == Slander::kStall && is_victim(plot, scenario, target, prober);
   return stalls ? later(report, plot.slander_ms) : report;
 }

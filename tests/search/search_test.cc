@@ -42,7 +42,7 @@ TEST(Arena, RefusesMoreThanFifteenPercentAndUnknownWorlds) {
 // No rule can tell a clique where nobody honest lives from an honest remote town, so this has a price.
 TEST(Price, TheWinReplaysAndOneLiarIsNotEnough) {
   const Arena arena(climate_named("usual", 1), kRelays);
-  const std::optional<Win> win = cheapest_win(arena, plot_from("country=AU claims=lone-town"));
+  const std::optional<Win> win = cheapest_win(arena, plot_from("country=AU claims=lone-town"), Machines::kAbroad);
   ASSERT_TRUE(win);
   EXPECT_GT(win->plot.colluders(), 1U);
   EXPECT_TRUE(arena.play(plot_from(to_string(win->plot))).fools());

@@ -44,7 +44,7 @@ TEST_F(Tricks, NoPlotBeatsPhysicsOrSpeaksForTheHonest) {
 
 TEST_F(Tricks, StallingShowsAtBothEndsAndSlowReportsAtOne) {
   for (const Slander slander : {Slander::kSlow, Slander::kStall}) {
-    each_report({.slander = slander, .victims = Victims::kAll, .slander_ms = 20},
+    each_report({.slander = slander, .victim_km = 30000, .slander_ms = 20},
                 [&](std::uint32_t prober, std::uint32_t target, RoundTrip before, RoundTrip after) {
                   if (colludes(prober) == colludes(target) || !before.answered()) return;
                   const bool late = colludes(prober) || slander == Slander::kStall;
