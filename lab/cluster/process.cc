@@ -23,8 +23,9 @@ constexpr Milliseconds kWaitStep{10};
   constexpr int kAppend = O_WRONLY | O_CREAT | O_APPEND;
   sigset_t none;
   sigemptyset(&none);
-  // Its own process group keeps a terminal's Ctrl-C from looking like a death.
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && setpgid(0, 0) == 0 &&
+  // In a session of its own, a terminal's Ctrl-C does not look like a death. Linux also shares the processors out by
+  // session, so a node competes like the separate service that it stands for, and not as a thirtieth of one program.
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && setsid() >= 0 &&
       pthread_sigmask(SIG_SETMASK, &none, nullptr) == 0 && dup2(open(output, kAppend, 0644), STDOUT_FILENO) >= 0 &&
       dup2(open(errors, kAppend, 0644), STDERR_FILENO) >= 0) {
     closefrom(STDERR_FILENO + 1);
