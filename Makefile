@@ -14,7 +14,7 @@ install_packages = packaging/install-packages.sh packaging/debian-packages.txt
 programs:
 	@$(install_packages)
 	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=OFF $(CMAKE_FLAGS)
-	cmake --build $(BUILD) --target driftway-audit driftway-lab
+	cmake --build $(BUILD) --target driftway-audit driftway-lab driftway_capi
 
 everything:
 	@$(install_packages) packaging/debian-packages-test.txt

@@ -76,6 +76,12 @@ paths:
         "200": {description: The map., content: {application/geo+json: {schema: {$ref: "#/components/schemas/Map"}}}}
         "304": *unchanged
         default: *error
+  /v1/epochs/{epoch}/bundle:
+    parameters: *epoch
+    get: {tags: [public], summary: The compressed verdict with its seal. It is what clients check., responses: *bytes}
+  /v1/epochs/{epoch}/update:
+    parameters: *epoch
+    get: {tags: [public], summary: A bundle that refers to the verdict of the epoch before., responses: *bytes}
   /v1/epochs/{epoch}/seal:
     parameters: *epoch
     get: {tags: [public], summary: A quorum's signatures on the epoch's result., responses: *bytes}

@@ -1,0 +1,13 @@
+# What `cmake --install` puts beside the program and the client library.
+configure_file(driftway-audit.service.in driftway-audit.service @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/driftway-audit.service DESTINATION lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME driftway-audit.conf)
+install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME driftway-audit.conf)
+install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME driftway-audit)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+
+# The program writes these two itself, so they cannot fall behind it.
+install(CODE "execute_process(COMMAND \"${CMAKE_CURRENT_SOURCE_DIR}/make-manual.sh\" \"$<TARGET_FILE:driftway-audit>\"
+                              \"${CMAKE_CURRENT_BINARY_DIR}\" COMMAND_ERROR_IS_FATAL ANY)")
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/driftway-audit.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/node.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
