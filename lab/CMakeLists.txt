@@ -13,6 +13,7 @@ driftway_folders(
 add_executable(driftway-lab main.cc)
 target_link_libraries(driftway-lab PRIVATE CLI11::CLI11
   driftway_lab_cluster
+  driftway_lab_sim
   driftway_lab_probing
   driftway_lab_search
   driftway_lab_longrun

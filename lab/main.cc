@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   driftway::add_verloc_commands(program);
   driftway::add_long_run_command(program);
   driftway::add_cluster_commands(program);
+  driftway::add_simulate_command(program);
   driftway::add_search_commands(program);
   driftway::add_probing_commands(program);
 

@@ -5,6 +5,7 @@ namespace {
 
 // A real steady clock does not start at zero either.
 constexpr SteadyTime kSteadyBeginning{std::chrono::hours{1}};
+constexpr Time kUsualJobTime{30};
 
 }  // namespace
 
@@ -148,7 +149,8 @@ void Machine::act(Effects& effects) {
   for (const LinkId link : effects.closes) fabric_.close(link);
   for (const Endpoint& endpoint : effects.dials) fabric_.dial(host, endpoint);
   for (Job& job : effects.jobs) {
-    later(timeline_.now() + timeline_.draw({}, slowest_job), [this, job = std::move(job)] { deliver(job()); });
+    later(timeline_.now() + timeline_.draw({}, kUsualJobTime + extra_job_time),
+          [this, job = std::move(job)] { deliver(job()); });
   }
   if (std::optional<ProbePlan>& plan = effects.probe_plan) {
     probing_ = plan->epoch;

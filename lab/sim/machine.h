@@ -68,7 +68,7 @@ class Machine {
   bool disk_is_full = false;
   std::optional<Trap> trap;
   Milliseconds clock_error{};
-  Time slowest_job{30};
+  Time extra_job_time{};
 
  private:
   void stop(std::string_view why, bool closes_links);

@@ -4,6 +4,7 @@ namespace driftway::sim {
 namespace {
 
 constexpr Time kBetweenQuestions{250};
+constexpr Seconds kTimeToSettle{90};
 constexpr double kProbeJitterMs = 0.1;
 
 }  // namespace
@@ -61,6 +62,20 @@ void Simulation::run_epochs(std::uint32_t count) {
     demand(run_until([&] { return all_sealed(epoch); }, until_close + shape.deadline),
            "Timely: not every node has sealed epoch {} by the deadline", epoch.value);
   }
+}
+
+void Simulation::disturb(Time duration) {
+  calm_from_ = std::max(calm_from_, timeline.now() + duration + kTimeToSettle);
+}
+
+bool Simulation::has_working_quorum() {
+  std::size_t seats = 0;
+  for (const Machine* machine : honest_machines()) {
+    if (!machine->is_running()) continue;
+    const NodeView view = machine->view();
+    if (view.voting && view.epoch == chronicle.open_epoch()) seats += view.seats.size();
+  }
+  return seats >= chronicle.open().context->thresholds.quorum();
 }
 
 std::unique_ptr<Protocol> Simulation::corrupt(Machine& machine, std::unique_ptr<Protocol> honest) {

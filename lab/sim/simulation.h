@@ -7,6 +7,8 @@
 
 namespace driftway::sim {
 
+inline constexpr Seconds kTimeToHeal{120};
+
 class Simulation final : private Surroundings {
  public:
   Simulation(const Shape& its_shape, std::uint64_t seed);  // Every node is started.
@@ -22,6 +24,11 @@ class Simulation final : private Surroundings {
 
   // Whether every honest node that is running has sealed the epoch.
   bool all_sealed(Epoch epoch);
+
+  // A fault is at work for this long. The promises that need a working network are not owed until it has settled.
+  void disturb(Time duration);
+  bool was_calm_since(Time time) const { return calm_from_ <= time; }
+  bool has_working_quorum();  // Of honest seats that are running and voting.
 
   const Shape shape;
   Timeline timeline;
@@ -42,6 +49,8 @@ class Simulation final : private Surroundings {
   void on_commit(Machine& machine, std::span<const Write> writes) override;
   void on_send(Machine& machine, const Bytes& message) override;
   void on_invalid_message(Machine& machine, LinkId link) override;
+
+  Time calm_from_{};
 };
 
 }  // namespace driftway::sim

@@ -1,0 +1,78 @@
+#include "lab/sim/conspiracy.h"
+
+#include "protocol/outbox.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::size_t kEpochsHoarded = 3;
+constexpr std::array kNames{
+    "keep-silent",   "echo-votes",     "false-lists",    "equivocate",  "drop-country", "slip-in-late",
+    "hide-block",    "false-dealings", "false-openings", "two-reports", "fill-queue",   "lie-about-progress",
+    "never-deliver", "garbage",        "replay",         "flood",       "guests"};
+static_assert(kNames.size() == static_cast<std::size_t>(Trick::kLast) + 1);
+
+}  // namespace
+
+std::vector<Trick> all_tricks() {
+  std::vector<Trick> tricks(kNames.size());
+  for (std::size_t trick = 0; trick < tricks.size(); ++trick) tricks[trick] = static_cast<Trick>(trick);
+  return tricks;
+}
+
+std::string_view to_string(Trick trick) { return kNames.at(static_cast<std::size_t>(trick)); }
+
+Conspiracy::Conspiracy(Simulation& its_simulation, Repertoire its_repertoire)
+    : simulation(its_simulation), repertoire(std::move(its_repertoire)), secret_(simulation.timeline.dice.next()) {
+  simulation.corruption = [this](Machine& machine, std::unique_ptr<Protocol> honest) {
+    return make_nuisance(*this, machine, make_turncoat(*this, machine, std::move(honest)));
+  };
+}
+
+bool Conspiracy::plays(Trick trick, Epoch epoch) const {
+  return std::ranges::count(repertoire.tricks, trick) != 0 &&
+         Dice{secret_, static_cast<std::uint64_t>(trick), epoch.value}.chance(repertoire.chance);
+}
+
+void Conspiracy::count(Trick trick) { ++simulation.timeline.counts[fmt::format("trick: {}", to_string(trick))]; }
+
+const Context* Conspiracy::context(Epoch epoch) const {
+  return epoch <= simulation.chronicle.open_epoch() ? simulation.chronicle[epoch].context.get() : nullptr;
+}
+
+Hoard& Conspiracy::hoard(Epoch epoch) {
+  if (hoards_.size() > kEpochsHoarded && hoards_.begin()->first != epoch) hoards_.erase(hoards_.begin());
+  return hoards_[epoch];
+}
+
+bool Conspiracy::in_first_half(LinkId link, Epoch epoch) const {
+  const Host host = simulation.fabric.far_host(link).value();
+  const Cut& cut = simulation.fabric.cut();
+  return cut.sides.empty() ? Dice{secret_, host, epoch.value}.chance(0.5) : cut.side_of(host) == 0;
+}
+
+Effects Impostor::step(Now now, Event event) {
+  bool passes = on_event(event);
+  if (const auto* received = std::get_if<Received>(&event); passes && received != nullptr) {
+    std::optional<Message> message;
+    objection_to([&] { message = decode<Message>(received->message); });
+    const Machine& sender =
+        conspiracy_.simulation.machines[conspiracy_.simulation.fabric.far_host(received->link).value()];
+    if (message && sender.is_honest()) passes = on_incoming(received->link, *message);
+  }
+  Effects effects = inner_->step(now, passes ? std::move(event) : Tick{});
+  for (const Send& sent : std::exchange(effects.sends, {})) {
+    auto message = decode<Message>(*sent.message);
+    if (on_outgoing(sent.link, message))
+      effects.sends.push_back({sent.link, std::make_shared<const Bytes>(encode(message))});
+  }
+  std::ranges::move(std::exchange(sends_, {}), std::back_inserter(effects.sends));
+  std::ranges::move(std::exchange(dials_, {}), std::back_inserter(effects.dials));
+  return effects;
+}
+
+void Impostor::send_bytes(LinkId link, Bytes bytes) {
+  sends_.push_back({link, std::make_shared<const Bytes>(std::move(bytes))});
+}
+
+}  // namespace driftway::sim

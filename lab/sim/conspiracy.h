@@ -1,0 +1,103 @@
+// The colluders. Each runs a real node, and rewrites what goes into it and what comes out.
+#pragma once
+
+#include <set>
+
+#include "lab/sim/simulation.h"
+#include "protocol/pool.h"
+
+namespace driftway::sim {
+
+enum class Trick : std::uint8_t {
+  // With their relays' and seats' keys.
+  kKeepSilent,   // No list, proposal, vote, dealing, opening or endorsement.
+  kEchoVotes,    // Every member is sent whichever vote it cast itself, and a vote to finalize with it.
+  kFalseLists,   // A different false list for every member.
+  kEquivocate,   // As leader: two valid blocks, whatever earlier views notarized.
+  kDropCountry,  // As leader: a block without one country's reports.
+  kSlipInLate,   // As leader: a block with a report that was signed after the cutoff.
+  kHideBlock,    // As leader: a proposal whose block only some can get.
+  kFalseDealings,
+  kFalseOpenings,  // And false endorsements.
+  kTwoReports,
+  kFillQueue,  // A roster change from every relay in every epoch, and a different one for each peer.
+  // As peers.
+  kLieAboutProgress,
+  kNeverDeliver,  // They offer everything.
+  kGarbage,
+  kReplay,
+  kFlood,   // Requests.
+  kGuests,  // Links without a key, which offer everything and never deliver.
+  kLast = kGuests
+};
+
+std::vector<Trick> all_tricks();
+std::string_view to_string(Trick trick);
+
+struct Repertoire {
+  std::vector<Trick> tricks;
+  double chance = 1;         // That a trick is played in an epoch.
+  std::uint32_t guests = 3;  // From each colluding node to each honest one.
+};
+
+// What the colluders know of one epoch, all together.
+struct Hoard {
+  Pool honest_items;
+  std::map<Digest, Block> forged;
+};
+
+class Conspiracy {
+ public:
+  Conspiracy(Simulation& its_simulation, Repertoire its_repertoire);  // Before the simulation first runs.
+
+  bool plays(Trick trick, Epoch epoch) const;
+  void count(Trick trick);
+  const Context* context(Epoch epoch) const;  // Null if no honest node has got there.
+  Hoard& hoard(Epoch epoch);
+
+  // Splits the honest in two: by side during a cut, and otherwise differently in each epoch.
+  bool in_first_half(LinkId link, Epoch epoch) const;
+
+  Simulation& simulation;
+  const Repertoire repertoire;
+
+ private:
+  std::uint64_t secret_;
+  std::map<Epoch, Hoard> hoards_;
+};
+
+// A node whose messages pass through a colluder's hands.
+class Impostor : public Protocol {
+ public:
+  Impostor(Conspiracy& conspiracy, Machine& machine, std::unique_ptr<Protocol> inner)
+      : conspiracy_(conspiracy),
+        machine_(machine),
+        dice_(conspiracy.simulation.timeline.dice),
+        inner_(std::move(inner)) {}
+
+  Effects step(Now now, Event event) final;
+  NodeView view() const final { return inner_->view(); }
+
+ protected:
+  // Each returns whether its argument goes on its way.
+  virtual bool on_event(Event& event) = 0;
+  virtual bool on_incoming(LinkId link, const Message& message) = 0;
+  virtual bool on_outgoing(LinkId link, Message& message) = 0;
+
+  void send(LinkId link, const Message& message) { send_bytes(link, encode(message)); }
+  void send_bytes(LinkId link, Bytes bytes);
+
+  Conspiracy& conspiracy_;
+  Machine& machine_;
+  Dice& dice_;
+  std::vector<Endpoint> dials_;
+
+ private:
+  std::unique_ptr<Protocol> inner_;
+  std::vector<Send> sends_;
+};
+
+std::unique_ptr<Protocol> make_turncoat(Conspiracy& conspiracy, Machine& machine, std::unique_ptr<Protocol> inner);
+std::unique_ptr<Protocol> make_nuisance(Conspiracy& conspiracy, Machine& machine, std::unique_ptr<Protocol> inner);
+
+}  // namespace driftway::sim

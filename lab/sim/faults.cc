@@ -1,0 +1,186 @@
+#include "lab/sim/faults.h"
+
+namespace driftway::sim {
+
+void Faults::undo_after(std::string_view fault, Time duration, std::function<void()> undo) {
+  ++timeline_.counts[fmt::format("fault: {}", fault)];
+  undo_[++faults_] = std::move(undo);
+  timeline_.after(duration, [this, number = faults_] {
+    if (const auto due = undo_.extract(number)) due.mapped()();
+  });
+}
+
+// A node that stays down is no excuse for the others: only its going and its return disturb them.
+void Faults::down_for(std::string_view fault, Machine& machine, Time duration) {
+  simulation_.disturb({});
+  undo_after(fault, duration, [this, &machine] {
+    simulation_.disturb({});
+    machine.start();
+  });
+}
+
+void Faults::kill(Machine& machine, Time duration) {
+  timeline_.dice.chance(0.5) ? machine.kill() : machine.lose_power();
+  down_for("kill", machine, duration);
+}
+
+void Faults::crash_in_commit(Machine& machine, CrashPoint point, std::uint32_t commits_to_pass, Time duration) {
+  machine.trap = {point, commits_to_pass,
+                  [this, &machine, duration] { down_for("crash in a commit", machine, duration); }};
+}
+
+void Faults::pause(Machine& machine, Time duration) {
+  machine.pause();
+  simulation_.disturb(duration);
+  undo_after("pause", duration, [&machine] { machine.resume(); });
+}
+
+void Faults::fill_disk(Machine& machine, Time duration) {
+  machine.disk_is_full = true;
+  simulation_.disturb(duration);
+  undo_after("full disk", duration, [&machine] {
+    machine.disk_is_full = false;
+    machine.start();
+  });
+}
+
+void Faults::cut_all_power(Time duration) {
+  ++timeline_.counts["fault: power loss everywhere"];
+  for (Machine* machine : simulation_.honest_machines()) {
+    machine->lose_power();
+    down_for("power loss", *machine, timeline_.draw(duration / 2, duration));
+  }
+}
+
+void Faults::lose_disk(Machine& machine, Loss loss, const Disk& backup) {
+  constexpr std::array kNames{"emptied disk", "restored disk", "rolled-back disk"};
+  const char* name = kNames.at(static_cast<std::size_t>(loss));
+  machine.lose_power();
+  timeline_.note("node {}: {}", machine.host, name);
+  machine.disk = loss == Loss::kEmptied ? Disk{} : backup;
+  if (loss == Loss::kRolledBack) {
+    simulation_.referee.on_rollback(machine);
+  } else {
+    machine.prepare(Origin::kRecovered);
+    simulation_.referee.on_recovery(machine);
+  }
+  down_for(name, machine, timeline_.draw({}, Seconds{3}));
+}
+
+Cut Faults::draw_cut(double share, bool three_sides) {
+  Cut cut;
+  for (const Machine* machine : simulation_.honest_machines()) {
+    cut.sides[machine->host] = !timeline_.dice.chance(share) ? 0 : three_sides && timeline_.dice.chance(0.5) ? 2 : 1;
+  }
+  return cut;
+}
+
+void Faults::partition(Cut cut, Time duration) {
+  end_partition();
+  std::map<int, std::vector<Host>> sides;
+  for (const auto& [host, side] : cut.sides) sides[side].push_back(host);
+  const Shape& shape = simulation_.shape;
+  std::vector<Machine*> twins;
+  for (const auto& [side, hosts] : sides) {
+    if (side == 0) continue;
+    timeline_.note("nodes {} are cut off{}", fmt::join(hosts, ", "), cut.one_way ? ", but still hear the others" : "");
+    for (Host host = shape.honest_nodes; host < shape.honest_nodes + shape.colluding_nodes; ++host) {
+      Machine*& twin = twins_[{host, side}];
+      if (twin == nullptr) twin = &simulation_.add_machine(simulation_.machines[host].installation);
+      twin->disk = simulation_.machines[host].disk;
+      cut.sides[twin->host] = side;
+      twins.push_back(twin);
+    }
+  }
+  const bool one_way = cut.one_way;
+  simulation_.fabric.set_cut(std::move(cut));
+  for (Machine* twin : twins) twin->start();
+  simulation_.disturb(duration);
+  undo_after(one_way ? "one-way partition" : "partition", duration, [this, number = ++cuts_] {
+    if (number == cuts_) end_partition();
+  });
+}
+
+void Faults::end_partition() {
+  if (simulation_.fabric.cut().sides.empty()) return;
+  timeline_.note("the partition heals");
+  for (const auto& [place, twin] : twins_) twin->kill();
+  simulation_.fabric.set_cut({});
+}
+
+void Faults::flap(const Cut& cut, Time period, Time duration) {
+  ++timeline_.counts["fault: flapping"];
+  for (Time start{}; start < duration; start += period) {
+    timeline_.after(start, [this, cut, period, healings = healings_] {
+      if (healings == healings_) partition(cut, timeline_.draw(period / 4, 3 * period / 4));
+    });
+  }
+}
+
+void Faults::slow_line(Machine& machine, Time duration) {
+  const Line line{timeline_.draw(Time{100}, Seconds{2}), timeline_.draw({}, Seconds{2}), 5 + timeline_.dice.below(100),
+                  timeline_.dice.between(0, 0.2)};
+  timeline_.note("node {}'s line slows to {} ms", machine.host, line.delay.count());
+  simulation_.fabric.set_line(machine.host, line);
+  simulation_.disturb(duration);
+  undo_after("slow line", duration,
+             [this, &machine] { simulation_.fabric.set_line(machine.host, machine.installation.line); });
+}
+
+void Faults::reset_links(Machine& machine) {
+  ++timeline_.counts["fault: links reset"];
+  timeline_.note("node {}'s links are reset", machine.host);
+  simulation_.disturb({});
+  simulation_.fabric.reset_links_of(machine.host);
+}
+
+void Faults::step_clock(Machine& machine, Milliseconds step, Time duration) {
+  timeline_.note("node {}'s clock steps by {} ms", machine.host, step.count());
+  machine.clock_error += step;
+  simulation_.disturb(duration + std::chrono::abs(step));
+  undo_after("clock step", duration, [this, &machine, step] {
+    timeline_.note("node {}'s clock steps back", machine.host);
+    machine.clock_error -= step;
+  });
+}
+
+void Faults::slow_jobs(Machine& machine, Time slowest, Time duration) {
+  timeline_.note("node {}'s jobs take up to {} ms", machine.host, slowest.count());
+  machine.extra_job_time += slowest;
+  simulation_.disturb(duration + slowest);
+  undo_after("slow jobs", duration, [&machine, slowest] { machine.extra_job_time -= slowest; });
+}
+
+void Faults::heal() {
+  for (Machine& machine : simulation_.machines) machine.trap.reset();
+  simulation_.run_for({});  // For a trap that has just sprung.
+  timeline_.note("everything heals");
+  ++healings_;
+  for (Machine& machine : simulation_.machines) machine.disk_is_full = false;
+  for (const auto& [number, undo] : std::exchange(undo_, {})) undo();
+}
+
+void demand_recovery(Simulation& simulation) {
+  Timeline& timeline = simulation.timeline;
+  const Chronicle& chronicle = simulation.chronicle;
+  const Time healed_at = timeline.now();
+  const std::vector<Machine*> honest = simulation.honest_machines();
+  const auto agrees = [&](const Machine* machine) {
+    return machine->is_running() && machine->head().epoch == chronicle.open_epoch() && machine->view().caught_up;
+  };
+  const auto recovered = [&] {
+    return chronicle.open().closes_at() > healed_at && std::ranges::all_of(honest, agrees);
+  };
+  demand(simulation.run_until(recovered, kTimeToHeal), "Recovery: the nodes do not agree two minutes after healing");
+  timeline.note("all agree");
+  timeline.counts["seconds: healing, in all"] += (timeline.now() - healed_at) / Seconds{1};
+
+  // An epoch that opened before the nodes were back is not whole.
+  simulation.run_epochs(2);
+  const Epoch whole = chronicle.open_epoch() - 1;
+  demand(chronicle[whole].statement->complete, "Recovery: epoch {}, the first whole one after healing, is incomplete",
+         whole.value);
+  ++timeline.counts["check: recoveries"];
+}
+
+}  // namespace driftway::sim

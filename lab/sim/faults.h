@@ -1,0 +1,57 @@
+// The faults that a simulation can suffer. Each undoes itself after its duration.
+#pragma once
+
+#include "lab/sim/simulation.h"
+
+namespace driftway::sim {
+
+enum class Loss : std::uint8_t {
+  kEmptied,     // A new disk, and --recover.
+  kRestored,    // A backup, and --recover.
+  kRolledBack,  // A backup, and nobody noticed.
+};
+
+class Faults {
+ public:
+  explicit Faults(Simulation& simulation) : simulation_(simulation), timeline_(simulation.timeline) {}
+
+  void kill(Machine& machine, Time duration);
+  void crash_in_commit(Machine& machine, CrashPoint point, std::uint32_t commits_to_pass, Time duration);
+  void pause(Machine& machine, Time duration);
+  void fill_disk(Machine& machine, Time duration);
+  void cut_all_power(Time duration);
+  void lose_disk(Machine& machine, Loss loss, const Disk& backup);
+
+  // Each colluding node gets a twin on every other side.
+  void partition(Cut cut, Time duration);
+  void flap(const Cut& cut, Time period, Time duration);
+  void slow_line(Machine& machine, Time duration);
+  void reset_links(Machine& machine);
+  void step_clock(Machine& machine, Milliseconds step, Time duration);
+  void slow_jobs(Machine& machine, Time slowest, Time duration);
+
+  // Undoes every fault now.
+  void heal();
+
+  // Honest nodes in two or three groups. `share` is that of the second.
+  Cut draw_cut(double share, bool three_sides = false);
+
+ private:
+  void undo_after(std::string_view fault, Time duration, std::function<void()> undo);
+  void down_for(std::string_view fault, Machine& machine, Time duration);
+  void end_partition();
+
+  Simulation& simulation_;
+  Timeline& timeline_;
+  std::uint64_t faults_ = 0;
+  std::map<std::uint64_t, std::function<void()>> undo_;
+  std::uint64_t cuts_ = 0;
+  std::uint64_t healings_ = 0;
+  std::map<std::pair<Host, int>, Machine*> twins_;
+};
+
+// After heal(): all honest nodes agree within two minutes on every epoch that was due, and the next whole epoch is
+// complete. Throws Violation.
+void demand_recovery(Simulation& simulation);
+
+}  // namespace driftway::sim

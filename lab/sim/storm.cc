@@ -1,0 +1,116 @@
+#include "lab/sim/storm.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::chrono::minutes kLargestClockStep{5};
+
+}  // namespace
+
+Storm::Storm(Simulation& simulation, Faults& faults, Senders& senders)
+    : simulation_(simulation),
+      timeline_(simulation.timeline),
+      dice_(timeline_.dice),
+      faults_(faults),
+      senders_(senders),
+      spare_faults_(Thresholds{simulation.shape.seats}.most_faulty() - simulation.shape.colluding_relays) {
+  kinds_ = {
+      [this](Machine& machine) { faults_.kill(machine, draw_duration()); },
+      [this](Machine& machine) { faults_.pause(machine, draw_duration()); },
+      [this](Machine& machine) { faults_.fill_disk(machine, draw_duration()); },
+      [this](Machine& machine) { faults_.slow_line(machine, draw_duration()); },
+      [this](Machine& machine) { faults_.reset_links(machine); },
+      [this](Machine& machine) { faults_.slow_jobs(machine, timeline_.draw({}, Seconds{20}), draw_duration()); },
+      [this](Machine& machine) {
+        faults_.step_clock(machine, timeline_.draw(-kLargestClockStep, kLargestClockStep), draw_duration());
+      },
+      [this](Machine& machine) { lose_disk(machine); },
+      [this](Machine& machine) { change_roster(machine); },
+      [this](Machine& /*machine*/) { crash_many(); },
+      [this](Machine& /*machine*/) { partition(); },
+      [this](Machine& /*machine*/) { faults_.cut_all_power(draw_duration()); },
+      [this](Machine& /*machine*/) { senders_.at_next_saved = [this] { faults_.cut_all_power(draw_duration()); }; },
+  };
+  const double breadth = dice_.between(0.15, 0.8);
+  std::erase_if(kinds_, [&](const auto& /*kind*/) { return !dice_.chance(breadth); });
+}
+
+void Storm::rage(Time duration) {
+  const Time end = timeline_.now() + duration;
+  const Time length = simulation_.shape.epoch_length;
+  const double calm_share = dice_.between(0, 0.7);
+  while (timeline_.now() < end) {
+    const Time close = std::max(simulation_.chronicle.open().closes_at(), timeline_.now() + length / 8);
+    std::vector<Time> times(dice_.chance(calm_share) ? 0 : 1 + dice_.below(5));
+    for (Time& time : times) {
+      const Time spread = dice_.chance(0.6) ? Time{1500} : Seconds{15};
+      time = dice_.chance(0.3) ? timeline_.draw(timeline_.now(), close) : close + timeline_.draw(-spread, 2 * spread);
+    }
+    std::ranges::sort(times);
+    for (const Time time : times) {
+      simulation_.run_for(std::max(time - timeline_.now(), Time{}));
+      strike();
+    }
+    simulation_.run_for(std::max(close - timeline_.now(), Time{}) + timeline_.draw(Seconds{1}, Seconds{30}));
+  }
+  senders_.at_next_saved = {};
+}
+
+void Storm::strike() {
+  const std::vector<Machine*> honest = simulation_.honest_machines();
+  for (const Machine* machine : honest) {
+    if (!backups_.contains(machine->host) || dice_.chance(0.3)) backups_[machine->host] = machine->disk;
+  }
+  if (!kinds_.empty()) kinds_[dice_.below(kinds_.size())](*honest[dice_.below(honest.size())]);
+}
+
+Time Storm::draw_duration() {
+  const Time length = simulation_.shape.epoch_length;
+  const std::array<Time, 6> longest{Time{500}, Seconds{3}, Seconds{10}, Seconds{40}, length, 5 * length};
+  return timeline_.draw({}, longest.at(dice_.below(longest.size())));
+}
+
+void Storm::partition() {
+  Cut cut = faults_.draw_cut(dice_.chance(0.5) ? 0.5 : 0.2, dice_.chance(0.15));
+  cut.one_way = dice_.chance(0.25);
+  if (dice_.chance(0.2))
+    return faults_.flap(cut, timeline_.draw(Seconds{2}, Seconds{40}), timeline_.draw({}, Seconds{200}));
+  faults_.partition(std::move(cut), draw_duration());
+}
+
+void Storm::crash_many() {
+  for (Machine* machine : simulation_.honest_machines()) {
+    if (dice_.chance(0.5)) continue;
+    faults_.crash_in_commit(*machine, static_cast<CrashPoint>(dice_.below(3)), dice_.below(10),
+                            dice_.chance(0.7) ? timeline_.draw({}, Seconds{2}) : draw_duration());
+  }
+}
+
+void Storm::lose_disk(Machine& machine) {
+  if (!forgetful_.contains(machine.host)) {
+    const std::size_t relays = machine.installation.settings.relays.size();
+    if (relays > spare_faults_) return;
+    spare_faults_ -= relays;
+    forgetful_.insert(machine.host);
+  }
+  faults_.lose_disk(machine, static_cast<Loss>(dice_.below(3)), backups_.at(machine.host));
+}
+
+// The operator moves a claim, or adds a relay that the directories list one after another.
+void Storm::change_roster(Machine& machine) {
+  std::vector<HostedRelay>& relays = machine.installation.settings.relays;
+  if (forgetful_.contains(machine.host) || relays.empty()) return;
+  ++timeline_.counts["fault: roster change"];
+  faults_.kill(machine, timeline_.draw({}, Seconds{2}));
+  if (dice_.chance(0.5)) {
+    ++relays.back().description.claim.position.longitude_tenths;
+    return;
+  }
+  const HostedRelay& relay = relays.emplace_back(simulation_.population.new_relay(machine.installation.addresses));
+  for (Machine& other : simulation_.machines) {
+    timeline_.after(draw_duration(),
+                    [&other, relay] { other.set_directory(with_listing(*other.installation.directory, relay)); });
+  }
+}
+
+}  // namespace driftway::sim

@@ -1,0 +1,34 @@
+// Draws faults, and aims most of them at the few seconds after a close, when everything is decided.
+#pragma once
+
+#include "lab/sim/faults.h"
+#include "lab/sim/senders.h"
+
+namespace driftway::sim {
+
+class Storm {
+ public:
+  Storm(Simulation& simulation, Faults& faults, Senders& senders);
+
+  void rage(Time duration);  // Runs the simulation. The faults are not healed.
+
+ private:
+  void strike();
+  Time draw_duration();
+  void partition();
+  void crash_many();
+  void lose_disk(Machine& machine);
+  void change_roster(Machine& machine);
+
+  Simulation& simulation_;
+  Timeline& timeline_;
+  Dice& dice_;
+  Faults& faults_;
+  Senders& senders_;
+  std::vector<std::function<void(Machine&)>> kinds_;  // Each run has only some, so that rare mixtures come up.
+  std::map<Host, Disk> backups_;
+  std::set<Host> forgetful_;  // Their relays count against f, with the colluders', for the whole run.
+  std::size_t spare_faults_;
+};
+
+}  // namespace driftway::sim

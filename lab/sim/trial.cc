@@ -1,0 +1,91 @@
+#include "lab/sim/trial.h"
+
+#include "lab/sim/conspiracy.h"
+#include "lab/sim/senders.h"
+#include "lab/sim/storm.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::uint32_t kMostHonestNodes = 16;
+constexpr Seconds kMostSkew{2};
+
+template <typename Value>
+Value one_of(Dice& dice, std::initializer_list<Value> values) {
+  return values.begin()[dice.below(values.size())];
+}
+
+// Colluders hold no more than f relays, so that no draw can give them more than f seats.
+Shape draw_shape(Dice& dice, std::uint32_t seats) {
+  Shape shape{.seats = seats != 0 ? seats : one_of(dice, {4U, 4U, 4U, 5U, 6U, 7U, 7U, 7U, 10U, 13U})};
+  const auto most_faulty = static_cast<std::uint32_t>(Thresholds{shape.seats}.most_faulty());
+  std::uint32_t relays = shape.seats + dice.below(shape.seats + 1);
+  if (const std::uint32_t strength = dice.below(5); strength >= 3) {
+    relays = shape.seats;
+    shape.colluding_relays = most_faulty;
+  } else if (strength >= 1) {
+    shape.colluding_relays = std::min(most_faulty, (15 * relays + 50) / 100);
+  }
+  shape.honest_relays = relays - shape.colluding_relays;
+  shape.honest_nodes = std::min({shape.honest_relays, 3 + dice.below(shape.seats), kMostHonestNodes});
+  shape.colluding_nodes = std::min(shape.colluding_relays, 1 + dice.below(3));
+  shape.followers = dice.chance(0.25) ? 1 : 0;
+  if (dice.chance(0.1)) shape.families = {kIpv6, kIpv4 | kIpv6};
+  shape.epoch_length = Seconds(dice.chance(0.02) ? 3600 : one_of(dice, {150, 240, 240}));
+  shape.deadline = std::max(shape.epoch_length / 6, kTimeToHeal);
+  shape.term_epochs = 2 + dice.below(4);
+  shape.recent_epochs = dice.chance(0.4) ? 2 + dice.below(3) : shape.recent_epochs;
+  shape.most_changes = 2 + dice.below(4);
+  shape.real_audit = dice.chance(0.03);
+  return shape;
+}
+
+Repertoire draw_repertoire(Dice& dice) {
+  Repertoire repertoire{.chance = one_of(dice, {0.4, 0.7, 1.0})};
+  const double breadth = dice.between(0.15, 0.7);
+  std::ranges::copy_if(all_tricks(), std::back_inserter(repertoire.tricks),
+                       [&](Trick) { return dice.chance(breadth); });
+  return repertoire;
+}
+
+void note_every_node(Simulation& simulation) {
+  for (const Machine* machine : simulation.honest_machines()) {
+    if (!machine->is_up()) continue;
+    const NodeView view = machine->view();
+    simulation.timeline.note("node {} ends in epoch {}, stage {}, view {}, with {} seats, {} reports and {} peers. {}",
+                             machine->host, view.epoch.value, static_cast<int>(view.stage), view.view.value,
+                             view.seats.size(), view.reports_held, view.peers, view.abstains_because);
+  }
+}
+
+}  // namespace
+
+TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
+  Dice dice{seed, 's'};
+  Simulation simulation(draw_shape(dice, options.seats), seed);
+  const Conspiracy conspiracy(simulation, draw_repertoire(dice));
+  Senders senders(simulation);
+  Faults faults(simulation);
+  Storm storm(simulation, faults, senders);
+  for (Machine& machine : simulation.machines) machine.clock_error = simulation.timeline.draw(-kMostSkew, kMostSkew);
+
+  TrialResult result{.setting = simulation.shape.describe() + "; tricks:"};
+  for (const Trick trick : conspiracy.repertoire.tricks) result.setting += fmt::format(" {}", to_string(trick));
+  try {
+    storm.rage(options.stormy_epochs * simulation.shape.epoch_length);
+    senders.timings = {Timing::kInTime};
+    faults.heal();
+    demand_recovery(simulation);
+    senders.ask_again();
+    const std::vector<Machine*> honest = simulation.honest_machines();
+    simulation.chronicle.check_recompute(*honest[dice.below(honest.size())]);
+  } catch (const Violation& violation) {
+    result.violation = violation.what();
+    note_every_node(simulation);
+  }
+  result.trace = simulation.timeline.trace(options.trace_lines);
+  result.counts = std::move(simulation.timeline.counts);
+  return result;
+}
+
+}  // namespace driftway::sim

@@ -1,0 +1,25 @@
+// One seed's run: a drawn network and drawn colluders suffer drawn faults, then heal and must recover.
+#pragma once
+
+#include <optional>
+
+#include "lab/sim/timeline.h"
+
+namespace driftway::sim {
+
+struct TrialOptions {
+  std::uint32_t seats = 0;  // 0: a small committee, drawn by the seed.
+  std::uint32_t stormy_epochs = 12;
+  std::size_t trace_lines = 60;
+};
+
+struct TrialResult {
+  std::optional<std::string> violation;
+  std::string setting;
+  std::string trace;
+  Counts counts;
+};
+
+TrialResult run_trial(std::uint64_t seed, const TrialOptions& options = {});
+
+}  // namespace driftway::sim

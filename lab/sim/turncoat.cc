@@ -1,0 +1,212 @@
+// The tricks that need a relay's or a seat's key. They answer each peer in its own terms, so they go on even when the
+// node inside has noticed its own double signatures and abstains.
+#include "lab/sim/forgery.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::array kLeadersTricks{Trick::kEquivocate, Trick::kDropCountry, Trick::kSlipInLate, Trick::kHideBlock,
+                                    Trick::kFalseDealings};
+
+class Turncoat final : public Impostor {
+ public:
+  using Impostor::Impostor;
+
+ private:
+  struct Contact {
+    std::optional<Progress> theirs;
+    Progress ours;
+    std::optional<Epoch> greeted_in;
+    std::optional<Epoch> listed_in;
+    std::optional<std::pair<Epoch, View>> proposed_in;
+  };
+
+  bool on_event(Event& event) override;
+  bool on_incoming(LinkId link, const Message& message) override;
+  bool on_outgoing(LinkId link, Message& message) override;
+
+  bool plays(Trick trick, Epoch epoch) const { return conspiracy_.plays(trick, epoch); }
+  void play(Trick trick, LinkId link, const Items& items);
+  Forger* forger(Epoch epoch);  // Null unless the epoch is the newest that this node has met.
+  std::optional<Trick> leaders_trick(Epoch epoch, View view) const;
+  void greet(LinkId link, Epoch epoch);
+  void on_items(LinkId link, const Items& items);
+  void propose(LinkId link, Contact& contact);
+  bool serve(LinkId link, const Message& request);
+  bool withholds(const Items& items, const Part& part);
+
+  std::map<LinkId, Contact> contacts_;
+  Epoch epoch_;
+  std::optional<Forger> forger_;
+  std::map<std::pair<View, bool>, Digest> proposals_;
+};
+
+Forger* Turncoat::forger(Epoch epoch) {
+  const Context* context = conspiracy_.context(epoch);
+  if (context == nullptr || epoch < epoch_) return nullptr;
+  if (!forger_ || epoch != epoch_) {
+    forger_.emplace(*context, machine_.installation.settings, dice_);
+    epoch_ = epoch;
+    proposals_.clear();
+  }
+  return &*forger_;
+}
+
+void Turncoat::play(Trick trick, LinkId link, const Items& items) {
+  if (items.parts.empty()) return;
+  conspiracy_.count(trick);
+  send(link, items);
+}
+
+bool Turncoat::on_event(Event& event) {
+  if (const auto* closed = std::get_if<LinkClosed>(&event)) contacts_.erase(closed->link);
+  const auto* results = std::get_if<ProbeResults>(&event);
+  return results == nullptr ||
+         !(plays(Trick::kSlipInLate, results->epoch) || plays(Trick::kTwoReports, results->epoch));
+}
+
+bool Turncoat::on_incoming(LinkId link, const Message& message) {
+  if (const auto* progress = std::get_if<Progress>(&message)) {
+    Contact& contact = contacts_[link];
+    contact.theirs = *progress;
+    if (forger(progress->epoch) == nullptr) return true;
+    if (std::exchange(contact.greeted_in, progress->epoch) != progress->epoch) greet(link, progress->epoch);
+    propose(link, contact);
+  } else if (const auto* items = std::get_if<Items>(&message)) {
+    if (!items->parts.empty() && forger(items->epoch) != nullptr) on_items(link, *items);
+  }
+  return !serve(link, message);
+}
+
+void Turncoat::greet(LinkId link, Epoch epoch) {
+  const bool first_half = conspiracy_.in_first_half(link, epoch);
+  if (plays(Trick::kFalseDealings, epoch)) play(Trick::kFalseDealings, link, forger_->dealings(first_half));
+  if (plays(Trick::kTwoReports, epoch)) play(Trick::kTwoReports, link, forger_->reports(first_half));
+  if (plays(Trick::kFillQueue, epoch)) play(Trick::kFillQueue, link, forger_->presences(draw_digest(dice_)));
+}
+
+void Turncoat::on_items(LinkId link, const Items& items) {
+  const Context& context = *conspiracy_.context(epoch_);
+  const Kind kind = items.shelf.kind;
+  for (const Part& part : items.parts) {
+    const bool from_a_seat = kind == Kind::kList || kind == Kind::kDealing;
+    if (kind == Kind::kReport ||
+        (from_a_seat && !conspiracy_.simulation.population.colludes(context.keys[part.slot]))) {
+      conspiracy_.hoard(epoch_).honest_items.add(items.shelf, part);
+    }
+  }
+  const Bytes& first = items.parts.front().bytes;
+  if (kind == Kind::kList) {
+    if (plays(Trick::kFalseLists, epoch_) && std::exchange(contacts_[link].listed_in, epoch_) != epoch_) {
+      play(Trick::kFalseLists, link,
+           forger_->from_every_seat(items.shelf, Purpose::kList, forger_->falsified(body_of<List>(first))));
+    }
+    for (auto& [other, contact] : contacts_) propose(other, contact);
+  } else if (items.shelf.holds_votes() && plays(Trick::kEchoVotes, epoch_)) {
+    const auto vote = body_of<Vote>(first);
+    play(Trick::kEchoVotes, link, forger_->votes(vote));
+    if (vote.kind == VoteKind::kNotarize) send(link, forger_->votes({VoteKind::kFinalize, vote.view, vote.block}));
+  } else if (kind == Kind::kFinalizeVote && plays(Trick::kFalseOpenings, epoch_)) {
+    const Opening opening{.share = {draw_digest(dice_).bytes}};
+    play(Trick::kFalseOpenings, link, forger_->from_every_seat({Kind::kOpening}, Purpose::kOpening, opening));
+    play(Trick::kFalseOpenings, link,
+         forger_->from_every_seat({Kind::kEndorsement}, Purpose::kStatement, draw_digest(dice_)));
+  }
+}
+
+std::optional<Trick> Turncoat::leaders_trick(Epoch epoch, View view) const {
+  std::vector<Trick> played;
+  std::ranges::copy_if(kLeadersTricks, std::back_inserter(played), [&](Trick trick) { return plays(trick, epoch); });
+  return played.empty() ? std::nullopt : std::optional(played[(epoch.value + view.value) % played.size()]);
+}
+
+void Turncoat::propose(LinkId link, Contact& contact) {
+  if (!contact.theirs || contact.theirs->epoch != epoch_ || !contact.theirs->member) return;
+  const View view = contact.theirs->view;
+  const auto leader = forger_->roles.seats.find(conspiracy_.context(epoch_)->leader(view));
+  const std::optional<Trick> trick = leaders_trick(epoch_, view);
+  if (leader == forger_->roles.seats.end() || !trick || contact.proposed_in == std::pair(epoch_, view)) return;
+
+  const bool second = trick == Trick::kEquivocate && !conspiracy_.in_first_half(link, epoch_);
+  if (!proposals_.contains({view, second})) {
+    Hoard& hoard = conspiracy_.hoard(epoch_);
+    std::optional<Block> block = forger_->block(hoard.honest_items, *trick, 2 * view.value + (second ? 1 : 0));
+    if (!block) return;
+    const Digest hash = proposals_[{view, second}] = block->header.hash();
+    hoard.forged.emplace(hash, std::move(*block));
+    conspiracy_.count(*trick);
+    conspiracy_.simulation.timeline.note("colluder {} leads view {} of epoch {}: {} {}", machine_.host, view.value,
+                                         epoch_.value, to_string(*trick), to_hex(hash).substr(0, 6));
+  }
+  const Digest hash = proposals_.at({view, second});
+  contact.proposed_in = {epoch_, view};
+  send(link, Progress{epoch_, Stage::kClosed, true, contact.ours.overlay, view, {hash}});
+  send(link, Items{epoch_,
+                   {Kind::kProposal},
+                   {forger_->sign(*leader->second, Purpose::kProposal, view.value, Proposal{view, hash})}});
+}
+
+bool Turncoat::serve(LinkId link, const Message& request) {
+  const auto* get_outline = std::get_if<GetOutline>(&request);
+  const auto* get_parts = std::get_if<GetParts>(&request);
+  if (get_outline == nullptr && get_parts == nullptr) return false;
+  const Digest& hash = get_outline != nullptr ? get_outline->block : get_parts->block;
+  const std::map<Digest, Block>& forged = conspiracy_.hoard(epoch_).forged;
+  if (!forged.contains(hash)) return false;
+  if (plays(Trick::kHideBlock, epoch_) && conspiracy_.in_first_half(link, epoch_)) return true;
+
+  const Block& block = forged.at(hash);
+  Outline outline{block.header};
+  Parts parts{hash};
+  for (const Section section : kSections) {
+    for (const Part& part : block.body[section]) {
+      outline.slots[section].add(part.slot);
+      if (get_outline != nullptr && get_outline->tagged) outline.tags.push_back(part_tag(hash, part));
+      if (get_parts != nullptr && get_parts->slots[section].has(part.slot)) parts.page[section].push_back(part);
+    }
+  }
+  send(link, get_outline != nullptr ? Message{outline} : Message{parts});
+  return true;
+}
+
+// Whether a trick takes the place of what the node inside has signed.
+bool Turncoat::withholds(const Items& items, const Part& part) {
+  const Kind kind = items.shelf.kind;
+  const Epoch epoch = items.epoch;
+  const Context* context = conspiracy_.context(epoch);
+  if (context == nullptr || kind == Kind::kReport || kind == Kind::kChange || kind == Kind::kNotarization ||
+      kind == Kind::kNullification) {
+    return false;
+  }
+  const std::uint32_t seat = kind == Kind::kProposal ? context->leader({part.slot}).value : part.slot;
+  if (!conspiracy_.simulation.population.colludes(context->keys[seat])) return false;
+  if (plays(Trick::kKeepSilent, epoch)) {
+    conspiracy_.count(Trick::kKeepSilent);
+    return true;
+  }
+  if (kind == Kind::kProposal) return leaders_trick(epoch, {part.slot}).has_value();
+  if (kind == Kind::kList) return plays(Trick::kFalseLists, epoch);
+  return items.shelf.holds_votes() && plays(Trick::kEchoVotes, epoch);
+}
+
+bool Turncoat::on_outgoing(LinkId link, Message& message) {
+  if (auto* progress = std::get_if<Progress>(&message)) {
+    contacts_[link].ours = *progress;
+    if (progress->epoch != epoch_) return true;
+    for (const auto& [which, hash] : proposals_) {
+      if (progress->blocks.size() < kMostBlocksNamed) progress->blocks.push_back(hash);
+    }
+  } else if (auto* items = std::get_if<Items>(&message)) {
+    std::erase_if(items->parts, [&](const Part& part) { return withholds(*items, part); });
+    return !items->parts.empty();
+  }
+  return true;
+}
+
+}  // namespace
+
+std::unique_ptr<Protocol> make_turncoat(Conspiracy& conspiracy, Machine& machine, std::unique_ptr<Protocol> inner) {
+  return std::make_unique<Turncoat>(conspiracy, machine, std::move(inner));
+}
+
+}  // namespace driftway::sim
