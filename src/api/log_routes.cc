@@ -7,8 +7,7 @@ namespace driftway {
 namespace {
 
 HttpResponse genesis(const Call& call) {
-  return call.brief(
-      call.caches.responses.get("genesis", false, [&] { return binary_response(encode(call.genesis())); }));
+  return call.brief(call.cached("genesis", true, [&] { return binary_response(encode(call.genesis())); }));
 }
 
 HttpResponse handovers(const Call& call) {
@@ -21,13 +20,11 @@ HttpResponse handovers(const Call& call) {
   const std::uint32_t terms_behind = (current.value - first.value) / genesis.term_epochs;
   const Epoch last = first + std::min(terms_behind, kHandoversAPage) * genesis.term_epochs;
   const bool more = terms_behind > kHandoversAPage;
-  const bool rationed = call.audience == Audience::kPublic && terms_behind > 1;
-  HttpResponse response =
-      call.caches.responses.get(fmt::format("handovers {} {}", first.value, last.value), rationed, [&] {
-        const std::vector<Handover> page = load_handovers(genesis, call.sources.archive, first, last);
-        if (first + page.size() * genesis.term_epochs != last) call.missing(first, "handovers from the term");
-        return binary_response(encode(page));
-      });
+  HttpResponse response = call.cached(fmt::format("handovers {} {}", first.value, last.value), terms_behind == 1, [&] {
+    const std::vector<Handover> page = load_handovers(genesis, call.sources.archive, first, last);
+    if (first + page.size() * genesis.term_epochs != last) call.missing(first, "handovers from the term");
+    return binary_response(encode(page));
+  });
   if (!more) return call.brief(std::move(response));
   response.headers["Link"] = fmt::format("</v1/handovers?from={}>; rel=\"next\"", last.value);
   return Call::lasting(std::move(response));

@@ -3,43 +3,55 @@
 namespace driftway {
 namespace {
 
+constexpr int kTimePerWork = 5;
+constexpr Milliseconds kMostRestOwed{2'000};
 constexpr std::size_t kEntryBytes = 1024;  // For the name and the headers.
 constexpr std::size_t kTagBytes = 16;
 
 std::size_t cost(const HttpResponse& response) { return response.body->capacity() + kEntryBytes; }
 
+HttpResponse tagged(HttpResponse response) {
+  const Digest tag = hash_bytes("entity tag", bytes_of(*response.body));
+  response.headers["ETag"] = fmt::format("\"{}\"", to_hex(ByteView(tag.bytes).first(kTagBytes)));
+  return response;
+}
+
 }  // namespace
 
-HttpResponse RenderCache::get(const std::string& name, bool rationed, const std::function<HttpResponse()>& render) {
-  if (const auto found = by_name_.find(name); found != by_name_.end()) {
-    kept_.splice(kept_.end(), kept_, found->second);
+HttpResponse RenderCache::current(std::optional<Epoch> last_complete, const std::string& name, const Render& render) {
+  if (std::exchange(last_complete_, last_complete) != last_complete) current_.clear();
+  const auto found = current_.find(name);
+  return found != current_.end() ? found->second : current_.emplace(name, tagged(render())).first->second;
+}
+
+HttpResponse RenderCache::old(const std::string& name, bool rationed, const Render& render) {
+  if (const auto found = old_by_name_.find(name); found != old_by_name_.end()) {
+    old_.splice(old_.end(), old_, found->second);
     return found->second->response;
   }
 
   evict();
   const SteadyTime started = clock_.now().steady;
-  if (rationed && (rested_at_ > started + kBurst || bytes_ > kCapacityBytes)) {
+  if (rationed && (rested_at_ > started + kMostRestOwed || old_bytes_ > kCapacityBytes)) {
     throw HttpError(HttpStatus::kTooManyRequests, "epoch", "this node is busy serving other old epochs");
   }
-  HttpResponse response = render();
-  const Digest tag = hash_bytes("entity tag", bytes_of(*response.body));
-  response.headers["ETag"] = fmt::format("\"{}\"", to_hex(ByteView(tag.bytes).first(kTagBytes)));
-  if (rationed) rested_at_ = std::max(rested_at_, started) + kRestPerWork * (clock_.now().steady - started);
+  HttpResponse response = tagged(render());
+  rested_at_ = std::max(rested_at_, started) + kTimePerWork * (clock_.now().steady - started);
 
-  bytes_ += cost(response);
-  by_name_[name] = kept_.insert(kept_.end(), {name, response});
+  old_bytes_ += cost(response);
+  old_by_name_[name] = old_.insert(old_.end(), {name, response});
   return response;
 }
 
 void RenderCache::evict() {
-  for (auto entry = kept_.begin(); entry != kept_.end() && bytes_ > kCapacityBytes;) {
+  for (auto entry = old_.begin(); entry != old_.end() && old_bytes_ > kCapacityBytes;) {
     if (entry->response.body.use_count() > 1) {  // Being sent: forgetting it would free nothing.
       ++entry;
       continue;
     }
-    bytes_ -= cost(entry->response);
-    by_name_.erase(entry->name);
-    entry = kept_.erase(entry);
+    old_bytes_ -= cost(entry->response);
+    old_by_name_.erase(entry->name);
+    entry = old_.erase(entry);
   }
 }
 

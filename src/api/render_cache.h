@@ -1,8 +1,8 @@
 // Keeps responses that never change, and rations the work of making them. For one thread.
 //
-// A rationed response is made only while the rationed ones have taken under a fifth of the thread's recent time, and
-// while clients that are slow to download do not hold more than the cache's size. So whatever is asked of old epochs,
-// time and memory are left for the current one.
+// What clients want now is made once and kept until the next verdict. An old response is made only while old ones have
+// taken under a fifth of the thread's recent time, and while clients that are slow to download do not hold more than
+// the cache's size. So whatever is asked of old epochs, time and memory are left for the current one.
 #pragma once
 
 #include <functional>
@@ -13,16 +13,18 @@
 
 namespace driftway {
 
+// Every response has an ETag. What `render` throws is passed on.
 class RenderCache {
  public:
-  static constexpr std::size_t kCapacityBytes = 16 << 20;
-  static constexpr int kRestPerWork = 5;
-  static constexpr Milliseconds kBurst{2'000};  // Of rest that may be owed.
+  using Render = std::function<HttpResponse()>;
+  static constexpr std::size_t kCapacityBytes = 16 << 20;  // For old responses.
 
   explicit RenderCache(const Clock& clock) : clock_(clock) {}
 
-  // The response has an ETag. Throws HttpError if it is rationed and must wait, and whatever `render` throws.
-  HttpResponse get(const std::string& name, bool rationed, const std::function<HttpResponse()>& render);
+  HttpResponse current(std::optional<Epoch> last_complete, const std::string& name, const Render& render);
+
+  // Throws HttpError if it is rationed and must wait.
+  HttpResponse old(const std::string& name, bool rationed, const Render& render);
 
  private:
   struct Kept {
@@ -33,9 +35,12 @@ class RenderCache {
   void evict();
 
   const Clock& clock_;
-  std::list<Kept> kept_;  // The least recently used first.
-  std::map<std::string, std::list<Kept>::iterator> by_name_;
-  std::size_t bytes_ = 0;
+  std::optional<Epoch> last_complete_;
+  std::map<std::string, HttpResponse> current_;
+
+  std::list<Kept> old_;  // The least recently used first.
+  std::map<std::string, std::list<Kept>::iterator> old_by_name_;
+  std::size_t old_bytes_ = 0;
   SteadyTime rested_at_;
 };
 

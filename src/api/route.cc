@@ -50,11 +50,15 @@ Bytes Call::stored(Table table, Epoch epoch, std::string_view what) const {
   return std::move(*bytes);
 }
 
+HttpResponse Call::cached(const std::string& name, bool is_current, const RenderCache::Render& render) const {
+  if (is_current) return caches.responses.current(view.last_complete, name, render);
+  return caches.responses.old(name, audience == Audience::kPublic, render);
+}
+
 HttpResponse Call::sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const {
   const Epoch asked = epoch();
   const std::string path = fmt::format("/v1/epochs/{}/{}", asked.value, name);
-  const bool rationed = audience == Audience::kPublic && view.last_complete && asked < *view.last_complete;
-  HttpResponse response = caches.responses.get(path, rationed, [&] {
+  HttpResponse response = cached(path, asked == view.last_complete, [&] {
     const Statement statement = decode<Seal>(stored(Table::kSeal, asked, name)).statement;
     HttpResponse rendered = render(asked);
     rendered.headers["Content-Location"] = path;

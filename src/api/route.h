@@ -27,6 +27,9 @@ struct Call {
   [[noreturn]] void missing(Epoch epoch, std::string_view what) const;
   Bytes stored(Table table, Epoch epoch, std::string_view what) const;
 
+  // Something that never changes under this name. Only a fixed few names may be current at any time.
+  HttpResponse cached(const std::string& name, bool is_current, const RenderCache::Render& render) const;
+
   // Answers with something that is fixed once the request's epoch is sealed, rendering it only if it is not cached.
   HttpResponse sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const;
 

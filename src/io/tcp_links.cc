@@ -37,6 +37,7 @@ struct Link {
   LinkId id;
   TcpSocket socket;
   Acceptor::Ticket ticket;
+  bool dialled = false;
   bool open = true;
 
   FrameReader frames;
@@ -135,7 +136,7 @@ class TcpLinks final : public Links {
     socket.non_blocking(true);
 
     last_id_ = last_id_ + 1;
-    const auto link = std::make_shared<Link>(Link{last_id_, std::move(socket), std::move(ticket)});
+    const auto link = std::make_shared<Link>(Link{last_id_, std::move(socket), std::move(ticket), dialled});
     links_.emplace(link->id, link);
     handler_->opened(link->id, remote, dialled);
     hand_over(link);
@@ -145,7 +146,12 @@ class TcpLinks final : public Links {
     if (!std::exchange(link->open, false)) return;
     ErrorCode ignored;
     link->socket.close(ignored);
-    link->ticket.reset();
+    if (link->dialled) {
+      link->ticket.reset();
+    } else {
+      const auto hold = std::make_shared<asio::steady_timer>(context_, options_.accepted_counts_for);
+      hold->async_wait([hold, link](ErrorCode) {});
+    }
     unfinished_bytes_ -= std::exchange(link->frames, {}).held_bytes();
     while (!link->queue.empty()) dequeue(*link);
     if (!link->unconsumed.empty()) draining_.emplace(link->id, link);

@@ -1,5 +1,6 @@
 #include "node/founding.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <map>
 #include <set>
 
@@ -25,7 +26,7 @@ Entry checked_entry(std::string_view network_name, const CsvRow& row) {
   request.body.check();
   // People review these columns, so they must not say something other than what was signed.
   require(row.text("id") == entry.description.id, "id is not the signed one");
-  require(std::ranges::equal(from_hex(row.text("key")), entry.key.bytes), "key is not the signed one");
+  require(boost::iequals(row.text("key"), to_hex(entry.key)), "key is not the signed one");
   require(parse_addresses(row.text("address")) == entry.description.addresses, "address is not the signed one");
   return entry;
 }
@@ -53,6 +54,7 @@ Roster read_founders(std::string_view network_name, std::span<const std::filesys
   for (const std::filesystem::path& file : request_files) {
     const std::size_t before = founders.size();
     read_csv(file, {.required = {"id", "key", "address", "request"}}, [&](CsvRow& row) {
+      if (row.text("request") == "request") return;  // Files that were joined with `cat` repeat the header.
       const Entry entry = checked_entry(network_name, row);
       if (const auto [first, fresh] = where_id.emplace(entry.description.id, row.where()); !fresh) {
         throw Invalid("id {} is also in {}", quoted_text(entry.description.id), first->second);

@@ -52,7 +52,7 @@ double TomlTable::number(std::string_view key) const {
 std::uint32_t TomlTable::whole(std::string_view key, std::uint32_t least, std::uint32_t most) const {
   const auto value = required(key).value_exact<std::int64_t>();
   if (!value || *value < least || *value > most) {
-    fail(key, fmt::format("expected a whole number from {} to {}", least, most));
+    fail(key, fmt::format("expected a whole number from {} to {}, without quotes", least, most));
   }
   return static_cast<std::uint32_t>(*value);
 }

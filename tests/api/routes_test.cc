@@ -138,7 +138,7 @@ TEST(RenderCacheTest, ForgetsTheLeastRecentlyUsedAndCountsWhatSlowClientsHold) {
   RenderCache cache(clock);
   int renderings = 0;
   const auto get = [&](const std::string& name) {
-    return cache.get(name, true, [&] {
+    return cache.old(name, true, [&] {
       ++renderings;
       return response_of(kBinaryType, std::string(RenderCache::kCapacityBytes * 2 / 5, 'x'));
     });
@@ -151,6 +151,21 @@ TEST(RenderCacheTest, ForgetsTheLeastRecentlyUsedAndCountsWhatSlowClientsHold) {
   held.clear();
   get("b");
   EXPECT_EQ(renderings, 5);
+}
+
+TEST_F(RoutesTest, IncompleteEpochsAreRationedTooAndNothingEvictsTheLatest) {
+  log.partners = 1'500'000;
+  log.seal();
+  for (int epoch = 1; epoch <= 5; ++epoch) log.seal(false);
+  const auto block = [&](int epoch) { return open.answer({.target = fmt::format("/v1/epochs/{}/block", epoch)}); };
+  const std::weak_ptr<const std::string> latest = block(0).body;
+  const std::weak_ptr<const std::string> old = block(1).body;
+  for (int epoch = 2; epoch < 5; ++epoch) block(epoch);
+  log.clock.step = Seconds{1};
+  EXPECT_EQ(block(5).status, kOk);
+  EXPECT_EQ(block(1).status, kTooManyRequests);
+  EXPECT_TRUE(old.expired());
+  EXPECT_EQ(block(0).body, latest.lock());
 }
 
 TEST_F(RoutesTest, HandoversComeInPages) {

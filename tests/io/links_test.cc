@@ -140,7 +140,7 @@ TEST(Links, GiveUpADialThatIsNeverAnswered) {
 
 TEST(Links, BoundDialledAndAcceptedLinksApart) {
   const End server;
-  const End node({.accepted = {.most = 1, .most_per_source = 9}, .most_dialled = 1});
+  const End node({.accepted = {.most = 1, .most_per_source = 9}, .accepted_counts_for = {}, .most_dialled = 1});
   std::optional<RawClient> stranger(node.endpoint);
   node.await(&Seen::opened, 1);
   RawClient(node.endpoint).read_until_closed();
@@ -154,8 +154,20 @@ TEST(Links, BoundDialledAndAcceptedLinksApart) {
   node.links->close(link);
   node.await(&Seen::closed, 2);
   node.connect(server);
-  server.connect(node);
-  node.await(&Seen::opened, 4);
+  EXPECT_TRUE(eventually([&] {
+    server.connect(node);
+    return node.await(&Seen::opened, 0).size() >= 4;
+  }));
+}
+
+TEST(Links, BoundHowFastStrangersComeAndGo) {
+  const End node({.accepted = {.most = 3, .most_per_source = 9}, .accepted_counts_for = Seconds{600}});
+  for (std::size_t visit = 1; visit <= 3; ++visit) {
+    RawClient(node.endpoint).send(framed(0, 0));
+    node.await(&Seen::closed, visit);
+  }
+  RawClient(node.endpoint).read_until_closed();
+  EXPECT_EQ(node.counter("links_refused"), 1);
 }
 
 TEST(Links, BoundEachSourceButNotLoopbackUnlessAsked) {

@@ -202,6 +202,7 @@ class FoundingTest : public testing::Test {
 TEST_F(FoundingTest, RefusesRequestsThatAreAlteredRepeatedOrForAnotherNetwork) {
   const std::string good = requests("net", 0, 0);
   const auto failure = [&](const std::string& second) { return failure_of([&] { read(good, second); }); };
+  EXPECT_THAT(failure(requests("net", 1, 1) + good), HasSubstr("b.csv, line 4: id \"relay-0\" is also in"));
   EXPECT_THAT(failure(requests("other", 1, 1)), HasSubstr("b.csv, line 2: request is altered, or was signed for"));
   EXPECT_THAT(failure(requests("net", 1, 0)), AllOf(HasSubstr("is also in"), HasSubstr("a.csv, line 2")));
   EXPECT_THAT(failure(requests("net", 0, 1)), HasSubstr("the same key is in"));
