@@ -64,6 +64,8 @@ should flow along such edges from a crowd too large to fake.
 - **A flood passes where the honest are fewer than about ten**, as happens on `shifted`.
 - **One bad host is the mirror image of a small flood.** A Dallas anchor is 33 ms from its neighbours. It costs 1.5 points
   when it contests its town, and up to 6 where the geography makes that town large.
+- **A flood that reports the honest as quick makes no outcasts.** The attack search later found this in the chosen rule's
+  first version, which shared step 3's premise. It was not tried here, but nothing in this rule stops it.
 - Step 5 reads a tell that the operator can drop, at the price of its liars' backing for each other. Step 4's base rate can be
   raised with decoys. Step 3's good-host test can be turned against the honest by a flood that claims their whole region.
 
