@@ -11,9 +11,11 @@ HttpResponse json_response(const Json& json, HttpStatus status) {
 }
 
 HttpResponse response_of(const char* content_type, std::string body, HttpStatus status) {
+  const auto owner = std::make_shared<std::pair<std::string, std::string_view>>(std::move(body), "");
+  owner->second = owner->first;
   return {status,
           {{"Content-Type", content_type}, {"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}},
-          std::make_shared<const std::string>(std::move(body))};
+          {owner, &owner->second}};
 }
 
 HttpResponse response_of(const HttpError& error) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/error.h"
@@ -34,7 +35,8 @@ struct HttpRequest {
 struct HttpResponse {
   HttpStatus status = HttpStatus::kOk;
   std::map<std::string, std::string> headers;
-  std::shared_ptr<const std::string> body;  // Never null. Many responses may share one.
+  std::shared_ptr<const std::string_view> body;  // Never null. It owns what it views, and responses may share it.
+  std::optional<int> body_file;                  // A descriptor with the same bytes, open for as long as `body` lives.
 };
 
 // What a route throws in order to answer with an error. `field` is the part of the request that is at fault.

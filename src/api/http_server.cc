@@ -1,6 +1,7 @@
 #include "api/http_server.h"
 
 #include <fmt/chrono.h>
+#include <sys/sendfile.h>
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -8,6 +9,7 @@
 #include <boost/beast/http/span_body.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
+#include <csignal>
 #include <thread>
 
 #include "io/acceptor.h"
@@ -87,20 +89,38 @@ class Session : public std::enable_shared_from_this<Session> {
     reply_.keep_alive(keep_alive);
     reply_.set(http::field::date, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
     for (const auto& [name, value] : response.headers) reply_.set(name, value);
-    if (response.status != HttpStatus::kNotModified) {
-      reply_.content_length(body_->size());
-      if (parser_->get().method() != http::verb::head) reply_.body() = {body_->data(), body_->size()};
-    }
+    if (response.status != HttpStatus::kNotModified) reply_.content_length(body_->size());
+    const bool sends_body = response.status != HttpStatus::kNotModified && parser_->get().method() != http::verb::head;
+    if (sends_body && !response.body_file) reply_.body() = {body_->data(), body_->size()};
+
     close_after(shared_.limits.response_timeout);
-    http::async_write(socket_, reply_, [self = shared_from_this(), keep_alive](ErrorCode failure, std::size_t size) {
-      self->shared_.bytes_sent += size;
-      self->body_.reset();
-      if (failure) return;
-      if (keep_alive) return self->read();
-      self->socket_.shutdown(TcpSocket::shutdown_send, failure);
-      self->close_after(kLinger);
-      self->discard();
+    http::async_write(socket_, reply_,
+                      [self = shared_from_this(), file = sends_body ? response.body_file : std::nullopt](
+                          ErrorCode failure, std::size_t size) {
+                        self->shared_.bytes_sent += size;
+                        if (failure) return;
+                        file ? self->send_file(*file, 0) : self->finish();
+                      });
+  }
+
+  // Beast has no sendfile on Linux.
+  void send_file(int file, off_t offset) {
+    const ssize_t sent = sendfile(socket_.native_handle(), file, &offset, body_->size() - offset);
+    if (sent < 0 && errno != EAGAIN) return;
+    shared_.bytes_sent += std::max<ssize_t>(sent, 0);
+    if (offset == std::ssize(*body_)) return finish();
+    socket_.async_wait(TcpSocket::wait_write, [self = shared_from_this(), file, offset](ErrorCode failure) {
+      if (!failure) self->send_file(file, offset);
     });
+  }
+
+  void finish() {
+    body_.reset();
+    if (reply_.keep_alive()) return read();
+    ErrorCode ignored;
+    socket_.shutdown(TcpSocket::shutdown_send, ignored);
+    close_after(kLinger);
+    discard();
   }
 
   // Closing a socket with unread bytes resets the connection, and the client might never see the response.
@@ -118,7 +138,7 @@ class Session : public std::enable_shared_from_this<Session> {
   asio::steady_timer timeout_;
   boost::beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
-  std::shared_ptr<const std::string> body_;
+  std::shared_ptr<const std::string_view> body_;
   http::response<http::span_body<const char>> reply_;
 };
 
@@ -129,9 +149,19 @@ struct HttpServer::Loop {
       : shared{std::move(handler), limits},
         acceptor(context, listen, limits.connections,
                  [this](TcpSocket socket, const Endpoint&, Acceptor::Ticket ticket) {
+                   socket.non_blocking(true);
                    std::make_shared<Session>(std::move(socket), std::move(ticket), shared)->read();
                  }),
-        thread([this] { context.run(); }) {}
+        thread([this] { run(); }) {}
+
+  void run() {
+    // sendfile has no MSG_NOSIGNAL.
+    sigset_t broken_pipe;
+    sigemptyset(&broken_pipe);
+    sigaddset(&broken_pipe, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
+    context.run();
+  }
 
   Shared shared;
   asio::io_context context{1};

@@ -1,5 +1,7 @@
 #include "api/render_cache.h"
 
+#include "io/memory_file.h"
+
 namespace driftway {
 namespace {
 
@@ -7,12 +9,18 @@ constexpr int kTimePerWork = 5;
 constexpr Milliseconds kMostRestOwed{2'000};
 constexpr std::size_t kEntryBytes = 1024;  // For the name and the headers.
 constexpr std::size_t kTagBytes = 16;
+constexpr std::size_t kSmallestFileBytes = 64 << 10;  // Below this, copying is cheaper than a second system call.
 
-std::size_t cost(const HttpResponse& response) { return response.body->capacity() + kEntryBytes; }
+std::size_t cost(const HttpResponse& response) { return response.body->size() + kEntryBytes; }
 
-HttpResponse tagged(HttpResponse response) {
+HttpResponse prepared(HttpResponse response) {
   const Digest tag = hash_bytes("entity tag", bytes_of(*response.body));
   response.headers["ETag"] = fmt::format("\"{}\"", to_hex(ByteView(tag.bytes).first(kTagBytes)));
+  if (response.body->size() >= kSmallestFileBytes) {
+    const auto file = std::make_shared<const MemoryFile>(*response.body);
+    response.body = {file, &file->content()};
+    response.body_file = file->descriptor();
+  }
   return response;
 }
 
@@ -21,7 +29,7 @@ HttpResponse tagged(HttpResponse response) {
 HttpResponse RenderCache::current(std::optional<Epoch> last_complete, const std::string& name, const Render& render) {
   if (std::exchange(last_complete_, last_complete) != last_complete) current_.clear();
   const auto found = current_.find(name);
-  return found != current_.end() ? found->second : current_.emplace(name, tagged(render())).first->second;
+  return found != current_.end() ? found->second : current_.emplace(name, prepared(render())).first->second;
 }
 
 HttpResponse RenderCache::old(const std::string& name, bool rationed, const Render& render) {
@@ -35,7 +43,7 @@ HttpResponse RenderCache::old(const std::string& name, bool rationed, const Rend
   if (rationed && (rested_at_ > started + kMostRestOwed || old_bytes_ > kCapacityBytes)) {
     throw HttpError(HttpStatus::kTooManyRequests, "epoch", "this node is busy serving other old epochs");
   }
-  HttpResponse response = tagged(render());
+  HttpResponse response = prepared(render());
   rested_at_ = std::max(rested_at_, started) + kTimePerWork * (clock_.now().steady - started);
 
   old_bytes_ += cost(response);

@@ -48,7 +48,6 @@ std::string document(Json head, std::string_view rows_name, const Verdict& verdi
     text += json_text(row(verdict.relays[index], verdict.findings.at(index)));
   }
   text += "]}\n";
-  text.shrink_to_fit();
   return text;
 }
 

@@ -22,7 +22,12 @@ void set_aside_if_damaged(const std::filesystem::path& folder) {
 }  // namespace
 
 void check_network_of(const Archive& archive, const std::filesystem::path& folder, const Network& network) {
-  const std::optional<Head> head = archive.load<Head>(Table::kHead);
+  std::optional<Head> head;
+  try {
+    head = archive.load<Head>(Table::kHead);
+  } catch (const Invalid& cause) {  // Its checksum was right, so this is not damage.
+    throw Error("the store in {} was written by a release with another format: {}", folder.string(), cause.what());
+  }
   if (!head) throw Damaged("the store in {} has no head. Start the node once with --recover", folder.string());
   if (head->network != network.id) {
     throw Error("{} holds the log of network {}, but the genesis file is that of {}", folder.string(),

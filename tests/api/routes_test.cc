@@ -158,8 +158,8 @@ TEST_F(RoutesTest, IncompleteEpochsAreRationedTooAndNothingEvictsTheLatest) {
   log.seal();
   for (int epoch = 1; epoch <= 5; ++epoch) log.seal(false);
   const auto block = [&](int epoch) { return open.answer({.target = fmt::format("/v1/epochs/{}/block", epoch)}); };
-  const std::weak_ptr<const std::string> latest = block(0).body;
-  const std::weak_ptr<const std::string> old = block(1).body;
+  const std::weak_ptr latest = block(0).body;
+  const std::weak_ptr old = block(1).body;
   for (int epoch = 2; epoch < 5; ++epoch) block(epoch);
   log.clock.step = Seconds{1};
   EXPECT_EQ(block(5).status, kOk);

@@ -17,7 +17,11 @@ using testing::StartsWith;
 constexpr std::size_t kLargeBytes = 32 << 20;
 
 HttpResponse echo(const HttpRequest& request) {
-  if (request.target == "/large") return response_of(kBinaryType, std::string(kLargeBytes, 'x'));
+  if (request.target == "/large") {
+    const SystemClock clock;
+    return RenderCache(clock).current({}, "",
+                                      [] { return response_of(kBinaryType, std::string(kLargeBytes, 'x') + "."); });
+  }
   return response_of("text/plain", fmt::format("<{} {} {}>", request.method, request.target, request.body),
                      request.if_none_match.empty() ? HttpStatus::kOk : HttpStatus::kNotModified);
 }
@@ -40,6 +44,15 @@ TEST(HttpServerTest, AnswersPipelinedRequestsInOrder) {
       "GET /a HTTP/1.1\r\n\r\nPOST /b HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n"
       "GET /c HTTP/1.1\r\nConnection: close\r\n\r\n");
   EXPECT_THAT(replies, AllOf(HasSubstr("<GET /a >HTTP/1.1 200"), HasSubstr("<POST /b hi>HTTP"), EndsWith("<GET /c >")));
+}
+
+TEST(HttpServerTest, SendsALargeBodyWholeAndOutlivesAClientThatLeaves) {
+  const EchoServer echoing;
+  RawClient(echoing.endpoint).send("GET /large HTTP/1.1\r\n\r\n");
+  const std::string replies = echoing.exchange("GET /large HTTP/1.1\r\n\r\nHEAD /large HTTP/1.0\r\n\r\n");
+  const std::size_t body = replies.find("\r\n\r\n") + 4;
+  EXPECT_EQ(replies.find_first_not_of('x', body), body + kLargeBytes);
+  EXPECT_THAT(replies.substr(body + kLargeBytes), AllOf(StartsWith(".HTTP/1.0 200"), EndsWith("\r\n\r\n")));
 }
 
 TEST(HttpServerTest, SendsNoBodyForHeadOrNotModified) {
@@ -65,10 +78,11 @@ TEST(HttpServerTest, RefusesWhatIsMalformedOrTooLargeAndCarriesOn) {
 TEST(HttpServerTest, DropsClientsThatDawdle) {
   EXPECT_EQ(EchoServer({.request_timeout = Milliseconds{50}}).exchange("GET /never-finished HTT"), "");
 
-  const EchoServer echoing({.response_timeout = Milliseconds{50}});
+  const EchoServer echoing({.connections = {.most = 1}, .response_timeout = Milliseconds{50}});
   const RawClient never_reads(echoing.endpoint);
   never_reads.send("GET /large HTTP/1.1\r\n\r\n");
   ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > 0; }));
+  ASSERT_TRUE(eventually([&] { return echoing.exchange("GET / HTTP/1.0\r\n\r\n").contains(" 200 "); }));
   EXPECT_LT(never_reads.read_until_closed().size(), kLargeBytes);
 }
 
