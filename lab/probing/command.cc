@@ -30,18 +30,16 @@ void add_trial_command(CLI::App& program) {
   command.option_defaults()->always_capture_default();
   const CLI::Range share(0.0, 1.0);
   const CLI::Range rate(1, 1'000'000);
-  const auto number = [&](const char* name, const char* help, auto fallback, auto set) {
-    return command.add_option_function<decltype(fallback)>(name, set, help)->default_str(fmt::to_string(fallback));
-  };
 
   command.add_option("--relays", trial->relays)->check(CLI::Range(2, 30'000));
   command.add_option("--machines", trial->machines)->check(CLI::Range(1, 2'000));
   command.add_option("--window-seconds", trial->window)->check(CLI::Range(1, 3'600))->default_str("20");
   command.add_option("--seed", trial->world.seed);
   command.add_option("--port", trial->port, "On addresses in 127.77.0.0/16")->check(CLI::Range(1024, 65'534));
-  number("--mbit", "Each machine's line", trial->line.bits_per_second / 1'000'000, [trial](std::uint64_t mbit) {
-    trial->line.bits_per_second = mbit * 1'000'000;
-  })->check(rate);
+  const auto set_mbit = [trial](std::uint64_t mbit) { trial->line.bits_per_second = mbit * 1'000'000; };
+  command.add_option_function<std::uint64_t>("--mbit", set_mbit, "Each machine's line")
+      ->check(rate)
+      ->default_str("100");
   command.add_option("--busy", trial->line.busy_share, "The share of each line that other traffic takes")->check(share);
   command.add_option("--jitter-ms", trial->world.jitter_mean_ms)->check(CLI::Range(0.0, 1000.0));
   command.add_option("--loss", trial->world.packet_loss)->check(share);

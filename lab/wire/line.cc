@@ -15,7 +15,7 @@ constexpr Seconds kMemory{2};  // Other traffic from longer ago is not played ou
 Line::Line(const LineSettings& settings, const Digest& seed) : settings_(settings), dice_(Random(seed, "line").next()) {
   if (settings.bits_per_second == 0) throw Error("a line's rate must be above zero");
   if (settings.queue <= Microseconds{}) throw Error("a line's queue must be longer than zero");
-  if (!(settings.busy_share >= 0 && settings.busy_share < 1)) {
+  if (settings.busy_share < 0 || settings.busy_share >= 1) {
     throw Error("a line's busy share must be from 0 to below 1, not {}", settings.busy_share);
   }
 }

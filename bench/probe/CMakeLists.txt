@@ -1,0 +1,1 @@
+driftway_benchmark(probe driftway_probe)
