@@ -1,0 +1,148 @@
+/* The log never forks across epochs, handovers, restarts, skipping, and lost or restored disks.
+
+   Four honest relays and a faulty one fill four seats. What agreement.pml shows is taken as given: while a seat keeps
+   its journal it backs one block an epoch, and a block is final once a quorum backs it.
+
+   A first fork would be in some one epoch. So votes are followed only in WATCHED, and the check is run for each choice
+   of it. Every other epoch has one block, which may become final as soon as a node has opened the epoch. */
+
+#ifndef WATCHED
+#define WATCHED 2
+#endif
+#ifndef LOSSES
+#define LOSSES 2
+#endif
+#ifndef FAULTY
+#define FAULTY 1  /* It has a seat in every committee, and backs every block. */
+#endif
+#ifndef QUARANTINE_EPOCHS
+#define QUARANTINE_EPOCHS 2
+#endif
+#define EPOCHS (WATCHED + 1)  /* Only a lost disk brings a node back from a later one. */
+#define TERM_EPOCHS 2
+#define NODES 4
+#define QUORUM 3
+
+/* A committee is a set of nodes. Without a faulty seat all four nodes sit. Otherwise one rests in each term. */
+#if FAULTY
+#define FIRST_COMMITTEE 7
+#define SECOND_COMMITTEE 14
+#else
+#define FIRST_COMMITTEE 15
+#define SECOND_COMMITTEE 15
+#endif
+#define COMMITTEE_OF(epoch) ((epoch) / TERM_EPOCHS % 2 == 0 -> FIRST_COMMITTEE : SECOND_COMMITTEE)
+
+typedef Disk {
+  byte epoch;       /* Head::epoch. */
+  byte committee = FIRST_COMMITTEE;  /* From the stored state. */
+  bit voted;        /* The open epoch's journal. */
+  byte nonce;       /* Of the quarantine; zero outside one. */
+  byte votes_from   /* Zero until a block holds the nonce. */
+};
+Disk disks[NODES];
+
+byte backers[2];          /* For each of the watched epoch's blocks: the nodes whose votes are out. */
+byte decided;             /* Those of them that some node has taken as final. */
+bit made[EPOCHS * 2];     /* Whether the block exists. */
+byte nonces[EPOCHS * 2];  /* Those that it holds. */
+byte drawn;               /* The nonces that exist so far, one bit each. */
+byte losses;
+
+#define DISK disks[_pid]
+#define BLOCK(epoch, block) (2 * (epoch) + (block))
+#define SIZE(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define IS_FINAL(epoch, block, committee) \
+  (epoch == WATCHED -> SIZE(backers[block] & committee) + FAULTY >= QUORUM : made[BLOCK(epoch, block)])
+#define MAY_VOTE (DISK.epoch == WATCHED && (DISK.committee >> _pid & 1) && !DISK.voted && DISK.nonce == 0)
+#define CAN_SEAL(block) (DISK.epoch < EPOCHS && IS_FINAL(DISK.epoch, block, DISK.committee))
+#define HAS_DECISION(epoch) (IS_FINAL(epoch, 0, COMMITTEE_OF(epoch)) || IS_FINAL(epoch, 1, COMMITTEE_OF(epoch)))
+
+/* A leader may leave any nonce out, but cannot put in one that has not been drawn. */
+inline make(block) {
+  if
+  :: !made[BLOCK(DISK.epoch, block)] ->
+     made[BLOCK(DISK.epoch, block)] = true;
+     if
+     :: nonces[BLOCK(DISK.epoch, block)] = drawn
+     :: nonces[BLOCK(DISK.epoch, block)] = drawn & 1
+     :: nonces[BLOCK(DISK.epoch, block)] = drawn & 2
+     :: nonces[BLOCK(DISK.epoch, block)] = 0
+     fi
+  :: else
+  fi
+}
+
+inline vote(block) {
+  make(block);
+  backers[block] = backers[block] | 1 << _pid;
+  DISK.voted = true
+}
+
+/* OpenEpoch::commit_seal, in one commit. */
+inline seal(block) {
+  decided = decided | (DISK.epoch == WATCHED) << block;
+  assert(decided != 3);
+  if
+  :: DISK.votes_from == 0 && (nonces[BLOCK(DISK.epoch, block)] & DISK.nonce) != 0 ->
+     DISK.votes_from = DISK.epoch + QUARANTINE_EPOCHS
+  :: else
+  fi;
+  DISK.epoch++;
+  DISK.voted = false;
+  if
+  :: DISK.epoch % TERM_EPOCHS == 0 -> DISK.committee = COMMITTEE_OF(DISK.epoch)
+  :: else
+  fi;
+  if
+  :: DISK.votes_from != 0 && DISK.epoch >= DISK.votes_from ->
+#ifdef WITNESS
+     /* Must fail: a quarantine can end in time for the node to vote again. */
+     assert(DISK.epoch == EPOCHS);
+#endif
+     DISK.nonce = 0;
+     DISK.votes_from = 0
+  :: else
+  fi
+}
+
+/* Skipper: on to an epoch that has a decision, without seeing the block before. Longer skips are several of these. */
+inline skip_epoch() {
+  DISK.epoch++;
+  DISK.voted = false;
+#ifndef SKIP_KEEPS_COMMITTEE
+  DISK.committee = COMMITTEE_OF(DISK.epoch)
+#endif
+}
+
+/* prepare_store with Origin::kRecovered, on an empty store or on a backup from any earlier moment. */
+inline lose_disk() {
+  do
+  :: DISK.epoch > 0 -> DISK.epoch--
+  :: break
+  od;
+  DISK.committee = COMMITTEE_OF(DISK.epoch);
+  DISK.voted = false;
+  DISK.votes_from = 0;
+#if defined(NONCE_REUSED)
+  DISK.nonce = 1;
+#elif !defined(NO_QUARANTINE)
+  DISK.nonce = 1 << losses;
+#endif
+  drawn = drawn | DISK.nonce;
+  losses++
+}
+
+/* A restart changes nothing that is modelled here, since all of it is on the disk. */
+active [NODES] proctype Node() {
+end:
+  do
+  :: atomic { MAY_VOTE -> vote(0) }
+  :: atomic { MAY_VOTE && backers[0] != 0 -> vote(1) }  /* Block 0 is whichever came first. */
+  :: atomic { DISK.epoch < EPOCHS && DISK.epoch != WATCHED && !made[BLOCK(DISK.epoch, 0)] -> make(0) }
+  :: d_step { CAN_SEAL(0) -> seal(0) }
+  :: d_step { CAN_SEAL(1) -> seal(1) }
+  :: d_step { DISK.epoch + 1 < EPOCHS && HAS_DECISION(DISK.epoch + 1) -> skip_epoch() }
+  :: atomic { losses < LOSSES -> lose_disk() }
+  od
+}

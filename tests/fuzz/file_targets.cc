@@ -1,0 +1,123 @@
+// The files that people write or keep.
+#include "files/model_csv.h"
+#include "files/study_state.h"
+#include "files/whole_file.h"
+#include "node/config.h"
+#include "node/founding.h"
+#include "node/node_files.h"
+#include "tests/fuzz/history.h"
+#include "tests/fuzz/target.h"
+
+namespace driftway::fuzz {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kRoster = "id,country,lat,lon\na,DE,50.1,8.7\n\"b, c\",IS,64.1,-21.9\nd,NA,-22.6,17.1\n";
+constexpr std::string_view kSpreadsheetRoster = "\xef\xbb\xbfRelays\r\nLon;LAT;id;Country\r\n8,7;50,1;a;de\r\n;;;\r\n";
+constexpr std::string_view kRoundTrips = "from,to,rtt_ms\na,d,160.5\nd,a,1.61e2\na,\"b, c\",41\nx,a,3\n";
+constexpr std::string_view kHistory = "id,country,since\nrelay-00000,DE,2024-02-29\nx,IS,2026-03-01T12:00:00Z\n";
+constexpr std::size_t kMostRelaysJudged = 40;
+
+void ignore(std::string_view /*notice*/) {}
+
+const StudyRoster& sample_roster() {
+  static const StudyRoster roster = read_study_roster(scratch_file(bytes_of(kRoster), "roster.csv"), ignore);
+  return roster;
+}
+
+void study(const StudyRoster& roster, const StudyState& state, const AuditParameters& parameters,
+           std::span<const LatencySample> samples) {
+  require(roster.ids.size() <= kMostRelaysJudged, "the roster would take too long");
+  const std::vector<Subject> subjects = state.subjects_of(roster);
+  const Schedule schedule = draw_schedule(parameters, subjects, {});
+  const Measurements measurements = samples.empty()
+                                        ? Measurements(schedule.partners.size(), RoundTrip::of(Milliseconds{40}))
+                                        : measurements_of(schedule, samples, Missing::kNoAnswer, ignore);
+  pairs_csv(roster, schedule);
+  verdict_csv(roster, judge(parameters, subjects, schedule, measurements, state.next_epoch()));
+}
+
+void read_roster(const fs::path& file) { study(read_study_roster(file, ignore), {}, {}, {}); }
+
+void read_samples(const fs::path& file) {
+  study(sample_roster(), {}, {}, read_round_trips(file, sample_roster(), ignore));
+}
+
+void read_latency_model(const fs::path& file) { study(sample_roster(), {}, {.model = read_model(file)}, {}); }
+
+void read_history(const fs::path& file) {
+  Roster founders = History::get().network->genesis.founders;
+  grant_standing(founders, file, History::get().network->genesis.first_close);
+}
+
+void read_directory(const fs::path& file) {
+  const Directory directory = read_directory_file(file);
+  for (const auto& [id, listing] : directory.by_id) {
+    expect(parse_addresses(to_string(listing.addresses)) == listing.addresses, "an address does not read back");
+  }
+}
+
+void read_settings(const fs::path& file) {
+  const NodeConfig config = read_config(file);
+  config.families();
+  config_text(config);
+}
+
+std::string sample_config() {
+  Description description = testing::description_of(0);
+  description.addresses.ipv6 = std::get<Ipv6>(parse_ip("2001:db8::1"));
+  const std::vector listen{parse_endpoint("0.0.0.0:7000"), parse_endpoint("[::]:7000")};
+  return config_text({.genesis = "genesis",
+                      .data = "data",
+                      .directory = "directory.csv",
+                      .peer_listen = listen,
+                      .public_http = listen,
+                      .local_http = {parse_endpoint("127.0.0.1:7002")},
+                      .seeds = {parse_endpoint("192.0.2.1:7000")},
+                      .relays = {{description, "relay.key", listen, true}}});
+}
+
+std::string sample_requests() {
+  return requests_text(std::array{founding_request("test", testing::key_of(0), testing::description_of(0))});
+}
+
+// The first line and the checksum of a study's state file.
+std::size_t preamble_bytes(std::string_view content) { return content.find('\n') + 1 + sizeof(Digest); }
+
+std::string sample_state() {
+  const fs::path file = scratch_file({}, "state");
+  StudyState state;
+  state.record(sample_roster(), std::vector(sample_roster().ids.size(), Standing::of_founder()));
+  state.save(file.parent_path());
+  return read_file(file);
+}
+
+void run_study_state(ByteView input) {
+  Bytes content(input.begin(), input.end());
+  if (const std::size_t body = preamble_bytes(text_of(input)); body <= input.size()) {
+    std::ranges::copy(hash_bytes("study state", input.subspan(body)).bytes, content.data() + body - sizeof(Digest));
+  }
+  study(sample_roster(), StudyState::load(scratch_file(content, "state").parent_path()), {}, {});
+}
+
+}  // namespace
+
+void add_file_targets(Targets& targets) {
+  const auto add = [&](std::string_view name, const std::function<void(const fs::path&)>& read, auto... texts) {
+    targets.push_back({name, [=] { return std::vector<Bytes>{bytes_from(texts())...}; },
+                       [=](ByteView input) { read(scratch_file(input)); }});
+  };
+  const auto text = [](std::string_view fixed) { return [=] { return fixed; }; };
+  add("roster_csv", read_roster, text(kRoster), text(kSpreadsheetRoster));
+  add("round_trips_csv", read_samples, text(kRoundTrips));
+  add("model_csv", read_latency_model, [] { return model_csv(LatencyModel::built_in()); });
+  add("directory_csv", read_directory, [] { return directory_text(*History::get().directory); });
+  add("requests_csv", [](const fs::path& file) { read_founders("test", std::array{file}); }, sample_requests);
+  add("history_csv", read_history, text(kHistory));
+  add("config", read_settings, sample_config);
+  add("key", read_key_file, [] { return to_hex(testing::key_of(0).seed()) + "\n"; });
+  targets.push_back({"study_state", [] { return std::vector<Bytes>{bytes_from(sample_state())}; }, run_study_state});
+}
+
+}  // namespace driftway::fuzz

@@ -1,0 +1,208 @@
+#include "tests/fuzz/history.h"
+
+#include <deque>
+
+#include "protocol/messages.h"
+#include "tests/fuzz/target.h"
+
+namespace driftway::fuzz {
+namespace {
+
+constexpr std::uint32_t kFounders = 5;
+constexpr std::uint32_t kNodes = kFounders + 1;  // The last one joins.
+constexpr Seconds kEpochLength{8};
+constexpr Milliseconds kLinkDelay{100};
+constexpr std::size_t kMostRemembered = 64;
+
+// The schedule and the verdict would otherwise take most of each replay.
+template <typename Result, typename... Arguments>
+auto remembering(Result (*rule)(const AuditParameters&, Arguments...)) {
+  return [rule, results = std::map<Digest, Result>()](const AuditParameters& parameters, Arguments... rest) mutable {
+    const Digest key = hash_of("fuzz-rule", rest...);
+    if (const auto found = results.find(key); found != results.end()) return found->second;
+    Result result = rule(parameters, rest...);
+    if (results.size() < kMostRemembered) results.emplace(key, result);
+    return result;
+  };
+}
+
+ProbeResults results_of(const ProbePlan& plan) {
+  ProbeResults results{plan.epoch};
+  for (const ProbeTask& task : plan.tasks) {
+    results.relays.push_back({task.relay, std::vector(task.partners.size(), RoundTrip::of(Microseconds{900}))});
+  }
+  return results;
+}
+
+// In epoch 1 the first proposal is lost, and half of the nodes must get certificates for want of the votes.
+bool is_lost(std::uint32_t receiver, const Event& event) {
+  const auto* received = std::get_if<Received>(&event);
+  if (received == nullptr) return false;
+  const auto message = decode<Message>(received->message);
+  const auto* items = std::get_if<Items>(&message);
+  if (items == nullptr || items->epoch != Epoch{1}) return false;
+  const Kind kind = items->shelf.kind;
+  return (kind == Kind::kProposal && items->parts.at(0).slot == 0) ||
+         ((kind == Kind::kNotarizeVote || kind == Kind::kNullifyVote) && receiver < kNodes / 2);
+}
+
+// Carries the nodes' messages, and records what each node is given.
+class Recorder {
+ public:
+  explicit Recorder(History& history)
+      : history_(history), now_{history.network->genesis.first_close - kEpochLength / 2, SteadyTime{Seconds{1}}} {}
+
+  void start(std::uint32_t relay, std::optional<Origin> fresh_store = {}) {
+    stop(relay);
+    Node& node = nodes_[relay];
+    Life life{relay, {}, hash_of("fuzz-entropy", history_.lives.size())};
+    if (fresh_store) {
+      life.store.commit(prepare_store(*history_.network, life.store, *fresh_store, life.entropy));
+    } else {
+      life.store = node.store;
+    }
+    if (relay == 0) history_.log.values.insert(life.store.values.begin(), life.store.values.end());
+    node.host.emplace(history_, life);
+    node.life = history_.lives.size();
+    history_.lives.push_back(std::move(life));
+    give(relay, Tick{});
+  }
+
+  void stop(std::uint32_t relay) {
+    Node& node = nodes_[relay];
+    if (node.host) node.store = node.host->store();
+    node.host.reset();
+    std::erase_if(travelling_, [&](const auto& delivery) { return delivery.first == relay; });
+    for (std::uint64_t link = 0; link < owners_.size(); ++link) {
+      if (owners_[link] == relay) close({link});
+    }
+  }
+
+  void run_for(Milliseconds time) {
+    for (; time > Milliseconds{}; time -= kLinkDelay) {
+      now_ = {now_.wall + kLinkDelay, now_.steady + kLinkDelay};
+      for (auto& [relay, event] : std::exchange(travelling_, {})) give(relay, std::move(event));
+      for (std::uint32_t relay = 0; relay < kNodes; ++relay) {
+        if (nodes_[relay].wake_at <= now_.steady) give(relay, Tick{});
+      }
+    }
+  }
+
+ private:
+  struct Node {
+    std::optional<Host> host;
+    testing::MemoryArchive store;  // While it is stopped.
+    std::size_t life = 0;
+    SteadyTime wake_at;
+  };
+
+  void give(std::uint32_t relay, Event event) {
+    Node& node = nodes_[relay];
+    if (!node.host || is_lost(relay, event)) return;
+    const TimedEvent& timed = history_.lives[node.life].events.emplace_back(TimedEvent{now_, std::move(event)});
+    for (const Effects& effects : node.host->step(timed)) {
+      for (const Write& write : effects.writes) {
+        if (relay == 0 && write.value) history_.log.values[write.key] = *write.value;
+      }
+      for (const Send& send : effects.sends) tell_far_end<Received>(send.link, *send.message);
+      for (const LinkId link : effects.closes) close(link);
+      for (const Endpoint& endpoint : effects.dials) dial(relay, endpoint);
+      node.wake_at = effects.wake_at;
+    }
+  }
+
+  void dial(std::uint32_t from, const Endpoint& endpoint) {
+    const std::uint32_t to = std::get<Ipv4>(endpoint.ip).bytes.back() - 1;
+    if (!nodes_[to].host) return void(travelling_.emplace_back(from, DialFailed{endpoint}));
+    travelling_.emplace_back(from, LinkOpened{{owners_.size()}, endpoint});
+    travelling_.emplace_back(to, LinkOpened{{owners_.size() + 1}});
+    owners_.insert(owners_.end(), {from, to});
+  }
+
+  void close(LinkId link) {
+    tell_far_end<LinkClosed>(link);
+    owners_[link.value] = owners_[link.value ^ 1] = std::nullopt;
+  }
+
+  template <typename Kind, typename... Rest>
+  void tell_far_end(LinkId link, const Rest&... rest) {
+    const LinkId far_end{link.value ^ 1};
+    if (owners_[far_end.value]) travelling_.emplace_back(*owners_[far_end.value], Kind{far_end, rest...});
+  }
+
+  History& history_;
+  Now now_;
+  std::array<Node, kNodes> nodes_;
+  std::vector<std::optional<std::uint32_t>> owners_;  // By link, while it is open. Its two ends are 2k and 2k + 1.
+  std::vector<std::pair<std::uint32_t, Event>> travelling_;
+};
+
+History record() {
+  Genesis genesis = testing::small_genesis(kFounders, 4);
+  genesis.epoch_length = kEpochLength;
+  History history{
+      std::make_shared<const Network>(genesis, RuleBook{{{remembering(draw_schedule), remembering(judge)}}})};
+  Directory directory;
+  for (std::uint32_t relay = 0; relay < kNodes; ++relay) {
+    const SecretKey key = testing::key_of(relay);
+    const Description description = testing::description_of(relay);
+    history.keys.emplace(key.public_key(), key);
+    directory.by_id[description.id] = {key.public_key(), description.addresses};
+  }
+  history.directory = std::make_shared<const Directory>(std::move(directory));
+
+  // Each period starts half an epoch before a close.
+  Recorder recorder(history);
+  const auto restart_and_run = [&](std::initializer_list<std::uint32_t> relays) {
+    for (const std::uint32_t relay : relays) recorder.start(relay);
+    recorder.run_for(kEpochLength);
+  };
+  for (std::uint32_t relay = 0; relay < kNodes; ++relay) recorder.start(relay, Origin::kNew);
+  recorder.run_for(kEpochLength);
+  restart_and_run({0, 1, 2, 3, 4, 5});
+  recorder.stop(4);
+  for (int epoch = 0; epoch < 4; ++epoch) restart_and_run({0, 1, 2, 3, 5});
+  restart_and_run({4});
+  recorder.stop(4);
+  recorder.start(4, Origin::kRecovered);
+  restart_and_run({});
+
+  for (Epoch epoch; const auto state = history.log.load<State>(Table::kState, epoch); epoch = epoch + 1) {
+    history.contexts.emplace_back(history.network, *state);
+  }
+  return history;
+}
+
+}  // namespace
+
+const History& History::get() {
+  static const History history = record();
+  return history;
+}
+
+const Context& History::context(Epoch epoch) const {
+  require(epoch.value < contexts.size(), "the history has no such epoch");
+  return contexts[epoch.value];
+}
+
+Host::Host(const History& history, const Life& life)
+    : store_(life.store),
+      protocol_(make_protocol(
+          history.network,
+          {.relays = {{testing::key_of(life.relay), testing::description_of(life.relay)}}, .recent_epochs = 2},
+          history.directory, store_, life.entropy)) {}
+
+std::vector<Effects> Host::step(const TimedEvent& event) {
+  std::vector<Effects> all;
+  for (std::deque<Event> due{event.event}; !due.empty(); due.pop_front()) {
+    const Effects& effects = all.emplace_back(protocol_->step(event.now, std::move(due.front())));
+    store_.commit(effects.writes);
+    for (const Send& send : effects.sends)
+      expect(send.message->size() <= kLargestMessageBytes, "a message is too long");
+    for (const Job& job : effects.jobs) due.emplace_back(job());
+    if (effects.probe_plan) due.emplace_back(results_of(*effects.probe_plan));
+  }
+  return all;
+}
+
+}  // namespace driftway::fuzz

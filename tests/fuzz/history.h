@@ -1,0 +1,51 @@
+// A few epochs of six real nodes in one process, run once. It is the source of every valid message, block and
+// certificate that the targets start from: the nodes restart, join, time out, skip ahead and lose a disk in it.
+#pragma once
+
+#include "protocol/protocol.h"
+#include "tests/log/chain.h"
+
+namespace driftway::fuzz {
+
+struct TimedEvent {
+  Now now;
+  Event event;
+};
+
+// One node from one start to the next stop. A node is deterministic, so the same events take it through the same
+// states.
+struct Life {
+  std::uint32_t relay = 0;
+  testing::MemoryArchive store;  // At the start.
+  Digest entropy;
+  std::vector<TimedEvent> events;
+};
+
+struct History {
+  static const History& get();
+
+  const Context& context(Epoch epoch) const;  // Throws Invalid if the history has no such epoch.
+
+  std::shared_ptr<const Network> network;
+  std::shared_ptr<const Directory> directory;
+  std::map<PublicKey, SecretKey> keys;
+  std::vector<Life> lives;
+  testing::MemoryArchive log;  // Everything that the first node ever stored.
+  std::vector<Context> contexts;
+};
+
+// A node with its store. Its jobs and its probes finish at once.
+class Host {
+ public:
+  Host(const History& history, const Life& life);
+
+  std::vector<Effects> step(const TimedEvent& event);
+  NodeView view() const { return protocol_->view(); }
+  const testing::MemoryArchive& store() const { return store_; }
+
+ private:
+  testing::MemoryArchive store_;
+  std::unique_ptr<Protocol> protocol_;
+};
+
+}  // namespace driftway::fuzz

@@ -1,0 +1,193 @@
+// The log as a leader, a mirror, a file or a disk presents it.
+#include "api/verdict_text.h"
+#include "client/client.h"
+#include "client/filter.h"
+#include "log/receipt.h"
+#include "node/epoch_export.h"
+#include "tests/fuzz/forger.h"
+#include "tests/fuzz/history.h"
+#include "tests/fuzz/mutator.h"
+
+namespace driftway::fuzz {
+namespace {
+
+constexpr Epoch kSample{3};  // Complete, and after a handover.
+constexpr std::size_t kEventsAfterStart = 60;
+
+const Archive& log() { return History::get().log; }
+
+Bytes stored(Table table, Epoch epoch = kSample) { return log().get({table, epoch}).value(); }
+
+struct BodyOfEpoch {
+  Epoch epoch;
+  Body body;
+};
+
+// A block that passes the checks must have a verdict and a next state that a node can open.
+void run_block(ByteView input) {
+  auto [epoch, body] = canonical<BodyOfEpoch>(input);
+  const Context& context = History::get().context(epoch);
+  for (const Section section : kSections) {
+    for (Part& part : body[section]) {
+      forge(context.epoch(), Shelf::of(section), part);
+      check_part(context, section, part);
+    }
+  }
+  require(body[Section::kLists].size() == context.thresholds.quorum(), "make_block needs a quorum of lists");
+  const Block block = make_block(context, std::move(body));
+  check_block(context, block);
+  expect(block.body_matches_header(), "a valid block does not match its header");
+  const auto objection = objection_to([&] {
+    summed_dealings(block.body);
+    Outcome outcome = conclude(context, block.header, rule_on(context, block), context.state_hash);
+    canonical<Verdict>(outcome.verdict);
+    const Context next(context.network, std::move(outcome.next));
+  });
+  expect(!objection, "a valid block has no outcome");
+}
+
+std::vector<Bytes> block_seeds() {
+  std::vector<Bytes> seeds;
+  for (Epoch epoch; const auto block = log().load<Block>(Table::kBlock, epoch); epoch = epoch + 1) {
+    seeds.push_back(encode(epoch, block->body));
+  }
+  return seeds;
+}
+
+// One value of a store is replaced, as if its checksum had been mended. Then everything that reads a store reads it.
+void run_table(ByteView input) {
+  const History& history = History::get();
+  Life life = history.lives[take_head<std::uint8_t>(input) % history.lives.size()];
+  const auto key = take_head<Key>(input);
+  require(life.store.values.contains(key), "the store has no such value");
+  life.store.values[key].assign(input.begin(), input.end());
+  if (const auto book = ReceiptBook::open(life.store, key.epoch)) book->receipt({});
+  if (key.table == Table::kHead || key.table == Table::kJournal || !life.store.get({Table::kSeal, key.epoch})) {
+    Host host(history, life);
+    for (std::size_t event = 0; event < kEventsAfterStart; ++event) host.step(life.events.at(event));
+  } else {
+    recompute(history.network, life.store, key.epoch);
+  }
+}
+
+Bytes mutate_table(ByteView input, Random& random) {
+  const auto life = take_head<std::uint8_t>(input);
+  const auto key = take_head<Key>(input);
+  const std::map<Table, Bytes (*)(ByteView, Random&)> mutators{{Table::kHead, Mutator::mutated<Head>},
+                                                               {Table::kState, Mutator::mutated<State>},
+                                                               {Table::kCommittee, Mutator::mutated<CommitteeKeys>},
+                                                               {Table::kDecision, Mutator::mutated<Decision>},
+                                                               {Table::kBlock, Mutator::mutated<Block>},
+                                                               {Table::kOpenings, Mutator::mutated<Openings>},
+                                                               {Table::kSeal, Mutator::mutated<Seal>}};
+  require(mutators.contains(key.table), "the table is left to byte mutations");
+  return with_head(life, with_head(key, mutators.at(key.table)(input, random)));
+}
+
+std::vector<Bytes> table_seeds() {
+  const std::vector<Life>& lives = History::get().lives;
+  std::map<std::pair<Table, std::uint32_t>, Bytes> by_kind;
+  for (std::size_t life = 0; life < lives.size(); ++life) {
+    if (lives[life].relay != 0) continue;
+    for (const auto& [key, value] : lives[life].store.values) {
+      if (key.epoch > kSample) continue;
+      by_kind[{key.table, key.slot}] = with_head(static_cast<std::uint8_t>(life), with_head(key, value));
+    }
+  }
+  std::vector<Bytes> seeds;
+  for (auto& [kind, seed] : by_kind) seeds.push_back(std::move(seed));
+  return seeds;
+}
+
+void run_genesis(ByteView input) {
+  const auto network = std::make_shared<const Network>(canonical<Genesis>(input));
+  const Context first(network, first_state(network->genesis));
+  Random random(first.state_hash, "dealing");
+  deal(first.sharing, {}, random);
+  const std::vector<Subject> subjects = first.subjects();
+  const Schedule schedule = draw_schedule(network->genesis.audit, subjects, first.state_hash);
+  judge(network->genesis.audit, subjects, schedule,
+        Measurements(schedule.partners.size(), RoundTrip::of(Microseconds{900})), {1});
+}
+
+void run_export(ByteView input) {
+  const auto exported = canonical<EpochExport>(input);
+  const Outcome outcome = recompute(History::get().network, exported);
+  expect(outcome.verdict == log().get({Table::kVerdict, exported.epoch}), "an altered export gave another verdict");
+}
+
+void run_receipt(ByteView input) {
+  const History& history = History::get();
+  const auto receipt = canonical<Receipt>(input);
+  const Part report = decode<Block>(stored(Table::kBlock)).body[Section::kReports].at(0);
+  const Fate fate = receipt.check(history.network->id, history.context(kSample).keys, report.bytes);
+  expect(fate == Fate::kSaved, "a saved report was shown to be refused");
+}
+
+Bytes receipt_seed() {
+  const Part report = decode<Block>(stored(Table::kBlock)).body[Section::kReports].at(0);
+  return encode(ReceiptBook::open(log(), kSample).value().receipt({report.slot}));
+}
+
+void run_verdict(ByteView input) {
+  const auto verdict = canonical<Verdict>(input);
+  client::filtered(verdict, {.excluded = {{{'U', 'S'}}}});
+  for (const std::string_view format : {"csv", "json", "geojson"}) verdict_as(format, verdict);
+}
+
+// What a client keeps on its disk, and what a mirror answers.
+struct Fetch {
+  Bytes saved;
+  std::vector<Handover> handovers;
+  client::Bundle bundle;
+  bool forged = true;
+};
+
+void run_client(ByteView input) {
+  auto fetch = canonical<Fetch>(input);
+  if (fetch.forged) {
+    for (Handover& handover : fetch.handovers) forge(handover);
+    forge(fetch.bundle.seal);
+  }
+  const WallTime now = History::get().context(kSample + 1).state.closes_at;
+  const client::Source mirror = [&](const std::string& path) {
+    return path.contains("handovers") ? encode(fetch.handovers) : encode(fetch.bundle);
+  };
+  client::Client client = client::Client::open(fetch.saved);
+  client.refresh(std::span(&mirror, 1), now);
+  client.verdict(now);
+}
+
+std::vector<Bytes> client_seeds() {
+  const History& history = History::get();
+  const Genesis& genesis = history.network->genesis;
+  const auto fetch = [&](Bytes saved, Epoch epoch, ByteView base) {
+    return Fetch{std::move(saved), load_handovers(genesis, log(), {}, epoch),
+                 client::Bundle::pack(decode<Seal>(stored(Table::kSeal, epoch)), stored(Table::kVerdict, epoch), base)};
+  };
+  const Fetch first = fetch(encode(genesis), kSample - 1, {});
+  client::Client client = client::Client::open(first.saved);
+  client.refresh(
+      [&](const std::string& path) {
+        return path.contains("handovers") ? encode(first.handovers) : encode(first.bundle);
+      },
+      history.context(kSample).state.closes_at);
+  return {encode(first), encode(fetch(client.saved(), kSample, stored(Table::kVerdict, kSample - 1)))};
+}
+
+}  // namespace
+
+void add_log_targets(Targets& targets) {
+  const auto one = [](auto seed) { return [=] { return std::vector<Bytes>{seed()}; }; };
+  targets.push_back({"block", block_seeds, run_block, Mutator::mutated<BodyOfEpoch>});
+  targets.push_back({"table", table_seeds, run_table, mutate_table});
+  targets.push_back(
+      {"genesis", one([] { return encode(History::get().network->genesis); }), run_genesis, Mutator::mutated<Genesis>});
+  targets.push_back({"export", one([] { return encode(export_epoch(History::get().network, log(), kSample)); }),
+                     run_export, Mutator::mutated<EpochExport>});
+  targets.push_back({"receipt", one(receipt_seed), run_receipt, Mutator::mutated<Receipt>});
+  targets.push_back({"verdict", one([] { return stored(Table::kVerdict); }), run_verdict, Mutator::mutated<Verdict>});
+  targets.push_back({"client", client_seeds, run_client, Mutator::mutated<Fetch>});
+}
+
+}  // namespace driftway::fuzz

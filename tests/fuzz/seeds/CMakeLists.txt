@@ -1,0 +1,1 @@
+driftway_test(fuzz_seeds driftway_fuzz)

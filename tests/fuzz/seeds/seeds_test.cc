@@ -1,0 +1,42 @@
+// A seed that its parser refuses would leave the fuzzer at the door.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/fuzz/forger.h"
+#include "tests/fuzz/history.h"
+#include "tests/fuzz/target.h"
+
+namespace driftway::fuzz {
+namespace {
+
+TEST(Fuzz, EveryTargetAcceptsItsSeeds) {
+  for (const Target& target : all_targets()) {
+    SCOPED_TRACE(target.name);
+    const std::vector<Bytes> seeds = target.seeds();
+    EXPECT_FALSE(seeds.empty());
+    for (const Bytes& seed : seeds) EXPECT_NO_THROW(target.run(seed));
+  }
+}
+
+// Signatures are deterministic, so forging a genuine message must give it back.
+TEST(Fuzz, TheHistoryHasEveryKindOfMessageAndTheForgerSignsAsTheNodesDo) {
+  std::set<std::size_t> messages{Message{Unavailable{}}.index()};
+  std::set<Kind> items;
+  for (const Life& life : History::get().lives) {
+    for (const TimedEvent& timed : life.events) {
+      const auto* received = std::get_if<Received>(&timed.event);
+      if (received == nullptr) continue;
+      auto message = decode<Message>(received->message);
+      messages.insert(message.index());
+      if (const auto* held = std::get_if<Items>(&message)) items.insert(held->shelf.kind);
+      forge(message);
+      ASSERT_EQ(encode(message), received->message);
+    }
+  }
+  EXPECT_EQ(messages.size(), std::variant_size_v<Message>) << ::testing::PrintToString(messages);
+  EXPECT_EQ(items.size(), static_cast<std::size_t>(Kind::kLast) + 1) << ::testing::PrintToString(items);
+}
+
+}  // namespace
+}  // namespace driftway::fuzz
