@@ -48,6 +48,14 @@ class ChurningNetwork {
     countries_ = std::move(countries);
   }
 
+  Proportion countries_afresh() const {
+    Dice dice{parameters_.world.seed};
+    const std::vector<Subject> founders = scenario_.founders();
+    const Schedule schedule = draw_schedule(rule_, founders, {});
+    const Judgement judgement = judge(rule_, founders, schedule, scenario_.measure(schedule, dice), Epoch{1});
+    return accuracy_of(scenario_, judgement.findings).countries_served;
+  }
+
  private:
   static bool served(const Proportion& verified) { return verified.share() >= 0.5; }
 
@@ -95,6 +103,7 @@ std::vector<Period> run_long(const LongRunParameters& parameters, const std::fun
     for (; epoch.value <= parameters.epochs * (index + 1) / periods.size(); ++epoch.value) {
       network.run_epoch(epoch, periods[index]);
     }
+    periods[index].countries_afresh = network.countries_afresh();
     progress(periods[index]);
   }
   return periods;

@@ -25,6 +25,7 @@ struct Period {
   Proportion countries_served;    // Those in which at least half of the relays are verified.
   Proportion newcomers_verified;  // In their first epoch, if their country was served in the one before.
   Proportion flaps;               // Verified in the epoch before, and not in this one.
+  Proportion countries_afresh;    // Served if its last roster were all founders: a control for what churn has cost.
   std::vector<Country> unserved;  // In its last epoch.
 };
 
