@@ -21,3 +21,7 @@ A real distance looks the squared chord up in a table with 128 knots for each do
   promise is about. Rounding a claim to 0.1 degree already moves it by up to 8 km.
 - Standard algorithms that leave ties open (`sort`, `nth_element`) are used only on total keys, or where only the value
   is read. `tools/check-vectors` checks the result on two compilers, two optimisation levels and three processors.
+
+**A bug that only 32-bit ARM showed.** Five of the six builds agreed, 64-bit ARM among them. The sixth gave wrong distances
+everywhere, because the table's knots were made by shifting a `size_t`. Had we checked only the processors that we
+expected, a volunteer's small board would have computed another verdict.

@@ -101,7 +101,7 @@ FitQuality quality_of(const LatencyModel& model, const std::vector<Route>& route
     below += sample.time < expected.fastest ? 1 : 0;
     above += sample.time > expected.slow ? 1 : 0;
   }
-  const auto permille = [&](std::size_t count) { return static_cast<std::int32_t>(count * 1000 / routes.size()); };
+  const auto permille = [&](std::uint64_t count) { return static_cast<std::int32_t>(count * 1000 / routes.size()); };
   return {routes.size(), percentile(errors, 50), static_cast<std::int32_t>(percentile(errors_permille, 50)),
           permille(below), permille(above)};
 }

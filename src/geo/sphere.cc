@@ -72,7 +72,7 @@ class ArcTable {
  public:
   ArcTable() {
     for (std::size_t knot = 0; knot < metres_.size(); ++knot) {
-      const std::uint64_t squared = (kSteps + knot % kSteps) << (kLeastBits + knot / kSteps - kStepBits);
+      const std::uint64_t squared = std::uint64_t{kSteps + knot % kSteps} << (kLeastBits + knot / kSteps - kStepBits);
       const auto half_chord = static_cast<std::int64_t>(square_root(squared) / 2);
       metres_[knot] = static_cast<std::int32_t>((2 * arcsine(half_chord) * kEarthRadiusM) >> kBits);
     }
