@@ -3,12 +3,13 @@ BUILD ?= build
 OUT ?= out
 JOBS ?= $(shell nproc)
 SANITIZE ?= address,undefined
+FUZZ_SECONDS ?= 10
 CMAKE_FLAGS ?=
 
 sources = git ls-files -z --cached --others --exclude-standard --
 install_packages = packaging/install-packages.sh packaging/debian-packages.txt
 
-.PHONY: programs everything demo test sanitize lint format bundle clean
+.PHONY: programs everything demo test sanitize explore lint format bundle clean
 .NOTPARALLEL:
 
 programs:
@@ -33,6 +34,11 @@ test: everything
 sanitize:
 	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS="$(CMAKE_FLAGS) -DDRIFTWAY_SANITIZE=$(SANITIZE)"
 
+explore:
+	@$(install_packages) packaging/debian-packages-explore.txt
+	spec/check
+	BUILD=$(abspath $(BUILD))-fuzz tools/fuzz $(FUZZ_SECONDS)
+
 # It also needs ruff and mypy on the PATH. The build has run tsc on the TypeScript.
 lint: everything
 	@$(install_packages) packaging/debian-packages-lint.txt
@@ -55,4 +61,4 @@ bundle: programs
 	ldd $(OUT)/bundle/driftway-* | awk '/=> \// && $$1 !~ /^lib[cm]\.so/ {print $$3}' | sort -u | xargs cp -t $(OUT)/bundle
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitize
+	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz

@@ -10,20 +10,32 @@ namespace {
 constexpr std::uint32_t kMostEpochs = 10'000;
 constexpr std::uint32_t kCalibrationSeconds = 20;
 constexpr std::uint32_t kSecondsInDay = 86'400;
+constexpr double kPromisedShare = 0.15;
+
+// CLI::Range lets "nan" through.
+CLI::Validator between(double least, double most) {
+  const auto is_number = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : "";
+  };
+  return CLI::Range(least, most) & CLI::Validator(is_number, "");
+}
 
 void add_network_options(CLI::App& command, Plan& plan) {
   std::vector<std::string> attacks;
   for (const Attack& attack : named_attacks()) attacks.push_back(attack.name);
-  command.option_defaults()->always_capture_default();
   command.add_option("--relays", plan.relays)->required()->check(CLI::Range(std::size_t{2}, kMostRelays));
   command.add_option("--epochs", plan.epochs, "Measured epochs, after the one that only makes a beacon")
       ->required()
       ->check(CLI::Range(1U, kMostEpochs));
   command.add_option("--epoch-seconds", plan.epoch_seconds)->required()->check(CLI::Range(2U, kSecondsInDay));
-  command.add_option("--colluders", plan.colluders, "Their share of the relays")->check(CLI::Range(0.0, 0.99));
-  command.add_option("--attack", plan.attack, "What they do")->check(CLI::IsMember(attacks));
-  command.add_option("--least-verified", plan.least_verified, "Of the honest relays")->check(CLI::Range(0.0, 1.0));
-  command.add_option("--most-accepted", plan.most_accepted, "Of the false claims")->check(CLI::Range(0.0, 1.0));
+  command.option_defaults()->always_capture_default();
+  command
+      .add_option("--attack", plan.attack, fmt::format("What colluders do. It implies --colluders {}", kPromisedShare))
+      ->check(CLI::IsMember(attacks))
+      ->each([&plan](const std::string&) { plan.colluders = kPromisedShare; });
+  command.add_option("--colluders", plan.colluders, "Their share of the relays")->check(between(0, 0.99));
+  command.add_option("--least-verified", plan.least_verified, "Of the honest relays")->check(between(0, 1));
+  command.add_option("--most-accepted", plan.most_accepted, "Of the false claims")->check(between(0, 1));
   command.add_option("--seed", plan.seed, "Decides the world, the keys and the faults");
   command.add_option("--seats", plan.seats)->check(CLI::Range(1U, kMostSeats));
   command.add_option("--term-epochs", plan.term_epochs, "How long a committee serves");
@@ -32,8 +44,8 @@ void add_network_options(CLI::App& command, Plan& plan) {
 }
 
 void add_machine_options(CLI::App& command, Plan& plan) {
-  const CLI::Range share(0.0, 1.0);
-  const CLI::Range rate(0.01, 1e6);
+  const CLI::Validator share = between(0, 1);
+  const CLI::Validator rate = between(0.01, 1e6);
   command.add_flag("--uneven", plan.uneven, "A few nodes host hundreds of relays, and most a handful");
   command.add_option("--first-port", plan.first_port)->check(CLI::Range(1024, 65'000));
   command.add_option("--worker-threads", plan.worker_threads, "Of each node")->check(CLI::Range(1, 64));
@@ -41,16 +53,16 @@ void add_machine_options(CLI::App& command, Plan& plan) {
   command.add_option("--slow-line-mbit", plan.lines.slow_mbit)->check(rate);
   command.add_option("--slow-line-share", plan.lines.slow_share, "Of the nodes")->check(share);
   command.add_option("--busy-share", plan.lines.busy_share, "Of each line, taken by other traffic")
-      ->check(CLI::Range(0.0, 0.99));
+      ->check(between(0, 0.99));
   command.add_option("--relays-per-line", plan.lines.relays_per_line, "A node with more has a faster line")
       ->check(CLI::PositiveNumber);
   command.add_option("--downloads", plan.downloads, "By each node's clients after each close, mostly from nodes 0-2");
   command.add_option("--kill-at", plan.faults.kill_at, "Kill nodes at these shares of each epoch: 1 is the close")
       ->delimiter(',')
-      ->check(CLI::Range(0.0, 2.0));
+      ->check(between(0, 2));
   command.add_option("--kill-share", plan.faults.kill_share, "Of the nodes, besides the leader")->check(share);
   command.add_option("--down-seconds", plan.faults.down_seconds, "How long a killed node stays down")
-      ->check(CLI::Range(0.0, double{kSecondsInDay}));
+      ->check(between(0, kSecondsInDay));
   command.add_flag("--stall", plan.faults.stall, "The colluders' seats do nothing");
 }
 

@@ -66,7 +66,7 @@ class Progress {
 
   std::string url(NodeIndex node) const { return "http://" + to_string(layout_.local_http(node)); }
 
-  // From when every node has answered. A node that is down has no process id.
+  // From when every node has answered.
   void list_nodes(const std::vector<Sighting>& sightings) {
     const auto has_been_up = [](const Sighting& seen) { return seen.status || seen.record.restarts > 0 || seen.done; };
     if (listed_.empty() && !std::ranges::all_of(sightings, has_been_up)) return;
@@ -74,15 +74,15 @@ class Progress {
     csv.row({"node", "pid", "http", "data"});
     for (std::size_t place = 0; place < crew_.size(); ++place) {
       const NodeIndex node = crew_[place].node();
-      const std::optional<pid_t> process = sightings[place].process;
-      csv.row({std::to_string(node), process ? std::to_string(*process) : "", url(node),
+      csv.row({std::to_string(node), std::to_string(sightings[place].process), url(node),
                crew_[place].paths().store.string()});
     }
     std::string text = csv.take();
     if (text == listed_) return;
     write_file_atomically(nodes_file_, text);
     if (listed_.empty()) {
-      write_output(fmt::format("Up, and listed in {}. Try {}/v1/status\n", nodes_file_.string(), url(crew_[0].node())));
+      write_output(fmt::format("Up, and listed in {0}. Try {1}/v1/status and {1}/v1/epochs/latest/verdict.csv\n",
+                               nodes_file_.string(), url(crew_[0].node())));
     }
     listed_ = std::move(text);
   }

@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kHashDigitsShown = 16;
 constexpr std::size_t kMostFailuresShown = 20;
 constexpr std::size_t kFewRelays = 5;
+constexpr std::size_t kSmallNetwork = 2500;
 
 std::string text_of(const Proportion& part) {
   return fmt::format("{:.2f}% ({} of {})", 100 * part.share(), part.some, part.of);
@@ -85,6 +86,12 @@ std::string closing_text(const Plan& plan, const Summary& summary) {
   for (const std::string& cause :
        std::span(summary.broken).first(std::min(summary.broken.size(), kMostFailuresShown))) {
     text += fmt::format("BROKEN {}\n", cause);
+  }
+  const auto falls_short = [](const EpochSummary& epoch) { return epoch.complete && !epoch.accuracy.holds(); };
+  if (plan.relays < kSmallNetwork && std::ranges::any_of(summary.epochs, falls_short)) {
+    text +=
+        fmt::format("Under about {} relays, many have no witness nearby. See --least-verified and --most-accepted.\n",
+                    kSmallNetwork);
   }
   if (!summary.broken.empty()) return text;
   return text + fmt::format(

@@ -101,7 +101,6 @@ void Supervisor::keep_running() {
 
 void Supervisor::went_down(Milliseconds for_time) {
   process_.reset();
-  seen_.process.reset();
   seen_.status.reset();
   earlier_usage_ = seen_.record.usage;
   starts_at_ = now() + for_time;

@@ -16,7 +16,7 @@ namespace driftway::lab {
 
 // How far a supervisor has got.
 struct Sighting {
-  std::optional<pid_t> process;
+  pid_t process = 0;  // The latest.
   std::optional<NodeStatus> status;
   NodeRecord record;
   bool done = false;  // The node has served every epoch, or never will. It runs on, for the sake of the others.
