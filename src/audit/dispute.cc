@@ -14,10 +14,11 @@ constexpr int kOutsideProofPercent = 50;
 constexpr int kClearingRounds = 3;
 
 constexpr std::uint32_t kAlarmingOutcastsPercent = 2;
+constexpr std::uint32_t kSpentPercent = 80;  // Of the colluders. With so many cast out, few can be in hiding.
 constexpr std::uint32_t kOrdinaryContestedCountries = 3;
 constexpr std::uint32_t kWitnessesPerBacker = 3000;  // Under alarm, a founder needs one backer for so many witnesses,
-constexpr std::uint32_t kWitnessesPerFurtherBacker = 4500;  // and these more for each further contested country,
-constexpr std::uint32_t kWitnessesPerBackerAtMost = 200;    // up to this.
+constexpr std::uint32_t kWitnessesPerFurtherBacker = 1500;  // and these more for each further contested country,
+constexpr std::uint32_t kWitnessesPerBackerAtMost = 360;    // up to this.
 
 class Dispute {
  public:
@@ -68,12 +69,14 @@ class Dispute {
   void contest_small_groups(const Pressure& pressure) {
     const auto countries = static_cast<std::uint32_t>(std::ranges::count_if(
         contested_percent_by_country(), [](const auto& country) { return country.second >= 50; }));
-    const std::uint32_t further = countries - std::min(countries, kOrdinaryContestedCountries);
+    const bool budget_is_spent = 100 * (100 * pressure.outcasts / std::max(pressure.witnesses, 1U)) >=
+                                 kSpentPercent * evidence_.parameters.colluding_percent;
+    const std::uint32_t further = budget_is_spent ? 0 : countries - std::min(countries, kOrdinaryContestedCountries);
     const bool alarm = 100 * pressure.outcasts > kAlarmingOutcastsPercent * pressure.witnesses;
-    const std::uint32_t needed = std::min((alarm ? pressure.witnesses / kWitnessesPerBacker : 0) +
-                                              pressure.witnesses * further / kWitnessesPerFurtherBacker,
-                                          pressure.witnesses / kWitnessesPerBackerAtMost);
-    if (needed <= 1) return;
+    const std::uint32_t needed =
+        std::min(pressure.witnesses / kWitnessesPerBacker + pressure.witnesses * further / kWitnessesPerFurtherBacker,
+                 pressure.witnesses / kWitnessesPerBackerAtMost);
+    if (!alarm || needed <= 1) return;
     const std::vector<std::uint32_t> backers = Poll(evidence_, settlement_.voices).backers();
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
       if (believed_[relay] > 0 && evidence_.unproven(relay) && backers[relay] < needed) set_contested(relay, true);

@@ -37,12 +37,9 @@ std::vector<bool> find_estranged(const Evidence& evidence) {
   std::vector<int> balance(evidence.relays());
   for (const std::uint32_t entry : evidence.schedule.strangers) {
     // Strangers come in mirrored entries, so each can be booked to its partner.
-    const RoundTrip by_stranger = evidence.told[entry];
-    const RoundTrip by_relay = evidence.heard[entry];
-    if (!by_stranger.asked()) continue;
-    const Microseconds slower = std::max(by_stranger.time(), by_relay.asked() ? by_relay.time() : Microseconds{});
+    if (!evidence.told[entry].asked()) continue;
     const Microseconds bar = 2 * evidence.rivals.expected(evidence.offsets[entry]).typical + kStrangersGrace;
-    balance[evidence.partner(entry)] += slower > bar ? 1 : -1;
+    balance[evidence.partner(entry)] += evidence.slower_report(entry).time() > bar ? 1 : -1;
   }
   std::vector<bool> estranged;
   for (const int lead : balance) estranged.push_back(lead > 0);
@@ -67,9 +64,12 @@ Evidence::Evidence(const AuditParameters& rules, std::span<const Subject> roster
     }
     lines.push_back(line_of(*this, relay));
   }
-  scaled_testimony.reserve(told.size());
-  for (std::uint32_t entry = 0; entry < told.size(); ++entry) scaled_testimony.push_back(scaled(testimony(entry)));
   estranged = find_estranged(*this);
+}
+
+RoundTrip Evidence::slower_report(std::uint32_t entry) const {
+  if (!told[entry].asked()) return heard[entry];
+  return heard[entry].asked() && heard[entry].units > told[entry].units ? heard[entry] : told[entry];
 }
 
 std::span<const RoundTrip> Evidence::heard_of(std::uint32_t relay) const {

@@ -26,10 +26,9 @@ struct Evidence {
   const Measurements& told;     // What the relay reports about the partner.
   Measurements heard;           // What the partner reports about the relay.
   std::vector<Offset> offsets;  // Of the partner, from the relay.
-  std::vector<std::int16_t> scaled_testimony;
 
   // By relay:
-  std::vector<Microseconds> lines;  // What its access line adds to every round trip that it reports.
+  std::vector<Microseconds> lines;  // What its access line adds. Taken off its testimony, but never off its own case.
   std::vector<bool> estranged;      // It is far too slow, one way or the other, with most of its strangers.
 
   std::uint32_t relays() const { return static_cast<std::uint32_t>(subjects.size()); }
@@ -39,8 +38,8 @@ struct Evidence {
   std::uint32_t partner(std::uint32_t entry) const { return schedule.partners[entry].value; }
   std::span<const RoundTrip> heard_of(std::uint32_t relay) const;
 
-  // What the partner measured, less its own line. A relay's own line is never taken off: a liar could hide behind it.
-  Microseconds testimony(std::uint32_t entry) const { return heard[entry].time() - lines[partner(entry)]; }
+  // Of the pair's two reports, or the only one. Either end can make it slow, and neither can make it fast.
+  RoundTrip slower_report(std::uint32_t entry) const;
 
   // A witness whose claim has never been verified for epochs_to_standing in a row. Only a founder can be one.
   bool unproven(std::uint32_t relay) const {

@@ -18,7 +18,7 @@ using scoring::Voices;
 
 constexpr int kJuniorVoice = kFullVoice / 4;
 constexpr int kLeastVoiceToLocate = kJuniorVoice / 2;
-constexpr std::uint32_t kBackersPerMargin = 4;
+constexpr std::uint32_t kBackersPerMargin = 6;
 
 bool has_enough(const AuditParameters& parameters, const Measurements& measurements) {
   const auto reaches = [&](auto which, std::size_t percent) {

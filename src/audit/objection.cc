@@ -30,16 +30,11 @@ std::vector<Contact> contacts_of(const Evidence& evidence, const Voices& believe
   std::vector<Contact> contacts;
   for (const std::uint32_t entry : evidence.entries_of(relay)) {
     const std::uint32_t partner = evidence.partner(entry);
-    if (believed[partner] == 0 || !evidence.told[entry].asked() || !evidence.heard[entry].asked()) continue;
+    if (believed[partner] == 0 || !evidence.told[entry].asked()) continue;
     contacts.push_back({distance(towns.centres[towns.town_of[relay]], towns.centres[towns.town_of[partner]]), entry});
   }
   std::ranges::sort(contacts);
   return contacts;
-}
-
-// The slower of the two reports. Either end can make a pair slow, and neither can make it fast.
-Microseconds agreed_time(const Evidence& evidence, const Contact& contact) {
-  return std::max(evidence.told[contact.entry].time(), evidence.heard[contact.entry].time());
 }
 
 Microseconds typical_time(const Evidence& evidence, const Contact& contact) {
@@ -47,14 +42,15 @@ Microseconds typical_time(const Evidence& evidence, const Contact& contact) {
 }
 
 Microseconds lag_of(const Evidence& evidence, const Contact& contact) {
-  return agreed_time(evidence, contact) - evidence.lines[evidence.partner(contact.entry)] -
+  return evidence.slower_report(contact.entry).time() - evidence.lines[evidence.partner(contact.entry)] -
          typical_time(evidence, contact);
 }
 
 // A relay that outruns light, by its own word and its partners', has mistaken its position.
 bool is_misplaced(const Evidence& evidence, std::span<const Contact> contacts) {
   return std::ranges::count_if(contacts, [&](const Contact& contact) {
-           return agreed_time(evidence, contact) + kLightGrace < fibre_time(evidence.offsets[contact.entry].distance());
+           return evidence.slower_report(contact.entry).time() + kLightGrace <
+                  fibre_time(evidence.offsets[contact.entry].distance());
          }) >= kSignsOfMistake;
 }
 
@@ -69,7 +65,8 @@ std::size_t count_accused(const Evidence& evidence, std::span<const Contact> con
     const Microseconds bar = std::max(least_time, std::min(typical * kQuarrelPercent / 100, typical + kAlwaysAQuarrel));
     lead += typical + lag_of(evidence, contact) > bar ? 1 : -1;
     ++seen;
-    if (lead > best_lead) {
+    const bool ends_disc = seen == std::ssize(contacts) || contacts[seen].away > std::max(contact.away, kLeastReach);
+    if (ends_disc && lead > best_lead) {
       best_lead = lead;
       accused = seen;
     }
@@ -82,7 +79,7 @@ bool satisfies_referees(const Evidence& evidence, std::span<const Contact> beyon
   const auto referees = beyond.first(std::min(beyond.size(), kReferees));
   const Microseconds allowance = std::max(lag - kOrdinaryLag, Microseconds{}) / 3;
   const auto content = std::ranges::count_if(referees, [&](const Contact& referee) {
-    return evidence.testimony(referee.entry) < typical_time(evidence, referee) * kGoodHostPercent / 100 + allowance;
+    return lag_of(evidence, referee) < typical_time(evidence, referee) * (kGoodHostPercent - 100) / 100 + allowance;
   });
   return content > 0 && 100 * content >= kLeastContentPercent * std::ssize(referees);
 }

@@ -14,25 +14,36 @@ constexpr std::int64_t kAgainstProven = 3000;
 constexpr std::int64_t kAgainstUnproven = 1200;  // At a lag that bad routes often have.
 constexpr std::int64_t kAgainstUnprovenAtLongLag = 300;
 constexpr std::int64_t kAgainstFlood = 30;
+constexpr std::int64_t kAtMost = 7000;
+constexpr std::int64_t kAtMostInSmallPlace = 4000;  // Where refusing costs little, and chance makes liars a majority.
 constexpr Microseconds kCommonLag = Milliseconds{25};
 constexpr std::int64_t kFewestObjectors = 2;
 
 // Shares of all witnesses:
+constexpr std::int64_t kSmallPlace = 50;
 constexpr std::int64_t kOrdinaryCrowd = 600;  // From here to a flood, a crowd gets ever less benefit of the doubt.
 constexpr std::int64_t kFlood = 1200;
 constexpr std::int64_t kBudgetSlack = 200;  // A story's reach takes in some bystanders.
-constexpr std::int64_t kOrdinaryOutcasts = 60;
-constexpr std::int64_t kManyOutcasts = 200;
+constexpr std::int64_t kOrdinaryOutcasts = 80;
+constexpr std::int64_t kManyOutcasts = 220;
 
 constexpr std::int64_t kOutcastsFactor = 4;  // A place can have this many times its share of scattered liars.
+constexpr std::int64_t kDeviations = 2;      // And by chance, this many standard deviations more.
+constexpr std::int64_t kOutcastsAtLoneSite = 2;
+constexpr std::int64_t kFurtherObjectorAtLoneSite = kWhole / 3;
 constexpr Kilometres kCrowdRadius{1000};
 constexpr std::int32_t kElsewhereKm = 500;  // Beyond a story's reach.
+
+struct Objector {
+  Objection objection;
+  std::int64_t weight = 0;
+};
 
 struct Census {
   std::int64_t believed = 0;
   std::int64_t unproven = 0;  // Of the believed.
   std::int64_t outcasts = 0;
-  std::vector<Objection> objections;
+  std::vector<Objector> objectors;
 };
 
 // What an objection asks us to believe, in relays.
@@ -48,21 +59,30 @@ std::int64_t ramp(std::int64_t value, std::int64_t low, std::int64_t high) {
   return (std::clamp(value, low, high) - low) * kWhole / (high - low);
 }
 
+// One badly routed provider makes outcasts of all the relays at one point, and is no sign of liars. So outcasts count
+// in full only as far as believed relays claim their very point.
 std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled, const Consensus& consensus) {
   std::vector<Census> towns(evidence.towns.centres.size());
+  Poll poll(evidence, consensus.voices);
+  std::vector<std::int64_t> room_at_site(evidence.relays(), kOutcastsAtLoneSite);
   for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    if (consensus.voices[relay] == 0) continue;
     Census& town = towns[evidence.towns.town_of[relay]];
-    if (consensus.voices[relay] > 0) {
-      ++town.believed;
-      if (evidence.unproven(relay)) ++town.unproven;
-    } else if (evidence.estranged[relay]) {
-      if (std::ranges::any_of(evidence.heard_of(relay), &RoundTrip::answered)) ++town.outcasts;
-    } else if (entitled[relay] > 0) {
-      if (const std::optional<Objection> objection = objection_of(evidence, consensus.voices, relay)) {
-        town.objections.push_back(*objection);
-        ++town.outcasts;
-      }
-    }
+    ++town.believed;
+    if (evidence.unproven(relay)) ++town.unproven;
+    ++room_at_site[evidence.towns.site_of[relay]];
+  }
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    // By its own reports too, or liars could disarm an honest neighbour by vouching for it.
+    const bool outvoted =
+        entitled[relay] > 0 && poll.tally(relay, Poll::Reports::kBoth).score_percent <= kMuteScorePercent;
+    const auto objection = outvoted ? objection_of(evidence, consensus.voices, relay) : std::nullopt;
+    const bool absent = std::ranges::none_of(evidence.heard_of(relay), &RoundTrip::answered);
+    if (!objection && (!evidence.estranged[relay] || absent)) continue;
+    Census& town = towns[evidence.towns.town_of[relay]];
+    const bool in_full = room_at_site[evidence.towns.site_of[relay]]-- > 0;
+    if (in_full) ++town.outcasts;
+    if (objection) town.objectors.push_back({*objection, in_full ? kWhole : kFurtherObjectorAtLoneSite});
   }
   return towns;
 }
@@ -98,9 +118,11 @@ std::optional<std::int64_t> objectors_needed(const Story& story, Microseconds la
   const std::int64_t explained =
       kOutcastsFactor * scattered + share(story.accused) * ramp(scattered, kOrdinaryOutcasts, kManyOutcasts) / kWhole;
 
-  const std::int64_t needed =
-      story.unproven * against_unproven + (story.accused - story.unproven) * kAgainstProven + story.accused * explained;
-  return std::max(std::min(needed, story.accused * kWhole), kFewestObjectors * kWhole);
+  const std::int64_t needed = story.unproven * against_unproven + (story.accused - story.unproven) * kAgainstProven +
+                              story.accused * explained +
+                              kDeviations * static_cast<std::int64_t>(square_root(story.accused * explained * kWhole));
+  const std::int64_t at_most = share(story.accused) <= kSmallPlace ? kAtMostInSmallPlace : kAtMost;
+  return std::max(std::min(needed, story.accused * at_most), kFewestObjectors * kWhole);
 }
 
 }  // namespace
@@ -116,13 +138,13 @@ Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, cons
   std::vector<Kilometres> away(towns.size());
   for (std::size_t home = 0; home < towns.size(); ++home) {
     pressure.outcasts += towns[home].outcasts;
-    if (towns[home].objections.empty()) continue;
+    if (towns[home].objectors.empty()) continue;
     std::ranges::transform(centres, away.begin(), [&](const Point& centre) { return distance(centres[home], centre); });
-    for (const Objection& objection : towns[home].objections) {
+    for (const auto& [objection, weight] : towns[home].objectors) {
       const std::optional<std::int64_t> needed = objectors_needed(
           story_of(objection, towns, away), objection.lag, pressure.witnesses, evidence.parameters.colluding_percent);
       if (!needed) continue;
-      const std::int64_t push = kFine * kContestingPressure * kWhole / *needed;
+      const std::int64_t push = kFine * kContestingPressure * weight / *needed;
       for (std::size_t town = 0; town < towns.size(); ++town) fine[town] += away[town] <= objection.reach ? push : 0;
     }
   }

@@ -12,8 +12,9 @@ constexpr std::uint32_t kDoubt = Rivals::kFullWeight / 128;  // An imaginary wit
 constexpr std::uint32_t kBenefitOfDoubt = Rivals::kFullWeight / 16;
 constexpr std::uint32_t kContradictingPercent = 75;
 
+constexpr std::uint64_t kBackingPercent = 75;
+
 constexpr int kRounds = 5;
-constexpr int kMuteScorePercent = 30;
 constexpr int kFullVoiceScorePercent = 70;
 
 // Witnesses that claim one point tend to share a route, so k of them weigh k^(3/4). A steeper discount would verify
@@ -48,13 +49,15 @@ std::uint16_t Poll::Ballot::support(std::size_t rival) const {
 Poll::Poll(const Evidence& evidence, const Voices& voices)
     : evidence_(evidence), voices_(voices), crowds_(evidence.relays()) {}
 
-void Poll::count(std::uint32_t relay) {
+void Poll::count(std::uint32_t relay, Reports reports) {
   const std::vector<std::uint32_t>& site_of = evidence_.towns.site_of;
   ballots_.clear();
   for (const std::uint32_t entry : evidence_.entries_of(relay)) {
     const std::uint32_t witness = evidence_.partner(entry);
-    if (voices_[witness] == 0 || !evidence_.heard[entry].asked()) continue;
-    ballots_.push_back({witness, &evidence_.rivals.from(evidence_.offsets[entry]), evidence_.scaled_testimony[entry]});
+    const RoundTrip report = reports == Reports::kBoth ? evidence_.slower_report(entry) : evidence_.heard[entry];
+    if (voices_[witness] == 0 || !report.asked()) continue;
+    ballots_.push_back(
+        {witness, &evidence_.rivals.from(evidence_.offsets[entry]), scaled(report.time() - evidence_.lines[witness])});
     crowds_[site_of[witness]] += voices_[witness];
   }
   for (Ballot& ballot : ballots_) ballot.voice = discounted(voices_[ballot.witness], crowds_[site_of[ballot.witness]]);
@@ -73,8 +76,8 @@ void Poll::count(std::uint32_t relay) {
   support_ = support;
 }
 
-Tally Poll::tally(std::uint32_t relay) {
-  count(relay);
+Tally Poll::tally(std::uint32_t relay, Reports reports) {
+  count(relay, reports);
   Tally result{.score_percent = 100, .has_witnesses = std::ranges::min(weight_) >= 2 * kDoubt};
   for (std::size_t rival = 0; rival < kRivals; ++rival) {
     const std::uint32_t for_claim = 100 * (support_[rival] / kRamp);
@@ -101,7 +104,7 @@ std::vector<std::uint32_t> Poll::backers() {
 std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town) {
   constexpr std::uint64_t kOneWitness = 256;
   const std::vector<std::uint32_t>& town_of = evidence_.towns.town_of;
-  count(relay);
+  count(relay, Reports::kOthers);
   const std::size_t rival = std::ranges::min_element(support_) - support_.begin();
 
   std::vector<std::pair<std::uint64_t, std::uint64_t>> shares;  // Support for each witness stood for, and in all.
@@ -115,7 +118,7 @@ std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint3
   for (const Ballot& ballot : ballots_) crowds_[town_of[ballot.witness]] = 0;
   std::ranges::sort(shares, std::greater{});
 
-  std::uint64_t wanted = support_[rival] * kOneWitness / 2;
+  std::uint64_t wanted = support_[rival] * kOneWitness * kBackingPercent / 100;
   std::uint64_t witnesses = 0;
   for (const auto& [each, all] : shares) {
     const std::uint64_t taken = std::min(wanted, all);

@@ -12,6 +12,7 @@ namespace driftway::scoring {
 
 using Voices = std::vector<std::uint8_t>;  // By relay: how much its testimony weighs.
 inline constexpr std::uint8_t kFullVoice = 255;
+inline constexpr int kMuteScorePercent = 30;  // A witness whose own claim scores no more has no voice.
 
 struct Tally {
   std::uint8_t score_percent = 0;  // The share of the vote against the rival that is least ruled out.
@@ -24,9 +25,11 @@ class Poll {
   // The arguments must outlive the poll. `voices` may change between calls.
   Poll(const Evidence& evidence, const Voices& voices);
 
-  Tally tally(std::uint32_t relay);
+  // A relay's own reports can only make it look slower, and only kBoth reads them.
+  enum class Reports : std::uint8_t { kOthers, kBoth };
+  Tally tally(std::uint32_t relay, Reports reports = Reports::kOthers);
 
-  // By relay: the fewest witnesses in the roster who supply half of its support against its least opposed rival.
+  // By relay: the fewest witnesses in the roster who supply most of its support against its least opposed rival.
   // A witness that was drawn stands for those of its town that were not.
   std::vector<std::uint32_t> backers();
 
@@ -41,7 +44,7 @@ class Poll {
     std::uint16_t support(std::size_t rival) const;  // In 32nds of the weight's unit.
   };
 
-  void count(std::uint32_t relay);
+  void count(std::uint32_t relay, Reports reports);
   std::uint32_t backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town);
 
   const Evidence& evidence_;
