@@ -99,6 +99,7 @@ void add_client_commands(CLI::App& program) {
   const auto options = std::make_shared<FetchOptions>();
   CLI::App& fetch =
       *program.add_subcommand("fetch", "Download the latest verdict, check it, and list the relays that match");
+  fetch.group("Clients");
   fetch.add_option("--checkpoint", options->checkpoint, "A checkpoint, or a genesis file under 30 days old");
   fetch.add_option("--state", options->state,
                    "A file to carry between runs: refuses rollbacks, and makes refreshes small");
@@ -119,6 +120,7 @@ void add_client_commands(CLI::App& program) {
   const auto wanted = std::make_shared<CheckpointOptions>();
   CLI::App& checkpoint =
       *program.add_subcommand("checkpoint", "Write a fresh checkpoint for clients, from a node that you trust");
+  checkpoint.group("Clients");
   checkpoint.add_option("--genesis", wanted->genesis, "The genesis file, or an older checkpoint")->required();
   checkpoint.add_option("--node", wanted->node, "Your own node")->required()->type_name("URL");
   checkpoint.add_option("--out", wanted->out, "The file to write")->required();

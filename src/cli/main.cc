@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
   program.set_version_flag("--version", DRIFTWAY_VERSION);
   program.require_subcommand(1);
   driftway::add_operator_commands(program);
+  driftway::add_relaunch_command(program);
   driftway::add_client_commands(program);
   driftway::add_study_commands(program);
 

@@ -2,10 +2,18 @@
 
 namespace driftway {
 
+std::vector<JournalRecord> read_journal(const Archive& archive, Epoch epoch) {
+  std::vector<JournalRecord> records;
+  while (const auto bytes = archive.get({Table::kJournal, epoch, static_cast<std::uint32_t>(records.size())})) {
+    records.push_back(decode<JournalRecord>(*bytes));
+  }
+  return records;
+}
+
 std::vector<Block> Journal::restore(const Archive& archive, Pool& pool) {
   std::vector<Block> blocks;
-  for (; const std::optional<Bytes> bytes = archive.get({Table::kJournal, epoch_, size_}); ++size_) {
-    auto record = decode<Record>(*bytes);
+  for (JournalRecord& record : read_journal(archive, epoch_)) {
+    ++size_;
     if (auto* block = std::get_if<Block>(&record)) {
       blocks.push_back(std::move(*block));
       continue;
@@ -29,7 +37,7 @@ void Journal::keep(Shelf shelf, std::vector<Part> parts) {
 
 void Journal::keep(const Block& block) { append(block); }
 
-void Journal::append(const Record& record) {
+void Journal::append(const JournalRecord& record) {
   if (!erased_) outbox_.store({{Table::kJournal, epoch_, size_++}, encode(record)});
 }
 

@@ -5,6 +5,10 @@
 
 namespace driftway {
 
+using JournalRecord = std::variant<Items, Block>;
+
+std::vector<JournalRecord> read_journal(const Archive& archive, Epoch epoch);
+
 // What a node must still have if it restarts within the open epoch: all that it signed, and all that those signatures
 // vouch for. Entries are written in the step that sends the signature, and so reach the disk first.
 class Journal {
@@ -19,9 +23,7 @@ class Journal {
   void erase();  // For good: a job that finishes late can add nothing more.
 
  private:
-  using Record = std::variant<Items, Block>;
-
-  void append(const Record& record);
+  void append(const JournalRecord& record);
 
   Outbox& outbox_;
   Epoch epoch_;

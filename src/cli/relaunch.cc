@@ -1,0 +1,79 @@
+#include "protocol/relaunch.h"
+
+#include "cli/commands.h"
+#include "cli/operator_commands.h"
+#include "files/utc_time.h"
+#include "files/whole_file.h"
+#include "io/sqlite_store.h"
+#include "node/data_folder.h"
+#include "node/node_files.h"
+
+namespace driftway {
+namespace {
+
+struct RelaunchOptions {
+  std::filesystem::path genesis;
+  std::vector<std::string> data;
+  std::filesystem::path directory;
+  std::string seed;
+  std::string first_close;
+  std::filesystem::path out;
+};
+
+Salvage salvage_folders(const std::shared_ptr<const Network>& network, const std::vector<std::string>& folders) {
+  std::vector<std::unique_ptr<Store>> owners;  // Opened as their nodes would, so that a running node is refused.
+  std::vector<const Archive*> stores;
+  for (const std::string& folder : folders) {
+    stores.push_back(owners.emplace_back(open_store(folder)).get());
+    check_network_of(*stores.back(), folder, *network);
+  }
+  return salvage(network, stores);
+}
+
+void run_relaunch(const RelaunchOptions& options) {
+  if (std::filesystem::exists(options.out)) throw Error("{} exists already", options.out.string());
+  const std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
+  const Directory directory = read_directory_file(options.directory);
+  Salvage found = salvage_folders(network, options.data);
+  const std::size_t dropped =
+      std::erase_if(found.roster, [&](const Relay& relay) { return !directory.lists(relay.entry); });
+  std::string summary = fmt::format(
+      "stalled in   epoch {}, with {} seats heard from\nlast block   {} ({})\nfounders     {}, leaving out {}\n",
+      found.epoch.value, found.seats_heard, to_hex(found.last_block),
+      found.kept ? "of that epoch: it may have been finalized" : "of the epoch before", found.roster.size(), dropped);
+  if (!options.out.empty()) {
+    const Genesis genesis =
+        relaunched(network->genesis, found, parse_option("--seed", [&] { return from_hex<Digest>(options.seed); }),
+                   parse_option("--first-close", [&] { return parse_utc(options.first_close); }));
+    if (found.kept) write_file_atomically(options.out.string() + ".kept-block", text_of(encode(*found.kept)));
+    write_file_atomically(options.out, text_of(encode(genesis)));
+    summary += fmt::format("network      {}\n", to_hex(genesis.network()));
+  }
+  write_output(summary);
+}
+
+}  // namespace
+
+void add_relaunch_command(CLI::App& program) {
+  const auto options = std::make_shared<RelaunchOptions>();
+  CLI::App& command =
+      *program.add_subcommand("relaunch", "Make a new genesis from a network whose committee is gone for good");
+  command.group(program.get_subcommand("genesis")->get_group());
+  command.add_option("--genesis", options->genesis, "The stalled network's genesis file")
+      ->required()
+      ->type_name("FILE");
+  command.add_option("--data", options->data, "The data folders of stopped members")->required()->type_name("DIR");
+  command.add_option("--directory", options->directory, "The relays that are still there")
+      ->required()
+      ->type_name("FILE");
+  CLI::Option* out =
+      command.add_option("--out", options->out, "The new genesis. Without it, only show what would be kept")
+          ->type_name("FILE");
+  out->needs(command.add_option("--seed", options->seed, "Public randomness from after the files were published")
+                 ->type_name("HEX64"));
+  out->needs(command.add_option("--first-close", options->first_close, "When the new epoch 0 closes, in UTC")
+                 ->type_name("TIME"));
+  command.callback([options] { run_relaunch(*options); });
+}
+
+}  // namespace driftway

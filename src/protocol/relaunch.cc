@@ -1,0 +1,104 @@
+#include "protocol/relaunch.h"
+
+#include <set>
+
+#include "log/replay.h"
+#include "protocol/items.h"
+#include "protocol/journal.h"
+
+namespace driftway {
+namespace {
+
+using Stores = std::span<const Archive* const>;
+
+Head head_of(const Archive* store) { return store->load<Head>(Table::kHead).value(); }
+
+State newest_state(const std::shared_ptr<const Network>& network, Stores stores) {
+  const Archive* furthest =
+      *std::ranges::max_element(stores, {}, [](const Archive* store) { return head_of(store).epoch; });
+  const Epoch open = head_of(furthest).epoch;
+  return open == Epoch{0} ? first_state(network->genesis) : recompute(network, *furthest, open - 1).next;
+}
+
+// A store in quarantine may have lost its votes, so it speaks for no seat.
+std::size_t require_heard(const CommitteeKeys& committee, Epoch epoch, Stores stores) {
+  std::set<PublicKey> hosted;
+  for (const Archive* store : stores) {
+    const Head head = head_of(store);
+    if (head.hosted && !head.quarantine) hosted.insert(head.hosted->begin(), head.hosted->end());
+  }
+  const auto heard = static_cast<std::size_t>(
+      std::ranges::count_if(committee, [&](const PublicKey& key) { return hosted.contains(key); }));
+  const std::size_t needed = committee.size() - Thresholds{committee.size()}.quorum() + 1;
+  if (heard < needed) {
+    throw Error(
+        "these stores hold {} seats of the committee of epoch {}, and it takes {} to rule out a block that they have "
+        "not seen",
+        heard, epoch.value, needed);
+  }
+  return heard;
+}
+
+std::optional<Block> decided_block(const Context& context, Stores stores) {
+  for (const Archive* store : stores) {
+    const auto decision = store->load<Decision>(Table::kDecision, context.epoch());
+    if (!decision) continue;
+    decision->check(context.network->id, context.keys);
+    return Block{decision->header, store->load<Block>(Table::kBlock, context.epoch()).value().body};
+  }
+  return std::nullopt;
+}
+
+// A notarized block that no store holds cannot have been finalized, since its finalizers would include one of them.
+std::optional<Block> highest_notarized_block(const Context& context, Stores stores) {
+  std::map<View, Digest> notarized;
+  std::map<Digest, Block> blocks;
+  for (const Archive* store : stores) {
+    for (JournalRecord& record : read_journal(*store, context.epoch())) {
+      if (auto* block = std::get_if<Block>(&record)) {
+        const Digest hash = block->header.hash();
+        if (block->body_matches_header()) blocks.try_emplace(hash, std::move(*block));
+      } else if (const Items& items = std::get<Items>(record); items.shelf.kind == Kind::kNotarization) {
+        for (const Part& item : items.parts) {
+          check_item(context, items.shelf, item);
+          notarized.emplace(View{item.slot}, decode<CertifiedVote>(item.bytes).vote.block);
+        }
+      }
+    }
+  }
+  if (notarized.empty() || !blocks.contains(notarized.rbegin()->second)) return std::nullopt;
+  return blocks.at(notarized.rbegin()->second);
+}
+
+}  // namespace
+
+Salvage salvage(const std::shared_ptr<const Network>& network, Stores stores) {
+  const Context context(network, newest_state(network, stores));
+  if (context.rules == nullptr) throw Error("epoch {} needs newer rules: upgrade this program", context.epoch().value);
+  Salvage found{context.epoch(), require_heard(context.keys, context.epoch(), stores), decided_block(context, stores),
+                context.state.previous_block, context.state.roster};
+  // Others may have sealed a decided block, and a new committee may have gone on from it without these nodes.
+  if (found.kept) require_heard(keys_of(next_committee_of(network->genesis, context.state)), found.epoch + 1, stores);
+  if (!found.kept) found.kept = highest_notarized_block(context, stores);
+  if (found.kept) {
+    check_block(context, *found.kept);
+    found.last_block = found.kept->header.hash();
+    found.roster = rule_on(context, *found.kept).next.roster;
+  }
+  return found;
+}
+
+Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee_seed, WallTime first_close) {
+  old.predecessor = salvaged.last_block;
+  old.committee_seed = committee_seed;
+  old.first_close = first_close;
+  old.founders = salvaged.roster;
+  for (Relay& founder : old.founders) {  // Epochs count from 0 again.
+    founder.last_report.reset();
+    founder.standing.verified_since.reset();
+  }
+  old.check();
+  return old;
+}
+
+}  // namespace driftway

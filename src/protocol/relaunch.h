@@ -1,0 +1,26 @@
+// Starting again when a third of a committee is gone for good (docs/relaunch.md).
+//
+// A block is final only if a quorum voted to finalize it, and each of those seats had the block and its notarization on
+// disk. So the honest stores of enough seats to meet every quorum hold any block that was finalized, and by the
+// argument in consensus.h it is the one of their highest notarization.
+#pragma once
+
+#include "log/archive.h"
+
+namespace driftway {
+
+struct Salvage {
+  Epoch epoch;                  // The one in which the network stalled.
+  std::size_t seats_heard = 0;  // Of its committee.
+  std::optional<Block> kept;    // The block of that epoch that may have been finalized.
+  Digest last_block;            // The kept one, or else the last sealed one.
+  Roster roster;                // As that block leaves it.
+};
+
+// `stores` are those of stopped nodes. Throws Error if they are too few to rule out a later final block.
+Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const Archive* const> stores);
+
+// A new network that names the salvaged block as its predecessor. Its relays keep their standing.
+Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee_seed, WallTime first_close);
+
+}  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_test(protocol driftway_protocol)
