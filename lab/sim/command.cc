@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "lab/commands.h"
+#include "lab/sim/fairness.h"
 #include "lab/sim/trial.h"
 
 namespace driftway {
@@ -53,6 +54,25 @@ void run(const Sweep& sweep) {
   if (failures != 0) throw Error("{} of {} seeds broke a promise", failures.load(), totals["seeds"]);
 }
 
+void print_luck(std::string_view name, const sim::Luck& luck) {
+  fmt::print("{:38}{:6}{:9.3f}%{:9.3f}%{:+12.2f}\n", name, luck.draws, 100 * luck.observed / luck.draws,
+             100 * luck.expected / luck.draws, luck.deviations());
+}
+
+void add_draws_command(CLI::App& program) {
+  CLI::App* command =
+      program.add_subcommand("simulate-draws", "Compare what grinding colluders draw with random beacons");
+  const auto* seed = command->add_option("--seed")->default_val(1)->check(CLI::NonNegativeNumber);
+  const auto* epochs = command->add_option("--epochs")->default_val(100)->check(CLI::Range(2, 10'000));
+  command->callback([seed, epochs] {
+    const sim::Fairness fairness = sim::measure_fairness(seed->as<std::uint64_t>(), epochs->as<std::uint32_t>());
+    fmt::print("colluders' share of                    draws  observed    random  deviations\n");
+    print_luck("seats", fairness.seats);
+    print_luck("their partners", fairness.partners);
+    print_luck("their partners, with a known beacon", fairness.partners_if_predictable);
+  });
+}
+
 }  // namespace
 
 void add_simulate_command(CLI::App& program) {
@@ -68,6 +88,7 @@ void add_simulate_command(CLI::App& program) {
   command->add_flag("--trace", sweep->always_trace, "Print it even if every promise held");
   command->add_flag("--keep-going", sweep->keep_going, "Do not stop at the first seed that fails");
   command->callback([sweep] { run(*sweep); });
+  add_draws_command(program);
 }
 
 }  // namespace driftway

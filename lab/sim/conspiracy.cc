@@ -9,7 +9,7 @@ constexpr std::size_t kEpochsHoarded = 3;
 constexpr std::array kNames{
     "keep-silent",   "echo-votes",     "false-lists",    "equivocate",  "drop-country", "slip-in-late",
     "hide-block",    "false-dealings", "false-openings", "two-reports", "fill-queue",   "lie-about-progress",
-    "never-deliver", "garbage",        "replay",         "flood",       "guests"};
+    "never-deliver", "reconnect",      "garbage",        "replay",      "flood",        "guests"};
 static_assert(kNames.size() == static_cast<std::size_t>(Trick::kLast) + 1);
 
 }  // namespace
@@ -68,6 +68,7 @@ Effects Impostor::step(Now now, Event event) {
   }
   std::ranges::move(std::exchange(sends_, {}), std::back_inserter(effects.sends));
   std::ranges::move(std::exchange(dials_, {}), std::back_inserter(effects.dials));
+  std::ranges::move(std::exchange(closes_, {}), std::back_inserter(effects.closes));
   return effects;
 }
 

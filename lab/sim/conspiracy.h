@@ -11,7 +11,7 @@ namespace driftway::sim {
 enum class Trick : std::uint8_t {
   // With their relays' and seats' keys.
   kKeepSilent,   // No list, proposal, vote, dealing, opening or endorsement.
-  kEchoVotes,    // Every member is sent whichever vote it cast itself, and a vote to finalize with it.
+  kEchoVotes,    // Every member is sent the list and the votes that it signed itself, and a vote to finalize.
   kFalseLists,   // A different false list for every member.
   kEquivocate,   // As leader: two valid blocks, whatever earlier views notarized.
   kDropCountry,  // As leader: a block without one country's reports.
@@ -24,6 +24,7 @@ enum class Trick : std::uint8_t {
   // As peers.
   kLieAboutProgress,
   kNeverDeliver,  // They offer everything.
+  kReconnect,     // They offer everything, and start a new link when asked for it.
   kGarbage,
   kReplay,
   kFlood,   // Requests.
@@ -42,7 +43,7 @@ struct Repertoire {
 
 // What the colluders know of one epoch, all together.
 struct Hoard {
-  Pool honest_items;
+  Pool honest_items;  // And everybody's reports.
   std::map<Digest, Block> forged;
 };
 
@@ -91,6 +92,7 @@ class Impostor : public Protocol {
   Machine& machine_;
   Dice& dice_;
   std::vector<Endpoint> dials_;
+  std::vector<LinkId> closes_;
 
  private:
   std::unique_ptr<Protocol> inner_;

@@ -1,6 +1,24 @@
 #include "lab/sim/faults.h"
 
 namespace driftway::sim {
+namespace {
+
+// A change waits behind the colluders' in the queue, and a colluding leader can leave it out.
+constexpr std::uint32_t kMostEpochsToSettle = 30;
+
+bool is_settled(const Machine& machine, const Chronicle& chronicle) {
+  const Head head = machine.head();
+  const Context& context = *chronicle.open().context;
+  const bool may_vote = !machine.installation.settings.relays.empty();
+  return !(head.quarantine && may_vote) && !head.skipped &&
+         std::ranges::all_of(machine.installation.settings.relays, [&](const HostedRelay& relay) {
+           const std::optional<RelayIndex> index = context.relay_with(relay.key.public_key());
+           return relay.leaving ? !index
+                                : index && context.state.roster[index->value].entry.description == relay.description;
+         });
+}
+
+}  // namespace
 
 void Faults::undo_after(std::string_view fault, Time duration, std::function<void()> undo) {
   ++timeline_.counts[fmt::format("fault: {}", fault)];
@@ -180,6 +198,12 @@ void demand_recovery(Simulation& simulation) {
   const Epoch whole = chronicle.open_epoch() - 1;
   demand(chronicle[whole].statement->complete, "Recovery: epoch {}, the first whole one after healing, is incomplete",
          whole.value);
+  for (std::uint32_t waited = 0;
+       !std::ranges::all_of(honest, [&](const Machine* node) { return is_settled(*node, chronicle); }); ++waited) {
+    demand(waited < kMostEpochsToSettle,
+           "Recovery: {} epochs on, a node still abstains, lacks an epoch or waits for the roster", waited);
+    simulation.run_epochs(1);
+  }
   ++timeline.counts["check: recoveries"];
 }
 

@@ -30,6 +30,10 @@ class Faults {
   void step_clock(Machine& machine, Milliseconds step, Time duration);
   void slow_jobs(Machine& machine, Time slowest, Time duration);
 
+  void lag(Time duration, std::function<void()> update) {
+    undo_after("lagging directory", duration, std::move(update));
+  }
+
   // Undoes every fault now.
   void heal();
 
@@ -51,7 +55,7 @@ class Faults {
 };
 
 // After heal(): all honest nodes agree within two minutes on every epoch that was due, and the next whole epoch is
-// complete. Throws Violation.
+// complete. Some epochs later no node abstains, lacks an epoch or waits for a roster change. Throws Violation.
 void demand_recovery(Simulation& simulation);
 
 }  // namespace driftway::sim

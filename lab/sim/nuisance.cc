@@ -68,6 +68,15 @@ bool Nuisance::on_event(Event& event) {
   send_guests();
   if (const auto* failed = std::get_if<DialFailed>(&event)) return !ends_guest_dial(failed->endpoint);
   if (const auto* closed = std::get_if<LinkClosed>(&event)) return guests_.erase(closed->link) == 0;
+  if (const auto* received = std::get_if<Received>(&event)) {
+    const LinkId link = received->link;
+    const bool is_want = !received->message.empty() && received->message.front() == Message(Want{}).index();
+    if (is_want && !guests_.contains(link) && plays_now(Trick::kReconnect, 1)) {
+      closes_.push_back(link);
+      event = LinkClosed{link};
+    }
+    return true;
+  }
   const auto* opened = std::get_if<LinkOpened>(&event);
   if (opened == nullptr || !opened->dialled || !ends_guest_dial(*opened->dialled)) return true;
   conspiracy_.count(Trick::kGuests);
@@ -120,7 +129,8 @@ bool Nuisance::on_incoming(LinkId link, const Message& message) {
     offer_everything(link, *progress);
     return false;
   }
-  if (progress != nullptr && plays_now(Trick::kNeverDeliver, 1)) offer_everything(link, *progress);
+  if (progress != nullptr && (plays_now(Trick::kNeverDeliver, 1) || plays(Trick::kReconnect)))
+    offer_everything(link, *progress);
   if (progress != nullptr && plays_now(Trick::kFlood, 0.1)) flood(link, progress->epoch);
   if (!plays(Trick::kReplay)) return true;
   if (heard_.size() < kMessagesRemembered) heard_.push_back(message);

@@ -19,9 +19,18 @@ std::string name_of(Shelf shelf) {
 
 }  // namespace
 
-void Referee::on_recovery(const Machine& machine) { amnesia_[machine.host].nonce = machine.head().quarantine->nonce; }
+void Referee::on_recovery(const Machine& machine) {
+  Amnesia& amnesia = amnesia_[machine.host];
+  amnesia.has_forgotten = true;
+  amnesia.nonce = machine.head().quarantine->nonce;
+}
 
-void Referee::on_rollback(const Machine& machine) { amnesia_[machine.host] = {{}, chronicle_.open_epoch() + 1}; }
+void Referee::on_rollback(const Machine& machine) { amnesia_[machine.host] = {true, {}, chronicle_.open_epoch() + 1}; }
+
+std::vector<Part> Referee::inbox(Host member, Epoch epoch) const {
+  const Signatures& signatures = epochs_.at(epoch);
+  return signatures.reports_synced.at(member).copy({Kind::kReport}, signatures.listed.at(member));
+}
 
 bool Referee::is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const {
   const Kind kind = items.shelf.kind;
@@ -34,22 +43,28 @@ void Referee::on_commit(const Machine& honest, std::span<const Write> writes, co
   std::vector<Items> kept;
   for (const Write& write : writes) {
     const Epoch epoch = write.key.epoch;
-    if (!write.value) continue;
-    if (write.key.table == Table::kDecision) check_side(honest, epoch, everyone);
-    if (write.key.table == Table::kBlock) check_final_block(epoch);
-    if (write.key.table != Table::kJournal) continue;
+    if (!write.value || write.key.table != Table::kJournal) continue;
     auto record = decode<std::variant<Items, Block>>(*write.value);
     if (const auto* block = std::get_if<Block>(&record)) {
       epochs_[epoch].blocks_synced[honest.host].insert(block->header.hash());
       continue;
     }
     const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
-    if (items.shelf.kind == Kind::kReport) epochs_[epoch].reports_synced[honest.host] |= slots_of(items.parts);
+    if (items.shelf.kind != Kind::kReport) continue;
+    for (const Part& report : items.parts) epochs_[epoch].reports_synced[honest.host].add(items.shelf, report);
   }
   for (const Items& items : kept) {
     for (const Part& part : items.parts) {
       if (is_own_promise(honest, items, part.slot)) on_signed(honest, items, part);
     }
+  }
+  for (const Write& write : writes) {
+    if (write.key.table == Table::kHead) {
+      demand(!honest.head().quarantine || amnesia_[honest.host].has_forgotten,
+             "Abstention: node {} has lost nothing, and yet believes that it has", honest.host);
+    }
+    if (write.value && write.key.table == Table::kDecision) check_side(honest, write.key.epoch, everyone);
+    if (write.value && write.key.table == Table::kBlock) check_final_block(write.key.epoch);
   }
 }
 
@@ -66,9 +81,9 @@ void Referee::on_signed(const Machine& machine, const Items& items, const Part& 
 
   if (items.shelf.kind == Kind::kList) {
     const Bitmap reports = body_of<List>(part.bytes).reports;
-    demand((reports - signatures.reports_synced[node]).empty(),
+    demand((reports - signatures.reports_synced[node].held({Kind::kReport})).empty(),
            "Sync: node {} listed a report of epoch {} that is not on its disk", node, epoch);
-    signatures.lists[{part.slot}] = reports;
+    signatures.listed[node] = reports;
     signatures.ever_listed |= reports;
   }
   if (!items.shelf.holds_votes()) return;
@@ -127,7 +142,7 @@ void Referee::check_final_block(Epoch epoch) {
            epoch.value);
   }
   std::set<std::vector<std::uint32_t>> inboxes;
-  for (const auto& [seat, reports] : signatures.lists) inboxes.insert(reports.members());
+  for (const auto& [node, reports] : signatures.listed) inboxes.insert(reports.members());
   if (inboxes.size() > 1) ++timeline_.counts["seen: epochs whose members' inboxes differed"];
 }
 

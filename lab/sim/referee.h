@@ -6,7 +6,7 @@
 
 #include "lab/sim/chronicle.h"
 #include "lab/sim/population.h"
-#include "protocol/messages.h"
+#include "protocol/pool.h"
 
 namespace driftway::sim {
 
@@ -21,20 +21,20 @@ class Referee {
   void on_recovery(const Machine& machine);  // It must abstain from now on.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
-  // The reports that each honest seat listed.
-  const std::map<Seat, Bitmap>& lists(Epoch epoch) { return epochs_[epoch].lists; }
+  std::vector<Part> inbox(Host member, Epoch epoch) const;  // The reports that it held at its cutoff.
 
  private:
   struct Signatures {
     std::map<std::pair<Shelf, std::uint32_t>, Bytes> synced;
     std::map<Host, std::set<Digest>> blocks_synced;
-    std::map<Host, Bitmap> reports_synced;
-    std::map<Seat, Bitmap> lists;
+    std::map<Host, Pool> reports_synced;
+    std::map<Host, Bitmap> listed;
     Bitmap ever_listed;
     std::optional<Time> first_vote_at;
     bool block_checked = false;
   };
   struct Amnesia {
+    bool has_forgotten = false;
     std::optional<Digest> nonce;
     std::optional<Epoch> excused_through;
   };

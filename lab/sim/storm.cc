@@ -25,6 +25,7 @@ Storm::Storm(Simulation& simulation, Faults& faults, Senders& senders)
         faults_.step_clock(machine, timeline_.draw(-kLargestClockStep, kLargestClockStep), draw_duration());
       },
       [this](Machine& machine) { lose_disk(machine); },
+      [this](Machine& /*machine*/) { lose_disk(simulation_.machines[simulation_.shape.honest_nodes - 1]); },
       [this](Machine& machine) { change_roster(machine); },
       [this](Machine& /*machine*/) { crash_many(); },
       [this](Machine& /*machine*/) { partition(); },
@@ -108,8 +109,8 @@ void Storm::change_roster(Machine& machine) {
   }
   const HostedRelay& relay = relays.emplace_back(simulation_.population.new_relay(machine.installation.addresses));
   for (Machine& other : simulation_.machines) {
-    timeline_.after(draw_duration(),
-                    [&other, relay] { other.set_directory(with_listing(*other.installation.directory, relay)); });
+    faults_.lag(draw_duration(),
+                [&other, relay] { other.set_directory(with_listing(*other.installation.directory, relay)); });
   }
 }
 

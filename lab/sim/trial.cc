@@ -7,7 +7,7 @@
 namespace driftway::sim {
 namespace {
 
-constexpr std::uint32_t kMostHonestNodes = 16;
+constexpr std::uint32_t kMostNodesTimesSeats = 1536;  // Every member's node checks every seat's work.
 constexpr Seconds kMostSkew{2};
 
 template <typename Value>
@@ -19,15 +19,17 @@ Value one_of(Dice& dice, std::initializer_list<Value> values) {
 Shape draw_shape(Dice& dice, std::uint32_t seats) {
   Shape shape{.seats = seats != 0 ? seats : one_of(dice, {4U, 4U, 4U, 5U, 6U, 7U, 7U, 7U, 10U, 13U})};
   const auto most_faulty = static_cast<std::uint32_t>(Thresholds{shape.seats}.most_faulty());
-  std::uint32_t relays = shape.seats + dice.below(shape.seats + 1);
-  if (const std::uint32_t strength = dice.below(5); strength >= 3) {
+  const bool sparse = dice.chance(0.04);  // With more nodes than each has neighbours.
+  std::uint32_t relays = shape.seats + dice.below(shape.seats + 1) + (sparse ? 16 : 0);
+  if (const std::uint32_t strength = dice.below(5); strength >= 3 && !sparse) {
     relays = shape.seats;
     shape.colluding_relays = most_faulty;
   } else if (strength >= 1) {
     shape.colluding_relays = std::min(most_faulty, (15 * relays + 50) / 100);
   }
   shape.honest_relays = relays - shape.colluding_relays;
-  shape.honest_nodes = std::min({shape.honest_relays, 3 + dice.below(shape.seats), kMostHonestNodes});
+  shape.honest_nodes = std::min(
+      {shape.honest_relays, sparse ? relays : 3 + dice.below(shape.seats + 2), kMostNodesTimesSeats / shape.seats});
   shape.colluding_nodes = std::min(shape.colluding_relays, 1 + dice.below(3));
   shape.followers = dice.chance(0.25) ? 1 : 0;
   if (dice.chance(0.1)) shape.families = {kIpv6, kIpv4 | kIpv6};

@@ -29,6 +29,7 @@ class Turncoat final : public Impostor {
   void play(Trick trick, LinkId link, const Items& items);
   Forger* forger(Epoch epoch);  // Null unless the epoch is the newest that this node has met.
   std::optional<Trick> leaders_trick(Epoch epoch, View view) const;
+  void hoard(const Items& items);
   void greet(LinkId link, Epoch epoch);
   void on_items(LinkId link, const Items& items);
   void propose(LinkId link, Contact& contact);
@@ -55,6 +56,7 @@ Forger* Turncoat::forger(Epoch epoch) {
 void Turncoat::play(Trick trick, LinkId link, const Items& items) {
   if (items.parts.empty()) return;
   conspiracy_.count(trick);
+  hoard(items);
   send(link, items);
 }
 
@@ -85,21 +87,26 @@ void Turncoat::greet(LinkId link, Epoch epoch) {
   if (plays(Trick::kFillQueue, epoch)) play(Trick::kFillQueue, link, forger_->presences(draw_digest(dice_)));
 }
 
-void Turncoat::on_items(LinkId link, const Items& items) {
-  const Context& context = *conspiracy_.context(epoch_);
+void Turncoat::hoard(const Items& items) {
+  const Context* context = conspiracy_.context(items.epoch);
   const Kind kind = items.shelf.kind;
+  if (context == nullptr || kind > Kind::kList) return;
   for (const Part& part : items.parts) {
-    const bool from_a_seat = kind == Kind::kList || kind == Kind::kDealing;
-    if (kind == Kind::kReport ||
-        (from_a_seat && !conspiracy_.simulation.population.colludes(context.keys[part.slot]))) {
-      conspiracy_.hoard(epoch_).honest_items.add(items.shelf, part);
-    }
+    if (kind != Kind::kReport && conspiracy_.simulation.population.colludes(context->keys[part.slot])) continue;
+    conspiracy_.hoard(items.epoch).honest_items.add(items.shelf, part);
   }
+}
+
+void Turncoat::on_items(LinkId link, const Items& items) {
+  hoard(items);
+  const Kind kind = items.shelf.kind;
   const Bytes& first = items.parts.front().bytes;
   if (kind == Kind::kList) {
-    if (plays(Trick::kFalseLists, epoch_) && std::exchange(contacts_[link].listed_in, epoch_) != epoch_) {
-      play(Trick::kFalseLists, link,
-           forger_->from_every_seat(items.shelf, Purpose::kList, forger_->falsified(body_of<List>(first))));
+    const bool lies = plays(Trick::kFalseLists, epoch_);
+    if ((lies || plays(Trick::kEchoVotes, epoch_)) && std::exchange(contacts_[link].listed_in, epoch_) != epoch_) {
+      const auto theirs = body_of<List>(first);
+      play(lies ? Trick::kFalseLists : Trick::kEchoVotes, link,
+           forger_->from_every_seat(items.shelf, Purpose::kList, lies ? forger_->falsified(theirs) : theirs));
     }
     for (auto& [other, contact] : contacts_) propose(other, contact);
   } else if (items.shelf.holds_votes() && plays(Trick::kEchoVotes, epoch_)) {
@@ -197,6 +204,7 @@ bool Turncoat::on_outgoing(LinkId link, Message& message) {
       if (progress->blocks.size() < kMostBlocksNamed) progress->blocks.push_back(hash);
     }
   } else if (auto* items = std::get_if<Items>(&message)) {
+    hoard(*items);
     std::erase_if(items->parts, [&](const Part& part) { return withholds(*items, part); });
     return !items->parts.empty();
   }

@@ -1,0 +1,109 @@
+#include "lab/sim/fairness.h"
+
+#include "lab/sim/conspiracy.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::uint32_t kHonestRelays = 170;
+constexpr std::uint32_t kColluders = 30;
+// A new key or claim costs a relay its standing and its place in the pool, so the others stay as they are.
+constexpr std::uint32_t kGrinders = kColluders / 2;
+constexpr std::uint32_t kFirstGrinder = kHonestRelays + kColluders - kGrinders;
+constexpr int kRandomBeacons = 12;
+constexpr int kCandidatesGround = 24;
+
+double share_of_partners(const Context& context, const std::vector<Subject>& subjects, const Digest& beacon) {
+  const Schedule schedule = context.rules->draw_schedule(context.genesis().audit, subjects, beacon);
+  const auto theirs = std::span(schedule.partners).subspan(schedule.first[kHonestRelays]);
+  const auto colluding = std::ranges::count_if(theirs, [](RelayIndex relay) { return relay.value >= kHonestRelays; });
+  return static_cast<double>(colluding) / static_cast<double>(theirs.size());
+}
+
+void add_draw(Luck& luck, const Digest& beacon, Dice& dice, const std::function<double(const Digest&)>& share_under) {
+  double sum = 0;
+  double squares = 0;
+  for (int draw = 0; draw < kRandomBeacons; ++draw) {
+    const double share = share_under(draw_digest(dice));
+    sum += share;
+    squares += share * share;
+  }
+  const double mean = sum / kRandomBeacons;
+  luck.observed += share_under(beacon);
+  luck.expected += mean;
+  // Of the difference: the mean is itself an estimate.
+  luck.variance += (squares - sum * mean) / (kRandomBeacons - 1) * (1 + 1.0 / kRandomBeacons);
+  ++luck.draws;
+}
+
+// The schedule reads a relay's claim and its place in the roster, and not its key. So they trade claims.
+std::vector<Subject> grind(const Context& context, Random& random) {
+  std::vector<Subject> candidate = context.subjects();
+  std::vector<Subject> theirs(candidate.begin() + kFirstGrinder, candidate.end());
+  for (Subject& subject : theirs) subject.standing = {};
+  std::map<double, std::vector<Subject>> by_share;
+  for (int tries = 0; tries < kCandidatesGround; ++tries) {
+    random.shuffle(theirs);
+    std::ranges::copy(theirs, candidate.begin() + kFirstGrinder);
+    by_share[share_of_partners(context, candidate, context.state.beacon)] = theirs;
+  }
+  return by_share.rbegin()->second;
+}
+
+void enrol_anew(Simulation& simulation, const std::vector<Subject>& subjects) {
+  const Context& context = *simulation.chronicle.open().context;
+  Machine& colluder = simulation.machines.back();
+  std::vector<HostedRelay>& hosted = colluder.installation.settings.relays;
+  colluder.kill();
+  std::erase_if(hosted, [&](const HostedRelay& relay) {
+    return !context.relay_with(relay.key.public_key()) && std::ranges::count(context.keys, relay.key.public_key()) == 0;
+  });
+  for (HostedRelay& relay : hosted)
+    relay.leaving = simulation.population.actor_of(relay.key.public_key()) >= kFirstGrinder;
+  std::shared_ptr<const Directory> directory = colluder.installation.directory;
+  for (std::uint32_t relay = 0; relay < kGrinders; ++relay) {
+    Description description = context.state.roster.at(kFirstGrinder + relay).entry.description;
+    description.claim = subjects[relay].claim;
+    directory =
+        with_listing(*directory, hosted.emplace_back(simulation.population.new_key(description.id), description));
+  }
+  for (Machine& machine : simulation.machines) machine.set_directory(directory);
+  colluder.start();
+}
+
+}  // namespace
+
+Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs) {
+  Simulation simulation({.honest_nodes = 2,
+                         .honest_relays = kHonestRelays,
+                         .colluding_nodes = 1,
+                         .colluding_relays = kColluders,
+                         .seats = 64,
+                         .term_epochs = 2,
+                         .most_changes = kColluders,
+                         .real_audit = true},
+                        seed);
+  const Conspiracy conspiracy(simulation, {{Trick::kKeepSilent, Trick::kFalseDealings, Trick::kFalseOpenings}, 0.5});
+  Dice dice{seed, 'f'};
+  Random random(draw_digest(dice), "grinding");
+  Fairness fairness;
+  for (simulation.run_epochs(1); epochs > 0; --epochs) {
+    const Context& known = *simulation.chronicle.open().context;
+    enrol_anew(simulation, grind(known, random));
+    simulation.run_epochs(1);
+
+    const Context& next = *simulation.chronicle.open().context;
+    const auto partners = [&](const Digest& beacon) { return share_of_partners(next, next.subjects(), beacon); };
+    add_draw(fairness.partners, next.state.beacon, dice, partners);
+    add_draw(fairness.partners_if_predictable, known.state.beacon, dice, partners);
+    if (!next.genesis().ends_term(next.epoch())) continue;
+    add_draw(fairness.seats, next.state.beacon, dice, [&](const Digest& beacon) {
+      const Committee drawn = draw_committee(next.state.roster, next.epoch(), simulation.shape.seats, beacon);
+      const auto colludes = [&](const Entry& member) { return simulation.population.colludes(member.key); };
+      return static_cast<double>(std::ranges::count_if(drawn, colludes)) / static_cast<double>(drawn.size());
+    });
+  }
+  return fairness;
+}
+
+}  // namespace driftway::sim

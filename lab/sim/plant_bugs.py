@@ -1,0 +1,120 @@
+#!/usr/bin/env python3
+"""Plants one bug at a time in a copy of the source, and checks that the simulator catches it."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+SOURCE = Path(__file__).resolve().parents[2]
+
+
+@dataclass(frozen=True)
+class Bug:
+    name: str
+    file: str
+    right: str
+    wrong: str
+
+
+BUGS = [
+    Bug(
+        "vote-before-sync",
+        "protocol/desk.cc",
+        "journal.keep(shelf, parts);",
+        "if (!shelf.holds_votes()) { journal.keep(shelf, parts); }"
+        "outbox.run(lifetime, [] { return 0; }, [this, shelf, parts](int) { journal.keep(shelf, parts); });",
+    ),
+    Bug(
+        "beacon-before-finality",
+        "protocol/open_epoch.cc",
+        "if (desk_.roles.is_member()) voter_.advance();",
+        "if (desk_.roles.is_member()) voter_.advance();"
+        "if (voter_.view() > View{0} && !candidates_.held().empty() && !final_block_)"
+        "  sealer_.begin(final_block_ = candidates_.find(candidates_.held().back()), {});",
+    ),
+    Bug("votes-forgotten-at-restart", "protocol/voter.cc", "consensus_.remember(vote);", ";"),
+    Bug("certificates-not-stored", "protocol/voter.cc", "desk_.journal.keep(shelf, {item});", ""),
+    Bug("finalize-after-nullify", "log/consensus.cc", " && !has_cast(VoteKind::kNullify, view))", ")"),
+    Bug("notarized-block-ignored", "log/consensus.cc", " && justified(proposal->second)", ""),
+    Bug("block-not-stored", "protocol/candidates.cc", "desk_.journal.keep(valid_block);", ";"),
+    Bug("listed-reports-not-stored", "protocol/cutoff.cc", "desk.journal.keep({Kind::kReport},", "(void)(0,"),
+    Bug("abstention-one-epoch-short", "protocol/open_epoch.cc", "kQuarantineEpochs = 2", "kQuarantineEpochs = 1"),
+    Bug(
+        "leader-may-drop-reports",
+        "log/block.cc",
+        "slots_of(body[Section::kReports]) == inclusion.reports",
+        "(slots_of(body[Section::kReports]) - inclusion.reports).empty()",
+    ),
+    Bug(
+        "leader-may-add-reports",
+        "log/block.cc",
+        "slots_of(body[Section::kReports]) == inclusion.reports",
+        "(inclusion.reports - slots_of(body[Section::kReports])).empty()",
+    ),
+    Bug("dealings-unchecked", "log/block.cc", "|| dealing_is_valid(context, part)", "|| true"),
+    Bug("f-lists-are-enough", "log/inclusion.cc", "held[relay] >= enough", "held[relay] + 1 >= std::max(enough, 2UL)"),
+    Bug(
+        "either-of-two-reports-saved",
+        "log/receipt.cc",
+        "fate_of(part_hash(report))",
+        "fate_of(saved_report.value_or(Digest{}))",
+    ),
+    Bug("one-peer-asked-only", "protocol/gossip.cc", "awaited = awaited - request.slots;", "(void)awaited;"),
+    Bug("openings-unchecked", "protocol/sealer.cc", " || !verify_opening(sharing, *sum, seat, opening)", ""),
+    # Last, because nearly everything is compiled again.
+    Bug("quorum-one-too-small", "roster/committee.h", "(seats + most_faulty()) / 2 + 1", "(seats + most_faulty()) / 2"),
+]
+
+
+def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
+    path = work / "source/src" / bug.file
+    original = path.read_text()
+    if original.count(bug.right) != 1:
+        sys.exit(f"{bug.name}: src/{bug.file} no longer has {bug.right!r} exactly once")
+    path.write_text(original.replace(bug.right, bug.wrong))
+    subprocess.run(["ninja", "--quiet", f"-j{jobs}", "-C", work / "build", "driftway-lab"], check=True)
+    path.write_text(original)
+    command = [str(work / "build/driftway-lab"), "simulate", f"--seeds={seeds}", f"--jobs={jobs}", "--trace-lines=0"]
+    output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    found = [(int(seed), cause) for seed, cause in re.findall(r"^seed (\d+): (.*)$", output, re.MULTILINE)]
+    return "seed {}: {}".format(*min(found)) if found else None
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("work", type=Path, help="a folder outside the source, for the copy and its build")
+    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in BUGS], metavar="BUG")
+    parser.add_argument("--seeds", default="1..1000")
+    parser.add_argument("--jobs", type=int, default=4)
+    options = parser.parse_args()
+
+    skipped = shutil.ignore_patterns(".git", "build*", "node_modules")
+    shutil.copytree(SOURCE, options.work / "source", ignore=skipped, copy_function=shutil.copy, dirs_exist_ok=True)
+    configure = [
+        "cmake",
+        "-GNinja",
+        "-DDRIFTWAY_TESTS=OFF",
+        "-S",
+        options.work / "source",
+        "-B",
+        options.work / "build",
+    ]
+    subprocess.run(configure, check=True, stdout=subprocess.DEVNULL)
+    missed = []
+    for bug in BUGS:
+        if options.only and bug.name not in options.only:
+            continue
+        violation = first_violation(bug, options.work, options.seeds, options.jobs)
+        print(f"{bug.name:30}{violation or 'NOT CAUGHT'}", flush=True)
+        if violation is None:
+            missed.append(bug.name)
+    if missed:
+        sys.exit(f"not caught: {', '.join(missed)}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,68 @@
+#include "tests/sim/scene.h"
+
+namespace driftway::sim {
+namespace {
+
+class InFSeats : public testing::TestWithParam<Trick> {};
+
+TEST_P(InFSeats, EveryEpochIsOnTimeAndSavesEveryHonestReport) {
+  Scene scene(five_and_two_colluders(), {{GetParam()}});
+  scene.senders.share = 0.5;
+  scene.senders.timings = {Timing::kInTime};
+  scene.run_epochs(9);
+  EXPECT_GT(scene.count(fmt::format("trick: {}", to_string(GetParam()))), 0);
+  EXPECT_EQ(scene.count("check: timely reports found saved"), 8 * 5);
+  EXPECT_EQ(scene.count("epochs: complete"), 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Colluders, InFSeats, testing::ValuesIn(all_tricks()));
+
+TEST(Colluders, MoreGuestsThanANodeTakesCannotStarveIt) {
+  Shape shape = five_and_two_colluders();
+  shape.followers = 1;
+  Scene scene(shape, {.tricks = {Trick::kGuests, Trick::kNeverDeliver}, .guests = 70});
+  scene.senders.share = 0.5;
+  scene.senders.timings = {Timing::kInTime};
+  scene.run_epochs(3);
+  EXPECT_GT(scene.node(0).view().counters.at("guests_turned_away"), 0);
+  EXPECT_EQ(scene.count("check: timely reports found saved"), 2 * 5);
+}
+
+// What a node would conclude from the reports that it held at the cutoff.
+Bytes verdict_from_inbox(const Chapter& chapter, const std::vector<Part>& inbox) {
+  Block block = *chapter.block;
+  block.body[Section::kReports] = inbox;
+  return rule_on(*chapter.context, block).verdict;
+}
+
+TEST(DivergentInputs, JudgingFromOwnInboxesWouldDisagreeAndTheLogDoesNot) {
+  Scene scene({.honest_nodes = 7,
+               .honest_relays = 170,
+               .colluding_nodes = 1,
+               .colluding_relays = 30,
+               .seats = 61,
+               .term_epochs = 100,
+               .real_audit = true},
+              {.tricks = {Trick::kTwoReports}, .chance = 0.5});
+  scene.senders.share = 0.02;
+  scene.senders.timings = {Timing::kAtTheCutoff, Timing::kSignedTwice};
+  scene.run_epochs(5);
+
+  std::size_t epochs_in_dispute = 0;
+  for (Epoch epoch{1}; epoch < scene.open_epoch(); epoch = epoch + 1) {
+    std::set<Bytes> from_inboxes;
+    std::set<Bytes> from_the_log;
+    for (const Machine* node : scene.simulation.honest_machines()) {
+      from_inboxes.insert(verdict_from_inbox(scene.chapter(epoch), scene.simulation.referee.inbox(node->host, epoch)));
+      from_the_log.insert(node->disk.get({Table::kVerdict, epoch}).value());
+    }
+    fmt::print("epoch {}: {} verdicts from 7 inboxes, {} from the log\n", epoch.value, from_inboxes.size(),
+               from_the_log.size());
+    EXPECT_EQ(from_the_log.size(), 1);
+    if (from_inboxes.size() > 1) ++epochs_in_dispute;
+  }
+  EXPECT_GE(epochs_in_dispute, 2);
+}
+
+}  // namespace
+}  // namespace driftway::sim

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "lab/sim/conspiracy.h"
+#include "lab/sim/faults.h"
+#include "lab/sim/senders.h"
+
+namespace driftway::sim {
+
+inline void PrintTo(Trick trick, std::ostream* out) { *out << to_string(trick); }
+inline void PrintTo(Loss loss, std::ostream* out) { *out << (loss == Loss::kEmptied ? "emptied" : "restored"); }
+
+// Every relay has a node and a seat: f is 2, and a quorum is 5.
+inline Shape seven_nodes() { return {.honest_nodes = 7, .honest_relays = 7, .seats = 7, .epoch_length = Seconds{240}}; }
+
+// The same, with colluders in f seats. Theirs are nodes 5 and 6.
+inline Shape five_and_two_colluders() {
+  Shape shape = seven_nodes();
+  shape.honest_nodes = shape.honest_relays = 5;
+  shape.colluding_nodes = shape.colluding_relays = 2;
+  return shape;
+}
+
+// A simulation for one test. Besides what the test asserts, every promise is checked throughout, and a failure prints
+// the end of the trace.
+struct Scene {
+  explicit Scene(const Shape& shape, Repertoire repertoire = {}, std::uint64_t seed = 1)
+      : simulation(shape, seed), conspiracy(simulation, std::move(repertoire)) {
+    senders.share = 0;
+  }
+  ~Scene() {
+    if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) fmt::print("{}", simulation.timeline.trace(80));
+  }
+
+  Machine& node(Host host) { return simulation.machines.at(host); }
+  const Chapter& chapter(Epoch epoch) const { return simulation.chronicle[epoch]; }
+  const Chapter& last_sealed() const { return chapter(open_epoch() - 1); }
+  Epoch open_epoch() const { return simulation.chronicle.open_epoch(); }
+  const State& state() const { return simulation.chronicle.open().context->state; }
+  std::uint64_t count(const std::string& name) { return simulation.timeline.counts[name]; }
+
+  const Relay* enrolled(const std::string& id) const {
+    const std::optional<RelayIndex> index = find_relay(state().roster, id);
+    return index ? &state().roster[index->value] : nullptr;
+  }
+  Verdict verdict(Epoch epoch) { return node(0).disk.load<Verdict>(Table::kVerdict, epoch).value(); }
+
+  void run_epochs(std::uint32_t count) { simulation.run_epochs(count); }
+  void run_to_close(Time offset = {}) {
+    simulation.run_for(simulation.chronicle.open().closes_at() + offset - simulation.timeline.now());
+  }
+  void heal_and_recover() {
+    faults.heal();
+    demand_recovery(simulation);
+    senders.ask_again();
+  }
+
+  // In the directories of the first `nodes` nodes.
+  void list(const HostedRelay& relay, std::size_t nodes = SIZE_MAX) {
+    for (Machine& machine : simulation.machines) {
+      if (machine.host < nodes) machine.set_directory(with_listing(*machine.installation.directory, relay));
+    }
+  }
+
+  // A new node with a new relay, which is in its own directory and no other.
+  const HostedRelay& start_newcomer() {
+    Machine& machine = simulation.add_machine(simulation.population.empty_node());
+    Installation& own = machine.installation;
+    const HostedRelay& relay = own.settings.relays.emplace_back(simulation.population.new_relay(own.addresses));
+    machine.set_directory(with_listing(*own.directory, relay));
+    machine.start();
+    return relay;
+  }
+
+  Simulation simulation;
+  Conspiracy conspiracy;
+  Senders senders{simulation};
+  Faults faults{simulation};
+};
+
+inline constexpr Time kUntilHealed = std::chrono::days{1};
+
+}  // namespace driftway::sim

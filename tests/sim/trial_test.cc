@@ -1,0 +1,32 @@
+#include "lab/sim/trial.h"
+
+#include <gtest/gtest.h>
+
+#include "lab/sim/fairness.h"
+
+namespace driftway::sim {
+namespace {
+
+class Seed : public testing::TestWithParam<int> {};
+
+TEST_P(Seed, KeepsEveryPromise) {
+  const TrialResult result = run_trial(GetParam());
+  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
+}
+
+INSTANTIATE_TEST_SUITE_P(Fixed, Seed, testing::Range(1, 13), testing::PrintToStringParamName());
+
+TEST(Trial, ASeedReplaysExactly) {
+  const TrialOptions options{.seats = 4, .stormy_epochs = 4, .trace_lines = SIZE_MAX};
+  EXPECT_EQ(run_trial(3, options).trace, run_trial(3, options).trace);
+}
+
+TEST(Fairness, GrindingAndWithholdingGainNothingOverRandomBeacons) {
+  const Fairness fairness = measure_fairness(1, 16);
+  EXPECT_LT(std::abs(fairness.seats.deviations()), 3);
+  EXPECT_LT(std::abs(fairness.partners.deviations()), 3);
+  EXPECT_GT(fairness.partners_if_predictable.deviations(), 3);
+}
+
+}  // namespace
+}  // namespace driftway::sim
