@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -20,6 +21,12 @@ void allow_many_descriptors() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// glibc would raise this threshold after the first freed block, and then keep each thread's megabytes for good.
+void give_large_buffers_back() {
+  constexpr int kLargeBufferBytes = 256 << 10;
+  mallopt(M_MMAP_THRESHOLD, kLargeBufferBytes);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet.
 }
 
 }  // namespace
@@ -63,6 +70,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
 
 void run_node_until_signalled(const NodeConfig& config, const std::function<Environment()>& make_environment) {
   allow_many_descriptors();
+  give_large_buffers_back();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, with a message.
 
