@@ -34,8 +34,11 @@ WallTime next_close(const Context& context, WallTime now) {
 }  // namespace
 
 bool Inclusion::permits(const Context& context, const Part& checked_change) const {
-  const std::optional<Digest> needed = listing_needed(body_of<Change>(checked_change.bytes), context.state.roster);
-  return !needed || listings.contains(*needed);
+  const auto change = body_of<Change>(checked_change.bytes);
+  const Roster& roster = context.state.roster;
+  if (const std::optional<Digest> needed = listing_needed(change, roster)) return listings.contains(*needed);
+  // The roster does not vouch for a relay that this block evicts, or it could enrol again at once.
+  return !evicted.has(find_relay(roster, change.id()).value().value);
 }
 
 Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {

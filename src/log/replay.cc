@@ -23,9 +23,10 @@ State oldest_usable_state(const Network& network, const Archive& archive, Epoch 
     handover.check(network.id, committee);
     committee = std::move(handover.successor);
   }
-  // The replay then shows that this committee finalized a block with this state's hash in it.
-  require(state.epoch == start && keys_of(state.committee) == committee,
-          "the stored state's committee does not descend from genesis");
+  const auto decision = load_required<Decision>(archive, Table::kDecision, start, "decision");
+  decision.check(network.id, committee);
+  require(decision.header.epoch == start && decision.header.state == state.hash(),
+          "the stored state is not one that a committee descended from genesis finalized");
   return state;
 }
 

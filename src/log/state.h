@@ -21,7 +21,8 @@ struct State {
   Committee committee;
   Roster roster;
 
-  Digest hash() const { return hash_of("state", *this); }
+  static constexpr std::string_view kDomain = "state";
+  Digest hash() const { return hash_of(kDomain, *this); }
 };
 
 inline State first_state(const Genesis& genesis) {

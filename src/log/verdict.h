@@ -27,6 +27,13 @@ struct Verdict {
   // Two columns in step, sorted by id. The first rarely changes, so it costs almost nothing to refresh.
   std::vector<Audited> relays;
   std::vector<Finding> findings;
+
+  static Verdict read(Reader& reader) {
+    Verdict verdict;
+    for_each_field(verdict, [&]<typename Field>(Field& field) { field = reader.get<Field>(); });
+    require(verdict.relays.size() == verdict.findings.size(), "the verdict does not have one finding for each relay");
+    return verdict;
+  }
 };
 
 inline Digest verdict_hash(ByteView canonical_bytes) { return hash_bytes("verdict", canonical_bytes); }

@@ -31,7 +31,7 @@ void Errand::restart() {
 int Errand::rank(LinkId link, const std::optional<Endpoint>& favourite) const {
   const Peer& peer = peers_.all().at(link);
   const auto tried = tries_.find(link);
-  const int failures = (peer.let_us_down ? 1 : 0) + (tried != tries_.end() ? tried->second : 0);
+  const int failures = (peers_.has_let_us_down(peer) ? 1 : 0) + (tried != tries_.end() ? tried->second : 0);
   int place = peer.overlay ? kNeighbourRank : kPlacedRank;
   if (peer.is_guest() && !peer.overlay) place = kGuestRank + kRanksLostByFailing * guest_tries_;
   if (favourite && peer.endpoint == favourite) place = kFavouriteRank;
@@ -39,9 +39,11 @@ int Errand::rank(LinkId link, const std::optional<Endpoint>& favourite) const {
 }
 
 std::optional<LinkId> Errand::next(const std::vector<LinkId>& candidates, const std::optional<Endpoint>& favourite) {
-  if (link_ && !peers_.all().contains(*link_)) give_up_on(*link_);
+  if (link_ && (!peers_.all().contains(*link_) || outbox_.due(until_))) {
+    peers_.on_let_down(endpoint_);
+    give_up_on(*link_);
+  }
   const bool is_idle = outbox_.due(until_);
-  if (is_idle && link_) peers_.set_let_us_down(*std::exchange(link_, {}), true);
 
   std::map<int, std::vector<LinkId>> by_rank;
   for (const LinkId link : candidates) by_rank[rank(link, favourite)].push_back(link);
@@ -50,6 +52,7 @@ std::optional<LinkId> Errand::next(const std::vector<LinkId>& candidates, const 
   if (!is_idle && best_rank + kRanksLostByFailing > rank_) return std::nullopt;
 
   link_ = best[outbox_.random.below(best.size())];
+  endpoint_ = peers_.all().at(*link_).endpoint;
   rank_ = best_rank;
   std::erase_if(tries_, [this](const auto& entry) { return !peers_.all().contains(entry.first); });
   ++tries_[*link_];

@@ -28,7 +28,8 @@ class Errand {
   Outbox& outbox_;
   Peers& peers_;
   std::optional<LinkId> link_;
-  int rank_ = 0;  // Of the last peer asked, when it was asked.
+  std::optional<Endpoint> endpoint_;  // Of the last peer asked,
+  int rank_ = 0;                      // and its rank at the time.
   std::map<LinkId, int> tries_;
   int guest_tries_ = 0;
   SteadyTime until_;

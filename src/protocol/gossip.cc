@@ -70,12 +70,11 @@ void Gossip::advance(const Progress& own) {
 void Gossip::expire_requests() {
   for (; !requests_.empty() && outbox_.due(requests_.front().expires); requests_.pop_front()) {
     const Request& request = requests_.front();
-    const bool failed = !(request.slots - pool_.held(request.shelf)).empty();
-    if (request.shelf.kind == Kind::kReport || request.shelf.kind == Kind::kList)
-      peers_.set_let_us_down(request.link, failed);
-    round_is_needed_ |= failed;
-    Bitmap& awaited = awaited_[{request.is_relied_on, request.shelf}];
-    awaited = awaited - request.slots;
+    const Bitmap& held = pool_.held(request.shelf);
+    if ((request.slots - held).empty()) continue;
+    if (request.shelf.kind == Kind::kReport || request.shelf.kind == Kind::kList) peers_.on_let_down(request.asked_of);
+    lapsed_.push_back(request);
+    round_is_needed_ = true;
   }
 }
 
@@ -122,7 +121,7 @@ void Gossip::announce(const Progress& own) {
 
 void Gossip::ask(LinkId link, Shelf shelf, Exchange& exchange, const Progress& own) {
   const Peer& peer = peers_.all().at(link);
-  const bool is_relied_on = (peer.overlay || !peer.is_guest()) && !peer.let_us_down;
+  const bool is_relied_on = (peer.overlay || !peer.is_guest()) && !peers_.has_let_us_down(peer);
   Bitmap slots = exchange.offered - pool_.held(shelf) - exchange.asked - awaited_[{true, shelf}];
   if (!is_relied_on) slots = slots - awaited_[{false, shelf}];
   if (shelf.kind == Kind::kProposal) {
@@ -135,16 +134,23 @@ void Gossip::ask(LinkId link, Shelf shelf, Exchange& exchange, const Progress& o
   outbox_.send(link, Want{epoch_, {shelf, slots}});
   if (requests_.size() == kMostRequests) return;  // The slots may then be asked of several peers at once.
   awaited_[{is_relied_on, shelf}] |= slots;
-  requests_.push_back({link, is_relied_on, shelf, std::move(slots), outbox_.now.steady + outbox_.pace.request});
+  requests_.push_back(
+      {peer.endpoint, is_relied_on, shelf, std::move(slots), outbox_.now.steady + outbox_.pace.request});
 }
 
-// In random order, so that peers who offer and never deliver cannot line up ahead of an honest one.
+// Neighbours first, and in random order, so that peers who offer and never deliver cannot line up ahead of an honest
+// one.
 void Gossip::go_round(const Progress& own) {
   round_is_needed_ = false;
   round_at_ = outbox_.now.steady + outbox_.pace.announce_after_close;
   std::vector<LinkId> order = peers_.where([this](const Progress& theirs) { return theirs.epoch == epoch_; });
   std::erase_if(order, [this](LinkId link) { return !links_.contains(link); });
   outbox_.random.shuffle(order);
+  std::ranges::partition(order, [this](LinkId link) { return peers_.all().at(link).overlay; });
+  for (const Request& request : std::exchange(lapsed_, {})) {
+    Bitmap& awaited = awaited_[{request.is_relied_on, request.shelf}];
+    awaited = awaited - request.slots;
+  }
   for (const LinkId link : order) {
     std::map<Shelf, Exchange>& shelves = links_.at(link);
     std::erase_if(shelves, [&](const auto& entry) {

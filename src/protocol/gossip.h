@@ -34,7 +34,7 @@ class Gossip {
     Bitmap asked;
   };
   struct Request {
-    LinkId link;
+    std::optional<Endpoint> asked_of;
     bool is_relied_on = false;
     Shelf shelf;
     Bitmap slots;
@@ -57,6 +57,7 @@ class Gossip {
   // By whether the request is relied on. One to a guest, or to a peer that has failed before, holds up only its like.
   std::map<std::pair<bool, Shelf>, Bitmap> awaited_;
   std::deque<Request> requests_;  // Oldest first.
+  std::vector<Request> lapsed_;   // Still awaited until the next round, or the quickest liar would take them over.
   View asked_in_;
   bool round_is_needed_ = false;
   SteadyTime round_at_;

@@ -24,6 +24,7 @@ Peers::Peers(Outbox& outbox, const NodeSettings& settings, std::shared_ptr<const
 void Peers::enter(std::shared_ptr<const Context> context) {
   overlay_ = Overlay(std::move(context), settings_, random_key(outbox_.random));
   member_shortcuts_.clear();
+  let_us_down_.clear();
   for (auto& [link, peer] : peers_) {
     peer.has_place = peer.key && overlay_.has_place_here(*peer.key);
     judge_claims(peer);
@@ -141,10 +142,6 @@ void Peers::on_progress(LinkId link, Peer& peer, const Progress& progress) {
 void Peers::judge_claims(Peer& peer) const {
   if (!peer.progress) return;
   peer.progress->member = peer.says_member && peer.endpoint && overlay_.seats_by_endpoint().contains(*peer.endpoint);
-}
-
-void Peers::set_let_us_down(LinkId link, bool it_did) {
-  if (const auto found = peers_.find(link); found != peers_.end()) found->second.let_us_down = it_did;
 }
 
 void Peers::advance(const Progress& own) {

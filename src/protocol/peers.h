@@ -14,7 +14,6 @@ struct Peer {
   bool overlay = false;              // This node wants reports to flow over the link.
   std::optional<Progress> progress;  // Empty until the handshake ends. `member` is set only if it has a seat.
   bool says_member = false;
-  bool let_us_down = false;  // It claimed to have something, and did not deliver in time.
 
   bool is_guest() const { return !dialled && !has_place; }
 
@@ -41,7 +40,13 @@ class Peers {
   void on_dial_failed(const Endpoint& endpoint) { dialler_.on_lost(endpoint); }
   void on_closed(LinkId link);
   void close(LinkId link);
-  void set_let_us_down(LinkId link, bool it_did);
+
+  // It claimed to have something, and did not deliver in time. That sticks to its endpoint for the epoch, so that it
+  // cannot shed the mark by reconnecting.
+  void on_let_down(const std::optional<Endpoint>& by) {
+    if (by) let_us_down_.insert(*by);
+  }
+  bool has_let_us_down(const Peer& peer) const { return peer.endpoint && let_us_down_.contains(*peer.endpoint); }
 
   // Whether the link is open. Throws Invalid if the message comes out of turn or is a wrong greeting.
   bool on_message(LinkId link, const Message& message);
@@ -87,6 +92,7 @@ class Peers {
   Overlay overlay_;
   Dialler dialler_;
   std::map<LinkId, Peer> peers_;
+  std::set<Endpoint> let_us_down_;
   std::vector<Endpoint> sought_;
   std::vector<Endpoint> member_shortcuts_;
   Allowance everyone_;

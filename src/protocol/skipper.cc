@@ -57,16 +57,21 @@ void Skipper::on_checkpoint(LinkId link, const Checkpoint& checkpoint) {
   }
   recent->check(network_->id, committee_);
   target_ = recent->header;
-  state_.clear();
-  outbox_.send(link, GetState{target_->epoch, 0});
+  if (std::exchange(state_hash_, target_->state) != target_->state) state_.clear();
+  outbox_.send(link, GetState{target_->epoch, static_cast<std::uint32_t>(state_.size() / kPageBytes)});
 }
 
 void Skipper::on_page(LinkId link, const StatePage& page) {
   state_.insert(state_.end(), page.bytes.begin(), page.bytes.end());
-  require(state_.size() <= kLargestStateBytes, "the state is too large");
-  if (page.bytes.size() == kPageBytes) return outbox_.send(link, GetState{page.epoch, page.page + 1});
+  if (page.bytes.size() == kPageBytes && state_.size() < kLargestStateBytes) {
+    return outbox_.send(link, GetState{page.epoch, page.page + 1});
+  }
+  // The pages may have come from several peers, so a mismatch does not show that this one lied.
+  if (hash_bytes(State::kDomain, state_) != state_hash_) {
+    state_.clear();
+    return errand_.give_up_on(link);
+  }
   auto state = decode<State>(state_);
-  require(state.hash() == target_->state, "the state is not the one that was finalized");
   opening_ = true;
   outbox_.run(
       lifetime_,

@@ -28,7 +28,8 @@ class Skipper {
   Epoch term_start_;
   CommitteeKeys committee_;
   std::optional<Header> target_;
-  Bytes state_;
+  Digest state_hash_;
+  Bytes state_;  // Its pages so far, which outlast an attempt.
   bool opening_ = false;
   std::shared_ptr<const Context> destination_;
   Lifetime lifetime_;

@@ -158,5 +158,11 @@ TEST_F(BlockTest, AChangeThatNeedsNoDirectoryStandsOnItsSignature) {
   EXPECT_THAT(objection(body), HasSubstr("directories"));
 }
 
+TEST_F(BlockTest, ARelayCannotEnrolAgainInTheBlockThatEvictsIt) {
+  Body body = chain.body([](std::uint32_t, List& list) { list.listed.remove(5); });
+  body[Section::kChanges] = {chain.change(key_of(5), {Enrolment::of(key_of(5), description_of(5))})};
+  EXPECT_THAT(objection(body), HasSubstr("directories"));
+}
+
 }  // namespace
 }  // namespace driftway::testing
