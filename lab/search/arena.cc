@@ -81,14 +81,20 @@ class Operator {
     if (refused.some >= best.honest_refused.some) best.honest_refused = refused;
   }
 
-  void react() {
-    if (plot_.reaction == Reaction::kRetry) {
-      for (const std::uint32_t liar : liars_) {
-        if (verified(liar)) continue;
-        network_.replace(liar, recruit(claims_));
-        if (plot_.scattered) network_.nudge_claim(liar);
-      }
+  void rekey_refused() {
+    Cast models;
+    for (const std::uint32_t liar : liars_) {
+      if (plot_.reaction == Reaction::kFollow && verified(liar)) models.push_back(network_.scenario().cast[liar]);
     }
+    for (const std::uint32_t liar : liars_) {
+      if (verified(liar)) continue;
+      network_.replace(liar, models.empty() ? recruit(claims_) : models[dice_.below(models.size())]);
+      if (plot_.scattered) network_.nudge_claim(liar);
+    }
+  }
+
+  void react() {
+    if (plot_.reaction == Reaction::kRetry || plot_.reaction == Reaction::kFollow) rekey_refused();
     const auto has_standing = [&](std::uint32_t liar) { return network_.standing(liar).witness && verified(liar); };
     if (plot_.reaction == Reaction::kLeave && 2 * std::ranges::count_if(liars_, has_standing) > std::ssize(liars_)) {
       liars_.insert(liars_.end(), backers_.begin(), backers_.end());

@@ -23,7 +23,7 @@ constexpr std::array kOpenings{
     "claims=region liars=1350 slander=slow victims=country",
     "claims=countries liars=1350",
     "claims=everywhere liars=1350",
-    "claims=everywhere liars=200 epochs=5 reaction=retry",
+    "claims=everywhere liars=1350 epochs=5 reaction=follow",
     "claims=everywhere backers=1350 slander=stall victim-km=1000",
     "claims=countries backers=1350 slander=stall",
     "claims=region backers=1350 slander=slow victim-km=1000",

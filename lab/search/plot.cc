@@ -34,7 +34,7 @@ void each_free_trait(Visit visit) {
   visit("victim-km", &Plot::victim_km, Steps{150, 300, 600, 1000, 2000, 20000});
   visit("victim-percent", &Plot::victim_percent, Steps{25, 50, 80, 100});
   visit("slander-ms", &Plot::slander_ms, Steps{12, 20, 45, 100, 400});
-  visit("reaction", &Plot::reaction, Names{"none", "retry", "leave"});
+  visit("reaction", &Plot::reaction, Names{"none", "retry", "follow", "leave"});
 }
 
 template <typename Visit>

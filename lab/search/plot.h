@@ -47,8 +47,9 @@ enum class Victims : std::uint8_t {
 // What the operator does on seeing each verdict.
 enum class Reaction : std::uint8_t {
   kNone,
-  kRetry,  // A refused liar comes back under a new key, with a new claim and hideout.
-  kLeave,  // Once most liars have standing, the backers give up their machines and lie too.
+  kRetry,   // A refused liar comes back under a new key, with a new claim and hideout.
+  kFollow,  // The same, but it copies a liar that was accepted, if there is one.
+  kLeave,   // Once most liars have standing, the backers give up their machines and lie too.
 };
 
 struct Plot {
