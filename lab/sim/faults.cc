@@ -129,10 +129,14 @@ void Faults::end_partition() {
 void Faults::flap(const Cut& cut, Time period, Time duration) {
   ++timeline_.counts["fault: flapping"];
   for (Time start{}; start < duration; start += period) {
-    timeline_.after(start, [this, cut, period, healings = healings_] {
-      if (healings == healings_) partition(cut, timeline_.draw(period / 4, 3 * period / 4));
-    });
+    later(start, [this, cut, period] { partition(cut, timeline_.draw(period / 4, 3 * period / 4)); });
   }
+}
+
+void Faults::later(Time delay, std::function<void()> fault) {
+  timeline_.after(delay, [this, healings = healings_, fault = std::move(fault)] {
+    if (healings == healings_) fault();
+  });
 }
 
 void Faults::slow_line(Machine& machine, Time duration) {

@@ -34,6 +34,8 @@ class Faults {
     undo_after("lagging directory", duration, std::move(update));
   }
 
+  void later(Time delay, std::function<void()> fault);  // Unless everything has healed by then.
+
   // Undoes every fault now.
   void heal();
 

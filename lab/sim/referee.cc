@@ -29,7 +29,7 @@ void Referee::on_rollback(const Machine& machine) { amnesia_[machine.host] = {tr
 
 std::vector<Part> Referee::inbox(Host member, Epoch epoch) const {
   const Signatures& signatures = epochs_.at(epoch);
-  return signatures.reports_synced.at(member).copy({Kind::kReport}, signatures.listed.at(member));
+  return signatures.items_synced.at(member).copy({Kind::kReport}, signatures.listed.at(member));
 }
 
 bool Referee::is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const {
@@ -50,8 +50,7 @@ void Referee::on_commit(const Machine& honest, std::span<const Write> writes, co
       continue;
     }
     const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
-    if (items.shelf.kind != Kind::kReport) continue;
-    for (const Part& report : items.parts) epochs_[epoch].reports_synced[honest.host].add(items.shelf, report);
+    for (const Part& part : items.parts) epochs_[epoch].items_synced[honest.host].add(items.shelf, part);
   }
   for (const Items& items : kept) {
     for (const Part& part : items.parts) {
@@ -81,7 +80,7 @@ void Referee::on_signed(const Machine& machine, const Items& items, const Part& 
 
   if (items.shelf.kind == Kind::kList) {
     const Bitmap reports = body_of<List>(part.bytes).reports;
-    demand((reports - signatures.reports_synced[node].held({Kind::kReport})).empty(),
+    demand((reports - signatures.items_synced[node].held({Kind::kReport})).empty(),
            "Sync: node {} listed a report of epoch {} that is not on its disk", node, epoch);
     signatures.listed[node] = reports;
     signatures.ever_listed |= reports;
@@ -95,6 +94,12 @@ void Referee::on_signed(const Machine& machine, const Items& items, const Part& 
   if (!signatures.first_vote_at) signatures.first_vote_at = timeline_.now();
   demand(vote.kind == VoteKind::kNullify || signatures.blocks_synced[node].contains(vote.block),
          "Sync: node {} voted in epoch {} for a block that is not on its disk", node, epoch);
+  const auto has_certificate = [&](Kind kind) {
+    const View rests_on = vote.kind == VoteKind::kFinalize ? vote.view : vote.view - 1;
+    return signatures.items_synced[node].held({kind}).has(rests_on.value);
+  };
+  demand(vote.view == View{0} || has_certificate(Kind::kNotarization) || has_certificate(Kind::kNullification),
+         "Sync: node {} voted in epoch {} on a certificate that is not on its disk", node, epoch);
   const auto has = [&](Kind kind) { return signatures.synced.contains({{kind, vote.view}, part.slot}); };
   demand(!has(Kind::kNullifyVote) || !has(Kind::kFinalizeVote) || excused,
          "Equivocation: node {} voted both to nullify and to finalize view {} of epoch {}", node, vote.view.value,

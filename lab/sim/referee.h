@@ -27,7 +27,7 @@ class Referee {
   struct Signatures {
     std::map<std::pair<Shelf, std::uint32_t>, Bytes> synced;
     std::map<Host, std::set<Digest>> blocks_synced;
-    std::map<Host, Pool> reports_synced;
+    std::map<Host, Pool> items_synced;
     std::map<Host, Bitmap> listed;
     Bitmap ever_listed;
     std::optional<Time> first_vote_at;

@@ -29,6 +29,7 @@ Storm::Storm(Simulation& simulation, Faults& faults, Senders& senders)
       [this](Machine& machine) { change_roster(machine); },
       [this](Machine& /*machine*/) { crash_many(); },
       [this](Machine& /*machine*/) { partition(); },
+      [this](Machine& /*machine*/) { turbulence(); },
       [this](Machine& /*machine*/) { faults_.cut_all_power(draw_duration()); },
       [this](Machine& /*machine*/) { senders_.at_next_saved = [this] { faults_.cut_all_power(draw_duration()); }; },
   };
@@ -77,6 +78,18 @@ void Storm::partition() {
   if (dice_.chance(0.2))
     return faults_.flap(cut, timeline_.draw(Seconds{2}, Seconds{40}), timeline_.draw({}, Seconds{200}));
   faults_.partition(std::move(cut), draw_duration());
+}
+
+// Delays as long as a view, and a new cut every few seconds, so that members see different certificates.
+void Storm::turbulence() {
+  const Time duration = timeline_.draw(Seconds{10}, Seconds{90});
+  const bool with_cuts = dice_.chance(0.5);
+  for (Machine* machine : simulation_.honest_machines()) {
+    if (dice_.chance(0.6)) faults_.slow_line(*machine, duration);
+  }
+  for (Time start{}; with_cuts && start < duration; start += timeline_.draw(Time{300}, Seconds{8})) {
+    faults_.later(start, [this] { faults_.partition(faults_.draw_cut(0.4), Seconds{6}); });
+  }
 }
 
 void Storm::crash_many() {

@@ -16,6 +16,7 @@ class Storm {
   void strike();
   Time draw_duration();
   void partition();
+  void turbulence();
   void crash_many();
   void lose_disk(Machine& machine);
   void change_roster(Machine& machine);
