@@ -54,20 +54,27 @@ std::vector<Bytes> block_seeds() {
   return seeds;
 }
 
-// One value of a store is replaced, as if its checksum had been mended. Then everything that reads a store reads it.
+// A node takes its own head and journal on their checksums. If they make no sense it may stop by any exception.
+void start_node(const Life& life) try {
+  Host host(History::get(), life);
+  for (std::size_t event = 0; event < kEventsAfterStart; ++event) host.step(life.events.at(event));
+} catch (const std::exception& stop) {
+  throw Error("{}", stop.what());
+}
+
+// One value of a store is replaced, as if its checksum had been mended or the store were a stranger's.
 void run_table(ByteView input) {
   const History& history = History::get();
   Life life = history.lives[take_head<std::uint8_t>(input) % history.lives.size()];
   const auto key = take_head<Key>(input);
   require(life.store.values.contains(key), "the store has no such value");
   life.store.values[key].assign(input.begin(), input.end());
+  if (key.table == Table::kHead || key.table == Table::kJournal) return start_node(life);
+  if (key.table == Table::kVerdict) canonical<Verdict>(input);
+  if (key.table == Table::kSealedAt) canonical<WallTime>(input);
   if (const auto book = ReceiptBook::open(life.store, key.epoch)) book->receipt({});
-  if (key.table == Table::kHead || key.table == Table::kJournal || !life.store.get({Table::kSeal, key.epoch})) {
-    Host host(history, life);
-    for (std::size_t event = 0; event < kEventsAfterStart; ++event) host.step(life.events.at(event));
-  } else {
-    recompute(history.network, life.store, key.epoch);
-  }
+  if (key.epoch != Epoch{0}) life.store.values.erase({Table::kOpenings, key.epoch - 1});  // Starts from its state.
+  recompute(history.network, life.store, key.epoch);
 }
 
 Bytes mutate_table(ByteView input, Random& random) {
@@ -90,11 +97,17 @@ std::vector<Bytes> table_seeds() {
   for (std::size_t life = 0; life < lives.size(); ++life) {
     if (lives[life].relay != 0) continue;
     for (const auto& [key, value] : lives[life].store.values) {
-      if (key.epoch > kSample) continue;
+      const auto has = [&, epoch = key.epoch](Table table) {
+        return lives[life].store.get({table, epoch}).has_value();
+      };
+      const bool is_read =
+          key.table == Table::kHead || key.table == Table::kJournal || (has(Table::kState) && has(Table::kSeal));
+      if (!is_read) continue;
       by_kind[{key.table, key.slot}] = with_head(static_cast<std::uint8_t>(life), with_head(key, value));
     }
   }
   std::vector<Bytes> seeds;
+  seeds.reserve(by_kind.size());
   for (auto& [kind, seed] : by_kind) seeds.push_back(std::move(seed));
   return seeds;
 }

@@ -17,7 +17,7 @@ class Mutator {
       value = static_cast<T>(random_.below(static_cast<std::uint64_t>(T::kLast) + 1));
     } else if constexpr (std::integral<T>) {
       using Limits = std::numeric_limits<T>;
-      const auto old = static_cast<std::uint64_t>(value);
+      const auto old = static_cast<std::uint64_t>(+value);
       const std::array<std::uint64_t, 7> choices{0,
                                                  old + 1,
                                                  old - 1,

@@ -61,6 +61,7 @@ void run_peer(ByteView input) {
   }
   live_through(moment, [&](LinkId link) {
     std::vector<Event> events;
+    events.reserve(messages.size());
     for (const Bytes& message : messages) events.emplace_back(Received{link, message});
     return events;
   });

@@ -114,7 +114,7 @@ void run_http(ByteView input) {
   const HttpRequest request{line(), line(), line(), std::string(rest)};
 
   const auto head = history.log.load<Head>(Table::kHead).value();
-  const auto view = std::make_shared<const NodeView>(
+  auto view = std::make_shared<const NodeView>(
       NodeView{.epoch = head.epoch, .last_complete = head.last_complete, .caught_up = true});
   const auto submit = [&](const Bytes& report) {
     return Admission{body_of<Report>(report).epoch < head.epoch ? Admission::Kind::kSealed : Admission::Kind::kPending};
