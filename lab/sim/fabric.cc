@@ -57,6 +57,7 @@ void Fabric::connect(Host from, const Endpoint& endpoint, std::uint64_t boot) {
       if (ports_.at(from).boots == boot) deliver_(from, DialFailed{endpoint});
     });
   }
+  ++timeline_.counts["links opened"];
   const std::uint64_t id = ends_.size();
   ends_.push_back({from, *to});
   ends_.push_back({*to, from});

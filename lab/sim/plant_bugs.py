@@ -63,7 +63,7 @@ BUGS = [
         "fate_of(part_hash(report))",
         "fate_of(saved_report.value_or(Digest{}))",
     ),
-    Bug("one-peer-asked-only", "protocol/gossip.cc", "awaited = awaited - request.slots;", "(void)awaited;"),
+    Bug("one-peer-asked-only", "protocol/gossip.cc", "lapsed_.push_back(request);", ""),
     Bug("openings-unchecked", "protocol/sealer.cc", " || !verify_opening(sharing, *sum, seat, opening)", ""),
     # Last, because nearly everything is compiled again.
     Bug("quorum-one-too-small", "roster/committee.h", "(seats + most_faulty()) / 2 + 1", "(seats + most_faulty()) / 2"),

@@ -86,7 +86,7 @@ void Referee::on_signed(const Machine& machine, const Items& items, const Part& 
     signatures.ever_listed |= reports;
   }
   if (!items.shelf.holds_votes()) return;
-  const auto vote = body_of<driftway::Vote>(part.bytes);
+  const auto vote = body_of<Vote>(part.bytes);
   if (is_new && machine.installation.settings.relays.size() == 1) {
     timeline_.note("node {} casts its {} of epoch {} {}", node, name_of(items.shelf), epoch,
                    vote.kind == VoteKind::kNullify ? "" : to_hex(vote.block).substr(0, 6));
@@ -94,6 +94,8 @@ void Referee::on_signed(const Machine& machine, const Items& items, const Part& 
   if (!signatures.first_vote_at) signatures.first_vote_at = timeline_.now();
   demand(vote.kind == VoteKind::kNullify || signatures.blocks_synced[node].contains(vote.block),
          "Sync: node {} voted in epoch {} for a block that is not on its disk", node, epoch);
+  if (vote.kind == VoteKind::kFinalize) signatures.finalizers[vote].add(part.slot);
+  if (vote.kind == VoteKind::kNotarize) check_lock(machine, items.epoch, vote);
   const auto has_certificate = [&](Kind kind) {
     const View rests_on = vote.kind == VoteKind::kFinalize ? vote.view : vote.view - 1;
     return signatures.items_synced[node].held({kind}).has(rests_on.value);
@@ -104,6 +106,19 @@ void Referee::on_signed(const Machine& machine, const Items& items, const Part& 
   demand(!has(Kind::kNullifyVote) || !has(Kind::kFinalizeVote) || excused,
          "Equivocation: node {} voted both to nullify and to finalize view {} of epoch {}", node, vote.view.value,
          epoch);
+}
+
+// The colluders could complete such a certificate at any time, so it counts as if they had.
+void Referee::check_lock(const Machine& machine, Epoch epoch, const Vote& vote) {
+  const CommitteeKeys& keys = chronicle_[epoch].context->keys;
+  const std::size_t colluders =
+      std::ranges::count_if(keys, [this](const PublicKey& key) { return population_.colludes(key); });
+  for (const auto& [earlier, seats] : epochs_[epoch].finalizers) {
+    demand(
+        earlier.view >= vote.view || earlier.block == vote.block || !is_quorum(seats.count() + colluders, keys.size()),
+        "No fork: node {} votes for a second block of epoch {}, though that of view {} may be final", machine.host,
+        epoch.value, earlier.view.value);
+  }
 }
 
 void Referee::check_abstention(const Machine& machine, Epoch epoch) {

@@ -29,6 +29,7 @@ class Referee {
     std::map<Host, std::set<Digest>> blocks_synced;
     std::map<Host, Pool> items_synced;
     std::map<Host, Bitmap> listed;
+    std::map<Vote, Bitmap> finalizers;
     Bitmap ever_listed;
     std::optional<Time> first_vote_at;
     bool block_checked = false;
@@ -41,6 +42,7 @@ class Referee {
 
   bool is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const;
   void on_signed(const Machine& machine, const Items& items, const Part& part);
+  void check_lock(const Machine& machine, Epoch epoch, const Vote& vote);
   void check_abstention(const Machine& machine, Epoch epoch);
   void check_side(const Machine& machine, Epoch epoch, const std::deque<Machine>& everyone);
   void check_final_block(Epoch epoch);

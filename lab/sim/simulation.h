@@ -4,6 +4,7 @@
 #pragma once
 
 #include "lab/sim/referee.h"
+#include "lab/sim/signature_memo.h"
 
 namespace driftway::sim {
 
@@ -51,6 +52,7 @@ class Simulation final : private Surroundings {
   void on_invalid_message(Machine& machine, LinkId link) override;
 
   Time calm_from_{};
+  SignatureMemo memo_;
 };
 
 }  // namespace driftway::sim

@@ -19,7 +19,8 @@ TEST(Epochs, WithoutFaultsEachSavesEveryReportWithinSeconds) {
   EXPECT_TRUE(last.statement->complete);
   EXPECT_EQ(last.block->header.reports, 7);
   EXPECT_FALSE(last.block->header.previous_was_late);
-  EXPECT_LT(last.sealed_at - last.closes_at(), Seconds{5});
+  EXPECT_LE(scene.count("links opened"), 2 * 8 * 7);
+ EXPECT_LT(last.sealed_at - last.closes_at(), Seconds{5});
   scene.simulation.chronicle.check_recompute(scene.node(7));
 }
 
