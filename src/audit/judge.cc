@@ -21,8 +21,9 @@ constexpr int kLeastVoiceToLocate = kJuniorVoice / 2;
 constexpr std::uint32_t kBackersPerMargin = 6;
 
 bool has_enough(const AuditParameters& parameters, const Measurements& measurements) {
-  const auto reaches = [&](auto which, std::size_t percent) {
-    return 100 * static_cast<std::size_t>(std::ranges::count_if(measurements, which)) >= percent * measurements.size();
+  const auto reaches = [&](auto which, std::uint64_t percent) {
+    return 100 * static_cast<std::uint64_t>(std::ranges::count_if(measurements, which)) >=
+           percent * measurements.size();
   };
   return reaches(&RoundTrip::asked, parameters.least_asked_percent) &&
          reaches(&RoundTrip::answered, parameters.least_answered_percent);
@@ -122,6 +123,10 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
                            : outcome(parameters, consensus.tallies[relay], tally, *standing.pooled_percent);
     }
     finding.status = status_of(finding.reason);
+    if (finding.reason == Reason::kContested) {  // Whoever located it may be on the lying side.
+      finding.countries.clear();
+      if (finding.estimate) finding.estimate->radius_km = kFarthest.value;
+    }
     if (finding.status == Status::kVerified) {
       finding.margin =
           std::clamp<std::uint32_t>(backers[relay] / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());

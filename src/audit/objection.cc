@@ -6,15 +6,18 @@ namespace driftway::scoring {
 namespace {
 
 constexpr Kilometres kLeastReach{100};
-constexpr Microseconds kAlwaysAQuarrel = Milliseconds{25};  // Over the typical time.
-constexpr int kQuarrelPercent = 160;                        // Of the typical time.
-constexpr int kLeastQuarrelsPercent = 80;                   // Of the partners within reach.
+constexpr int kQuarrelPercent = 150;       // Of the typical time.
+constexpr int kLeastQuarrelsPercent = 70;  // Of the partners within reach.
 
 constexpr std::size_t kReferees = 12;
 constexpr int kLeastContentPercent = 50;                 // Of the referees.
-constexpr int kGoodHostPercent = 115;                    // Of the typical time.
-constexpr Microseconds kOrdinaryLag = Milliseconds{30};  // A bad route can add this much.
+constexpr int kGoodHostPercent = 110;                    // Of the typical time.
+constexpr Microseconds kOrdinaryLag = Milliseconds{50};  // A bad route can add this much.
 constexpr Microseconds kLongestLag = Milliseconds{200};
+
+constexpr std::size_t kSignsOfLine = 3;
+constexpr Microseconds kLineGrace = Milliseconds{2};
+constexpr Microseconds kLongestLine = Milliseconds{20};
 
 constexpr int kSignsOfMistake = 2;
 constexpr Microseconds kLightGrace = Milliseconds{1};
@@ -54,16 +57,29 @@ bool is_misplaced(const Evidence& evidence, std::span<const Contact> contacts) {
          }) >= kSignsOfMistake;
 }
 
+// What even its best routes exceed the fastest by. A long home line is no quarrel.
+Microseconds own_line(const Evidence& evidence, std::span<const Contact> contacts) {
+  if (contacts.size() < kSignsOfLine) return {};
+  std::vector<Microseconds> excesses;
+  for (const Contact& contact : contacts) {
+    excesses.push_back(evidence.slower_report(contact.entry).time() -
+                       evidence.rivals.expected(evidence.offsets[contact.entry]).fastest);
+  }
+  std::ranges::nth_element(excesses, excesses.begin() + kSignsOfLine - 1);
+  return std::clamp(excesses[kSignsOfLine - 1] - kLineGrace, Microseconds{}, kLongestLine);
+}
+
 // How many of the nearest contacts it accuses: the number at which quarrels have their greatest lead.
 std::size_t count_accused(const Evidence& evidence, std::span<const Contact> contacts) {
+  const Microseconds line = own_line(evidence, contacts);
   const Microseconds least_time = evidence.parameters.model.at(kFalse).fastest;
   int lead = 0;
   int best_lead = 0;
   int accused = 0;
   for (int seen = 0; const Contact& contact : contacts) {
     const Microseconds typical = typical_time(evidence, contact);
-    const Microseconds bar = std::max(least_time, std::min(typical * kQuarrelPercent / 100, typical + kAlwaysAQuarrel));
-    lead += typical + lag_of(evidence, contact) > bar ? 1 : -1;
+    const Microseconds bar = std::max(least_time, typical * kQuarrelPercent / 100);
+    lead += typical + lag_of(evidence, contact) - line > bar ? 1 : -1;
     ++seen;
     const bool ends_disc = seen == std::ssize(contacts) || contacts[seen].away > std::max(contact.away, kLeastReach);
     if (ends_disc && lead > best_lead) {
@@ -97,6 +113,11 @@ std::optional<Objection> objection_of(const Evidence& evidence, const Voices& be
   const Microseconds lag = std::min(lags[accused / 2], kLongestLag);
   if (!satisfies_referees(evidence, std::span(contacts).subspan(accused), lag)) return std::nullopt;
   return Objection{std::max(contacts[accused - 1].away, kLeastReach), lag};
+}
+
+bool may_be_lying(const Evidence& evidence, const Voices& believed, std::uint32_t relay) {
+  return std::ranges::any_of(evidence.heard_of(relay), &RoundTrip::answered) &&
+         !is_misplaced(evidence, contacts_of(evidence, believed, relay));
 }
 
 }  // namespace driftway::scoring

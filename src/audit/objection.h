@@ -17,4 +17,7 @@ struct Objection {
 // like a good host at its claim. That leaves out bad lines, mistaken claims and most single bad routes.
 std::optional<Objection> objection_of(const Evidence& evidence, const Voices& believed, std::uint32_t relay);
 
+// False if the relay answered nobody, or has plainly mistaken its position: a liar would have hidden that.
+bool may_be_lying(const Evidence& evidence, const Voices& believed, std::uint32_t relay);
+
 }  // namespace driftway::scoring

@@ -13,23 +13,24 @@ constexpr std::int64_t kWhole = 10000;  // Shares are in hundredths of a percent
 constexpr std::int64_t kAgainstProven = 3000;
 constexpr std::int64_t kAgainstUnproven = 1200;  // At a lag that bad routes often have.
 constexpr std::int64_t kAgainstUnprovenAtLongLag = 300;
-constexpr std::int64_t kAgainstFlood = 30;
-constexpr std::int64_t kAtMost = 7000;
+constexpr std::int64_t kFloodFactor = 10;  // A flood needs this many times fewer.
+constexpr std::int64_t kAtMost = 6000;
 constexpr std::int64_t kAtMostInSmallPlace = 4000;  // Where refusing costs little, and chance makes liars a majority.
+constexpr std::int64_t kSmallPlace = 45;            // Relays.
 constexpr Microseconds kCommonLag = Milliseconds{25};
 constexpr std::int64_t kFewestObjectors = 2;
 
 // Shares of all witnesses:
-constexpr std::int64_t kSmallPlace = 50;
 constexpr std::int64_t kOrdinaryCrowd = 600;  // From here to a flood, a crowd gets ever less benefit of the doubt.
 constexpr std::int64_t kFlood = 1200;
-constexpr std::int64_t kBudgetSlack = 200;  // A story's reach takes in some bystanders.
-constexpr std::int64_t kOrdinaryOutcasts = 80;
-constexpr std::int64_t kManyOutcasts = 220;
+constexpr std::int64_t kWholeBudgetFlood = 1450;
+constexpr std::int64_t kBudgetSlack = 300;  // A story's reach takes in some bystanders.
+constexpr std::int64_t kOrdinaryOutcasts = 40;
+constexpr std::int64_t kManyOutcasts = 200;
 
 constexpr std::int64_t kOutcastsFactor = 4;  // A place can have this many times its share of scattered liars.
 constexpr std::int64_t kDeviations = 2;      // And by chance, this many standard deviations more.
-constexpr std::int64_t kOutcastsAtLoneSite = 2;
+constexpr std::int64_t kBelievedPerScattered = 5;
 constexpr std::int64_t kFurtherObjectorAtLoneSite = kWhole / 3;
 constexpr Kilometres kCrowdRadius{1000};
 constexpr std::int32_t kElsewhereKm = 500;  // Beyond a story's reach.
@@ -43,6 +44,7 @@ struct Census {
   std::int64_t believed = 0;
   std::int64_t unproven = 0;  // Of the believed.
   std::int64_t outcasts = 0;
+  std::int64_t scattered = 0;  // Of the outcasts.
   std::vector<Objector> objectors;
 };
 
@@ -51,7 +53,7 @@ struct Story {
   std::int64_t accused = 0;
   std::int64_t unproven = 0;  // Of the accused.
   std::int64_t crowd = 0;     // Of the unproven, those near the objector.
-  std::int64_t outcasts_elsewhere = 0;
+  std::int64_t scattered_elsewhere = 0;
 };
 
 // From 0 at `low` to kWhole at `high`.
@@ -60,29 +62,32 @@ std::int64_t ramp(std::int64_t value, std::int64_t low, std::int64_t high) {
 }
 
 // One badly routed provider makes outcasts of all the relays at one point, and is no sign of liars. So outcasts count
-// in full only as far as believed relays claim their very point.
+// as scattered, and object at full weight, only as far as believed relays claim their very point.
 std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled, const Consensus& consensus) {
   std::vector<Census> towns(evidence.towns.centres.size());
   Poll poll(evidence, consensus.voices);
-  std::vector<std::int64_t> room_at_site(evidence.relays(), kOutcastsAtLoneSite);
+  std::vector<std::int64_t> believed_at(evidence.relays());
   for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
     if (consensus.voices[relay] == 0) continue;
     Census& town = towns[evidence.towns.town_of[relay]];
     ++town.believed;
     if (evidence.unproven(relay)) ++town.unproven;
-    ++room_at_site[evidence.towns.site_of[relay]];
+    ++believed_at[evidence.towns.site_of[relay]];
   }
+  std::vector<std::int64_t> outcasts_at(evidence.relays());
   for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
     // By its own reports too, or liars could disarm an honest neighbour by vouching for it.
     const bool outvoted =
         entitled[relay] > 0 && poll.tally(relay, Poll::Reports::kBoth).score_percent <= kMuteScorePercent;
     const auto objection = outvoted ? objection_of(evidence, consensus.voices, relay) : std::nullopt;
-    const bool absent = std::ranges::none_of(evidence.heard_of(relay), &RoundTrip::answered);
-    if (!objection && (!evidence.estranged[relay] || absent)) continue;
+    if (!objection && !(evidence.estranged[relay] && may_be_lying(evidence, consensus.voices, relay))) continue;
     Census& town = towns[evidence.towns.town_of[relay]];
-    const bool in_full = room_at_site[evidence.towns.site_of[relay]]-- > 0;
-    if (in_full) ++town.outcasts;
-    if (objection) town.objectors.push_back({*objection, in_full ? kWhole : kFurtherObjectorAtLoneSite});
+    const std::uint32_t site = evidence.towns.site_of[relay];
+    const std::int64_t before = outcasts_at[site]++;
+    ++town.outcasts;
+    if (before <= believed_at[site] / kBelievedPerScattered) ++town.scattered;
+    if (objection)
+      town.objectors.push_back({*objection, before <= believed_at[site] + 1 ? kWhole : kFurtherObjectorAtLoneSite});
   }
   return towns;
 }
@@ -90,7 +95,7 @@ std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled
 Story story_of(const Objection& objection, std::span<const Census> towns, std::span<const Kilometres> away) {
   Story story;
   for (std::size_t town = 0; town < towns.size(); ++town) {
-    if (away[town] > objection.reach + kElsewhereKm) story.outcasts_elsewhere += towns[town].outcasts;
+    if (away[town] > objection.reach + kElsewhereKm) story.scattered_elsewhere += towns[town].scattered;
     if (away[town] > objection.reach) continue;
     story.accused += towns[town].believed;
     story.unproven += towns[town].unproven;
@@ -103,7 +108,7 @@ Story story_of(const Objection& objection, std::span<const Census> towns, std::s
 std::optional<std::int64_t> objectors_needed(const Story& story, Microseconds lag, std::int64_t witnesses,
                                              std::int64_t colluding_percent) {
   const auto share = [&](std::int64_t relays) { return relays * kWhole / witnesses; };
-  const std::int64_t scattered = std::max<std::int64_t>(share(story.outcasts_elsewhere) - kOrdinaryOutcasts, 0);
+  const std::int64_t scattered = std::max<std::int64_t>(share(story.scattered_elsewhere) - kOrdinaryOutcasts, 0);
   if (share(story.accused) + scattered > colluding_percent * kWhole / 100 + kBudgetSlack) return std::nullopt;
 
   // A proven relay has had a machine at its claim. An unproven one may never have, and the less so if the lag is too
@@ -112,17 +117,20 @@ std::optional<std::int64_t> objectors_needed(const Story& story, Microseconds la
       std::max(kAgainstUnproven * square(kCommonLag.count()) / square(std::max(lag, kCommonLag).count()),
                kAgainstUnprovenAtLongLag);
   const std::int64_t against_unproven =
-      kAgainstFlood + by_lag * (kWhole - ramp(share(story.crowd), kOrdinaryCrowd, kFlood)) / kWhole;
+      by_lag - (by_lag - by_lag / kFloodFactor) * ramp(share(story.crowd), kOrdinaryCrowd, kFlood) / kWhole;
 
   // Liars who are scattered elsewhere are scattered here too, and must not take a large region with them.
-  const std::int64_t explained =
+  // That is no excuse for a crowd that takes the whole budget, or a few decoys would buy the largest flood.
+  const std::int64_t expected =
       kOutcastsFactor * scattered + share(story.accused) * ramp(scattered, kOrdinaryOutcasts, kManyOutcasts) / kWhole;
+  const std::int64_t explained = expected * (kWhole - ramp(share(story.crowd), kFlood, kWholeBudgetFlood)) / kWhole;
 
   const std::int64_t needed = story.unproven * against_unproven + (story.accused - story.unproven) * kAgainstProven +
                               story.accused * explained +
                               kDeviations * static_cast<std::int64_t>(square_root(story.accused * explained * kWhole));
-  const std::int64_t at_most = share(story.accused) <= kSmallPlace ? kAtMostInSmallPlace : kAtMost;
-  return std::max(std::min(needed, story.accused * at_most), kFewestObjectors * kWhole);
+  const std::int64_t at_most = story.accused <= kSmallPlace ? kAtMostInSmallPlace : kAtMost;
+  const std::int64_t fewest = share(story.crowd) < kFlood ? kFewestObjectors : 1;
+  return std::max(std::min(needed, story.accused * at_most), fewest * kWhole);
 }
 
 }  // namespace

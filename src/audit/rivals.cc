@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kSteps = 142;  // Enough to reach the antipode.
 constexpr std::uint32_t kScaleOffsetUs = 1500;
 constexpr std::int64_t kFullWeightLead = 640;  // A rival that would answer 12 times as slowly.
-constexpr int kHeadroomPercent = 10;           // Of the model's spread: some networks are faster than the model.
+constexpr int kHeadroomPercent = 5;            // Of the model's spread: some networks are faster than the model.
 
 // The direction of (along, across), in sixteenths of a turn from the first axis.
 std::uint8_t direction_of(std::int64_t along, std::int64_t across) {

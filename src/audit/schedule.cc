@@ -89,7 +89,7 @@ std::vector<Group> group_witnesses(std::span<const Subject> subjects, const Town
     for (const Group& other : groups) {
       if (chord_squared(group.centre, other.centre) < near) crowd += other.witnesses.size();
     }
-    group.odds = (group.witnesses.size() << 16) * square_root(square_root(crowd << 32)) / crowd;
+    group.odds = (std::uint64_t{group.witnesses.size()} << 16) * square_root(square_root(crowd << 32)) / crowd;
   }
   return groups;
 }
