@@ -1,0 +1,84 @@
+# A review of the protocol
+
+This is a model's review: a language model that wrote none of the code read it against the design. No person and no
+cryptographer has checked it. It covered `src/base`, `beacon`, `roster`, `log` and `protocol` from commit 5c5cdb6 to
+43361d7, and looked only briefly at the links, the driver and the routes. It did not cover the scoring rule.
+
+Findings come from reading, and their figures from arithmetic at 256 seats and 9,000 relays, unless they say
+"reproduced". Fixes were checked by reading too, but for the reproduced ones, whose inputs were run again.
+
+## Sources
+
+| Opened | How much |
+|---|---|
+| Ling Ren, "From Tendermint to Simplex", Decentralized Thoughts, 2025 | Whole. It gives the single-decision form. |
+| Commonware, the specification at the head of `consensus/src/simplex/mod.rs`, commit 002ceef | Whole |
+| simplex.blog; TON, "Simplex Consensus in TON" | The opening paragraphs |
+| A third party's notes on DHPVSS, adithyabhatkajake.github.io/Notes/CDGK22-PVSS.html | The dealing and decryption equations |
+| Cascudo and David, SCRAPE | The abstract and the start of the introduction |
+
+Chan and Pass's paper and "YOLO YOSO" were not opened, so neither comparison is with the original or its proofs.
+
+## Consensus against Simplex
+
+The three votes, the exclusion of finalize and nullify in one view, the move to the next view on either certificate, and
+the need for a nullification of every skipped view all match the single-decision form. There are four differences.
+
+| Difference | Judgement |
+|---|---|
+| A proposal carries no certificate. Each voter justifies the block from those that it holds. | The same condition. Commonware also fetches them. Progress needs certificates to be stored and gossiped, and they are. |
+| A seat may notarize after voting to nullify. In Ren's form it leaves the view. | The proof does not use it, and Commonware allows it. The model includes it. |
+| A seat votes to finalize only once it holds the block, and only in the highest notarized view. | Stricter. It makes a final block available, and lets a relaunch find one. |
+| Timeouts grow with the view, and are short for a leader that sent no list. | They bear only on speed. |
+
+No way to fork was found in the rules, the journal, the quarantine, the handover or skipping. The relaunch argument holds
+if the stores that it counts are honest: a store's list of hosted keys is its own word.
+
+## The beacon against DHPVSS
+
+The encrypted shares, the one proof over a dual-code sum, and the opening's proof match the notes. There are three
+differences.
+
+- The dual word is (i + ρ)ⁿ⁻¹⁻ᵗ for one hashed ρ, and not a hashed polynomial. Its degree is right for a sharing of degree
+  below t, and a bad dealing passes for fewer than n values of ρ.
+- The dealer's key is fresh for each dealing, and the proof shows knowledge of it.
+- Dealings are summed before they are opened. The notes say that the scheme is not homomorphic across dealers. It is
+  here, because the dealers' keys are summed too: C − xR is linear in both. Secrecy of the sum then rests on the proofs
+  of knowledge, as `docs/beacon.md` argues. We found no gap in that sketch, which is not a proof.
+
+The node signs dealings, takes f+1 from distinct seats, and opens only after finality. It broke one rule (11).
+
+## Findings
+
+Almost all of the serious ones have one cause: the node believed a claim, or kept the first thing that it was given,
+where that could not hurt safety. Each such place let a few colluders stop progress.
+
+| | Weight | Finding | Outcome |
+|---|---|---|---|
+| 1 | High | Seats dealt only while their own pool was short. One seat sends an invalid dealing to the first 85 honest leaders and a valid one to the rest, and 85 views fail: about an hour. | Fixed. A member says when it is short, and the others deal. |
+| 2 | High | Fetches chose at random among all who claimed to have a thing. 128 keyless guests could cost 50 views, minutes a hop for a decision, and reports sent in time. | Fixed with 22. Peers are ranked, and only a seat's link is a member's. |
+| 3 | High | Lists named changes by hash, oldest first. 128 relays that sent each member a different version blocked every change for ever, and so the end of every quarantine. | Fixed. Only new listings need f+1 lists, by a hash that the sender cannot vary. |
+| 4 | High | A link in its handshake was the first evicted, so reconnecting guests kept members from linking. | Fixed. Handshakes are bounded apart. See 24. |
+| 5 | High | Each key had its own allowance and there was no total. One stranger could also get every keyless peer dropped. | Reduced. Allowances shrink sixteenfold under load, and requests wait. See 24. |
+| 21 | High | The fix that this review proposed for 3 let an evicted relay enrol again in the block that evicted it. Reproduced. | Fixed |
+| 22 | High | The first fix for 2 marked a failing link, so a colluder shed the mark by reconnecting. | Fixed. It sticks to the endpoint for the epoch. |
+| 6 | Medium | The first three neighbours to answer could tell a stale node that it was current, for good. | Fixed |
+| 7 | Medium | A key moved to another node voted with no record of its votes. | Fixed for a store that has run and knows the key. A new store is still the operator's word. |
+| 8 | Medium | Old blocks were shared out by node, and colluders can run many: 30 honest nodes kept 6.5 copies. | Fixed. The draw is by relay. |
+| 9 | Medium | One fast clock and f early lists closed the epoch for everyone. | Fixed |
+| 10 | Medium | Each one-slot announcement cost a pass over every link. | Fixed |
+| 23 | Medium | After the fix for 5, a busy peer could never finish serving a state. | Fixed. Pages outlast an attempt. |
+| 25 | Medium | `recompute` used an export's state before anything vouched for it, and read out of bounds. Reproduced. | Fixed |
+| 11 | Low | A member opened a final block's sum without verifying its dealings. | Fixed |
+| 12 | Low | A node that sees its own signature on something else abstains and later resumes, where the design says that it stops. Two running copies of a key may not notice each other. | A different list in a block is now noticed. The rest stands. |
+| 13 | Low | A node with many seats could push lists larger than a message. | Fixed |
+| 14 | Low | After 1,024 proposed blocks a member was dropped by its peers. Blocks pile up with views, and view 32,768 stops a node. | The first is fixed. The rest stands, and takes days without a decision. |
+| 15, 16 | Low | A block could take 96 MB. Closed links were not swept while the pool was empty. | Fixed |
+| 17 | Low | Genesis did not check founders' last reports or sharing keys. | The first is fixed. Keys are checked when a genesis is made, and not when it is read. |
+| 26 | Low | A verdict with columns of different lengths threw `out_of_range`. Reproduced. | Fixed |
+| 18 | Low | If 15% signal an upgrade falsely, it can start with under a quorum upgraded. The network then waits for stragglers. | Stands |
+| 19 | Low | A new node follows the succession from genesis with no age limit, so one old quorum's leaked keys can feed it another log. | Stands. Clients have the limit. |
+| 20 | Low | A seat whose relay has left the roster cannot get a nonce into the log. | Stands |
+| 24 | Low | Under load 128 guests still get 32 MB/s. A relay that wants to join is a guest, and a flood of connections evicts it. Colluders with places can fill the listener of a node of about 90 relays or more. A quarantine silences all of a node's seats, which stops a network where that is more than f. | Stands |
+
+Three of the findings (21, 22, 23) were made by the fixes for others, and the last round of fixes has had one reading.
