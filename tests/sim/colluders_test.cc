@@ -28,6 +28,20 @@ TEST(Colluders, MoreGuestsThanANodeTakesCannotStarveIt) {
   EXPECT_EQ(scene.count("check: timely reports found saved"), 2 * 5);
 }
 
+TEST(Colluders, ReportsCrossAnOverlayInWhichFifteenPercentOfferAndNeverDeliver) {
+  Scene scene({.honest_nodes = 85,
+               .honest_relays = 85,
+               .colluding_nodes = 15,
+               .colluding_relays = 15,
+               .seats = 13,
+               .epoch_length = Seconds{240}},
+              {{Trick::kNeverDeliver, Trick::kReconnect, Trick::kFalseLists}});
+  scene.senders.share = 1;
+  scene.senders.timings = {Timing::kInTime};
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.count("check: timely reports found saved"), 85);
+}
+
 // What a node would conclude from the reports that it held at the cutoff.
 Bytes verdict_from_inbox(const Chapter& chapter, const std::vector<Part>& inbox) {
   Block block = *chapter.block;

@@ -20,7 +20,7 @@ TEST(Epochs, WithoutFaultsEachSavesEveryReportWithinSeconds) {
   EXPECT_EQ(last.block->header.reports, 7);
   EXPECT_FALSE(last.block->header.previous_was_late);
   EXPECT_LE(scene.count("links opened"), 2 * 8 * 7);
- EXPECT_LT(last.sealed_at - last.closes_at(), Seconds{5});
+  EXPECT_LT(last.sealed_at - last.closes_at(), Seconds{5});
   scene.simulation.chronicle.check_recompute(scene.node(7));
 }
 
@@ -69,6 +69,18 @@ TEST(Epochs, ANodeFarBehindSkipsAheadAndThenFillsInWhatItSkipped) {
   EXPECT_FALSE(late.head().skipped);
   EXPECT_EQ(late.disk.count(Table::kBlock), scene.open_epoch().value);
   scene.simulation.chronicle.check_recompute(late);
+}
+
+TEST(Epochs, AStateAndABlockThatAreLargerThanAMessageArriveInPages) {
+  Scene scene({.honest_nodes = 2, .honest_relays = 12'000, .term_epochs = 100, .recent_epochs = 2});
+  scene.run_epochs(4);
+  Machine& late = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  late.start();
+  scene.simulation.run_for(Seconds{30});
+  EXPECT_GT(late.disk.get({Table::kState, {3}}).value().size(), kLargestMessageBytes);
+  EXPECT_GT(late.disk.get({Table::kBlock, {1}}).value().size(), kLargestMessageBytes);
+  EXPECT_FALSE(late.disk.has(Table::kVerdict, {1}));
+  EXPECT_EQ(late.head().epoch, Epoch{4});
 }
 
 TEST(Epochs, InALargeNetworkNodesDropOldBlocksAndAnArchiveStillFindsThemAll) {
