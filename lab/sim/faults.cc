@@ -195,7 +195,9 @@ void demand_recovery(Simulation& simulation) {
   };
   demand(simulation.run_until(recovered, kTimeToHeal), "Recovery: the nodes do not agree two minutes after healing");
   timeline.note("all agree");
-  timeline.counts["seconds: healing, in all"] += (timeline.now() - healed_at) / Seconds{1};
+  constexpr Seconds kStep{15};
+  ++timeline.counts[fmt::format("seen: agreement within {:3} s of healing",
+                                (kStep * (1 + (timeline.now() - healed_at) / kStep)).count())];
 
   // An epoch that opened before the nodes were back is not whole.
   simulation.run_epochs(2);

@@ -87,7 +87,7 @@ void Referee::on_signed(const Machine& machine, const Items& items, const Part& 
   }
   if (!items.shelf.holds_votes()) return;
   const auto vote = body_of<Vote>(part.bytes);
-  if (is_new && machine.installation.settings.relays.size() == 1) {
+  if (is_new && part.slot == items.parts.front().slot) {
     timeline_.note("node {} casts its {} of epoch {} {}", node, name_of(items.shelf), epoch,
                    vote.kind == VoteKind::kNullify ? "" : to_hex(vote.block).substr(0, 6));
   }

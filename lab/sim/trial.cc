@@ -50,6 +50,14 @@ Repertoire draw_repertoire(Dice& dice) {
   return repertoire;
 }
 
+void count_shape(const Shape& shape, Counts& counts) {
+  const bool everyone_has_a_seat = shape.honest_relays + shape.colluding_relays == shape.seats;
+  if (shape.real_audit) ++counts["seeds: with the real audit"];
+  if (shape.colluding_relays == 0) return;
+  const bool in_f_seats = everyone_has_a_seat && shape.colluding_relays == Thresholds{shape.seats}.most_faulty();
+  ++counts[in_f_seats ? "seeds: with colluders in f seats" : "seeds: with about 15% colluders"];
+}
+
 void note_every_node(Simulation& simulation) {
   for (const Machine* machine : simulation.honest_machines()) {
     if (!machine->is_up()) continue;
@@ -87,6 +95,7 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   }
   result.trace = simulation.timeline.trace(options.trace_lines);
   result.counts = std::move(simulation.timeline.counts);
+  count_shape(simulation.shape, result.counts);
   return result;
 }
 
