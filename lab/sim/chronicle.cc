@@ -5,6 +5,8 @@
 namespace driftway::sim {
 namespace {
 
+constexpr std::chrono::hours kMoreThanAnyClockIsAhead{2};
+
 template <typename Value>
 bool agrees(std::optional<Value>& first, const Value& next) {
   if (!first) first = next;
@@ -35,6 +37,9 @@ void Chronicle::on_write(const Machine& honest, const Key& key, const Bytes& val
   if (key.table == Table::kState && epoch == chapters_.size()) {
     chapters_.back().sealed_at = timeline_.now();
     open_chapter(honest.installation.network, decode<State>(value));
+    demand(
+        open().closes_at() <= timeline_.now() + 2 * open().context->genesis().epoch_length + kMoreThanAnyClockIsAhead,
+        "Timely: epoch {} is set to close at a time that no honest clock supports", epoch);
   }
   if (epoch >= chapters_.size()) return;
   Chapter& chapter = chapters_[epoch];
