@@ -34,7 +34,10 @@ void Desk::on_forgotten_signature(std::string_view what) {
 void Desk::publish(Shelf shelf, std::vector<Part> parts) {
   if (parts.empty()) return;
   journal.keep(shelf, parts);
-  for (const Part& part : parts) pool.add(shelf, part);
+  for (const Part& part : parts) {
+    pool.add(shelf, part);
+    if (shelf.kind == Kind::kChange) gossip.originate(shelf, part.slot);
+  }
   if (!shelf.is_for_everyone()) gossip.push_to_members(shelf, std::move(parts));
 }
 

@@ -112,7 +112,12 @@ void Gossip::announce(const Progress& own) {
     Have have{epoch_};
     for (const auto& [shelf, rack] : pool_.racks()) {
       if (!takes_shelf(*peer.progress, shelf) || (shelf.is_for_everyone() && !carries_reports(peer))) continue;
-      Bitmap& told = exchange_with(link, shelf).told;
+      Exchange& exchange = exchange_with(link, shelf);
+      if (peer.overlay && originated_.contains(shelf)) {
+        exchange.owed |= originated_.at(shelf) - exchange.offered - exchange.served;
+        serve(link, shelf, exchange);
+      }
+      Bitmap& told = exchange.told;
       if (told != rack.held) have.shelves.push_back({shelf, rack.held - std::exchange(told, rack.held)});
     }
     if (!have.shelves.empty()) outbox_.send(link, have);

@@ -19,6 +19,10 @@ class Gossip {
   void on_peer_progress() { announced_ = 0; }
   void advance(const Progress& own);
 
+  // The item starts here, so neighbours are sent it unasked. They may rank this node, a guest, behind peers who offer
+  // everything and never deliver.
+  void originate(Shelf shelf, std::uint32_t slot) { originated_[shelf].add(slot); }
+
   // Sends items straight to every member, ahead of any announcement.
   void push_to_members(Shelf shelf, std::vector<Part> parts);
 
@@ -56,6 +60,7 @@ class Gossip {
   std::map<LinkId, std::map<Shelf, Exchange>> links_;
   // By whether the request is relied on. One to a guest, or to a peer that has failed before, holds up only its like.
   std::map<std::pair<bool, Shelf>, Bitmap> awaited_;
+  std::map<Shelf, Bitmap> originated_;
   std::deque<Request> requests_;  // Oldest first.
   std::vector<Request> lapsed_;   // Still awaited until the next round, or the quickest liar would take them over.
   View asked_in_;

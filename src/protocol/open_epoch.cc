@@ -134,7 +134,7 @@ void OpenEpoch::advance_until_decided() {
   if (!finalization_) finalization_ = voter_.finalization();
   if (finalization_) {
     candidates_.pursue({finalization_->vote.block}, true, finalization_->vote.view);
-    if (auto block = candidates_.find(finalization_->vote.block)) decide(*finalization_, std::move(block));
+    if (auto block = candidates_.find(finalization_->vote.block)) decide(*finalization_, block);
     return;
   }
   if (const auto link = decision_errand_.next(desk_.peers.that_reached(epoch, Stage::kDecided)))
@@ -155,7 +155,7 @@ void OpenEpoch::advance_until_decided() {
   if (desk_.roles.is_member()) voter_.advance();
 }
 
-void OpenEpoch::decide(const CertifiedVote& finalization, std::shared_ptr<const Block> block) {
+void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<const Block>& block) {
   const Epoch epoch = desk_.context.epoch();
   if (block->header.state != desk_.context.state_hash) {
     throw Error("epoch {}: the finalized block follows from another state than this node's", epoch.value);

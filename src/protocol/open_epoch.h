@@ -31,7 +31,7 @@ class OpenEpoch {
   void on_items(const Items& items);
   void dispatch_arrivals();
   void advance_until_decided();
-  void decide(const CertifiedVote& finalization, std::shared_ptr<const Block> block);
+  void decide(const CertifiedVote& finalization, const std::shared_ptr<const Block>& block);
   void commit_seal();
 
   Desk desk_;

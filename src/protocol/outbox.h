@@ -34,7 +34,7 @@ class Outbox {
 
   // Runs `work` on another thread, then passes its result to `then` in a later step.
   template <typename Work, typename Then>
-  void run(const Lifetime& owner, Work work, Then then) {
+  void run(const Lifetime& owner, Work work, const Then& then) {
     effects.jobs.emplace_back([alive = std::weak_ptr(owner.token), work = std::move(work), then]() mutable -> Finished {
       try {
         return {[alive, then, result = work()]() mutable {

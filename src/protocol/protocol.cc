@@ -189,7 +189,7 @@ void Node::skip_if_far_behind() {
     } else if (home_.settings.archive) {
       peers_.seek(retention_->some_keepers(head.epoch, outbox_.random));
     } else if (!skipper_) {
-      skipper_.emplace(outbox_, peers_, context_);
+      skipper_.emplace(outbox_, peers_, *context_);
     }
   }
   if (!skipper_) return;

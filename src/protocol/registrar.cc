@@ -47,6 +47,7 @@ void request_changes(Desk& desk) {
   }
 
   std::vector<Part> parts;
+  parts.reserve(by_slot.size());
   for (auto& [slot, part] : by_slot) parts.push_back(std::move(part));
   desk.publish(kChanges, std::move(parts));
 }

@@ -48,7 +48,10 @@ void Reporter::on_results(const ProbeResults& results) {
   desk_.journal.keep(kReports, std::move(reports));
 }
 
-void Reporter::watch(RelayIndex relay) { watched_.add(relay.value); }
+void Reporter::watch(RelayIndex relay) {
+  watched_.add(relay.value);
+  desk_.gossip.originate(kReports, relay.value);
+}
 
 void Reporter::advance() {
   Outbox& outbox = desk_.outbox;

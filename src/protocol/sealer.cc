@@ -30,6 +30,7 @@ void Sealer::begin(std::shared_ptr<const Block> final_block, const Bitmap& unver
 void Sealer::on_opened(const Opened& opened) {
   sum_ = opened.sum;
   std::vector<Part> parts;
+  parts.reserve(opened.own.size());
   for (const auto& [seat, opening] : opened.own) {
     parts.push_back(desk_.sign(*desk_.roles.seats.at(seat), Purpose::kOpening, seat.value, opening));
   }

@@ -7,14 +7,14 @@ constexpr std::size_t kLargestStateBytes = 16 << 20;  // Above what kMostRelays 
 
 }  // namespace
 
-Skipper::Skipper(Outbox& outbox, Peers& peers, std::shared_ptr<const Context> from)
+Skipper::Skipper(Outbox& outbox, Peers& peers, const Context& from)
     : outbox_(outbox),
       peers_(peers),
       errand_(outbox, peers),
-      network_(from->network),
-      from_(from->epoch()),
-      term_start_(from->genesis().term_start(from_)),
-      committee_(from->keys) {}
+      network_(from.network),
+      from_(from.epoch()),
+      term_start_(from.genesis().term_start(from_)),
+      committee_(from.keys) {}
 
 // Each attempt starts from a checkpoint, since the state that one peer holds may be gone from the next.
 void Skipper::advance() {

@@ -9,7 +9,7 @@ namespace driftway {
 // whose hash the last committee finalized. The open epoch goes on meanwhile, in case the peers are lying.
 class Skipper {
  public:
-  Skipper(Outbox& outbox, Peers& peers, std::shared_ptr<const Context> from);
+  Skipper(Outbox& outbox, Peers& peers, const Context& from);
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void advance();
