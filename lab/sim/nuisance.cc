@@ -31,6 +31,7 @@ class Nuisance final : public Impostor {
   void offer_everything(LinkId link, const Progress& theirs);
   void flood(LinkId link, Epoch epoch);
 
+  const Bitmap every_change_ = first_slots(Bitmap::kCapacity);
   std::vector<Message> heard_;
   std::multiset<Endpoint> guests_dialling_;
   std::map<LinkId, Endpoint> guests_;
@@ -97,6 +98,7 @@ void Nuisance::offer_everything(LinkId link, const Progress& theirs) {
   const Context* context = conspiracy_.context(theirs.epoch);
   if (context == nullptr) return;
   Have have{theirs.epoch, {{{Kind::kReport}, first_slots(context->state.roster.size())}}};
+  have.shelves.push_back({{Kind::kChange}, every_change_});
   const Bitmap seats = first_slots(context->keys.size());
   for (const Kind kind : {Kind::kDealing, Kind::kList, Kind::kOpening, Kind::kEndorsement}) {
     have.shelves.push_back({{kind}, seats});

@@ -42,6 +42,23 @@ TEST(Colluders, ReportsCrossAnOverlayInWhichFifteenPercentOfferAndNeverDeliver) 
   EXPECT_EQ(scene.count("check: timely reports found saved"), 85);
 }
 
+// The honest sender is a guest everywhere, and the liars are neighbours whose every new link offers the same slots.
+TEST(Colluders, ReconnectingLiarsCannotKeepAGuestsReportOrEnrolmentOut) {
+  Shape shape = five_and_two_colluders();
+  shape.honest_nodes = 2;
+  shape.followers = 4;
+  Scene scene(shape, {{Trick::kReconnect, Trick::kNeverDeliver}});
+  scene.senders.share = 1;
+  scene.senders.timings = {Timing::kInTime};
+  scene.run_epochs(1);
+  const HostedRelay& newcomer = scene.start_newcomer();
+  scene.list(newcomer);
+  scene.run_epochs(1);
+  EXPECT_NE(scene.enrolled(newcomer.description.id), nullptr);
+  scene.run_epochs(4);
+  EXPECT_EQ(scene.count("check: timely reports found saved"), 5 + 4 * 6);
+}
+
 // What a node would conclude from the reports that it held at the cutoff.
 Bytes verdict_from_inbox(const Chapter& chapter, const std::vector<Part>& inbox) {
   Block block = *chapter.block;
