@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <ranges>
 
 #include "audit/pressure.h"
 
@@ -13,12 +14,17 @@ constexpr std::uint32_t kFloodedCountryPercent = 75;
 constexpr int kOutsideProofPercent = 50;
 constexpr int kClearingRounds = 3;
 
-constexpr std::uint32_t kAlarmingOutcastsPercent = 2;
-constexpr std::uint32_t kSpentPercent = 80;  // Of the colluders. With so many cast out, few can be in hiding.
-constexpr std::uint32_t kOrdinaryContestedCountries = 3;
-constexpr std::uint32_t kWitnessesPerBacker = 3000;  // Under alarm, a founder needs one backer for so many witnesses,
-constexpr std::uint32_t kWitnessesPerFurtherBacker = 1500;  // and these more for each further contested country,
-constexpr std::uint32_t kWitnessesPerBackerAtMost = 360;    // up to this.
+constexpr std::uint32_t kAlarmingOutcastsPercent = 2;  // Of the witnesses.
+constexpr std::uint32_t kWitnessesPerBacker = 3000;    // Under alarm, a founder needs one backer for so many.
+
+constexpr std::uint32_t kSpentPercent = 70;  // Of the colluders. With so many cast out, few can be in hiding.
+constexpr std::int64_t kOrdinaryContestedCountries = 3;
+constexpr std::int64_t kWitnessesPerStep = 600;  // Each further country widens the doubt by one relay in so many.
+constexpr std::int64_t kMostSteps = 4;
+
+bool is_alarming(const Pressure& pressure) {
+  return 100 * pressure.outcasts > kAlarmingOutcastsPercent * pressure.witnesses;
+}
 
 class Dispute {
  public:
@@ -40,10 +46,10 @@ class Dispute {
 
   // Whoever floods a country also claims its outlying towns, where there may be nobody to object.
   void contest_flooded_countries() {
-    const std::map<Country, std::uint32_t> percent = contested_percent_by_country();
+    std::map<Country, Count> countries = count_by_country();
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
-      const auto found = percent.find(evidence_.subjects[relay].claim.country);
-      if (found != percent.end() && found->second > kFloodedCountryPercent) set_contested(relay, true);
+      const Count count = countries[evidence_.subjects[relay].claim.country];
+      if (100 * count.contested > kFloodedCountryPercent * count.believed) set_contested(relay, true);
     }
   }
 
@@ -65,21 +71,30 @@ class Dispute {
   }
 
   // A few founders who vouch only for each other look the same whether they are honest or not. They get the benefit of
-  // the doubt until lies are seen, and the more countries are found taken over, the larger the groups that lose it.
+  // the doubt until lies are seen.
   void contest_small_groups(const Pressure& pressure) {
-    const auto countries = static_cast<std::uint32_t>(std::ranges::count_if(
-        contested_percent_by_country(), [](const auto& country) { return country.second >= 50; }));
-    const bool budget_is_spent = 100 * (100 * pressure.outcasts / std::max(pressure.witnesses, 1U)) >=
-                                 kSpentPercent * evidence_.parameters.colluding_percent;
-    const std::uint32_t further = budget_is_spent ? 0 : countries - std::min(countries, kOrdinaryContestedCountries);
-    const bool alarm = 100 * pressure.outcasts > kAlarmingOutcastsPercent * pressure.witnesses;
-    const std::uint32_t needed =
-        std::min(pressure.witnesses / kWitnessesPerBacker + pressure.witnesses * further / kWitnessesPerFurtherBacker,
-                 pressure.witnesses / kWitnessesPerBackerAtMost);
-    if (!alarm || needed <= 1) return;
+    const std::uint32_t needed = pressure.witnesses / kWitnessesPerBacker;
+    if (!is_alarming(pressure) || needed <= 1) return;
     const std::vector<std::uint32_t> backers = Poll(evidence_, settlement_.voices).backers();
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
       if (believed_[relay] > 0 && evidence_.unproven(relay) && backers[relay] < needed) set_contested(relay, true);
+    }
+  }
+
+  // If many countries are found taken over, and the budget has room, the operator is working through the small ones.
+  // Those in which nobody was left to object are then no better. The more are found, the larger the ones in doubt.
+  void contest_small_countries(const Pressure& pressure) {
+    const std::uint64_t budget = std::uint64_t{pressure.witnesses} * evidence_.parameters.colluding_percent / 100;
+    if (!is_alarming(pressure) || 100 * std::uint64_t{pressure.outcasts} >= kSpentPercent * budget) return;
+    std::map<Country, Count> countries = count_by_country();
+    const auto taken = std::ranges::count_if(countries | std::views::values, [](const Count& count) {
+      return 2 * count.contested >= count.believed && count.believed > 0;
+    });
+    const std::int64_t steps = std::min(taken - kOrdinaryContestedCountries, kMostSteps);
+    for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
+      const std::int64_t size = countries[evidence_.subjects[relay].claim.country].believed;
+      if (evidence_.unproven(relay) && size * kWitnessesPerStep < steps * pressure.witnesses)
+        set_contested(relay, true);
     }
   }
 
@@ -91,17 +106,20 @@ class Dispute {
     settlement_.voices[relay] = contested ? 0 : believed_[relay];
   }
 
-  // Of each country's believed relays.
-  std::map<Country, std::uint32_t> contested_percent_by_country() const {
-    std::map<Country, std::uint32_t> believed;
-    std::map<Country, std::uint32_t> percent;
+  struct Count {
+    std::uint32_t believed = 0;
+    std::uint32_t contested = 0;  // Of the believed.
+  };
+
+  std::map<Country, Count> count_by_country() const {
+    std::map<Country, Count> countries;
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
       if (believed_[relay] == 0) continue;
-      ++believed[evidence_.subjects[relay].claim.country];
-      if (settlement_.contested[relay]) percent[evidence_.subjects[relay].claim.country] += 100;
+      Count& count = countries[evidence_.subjects[relay].claim.country];
+      ++count.believed;
+      if (settlement_.contested[relay]) ++count.contested;
     }
-    for (auto& [country, sum] : percent) sum /= believed[country];
-    return percent;
+    return countries;
   }
 
   const Evidence& evidence_;
@@ -116,6 +134,8 @@ Settlement settle_disputes(const Evidence& evidence, const Voices& entitled, con
   Dispute dispute(evidence, consensus);
   dispute.contest_towns(pressure);
   dispute.contest_flooded_countries();
+  dispute.clear_proven_towns();
+  dispute.contest_small_countries(pressure);
   dispute.clear_proven_towns();
   dispute.contest_small_groups(pressure);
   return std::move(dispute).finish();

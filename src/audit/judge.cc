@@ -18,7 +18,7 @@ using scoring::Voices;
 
 constexpr int kJuniorVoice = kFullVoice / 4;
 constexpr int kLeastVoiceToLocate = kJuniorVoice / 2;
-constexpr std::uint32_t kBackersPerMargin = 6;
+constexpr std::uint32_t kBackersPerMargin = 8;
 
 bool has_enough(const AuditParameters& parameters, const Measurements& measurements) {
   const auto reaches = [&](auto which, std::uint64_t percent) {
@@ -68,19 +68,21 @@ void increment(std::uint8_t& count) {
   if (count < std::numeric_limits<std::uint8_t>::max()) ++count;
 }
 
+// Standing takes a higher score than a verdict does, so that a liar who scrapes through cannot back the next one.
+void reward(const AuditParameters& parameters, const Finding& finding, Epoch epoch, Standing& standing) {
+  if (!standing.verified_since) standing.verified_since = epoch;
+  if (standing.witness) increment(standing.seniority);
+  if (standing.streak < parameters.epochs_to_standing && finding.score_percent >= parameters.verify_outright_percent)
+    ++standing.streak;
+  if (standing.streak >= parameters.epochs_to_standing) standing.witness = true;
+  standing.contradictions = 0;
+}
+
 // Only a long run of contradictions costs a witness its standing: not silence, a dispute or a lack of witnesses.
-void advance(const AuditParameters& parameters, Status status, Epoch epoch, Standing& standing) {
-  if (status == Status::kVerified) {
-    if (!standing.verified_since) standing.verified_since = epoch;
-    if (standing.witness) increment(standing.seniority);
-    if (standing.streak < parameters.epochs_to_standing) ++standing.streak;
-    if (standing.streak >= parameters.epochs_to_standing) standing.witness = true;
-    standing.contradictions = 0;
-    return;
-  }
+void penalize(const AuditParameters& parameters, const Finding& finding, Standing& standing) {
   standing.verified_since.reset();
   if (standing.streak < parameters.epochs_to_standing) standing.streak = 0;
-  if (status == Status::kRejected) increment(standing.contradictions);
+  if (finding.status == Status::kRejected) increment(standing.contradictions);
   if (standing.contradictions >= parameters.epochs_to_dismissal) standing = {.pooled_percent = standing.pooled_percent};
 }
 
@@ -127,12 +129,14 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
       finding.countries.clear();
       if (finding.estimate) finding.estimate->radius_km = kFarthest.value;
     }
+    standing.pressure = settlement.pressure[relay];
     if (finding.status == Status::kVerified) {
+      reward(parameters, finding, epoch, standing);
       finding.margin =
           std::clamp<std::uint32_t>(backers[relay] / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
+    } else {
+      penalize(parameters, finding, standing);
     }
-    standing.pressure = settlement.pressure[relay];
-    advance(parameters, finding.status, epoch, standing);
     finding.since = standing.verified_since;
     judgement.findings.push_back(std::move(finding));
   }

@@ -8,6 +8,8 @@ namespace {
 constexpr Kilometres kLeastReach{100};
 constexpr int kQuarrelPercent = 150;       // Of the typical time.
 constexpr int kLeastQuarrelsPercent = 70;  // Of the partners within reach.
+constexpr int kWeightlessPercent = 65;
+constexpr int kFullWeightPercent = 95;
 
 constexpr std::size_t kReferees = 12;
 constexpr int kLeastContentPercent = 50;                 // Of the referees.
@@ -69,8 +71,13 @@ Microseconds own_line(const Evidence& evidence, std::span<const Contact> contact
   return std::clamp(excesses[kSignsOfLine - 1] - kLineGrace, Microseconds{}, kLongestLine);
 }
 
-// How many of the nearest contacts it accuses: the number at which quarrels have their greatest lead.
-std::size_t count_accused(const Evidence& evidence, std::span<const Contact> contacts) {
+struct Quarrels {
+  int accused = 0;  // The nearest contacts.
+  int percent = 0;  // Of them, that are slow.
+};
+
+// The disc in which quarrels have their greatest lead.
+Quarrels find_quarrels(const Evidence& evidence, std::span<const Contact> contacts) {
   const Microseconds line = own_line(evidence, contacts);
   const Microseconds least_time = evidence.parameters.model.at(kFalse).fastest;
   int lead = 0;
@@ -87,7 +94,7 @@ std::size_t count_accused(const Evidence& evidence, std::span<const Contact> con
       accused = seen;
     }
   }
-  return 100 * best_lead >= (2 * kLeastQuarrelsPercent - 100) * accused ? accused : 0;
+  return {accused, accused == 0 ? 0 : 50 + 50 * best_lead / accused};
 }
 
 // A host that is merely slow is as slow with the nearest partners that it does not accuse.
@@ -104,15 +111,16 @@ bool satisfies_referees(const Evidence& evidence, std::span<const Contact> beyon
 
 std::optional<Objection> objection_of(const Evidence& evidence, const Voices& believed, std::uint32_t relay) {
   const std::vector<Contact> contacts = contacts_of(evidence, believed, relay);
-  const std::size_t accused = count_accused(evidence, contacts);
-  if (accused == 0 || is_misplaced(evidence, contacts)) return std::nullopt;
+  const auto [accused, percent] = find_quarrels(evidence, contacts);
+  if (percent < kLeastQuarrelsPercent || is_misplaced(evidence, contacts)) return std::nullopt;
 
   std::vector<Microseconds> lags;
   for (const Contact& contact : std::span(contacts).first(accused)) lags.push_back(lag_of(evidence, contact));
   std::ranges::sort(lags);
   const Microseconds lag = std::min(lags[accused / 2], kLongestLag);
   if (!satisfies_referees(evidence, std::span(contacts).subspan(accused), lag)) return std::nullopt;
-  return Objection{std::max(contacts[accused - 1].away, kLeastReach), lag};
+  return Objection{std::max(contacts[accused - 1].away, kLeastReach), lag,
+                   std::min(100, 100 * (percent - kWeightlessPercent) / (kFullWeightPercent - kWeightlessPercent))};
 }
 
 bool may_be_lying(const Evidence& evidence, const Voices& believed, std::uint32_t relay) {

@@ -9,8 +9,9 @@
 namespace driftway::scoring {
 
 struct Objection {
-  Kilometres reach;  // Between the centres of towns.
-  Microseconds lag;  // How much slower than is typical the accused are, at the median.
+  Kilometres reach;          // Between the centres of towns.
+  Microseconds lag;          // How much slower than is typical the accused are, at the median.
+  int weight_percent = 100;  // Less if it gets on with some of them: a true relay between the sides speaks for both.
 };
 
 // Empty unless the relay quarrels with nearly all of its believed partners out to some distance, and beyond it behaves

@@ -31,21 +31,16 @@ constexpr std::int64_t kManyOutcasts = 200;
 constexpr std::int64_t kOutcastsFactor = 4;  // A place can have this many times its share of scattered liars.
 constexpr std::int64_t kDeviations = 2;      // And by chance, this many standard deviations more.
 constexpr std::int64_t kBelievedPerScattered = 5;
-constexpr std::int64_t kFurtherObjectorAtLoneSite = kWhole / 3;
+constexpr int kLoneSiteDiscount = 3;
 constexpr Kilometres kCrowdRadius{1000};
 constexpr std::int32_t kElsewhereKm = 500;  // Beyond a story's reach.
-
-struct Objector {
-  Objection objection;
-  std::int64_t weight = 0;
-};
 
 struct Census {
   std::int64_t believed = 0;
   std::int64_t unproven = 0;  // Of the believed.
   std::int64_t outcasts = 0;
   std::int64_t scattered = 0;  // Of the outcasts.
-  std::vector<Objector> objectors;
+  std::vector<Objection> objections;
 };
 
 // What an objection asks us to believe, in relays.
@@ -61,14 +56,25 @@ std::int64_t ramp(std::int64_t value, std::int64_t low, std::int64_t high) {
   return (std::clamp(value, low, high) - low) * kWhole / (high - low);
 }
 
+// The believed, less those that are outvoted once their own reports are read too. Otherwise liars could disarm their
+// honest neighbours by vouching for them.
+Voices majority_of(const Evidence& evidence, const Voices& believed) {
+  Poll poll(evidence, believed);
+  Voices majority = believed;
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    if (believed[relay] > 0 && poll.tally(relay, Poll::Reports::kBoth).score_percent <= kMuteScorePercent)
+      majority[relay] = 0;
+  }
+  return majority;
+}
+
 // One badly routed provider makes outcasts of all the relays at one point, and is no sign of liars. So outcasts count
-// as scattered, and object at full weight, only as far as believed relays claim their very point.
-std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled, const Consensus& consensus) {
+// as scattered, and object at full weight, only as far as relays of the majority claim their very point.
+std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled, const Voices& majority) {
   std::vector<Census> towns(evidence.towns.centres.size());
-  Poll poll(evidence, consensus.voices);
   std::vector<std::int64_t> believed_at(evidence.relays());
   for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-    if (consensus.voices[relay] == 0) continue;
+    if (majority[relay] == 0) continue;
     Census& town = towns[evidence.towns.town_of[relay]];
     ++town.believed;
     if (evidence.unproven(relay)) ++town.unproven;
@@ -76,18 +82,17 @@ std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled
   }
   std::vector<std::int64_t> outcasts_at(evidence.relays());
   for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-    // By its own reports too, or liars could disarm an honest neighbour by vouching for it.
-    const bool outvoted =
-        entitled[relay] > 0 && poll.tally(relay, Poll::Reports::kBoth).score_percent <= kMuteScorePercent;
-    const auto objection = outvoted ? objection_of(evidence, consensus.voices, relay) : std::nullopt;
-    if (!objection && !(evidence.estranged[relay] && may_be_lying(evidence, consensus.voices, relay))) continue;
+    if (majority[relay] > 0) continue;
+    auto objection = entitled[relay] > 0 ? objection_of(evidence, majority, relay) : std::nullopt;
+    if (!objection && !(evidence.estranged[relay] && may_be_lying(evidence, majority, relay))) continue;
     Census& town = towns[evidence.towns.town_of[relay]];
     const std::uint32_t site = evidence.towns.site_of[relay];
     const std::int64_t before = outcasts_at[site]++;
     ++town.outcasts;
     if (before <= believed_at[site] / kBelievedPerScattered) ++town.scattered;
-    if (objection)
-      town.objectors.push_back({*objection, before <= believed_at[site] + 1 ? kWhole : kFurtherObjectorAtLoneSite});
+    if (!objection) continue;
+    if (before > believed_at[site] + 1) objection->weight_percent /= kLoneSiteDiscount;
+    town.objections.push_back(*objection);
   }
   return towns;
 }
@@ -138,7 +143,7 @@ std::optional<std::int64_t> objectors_needed(const Story& story, Microseconds la
 Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, const Consensus& consensus) {
   constexpr std::int64_t kFine = 1 << 16;
   const std::vector<Point>& centres = evidence.towns.centres;
-  const std::vector<Census> towns = take_census(evidence, entitled, consensus);
+  const std::vector<Census> towns = take_census(evidence, entitled, majority_of(evidence, consensus.voices));
   Pressure pressure;
   for (const Subject& subject : evidence.subjects) pressure.witnesses += subject.standing.witness ? 1 : 0;
 
@@ -146,13 +151,13 @@ Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, cons
   std::vector<Kilometres> away(towns.size());
   for (std::size_t home = 0; home < towns.size(); ++home) {
     pressure.outcasts += towns[home].outcasts;
-    if (towns[home].objectors.empty()) continue;
+    if (towns[home].objections.empty()) continue;
     std::ranges::transform(centres, away.begin(), [&](const Point& centre) { return distance(centres[home], centre); });
-    for (const auto& [objection, weight] : towns[home].objectors) {
+    for (const Objection& objection : towns[home].objections) {
       const std::optional<std::int64_t> needed = objectors_needed(
           story_of(objection, towns, away), objection.lag, pressure.witnesses, evidence.parameters.colluding_percent);
       if (!needed) continue;
-      const std::int64_t push = kFine * kContestingPressure * weight / *needed;
+      const std::int64_t push = kFine * kContestingPressure * (kWhole / 100) * objection.weight_percent / *needed;
       for (std::size_t town = 0; town < towns.size(); ++town) fine[town] += away[town] <= objection.reach ? push : 0;
     }
   }
