@@ -37,6 +37,7 @@ void add_draw(Luck& luck, const Digest& beacon, Dice& dice, const std::function<
 }
 
 // The schedule reads a relay's claim and its place in the roster, and not its key. So they trade claims.
+// Returns the whole roster as they would like it.
 std::vector<Subject> grind(const Context& context, Random& random) {
   std::vector<Subject> candidate = context.subjects();
   std::vector<Subject> theirs(candidate.begin() + kFirstGrinder, candidate.end());
@@ -45,7 +46,7 @@ std::vector<Subject> grind(const Context& context, Random& random) {
   for (int tries = 0; tries < kCandidatesGround; ++tries) {
     random.shuffle(theirs);
     std::ranges::copy(theirs, candidate.begin() + kFirstGrinder);
-    by_share[share_of_partners(context, candidate, context.state.beacon)] = theirs;
+    by_share[share_of_partners(context, candidate, context.state.beacon)] = candidate;
   }
   return by_share.rbegin()->second;
 }
@@ -63,7 +64,7 @@ void enrol_anew(Simulation& simulation, const std::vector<Subject>& subjects) {
   std::shared_ptr<const Directory> directory = colluder.installation.directory;
   for (std::uint32_t relay = 0; relay < kGrinders; ++relay) {
     Description description = context.state.roster.at(kFirstGrinder + relay).entry.description;
-    description.claim = subjects[relay].claim;
+    description.claim = subjects[kFirstGrinder + relay].claim;
     directory =
         with_listing(*directory, hosted.emplace_back(simulation.population.new_key(description.id), description));
   }
@@ -89,13 +90,16 @@ Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs) {
   Fairness fairness;
   for (simulation.run_epochs(1); epochs > 0; --epochs) {
     const Context& known = *simulation.chronicle.open().context;
-    enrol_anew(simulation, grind(known, random));
+    const std::vector<Subject> ground = grind(known, random);
+    add_draw(fairness.partners_if_predictable, known.state.beacon, dice,
+             [&](const Digest& beacon) { return share_of_partners(known, ground, beacon); });
+    enrol_anew(simulation, ground);
     simulation.run_epochs(1);
 
     const Context& next = *simulation.chronicle.open().context;
     const auto partners = [&](const Digest& beacon) { return share_of_partners(next, next.subjects(), beacon); };
     add_draw(fairness.partners, next.state.beacon, dice, partners);
-    add_draw(fairness.partners_if_predictable, known.state.beacon, dice, partners);
+
     if (!next.genesis().ends_term(next.epoch())) continue;
     add_draw(fairness.seats, next.state.beacon, dice, [&](const Digest& beacon) {
       const Committee drawn = draw_committee(next.state.roster, next.epoch(), simulation.shape.seats, beacon);

@@ -20,7 +20,7 @@ struct Luck {
 struct Fairness {
   Luck seats;
   Luck partners;                 // Of the colluders' partners, those that collude.
-  Luck partners_if_predictable;  // The control: the same, under the beacon that they ground against.
+  Luck partners_if_predictable;  // The control: the same, had what they ground against drawn the schedule.
 };
 
 Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs);  // Throws Violation.
