@@ -6,7 +6,7 @@ namespace driftway::search {
 namespace {
 
 // Sizes are tried from small to large, since a flood can be too large to pass as well as too small.
-constexpr std::uint32_t kGrowth = 4;
+constexpr std::uint32_t kGrowth = 2;
 
 using Tactic = std::function<Plot(Plot goal, std::uint32_t colluders)>;
 
@@ -15,8 +15,16 @@ Plot flood(Plot goal, std::uint32_t colluders) {
   return goal;
 }
 
+// Honest neighbours who are not outvoted may not be asked to object.
+Plot flattering_flood(Plot goal, std::uint32_t colluders) {
+  goal.slander = Slander::kVouch;
+  goal.victim_km = static_cast<std::uint32_t>(kRegionKm);
+  goal.scattered = true;
+  return flood(goal, colluders);
+}
+
 Plot flood_with_decoys(Plot goal, std::uint32_t colluders) {
-  goal.decoys = colluders / 2;
+  goal.decoys = colluders / 3;
   goal.discreet = true;
   return flood(goal, colluders - goal.decoys);
 }
@@ -29,7 +37,7 @@ Plot escort(Plot goal, std::uint32_t colluders) {
 
 std::vector<Tactic> tactics_for(Machines machines) {
   if (machines == Machines::kPresent) return {escort};
-  return {flood, flood_with_decoys};
+  return {flood, flattering_flood, flood_with_decoys};
 }
 
 std::optional<Win> cheapest_with(const Arena& arena, const Plot& goal, const Tactic& tactic, std::uint32_t most) {
