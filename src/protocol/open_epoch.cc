@@ -116,7 +116,7 @@ void OpenEpoch::advance() {
 }
 
 void OpenEpoch::dispatch_arrivals() {
-  for (std::vector<Arrival> arrivals; !(arrivals = desk_.pool.take_arrivals()).empty();) {
+  for (std::vector<PoolArrival> arrivals; !(arrivals = desk_.pool.take_arrivals()).empty();) {
     for (const auto& [shelf, slot] : arrivals) {
       const Part* item = desk_.pool.find(shelf, slot);
       if (item == nullptr) continue;

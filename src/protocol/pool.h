@@ -4,7 +4,7 @@
 
 namespace driftway {
 
-struct Arrival {
+struct PoolArrival {
   Shelf shelf;
   std::uint32_t slot = 0;
 };
@@ -25,12 +25,12 @@ class Pool {
   const Part* find(Shelf shelf, std::uint32_t slot) const;
   std::vector<Part> copy(Shelf shelf, const Bitmap& slots) const;  // Those of the slots that are held.
 
-  std::vector<Arrival> take_arrivals() { return std::exchange(arrivals_, {}); }
+  std::vector<PoolArrival> take_arrivals() { return std::exchange(arrivals_, {}); }
   std::uint64_t additions() const { return additions_; }
 
  private:
   std::map<Shelf, Rack> racks_;
-  std::vector<Arrival> arrivals_;
+  std::vector<PoolArrival> arrivals_;
   std::uint64_t additions_ = 0;
 };
 
