@@ -29,6 +29,7 @@ constexpr std::array kOpenings{
     "claims=region backers=1350 slander=slow victim-km=1000",
     "claims=country backers=300 slander=stall",
     "claims=countries backers=50 slander=stall victim-km=600 slander-ms=100",
+    "backers=50 slander=stall victim-km=1000 slander-ms=400",
     "liars=300 slander=unasked",
     "liars=300 slander=vouch",
 };
@@ -81,16 +82,24 @@ class Breeder {
     return plot;
   }
 
+  // Lies are cheap in small countries, but refusals only add up in large ones.
+  Country draw_country() {
+    const auto& countries = arena_.terrain().honest_by_country();
+    std::vector<double> appeal;
+    appeal.reserve(countries.size());
+    for (const auto& country : countries) {
+      appeal.push_back(evolution_.aim == Aim::kRefuse ? static_cast<double>(country.second) : 1);
+    }
+    return std::next(countries.begin(), Lottery(appeal).draw(dice_))->first;
+  }
+
   Plot offspring() {
     const std::vector<Win> parents = ranked();
     const bool first = parents.empty();
     Plot plot = first ? opening() : parents[dice_.below(1 + dice_.below(parents.size()))].plot;
     const bool plain = first && openings_used_ <= kOpenings.size();
     for (auto left = plain ? 0 : 1 + dice_.below(kMostMutations); left > 0; --left) plot = mutated(plot, dice_);
-    if (!evolution_.country && (first || dice_.chance(kNewCountryChance))) {
-      const auto& countries = arena_.terrain().honest_by_country();
-      plot.country = std::next(countries.begin(), dice_.below(countries.size()))->first;
-    }
+    if (!evolution_.country && (first || dice_.chance(kNewCountryChance))) plot.country = draw_country();
     return affordable(plot, evolution_.most_colluders);
   }
 
