@@ -69,7 +69,8 @@ void add_draws_command(CLI::App& program) {
     fmt::print("colluders' share of                    draws  observed    random  deviations\n");
     print_luck("seats", fairness.seats);
     print_luck("their partners", fairness.partners);
-    print_luck("their partners, with a known beacon", fairness.partners_if_predictable);
+    print_luck("the grinders' partners", fairness.grinders_partners);
+    print_luck("the same, under a known beacon", fairness.partners_if_predictable);
   });
 }
 

@@ -13,9 +13,11 @@ constexpr std::uint32_t kFirstGrinder = kHonestRelays + kColluders - kGrinders;
 constexpr int kRandomBeacons = 12;
 constexpr int kCandidatesGround = 24;
 
-double share_of_partners(const Context& context, const std::vector<Subject>& subjects, const Digest& beacon) {
+// Of the partners of the relays from `first` on.
+double share_of_partners(const Context& context, const std::vector<Subject>& subjects, const Digest& beacon,
+                         std::uint32_t first = kFirstGrinder) {
   const Schedule schedule = context.rules->draw_schedule(context.genesis().audit, subjects, beacon);
-  const auto theirs = std::span(schedule.partners).subspan(schedule.first[kHonestRelays]);
+  const auto theirs = std::span(schedule.partners).subspan(schedule.first[first]);
   const auto colluding = std::ranges::count_if(theirs, [](RelayIndex relay) { return relay.value >= kHonestRelays; });
   return static_cast<double>(colluding) / static_cast<double>(theirs.size());
 }
@@ -36,16 +38,13 @@ void add_draw(Luck& luck, const Digest& beacon, Dice& dice, const std::function<
   ++luck.draws;
 }
 
-// The schedule reads a relay's claim and its place in the roster, and not its key. So they trade claims.
-// Returns the whole roster as they would like it.
-std::vector<Subject> grind(const Context& context, Random& random) {
+// The schedule reads claims and not keys, so they try other relays' claims. Returns the roster as they would like it.
+std::vector<Subject> grind(const Context& context, Dice& dice) {
   std::vector<Subject> candidate = context.subjects();
-  std::vector<Subject> theirs(candidate.begin() + kFirstGrinder, candidate.end());
-  for (Subject& subject : theirs) subject.standing = {};
   std::map<double, std::vector<Subject>> by_share;
   for (int tries = 0; tries < kCandidatesGround; ++tries) {
-    random.shuffle(theirs);
-    std::ranges::copy(theirs, candidate.begin() + kFirstGrinder);
+    for (Subject& subject : std::span(candidate).subspan(kFirstGrinder))
+      subject = {candidate[dice.below(kHonestRelays)].claim};
     by_share[share_of_partners(context, candidate, context.state.beacon)] = candidate;
   }
   return by_share.rbegin()->second;
@@ -86,20 +85,22 @@ Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs) {
                         seed);
   const Conspiracy conspiracy(simulation, {{Trick::kKeepSilent, Trick::kFalseDealings, Trick::kFalseOpenings}, 0.5});
   Dice dice{seed, 'f'};
-  Random random(draw_digest(dice), "grinding");
+
   Fairness fairness;
   for (simulation.run_epochs(1); epochs > 0; --epochs) {
     const Context& known = *simulation.chronicle.open().context;
-    const std::vector<Subject> ground = grind(known, random);
+    const std::vector<Subject> ground = grind(known, dice);
     add_draw(fairness.partners_if_predictable, known.state.beacon, dice,
              [&](const Digest& beacon) { return share_of_partners(known, ground, beacon); });
     enrol_anew(simulation, ground);
     simulation.run_epochs(1);
 
     const Context& next = *simulation.chronicle.open().context;
-    const auto partners = [&](const Digest& beacon) { return share_of_partners(next, next.subjects(), beacon); };
-    add_draw(fairness.partners, next.state.beacon, dice, partners);
-
+    const std::vector<Subject> subjects = next.subjects();
+    add_draw(fairness.partners, next.state.beacon, dice,
+             [&](const Digest& beacon) { return share_of_partners(next, subjects, beacon, kHonestRelays); });
+    add_draw(fairness.grinders_partners, next.state.beacon, dice,
+             [&](const Digest& beacon) { return share_of_partners(next, subjects, beacon); });
     if (!next.genesis().ends_term(next.epoch())) continue;
     add_draw(fairness.seats, next.state.beacon, dice, [&](const Digest& beacon) {
       const Committee drawn = draw_committee(next.state.roster, next.epoch(), simulation.shape.seats, beacon);

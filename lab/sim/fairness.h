@@ -19,7 +19,8 @@ struct Luck {
 
 struct Fairness {
   Luck seats;
-  Luck partners;                 // Of the colluders' partners, those that collude.
+  Luck partners;  // Of the colluders' partners, those that collude.
+  Luck grinders_partners;
   Luck partners_if_predictable;  // The control: the same, had what they ground against drawn the schedule.
 };
 

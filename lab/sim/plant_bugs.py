@@ -98,6 +98,7 @@ def main() -> None:
         "cmake",
         "-GNinja",
         "-DDRIFTWAY_TESTS=OFF",
+        "-DCMAKE_CXX_FLAGS=-w",
         "-S",
         options.work / "source",
         "-B",

@@ -12,6 +12,11 @@ constexpr int kPlacedRank = 2;
 constexpr int kGuestRank = 4;
 constexpr int kRanksLostByFailing = 3;
 
+// Empty for a guest.
+std::optional<Endpoint> account_of(const Peer& peer) {
+  return peer.is_guest() && !peer.overlay ? std::nullopt : peer.endpoint;
+}
+
 }  // namespace
 
 void Errand::give_up_on(LinkId link) {
@@ -23,17 +28,24 @@ void Errand::give_up_on(LinkId link) {
 void Errand::restart() {
   link_.reset();
   tries_.clear();
-  guest_tries_ = 0;
+  most_tries_ = 0;
   until_ = {};
   attempts_ = 0;
 }
 
+// A doubtful peer that comes late joins the present round. Otherwise, after this node's own line was bad, it would get
+// as many turns in a row as the honest peers have had.
+int Errand::tries_of(const Peer& peer) const {
+  const std::optional<Endpoint> account = account_of(peer);
+  const int tries = tries_.contains(account) ? tries_.at(account) : 0;
+  return !account || peers_.has_let_us_down(peer) ? std::max(tries, most_tries_ - 1) : tries;
+}
+
 int Errand::rank(LinkId link, const std::optional<Endpoint>& favourite) const {
   const Peer& peer = peers_.all().at(link);
-  const auto tried = tries_.find(link);
-  const int failures = (peers_.has_let_us_down(peer) ? 1 : 0) + (tried != tries_.end() ? tried->second : 0);
+  const int failures = (peers_.has_let_us_down(peer) ? 1 : 0) + tries_of(peer);
   int place = peer.overlay ? kNeighbourRank : kPlacedRank;
-  if (peer.is_guest() && !peer.overlay) place = kGuestRank + kRanksLostByFailing * guest_tries_;
+  if (!account_of(peer)) place = kGuestRank;
   if (favourite && peer.endpoint == favourite) place = kFavouriteRank;
   return place + kRanksLostByFailing * failures;
 }
@@ -52,11 +64,12 @@ std::optional<LinkId> Errand::next(const std::vector<LinkId>& candidates, const 
   if (!is_idle && best_rank + kRanksLostByFailing > rank_) return std::nullopt;
 
   link_ = best[outbox_.random.below(best.size())];
-  endpoint_ = peers_.all().at(*link_).endpoint;
+  const Peer& peer = peers_.all().at(*link_);
+  endpoint_ = peer.endpoint;
   rank_ = best_rank;
-  std::erase_if(tries_, [this](const auto& entry) { return !peers_.all().contains(entry.first); });
-  ++tries_[*link_];
-  if (peers_.all().at(*link_).is_guest()) ++guest_tries_;
+  const int tries = tries_of(peer) + 1;
+  tries_[account_of(peer)] = tries;
+  most_tries_ = std::max(most_tries_, tries);
   until_ = outbox_.now.steady + outbox_.pace.request * (2 + std::min(attempts_++, kMostLengthenings)) / 2;
   outbox_.due(until_);
   return link_;

@@ -23,15 +23,16 @@ class Errand {
   int attempts() const { return attempts_; }
 
  private:
+  int tries_of(const Peer& peer) const;
   int rank(LinkId link, const std::optional<Endpoint>& favourite) const;  // Lower is better.
 
   Outbox& outbox_;
   Peers& peers_;
   std::optional<LinkId> link_;
-  std::optional<Endpoint> endpoint_;  // Of the last peer asked,
-  int rank_ = 0;                      // and its rank at the time.
-  std::map<LinkId, int> tries_;
-  int guest_tries_ = 0;
+  std::optional<Endpoint> endpoint_;              // Of the last peer asked,
+  int rank_ = 0;                                  // and its rank at the time.
+  std::map<std::optional<Endpoint>, int> tries_;  // By endpoint, since a new link costs nothing. Guests have none.
+  int most_tries_ = 0;
   SteadyTime until_;
   int attempts_ = 0;
 };

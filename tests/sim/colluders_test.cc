@@ -59,6 +59,21 @@ TEST(Colluders, ReconnectingLiarsCannotKeepAGuestsReportOrEnrolmentOut) {
   EXPECT_EQ(scene.count("check: timely reports found saved"), 5 + 4 * 6);
 }
 
+// While its line is slow, every request to an honest peer fails too. Each new link of the liars' comes with no
+// failures.
+TEST(Colluders, ReconnectingLiarsCannotHoldBackANodeWhoseLineWasSlow) {
+  Scene scene(five_and_two_colluders(),
+              {{Trick::kReconnect, Trick::kNeverDeliver, Trick::kLieAboutProgress, Trick::kGarbage}});
+  scene.run_epochs(1);
+  Machine& follower = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  follower.installation.line.delay = Seconds{4};
+  follower.start();
+  scene.simulation.run_for(Seconds{900});
+  EXPECT_EQ(follower.head().epoch, Epoch{0});
+  scene.simulation.fabric.set_line(follower.host, {});
+  scene.heal_and_recover();
+}
+
 // What a node would conclude from the reports that it held at the cutoff.
 Bytes verdict_from_inbox(const Chapter& chapter, const std::vector<Part>& inbox) {
   Block block = *chapter.block;

@@ -25,6 +25,7 @@ TEST(Fairness, GrindingAndWithholdingGainNothingOverRandomBeacons) {
   const Fairness fairness = measure_fairness(1, 10);
   EXPECT_LT(std::abs(fairness.seats.deviations()), 3);
   EXPECT_LT(std::abs(fairness.partners.deviations()), 3);
+  EXPECT_LT(std::abs(fairness.grinders_partners.deviations()), 3);
   EXPECT_GT(fairness.partners_if_predictable.deviations(), 3);
 }
 
