@@ -64,6 +64,7 @@ void run_fetch(const FetchOptions& options) {
                               options.least_margin, !options.all};
   client::Client client = starting_client(options);
   std::vector<client::Source> sources;
+  sources.reserve(options.sources.size());
   for (const std::string& url : options.sources) sources.push_back(http_source(url, Seconds{options.timeout_s}));
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
   const std::vector<std::string> problems = client.refresh(sources, now);

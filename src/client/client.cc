@@ -5,17 +5,20 @@ namespace {
 
 constexpr std::chrono::minutes kClockSlack{10};
 
-std::int64_t whole_minutes(Milliseconds time) { return std::chrono::floor<std::chrono::minutes>(time).count(); }
+// Rounds first, so that no time in a damaged file can overflow.
+std::int64_t minutes_between(WallTime earlier, WallTime later) {
+  return later.time_since_epoch() / std::chrono::minutes{1} - earlier.time_since_epoch() / std::chrono::minutes{1};
+}
 
 void check_is_current(const Statement& statement, WallTime now) {
   if (now > statement.valid_until) {
     throw Error("the verdict of epoch {} expired {} minutes ago", statement.epoch.value,
-                whole_minutes(now - statement.valid_until));
+                minutes_between(statement.valid_until, now));
   }
   // A clock that is far behind would take any old verdict for a current one.
   if (now + kClockSlack < statement.closed_at) {
     throw Error("epoch {} closed {} minutes after the time on this clock, which must be wrong", statement.epoch.value,
-                whole_minutes(statement.closed_at - now));
+                minutes_between(now, statement.closed_at));
   }
 }
 
@@ -77,7 +80,7 @@ std::vector<std::string> Client::refresh(std::span<const Source> sources, WallTi
   for (const Source& source : sources) {
     try {
       refresh(source, now);
-      const bool overdue = now > statement()->closed_at + checkpoint().refresh_interval;
+      const bool overdue = now - checkpoint().refresh_interval > statement()->closed_at;
       problems.push_back(overdue ? fmt::format("it has nothing newer than epoch {}", statement()->epoch.value) : "");
       if (!overdue) break;
     } catch (const Error& cause) {

@@ -120,7 +120,7 @@ void OpenEpoch::dispatch_arrivals() {
     for (const auto& [shelf, slot] : arrivals) {
       const Part* item = desk_.pool.find(shelf, slot);
       if (item == nullptr) continue;
-      if (shelf.kind == Kind::kDealing) dealer_.on_dealing({slot});
+      if (shelf == Shelf{Kind::kDealing}) dealer_.on_dealing({slot});
       voter_.on_item(shelf, *item);
       sealer_.on_item(shelf, *item);
     }
