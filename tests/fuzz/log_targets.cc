@@ -72,7 +72,6 @@ void run_table(ByteView input) {
   if (key.table == Table::kHead || key.table == Table::kJournal) return start_node(life);
   if (key.table == Table::kVerdict) canonical<Verdict>(input);
   if (key.table == Table::kSealedAt) canonical<WallTime>(input);
-  if (const auto book = ReceiptBook::open(life.store, key.epoch)) book->receipt({});
   if (key.epoch != Epoch{0}) life.store.values.erase({Table::kOpenings, key.epoch - 1});  // Starts from its state.
   recompute(history.network, life.store, key.epoch);
 }
