@@ -22,7 +22,7 @@ TEST(Trial, ASeedReplaysExactly) {
 }
 
 TEST(Fairness, GrindingAndWithholdingGainNothingOverRandomBeacons) {
-  const Fairness fairness = measure_fairness(1, 10);
+  const Fairness fairness = measure_fairness(1, 16);
   EXPECT_LT(std::abs(fairness.seats.deviations()), 3);
   EXPECT_LT(std::abs(fairness.partners.deviations()), 3);
   EXPECT_LT(std::abs(fairness.grinders_partners.deviations()), 3);
