@@ -82,7 +82,8 @@ At commit 43361d7, on six low-priority processes of a loaded machine: `peer` for
 | `export` | 347,579 | `roster_csv` | 94,072 | `study_state` | 77,235 |
 | `receipt` | 612,001 | `round_trips_csv` | 180,764 | | |
 
-The two failures are findings 27 and 28 of the [review](review.md).
+The two failures are findings 27 and 28 of the [review](review.md). After their fixes `client` passed 1,392,382 runs and
+`table` 273,123, in 3 × 70 s each.
 
 **`peer` is shallow at this length.** We removed the check that a list names only relays of the roster, which lets a
 member's list write out of bounds at the leader. Starting from the seeds, 38,677 runs (3 × 150 s) did not find it. It

@@ -76,8 +76,8 @@ where that could not hurt safety. Each such place let a few colluders stop progr
 | 15, 16 | Low | A block could take 96 MB. Closed links were not swept while the pool was empty. | Fixed |
 | 17 | Low | Genesis did not check founders' last reports or sharing keys. | The first is fixed. Keys are checked when a genesis is made, and not when it is read. |
 | 26 | Low | A verdict with columns of different lengths threw `out_of_range`. Reproduced. | Fixed |
-| 27 | Low | A client's saved file with an extreme expiry overflows a subtraction of times. Reproduced. | Reported; no fix was seen by this review |
-| 28 | Low | A journal record with a mended checksum, on a shelf that no peer may use, binds a null reference. Reproduced. | Reported; no fix was seen by this review |
+| 27 | Low | A client's saved file with an extreme expiry overflows a subtraction of times. Reproduced. | Fixed in 5f6c74d |
+| 28 | Low | A journal record with a mended checksum, on a shelf that no peer may use, binds a null reference. Reproduced. | Fixed in 5f6c74d |
 | 18 | Low | If 15% signal an upgrade falsely, it can start with under a quorum upgraded. The network then waits for stragglers. | Stands |
 | 19 | Low | A new node follows the succession from genesis with no age limit, so one old quorum's leaked keys can feed it another log. | Stands. Clients have the limit. |
 | 20 | Low | A seat whose relay has left the roster cannot get a nonce into the log. | Stands |
