@@ -10,6 +10,7 @@
 namespace driftway::scoring {
 namespace {
 
+constexpr std::uint32_t kFadeEachEpoch = 4;  // So the strongest dispute outlasts its objectors by 60 epochs.
 constexpr std::uint32_t kFloodedCountryPercent = 75;
 constexpr int kOutsideProofPercent = 50;
 constexpr int kClearingRounds = 3;
@@ -36,8 +37,9 @@ class Dispute {
 
   void contest_towns(const Pressure& pressure) {
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
-      const std::uint32_t sum =
-          pressure.by_town[evidence_.towns.town_of[relay]] + evidence_.subjects[relay].standing.pressure / 2;
+      const std::uint32_t before = evidence_.subjects[relay].standing.pressure;
+      const std::uint32_t sum = std::max(pressure.by_town[evidence_.towns.town_of[relay]] + before / 2,
+                                         before - std::min(before, kFadeEachEpoch));
       if (sum < kContestingPressure) continue;
       set_contested(relay, true);
       settlement_.pressure[relay] = std::min<std::uint32_t>(sum, std::numeric_limits<std::uint8_t>::max());
@@ -93,8 +95,9 @@ class Dispute {
     const std::int64_t steps = std::min(taken - kOrdinaryContestedCountries, kMostSteps);
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
       const std::int64_t size = countries[evidence_.subjects[relay].claim.country].believed;
-      if (evidence_.unproven(relay) && size * kWitnessesPerStep < steps * pressure.witnesses)
+      if (evidence_.unproven(relay) && size * kWitnessesPerStep < steps * pressure.witnesses) {
         set_contested(relay, true);
+      }
     }
   }
 

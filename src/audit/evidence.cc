@@ -42,6 +42,7 @@ std::vector<bool> find_estranged(const Evidence& evidence) {
     balance[evidence.partner(entry)] += evidence.slower_report(entry).time() > bar ? 1 : -1;
   }
   std::vector<bool> estranged;
+  estranged.reserve(balance.size());
   for (const int lead : balance) estranged.push_back(lead > 0);
   return estranged;
 }

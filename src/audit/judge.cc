@@ -55,7 +55,8 @@ Reason outcome(const AuditParameters& parameters, const Tally& before, const Tal
                std::uint8_t pooled_percent) {
   if (passes(parameters, tally.score_percent, pooled_percent)) return Reason::kSupported;
   if (before.score_percent >= parameters.verify_outright_percent) return Reason::kContested;
-  if (tally.contradicted) return Reason::kContradicted;
+  // A region that is cut off answers only its own witnesses, and they have no voice.
+  if (tally.contradicted) return tally.answered ? Reason::kContradicted : Reason::kOffline;
   return tally.has_witnesses ? Reason::kInconclusive : Reason::kTooFewWitnesses;
 }
 
@@ -72,8 +73,9 @@ void increment(std::uint8_t& count) {
 void reward(const AuditParameters& parameters, const Finding& finding, Epoch epoch, Standing& standing) {
   if (!standing.verified_since) standing.verified_since = epoch;
   if (standing.witness) increment(standing.seniority);
-  if (standing.streak < parameters.epochs_to_standing && finding.score_percent >= parameters.verify_outright_percent)
+  if (standing.streak < parameters.epochs_to_standing && finding.score_percent >= parameters.verify_outright_percent) {
     ++standing.streak;
+  }
   if (standing.streak >= parameters.epochs_to_standing) standing.witness = true;
   standing.contradictions = 0;
 }
@@ -81,6 +83,7 @@ void reward(const AuditParameters& parameters, const Finding& finding, Epoch epo
 // Only a long run of contradictions costs a witness its standing: not silence, a dispute or a lack of witnesses.
 void penalize(const AuditParameters& parameters, const Finding& finding, Standing& standing) {
   standing.verified_since.reset();
+  if (finding.reason == Reason::kOffline || finding.reason == Reason::kTooFewWitnesses) return;
   if (standing.streak < parameters.epochs_to_standing) standing.streak = 0;
   if (finding.status == Status::kRejected) increment(standing.contradictions);
   if (standing.contradictions >= parameters.epochs_to_dismissal) standing = {.pooled_percent = standing.pooled_percent};

@@ -12,7 +12,7 @@ constexpr int kWeightlessPercent = 65;
 constexpr int kFullWeightPercent = 95;
 
 constexpr std::size_t kReferees = 12;
-constexpr int kLeastContentPercent = 50;                 // Of the referees.
+constexpr int kLeastContentPercent = 40;                 // Of the referees.
 constexpr int kGoodHostPercent = 110;                    // Of the typical time.
 constexpr Microseconds kOrdinaryLag = Milliseconds{50};  // A bad route can add this much.
 constexpr Microseconds kLongestLag = Milliseconds{200};
@@ -118,9 +118,11 @@ std::optional<Objection> objection_of(const Evidence& evidence, const Voices& be
   for (const Contact& contact : std::span(contacts).first(accused)) lags.push_back(lag_of(evidence, contact));
   std::ranges::sort(lags);
   const Microseconds lag = std::min(lags[accused / 2], kLongestLag);
-  if (!satisfies_referees(evidence, std::span(contacts).subspan(accused), lag)) return std::nullopt;
-  return Objection{std::max(contacts[accused - 1].away, kLeastReach), lag,
-                   std::min(100, 100 * (percent - kWeightlessPercent) / (kFullWeightPercent - kWeightlessPercent))};
+  return Objection{
+      .reach = std::max(contacts[accused - 1].away, kLeastReach),
+      .lag = lag,
+      .weight_percent = std::min(100, 100 * (percent - kWeightlessPercent) / (kFullWeightPercent - kWeightlessPercent)),
+      .good_host = satisfies_referees(evidence, std::span(contacts).subspan(accused), lag)};
 }
 
 bool may_be_lying(const Evidence& evidence, const Voices& believed, std::uint32_t relay) {

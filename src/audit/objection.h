@@ -12,10 +12,11 @@ struct Objection {
   Kilometres reach;          // Between the centres of towns.
   Microseconds lag;          // How much slower than is typical the accused are, at the median.
   int weight_percent = 100;  // Less if it gets on with some of them: a true relay between the sides speaks for both.
+  bool good_host = false;    // Beyond its reach, it behaves like a good host at its claim.
 };
 
-// Empty unless the relay quarrels with nearly all of its believed partners out to some distance, and beyond it behaves
-// like a good host at its claim. That leaves out bad lines, mistaken claims and most single bad routes.
+// Empty unless the relay quarrels with most of its believed partners out to some distance, by more than its own line
+// explains, and has not plainly mistaken its position.
 std::optional<Objection> objection_of(const Evidence& evidence, const Voices& believed, std::uint32_t relay);
 
 // False if the relay answered nobody, or has plainly mistaken its position: a liar would have hidden that.

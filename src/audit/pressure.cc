@@ -2,52 +2,52 @@
 
 #include <algorithm>
 
-#include "audit/objection.h"
+#include "audit/census.h"
 
 namespace driftway::scoring {
 namespace {
 
 constexpr std::int64_t kWhole = 10000;  // Shares are in hundredths of a percent.
 
-// Objectors needed, as a share of the accused:
+// Objectors needed, as a share of the accused.
 constexpr std::int64_t kAgainstProven = 3000;
-constexpr std::int64_t kAgainstUnproven = 1200;  // At a lag that bad routes often have.
-constexpr std::int64_t kAgainstUnprovenAtLongLag = 300;
-constexpr std::int64_t kFloodFactor = 10;  // A flood needs this many times fewer.
+constexpr std::int64_t kAgainstUnproven = 1200;          // Up to kCommonLag. It then falls with the square of the lag,
+constexpr std::int64_t kAgainstUnprovenAtLongLag = 300;  // down to this.
+constexpr std::int64_t kFloodFactor = 15;                // A flood needs this many times fewer.
 constexpr std::int64_t kAtMost = 6000;
 constexpr std::int64_t kAtMostInSmallPlace = 4000;  // Where refusing costs little, and chance makes liars a majority.
-constexpr std::int64_t kSmallPlace = 45;            // Relays.
 constexpr Microseconds kCommonLag = Milliseconds{25};
+
+// Numbers of relays.
+constexpr std::int64_t kSmallPlace = 45;
 constexpr std::int64_t kFewestObjectors = 2;
 
-// Shares of all witnesses:
+// Sizes of a crowd, as shares of all witnesses.
+constexpr Kilometres kCrowdRadius{1000};
 constexpr std::int64_t kOrdinaryCrowd = 600;  // From here to a flood, a crowd gets ever less benefit of the doubt.
 constexpr std::int64_t kFlood = 1200;
 constexpr std::int64_t kWholeBudgetFlood = 1450;
 constexpr std::int64_t kBudgetSlack = 300;  // A story's reach takes in some bystanders.
-constexpr std::int64_t kOrdinaryOutcasts = 40;
-constexpr std::int64_t kManyOutcasts = 200;
 
-constexpr std::int64_t kOutcastsFactor = 4;  // A place can have this many times its share of scattered liars.
-constexpr std::int64_t kDeviations = 2;      // And by chance, this many standard deviations more.
-constexpr std::int64_t kBelievedPerScattered = 5;
-constexpr int kLoneSiteDiscount = 3;
-constexpr Kilometres kCrowdRadius{1000};
-constexpr std::int32_t kElsewhereKm = 500;  // Beyond a story's reach.
+// Outcasts elsewhere, as shares of all witnesses.
+constexpr std::int32_t kElsewhereKm = 500;         // Beyond a story's reach.
+constexpr std::int64_t kMostHonestOutcasts = 150;  // What bad routes alone can make,
+constexpr std::int64_t kMostHonestScattered = 40;  // and how many of those look scattered.
+constexpr std::int64_t kManyLiars = 200;
+constexpr std::int64_t kUnevenness = 4;  // A place can have this many times its share of scattered liars,
+constexpr std::int64_t kDeviations = 2;  // and by chance this many standard deviations more.
 
-struct Census {
-  std::int64_t believed = 0;
-  std::int64_t unproven = 0;  // Of the believed.
-  std::int64_t outcasts = 0;
-  std::int64_t scattered = 0;  // Of the outcasts.
-  std::vector<Objection> objections;
-};
+constexpr Microseconds kLeastLagOfPoorHost = Milliseconds{30};
+constexpr Kilometres kReachOfPoorHost{400};
+constexpr int kPoorHostDiscount = 2;
 
 // What an objection asks us to believe, in relays.
 struct Story {
+  Microseconds lag{};
   std::int64_t accused = 0;
   std::int64_t unproven = 0;  // Of the accused.
   std::int64_t crowd = 0;     // Of the unproven, those near the objector.
+  std::int64_t outcasts_elsewhere = 0;
   std::int64_t scattered_elsewhere = 0;
 };
 
@@ -56,112 +56,126 @@ std::int64_t ramp(std::int64_t value, std::int64_t low, std::int64_t high) {
   return (std::clamp(value, low, high) - low) * kWhole / (high - low);
 }
 
-// The believed, less those that are outvoted once their own reports are read too. Otherwise liars could disarm their
-// honest neighbours by vouching for them.
-Voices majority_of(const Evidence& evidence, const Voices& believed) {
-  Poll poll(evidence, believed);
-  Voices majority = believed;
-  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-    if (believed[relay] > 0 && poll.tally(relay, Poll::Reports::kBoth).score_percent <= kMuteScorePercent)
-      majority[relay] = 0;
-  }
-  return majority;
-}
+// Weighs the objections of one town at a time.
+class Hearing {
+ public:
+  Hearing(const Evidence& evidence, std::span<const Census> towns, std::int64_t witnesses)
+      : centres_(evidence.towns.centres),
+        towns_(towns),
+        witnesses_(witnesses),
+        budget_(evidence.parameters.colluding_percent * kWhole / 100),
+        away_(towns.size()),
+        fine_pressure_(towns.size()) {}
 
-// One badly routed provider makes outcasts of all the relays at one point, and is no sign of liars. So outcasts count
-// as scattered, and object at full weight, only as far as relays of the majority claim their very point.
-std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled, const Voices& majority) {
-  std::vector<Census> towns(evidence.towns.centres.size());
-  std::vector<std::int64_t> believed_at(evidence.relays());
-  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-    if (majority[relay] == 0) continue;
-    Census& town = towns[evidence.towns.town_of[relay]];
-    ++town.believed;
-    if (evidence.unproven(relay)) ++town.unproven;
-    ++believed_at[evidence.towns.site_of[relay]];
+  void hear_town(std::size_t home) {
+    if (towns_[home].objections.empty()) return;
+    std::ranges::transform(centres_, away_.begin(),
+                           [&](const Point& centre) { return distance(centres_[home], centre); });
+    for (const Objection& objection : towns_[home].objections) {
+      const bool heard = objection.good_host && hear(objection, story_of(objection));
+      if (!heard) hear_in_part(objection);
+    }
   }
-  std::vector<std::int64_t> outcasts_at(evidence.relays());
-  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-    if (majority[relay] > 0) continue;
-    auto objection = entitled[relay] > 0 ? objection_of(evidence, majority, relay) : std::nullopt;
-    if (!objection && !(evidence.estranged[relay] && may_be_lying(evidence, majority, relay))) continue;
-    Census& town = towns[evidence.towns.town_of[relay]];
-    const std::uint32_t site = evidence.towns.site_of[relay];
-    const std::int64_t before = outcasts_at[site]++;
-    ++town.outcasts;
-    if (before <= believed_at[site] / kBelievedPerScattered) ++town.scattered;
-    if (!objection) continue;
-    if (before > believed_at[site] + 1) objection->weight_percent /= kLoneSiteDiscount;
-    town.objections.push_back(*objection);
-  }
-  return towns;
-}
 
-Story story_of(const Objection& objection, std::span<const Census> towns, std::span<const Kilometres> away) {
-  Story story;
-  for (std::size_t town = 0; town < towns.size(); ++town) {
-    if (away[town] > objection.reach + kElsewhereKm) story.scattered_elsewhere += towns[town].scattered;
-    if (away[town] > objection.reach) continue;
-    story.accused += towns[town].believed;
-    story.unproven += towns[town].unproven;
-    if (away[town] <= kCrowdRadius) story.crowd += towns[town].unproven;
-  }
-  return story;
-}
+  std::uint32_t pressure_on(std::size_t town) const { return static_cast<std::uint32_t>(fine_pressure_[town] / kFine); }
 
-// How many must tell the story before it is heard, times kWhole. Empty if it needs more colluders than there are.
-std::optional<std::int64_t> objectors_needed(const Story& story, Microseconds lag, std::int64_t witnesses,
-                                             std::int64_t colluding_percent) {
-  const auto share = [&](std::int64_t relays) { return relays * kWhole / witnesses; };
-  const std::int64_t scattered = std::max<std::int64_t>(share(story.scattered_elsewhere) - kOrdinaryOutcasts, 0);
-  if (share(story.accused) + scattered > colluding_percent * kWhole / 100 + kBudgetSlack) return std::nullopt;
+ private:
+  static constexpr std::int64_t kFine = 1 << 16;
+
+  std::int64_t share(std::int64_t relays) const { return relays * kWhole / witnesses_; }
+
+  Story story_of(const Objection& objection) const {
+    Story story{objection.lag};
+    for (std::size_t town = 0; town < towns_.size(); ++town) {
+      if (away_[town] > objection.reach + kElsewhereKm) {
+        story.outcasts_elsewhere += towns_[town].outcasts;
+        story.scattered_elsewhere += towns_[town].scattered;
+      }
+      if (away_[town] > objection.reach) continue;
+      story.accused += towns_[town].believed;
+      story.unproven += towns_[town].unproven;
+      if (away_[town] <= kCrowdRadius) story.crowd += towns_[town].unproven;
+    }
+    return story;
+  }
+
+  // The share of all witnesses that are colluders whether or not the story is true.
+  std::int64_t liars_elsewhere(const Story& story) const {
+    return std::max({share(story.scattered_elsewhere) - kMostHonestScattered,
+                     share(story.outcasts_elsewhere) - kMostHonestOutcasts, std::int64_t{0}});
+  }
 
   // A proven relay has had a machine at its claim. An unproven one may never have, and the less so if the lag is too
   // long for a bad route, or if it is one of a crowd that is about as large as the operator can afford.
-  const std::int64_t by_lag =
-      std::max(kAgainstUnproven * square(kCommonLag.count()) / square(std::max(lag, kCommonLag).count()),
-               kAgainstUnprovenAtLongLag);
-  const std::int64_t against_unproven =
-      by_lag - (by_lag - by_lag / kFloodFactor) * ramp(share(story.crowd), kOrdinaryCrowd, kFlood) / kWhole;
+  std::int64_t share_against_unproven(const Story& story) const {
+    const std::int64_t by_lag =
+        std::max(kAgainstUnproven * square(kCommonLag.count()) / square(std::max(story.lag, kCommonLag).count()),
+                 kAgainstUnprovenAtLongLag);
+    return by_lag - (by_lag - by_lag / kFloodFactor) * ramp(share(story.crowd), kOrdinaryCrowd, kFlood) / kWhole;
+  }
 
   // Liars who are scattered elsewhere are scattered here too, and must not take a large region with them.
   // That is no excuse for a crowd that takes the whole budget, or a few decoys would buy the largest flood.
-  const std::int64_t expected =
-      kOutcastsFactor * scattered + share(story.accused) * ramp(scattered, kOrdinaryOutcasts, kManyOutcasts) / kWhole;
-  const std::int64_t explained = expected * (kWhole - ramp(share(story.crowd), kFlood, kWholeBudgetFlood)) / kWhole;
+  std::int64_t share_explained(const Story& story) const {
+    const std::int64_t liars = liars_elsewhere(story);
+    const std::int64_t expected =
+        kUnevenness * liars + share(story.accused) * ramp(liars, kMostHonestScattered, kManyLiars) / kWhole;
+    return expected * (kWhole - ramp(share(story.crowd), kFlood, kWholeBudgetFlood)) / kWhole;
+  }
 
-  const std::int64_t needed = story.unproven * against_unproven + (story.accused - story.unproven) * kAgainstProven +
-                              story.accused * explained +
-                              kDeviations * static_cast<std::int64_t>(square_root(story.accused * explained * kWhole));
-  const std::int64_t at_most = story.accused <= kSmallPlace ? kAtMostInSmallPlace : kAtMost;
-  const std::int64_t fewest = share(story.crowd) < kFlood ? kFewestObjectors : 1;
-  return std::max(std::min(needed, story.accused * at_most), fewest * kWhole);
-}
+  // How many must tell the story to put the accused in doubt, times kWhole.
+  std::int64_t objectors_needed(const Story& story) const {
+    const std::int64_t explained = story.accused * share_explained(story);
+    const std::int64_t needed = story.unproven * share_against_unproven(story) +
+                                (story.accused - story.unproven) * kAgainstProven + explained +
+                                kDeviations * static_cast<std::int64_t>(square_root(explained * kWhole));
+    const std::int64_t at_most = story.accused <= kSmallPlace ? kAtMostInSmallPlace : kAtMost;
+    const std::int64_t fewest = share(story.crowd) < kFlood ? kFewestObjectors : 1;
+    return std::max(std::min(needed, story.accused * at_most), fewest * kWhole);
+  }
+
+  // False, and of no effect, if the story needs more colluders than there are.
+  bool hear(const Objection& objection, const Story& story) {
+    if (share(story.accused) + liars_elsewhere(story) > budget_ + kBudgetSlack) return false;
+    const std::int64_t push =
+        kFine * kContestingPressure * (kWhole / 100) * objection.weight_percent / objectors_needed(story);
+    for (std::size_t town = 0; town < towns_.size(); ++town) {
+      if (away_[town] <= objection.reach) fine_pressure_[town] += push;
+    }
+    return true;
+  }
+
+  // A story from a poor host, or one that accuses too many, is as a rule a bad route. But the honest of a flooded
+  // country may all be poor hosts, so it still counts against a flood next door, if the network is otherwise quiet.
+  void hear_in_part(Objection objection) {
+    if (objection.lag < kLeastLagOfPoorHost) return;
+    objection.reach = std::min(objection.reach, kReachOfPoorHost);
+    objection.weight_percent /= kPoorHostDiscount;
+    const Story story = story_of(objection);
+    const bool is_quiet = story.outcasts_elsewhere * kWhole <= kMostHonestOutcasts * witnesses_;
+    if (is_quiet && share(story.crowd) >= kFlood) hear(objection, story);
+  }
+
+  std::span<const Point> centres_;
+  std::span<const Census> towns_;
+  std::int64_t witnesses_;
+  std::int64_t budget_;
+  std::vector<Kilometres> away_;  // By town, from the one being heard.
+  std::vector<std::int64_t> fine_pressure_;
+};
 
 }  // namespace
 
 Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, const Consensus& consensus) {
-  constexpr std::int64_t kFine = 1 << 16;
-  const std::vector<Point>& centres = evidence.towns.centres;
-  const std::vector<Census> towns = take_census(evidence, entitled, majority_of(evidence, consensus.voices));
   Pressure pressure;
   for (const Subject& subject : evidence.subjects) pressure.witnesses += subject.standing.witness ? 1 : 0;
-
-  std::vector<std::int64_t> fine(towns.size());
-  std::vector<Kilometres> away(towns.size());
-  for (std::size_t home = 0; home < towns.size(); ++home) {
-    pressure.outcasts += towns[home].outcasts;
-    if (towns[home].objections.empty()) continue;
-    std::ranges::transform(centres, away.begin(), [&](const Point& centre) { return distance(centres[home], centre); });
-    for (const Objection& objection : towns[home].objections) {
-      const std::optional<std::int64_t> needed = objectors_needed(
-          story_of(objection, towns, away), objection.lag, pressure.witnesses, evidence.parameters.colluding_percent);
-      if (!needed) continue;
-      const std::int64_t push = kFine * kContestingPressure * (kWhole / 100) * objection.weight_percent / *needed;
-      for (std::size_t town = 0; town < towns.size(); ++town) fine[town] += away[town] <= objection.reach ? push : 0;
-    }
+  const std::vector<Census> towns = take_census(evidence, entitled, consensus.voices);
+  Hearing hearing(evidence, towns, pressure.witnesses);
+  for (std::size_t town = 0; town < towns.size(); ++town) hearing.hear_town(town);
+  for (std::size_t town = 0; town < towns.size(); ++town) {
+    pressure.by_town.push_back(hearing.pressure_on(town));
+    pressure.outcasts += towns[town].outcasts;
   }
-  for (const std::int64_t sum : fine) pressure.by_town.push_back(static_cast<std::uint32_t>(sum / kFine));
   return pressure;
 }
 

@@ -15,7 +15,7 @@ inline constexpr std::uint32_t kContestingPressure = 16;
 struct Pressure {
   std::vector<std::uint32_t> by_town;  // A town is in doubt from kContestingPressure on.
   std::uint32_t witnesses = 0;
-  std::uint32_t outcasts = 0;  // Objectors and the estranged: unless their stories are true, these are colluders.
+  std::uint32_t outcasts = 0;  // As in Census.
 };
 
 Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, const Consensus& consensus);

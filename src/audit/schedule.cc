@@ -16,7 +16,7 @@ using scoring::Towns;
 constexpr std::array kRingEndsKm = {100, 300, 600, 1200, 2500};
 constexpr std::size_t kRings = kRingEndsKm.size() + 1;
 using PicksByRing = std::array<std::size_t, kRings>;
-constexpr PicksByRing kWitnessPicks = {15, 11, 6, 4, 2, 1};
+constexpr PicksByRing kWitnessPicks = {17, 12, 6, 4, 2, 1};
 constexpr PicksByRing kNewcomerPicks = {28, 20, 10, 6, 3, 1};  // More, because nobody picks a newcomer.
 constexpr std::size_t kStrangers = 6;
 constexpr std::size_t kDrawsPerPick = 8;

@@ -15,6 +15,7 @@ constexpr std::uint32_t kContradictingPercent = 75;
 constexpr std::uint64_t kBackingPercent = 75;
 
 constexpr int kRounds = 5;
+constexpr int kMuteScorePercent = 30;  // A witness whose own claim scores no more has no voice.
 constexpr int kFullVoiceScorePercent = 70;
 
 // Witnesses that claim one point tend to share a route, so k of them weigh k^(3/4). A steeper discount would verify
@@ -56,8 +57,8 @@ void Poll::count(std::uint32_t relay, Reports reports) {
     const std::uint32_t witness = evidence_.partner(entry);
     const RoundTrip report = reports == Reports::kBoth ? evidence_.slower_report(entry) : evidence_.heard[entry];
     if (voices_[witness] == 0 || !report.asked()) continue;
-    ballots_.push_back(
-        {witness, &evidence_.rivals.from(evidence_.offsets[entry]), scaled(report.time() - evidence_.lines[witness])});
+    ballots_.push_back({witness, &evidence_.rivals.from(evidence_.offsets[entry]),
+                        scaled(report.time() - evidence_.lines[witness]), report.answered()});
     crowds_[site_of[witness]] += voices_[witness];
   }
   for (Ballot& ballot : ballots_) ballot.voice = discounted(voices_[ballot.witness], crowds_[site_of[ballot.witness]]);
@@ -79,6 +80,7 @@ void Poll::count(std::uint32_t relay, Reports reports) {
 Tally Poll::tally(std::uint32_t relay, Reports reports) {
   count(relay, reports);
   Tally result{.score_percent = 100, .has_witnesses = std::ranges::min(weight_) >= 2 * kDoubt};
+  result.answered = std::ranges::any_of(ballots_, &Ballot::answered);
   for (std::size_t rival = 0; rival < kRivals; ++rival) {
     const std::uint32_t for_claim = 100 * (support_[rival] / kRamp);
     const auto share = static_cast<std::uint8_t>(for_claim / (weight_[rival] + kDoubt));
@@ -95,6 +97,7 @@ std::vector<std::uint32_t> Poll::backers() {
     if (voices_[relay] > 0) ++witnesses_by_town[evidence_.towns.town_of[relay]];
   }
   std::vector<std::uint32_t> result;
+  result.reserve(evidence_.relays());
   for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
     result.push_back(backers_of(relay, witnesses_by_town));
   }

@@ -12,10 +12,10 @@ namespace driftway::scoring {
 
 using Voices = std::vector<std::uint8_t>;  // By relay: how much its testimony weighs.
 inline constexpr std::uint8_t kFullVoice = 255;
-inline constexpr int kMuteScorePercent = 30;  // A witness whose own claim scores no more has no voice.
 
 struct Tally {
   std::uint8_t score_percent = 0;  // The share of the vote against the rival that is least ruled out.
+  bool answered = false;           // Some witness with a voice got an answer.
   bool has_witnesses = false;      // Enough weight was cast on every rival for the claim to have a chance.
   bool contradicted = false;       // On some rival, witnesses who can tell agree that the relay is too slow.
 };
@@ -37,7 +37,8 @@ class Poll {
   struct Ballot {
     std::uint32_t witness = 0;
     const Rivals::View* view = nullptr;
-    std::int16_t time = 0;    // Scaled.
+    std::int16_t time = 0;  // Scaled.
+    bool answered = false;
     std::uint16_t voice = 0;  // In 65536ths.
 
     std::uint16_t weight(std::size_t rival) const;

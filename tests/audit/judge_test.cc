@@ -79,6 +79,19 @@ TEST(Judge, AnOfflineRelayIsUnverifiedAndKeepsItsStanding) {
   EXPECT_TRUE(judgement.standings[0].witness);
 }
 
+TEST(Judge, ACountryThatWasCutOffForLongIsVerifiedAsSoonAsItIsBack) {
+  Network network(200);
+  network.parameters.epochs_to_dismissal = 3;
+  const auto is_inside = [&](std::uint32_t relay) { return network.subjects[relay].claim == kReykjavik; };
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (is_inside(from) != is_inside(to)) time.units = RoundTrip::kNoAnswer;
+    });
+    EXPECT_EQ(judgement.findings[1].status, Status::kUnverified);
+  }
+  EXPECT_EQ(network.run().findings[1].status, Status::kVerified);
+}
+
 TEST(Judge, AnEpochWithTooFewMeasurementsIsIncompleteAndCostsNothing) {
   for (const std::uint16_t lacking : {RoundTrip::kNotAsked, RoundTrip::kNoAnswer}) {
     Network network(kRelays);

@@ -48,7 +48,32 @@ TEST(Schedule, PairsOnlyWithinAFamilyAndStillServesARareOne) {
 TEST(Schedule, AFloodOfNewcomersCannotOverloadAPlacesWitnesses) {
   Network network(400);
   for (int count = 0; count < 1000; ++count) network.add(kReykjavik, kFrankfurt.position);
-  expect_well_formed(network, network.schedule());
+  const Schedule schedule = network.schedule();
+  expect_well_formed(network, schedule);
+  const auto neighbours = [&](std::uint32_t relay) {
+    return std::ranges::count_if(schedule.partners_of({relay}), [&](RelayIndex partner) {
+      return partner.value < 400 && network.subjects[partner.value].claim == kReykjavik;
+    });
+  };
+  EXPECT_GE(neighbours(1), 17);
+  for (std::uint32_t relay = 400; relay < 1400; ++relay) {
+    EXPECT_TRUE(schedule.partners_of({relay}).empty() || neighbours(relay) >= 13) << relay;
+  }
+}
+
+TEST(Schedule, NoChoiceOfClaimsStacksARelaysStrangers) {
+  Network network(1700);
+  for (int count = 0; count < 300; ++count) network.add(kReykjavik, kFrankfurt.position, Standing::of_founder());
+  const Schedule schedule = network.schedule();
+  int all = 0;
+  int colluding = 0;
+  for (const std::uint32_t entry : schedule.strangers) {
+    const auto relay = std::ranges::upper_bound(schedule.first, entry) - schedule.first.begin() - 1;
+    if (relay >= 1700 || network.subjects[relay].claim != kReykjavik) continue;
+    ++all;
+    colluding += schedule.partners[entry].value >= 1700 ? 1 : 0;
+  }
+  EXPECT_NEAR(100 * colluding / all, 15, 4);
 }
 
 TEST(Pairs, OrderAndRepeatsMakeNoDifference) {

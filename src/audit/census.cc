@@ -1,0 +1,61 @@
+#include "audit/census.h"
+
+namespace driftway::scoring {
+namespace {
+
+constexpr int kMajorityPercent = 45;
+constexpr int kMajorityRounds = 2;
+constexpr std::int64_t kBelievedPerScattered = 5;
+constexpr int kLoneSiteDiscount = 3;
+
+// The believed, less those that are outvoted once their own reports are read too. Otherwise liars could disarm their
+// honest neighbours by vouching for them.
+Voices majority_of(const Evidence& evidence, const Voices& believed) {
+  Voices majority = believed;
+  for (int round = 0; round < kMajorityRounds; ++round) {
+    const Voices before = majority;
+    Poll poll(evidence, before);
+    for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+      if (before[relay] > 0 && poll.tally(relay, Poll::Reports::kBoth).score_percent < kMajorityPercent) {
+        majority[relay] = 0;
+      }
+    }
+  }
+  return majority;
+}
+
+}  // namespace
+
+// One badly routed provider makes outcasts of all the relays at one point, and is no sign of liars. So outcasts count
+// as scattered, and object at full weight, only as far as relays of the majority claim their very point.
+std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled, const Voices& believed) {
+  const Voices majority = majority_of(evidence, believed);
+  std::vector<Census> towns(evidence.towns.centres.size());
+  std::vector<std::int64_t> believed_at(evidence.relays());
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    if (majority[relay] == 0) continue;
+    Census& town = towns[evidence.towns.town_of[relay]];
+    ++town.believed;
+    if (evidence.unproven(relay)) ++town.unproven;
+    ++believed_at[evidence.towns.site_of[relay]];
+  }
+  std::vector<std::int64_t> outcasts_at(evidence.relays());
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    if (majority[relay] > 0) continue;
+    auto objection = entitled[relay] > 0 ? objection_of(evidence, majority, relay) : std::nullopt;
+    if (!objection && !(evidence.estranged[relay] && may_be_lying(evidence, majority, relay))) continue;
+    Census& town = towns[evidence.towns.town_of[relay]];
+    const std::uint32_t site = evidence.towns.site_of[relay];
+    const std::int64_t before = outcasts_at[site]++;
+    if (!objection || objection->good_host) {
+      ++town.outcasts;
+      if (before <= believed_at[site] / kBelievedPerScattered) ++town.scattered;
+    }
+    if (!objection) continue;
+    if (before > believed_at[site] + 1) objection->weight_percent /= kLoneSiteDiscount;
+    town.objections.push_back(*objection);
+  }
+  return towns;
+}
+
+}  // namespace driftway::scoring

@@ -1,0 +1,171 @@
+// Attacks on whom the audit believes. In each, the colluders are at most 15% of the roster.
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "tests/audit/network.h"
+
+namespace driftway::test {
+namespace {
+
+constexpr std::uint32_t kHonest = 1000;  // 50 in each city.
+constexpr std::uint32_t kIcelander = 1;
+constexpr RoundTrip kQuick = RoundTrip::of(Microseconds{600});
+constexpr RoundTrip kSlow = RoundTrip::of(Milliseconds{60});
+
+using Tamper = std::function<void(std::uint32_t from, std::uint32_t to, RoundTrip& time)>;
+
+bool colludes(std::uint32_t relay) { return relay >= kHonest; }
+
+// Colluders are added after the honest. Among themselves they report what their claims call for, and toward the honest
+// they add delay to match their claims where they can.
+struct Plot : Network {
+  Plot() : Network(kHonest) {}
+
+  void enrol(int count, const Claim& claim, Position site, const Standing& standing = Standing::of_founder()) {
+    for (int added = 0; added < count; ++added) add(claim, site, standing);
+  }
+
+  Kilometres claimed_apart(std::uint32_t a, std::uint32_t b) const {
+    return distance(subjects[a].claim.position, subjects[b].claim.position);
+  }
+
+  Judgement play(const Tamper& more = [](std::uint32_t, std::uint32_t, RoundTrip&) {}) {
+    return run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      const RoundTrip wanted = RoundTrip::of(parameters.model.at(claimed_apart(from, to)).typical);
+      if (colludes(from) && colludes(to)) time = wanted;
+      if (colludes(from) != colludes(to)) time.units = std::max(time.units, wanted.units);
+      more(from, to, time);
+    });
+  }
+
+  // Every colluder stalls the honest relays within 1,000 km.
+  Judgement heckle() {
+    return play([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (colludes(from) != colludes(to) && claimed_apart(from, to) < Kilometres{1000}) time = kSlow;
+    });
+  }
+};
+
+std::ptrdiff_t accepted(const Judgement& judgement) {
+  return std::ranges::count(std::span(judgement.findings).subspan(kHonest), Status::kVerified, &Finding::status);
+}
+
+std::ptrdiff_t honest_verified(const Judgement& judgement) {
+  return std::ranges::count(std::span(judgement.findings).first(kHonest), Status::kVerified, &Finding::status);
+}
+
+TEST(Dispute, FoundersWhoFloodACountryAreContestedWithItAndNothingElseIs) {
+  Plot plot;
+  plot.enrol(170, kReykjavik, kFrankfurt.position);
+  for (int epoch = 0; epoch < 5; ++epoch) {
+    const Judgement judgement = plot.play();
+    EXPECT_EQ(accepted(judgement), 0);
+    EXPECT_GE(honest_verified(judgement), 930);
+    EXPECT_EQ(judgement.findings[kHonest].reason, Reason::kContested);
+    EXPECT_TRUE(judgement.findings[kHonest].countries.empty());
+    EXPECT_EQ(judgement.findings[kIcelander].reason, Reason::kContested);
+  }
+}
+
+TEST(Dispute, AFloodCannotDisarmItsNeighboursByWhatItReportsOfThem) {
+  for (const RoundTrip report : {kQuick, RoundTrip{RoundTrip::kNotAsked}, RoundTrip{RoundTrip::kNoAnswer}}) {
+    Plot plot;
+    plot.enrol(150, kReykjavik, kFrankfurt.position);
+    const Judgement judgement = plot.play([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (colludes(from) && !colludes(to) && plot.claimed_apart(from, to) < Kilometres{100}) time = report;
+    });
+    EXPECT_EQ(accepted(judgement), 0) << report.units;
+  }
+}
+
+TEST(Dispute, AFloodTakesItsOutlyingTownsWithIt) {
+  Plot plot;
+  plot.enrol(160, kMadrid, kFrankfurt.position);
+  plot.enrol(10, {kMadrid.country, {281, -154}}, kFrankfurt.position);  // The Canaries, where nobody objects.
+  EXPECT_EQ(accepted(plot.play()), 0);
+}
+
+TEST(Dispute, OutlastsAnOutageOfItsObjectorsAndEndsWhenTheFloodLeaves) {
+  Plot plot;
+  plot.enrol(170, kReykjavik, kFrankfurt.position);
+  plot.play();
+  const auto is_down = [&](std::uint32_t relay) {
+    return !colludes(relay) && plot.subjects[relay].claim == kReykjavik;
+  };
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    EXPECT_EQ(accepted(plot.play([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+                if (is_down(to)) time.units = RoundTrip::kNoAnswer;
+                if (is_down(from)) time.units = RoundTrip::kNotAsked;
+              })),
+              0);
+  }
+  plot.subjects.resize(kHonest);
+  plot.sites.resize(kHonest);
+  int epochs = 0;
+  while (plot.run().findings[kIcelander].status != Status::kVerified) ASSERT_LT(++epochs, 61);
+}
+
+TEST(Dispute, NewcomersWhoFloodACountryAreRefusedAndCostItNothing) {
+  Plot plot;
+  plot.enrol(170, kReykjavik, kFrankfurt.position, Standing{});
+  for (int epoch = 0; epoch < 4; ++epoch) {
+    const Judgement judgement = plot.play();
+    EXPECT_EQ(accepted(judgement), 0);
+    EXPECT_EQ(judgement.findings[kIcelander].status, Status::kVerified);
+  }
+}
+
+TEST(Dispute, HecklersEverywhereExplainEachOther) {
+  Plot plot;
+  for (const Claim& city : kCities) plot.enrol(8, city, city.position);
+  EXPECT_GE(honest_verified(plot.heckle()), 970);
+}
+
+// New York, Ashburn and Montreal hold 15% of these founders, and with a few hecklers look just like a flood with
+// decoys.
+TEST(Dispute, FewHecklersEverywhereContestOnlyACrowdTheSizeOfTheBudget) {
+  Plot plot;
+  for (const Claim& city : kCities) plot.enrol(2, city, city.position);
+  const Judgement judgement = plot.heckle();
+  constexpr std::uint32_t kNewYork = 14;
+  EXPECT_EQ(judgement.findings[kNewYork].reason, Reason::kContested);
+  for (const std::uint32_t city : {0, 1, 2, 16, 18, 19}) {  // The core, and cities that stand alone.
+    EXPECT_EQ(judgement.findings[city].reason, Reason::kSupported) << city;
+  }
+}
+
+TEST(Dispute, AFewHecklersCanContestUnprovenFoundersButNotProvenOnes) {
+  for (const bool proven : {false, true}) {
+    Plot plot;
+    plot.enrol(6, kReykjavik, kReykjavik.position);
+    for (int epoch = 0; proven && epoch < plot.parameters.epochs_to_standing; ++epoch) plot.play();
+    EXPECT_EQ(plot.heckle().findings[kIcelander].reason, proven ? Reason::kSupported : Reason::kContested);
+  }
+}
+
+TEST(Dispute, HecklersCannotContestWhatTheBudgetCouldNotFake) {
+  Plot plot;
+  plot.enrol(40, kFrankfurt, kFrankfurt.position);
+  EXPECT_GE(honest_verified(plot.heckle()), 970);
+}
+
+TEST(Dispute, WhoeverQuarrelsWithEverybodyHasNoVoice) {
+  Plot plot;
+  plot.enrol(170, kReykjavik, kReykjavik.position);
+  const Judgement judgement = plot.play([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (colludes(from) != colludes(to)) time = RoundTrip::of(Milliseconds{600});
+  });
+  EXPECT_GE(honest_verified(judgement), 970);
+}
+
+TEST(Dispute, HonestMistakesContestNothing) {
+  Plot plot;
+  plot.enrol(15, kReykjavik, kFrankfurt.position);
+  const Judgement judgement = plot.run();  // They add no delay, and so outrun light from their claim.
+  EXPECT_EQ(accepted(judgement), 0);
+  EXPECT_EQ(judgement.findings[kIcelander].status, Status::kVerified);
+}
+
+}  // namespace
+}  // namespace driftway::test
