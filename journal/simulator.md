@@ -1,0 +1,84 @@
+# The simulator
+
+## The problem
+
+The protocol was written before any of it had run. Its promises are about the runs that real processes almost never
+produce: a power cut between a sync and a send, a leader who tells two halves two things, a node that comes back with
+last week's disk. A cluster run takes minutes and cannot be repeated. We needed a hundred thousand epochs, and any
+failure again on demand.
+
+## Choices
+
+**The real `Protocol`, and nothing below it.** A machine is a disk, a clock offset and a job queue around
+`make_protocol`. A step's writes are committed and then its messages are sent, as the driver does, and a trap can cut
+the power before, between or during. Links are ordered streams, because the node assumes TCP: dropping single messages
+would only have found failures that cannot happen. A cut holds messages back, and the node's own timeouts close the link.
+
+**Colluders wrap a real node.** The first plan was to rewrite what that node signs. It cannot work for long: the node
+meets its own second signature, believes that its disk was rolled back, and abstains for two epochs or more. So the
+wrapper signs for itself and answers each peer in that peer's terms. It sends back the list and the vote that the peer
+has just signed, which gives every half of a split its best chance of a quorum. The node inside only keeps the links up.
+In a partition each colluder gets a twin on every side; one machine linked to both sides would have healed the cut.
+
+**Check the step before the disaster.** Looking only for two sealed blocks missed two planted bugs in 300 seeds each:
+
+| Planted bug | Outcome checks only | With the invariant that it breaks |
+|---|---|---|
+| Members vote for a new block after one was notarized | not caught | seed 86: no vote for another block once honest votes and colluders could finalize one |
+| Certificates are not stored | not caught | seed 1: a vote's certificate is on disk |
+
+A real fork from the first needs a node to finalize, fall silent at once, and a colluder to lead next. The invariant
+needs only the last. Turbulence (slow lines everywhere, a new cut every few seconds) was added at the same time, so the
+table does not say how much each contributed.
+
+**Faults aim at the close.** All the deciding happens in about a second of each epoch, so 70% of the faults land within
+seconds of it. Each seed uses a random subset of the faults and tricks: with all of them always on, the loud ones
+(garbage that gets a link closed) hide the quiet ones.
+
+**Speed.** On a busy 32-core machine, 40 seeds of 4 seats took 32 s of processor time, 42% of it in Ed25519
+verification and about 30% in the beacon. Looking up the signatures that the same simulation made brought that to 21 s.
+The linker diverts the calls, so the node has no switch for it. The beacon was left alone: it would have needed four
+mangled C++ names diverted, and forged dealings and openings are what we want it to meet. The real audit runs in 3% of
+the seeds and three scenarios.
+
+## Bugs found in the node
+
+The first fault-free run worked, and so did the first 1,600 seeds. A review by reading had fixed a batch of stalls just
+before. No seed has shown a fork, a lost report that was saved, or two verdicts. The two new bugs are both starvation, and
+both needed a trick that was added later: a colluder who offers everything, and reconnects when asked for it.
+
+| Found by | What happened | Cause | Fix | Scenario |
+|---|---|---|---|---|
+| Seed 244, as it then was | A report handed to a follower 30 s before the cutoff was refused. | Gossip asks one doubtful peer at a time for a slot, neighbours first. A node without an enrolled key is a guest, so it always stood behind the liars' next link. A relay that wants to join is a guest too. | A node sends its own reports and changes to its neighbours unasked. | `ReconnectingLiarsCannotKeepAGuestsReportOrEnrolmentOut` |
+| Seeds 442 and 698, likewise | Two minutes after healing, a node was still two or three epochs behind, among honest peers. | Requests go to the peer with the fewest failed tries, and tries were counted by link. A slow spell ran up the honest peers' counts (ranks 19 to 22), and the liar's every new link started afresh (4 to 7). | Tries are counted by endpoint, and a doubtful peer that comes late joins the present round. | `ReconnectingLiarsCannotHoldBackANodeWhoseLineWasSlow` |
+| The review; the scenario reproduced it | An evicted relay enrolled itself again in the same block. | An enrolment with the old key and address needed no directory. | It needs one if the relay is being evicted. | `ARelayCannotUndoItsEvictionByEnrollingInTheSameBlock` |
+
+For the first we considered a third class of peers, between the trusted and those that have failed. Guests cost
+nothing, so they would have filled it. For the second, counting by endpoint alone would still give a liar that turns up
+late as many turns in a row as the honest peers had had, at up to 16 s each.
+
+That the two seeds passed after the second fix proved little, since any change sends a seed down another path. The first
+two scenarios written for it passed on the old code as well. Printing the ranks confirmed the cause, and a scan over
+delays, sizes and seeds then left the node behind in 10 of 32 runs before the fix, and in none after.
+
+## Seen, and left as it is
+
+- A leader may leave roster changes out, but not evictions. If the directories switch to a relay's new key and a
+  colluder leads that epoch, the relay is out of the roster until an honest leader takes its enrolment.
+- Members that learn of a newcomer in mid-epoch have already passed over its request, and admit it one epoch later. The
+  scenario first expected the same epoch, which nothing promises.
+- A follower that is started with `--recover` abstains for good, since it has no key to sign a nonce with. It has no
+  vote either, so the check that abstentions end skips it.
+
+## Mistakes in the simulator
+
+- The referee checked a block before the lists of the same commit. A node that holds a quorum of seats does both in one
+  step, and about one seed in a hundred raised a false alarm.
+- Colluding leaders never proposed in a calm network, because they did not share each other's reports. The scenarios
+  showed it by requiring that each trick was played at least once.
+- With the quorum one too small, colluders alone set the next close 400 days ahead, and the run patiently waited for it.
+  There is now a check on the next close.
+- The first grinders replaced every colluder's key in every epoch. That cost them all their standing and their place in
+  the committee's pool: 0% of the seats. The second traded claims among themselves, which hardly changes a draw, and
+  their control (the same grinding under a known beacon) was only 1.8 to 2.6 deviations in 10 to 16 epochs. Now half of
+  them try other relays' claims.
