@@ -61,3 +61,10 @@ epoch was marked incomplete, and nobody was judged on thin evidence.
 Dropping the stallers' votes alone would be too kind, since a node that announces nothing costs its peers nothing. A
 stalling node runs the real protocol and announces all that it holds, and the lab then drops every dealing, list,
 proposal, vote, opening, block and seal that it sends. Its peers must time out on it and ask elsewhere.
+
+## A fresh Debian 12
+
+In a minimal system made by debootstrap, with only `make` added, `make test` installed its packages, built and passed.
+The programs of `make bundle` ran a cluster there before anything was installed. We chose a folder of libraries over a
+static link, which would have needed a second set of link rules for every library. On two shared cores the demo's
+first verdict came 66 s after the build, which itself took 13 minutes.
