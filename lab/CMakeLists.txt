@@ -8,10 +8,12 @@ driftway_folders(
   probing
   cluster
   search
+  history
 )
 
 add_executable(driftway-lab main.cc)
 target_link_libraries(driftway-lab PRIVATE CLI11::CLI11
+  driftway_lab_history
   driftway_lab_cluster
   driftway_lab_sim
   driftway_lab_probing

@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   driftway::add_simulate_command(program);
   driftway::add_search_commands(program);
   driftway::add_probing_commands(program);
+  driftway::add_history_commands(program);
 
   try {
     program.parse(argc, argv);

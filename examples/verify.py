@@ -1,0 +1,300 @@
+#!/usr/bin/python3
+"""A second client, written from docs/formats.md alone. It needs Debian's python3-nacl and python3-zstandard.
+
+verify.py CHECKPOINT URL                   Prints the latest verdict as CSV.
+verify.py CHECKPOINT URL REPORT RECEIPT    Prints `saved` or `refused`. Both files hold raw bytes.
+"""
+
+import csv
+import hashlib
+import ipaddress
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, TypeVar
+
+import nacl.exceptions
+import nacl.signing
+import zstandard
+
+T = TypeVar("T")
+FORMAT = b"\x01"
+STATEMENT_PURPOSE = 9
+OLDEST_CHECKPOINT_MS = 30 * 86_400_000
+EARLIEST_USE_MS = 600_000
+MOST_BYTES = 16 << 20
+STATUSES = "verified rejected unverified".split()
+REASONS = "supported contradicted outside-country offline too-few-witnesses inconclusive contested".split()
+
+
+class Invalid(Exception):
+    """The bytes are malformed, or prove nothing."""
+
+
+def require(condition: object, cause: str) -> None:
+    if not condition:
+        raise Invalid(cause)
+
+
+def digest(domain: str, data: bytes) -> bytes:
+    return hashlib.blake2b(bytes([len(domain)]) + domain.encode() + data, digest_size=32).digest()
+
+
+class Reader:
+    def __init__(self, data: bytes) -> None:
+        self.data, self.at = data, 0
+
+    def raw(self, size: int = 32) -> bytes:
+        self.at += size
+        require(self.at <= len(self.data), "the bytes end early")
+        return self.data[self.at - size : self.at]
+
+    def since(self, start: int) -> bytes:
+        return self.data[start : self.at]
+
+    def unsigned(self, size: int = 4) -> int:
+        return int.from_bytes(self.raw(size), "little")
+
+    def signed(self, size: int = 8) -> int:
+        return int.from_bytes(self.raw(size), "little", signed=True)
+
+    def choice(self, names: list[T]) -> T:
+        place = self.unsigned(1)
+        require(place < len(names), "a bool or enum is out of range")
+        return names[place]
+
+    def flag(self) -> bool:
+        return self.choice([False, True])
+
+    def count(self) -> int:
+        value = 0
+        for place in range(5):
+            byte = self.unsigned(1)
+            value |= (byte & 0x7F) << (7 * place)
+            if byte < 0x80:
+                require(byte or not place, "a count is not in its shortest form")
+                return value
+        raise Invalid("a count is too long")
+
+    def counted(self) -> bytes:
+        return self.raw(self.count())
+
+    def many(self, read: Callable[["Reader"], T]) -> list[T]:
+        return [read(self) for _ in range(self.count())]
+
+    def optional(self, read: Callable[["Reader"], T]) -> T | None:
+        return read(self) if self.flag() else None
+
+    def runs(self) -> list[int]:
+        numbers: list[int] = []
+        for _ in range(self.count()):
+            skip, length = self.count(), self.count()
+            start = skip + (numbers[-1] + 1 if numbers else 0)
+            require(length and (skip or not numbers) and start + length <= 32_768, "a set is malformed")
+            numbers += range(start, start + length)
+        return numbers
+
+    def expect(self, marker: bytes) -> None:
+        require(self.raw(len(marker)) == marker, "the format is unknown")
+
+
+def decode(read: Callable[[Reader], T], data: bytes) -> T:
+    reader = Reader(data)
+    value = read(reader)
+    require(reader.at == len(data), "bytes are left over")
+    return value
+
+
+class Statement:
+    def __init__(self, r: Reader) -> None:
+        start = r.at
+        self.network, self.epoch, self.block, self.complete = r.raw(), r.unsigned(), r.raw(), r.flag()
+        self.verdict, self.closed_at, self.valid_until = r.raw(), r.signed(), r.signed()
+        self.beacon, self.next_state, self.next_committee = r.raw(), r.raw(), r.raw()
+        self.hash = digest("statement", r.since(start))
+
+
+class Seal:
+    def __init__(self, r: Reader) -> None:
+        self.statement, self.seats, self.signatures = Statement(r), r.runs(), r.many(lambda r: r.raw(64))
+
+
+class Handover:
+    def __init__(self, r: Reader) -> None:
+        self.seal, start = Seal(r), r.at
+        self.successor = r.many(Reader.raw)
+        self.successor_hash = digest("committee", r.since(start))
+
+
+class Header:
+    def __init__(self, r: Reader) -> None:
+        start = r.at
+        self.network, self.epoch, self.previous_block, self.state = r.raw(), r.unsigned(), r.raw(), r.raw()
+        self.closed_at, self.next_close = r.signed(), r.signed()
+        self.relays, self.reports, self.directory_size = r.unsigned(), r.unsigned(), r.unsigned()
+        self.previous_was_late = r.flag()
+        self.report_root, self.other_parts, self.recipients, self.next_committee = r.raw(), r.raw(), r.raw(), r.raw()
+        self.hash = digest("header", r.since(start))
+
+
+class Bundle:
+    def __init__(self, r: Reader) -> None:
+        r.expect(FORMAT)
+        self.seal, self.base, self.packed = Seal(r), r.optional(Reader.raw), r.counted()
+
+
+class Receipt:
+    def __init__(self, r: Reader) -> None:
+        self.seal, self.header, self.relay = Seal(r), Header(r), r.unsigned()
+        self.saved_report, self.path = r.optional(Reader.raw), r.many(Reader.raw)
+
+
+def read_audited(r: Reader) -> dict[str, Any]:
+    name, addresses = r.counted().decode(), [r.optional(lambda r: r.raw(4)), r.optional(lambda r: r.raw(16))]
+    text = " ".join(str(ipaddress.ip_address(address)) for address in addresses if address)
+    country, lat, lon = r.raw(2).decode(), r.signed(2) / 10, r.signed(2) / 10
+    return {"id": name, "address": text, "country": country, "claimed_lat": lat, "claimed_lon": lon}
+
+
+def read_finding(r: Reader) -> dict[str, Any]:
+    status, reason, score = r.choice(STATUSES), r.choice(REASONS), r.unsigned(1)
+    lat, lon, radius = r.optional(lambda r: (r.signed(2) / 10, r.signed(2) / 10, r.unsigned(2))) or (None, None, None)
+    countries = " ".join(r.many(lambda r: r.raw(2).decode()))
+    finding = {"status": status, "reason": reason, "score": score, "lat": lat, "lon": lon, "radius_km": radius}
+    return finding | {"countries": countries, "since": r.optional(Reader.unsigned), "margin": r.unsigned(2)}
+
+
+class Verdict:
+    def __init__(self, r: Reader) -> None:
+        r.expect(FORMAT)
+        self.network, self.epoch, self.complete, self.closed_at = r.raw(), r.unsigned(), r.flag(), r.signed()
+        self.enrolled, self.directory_size = r.unsigned(), r.unsigned()
+        relays, findings = r.many(read_audited), r.many(read_finding)
+        require(len(relays) == len(findings), "the verdict's lists are out of step")
+        self.rows = [relay | finding for relay, finding in zip(relays, findings, strict=True)]
+
+
+def check_signature(key: bytes, network: bytes, purpose: int, epoch: int, payload: bytes, signature: bytes) -> None:
+    message = b"driftway-audit" + FORMAT + network + bytes([purpose]) + epoch.to_bytes(4, "little") + payload
+    try:
+        nacl.signing.VerifyKey(key).verify(message, signature)
+    except nacl.exceptions.BadSignatureError:
+        raise Invalid("a signature is wrong") from None
+
+
+def quorum(seats: int) -> int:
+    return (seats + (seats - 1) // 3) // 2 + 1
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    network: bytes
+    term_epochs: int
+    term_start: int
+    took_office: int
+    committee: list[bytes]
+
+    @staticmethod
+    def read(r: Reader) -> "Checkpoint":
+        r.expect(b"driftckp" + FORMAT)
+        network, term_epochs, _refresh_interval = r.raw(), r.unsigned(), r.signed()
+        checkpoint = Checkpoint(network, term_epochs, r.unsigned(), r.signed(), r.many(Reader.raw))
+        require(not r.flag(), "this is a client's saved state, not a checkpoint")
+        return checkpoint
+
+    def check_seal(self, seal: Seal) -> None:
+        statement, seats = seal.statement, len(self.committee)
+        require(statement.network == self.network, "the seal is of another network")
+        require(0 <= statement.epoch - self.term_start < self.term_epochs, "the seal is of another term")
+        require(len(seal.seats) == len(seal.signatures) == quorum(seats) and seal.seats[-1] < seats, "not a quorum")
+        for seat, signature in zip(seal.seats, seal.signatures, strict=True):
+            key = self.committee[seat]
+            check_signature(key, self.network, STATEMENT_PURPOSE, statement.epoch, statement.hash, signature)
+
+    def moved_to(self, epoch: int, handovers_from: Callable[[int], Iterable[Handover]]) -> "Checkpoint":
+        page: dict[int, Handover] = {}
+        while epoch >= (next_start := self.term_start + self.term_epochs):
+            if next_start - 1 not in page:
+                page = {each.seal.statement.epoch: each for each in handovers_from(self.term_start)}
+            require(next_start - 1 in page, "a handover is missing")
+            handover = page[next_start - 1]
+            self.check_seal(handover.seal)
+            statement = handover.seal.statement
+            require(statement.next_committee == handover.successor_hash, "the successor is not the sealed one")
+            self = replace(self, term_start=next_start, took_office=statement.closed_at, committee=handover.successor)
+        return self
+
+
+def check_bundle(checkpoint: Checkpoint, bundle: Bundle, now_ms: int, held: bytes = b"") -> bytes:
+    """Returns the verdict's bytes. The checkpoint is already moved, and `held` is the verdict that was last taken."""
+    statement = bundle.seal.statement
+    require(not held or statement.epoch >= decode(Verdict, held).epoch, "the verdict is older than the one held")
+    checkpoint.check_seal(bundle.seal)
+    require(statement.complete, "the epoch is incomplete")
+    require(statement.closed_at - EARLIEST_USE_MS <= now_ms <= statement.valid_until, "the verdict is not valid now")
+    require(bundle.base in (None, digest("verdict", held)), "the update's base is not the verdict held")
+    prefix = zstandard.ZstdCompressionDict(held, zstandard.DICT_TYPE_RAWCONTENT) if bundle.base else None
+    try:
+        require(0 <= zstandard.frame_content_size(bundle.packed) <= MOST_BYTES, "the verdict's size is out of range")
+        verdict = zstandard.ZstdDecompressor(prefix).decompress(bundle.packed, allow_extra_data=False)
+    except zstandard.ZstdError as cause:
+        raise Invalid(f"the verdict cannot be unpacked: {cause}") from None
+    require(digest("verdict", verdict) == statement.verdict, "the verdict is not the sealed one")
+    return verdict
+
+
+def leaf(report_hash: bytes | None) -> bytes:
+    return digest("leaf", b"\x01" + report_hash if report_hash else b"\x00")
+
+
+def check_receipt(checkpoint: Checkpoint, receipt: Receipt, signed_report: bytes) -> str:
+    """Returns `saved` or `refused`. The checkpoint is already moved."""
+    header, report = receipt.header, Reader(signed_report)
+    checkpoint.check_seal(receipt.seal)
+    require((report.unsigned(), report.unsigned()) == (receipt.seal.statement.epoch, receipt.relay), "another report's")
+    require(header.hash == receipt.seal.statement.block, "the header is not the sealed one")
+    require(receipt.relay < header.relays, "there is no such relay")
+    require(len(receipt.path) == (header.relays - 1).bit_length(), "the path has the wrong length")
+    node = leaf(receipt.saved_report)
+    for level, sibling in enumerate(receipt.path):
+        node = digest("tree", sibling + node if receipt.relay >> level & 1 else node + sibling)
+    require(node == header.report_root, "the path does not lead to the block")
+    return "saved" if receipt.saved_report == digest("part", signed_report) else "refused"
+
+
+def read_handovers(r: Reader) -> list[Handover]:
+    return r.many(Handover)
+
+
+def main(checkpoint_file: str, url: str, *report_and_receipt: str) -> None:
+    def download(path: str) -> bytes:
+        with urllib.request.urlopen(url + path, timeout=30) as response:
+            return bytes(response.read(MOST_BYTES))
+
+    def moved_for(seal: Seal) -> Checkpoint:
+        epoch = seal.statement.epoch
+        return checkpoint.moved_to(epoch, lambda start: decode(read_handovers, download(f"/v1/handovers?from={start}")))
+
+    now_ms = time.time_ns() // 1_000_000
+    checkpoint = decode(Checkpoint.read, Path(checkpoint_file).read_bytes())
+    require(now_ms - checkpoint.took_office <= OLDEST_CHECKPOINT_MS, "the checkpoint is more than 30 days old")
+    if report_and_receipt:
+        report, proof = (Path(name).read_bytes() for name in report_and_receipt)
+        receipt = decode(Receipt, proof)
+        print(check_receipt(moved_for(receipt.seal), receipt, report))
+        return
+    bundle = decode(Bundle, download("/v1/epochs/latest/bundle"))
+    rows = decode(Verdict, check_bundle(moved_for(bundle.seal), bundle, now_ms)).rows
+    csv.writer(sys.stdout, lineterminator="\n").writerows([list(rows[0]), *(row.values() for row in rows)])
+
+
+if __name__ == "__main__":
+    if len(sys.argv) not in (3, 5):
+        sys.exit(__doc__)
+    try:
+        main(*sys.argv[1:])
+    except (Invalid, OSError) as failure:
+        sys.exit(f"verify.py: {failure}")

@@ -1,0 +1,1 @@
+driftway_library(lab_history driftway_lab_cluster)

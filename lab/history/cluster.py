@@ -1,0 +1,171 @@
+"""Lab nodes on loopback with a recorder beside each, and the file of what was done to them."""
+
+import contextlib
+import json
+import math
+import os
+import random
+import select
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+from faults import HEALING_S, Fault
+
+HERE = Path(__file__).resolve().parent
+WARM_UP_S = 12
+LONGEST_RUN_S = 1500
+LOOK_S = 0.2
+
+
+class Stuck(Exception):
+    """The network did not do what it must, and the scenario cannot go on."""
+
+
+@dataclass(frozen=True)
+class Shape:
+    nodes: int
+    relays: int
+    unhosted: int
+    epoch_seconds: int
+    options: str  # More of `driftway-lab plan`.
+
+
+def spawn(command: list[object], **options: Any) -> subprocess.Popen[bytes]:
+    """It dies with this process. A session of its own gives it the scheduler's share of a separate machine."""
+    words = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
+    return subprocess.Popen(words, start_new_session=True, **options)
+
+
+class Cluster:
+    def __init__(self, shape: Shape, programs: Path, folder: Path, seed: int) -> None:
+        self.programs, self.folder, self.length = programs, folder, shape.epoch_seconds
+        self.records, self.nodes, self.dice = folder / "records", list(range(shape.nodes)), random.Random(seed)
+        self.records.mkdir(parents=True)
+        self.faults = self.records / "faults.jsonl"
+        self.faults.touch()
+        block = f"127.{random.randrange(128, 256)}.{random.randrange(256)}"
+        self.addresses = [f"{block}.{node + 1}" for node in self.nodes]
+        (folder / "addresses").write_text("\n".join(self.addresses))
+        plan = f"plan --addresses addresses --out plan.json --seed {seed} --relays {shape.relays} --epochs 10000"
+        plan += f" --epoch-seconds {self.length} --first-close {int(time.time()) + WARM_UP_S} {shape.options}"
+        prepare = f"prepare --plan plan.json --data . --records records --unhosted {shape.unhosted} --index"
+        for arguments in (plan.split(), prepare.split() + list(map(str, self.nodes))):
+            subprocess.run([programs / "driftway-lab", *arguments], cwd=folder, check=True)
+        self.cast = json.loads((folder / "node-0/cast.json").read_text())["nodes"]
+        self.colluders = [node for node in self.nodes if self.cast[node]["colludes"]]
+        self.honest = [node for node in self.nodes if node not in self.colluders]
+        self.stalls = "--stall" in shape.options
+        self.environments: dict[int, dict[str, str]] = {node: {} for node in self.nodes}
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.recorders: list[subprocess.Popen[bytes]] = []
+        self.saved, self.saved_writer = os.pipe()  # A line for each `saved` that a client is told.
+
+    def store(self, node: int) -> Path:
+        return self.folder / f"node-{node}" / "data"
+
+    def start(self, nodes: list[int], *options: str) -> None:
+        for node in nodes:
+            command = [self.programs / "driftway-lab", "node", "--data", self.folder, "--records", self.records]
+            with (self.records / f"node-{node}.log").open("ab") as log:
+                environment = os.environ | self.environments[node]
+                self.processes[node] = spawn(
+                    [*command, "--index", node, *options], stdout=log, stderr=log, env=environment
+                )
+
+    def signal(self, nodes: list[int], number: int) -> None:
+        for node in nodes:
+            self.processes[node].send_signal(number)
+
+    def kill(self, nodes: list[int]) -> None:
+        self.signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            self.processes.pop(node).wait()
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        self.start(self.nodes, "--new")
+        for node in self.nodes:
+            command = [sys.executable, "-B", HERE / "record.py", "--data", self.folder, "--index", node]
+            command += ["--programs", self.programs, "--out", self.records / f"node-{node}.history"]
+            self.recorders.append(spawn([*command, "--until", time.time() + LONGEST_RUN_S], stdout=self.saved_writer))
+        try:
+            yield
+        finally:
+            self.signal(list(self.processes), signal.SIGCONT)
+            for recorder in self.recorders:
+                recorder.terminate()
+            for recorder in self.recorders:
+                recorder.wait()
+            self.kill(list(self.processes))
+            os.close(self.saved)
+            os.close(self.saved_writer)
+
+    def note(self, fault: Fault) -> None:
+        with self.faults.open("a") as file:
+            print(json.dumps(asdict(fault)), file=file)
+
+    @contextlib.contextmanager
+    def fault(self, kind: str, note: str, **what: Any) -> Iterator[None]:
+        """Notes the time that the block takes. The caller undoes the fault right after it."""
+        start = time.time()
+        try:
+            yield
+        finally:
+            self.note(Fault(kind, start, time.time(), note=note, **what))
+
+    def status(self, node: int) -> dict[str, Any]:
+        try:
+            with urllib.request.urlopen(f"http://{self.cast[node]['http']}/v1/status", timeout=5) as response:
+                return dict(json.load(response))
+        except OSError:
+            return {}
+
+    def wait_until(self, what: str, holds: Callable[[], object], patience_s: float = HEALING_S) -> None:
+        end = time.time() + patience_s
+        while not holds():
+            if time.time() > end:
+                raise Stuck(f"waited {patience_s:.0f} s in vain, until {end:.1f}, for {what}")
+            time.sleep(LOOK_S)
+
+    def statuses(self) -> list[dict[str, Any]]:
+        for node, process in self.processes.items():
+            if process.poll() is not None:
+                raise Stuck(f"node {node} exited by itself, with {process.returncode}")
+        return [self.status(node) for node in self.nodes]
+
+    def closes_at(self) -> float:
+        """Of the epoch that all nodes have open, or else minus infinity."""
+        closes = {status.get("closes_at_ms", -math.inf) for status in self.statuses()}
+        return closes.pop() / 1000 if len(closes) == 1 else -math.inf
+
+    def await_fresh_epoch(self) -> float:
+        """Returns its close."""
+        self.wait_until(
+            "a new epoch on all nodes", lambda: self.closes_at() > time.time() + 0.8 * self.length, 2 * HEALING_S
+        )
+        return self.closes_at()
+
+    def settle(self) -> None:
+        """Lets a whole epoch pass undisturbed, and waits until every node votes."""
+        healed = time.time()
+        while (close := self.await_fresh_epoch()) - self.length < healed + 1:
+            time.sleep(LOOK_S)
+        self.wait_until("the whole epoch's seal", lambda: self.closes_at() > close, HEALING_S + close - time.time())
+        self.wait_until("all to vote", lambda: not any(each.get("abstains_because", True) for each in self.statuses()))
+        time.sleep(1)  # For the recorders to see it too.
+
+    def await_first_saved(self) -> None:
+        close = self.await_fresh_epoch()
+        time.sleep(max(close - time.time(), 0))
+        os.set_blocking(self.saved, False)
+        with contextlib.suppress(BlockingIOError):
+            os.read(self.saved, 1 << 20)
+        if not select.select([self.saved], [], [], HEALING_S)[0]:
+            raise Stuck("no report was saved")

@@ -1,0 +1,201 @@
+"""The log as the record proves it from genesis. Building it checks No fork and Identical."""
+
+import json
+import re
+from collections import Counter, defaultdict
+
+import verify
+from history import Exchange, History, relay_of
+from tally import Tally
+from verify import Reader, decode, digest, require
+
+REPORT_PURPOSE, LIST_PURPOSE = 2, 5
+SIGNATURE_BYTES = 64
+
+
+def read_parts(r: Reader) -> dict[int, bytes]:
+    return dict(r.many(lambda r: (r.unsigned(), r.counted())))
+
+
+class Block:
+    def __init__(self, r: Reader) -> None:
+        self.header, self.reports, start = verify.Header(r), read_parts(r), r.at
+        self.dealings, self.lists, self.changes = read_parts(r), read_parts(r), read_parts(r)
+        self.other_parts = digest("other-parts", r.since(start))
+
+    def report_root(self) -> bytes:
+        reports = (self.reports.get(relay) for relay in range(self.header.relays))
+        level = [verify.leaf(report and digest("part", report)) for report in reports]
+        while len(level) > 1:
+            level += [bytes(32)] * (len(level) % 2)
+            level = [digest("tree", level[left] + level[left + 1]) for left in range(0, len(level), 2)]
+        return level[0]
+
+
+class Ledger:
+    def __init__(self, history: History, tally: Tally) -> None:
+        self.history, self.tally = history, tally
+        self.keys = [bytes.fromhex(relay["key"]) for relay in history.cast["relays"]]
+        self.network = bytes.fromhex(history.cast["network"])
+        committee = [bytes.fromhex(key) for key in history.cast["committee"]]
+        self.terms = [verify.Checkpoint(self.network, history.plan["term_epochs"], 0, 0, committee)]
+        self.statements: dict[int, verify.Statement] = {}
+        self.blocks: dict[int, Block] = {}
+        self.verdicts: dict[int, verify.Verdict] = {}
+        self.fates: dict[str, str] = {}  # By report, in hex.
+        # When each node first gave any sign that an epoch is final: by epoch, then node.
+        self.sightings: dict[int, dict[int, float]] = defaultdict(dict)
+        for step in (self.follow_handovers, self.take_seals, self.take_receipts, self.take_blocks, self.take_verdicts):
+            step()
+        self.compare_summaries()
+        self.compare_fetches()
+
+    def distinct(self, *kinds: str) -> list[Exchange]:
+        """One exchange for each different answer whose body was kept."""
+        first = {(each.epoch, each.report, each.body): each for each in reversed(self.history.answers(*kinds))}
+        return [each for each in reversed(first.values()) if each.body in self.history.bodies]
+
+    def checkpoint(self, epoch: int) -> verify.Checkpoint:
+        term = epoch // self.terms[0].term_epochs
+        require(term < len(self.terms), "the record has no valid handover to its committee")
+        return self.terms[term]
+
+    def statement(self, epoch: int) -> verify.Statement:
+        require(epoch in self.statements, "the record has no valid seal of that epoch")
+        return self.statements[epoch]
+
+    def sight(self, epoch: int, exchange: Exchange) -> None:
+        seen = self.sightings[epoch]
+        seen[exchange.node] = min(seen.get(exchange.node, exchange.got), exchange.got)
+
+    def follow_handovers(self) -> None:
+        handovers = []
+        for exchange in self.distinct("handovers"):
+            with self.tally.proving("No fork: handovers are well formed", exchange):
+                handovers += decode(verify.read_handovers, self.history.bodies[exchange.body])
+        for handover in sorted(handovers, key=lambda each: each.seal.statement.epoch):
+            epoch = handover.seal.statement.epoch
+            with self.tally.proving("No fork: committees descend from genesis", f"epoch {epoch}"):
+                page = [handover]
+                successor = self.checkpoint(epoch).moved_to(epoch + 1, lambda _, page=page: page)  # type: ignore[misc]
+                if successor.term_start > self.terms[-1].term_start:
+                    self.terms.append(successor)
+                self.agree(handover.seal.statement)
+
+    def agree(self, statement: verify.Statement) -> None:
+        first = self.statements.setdefault(statement.epoch, statement)
+        require(first.hash == statement.hash, "a quorum also sealed another statement")
+
+    def take_seals(self) -> None:
+        for exchange in self.distinct("seal"):
+            with self.tally.proving("No fork: one sealed statement an epoch", exchange):
+                seal = decode(verify.Seal, self.history.bodies[exchange.body])
+                self.checkpoint(exchange.epoch).check_seal(seal)
+                require(seal.statement.epoch == exchange.epoch, "it is of another epoch")
+                self.agree(seal.statement)
+
+    def take_receipts(self) -> None:
+        for exchange in self.history.answers("submit", "ask"):
+            self.sight(exchange.epoch, exchange)
+        for exchange in self.distinct("submit", "ask"):
+            answer = self.history.json(exchange)
+            with self.tally.proving("Saved, Refused: each answer's receipt proves it", exchange):
+                receipt = decode(verify.Receipt, bytes.fromhex(answer["receipt"]))
+                fate = verify.check_receipt(self.checkpoint(exchange.epoch), receipt, bytes.fromhex(exchange.report))
+                self.agree(receipt.seal.statement)
+                require(fate == answer["state"], f"it says {answer['state']}, and proves {fate}")
+                require(self.fates.setdefault(exchange.report, fate) == fate, "another answer was the opposite")
+
+    def take_blocks(self) -> None:
+        self.expect_identical("block")
+        for exchange in self.distinct("block"):
+            with self.tally.proving("No fork: blocks are the sealed ones, and valid", exchange):
+                block = decode(Block, self.history.bodies[exchange.body])
+                self.blocks.setdefault(exchange.epoch, block)
+                self.check_block(exchange.epoch, block)
+        for report, fate in self.fates.items():
+            signed = bytes.fromhex(report)
+            epoch, relay = Reader(signed).unsigned(), relay_of(signed)
+            holders = [number for number, block in self.blocks.items() if block.reports.get(relay) == signed]
+            found = f"relay {relay}'s report of epoch {epoch} is in the blocks {holders}"
+            if fate == "refused":
+                self.tally.expect("Refused: a refused report is in no block", not holders, found)
+            elif epoch in self.blocks:
+                self.tally.expect("Saved: a saved report is in its epoch's block alone", holders == [epoch], found)
+
+    def check_block(self, epoch: int, block: Block) -> None:
+        header, committee = block.header, self.checkpoint(epoch).committee
+        require(header.hash == self.statement(epoch).block and header.epoch == epoch, "it is not the sealed header")
+        if before := self.statements.get(epoch - 1):
+            require((header.previous_block, header.state) == (before.block, before.next_state), "the chain is broken")
+        require(block.report_root() == header.report_root, "its reports are not those that the header names")
+        require(block.other_parts == header.other_parts, "its other parts are not those that the header names")
+        for relay, report in block.reports.items():
+            require((Reader(report).unsigned(), relay_of(report)) == (epoch, relay), "a report is out of place")
+            self.check_signed(self.keys[relay], REPORT_PURPOSE, epoch, report)
+        named: Counter[int] = Counter()
+        for seat, signed_list in block.lists.items():
+            self.check_signed(committee[seat], LIST_PURPOSE, epoch, signed_list)
+            named.update(Reader(signed_list[8:]).runs())
+        require(len(block.lists) == verify.quorum(len(committee)), "it does not have a quorum of lists")
+        included = {relay for relay, lists in named.items() if lists > (len(committee) - 1) // 3}
+        require(included == block.reports.keys(), "it does not hold exactly the relays that f+1 lists name")
+
+    def check_signed(self, key: bytes, purpose: int, epoch: int, signed: bytes) -> None:
+        verify.check_signature(key, self.network, purpose, epoch, signed[:-SIGNATURE_BYTES], signed[-SIGNATURE_BYTES:])
+
+    def expect_identical(self, what: str) -> None:
+        first: dict[int, Exchange] = {}
+        for exchange in self.history.answers(what):
+            other = first.setdefault(exchange.epoch, exchange)
+            differs = f"{exchange} differs from {other}"
+            self.tally.expect(f"Identical: every node serves the same {what}", exchange.body == other.body, differs)
+        for exchange in first.values():
+            kept = exchange.body in self.history.bodies
+            self.tally.expect("Record: some recorder kept each body", kept, str(exchange))
+
+    def take_verdicts(self) -> None:
+        self.expect_identical("verdict")
+        for exchange in self.distinct("verdict"):
+            with self.tally.proving("Identical: the verdict is the sealed one", exchange):
+                body = self.history.bodies[exchange.body]
+                require(digest("verdict", body) == self.statement(exchange.epoch).verdict, "its hash is another")
+                self.verdicts[exchange.epoch] = decode(verify.Verdict, body)
+        for exchange in self.history.of("sign-reports"):
+            if exchange.status == 200 or "sealed one" in exchange.errors:
+                failure = f"{exchange}: {exchange.errors}"
+                self.tally.expect("Identical: a client recomputes it from each node", exchange.status, failure)
+
+    def compare_summaries(self) -> None:
+        for exchange in self.history.answers("epoch", "latest"):
+            summary = self.history.json(exchange)
+            with self.tally.proving("No fork: each node tells the sealed hashes and beacon", exchange):
+                if not summary["final"]:
+                    require(exchange.what == "epoch" and summary["beacon"] is None, "it tells of an unsealed epoch")
+                    sealed = self.statements.get(summary["epoch"])
+                    require(not sealed or summary["block"] in (None, sealed.block.hex()), "it decided another block")
+                    continue
+                self.sight(summary["epoch"], exchange)
+                if summary["epoch"] > max(self.statements, default=-1):
+                    continue  # It was sealed as the recorders stopped.
+                sealed = self.statement(summary["epoch"])
+                told = [summary[field] for field in ("block", "verdict", "beacon", "closed_at_ms", "state")]
+                state = "complete" if sealed.complete else "incomplete"
+                truth = [sealed.block.hex(), sealed.verdict.hex(), sealed.beacon.hex(), sealed.closed_at, state]
+                require(told == truth, f"it tells {told}")
+                require(sealed.complete or exchange.what == "epoch", "an incomplete epoch is called latest")
+
+    def compare_fetches(self) -> None:
+        fields = ("id", "status", "reason", "since", "margin", "lat", "lon", "radius_km")
+        for exchange in self.distinct("fetch"):
+            table = json.loads(self.history.bodies[exchange.body])
+            if verdict := self.verdicts.get(table["epoch"]):
+                ours, theirs = (
+                    [[row[field] for field in fields] for row in rows] for rows in (verdict.rows, table["relays"])
+                )
+                self.tally.expect("Clients: fetch prints the sealed verdict", ours == theirs, str(exchange))
+        newest: dict[int, int] = {}
+        for exchange in self.history.answers("fetch"):
+            epoch = int(re.findall(r"epoch (\d+), closed", exchange.errors)[-1])
+            self.tally.expect("Clients: fetch never goes back", epoch >= newest.get(exchange.node, 0), str(exchange))
+            newest[exchange.node] = epoch

@@ -1,0 +1,75 @@
+"""Network faults on loopback, and a small disk, in namespaces that the process first moves into. It needs root."""
+
+import ctypes
+import fcntl
+import os
+import queue
+import struct
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+CLONE_NEWNS, CLONE_NEWNET = 0x0002_0000, 0x4000_0000
+TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
+DETOUR_S = 0.02
+LARGEST_PACKET_BYTES = 65_535
+MOST_HELD_PACKETS = 10_000
+
+
+def run(command: str, text: str | None = None) -> None:
+    subprocess.run(command.split(), input=text, text=True, check=True)
+
+
+class Namespace:
+    def __init__(self) -> None:
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET | CLONE_NEWNS):
+            raise OSError(ctypes.get_errno(), "cannot make a network namespace")
+        run("mount --make-rprivate /")
+        run("ip link set lo up")
+        self.held: queue.Queue[tuple[float, bytes]] = queue.Queue(MOST_HELD_PACKETS)
+
+    def mount_small_disk(self, folder: Path) -> None:
+        folder.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "tmpfs", folder], check=True)
+
+    def set_rules(self, rules: list[str]) -> None:
+        """On arrival, so that a sender gets no error. Clients call from 127.0.0.1, and are never cut off."""
+        chain = "\n".join(["type filter hook prerouting priority 0", *(f'iifname "lo" {rule}' for rule in rules)])
+        run(
+            "nft -f -",
+            f"table ip faults\ndelete table ip faults\ntable ip faults {{\nchain arriving {{\n{chain}\n}}\n}}\n",
+        )
+
+    def partition(self, sides: list[list[str]], one_way: bool) -> None:
+        cuts = [(a, b) for i, a in enumerate(sides) for j, b in enumerate(sides) if i < j or (i > j and not one_way)]
+        self.set_rules([f"ip saddr {{ {','.join(a)} }} ip daddr {{ {','.join(b)} }} drop" for a, b in cuts])
+
+    def disturb(self, addresses: list[str], lost: int, duplicated: int, reordered: int) -> None:
+        """In percent. A copy goes through the detour; a packet is reordered if the original is then dropped."""
+        between = f"ip saddr {{ {','.join(addresses)} }} numgen random mod 100 <"
+        detour = 'dup to ip daddr device "detour"'
+        self.set_rules(
+            [f"{between} {lost} drop", f"{between} {reordered} {detour} drop", f"{between} {duplicated} {detour}"]
+        )
+
+    def open_detour(self) -> None:
+        """A device that hands each packet back a little later, since not every kernel has netem."""
+        device = os.open("/dev/net/tun", os.O_RDWR)
+        fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"detour", IFF_TUN | IFF_NO_PI))
+        for setting in ("route_localnet", "accept_local"):
+            Path(f"/proc/sys/net/ipv4/conf/detour/{setting}").write_text("1")
+        run(f"ip link set detour up mtu {LARGEST_PACKET_BYTES}")
+        run("ip route add 127.0.0.0/8 dev detour")
+
+        def take() -> None:
+            while packet := os.read(device, LARGEST_PACKET_BYTES):
+                self.held.put((time.monotonic() + DETOUR_S, packet))
+
+        def give_back() -> None:
+            for due, packet in iter(self.held.get, None):
+                time.sleep(max(due - time.monotonic(), 0))
+                os.write(device, packet)
+
+        for work in (take, give_back):
+            threading.Thread(target=work, daemon=True).start()

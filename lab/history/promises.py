@@ -1,0 +1,208 @@
+"""The promises that depend on times and faults. ledger.py has those that hold whatever happens."""
+
+import math
+from collections import defaultdict
+from statistics import fmean
+
+from faults import HEALING_S, Conditions
+from history import Exchange, relay_of
+from record import LOOK_S, margin_s
+
+ENOUGH_RELAYS = 0.7  # Such a share asks over 60% of the measurements, and gets answers to over 36%.
+WAKE_UP_S = 0.05  # A client that aims at the margin wakes a little after it, and still counts.
+SHORT_PAUSE_S = 8
+SPREAD_S = 2  # For news of a seal to reach a node that has just returned.
+
+
+class Promises(Conditions):
+    def check(self, most_drift: tuple[float, float] | None) -> None:
+        self.tally = self.ledger.tally
+        self.epochs = sorted(epoch for epoch in self.ledger.statements if epoch > 0)
+        self.closes = {
+            each.epoch: self.history.json(each)["closed_at_ms"] / 1000 for each in self.history.answers("epoch")
+        }
+        self.check_submissions()
+        self.check_hosted_reports()
+        self.check_memory()
+        self.check_timely()
+        self.check_no_progress_without_quorum()
+        self.check_healing()
+        self.check_accuracy(most_drift)
+        self.check_latest()
+        self.check_ending()
+
+    def check_submissions(self) -> None:
+        by_report: dict[str, list[Exchange]] = defaultdict(list)
+        for exchange in self.history.of("submit"):
+            by_report[exchange.report].append(exchange)
+            self.tally.expect("Saved: a well-formed report is never an error", exchange.status != 400, str(exchange))
+        for report, attempts in by_report.items():
+            first, fate = min(attempts, key=lambda each: each.sent), self.ledger.fates.get(report)
+            if first.epoch not in self.ledger.statements:
+                continue
+            if len(self.ledger.sightings[first.epoch]) > 1 and first.epoch < self.epochs[-1]:
+                self.tally.expect("Refused: no report goes without an answer", fate, str(first))
+            if fate:
+                self.tally.figures[f"share saved: {first.role}"].append(fate == "saved")
+                self.check_fate(first, [each for each in attempts if each.status == 202], fate)
+
+    def check_fate(self, first: Exchange, accepted: list[Exchange], fate: str) -> None:
+        epoch, close, margin = first.epoch, self.close(first.epoch), margin_s(self.length)
+        story = f"{first} ({first.role}), sent {first.sent - close:+.2f} s from the close, was {fate}"
+        if first.sent > self.first_seen(epoch) + self.slack:
+            self.tally.expect("Refused: a report sent after the seal", fate == "refused", story)
+            return
+        if any(fault.kind == "noise" for fault in self.during(close - margin, close + margin)):
+            margin *= 3  # Retransmissions and clock errors do not shrink with the epoch.
+        if first.sent >= close + margin and self.working(epoch, close, first.sent):
+            self.tally.expect("Refused: a report sent after the cutoff", fate == "refused", story)
+        timely = [each for each in accepted if each.sent <= close - margin + WAKE_UP_S]
+        if any(each.node in self.working(epoch, each.sent, close + margin) - self.colluders for each in timely):
+            if first.role.startswith("twins"):
+                block = self.ledger.blocks.get(epoch)
+                relay = relay_of(bytes.fromhex(first.report))
+                self.tally.expect("Saved: one of two timely twins", not block or relay in block.reports, story)
+            else:
+                self.tally.expect("Saved: a report sent 30 s (scaled) before the cutoff", fate == "saved", story)
+
+    def check_hosted_reports(self) -> None:
+        for epoch in self.epochs:
+            close, present = self.close(epoch), self.present(epoch)
+            working = self.working(epoch, close - self.length / 2, close) if present else set()
+            if working and len(self.history.hosted_by(present)) >= ENOUGH_RELAYS * len(self.ledger.keys):
+                complete = self.ledger.statements[epoch].complete
+                self.tally.expect("Timely: an epoch that most relays measured is complete", complete, f"epoch {epoch}")
+            for node in present & working - self.colluders if epoch in self.ledger.blocks else ():
+                missing = self.history.hosted_by([node]) - self.ledger.blocks[epoch].reports.keys()
+                story = f"epoch {epoch} lacks {len(missing)} reports of node {node}"
+                self.tally.expect("Saved: all reports of a working node's own relays", not missing, story)
+
+    def check_memory(self) -> None:
+        """Only a fault of its disk lets a node forget an epoch, and only until it has recovered."""
+        for exchange in self.history.of("ask", "submit", "seal", "block", "verdict"):
+            if exchange.status in (0, 429, 503) or exchange.epoch not in self.ledger.statements:
+                continue
+            knew = self.ledger.sightings[exchange.epoch].get(exchange.node, math.inf)
+            faults = self.during(exchange.sent, exchange.got, with_recovery=True)
+            if knew < exchange.sent and not any(each.kind == "disk" and exchange.node in each.nodes for each in faults):
+                story = f"{exchange}: {exchange.status}, though it had sealed the epoch at {knew:.3f}"
+                self.tally.expect("Saved: a node never forgets what it said was final", exchange.status == 200, story)
+
+    def check_timely(self) -> None:
+        deadline = self.history.plan["deadline_seconds"]
+        for exchange in self.history.answers("epoch"):
+            summary = self.history.json(exchange)
+            faults = self.during(exchange.sent, exchange.got)
+            if any(each.kind in ("clock", "noise") and exchange.node in each.nodes for each in faults):
+                continue
+            if not summary["final"] and exchange.sent > summary["closed_at_ms"] / 1000 + deadline + self.slack:
+                story = f"{exchange} says {summary['state']}"
+                self.tally.expect(
+                    "Timely: an overdue epoch is marked incomplete", summary["state"] == "incomplete", story
+                )
+        for epoch, close in self.closes.items():
+            due = max(close, self.first_seen(epoch - 1) if epoch else close) + deadline
+            if epoch // self.history.plan["term_epochs"] >= len(self.ledger.terms):
+                continue
+            for node in self.working(epoch, close, due) & self.history.recorded_nodes:
+                if (seen := self.seen(epoch, node)) < math.inf:
+                    self.tally.figures["seconds from close to verdict, with a quorum"].append(seen - close)
+                if seen < math.inf or self.recorded_until(node) > due + LOOK_S:
+                    story = f"node {node} had epoch {epoch} {seen - close:.1f} s after the close"
+                    self.tally.expect("Timely: with a quorum, a verdict by the deadline", seen <= due + LOOK_S, story)
+
+    def recorded_until(self, node: int) -> float:
+        return next(each.got for each in reversed(self.history.exchanges) if each.node == node)
+
+    def check_no_progress_without_quorum(self) -> None:
+        for fault in self.faults:
+            sides = [set(side) for side in fault.sides]
+            if fault.kind in ("down", "paused"):
+                sides = [self.history.nodes - set(fault.nodes)]
+            elif not sides or set().union(*sides) != self.history.nodes:
+                continue  # A node on no side may carry the decision across.
+            for side in sides[-1:] if fault.one_way else sides:
+                for epoch in self.epochs:
+                    if fault.start + self.slack < self.close(epoch) < fault.end and not self.has_quorum(epoch, side):
+                        early = [node for node in side if self.seen(epoch, node) < fault.end - self.slack]
+                        story = f"nodes {early} had epoch {epoch} during the {fault}"
+                        self.tally.expect("No fork: no receipt or beacon without a quorum", not early, story)
+
+    def check_healing(self) -> None:
+        for healed in self.healings():
+            owed = max((epoch for epoch, close in self.closes.items() if close <= healed), default=None)
+            later = [fault for fault in self.faults if fault.end > healed]
+            calm_until = min((fault.start for fault in later if fault.start > healed), default=math.inf)
+            nodes = self.history.recorded_nodes - {
+                node for each in later if each.start <= healed for node in each.nodes
+            }
+            if owed is None or not nodes:
+                continue
+            agreed = max(self.seen(owed, node) for node in nodes)
+            if min(agreed, healed + HEALING_S) < min(calm_until, self.history.exchanges[-1].got):
+                self.tally.figures["seconds from healing to agreement"].append(max(agreed - healed, 0))
+                story = f"all had epoch {owed} {agreed - healed:.1f} s after the healing at {healed:.1f}"
+                self.tally.expect("Healing: all agree within two minutes", agreed <= healed + HEALING_S, story)
+
+    def accuracy(self, epoch: int) -> tuple[float, float]:
+        """The shares of the honest relays of the nodes present, and of all false claims, that are verified."""
+        verified = {relay for relay, row in enumerate(self.ledger.verdicts[epoch].rows) if row["status"] == "verified"}
+        cast = self.history.cast["relays"]
+        honest = {relay for relay in self.history.hosted_by(self.present(epoch)) if not cast[relay]["colludes"]}
+        liars = {relay for relay, truth in enumerate(cast) if truth["lies"]}
+        return len(verified & honest) / len(honest), len(verified & liars) / max(len(liars), 1)
+
+    def check_accuracy(self, most_drift: tuple[float, float] | None) -> None:
+        whole = {
+            epoch: self.accuracy(epoch)
+            for epoch in self.epochs
+            if epoch in self.ledger.verdicts and self.is_whole(epoch)
+        }
+        first_fault = min((fault.start for fault in self.faults), default=math.inf)
+        calm = [shares for epoch, shares in whole.items() if self.close(epoch) < first_fault]
+        least, most = self.history.plan["least_verified"], self.history.plan["most_accepted"]
+        if most_drift:
+            self.tally.expect("Record: a whole epoch precedes the faults", calm, "there is none to compare with")
+        if most_drift and calm:
+            least = max(least, fmean(verified for verified, _ in calm) - most_drift[0])
+            most = min(most, fmean(accepted for _, accepted in calm) + most_drift[1])
+        firsts = {min((e for e in whole if self.close(e) > healed), default=None) for healed in self.healings()}
+        for epoch, (verified, accepted) in whole.items():
+            when = "the first whole epoch after healing" if epoch in firsts else "other whole epochs"
+            story = (
+                f"epoch {epoch}: {verified:.1%} verified (least {least:.1%}), {accepted:.1%} accepted (most {most:.1%})"
+            )
+            self.tally.expect(f"Accurate: {when}", verified >= least and accepted <= most, story)
+            self.tally.figures[f"% verified in {when}"].append(100 * verified)
+            self.tally.figures[f"% false accepted in {when}"].append(100 * accepted)
+
+    def check_latest(self) -> None:
+        """A short pause is like a slow link, and a node notices only one that would end its links."""
+        answers: dict[int, list[Exchange]] = defaultdict(list)
+        for exchange in self.history.answers("latest"):
+            answers[exchange.node].append(exchange)
+        for fault in self.faults:
+            if fault.kind not in ("down", "paused", "disk"):
+                continue
+            known_by = fault.end - SPREAD_S - (max(self.length / 3, SHORT_PAUSE_S) if fault.kind == "paused" else 0)
+            newest = max((epoch for epoch in self.epochs if self.was_common(epoch, known_by)), default=0)
+            for node in fault.nodes:
+                since = [each for each in answers[node] if each.got > fault.end]
+                stale = [str(each) for each in since if self.history.json(each)["epoch"] < newest]
+                if since:
+                    story = f"after the {fault}, most had epoch {newest}: {len(stale)} answers, first {stale[:1]}"
+                    self.tally.expect("Returning: an old verdict is never called latest", not stale, story)
+
+    def was_common(self, epoch: int, time: float) -> bool:
+        holders = sum(seen < time for seen in self.ledger.sightings[epoch].values())
+        return self.ledger.statements[epoch].complete and 2 * holders > len(self.history.recorded_nodes)
+
+    def check_ending(self) -> None:
+        """So that a record of a dead network, or of dead recorders, does not pass."""
+        self.tally.expect("Record: a report was saved", "saved" in self.ledger.fates.values(), "none was")
+        gone = {node for fault in self.faults if fault.end == math.inf for node in fault.nodes}
+        ended = {exchange.node for exchange in self.history.of("end")}
+        for node in self.history.recorded_nodes - gone:
+            self.tally.expect("Record: each recorder ran to its end", node in ended, f"node {node}")
+            fetched = any(each.node == node for each in self.history.answers("fetch"))
+            self.tally.expect("Clients: fetch works against each node", fetched, f"node {node}")

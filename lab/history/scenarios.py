@@ -1,0 +1,251 @@
+"""What is done to a cluster. Each step ends with the faults undone; the campaign then lets the network settle."""
+
+import contextlib
+import errno
+import os
+import shutil
+import signal
+import sysconfig
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+from cluster import Cluster, Stuck
+from namespace import Namespace
+
+Steps = Iterator[None]
+FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
+PAGE_BYTES = 4096
+
+
+@contextlib.contextmanager
+def killed(cluster: Cluster, nodes: list[int], note: str = "SIGKILL") -> Iterator[None]:
+    cluster.kill(nodes)
+    with cluster.fault("down", note, nodes=nodes):
+        yield
+    cluster.start(nodes)
+
+
+@contextlib.contextmanager
+def paused(cluster: Cluster, nodes: list[int]) -> Iterator[None]:
+    cluster.signal(nodes, signal.SIGSTOP)
+    with cluster.fault("paused", "SIGSTOP", nodes=nodes):
+        yield
+    cluster.signal(nodes, signal.SIGCONT)
+
+
+def sleep_until_near_close(cluster: Cluster, earliest_s: float, latest_s: float) -> None:
+    time.sleep(max(cluster.await_fresh_epoch() + cluster.dice.uniform(earliest_s, latest_s) - time.time(), 0))
+
+
+def kill_all_at_first_saved(cluster: Cluster) -> None:
+    cluster.await_first_saved()
+    with killed(cluster, cluster.nodes, "SIGKILL at the first saved"):
+        time.sleep(1)
+
+
+def crashes(cluster: Cluster, _: Namespace) -> Steps:
+    dice, length = cluster.dice, cluster.length
+    end = time.time() + 4 * length
+    while time.time() < end:
+        time.sleep(dice.uniform(0, length / 8))
+        with dice.choice([killed, paused])(cluster, dice.sample(cluster.nodes, dice.randint(1, 3))):
+            time.sleep(dice.uniform(0, length / 4))
+    yield
+    for stop in (killed, paused):  # In the middle of deciding.
+        sleep_until_near_close(cluster, 0, 0.6)
+        with stop(cluster, dice.sample(cluster.nodes, len(cluster.nodes) // 2)):
+            time.sleep(dice.uniform(0, length / 2))
+        yield
+    one, other = dice.sample(cluster.honest, 2)
+    with killed(cluster, [one]), paused(cluster, [other]):
+        time.sleep(2.5 * length)
+    yield
+    for _round in range(2):
+        kill_all_at_first_saved(cluster)
+        yield
+
+
+def victim(cluster: Cluster) -> int:
+    """A seat that loses its disk counts against f, so where the colluders have f seats it must be one of theirs."""
+    return cluster.dice.choice(cluster.colluders if cluster.stalls else cluster.honest)
+
+
+def empty_store(cluster: Cluster) -> None:
+    node = victim(cluster)
+    cluster.kill([node])
+    with cluster.fault("disk", "emptied store", nodes=[node]):
+        shutil.rmtree(cluster.store(node))
+        cluster.start([node])
+        cluster.wait_until("a node without a store to refuse to start", cluster.processes[node].poll)
+    cluster.start([node], "--recovered")
+
+
+def roll_back_store(cluster: Cluster, note: str, *options: str) -> None:
+    node, backup = victim(cluster), cluster.folder / "backup"
+    with paused(cluster, [node]):
+        shutil.copytree(cluster.store(node), backup)
+    time.sleep(cluster.length)
+    sleep_until_near_close(cluster, 0.1, 0.6)  # It has just signed a list, and perhaps votes.
+    cluster.kill([node])
+    with cluster.fault("disk", note, nodes=[node]):
+        shutil.rmtree(cluster.store(node))
+        backup.rename(cluster.store(node))
+    cluster.start([node], *options)
+
+
+def lost_disks(cluster: Cluster, _: Namespace) -> Steps:
+    empty_store(cluster)
+    yield
+    roll_back_store(cluster, "restored store", "--recovered")
+    yield
+    roll_back_store(cluster, "silently rolled-back store")
+    yield
+
+
+def bad_disks(cluster: Cluster, namespace: Namespace) -> Steps:
+    node = victim(cluster)
+    cluster.kill([node])
+    with cluster.fault("disk", "damaged store", nodes=[node]):
+        for path in sorted(cluster.store(node).iterdir()):
+            with path.open("r+b") as file:
+                for page in range(PAGE_BYTES, path.stat().st_size, PAGE_BYTES):
+                    if cluster.dice.random() < 0.2:
+                        os.pwrite(file.fileno(), cluster.dice.randbytes(1), page + cluster.dice.randrange(PAGE_BYTES))
+        cluster.start([node])  # It may stop or go on, but must serve nothing wrong.
+        time.sleep(1.5 * cluster.length)
+        cluster.kill([node])
+    cluster.start([node], "--recovered")
+    yield
+
+    node = cluster.dice.choice(cluster.honest)
+    store, aside = cluster.store(node), cluster.folder / "aside"
+    with killed(cluster, [node]):
+        store.rename(aside)
+        namespace.mount_small_disk(store)
+        shutil.copytree(aside, store, dirs_exist_ok=True)
+    for earliest_s, latest_s in ((-cluster.length / 2, -1), (-0.2, 0.3)):
+        sleep_until_near_close(cluster, earliest_s, latest_s)
+        with cluster.fault("down", "full disk", nodes=[node]):
+            fill(store / "ballast")
+            cluster.wait_until("a node with a full disk to stop", cluster.processes[node].poll, 20 * cluster.length)
+            (store / "ballast").unlink()
+        cluster.start([node])
+        yield
+
+
+def fill(path: Path) -> None:
+    with path.open("wb", buffering=0) as file:
+        try:
+            while file.write(bytes(1 << 20)):
+                pass
+        except OSError as failure:
+            if failure.errno != errno.ENOSPC:
+                raise
+
+
+def split(cluster: Cluster, first_size: int) -> list[list[int]]:
+    """With colluders on both sides."""
+    one, other, *rest = cluster.colluders
+    rest = cluster.dice.sample(rest + cluster.honest, len(cluster.nodes) - 2)
+    return [sorted([one, *rest[: first_size - 1]]), sorted([other, *rest[first_size - 1 :]])]
+
+
+def cut(
+    cluster: Cluster, namespace: Namespace, note: str, sides: list[list[int]], for_s: float, one_way: bool = False
+) -> None:
+    namespace.partition([[cluster.addresses[node] for node in side] for side in sides], one_way)
+    with cluster.fault("partition", note, sides=sides, one_way=one_way):
+        time.sleep(for_s)
+    namespace.set_rules([])
+
+
+def partitions(cluster: Cluster, namespace: Namespace) -> Steps:
+    half, length, sever = len(cluster.nodes) // 2, cluster.length, partial(cut, cluster, namespace)
+    sleep_until_near_close(cluster, -length / 2, -1)
+    sever("even partition", split(cluster, half), 3.5 * length)
+    yield
+    sever("lopsided partition", split(cluster, 2), 3.5 * length)
+    yield
+    sleep_until_near_close(cluster, 0, 0.5)
+    sever("partition while deciding", split(cluster, half), length)
+    yield
+    honest = cluster.dice.sample(cluster.honest, len(cluster.honest))
+    sever("partition that colluders bridge", [honest[::2], honest[1::2]], 2 * length)
+    yield
+
+
+def odd_partitions(cluster: Cluster, namespace: Namespace) -> Steps:
+    half, length, sever = len(cluster.nodes) // 2, cluster.length, partial(cut, cluster, namespace)
+    sever("one-way partition", split(cluster, half), 2 * length, one_way=True)
+    yield
+    sever("one-way partition of a few", split(cluster, len(cluster.nodes) - 2), 2 * length, one_way=True)
+    yield
+    end = time.time() + 4 * length
+    while time.time() < end:
+        sever(
+            "flapping partition", split(cluster, cluster.dice.randint(2, half)), cluster.dice.uniform(0.5, length / 3)
+        )
+        time.sleep(cluster.dice.uniform(0.2, length / 5))
+    yield
+    namespace.open_detour()
+    namespace.disturb(cluster.addresses, lost=5, duplicated=3, reordered=3)
+    with cluster.fault("noise", "loss, duplication and reordering"):
+        time.sleep(4 * length)
+    namespace.set_rules([])
+    yield
+
+
+def clocks(cluster: Cluster, _: Namespace) -> Steps:
+    def offset(nodes: list[int], seconds: Callable[[], float]) -> None:
+        for node in nodes:
+            (draft := cluster.folder / "clock").write_text(f"{seconds():+.3f}\n")
+            draft.rename(cluster.folder / f"clock-{node}")
+
+    def off(kind: str, note: str, nodes: list[int], seconds: Callable[[], float], for_s: float) -> None:
+        with cluster.fault(kind, note, nodes=nodes):
+            offset(nodes, seconds)
+            time.sleep(for_s)
+            if not all(abs(each.get("time_ms", 0) / 1000 - time.time()) > 0.2 for each in map(cluster.status, nodes)):
+                raise Stuck("libfaketime did not move the nodes' clocks")
+            offset(nodes, lambda: 0)
+            time.sleep(1)  # libfaketime reads the file once a second.
+
+    dice, length = cluster.dice, cluster.length
+    offset(cluster.nodes, lambda: 0)
+    with killed(cluster, cluster.nodes):
+        for node in cluster.nodes:
+            cluster.environments[node] = {
+                "LD_PRELOAD": FAKETIME,
+                "FAKETIME_TIMESTAMP_FILE": str(cluster.folder / f"clock-{node}"),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "NO_FAKE_STAT": "1",
+            }
+    yield
+    off("noise", "clocks off by seconds", cluster.nodes, lambda: dice.choice([-1, 1]) * dice.uniform(1, 2), 3 * length)
+    yield
+    for step_s in (300, -300):
+        off("clock", f"clocks stepped by {step_s} s", dice.sample(cluster.nodes, 2), partial(float, step_s), 2 * length)
+        yield
+    off("clock", "all clocks stepped by 60 s", cluster.nodes, lambda: 60, length)
+    yield
+
+
+def short(cluster: Cluster, _: None) -> Steps:
+    """It needs no privilege."""
+    kill_all_at_first_saved(cluster)
+    with paused(cluster, cluster.nodes[: len(cluster.nodes) // 2]):
+        time.sleep(1.5 * cluster.length)
+    yield
+
+
+def calm(cluster: Cluster, _: Namespace) -> Steps:
+    """To see how far accuracy drifts by itself."""
+    time.sleep(8 * cluster.length)
+    yield
+
+
+SCENARIOS = [crashes, lost_disks, bad_disks, partitions, odd_partitions, clocks]
