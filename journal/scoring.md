@@ -95,7 +95,7 @@ calm run fell from 95.8 to 94.4. The attack search prices floods with the tell d
 
 ### Small places
 
-Founders who claim every country alike put about 18 liars in each, and in half the countries they meet one honest relay or none.
+Founders who claim every country alike put about 18 liars in each, and in half the countries they outnumber the honest.
 
 | Option | `countries` | Cost |
 |---|---|---|
@@ -118,7 +118,7 @@ Stockholm 145 and 169, Halifax 25 and none. These are the limit's two cases, a a
 | Refuse at 30% objectors everywhere, and all groups under 25 | 6.2, at 85 verified | `blend` 91 |
 
 So the rule refuses the close splits, which costs more than 5% of the honest, and still accepts the lopsided ones. It misses on both sides.
-`edge-backed` misses for the empty places alone.
+`edge-backed` misses mostly for the empty places.
 
 ## Captures: not attempted
 
@@ -143,5 +143,5 @@ countries are lost instead.
 
 - The bars of step 3 are hand-set ramps. A mixture model that fits the spread of liars over places in each epoch would replace most of them.
 - A crowd of honest founders that happens to be 12-15% of the roster, with no neighbour to prove it, is contested by a handful of hecklers or
-  scattered liars. That is about one `shifted` world in ten.
+  scattered liars. With 100 hecklers that happened in 4 of 20 `shifted` worlds, and with 450 scattered liars in 1 of 20.
 - A claim 900 km off is not false, so it can be verified and earn standing. A voice should need a tighter proof than a verdict.

@@ -73,7 +73,7 @@ TEST(Schedule, NoChoiceOfClaimsStacksARelaysStrangers) {
     ++all;
     colluding += schedule.partners[entry].value >= 1700 ? 1 : 0;
   }
-  EXPECT_NEAR(100 * colluding / all, 15, 4);
+  EXPECT_NEAR(100.0 * colluding / all, 15, 4);
 }
 
 TEST(Pairs, OrderAndRepeatsMakeNoDifference) {
