@@ -37,9 +37,10 @@ struct Schedule {
 using Measurements = std::vector<RoundTrip>;
 
 struct Judgement {
-  bool complete = false;            // False if there were too few measurements to judge by.
-  std::vector<Finding> findings;    // By relay. Empty if not complete.
-  std::vector<Standing> standings;  // By relay, for the next epoch. Unchanged if not complete.
+  bool complete = false;             // False if there were too few measurements to judge by.
+  std::vector<Finding> findings;     // By relay. Empty if not complete.
+  std::vector<Standing> standings;   // By relay, for the next epoch. Unchanged if not complete.
+  std::vector<std::uint8_t> voices;  // By relay: the weight of its testimony in the last count. Empty if not complete.
 };
 
 Schedule draw_schedule(const AuditParameters& parameters, std::span<const Subject> subjects, const Digest& beacon);

@@ -107,6 +107,7 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
   }
   const scoring::Consensus consensus = find_consensus(evidence, entitled);
   const scoring::Settlement settlement = settle_disputes(evidence, entitled, consensus);
+  judgement.voices = settlement.voices;
 
   scoring::Poll poll(evidence, settlement.voices);
   const std::vector<std::uint32_t> backers = poll.backers();

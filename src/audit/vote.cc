@@ -83,12 +83,23 @@ Tally Poll::tally(std::uint32_t relay, Reports reports) {
   result.answered = std::ranges::any_of(ballots_, &Ballot::answered);
   for (std::size_t rival = 0; rival < kRivals; ++rival) {
     const std::uint32_t for_claim = 100 * (support_[rival] / kRamp);
-    const auto share = static_cast<std::uint8_t>(for_claim / (weight_[rival] + kDoubt));
-    result.score_percent = std::min(result.score_percent, share);
+    result.score_percent = std::min(result.score_percent, share_percent(rival));
     result.contradicted |=
         100 * weight_[rival] - for_claim > kContradictingPercent * (weight_[rival] + kBenefitOfDoubt);
   }
   return result;
+}
+
+std::uint8_t Poll::share_percent(std::size_t rival) const {
+  return static_cast<std::uint8_t>(100 * (support_[rival] / kRamp) / (weight_[rival] + kDoubt));
+}
+
+std::vector<Poll::Vote> Poll::votes_on(std::size_t rival) const {
+  std::vector<Vote> votes;
+  for (const Ballot& ballot : ballots_) {
+    votes.push_back({ballot.witness, ballot.weight(rival), static_cast<std::uint16_t>(ballot.support(rival) / kRamp)});
+  }
+  return votes;
 }
 
 std::vector<std::uint32_t> Poll::backers() {

@@ -29,6 +29,16 @@ class Poll {
   enum class Reports : std::uint8_t { kOthers, kBoth };
   Tally tally(std::uint32_t relay, Reports reports = Reports::kOthers);
 
+  struct Vote {
+    std::uint32_t witness = 0;
+    std::uint16_t weight = 0;
+    std::uint16_t support = 0;  // The part of the weight that is for the claim.
+  };
+
+  // These two are about the relay last tallied.
+  std::uint8_t share_percent(std::size_t rival) const;
+  std::vector<Vote> votes_on(std::size_t rival) const;
+
   // By relay: the fewest witnesses in the roster who supply most of its support against its least opposed rival.
   // A witness that was drawn stands for those of its town that were not.
   std::vector<std::uint32_t> backers();
