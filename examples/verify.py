@@ -25,7 +25,7 @@ FORMAT = b"\x01"
 STATEMENT_PURPOSE = 9
 OLDEST_CHECKPOINT_MS = 30 * 86_400_000
 EARLIEST_USE_MS = 600_000
-MOST_BYTES = 16 << 20
+MOST_BYTES = 32 << 20
 STATUSES = "verified rejected unverified".split()
 REASONS = "supported contradicted outside-country offline too-few-witnesses inconclusive contested".split()
 
@@ -156,11 +156,11 @@ def read_audited(r: Reader) -> dict[str, Any]:
     name, addresses = r.counted().decode(), [r.optional(lambda r: r.raw(4)), r.optional(lambda r: r.raw(16))]
     text = " ".join(str(ipaddress.ip_address(address)) for address in addresses if address)
     country, lat, lon = r.raw(2).decode(), r.signed(2) / 10, r.signed(2) / 10
-    return {"id": name, "address": text, "country": country, "claimed_lat": lat, "claimed_lon": lon}
+    return {"id": name, "address": text, "claimed_country": country, "claimed_lat": lat, "claimed_lon": lon}
 
 
 def read_finding(r: Reader) -> dict[str, Any]:
-    status, reason, score = r.choice(STATUSES), r.choice(REASONS), r.unsigned(1)
+    status, reason, score = r.choice(STATUSES), r.choice(REASONS), f"{r.unsigned(1) / 100:.2f}"
     lat, lon, radius = r.optional(lambda r: (r.signed(2) / 10, r.signed(2) / 10, r.unsigned(2))) or (None, None, None)
     countries = " ".join(r.many(lambda r: r.raw(2).decode()))
     finding = {"status": status, "reason": reason, "score": score, "lat": lat, "lon": lon, "radius_km": radius}

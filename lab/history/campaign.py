@@ -5,9 +5,7 @@ import argparse
 import multiprocessing
 import shutil
 import sys
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import scenarios
 from check import check
@@ -23,22 +21,8 @@ MOST_DRIFT = (0.05, 0.1)
 SHAPES = {
     "liars": Shape(12, 240, 8, 16, f"{COMMON} --seats 64 --attack blend"),
     # Every relay has a seat, and f is 40: 32 colluders who stall, and the clients' 8, who sign twins and never vote.
-    "third": Shape(12, 121, 8, 16, f"{COMMON} --seats 121 --attack none --colluders {32 / 121} --stall"),
+    "third": Shape(12, 121, 8, 16, f"{COMMON} --seats 121 --attack blend --colluders {32 / 121} --stall"),
 }
-
-
-def play(scenario: Callable[[Cluster, Any], scenarios.Steps], cluster: Cluster, namespace: Namespace | None) -> Tally:
-    stuck = None
-    with cluster.running():
-        try:
-            cluster.settle()
-            for _ in scenario(cluster, namespace):
-                cluster.settle()
-        except Stuck as failure:
-            stuck = failure
-    tally = check(History([cluster.records]), read_faults(cluster.faults), most_drift=MOST_DRIFT)
-    tally.expect("Scenario: it ran to its end", not stuck, str(stuck))
-    return tally
 
 
 def run(job: tuple[str, argparse.Namespace]) -> tuple[str, Tally]:
@@ -46,7 +30,13 @@ def run(job: tuple[str, argparse.Namespace]) -> tuple[str, Tally]:
     shape, scenario = name.split("-")
     namespace = Namespace()
     cluster = Cluster(SHAPES[shape], options.out / "programs", options.out / name, options.seed)
-    tally = play(getattr(scenarios, scenario), cluster, namespace)
+    stuck = None
+    try:
+        cluster.play(getattr(scenarios, scenario)(cluster, namespace))
+    except Stuck as failure:
+        stuck = failure
+    tally = check(History([cluster.records]), read_faults(cluster.faults), most_drift=MOST_DRIFT)
+    tally.expect("Scenario: it ran to its end", not stuck, str(stuck))
     (cluster.folder / "result.txt").write_text(f"{tally}\n")
     return name, tally
 

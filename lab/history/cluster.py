@@ -161,6 +161,12 @@ class Cluster:
         self.wait_until("all to vote", lambda: not any(each.get("abstains_because", True) for each in self.statuses()))
         time.sleep(1)  # For the recorders to see it too.
 
+    def play(self, steps: Iterator[None]) -> None:
+        with self.running():
+            self.settle()
+            for _ in steps:
+                self.settle()
+
     def await_first_saved(self) -> None:
         close = self.await_fresh_epoch()
         time.sleep(max(close - time.time(), 0))

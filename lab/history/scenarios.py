@@ -234,7 +234,7 @@ def clocks(cluster: Cluster, _: Namespace) -> Steps:
     yield
 
 
-def short(cluster: Cluster, _: None) -> Steps:
+def short(cluster: Cluster) -> Steps:
     """It needs no privilege."""
     kill_all_at_first_saved(cluster)
     with paused(cluster, cluster.nodes[: len(cluster.nodes) // 2]):
