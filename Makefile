@@ -8,6 +8,7 @@ CMAKE_FLAGS ?=
 
 sources = git ls-files -z --cached --others --exclude-standard --
 install_packages = packaging/install-packages.sh packaging/debian-packages.txt
+install_web_tools = npm --prefix web ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
 
 .PHONY: programs everything demo test sanitize explore lint format bundle clean
 .NOTPARALLEL:
@@ -44,6 +45,8 @@ lint: everything
 	@$(install_packages) packaging/debian-packages-lint.txt
 	$(sources) '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
 	$(sources) '*.sh' .ci/run | xargs -0 shellcheck
+	$(install_web_tools)
+	npm --prefix web run --silent lint
 	ruff check --quiet
 	ruff format --check --quiet
 	$(sources) '*.py' | xargs -0 -r dirname | sort -u | xargs -r -n 1 mypy
@@ -53,6 +56,8 @@ format:
 	@$(install_packages) packaging/debian-packages-lint.txt
 	$(sources) '*.cc' '*.h' | xargs -0 clang-format-19 -i
 	ruff format --quiet
+	$(install_web_tools)
+	npm --prefix web run --silent format
 
 # Both programs, and the libraries that a bare Debian 12 lacks. Run them with LD_LIBRARY_PATH set to that folder.
 bundle: programs

@@ -3,8 +3,8 @@ info:
   title: Driftway Audit node
   version: "1"
   description: >
-    Routes tagged `local` are served only at the node's `local_http` address. Every GET also answers HEAD.
-    Times are Unix milliseconds. See http.md.
+    Routes tagged `local` are served only at the node's `local_http` address. So are those tagged `page`, unless it
+    sets `public_page`. Every GET also answers HEAD. Times are Unix milliseconds. See http.md.
 servers:
   - {url: "http://127.0.0.1:7402", description: The local address.}
   - {url: "http://127.0.0.1:7401", description: The public address.}
@@ -96,7 +96,59 @@ paths:
     get: {tags: [public], summary: The openings that gave the beacon., responses: *bytes}
   /v1/epochs/{epoch}/state:
     parameters: *epoch
-    get: {tags: [public], summary: The roster and committee at a recent epoch's start., responses: *bytes}
+    get: {tags: [public], summary: The roster and committee at the start of the open epoch or a recent one., responses: *bytes}
+  /:
+    get:
+      tags: [page]
+      summary: The web page.
+      responses:
+        "200": {description: Its document., content: {text/html: {}}}
+        "304": *unchanged
+        default: *error
+  /page/{file}:
+    get:
+      tags: [page]
+      summary: The page's script, style, icon, borders and licences.
+      parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The file.
+          content: {text/javascript: {}, text/css: {}, text/html: {}, text/plain: {}, image/svg+xml: {}, application/json: {}}
+        "304": *unchanged
+        default: *error
+  /v1/progress:
+    get:
+      tags: [page]
+      summary: The open epoch's progress, and the last verdict's times.
+      responses:
+        "200": {description: Both., content: {application/json: {schema: {$ref: "#/components/schemas/Progress"}}}}
+        default: *error
+  /v1/epochs/{epoch}/overview:
+    parameters: *epoch
+    get:
+      tags: [page]
+      summary: The columns of the verdict that the page lists.
+      responses:
+        "200": {description: The table., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        "304": *unchanged
+        default: *error
+  /v1/epochs/{epoch}/explanation:
+    parameters: *epoch
+    get:
+      tags: [page]
+      summary: Why one relay got its finding. An id that is not enrolled gets an explanation too.
+      parameters:
+        - name: relay
+          in: query
+          required: true
+          description: Its id, percent-encoded. A plus sign is not a space.
+          schema: {type: string, minLength: 1, maxLength: 64}
+      responses:
+        "200":
+          description: The evidence, and sentences about it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        "304": *unchanged
+        default: *error
   /v1/reports:
     post:
       tags: [local]
@@ -201,11 +253,11 @@ components:
         claimed_country: &country {type: string, pattern: "^[A-Z]{2}$"}
         claimed_lat: {type: number}
         claimed_lon: {type: number}
-        status: {enum: [verified, rejected, unverified]}
+        status: &status {enum: [verified, rejected, unverified]}
         reason: {type: string}
-        score: {type: number, minimum: 0, maximum: 1}
-        lat: {type: [number, "null"]}
-        lon: {type: [number, "null"]}
+        score: &share {type: number, minimum: 0, maximum: 1}
+        lat: &maybeNumber {type: [number, "null"]}
+        lon: *maybeNumber
         radius_km: *maybeInteger
         countries: {type: array, items: *country}
         since: *maybeInteger
@@ -237,6 +289,93 @@ components:
             required: [type, geometry, properties]
             properties:
               properties: {$ref: "#/components/schemas/Relay"}
+    Overview:
+      allOf: [{$ref: "#/components/schemas/Heading"}]
+      required: [relays]
+      properties:
+        relays:
+          type: array
+          items:
+            description: id, address, claimed_country, claimed_lat, claimed_lon, status, reason and score.
+            type: array
+            prefixItems:
+              [{type: string}, {type: string}, *country, {type: number}, {type: number}, *status, {type: string}, *share]
+            minItems: 8
+    Progress:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        time_ms: {type: integer}
+        caught_up: {type: boolean}
+        epoch: *whole
+        epoch_length_ms: {type: integer}
+        deadline_ms: {type: integer}
+        closes_at_ms: {type: integer}
+        roster_size: *whole
+        reports_held: *whole
+        verdict:
+          type: [object, "null"]
+          required: [epoch, closed_at_ms, valid_until_ms]
+          additionalProperties: {type: integer}
+      minProperties: 10
+    Explanation:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        epoch: *whole
+        closed_at_ms: {type: integer}
+        summary: {type: array, items: {type: string}, minItems: 1, description: The first sentence is the answer.}
+        advice: {type: array, items: {type: string}, minItems: 1}
+        finding:
+          description: Null if the relay was not in the roster, or the epoch is incomplete.
+          oneOf: [{$ref: "#/components/schemas/Relay"}, {type: "null"}]
+        reported: {type: boolean, description: The epoch's block holds a report of its own.}
+        witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}, description: The nearest first.}
+        rivals:
+          description: The far places that the claim was told from, the least ruled out first.
+          type: array
+          items:
+            additionalProperties: false
+            properties:
+              place: {type: string}
+              distance_km: *whole
+              bearing: {type: number, description: Degrees clockwise from north.}
+              score: *share
+              ruled_out: {type: boolean, description: Its score alone would verify the claim.}
+            minProperties: 5
+        history:
+          description: Its findings in the 48 epochs up to this one, as far as the node keeps them.
+          type: array
+          items:
+            additionalProperties: false
+            properties: {epoch: *whole, status: *status, reason: {type: string}, score: *share}
+            minProperties: 4
+        model:
+          description: The latency model's knots. It is straight between them.
+          type: array
+          items: {required: [distance_km, fastest_ms, typical_ms, slow_ms], additionalProperties: {type: number}}
+      minProperties: 11
+    Witness:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        country: *country
+        lat: {type: number}
+        lon: {type: number}
+        asked: {type: boolean}
+        rtt_ms: {type: [number, "null"], description: What it measured. Null if it did not ask or got no answer.}
+        own_rtt_ms: {type: [number, "null"], description: What the explained relay measured.}
+        voice: {type: number, description: "How far it is believed, from 0 to 1."}
+        weight: {type: number, description: Its share of the vote on the first rival.}
+        vote: {enum: [for, against, cannot tell, not believed, no report]}
+        distance_km: *whole
+        fastest_ms: {type: number, description: The model's 2nd percentile at that distance.}
+        typical_ms: {type: number, description: Its median.}
+        slow_ms: {type: number, description: Its 90th percentile.}
+      minProperties: 14
     Fate:
       type: object
       additionalProperties: false

@@ -34,7 +34,7 @@ std::optional<Parameters> match(std::string_view pattern, std::string_view path)
   return parameters;
 }
 
-// No parameter has a character that needs escaping, so none is unescaped. The path's own parameters prevail.
+// Nothing is unescaped here, since only a relay's id needs it. The path's own parameters prevail.
 void add_query(std::string_view query, Parameters& parameters) {
   while (!query.empty()) {
     std::string_view value = take_until(query, '&');
@@ -49,7 +49,7 @@ const Routes& all_routes() {
   static const Routes routes = [] {
     Routes all;
     for (const auto add : {add_status_routes, add_epoch_routes, add_verdict_routes, add_bundle_routes, add_log_routes,
-                           add_report_routes}) {
+                           add_report_routes, add_explain_routes, add_page_routes}) {
       add(all);
     }
     return all;
@@ -63,8 +63,9 @@ HttpResponse Api::dispatch(const HttpRequest& request) {
   for (const Route& route : all_routes()) {
     std::optional<Parameters> parameters = match(route.path, path);
     if (!parameters) continue;
-    if (route.audience == Audience::kLocal && audience_ != Audience::kLocal) {
-      throw HttpError(HttpStatus::kNotFound, "path", "this route is served only on the node's local address");
+    if (route.audience > audience_) {
+      throw HttpError(HttpStatus::kNotFound, "path", "this route is served only on the node's local address{}",
+                      route.audience == Audience::kPage ? ", unless its operator sets public_page" : "");
     }
     const bool reads = route.method == "GET";
     if (request.method != route.method && !(reads && request.method == "HEAD")) {

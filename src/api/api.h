@@ -6,8 +6,12 @@
 
 namespace driftway {
 
+class Casebook;
+
+// Each is served what those before it are.
 enum class Audience : std::uint8_t {
   kPublic,  // Only the routes that read the finalized log.
+  kPage,    // Also the page, and the explanations that it shows.
   kLocal,   // Every route.
 };
 
@@ -24,6 +28,8 @@ struct ApiSources {
 struct ApiCaches {
   RenderCache responses;
   std::map<Epoch, ReceiptBook> receipt_books;
+  std::shared_ptr<const Casebook> latest_casebook;
+  std::shared_ptr<const Casebook> other_casebook;
 };
 
 // For one thread.

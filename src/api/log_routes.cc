@@ -30,16 +30,23 @@ HttpResponse handovers(const Call& call) {
   return Call::lasting(std::move(response));
 }
 
+HttpResponse stored_table(const Call& call, const ServedTable& served) {
+  const auto render = [&](Epoch epoch) { return binary_response(call.stored(served.table, epoch, served.name)); };
+  // Whoever submits a report needs the open epoch's state, to draw the schedule. The last seal has its hash.
+  if (served.table == Table::kState && call.epoch() == call.view.epoch) {
+    const Epoch open = call.view.epoch;
+    return call.brief(call.cached(fmt::format("open state {}", open.value), false, [&] { return render(open); }));
+  }
+  return call.sealed_resource(served.name, render);
+}
+
 }  // namespace
 
 void add_log_routes(Routes& routes) {
   routes.push_back({"GET", "/v1/genesis", Audience::kPublic, genesis});
   routes.push_back({"GET", "/v1/handovers", Audience::kPublic, handovers});
   for (const ServedTable& served : kServedTables) {
-    const auto handle = [served](const Call& call) {
-      return call.sealed_resource(
-          served.name, [&](Epoch epoch) { return binary_response(call.stored(served.table, epoch, served.name)); });
-    };
+    const auto handle = [served](const Call& call) { return stored_table(call, served); };
     routes.push_back({"GET", fmt::format("/v1/epochs/{{epoch}}/{}", served.name), Audience::kPublic, handle});
   }
 }

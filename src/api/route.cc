@@ -52,7 +52,7 @@ Bytes Call::stored(Table table, Epoch epoch, std::string_view what) const {
 
 HttpResponse Call::cached(const std::string& name, bool is_current, const RenderCache::Render& render) const {
   if (is_current) return caches.responses.current(view.last_complete, name, render);
-  return caches.responses.old(name, audience == Audience::kPublic, render);
+  return caches.responses.old(name, audience != Audience::kLocal, render);
 }
 
 HttpResponse Call::sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const {

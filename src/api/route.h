@@ -54,6 +54,8 @@ void add_verdict_routes(Routes& routes);
 void add_bundle_routes(Routes& routes);
 void add_log_routes(Routes& routes);
 void add_report_routes(Routes& routes);
+void add_explain_routes(Routes& routes);
+void add_page_routes(Routes& routes);
 
 HttpResponse binary_response(ByteView bytes);
 

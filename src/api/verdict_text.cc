@@ -1,13 +1,9 @@
 #include "api/verdict_text.h"
 
-#include "api/json.h"
 #include "files/csv_writer.h"
 #include "files/finding_csv.h"
 
 namespace driftway {
-namespace {
-
-double degrees(std::int16_t tenths) { return tenths / 10.0; }
 
 Json row_of(const Audited& relay, const Finding& finding) {
   const std::optional<Estimate>& estimate = finding.estimate;
@@ -30,6 +26,8 @@ Json row_of(const Audited& relay, const Finding& finding) {
   row["margin"] = finding.margin;
   return row;
 }
+
+namespace {
 
 // Writes one row at a time, since a tree of the whole document takes ten times the memory of its text.
 std::string document(Json head, std::string_view rows_name, const Verdict& verdict,
@@ -78,6 +76,14 @@ std::string verdict_as_geojson(const Verdict& verdict) {
         feature["properties"] = row_of(relay, finding);
         return feature;
       });
+}
+
+std::string verdict_as_overview(const Verdict& verdict) {
+  return document(Json::object(), "relays", verdict, [](const Audited& relay, const Finding& finding) {
+    return Json::array({relay.id, to_string(relay.addresses), relay.claim.country.text(),
+                        degrees(relay.claim.position.latitude_tenths), degrees(relay.claim.position.longitude_tenths),
+                        to_string(finding.status), to_string(finding.reason), finding.score_percent / 100.0});
+  });
 }
 
 std::string verdict_as(std::string_view format, const Verdict& verdict) {

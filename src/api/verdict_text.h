@@ -3,13 +3,18 @@
 
 #include <string>
 
+#include "api/json.h"
 #include "log/verdict.h"
 
 namespace driftway {
 
+inline double degrees(std::int16_t tenths) { return tenths / 10.0; }
+Json row_of(const Audited& relay, const Finding& finding);
+
 std::string verdict_as_csv(const Verdict& verdict);
 std::string verdict_as_json(const Verdict& verdict);
-std::string verdict_as_geojson(const Verdict& verdict);  // A point for each relay, at its claim.
+std::string verdict_as_geojson(const Verdict& verdict);   // A point for each relay, at its claim.
+std::string verdict_as_overview(const Verdict& verdict);  // A short array for each relay: what the page lists.
 
 std::string verdict_as(std::string_view format, const Verdict& verdict);  // "csv", "json" or "geojson".
 

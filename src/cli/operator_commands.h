@@ -79,6 +79,16 @@ struct HealthOptions {
 void run_status(const HealthOptions& options);
 void run_doctor(const HealthOptions& options);
 
+struct ExplainOptions {
+  std::string relay;
+  std::filesystem::path config = kDefaultConfig;
+  std::string node;
+  std::string epoch = "latest";
+  bool all = false;
+  bool json = false;
+};
+void run_explain(const ExplainOptions& options);
+
 // Puts the option's name before the message of any Invalid that `parse` throws.
 template <typename Parse>
 auto parse_option(std::string_view name, Parse parse) {

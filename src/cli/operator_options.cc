@@ -53,7 +53,8 @@ void add_init(CLI::App& program) {
   init.option("--network", options.network, "NAME", "For a founder: also write request.csv, signed for this name");
   init.number("--port", options.port, "TCP for peers, and UDP for probes");
   init.number("--public-http-port", options.public_http_port, "For verdicts; 0 for none");
-  init.number("--local-http-port", options.local_http_port, "For status and metrics, on loopback; 0 for none");
+  init.number("--local-http-port", options.local_http_port,
+              "For the page, status and metrics, on loopback; 0 for none");
 
   const Command keygen(program, kOperators, "keygen", "Make a key file, and print its public key", run_keygen);
   keygen.option("--out,out", *keygen.options, "FILE", "It must not exist yet")->required();
@@ -85,6 +86,18 @@ void add_node(CLI::App& program) {
                        run_doctor);
   doctor.config(doctor.options->config);
   doctor.option("--node", doctor.options->node, "URL", "Another node's public HTTP address, to compare clocks with");
+}
+
+void add_explain(CLI::App& program) {
+  const Command explain(program, kOperators, "explain", "Say why a relay is verified or not, and what to do about it",
+                        run_explain);
+  ExplainOptions& options = *explain.options;
+  explain.option("relay", options.relay, "ID", "The relay's id in Driftway's directory")->required();
+  explain.option("--node", options.node, "URL", "Any address at which a node serves its page, instead of --config")
+      ->excludes(explain.config(options.config));
+  explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
+  explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
+  explain.app->add_flag("--json", options.json, "Print the node's answer");
 }
 
 void add_genesis(CLI::App& program) {
@@ -147,6 +160,7 @@ void add_auditing(CLI::App& program) {
 void add_operator_commands(CLI::App& program) {
   add_init(program);
   add_node(program);
+  add_explain(program);
   add_genesis(program);
   add_auditing(program);
 }

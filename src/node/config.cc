@@ -106,8 +106,8 @@ Families NodeConfig::families() const {
 NodeConfig read_config(const fs::path& file) {
   const toml::table document = parse_file(file);
   const TomlTable top(document, file.string(),
-                      {"genesis", "data", "directory", "peer_listen", "public_http", "local_http", "seeds", "archive",
-                       "recent_epochs", "worker_threads", "probes_per_second", "relay"});
+                      {"genesis", "data", "directory", "peer_listen", "public_http", "local_http", "seeds",
+                       "public_page", "archive", "recent_epochs", "worker_threads", "probes_per_second", "relay"});
   const fs::path folder = file.parent_path();
   NodeConfig config{.genesis = folder / top.text("genesis"), .data = folder / top.text("data")};
   if (top.has("directory") || top.has("relay")) config.directory = folder / top.text("directory");
@@ -124,6 +124,7 @@ NodeConfig read_config(const fs::path& file) {
   }
   config.seeds = endpoints_in(top, "seeds");
 
+  config.public_page = top.flag("public_page");
   config.archive = top.flag("archive");
   const auto tune = [&](std::string_view key, std::uint32_t& setting, std::uint32_t least, std::uint32_t most) {
     if (top.has(key)) setting = top.whole(key, least, most);

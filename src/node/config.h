@@ -26,6 +26,7 @@ struct NodeConfig {
   std::vector<Endpoint> public_http;  // The read-only routes.
   std::vector<Endpoint> local_http;   // Every route. Loopback only.
   std::vector<Endpoint> seeds;
+  bool public_page = false;  // Serves the page at public_http too.
   bool archive = false;
   std::uint32_t recent_epochs = 48;
   std::uint32_t worker_threads = 2;

@@ -56,7 +56,9 @@ std::string config_text(const NodeConfig& config) {
   }
   add("peer_listen", list_of(config.peer_listen), "TCP, for other nodes. It must be open at every relay's address.");
   add("public_http", list_of(config.public_http), "Serves verdicts and the log, read-only, to anyone.");
-  add("local_http", list_of(config.local_http), "Also serves status and metrics, and takes reports. Loopback only.");
+  add("public_page", config.public_page, "Also serves the web page and explanations there.");
+  add("local_http", list_of(config.local_http),
+      "Serves all that, and status and metrics, and takes reports. Loopback only.");
   add("seeds", list_of(config.seeds), "Nodes to try besides those in the roster, as ADDRESS:PORT.");
   add("archive", config.archive, "Keeps every block, instead of the recent ones and a share of the rest.");
   add("recent_epochs", config.recent_epochs, "How many epochs are recent.");

@@ -57,12 +57,12 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
         listen,
         [api = std::make_shared<Api>(sources, audience)](const HttpRequest& request) { return api->answer(request); });
     driver.add_counters([&server] { return server.counters(); });
-    spdlog::info("serving {} routes at http://{}", audience == Audience::kPublic ? "the public" : "all",
+    spdlog::info("serving {} routes at http://{}", audience == Audience::kLocal ? "all" : "the public",
                  to_string(listen.front()));
   };
   spdlog::info("network {:?} ({}); relays hosted: {}", environment.network->genesis.name,
                to_hex(environment.network->id), config.relays.size());
-  serve(config.public_http, Audience::kPublic);
+  serve(config.public_http, config.public_page ? Audience::kPage : Audience::kPublic);
   serve(config.local_http, Audience::kLocal);
   driver.run(stop);
   spdlog::info("stopping");

@@ -238,7 +238,7 @@ TEST_F(RoutesTest, MalformedRequestsNameTheField) {
   for (const std::string epoch : {"x", "-1", "+1", "1.0", "4294967296", "", "%31", "\xff"}) {
     EXPECT_EQ(error_of(get("/v1/epochs/" + epoch + "/verdict")), is(kBadRequest, "epoch")) << epoch;
   }
-  for (const char* target : {"", "/", "/v1/epochs/0/verdict/", "/v1/epochs/0/../../status", "//v1/status"}) {
+  for (const char* target : {"", "//", "/v1/epochs/0/verdict/", "/v1/epochs/0/../../status", "//v1/status"}) {
     EXPECT_EQ(error_of(get(target)), is(kNotFound, "path")) << target;
   }
   EXPECT_EQ(error_of(get("/v1/handovers")), is(kBadRequest, "from"));

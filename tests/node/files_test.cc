@@ -52,6 +52,7 @@ TEST(Config, ReadsBackWhatItWrites) {
   config.data = "/a \"quoted\" \\ föld\ner";
   config.relays[1].description.id = "it's \"x\" \\";
   config.relays[1].leaving = true;
+  config.public_page = true;
   config.relays[2].probe_listen = {parse_endpoint("127.0.0.1:9")};
   EXPECT_EQ(read_config(network.scratch.write("node.toml", config_text(config))), config);
 }

@@ -1,5 +1,19 @@
 # Debian's own Python, which has its python3-yaml and python3-jsonschema. Set PROGRAM to try an installed copy.
-foreach(suite options_test walk_through_test openapi_test relaunch_test)
+foreach(suite options_test walk_through_test openapi_test relaunch_test page_test)
   add_test(NAME operator.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${suite}.py)
   set_tests_properties(operator.${suite} PROPERTIES ENVIRONMENT PROGRAM=$<TARGET_FILE:driftway-audit> TIMEOUT 600)
 endforeach()
+
+# The browser's part of page_test is built in the build folder, as the page is.
+set(web ${PROJECT_SOURCE_DIR}/web)
+file(GLOB browser_test CONFIGURE_DEPENDS ${web}/package*.json ${web}/test/*.ts)
+add_custom_command(
+  OUTPUT page.test.js
+  COMMAND ${CMAKE_COMMAND} -E copy ${browser_test} .
+  COMMAND ${NPM} ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
+  COMMAND node_modules/.bin/esbuild page.test.ts --bundle --packages=external --platform=node --format=esm
+          --outfile=page.test.js --log-level=warning
+  DEPENDS ${browser_test}
+  VERBATIM)
+add_custom_target(browser_test ALL DEPENDS page.test.js)
+set_property(TEST operator.page_test APPEND PROPERTY ENVIRONMENT BROWSER_TEST=${CMAKE_CURRENT_BINARY_DIR}/page.test.js)

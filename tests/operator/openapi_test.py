@@ -20,7 +20,7 @@ def unsigned_report(epoch: int) -> bytes:
 class OpenApi(OperatorTest):
     def ask(self, path: str, method: str, epoch: object, port: int = LOCAL_PORT, **options: Any) -> Any:
         """Returns the response, once it has checked it against the description."""
-        target = path.format(epoch=epoch, relay=0) + f"?from=0&hash={'0' * 64}"
+        target = path.format(epoch=epoch, relay=0, file="page.js") + f"?from=0&relay=ada&hash={'0' * 64}"
         response, body = self.operators[0].request(target, method.upper(), port, **options)
         described = DESCRIPTION["paths"][path]["get" if method == "head" else method]["responses"]
         is_error = response.status >= 400

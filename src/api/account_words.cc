@@ -1,0 +1,257 @@
+#include "api/account_words.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "geo/zone_map.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kMostCountriesNamed = 6;
+constexpr const char* kNewClaimCost = "A new claim starts again without standing.";
+
+std::string name_of(Country country) {
+  return std::string(is_country(country) ? country_name(country) : country.text());
+}
+
+std::string text_of(Position position) {
+  return fmt::format("{:.1f}, {:.1f}", position.latitude_tenths / 10.0, position.longitude_tenths / 10.0);
+}
+
+Country nearest_country(Position position) { return nearest_town(point_at(position)).country; }
+
+double in_ms(Microseconds time) { return std::chrono::duration<double, std::milli>(time).count(); }
+
+std::string some_of(std::vector<std::string> names) {
+  const std::size_t left_out = names.size() - std::min(names.size(), kMostCountriesNamed);
+  names.resize(names.size() - left_out);
+  if (left_out > 0) names.push_back(fmt::format("{} more", left_out));
+  const std::string last = std::move(names.back());
+  names.pop_back();
+  return names.empty() ? last : fmt::format("{} and {}", fmt::join(names, ", "), last);
+}
+
+class Narrator {
+ public:
+  Narrator(const Account& account, const AuditParameters& parameters)
+      : account_(account), finding_(account.finding), claim_(account.relay.claim), parameters_(parameters) {}
+
+  Words tell() && {
+    answer();
+    count_witnesses();
+    quote_chief_witness();
+    list_rivals();
+    give_estimate();
+    add_standing();
+    if (!account_.reported) {
+      say("The log holds no report from it. It is judged by what others measured, but it was a witness for nobody.");
+      advise(
+          "Its report did not arrive before the close. Run `driftway-audit doctor`: the node must be running, have a "
+          "right "
+          "clock, and reach its peers.");
+    }
+    if (words_.advice.empty()) advise("Nothing needs doing.");
+    return std::move(words_);
+  }
+
+ private:
+  template <typename... Arguments>
+  void say(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    words_.summary.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+  template <typename... Arguments>
+  void advise(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    words_.advice.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+  std::ptrdiff_t count(auto holds) const { return std::ranges::count_if(account_.testimonies, holds); }
+  std::ptrdiff_t asked() const {
+    return count([](const Testimony& each) { return each.heard.asked(); });
+  }
+
+  void answer() {
+    const std::string claim = fmt::format("{} ({})", name_of(claim_.country), text_of(claim_.position));
+    switch (finding_.reason) {
+      case Reason::kSupported:
+        say("Verified: it answered its witnesses too fast to be far from its claim, {}.", claim);
+        break;
+      case Reason::kContradicted:
+        say("Rejected: the witnesses who can tell agree that it answers too slowly to be at its claim, {}.", claim);
+        advise_on_slowness();
+        break;
+      case Reason::kInconclusive:
+        say("Unverified: its answers were not fast enough to tell its claim, {}, from every far place.", claim);
+        advise_on_slowness();
+        advise("Witnesses are drawn afresh in each epoch, so a near miss may pass next time.");
+        break;
+      case Reason::kOutsideCountry:
+        say("Rejected: its claimed point, {}, is not in {} or at its border. The nearest town is in {}.",
+            text_of(claim_.position), name_of(claim_.country), name_of(nearest_country(claim_.position)));
+        advise(
+            "Correct `country`, `lat` or `lon` in node.toml, and restart. North and east are positive, and `lat` "
+            "and `lon` are easily swapped. {}",
+            kNewClaimCost);
+        break;
+      case Reason::kOffline:
+        say("Unverified: it answered none of the partners that asked it. It claims {}.", claim);
+        advise(
+            "Check that the node runs, and that its UDP `probe_port` is open to everyone at {}. Behind a NAT, "
+            "forward the port and set `probe_listen`.",
+            to_string(account_.relay.addresses));
+        break;
+      case Reason::kTooFewWitnesses:
+        say("Unverified: too few believed witnesses are placed to tell its claim, {}, from far places.", claim);
+        advise_on_loneliness();
+        break;
+      case Reason::kContested:
+        say("Unverified: its claim, {}, is caught in a dispute between witnesses that the evidence cannot settle. "
+            "Neither side is verified, so that liars cannot win a place by outnumbering the honest there.",
+            claim);
+        advise(
+            "This is no finding against the relay, and no setting changes it. Keep it running: a dispute ends when "
+            "witnesses from outside prove the place, or some time after the objections stop.");
+        break;
+    }
+  }
+
+  void advise_on_slowness() {
+    advise("Check `lat` and `lon` in node.toml against where the machine really is. {}", kNewClaimCost);
+    advise(
+        "If they are right, look for what delays its packets: a tunnel or VPN, a traffic scrubber, a full or slow "
+        "line, or a provider that hands traffic over in a far city. Try traceroute to the nearest witnesses.");
+  }
+
+  void advise_on_loneliness() {
+    if (account_.testimonies.empty()) {
+      advise(
+          "It had no partners. Only relays that share an address family are paired, so give it both an "
+          "IPv4 and an IPv6 address if you can.");
+      return;
+    }
+    if (asked() == 0) {
+      advise("No partner finished measuring it, which is not held against it. If that lasts, check its UDP port.");
+      return;
+    }
+    const auto nearest = std::ranges::find_if(
+        account_.testimonies, [](const Testimony& each) { return each.voice > 0 && each.heard.asked(); });
+    if (nearest != account_.testimonies.end()) say("The nearest one was {} km away.", nearest->distance.value);
+    advise("No setting changes this. It takes verified relays nearer to this one, or on other sides of it.");
+  }
+
+  void count_witnesses() {
+    say("Partners drawn for it: {}. Of those, {} reported on it, {} got an answer, and {} counted as witnesses. A "
+        "partner "
+        "does not count while it is new or its own claim is in doubt.",
+        account_.testimonies.size(), asked(), count([](const Testimony& each) { return each.heard.answered(); }),
+        count([](const Testimony& each) { return each.heard.asked() && each.voice > 0; }));
+  }
+
+  // The weightiest on the side that decided the finding.
+  void quote_chief_witness() {
+    if (finding_.reason == Reason::kTooFewWitnesses || finding_.reason == Reason::kContested) return;
+    const bool verified = finding_.status == Status::kVerified;
+    const auto force = [&](const Testimony& each) { return verified ? each.support : each.weight - each.support; };
+    const auto chief = std::ranges::max_element(account_.testimonies, {}, force);
+    if (chief == account_.testimonies.end() || force(*chief) <= 0) return;
+    say("The weightiest witness {} it, {:?}, is {} km from the claim, where {:.1f} to {:.1f} ms is usual. It {}.",
+        verified ? "for" : "against", chief->partner.id, chief->distance.value, in_ms(chief->expected.fastest),
+        in_ms(chief->expected.slow),
+        chief->heard.answered()
+            ? fmt::format("measured {:.1f} ms, which is {} to have come from {}", in_ms(chief->heard.time()),
+                          verified ? "too fast" : "slow enough", place_of(account_.rivals.front()))
+            : "got no answer, which counts as slow");
+  }
+
+  void list_rivals() {
+    if (account_.rivals.empty()) return;
+    std::size_t open = 0;
+    std::vector<std::string> lands;
+    for (const Rival& rival : account_.rivals) {
+      if (rival.ruled_out) continue;
+      ++open;
+      if (rival.country && std::ranges::count(lands, name_of(*rival.country)) == 0)
+        lands.push_back(name_of(*rival.country));
+    }
+    if (open == 0) {
+      say("All {} far places tried were ruled out.", account_.rivals.size());
+    } else {
+      say("Of {} far places tried, {} could not be firmly ruled out, {}.", account_.rivals.size(), open,
+          lands.empty() ? "with no town near" : "in or near " + some_of(std::move(lands)));
+    }
+    say("The hardest to rule out was {}. {}% of the vote did, and that is its score.",
+        place_of(account_.rivals.front()), finding_.score_percent);
+    if (open == 0 || finding_.reason == Reason::kContested) return;
+    say("A claim passes with {}%, or with {}% if its running mean is {}%. This one's mean is {}%.",
+        parameters_.verify_outright_percent, parameters_.verify_now_percent, parameters_.verify_pooled_percent,
+        account_.standing.pooled_percent.value_or(0));
+  }
+
+  void give_estimate() {
+    if (!finding_.estimate || finding_.estimate->radius_km >= kFarthest.value) return;
+    const Position& position = finding_.estimate->position;
+    say("The round trips alone put it within {} km of {} ({}), which is {} km from the claim.",
+        finding_.estimate->radius_km, text_of(position), name_of(nearest_country(position)),
+        distance(position, claim_.position).value);
+    if (finding_.countries.empty()) return;
+    std::vector<std::string> names(finding_.countries.size());
+    std::ranges::transform(finding_.countries, names.begin(), name_of);
+    say("Countries that remain possible: {}.", some_of(std::move(names)));
+  }
+
+  void add_standing() {
+    const Standing& standing = account_.standing;
+    if (finding_.since) {
+      say("It has been verified since epoch {}. Its margin, the witnesses who would have to be lying for the claim "
+          "to be far off, is {}.",
+          finding_.since->value, finding_.margin);
+    }
+    if (!standing.witness) {
+      say("It is not a witness for others. That takes {} epochs verified with {}% or more, and it has {}.",
+          parameters_.epochs_to_standing, parameters_.verify_outright_percent, standing.streak);
+    } else if (standing.contradictions > 0) {
+      say("It loses its standing as a witness after {} rejections with no verified epoch between, and it has {}.",
+          parameters_.epochs_to_dismissal, standing.contradictions);
+    }
+  }
+
+  const Account& account_;
+  const Finding& finding_;
+  const Claim& claim_;
+  const AuditParameters& parameters_;
+  Words words_;
+};
+
+}  // namespace
+
+Words words_for(const Account& account, const AuditParameters& parameters) {
+  return Narrator(account, parameters).tell();
+}
+
+Words words_for_stranger(Epoch epoch, bool admitted) {
+  if (admitted) {
+    return {{fmt::format("Not audited yet: it joined in epoch {}, and is first measured in the next.", epoch.value)},
+            {"Keep the node running. Its first finding comes after that epoch's close."}};
+  }
+  return {{fmt::format("Not enrolled: the roster of epoch {} has no relay with this id.", epoch.value)},
+          {"Check the id, in which letter case matters.",
+           "A relay joins by itself while its node runs, once a third of the committee finds its id, key and address "
+           "in their copies of Driftway's directory. `driftway-audit doctor` checks your side of that."}};
+}
+
+Words words_for_incomplete(Epoch epoch) {
+  return {{fmt::format("No finding: epoch {} had too few measurements to judge any relay.", epoch.value)},
+          {"Nothing needs doing. An incomplete epoch costs no relay its standing."}};
+}
+
+std::string place_of(const Rival& rival) {
+  constexpr std::array kPoints{"north", "north-north-east", "north-east", "east-north-east",
+                               "east",  "east-south-east",  "south-east", "south-south-east",
+                               "south", "south-south-west", "south-west", "west-south-west",
+                               "west",  "west-north-west",  "north-west", "north-north-west"};
+  const auto point = static_cast<std::size_t>(std::lround(rival.bearing_degrees * kPoints.size() / 360));
+  return fmt::format("{} km {} ({})", rival.distance.value, kPoints.at(point % kPoints.size()),
+                     rival.country ? name_of(*rival.country) : "no town near");
+}
+
+}  // namespace driftway

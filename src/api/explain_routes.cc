@@ -1,0 +1,130 @@
+// Why a relay got its finding.
+#include <cmath>
+
+#include "api/account_words.h"
+#include "api/casebook.h"
+#include "api/route.h"
+#include "api/url_text.h"
+#include "api/verdict_text.h"
+
+namespace driftway {
+namespace {
+
+double in_ms(Microseconds time) { return static_cast<double>(time.count()) / 1000; }
+Json in_ms(RoundTrip trip) { return trip.answered() ? Json(in_ms(trip.time())) : Json(); }
+double rounded(double share) { return std::round(share * 1000) / 1000; }
+
+Json json_of(const LatencyModel::Knot& knot) {
+  return {{"distance_km", knot.distance},
+          {"fastest_ms", in_ms(knot.fastest)},
+          {"typical_ms", in_ms(knot.typical)},
+          {"slow_ms", in_ms(knot.slow)}};
+}
+
+// On the first rival. A partner that is too far away to tell abstains.
+std::string_view vote_of(const Testimony& testimony) {
+  if (!testimony.heard.asked()) return "no report";
+  if (testimony.voice == 0) return "not believed";
+  if (testimony.weight == 0) return "cannot tell";
+  return 2 * testimony.support >= testimony.weight ? "for" : "against";
+}
+
+Json json_of(const Testimony& testimony) {
+  const Claim& claim = testimony.partner.claim;
+  Json json{{"id", testimony.partner.id},
+            {"country", claim.country.text()},
+            {"lat", degrees(claim.position.latitude_tenths)},
+            {"lon", degrees(claim.position.longitude_tenths)},
+            {"asked", testimony.heard.asked()},
+            {"rtt_ms", in_ms(testimony.heard)},
+            {"own_rtt_ms", in_ms(testimony.told)},
+            {"voice", rounded(testimony.voice)},
+            {"weight", rounded(testimony.weight)},
+            {"vote", vote_of(testimony)}};
+  json.update(json_of(testimony.expected));
+  json["distance_km"] = testimony.distance;
+  return json;
+}
+
+Json json_of(const Rival& rival) {
+  return {{"place", place_of(rival)},
+          {"distance_km", rival.distance},
+          {"bearing", rival.bearing_degrees},
+          {"score", rival.score_percent / 100.0},
+          {"ruled_out", rival.ruled_out}};
+}
+
+Json json_of(const PastFinding& past) {
+  return {{"epoch", past.epoch},
+          {"status", to_string(past.status)},
+          {"reason", to_string(past.reason)},
+          {"score", past.score_percent / 100.0}};
+}
+
+template <typename Item>
+Json json_of(const std::vector<Item>& items) {
+  Json list = Json::array();
+  for (const Item& item : items) list.push_back(json_of(item));
+  return list;
+}
+
+// One is kept for the latest epoch, and one for whichever other was asked for last.
+const Casebook& casebook_of(const Call& call, Epoch epoch) {
+  std::shared_ptr<const Casebook>& kept =
+      epoch == call.view.last_complete ? call.caches.latest_casebook : call.caches.other_casebook;
+  if (kept && kept->epoch() == epoch) return *kept;
+  auto state = decode<State>(call.stored(Table::kState, epoch, "state"));
+  if (state.rules != Casebook::kRules) {
+    throw HttpError(HttpStatus::kNotFound, "epoch", "this program cannot explain version {} of the rules",
+                    state.rules.value);
+  }
+  const auto block = decode<Block>(call.stored(Table::kBlock, epoch, "block"));
+  kept.reset();
+  kept = std::make_shared<const Casebook>(call.sources.network, std::move(state), block.body, call.sources.archive);
+  return *kept;
+}
+
+HttpResponse render(const Call& call, Epoch epoch, const std::string& id) {
+  const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
+  const AuditParameters& parameters = call.genesis().audit;
+  std::optional<Account> account;
+  Words words = words_for_incomplete(epoch);
+  if (statement.complete) {
+    const Casebook& casebook = casebook_of(call, epoch);
+    account = casebook.account_of(id);
+    words = account ? words_for(*account, parameters) : words_for_stranger(epoch, casebook.admitted(id));
+  }
+  const Account& known = account.value_or(Account{});
+  return json_response({{"id", id},
+                        {"epoch", epoch},
+                        {"closed_at_ms", unix_ms(statement.closed_at)},
+                        {"summary", words.summary},
+                        {"advice", words.advice},
+                        {"finding", account ? row_of(known.relay, known.finding) : Json()},
+                        {"reported", known.reported},
+                        {"witnesses", json_of(known.testimonies)},
+                        {"rivals", json_of(known.rivals)},
+                        {"history", json_of(known.history)},
+                        {"model", json_of(parameters.model.knots)}});
+}
+
+HttpResponse explain(const Call& call) {
+  const Epoch epoch = call.epoch();
+  const std::string id = url_unescaped(call.text("relay"));
+  if (id.empty() || id.size() > kLongestId) {
+    throw HttpError(HttpStatus::kBadRequest, "relay", "an id has 1 to {} characters", kLongestId);
+  }
+  // Once an epoch, and outside the ration, which it would use up for everyone.
+  if (epoch == call.view.last_complete) casebook_of(call, epoch);
+  // There is no end to the ids that can be asked for, so none is current. The history shrinks as epochs are dropped.
+  return call.brief(call.cached(fmt::format("/v1/epochs/{}/explanation?relay={}", epoch.value, id), false,
+                                [&] { return render(call, epoch, id); }));
+}
+
+}  // namespace
+
+void add_explain_routes(Routes& routes) {
+  routes.push_back({"GET", "/v1/epochs/{epoch}/explanation", Audience::kPage, explain});
+}
+
+}  // namespace driftway

@@ -1,0 +1,109 @@
+#include <sstream>
+
+#include "api/http_client.h"
+#include "api/url_text.h"
+#include "cli/local_node.h"
+#include "cli/operator_commands.h"
+#include "files/utc_time.h"
+#include "files/whole_file.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kColumns = 100;
+constexpr std::size_t kWitnessesShown = 12;
+
+std::string words(const Json& json, const char* field) { return json.at(field).get<std::string>(); }
+double number(const Json& json, const char* field) { return json.at(field).get<double>(); }
+
+// Continues lines under the end of `lead`.
+std::string wrapped(std::string lead, const std::string& sentence) {
+  const std::string indent(lead.size(), ' ');
+  std::string text;
+  std::string line = std::move(lead);
+  std::istringstream stream(sentence);
+  for (std::string word; stream >> word;) {
+    if (line.size() + 1 + word.size() > kColumns) text += std::exchange(line, indent) + "\n";
+    line += " " + word;
+  }
+  return text + line + "\n";
+}
+
+std::string witness_line(const Json& witness) {
+  std::string measured = witness.at("asked") == true ? "no answer" : "-";
+  if (witness.at("rtt_ms").is_number()) measured = fmt::format("{:.1f}", number(witness, "rtt_ms"));
+  return fmt::format("  {:>6}  {:>11}  {:>14}  {:>5.0f}%  {:<12}  {} {:?}\n", number(witness, "distance_km"), measured,
+                     fmt::format("{:.1f} to {:.1f}", number(witness, "fastest_ms"), number(witness, "slow_ms")),
+                     100 * number(witness, "weight"), words(witness, "vote"), words(witness, "country"),
+                     words(witness, "id"));
+}
+
+std::string witness_table(const Json& explanation, bool all) {
+  auto witnesses = explanation.at("witnesses").get<std::vector<Json>>();
+  if (witnesses.empty()) return "";
+  std::ranges::stable_sort(witnesses, std::greater{}, [](const Json& each) { return number(each, "weight"); });
+  const std::size_t shown = all ? witnesses.size() : std::min(witnesses.size(), kWitnessesShown);
+
+  std::string text = "\nWitnesses";
+  if (const Json& rivals = explanation.at("rivals"); !rivals.empty()) {
+    text += fmt::format(", and their votes for the claim over {}", words(rivals.front(), "place"));
+  }
+  text += "\n      km  measured ms        usual ms  weight  vote          relay\n";
+  for (const Json& witness : std::span(witnesses).first(shown)) text += witness_line(witness);
+  if (shown < witnesses.size()) text += fmt::format("  and {} more, which --all shows\n", witnesses.size() - shown);
+  return text;
+}
+
+// Runs of epochs with one finding, a line each.
+std::string history_text(const Json& history) {
+  std::string text = history.empty() ? "" : "\nHistory\n";
+  for (auto run = history.begin(); run != history.end();) {
+    const auto end =
+        std::find_if(run, history.end(), [&](const Json& each) { return each.at("reason") != run->at("reason"); });
+    const Json& last = std::prev(end)->at("epoch");
+    text +=
+        fmt::format("  epoch {}{}: {} ({})\n", run->at("epoch").dump(),
+                    last == run->at("epoch") ? "" : " to " + last.dump(), words(*run, "status"), words(*run, "reason"));
+    run = end;
+  }
+  return text;
+}
+
+std::string explanation_text(const Json& explanation, bool all) {
+  std::string text = fmt::format("Relay {:?} in epoch {}, which closed at {}\n\n", words(explanation, "id"),
+                                 explanation.at("epoch").dump(),
+                                 utc_text(WallTime{Milliseconds{explanation.at("closed_at_ms").get<std::int64_t>()}}));
+  for (const Json& sentence : explanation.at("summary")) text += wrapped("-", sentence);
+  text += witness_table(explanation, all) + history_text(explanation.at("history"));
+  text += "\nWhat the operator can do\n";
+  for (const Json& sentence : explanation.at("advice")) text += wrapped("-", sentence);
+  return text;
+}
+
+// The text may come from a stranger's node, and goes to a terminal. Takes out ASCII's controls and Unicode's.
+std::string without_controls(std::string text) {
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const auto byte = static_cast<unsigned char>(text[at]);
+    if ((byte < ' ' && byte != '\n') || byte == 0x7f) text[at] = '?';
+    if (byte == 0xc2 && static_cast<unsigned char>(text[at + 1]) < 0xa0) text.replace(at, 2, "?");
+  }
+  return text;
+}
+
+}  // namespace
+
+void run_explain(const ExplainOptions& options) {
+  const std::string url = options.node.empty() ? local_url(read_config(options.config)) : options.node;
+  const std::string path =
+      fmt::format("/v1/epochs/{}/explanation?relay={}", url_escaped(options.epoch), url_escaped(options.relay));
+  const std::string body = download(url, path).required();
+  try {
+    const Json explanation = Json::parse(body);
+    write_output(options.json ? explanation.dump(2, ' ', true) + "\n"
+                              : without_controls(explanation_text(explanation, options.all)));
+  } catch (const Json::exception&) {
+    throw Error("{} did not answer as a Driftway Audit node does", url);
+  }
+}
+
+}  // namespace driftway

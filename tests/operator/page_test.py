@@ -1,0 +1,59 @@
+"""docs/auditing.md against a live network: the command `explain`, and the page in a browser (web/test)."""
+
+import http.server
+import json
+import os
+import subprocess
+import threading
+import unittest
+
+from operators import LOCAL_PORT, PUBLIC_PORT, Operator, OperatorTest, failure, run
+
+HOSTILE_ID = '<img src=x onerror="alert(1)"> &amp; #?%41+`'
+
+
+class Page(OperatorTest):
+    def test_a_network_explains_itself(self) -> None:
+        ada, ben, *others, absent = self.found("ada", "ben", "cy", HOSTILE_ID, "absent")
+        ben.edit("public_page = false", "public_page = true")
+        for founder in (ada, ben, *others):
+            founder.start("--new")
+        ada.wait_for("/v1/epochs/latest/explanation?relay=ben", lambda answer: len(answer["history"]) >= 2)
+        ben.wait_for("/v1/status", lambda status: status["last_complete"])
+        with self.subTest("explain"):
+            self.explain(ada, ben, absent)
+        with self.subTest("browser"):
+            setting = {"PAGE": f"http://{ada.address}:{LOCAL_PORT}/", "HOSTILE_ID": HOSTILE_ID}
+            subprocess.run(["node", os.environ["BROWSER_TEST"]], env=os.environ | setting, check=True)
+
+    def explain(self, ada: Operator, ben: Operator, absent: Operator) -> None:
+        own = ["--config", ada.config]
+        self.assertRegex(run("explain", "ada", *own).decode(), r'(?s)- Verified.*for +DE "ben".*History.*Nothing needs')
+        self.assertRegex(run("explain", absent.name, *own).decode(), r"(?s)Unverified.*holds no report.*UDP.*doctor")
+        self.assertIn("Not enrolled", run("explain", "nobody", *own).decode())
+        self.assertIn("too few measurements", run("explain", "ada", "--epoch", 0, *own).decode())
+        self.assertIn("not final", failure("explain", "ada", "--epoch", 1_000_000, *own))
+
+        answer = json.loads(run("explain", HOSTILE_ID, "--json", "--node", ben.public_url))
+        self.assertEqual(answer["finding"]["id"], HOSTILE_ID)
+        self.assertIn("public_page", failure("explain", "ada", "--node", ada.public_url))
+        self.assertEqual(ada.request("/", port=PUBLIC_PORT)[0].status, 404)
+
+    def test_a_strangers_node_cannot_write_to_the_terminal(self) -> None:
+        answer = {"id": "x", "epoch": 1, "closed_at_ms": 0, "witnesses": [], "history": [], "advice": []}
+        bodies = [json.dumps(answer | {"summary": ["a\x1b[2Jb\x9b2J"]}), "{}"]
+
+        class Stranger(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + bodies.pop(0).encode())
+
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Stranger))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        command = ["explain", "x", "--node", f"http://127.0.0.1:{server.server_port}"]
+        self.assertIn("a?[2Jb?2J", run(*command).decode())
+        self.assertIn("did not answer as", failure(*command))
+
+
+if __name__ == "__main__":
+    unittest.main()

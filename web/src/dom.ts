@@ -1,0 +1,43 @@
+// The only way that this page makes elements. A string becomes a text node, and is never parsed.
+
+export type Child = Node | string;
+type Attributes = Record<string, string | number | boolean>;
+
+function filled<Made extends Element>(element: Made, attributes: Attributes, children: Child[]): Made {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children);
+  return element;
+}
+
+export function html<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  attributes: Attributes = {},
+  ...children: Child[]
+): HTMLElementTagNameMap[Tag] {
+  return filled(document.createElement(tag), attributes, children);
+}
+
+export function svg<Tag extends keyof SVGElementTagNameMap>(
+  tag: Tag,
+  attributes: Attributes = {},
+  ...children: Child[]
+): SVGElementTagNameMap[Tag] {
+  return filled(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+export function button(attributes: Attributes, press: () => void, ...children: Child[]): HTMLButtonElement {
+  const made = html("button", { type: "button", ...attributes }, ...children);
+  made.addEventListener("click", press);
+  return made;
+}
+
+export function card(title: string, ...children: Child[]): HTMLElement {
+  return html("section", { class: "card", "aria-label": title }, html("h2", {}, title), ...children);
+}
+
+/** Drawings are made in pixels, so that their text and marks keep their size on a phone. */
+export function whenSized(element: Element, draw: (width: number, height: number) => void): void {
+  new ResizeObserver(() => {
+    if (element.clientWidth > 0) draw(element.clientWidth, element.clientHeight);
+  }).observe(element);
+}

@@ -1,0 +1,64 @@
+// How a witness looks, in the plot, on the map and in the table.
+import type { Witness } from "./api";
+import { html } from "./dom";
+import { countryName, percent, whole } from "./format";
+import { relayLink } from "./links";
+import { badge, type Kind, mark } from "./marks";
+import { Table } from "./table";
+
+const kindOf = ({ vote }: Witness): Kind => (vote === "for" || vote === "against" ? vote : "idle");
+
+function measured({ rtt_ms, asked }: Witness): string {
+  if (rtt_ms !== null) return `${rtt_ms.toFixed(1)} ms`;
+  return asked ? "no answer" : "–";
+}
+
+/** The weightiest are drawn last, and so on top. */
+export function witnessMarks(
+  witnesses: Witness[],
+  place: (witness: Witness) => [number, number],
+  size: number,
+): SVGElement[] {
+  return witnesses
+    .filter(({ asked }) => asked)
+    .sort((a, b) => a.weight - b.weight)
+    .map((witness) => {
+      const tip = `${witness.id}: ${measured(witness)} over ${whole(witness.distance_km)} km (${witness.vote})`;
+      return mark(kindOf(witness), ...place(witness), size * (3 + 8 * Math.sqrt(witness.weight)), tip);
+    });
+}
+
+export function witnessLegend(): HTMLElement[] {
+  return [badge("for", "for the claim"), badge("against", "against it"), badge("idle", "no vote")];
+}
+
+export function witnessTable(witnesses: Witness[], epoch: string): HTMLElement {
+  const table = new Table<Witness>(
+    [
+      { title: "Relay", key: ({ id }) => id, cell: (witness) => relayLink(witness, epoch) },
+      { title: "Claim", style: "wide", key: ({ country }) => countryName(country) },
+      {
+        title: "Distance",
+        style: "number",
+        key: (row) => row.distance_km,
+        cell: (row) => `${whole(row.distance_km)} km`,
+      },
+      { title: "Measured", style: "number", key: (row) => row.rtt_ms ?? Infinity, cell: measured },
+      {
+        title: "Usual",
+        style: "number wide",
+        key: (row) => row.typical_ms,
+        cell: (row) => `${row.fastest_ms.toFixed(1)} to ${row.slow_ms.toFixed(1)} ms`,
+      },
+      { title: "Weight", style: "number wide", key: ({ weight }) => weight, cell: ({ weight }) => percent(weight) },
+      {
+        title: "Vote",
+        key: ({ vote }) => vote,
+        cell: (row) => (kindOf(row) === "idle" ? html("span", { class: "quiet" }, row.vote) : badge(kindOf(row))),
+      },
+    ],
+    5,
+  );
+  table.show(witnesses);
+  return table.element;
+}

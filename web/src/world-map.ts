@@ -1,0 +1,175 @@
+// The claims on a map that zooms. Everything that it shows is also in the tables.
+import { geoNaturalEarth1, geoPath } from "d3-geo";
+import { select } from "d3-selection";
+import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
+import { type Relay, STATUSES } from "./api";
+import { type Cluster, clustersOf, countsOf, grouped, type Site } from "./clusters";
+import { button, html, svg, whenSized } from "./dom";
+import { borders, type Detail, pointOf } from "./earth";
+import { coordinates, whole } from "./format";
+import { badge, mark } from "./marks";
+
+const MOST_ZOOM = 60;
+const MOST_FITTED_ZOOM = 12;
+const DETAILED_FROM_ZOOM = 2.5;
+const PAN_PX = 80;
+const PANS: Partial<Record<string, [number, number]>> = {
+  ArrowLeft: [1, 0],
+  ArrowRight: [-1, 0],
+  ArrowUp: [0, 1],
+  ArrowDown: [0, -1],
+};
+const ZOOMS: Partial<Record<string, number>> = { "+": 2, "=": 2, "-": 0.5 };
+const INHABITED = {
+  type: "MultiPoint" as const,
+  coordinates: [
+    [-155, 15],
+    [180, -5],
+    [20, 78],
+    [0, -56],
+  ],
+};
+
+export class WorldMap {
+  readonly element: HTMLElement;
+  private readonly land = svg("path", { class: "land" });
+  private readonly marks = svg("g");
+  private readonly canvas = svg(
+    "svg",
+    { tabindex: 0, role: "img", "aria-label": "Map of claims. Arrow keys move it, and plus and minus zoom." },
+    this.land,
+    this.marks,
+  );
+  private readonly selection = select(this.canvas);
+  private readonly projection = geoNaturalEarth1();
+  private readonly zoomer = zoom<SVGSVGElement, unknown>().scaleExtent([1, MOST_ZOOM]);
+  private relays: Relay[] = [];
+  private sites: Site[] = [];
+  private detail?: Detail;
+  private width = 0;
+  private height = 0;
+
+  constructor(private readonly choose: (cluster: Cluster) => void) {
+    this.element = html(
+      "figure",
+      { class: "map" },
+      this.canvas,
+      html(
+        "div",
+        { class: "zoom" },
+        button({ class: "button", "aria-label": "Zoom in" }, () => this.zoomer.scaleBy(this.selection, 2), "+"),
+        button({ class: "button", "aria-label": "Zoom out" }, () => this.zoomer.scaleBy(this.selection, 0.5), "−"),
+      ),
+      html(
+        "figcaption",
+        {},
+        ...STATUSES.map((status) => badge(status)),
+        "Marks are at the claimed places, and grow with the number of relays. Choose one to list them.",
+      ),
+    );
+    this.zoomer.filter((event: Event) => this.isForMap(event)).on("zoom", () => this.draw());
+    this.selection.call(this.zoomer);
+    this.canvas.addEventListener("keydown", (event) => this.press(event));
+    whenSized(this.canvas, (width, height) => this.resize(width, height));
+  }
+
+  show(relays: Relay[]): void {
+    this.relays = relays;
+    this.sites = grouped(relays, ({ lat, lon }) => `${lat},${lon}`)
+      .sort((a, b) => b.length - a.length)
+      .map((group) => {
+        const [x, y] = this.projection(pointOf(group[0])) ?? [0, 0];
+        return { x, y, relays: group };
+      });
+    this.draw();
+  }
+
+  /** Zooms to these relays, or to the world if there are none. */
+  frame(relays: Relay[]): void {
+    if (relays.length === 0) return this.zoomer.transform(this.selection, zoomIdentity);
+    const [[left, top], [right, bottom]] = geoPath(this.projection).bounds({
+      type: "MultiPoint",
+      coordinates: relays.map(pointOf),
+    });
+    this.zoomer.scaleTo(
+      this.selection,
+      Math.min(0.7 * Math.min(this.width / (right - left), this.height / (bottom - top)), MOST_FITTED_ZOOM),
+    );
+    this.zoomer.translateTo(this.selection, (left + right) / 2, (top + bottom) / 2);
+  }
+
+  /** A plain wheel, and one finger on the whole world, scroll the page. */
+  private isForMap(event: Event): boolean {
+    if (event instanceof WheelEvent) return event.ctrlKey;
+    if (event instanceof MouseEvent) return event.button === 0;
+    return (event as TouchEvent).touches.length > 1 || zoomTransform(this.canvas).k > 1;
+  }
+
+  private press(event: KeyboardEvent): void {
+    const [pan, factor] = [PANS[event.key], ZOOMS[event.key]];
+    if (event.ctrlKey || event.metaKey || event.altKey) return;
+    const step = PAN_PX / zoomTransform(this.canvas).k;
+    if (pan) this.zoomer.translateBy(this.selection, pan[0] * step, pan[1] * step);
+    if (factor) this.zoomer.scaleBy(this.selection, factor);
+    if (pan ?? factor) event.preventDefault();
+  }
+
+  private resize(width: number, height: number): void {
+    if (width === this.width && height === this.height) return;
+    [this.width, this.height, this.detail] = [width, height, undefined];
+    this.projection.fitSize([width, height], INHABITED);
+    const [west, east] = [-180, 180].map((lon) => this.projection([lon, 0])?.[0] ?? 0);
+    const spare = Math.max(-west, east - width, 0);
+    this.zoomer
+      .extent([
+        [0, 0],
+        [width, height],
+      ])
+      .translateExtent([
+        [-spare, -height / 8],
+        [width + spare, height * 1.125],
+      ]);
+    this.show(this.relays);
+  }
+
+  private async drawLand(detail: Detail): Promise<void> {
+    if (detail === this.detail) return;
+    this.detail = detail;
+    const countries = await borders(detail);
+    if (detail === this.detail) this.land.setAttribute("d", geoPath(this.projection)(countries) ?? "");
+  }
+
+  private draw(): void {
+    if (this.width === 0) return;
+    const view = zoomTransform(this.canvas);
+    void this.drawLand(view.k < DETAILED_FROM_ZOOM ? "110m" : "50m");
+    this.land.setAttribute("transform", view.toString());
+    this.canvas.classList.toggle("zoomed", view.k > 1);
+
+    const size = Math.min(Math.max((this.width * view.k) / 1100, 0.6), 1.1);
+    const visible = this.sites
+      .map(({ x, y, relays }) => ({ x: view.applyX(x), y: view.applyY(y), relays }))
+      .filter(({ x, y }) => x >= 0 && x <= this.width && y >= 0 && y <= this.height);
+    this.marks.replaceChildren(...clustersOf(visible, 25 * size).map((cluster) => this.drawCluster(cluster, size)));
+  }
+
+  /** The commonest status is at the place itself, and the others are on its rim. */
+  private drawCluster(cluster: Cluster, size: number): SVGElement {
+    const counts = countsOf(cluster.relays);
+    const present = STATUSES.filter((status) => counts[status] > 0).sort((a, b) => counts[b] - counts[a]);
+    const radii = present.map((status) => size * (1.2 + 1.7 * counts[status] ** 0.28));
+    const tip = present.map((status) => `${whole(counts[status])} ${status}`).join(", ");
+    const group = svg(
+      "g",
+      { class: "cluster" },
+      svg("title", {}, `Near ${coordinates(cluster.centre)}: ${tip}`),
+      svg("circle", { cx: cluster.x, cy: cluster.y, r: 13 * size, fill: "transparent" }),
+    );
+    present.forEach((status, index) => {
+      const away = index === 0 ? 0 : 0.75 * radii[0] + 0.45 * radii[index];
+      group.append(mark(status, cluster.x + (index === 1 ? away : -away), cluster.y + 0.7 * away, radii[index]));
+    });
+    group.addEventListener("click", () => this.choose(cluster));
+    return group;
+  }
+}

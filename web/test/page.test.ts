@@ -1,0 +1,99 @@
+// Run by tests/operator/page_test.py, against five relays in Frankfurt, of which "absent" is down.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { browser, openOverview, PAGE, tabTo, visit } from "./browser";
+
+const HOSTILE_ID = process.env.HOSTILE_ID ?? assert.fail("HOSTILE_ID must be one relay's id");
+const PHONE = { viewport: { width: 360, height: 740 }, hasTouch: true, isMobile: true };
+
+const relays = (page: Page) => page.getByRole("region", { name: "Relays" }).getByRole("link");
+const overflow = (page: Page) =>
+  page.evaluate(() => document.documentElement.scrollWidth - document.documentElement.clientWidth);
+const drawn = (page: Page) => page.locator(".compass .claim").waitFor();
+
+await test("the overview has the figures, and each status has its own shape", () =>
+  visit({}, async (page) => {
+    await openOverview(page);
+    assert.equal(await page.locator("h1").innerText(), "4 of 5 relays verified");
+    assert.match(await page.locator("#pulse").innerText(), /Verdict of epoch \d+, \d+ s old.*of 5 reports/s);
+    assert.match(await page.getByRole("row", { name: /^Germany/ }).innerText(), /Germany\s+5\s+80%\s+1\s+0/);
+    const outlines = await page
+      .locator(".tile .mark")
+      .evaluateAll((marks) => marks.map((mark) => mark.getAttribute("d")));
+    assert.equal(new Set(outlines).size, 3);
+    await page.getByRole("button", { name: /^unverified/ }).click();
+    await page.reload();
+    await relays(page).first().waitFor();
+    assert.deepEqual(await relays(page).allInnerTexts(), ["absent"]);
+  }));
+
+await test("a hostile id stays text", () =>
+  visit({}, async (page) => {
+    await openOverview(page);
+    await page.getByRole("searchbox").fill(HOSTILE_ID);
+    await relays(page).click();
+    await drawn(page);
+    assert.equal(await page.locator("h1:visible").textContent(), HOSTILE_ID);
+    await page.getByRole("link", { name: "ada" }).click();
+    await page.getByRole("region", { name: "Witnesses" }).getByRole("link", { name: HOSTILE_ID }).waitFor();
+    assert.equal(await page.locator("main img").count(), 0);
+  }));
+
+await test("the policy refuses markup from a string", async () => {
+  const page = await browser.newPage();
+  await page.goto(PAGE);
+  await assert.rejects(page.evaluate("document.body.innerHTML = '<b>'"), /TrustedHTML/);
+  await page.close();
+});
+
+await test("a keyboard is enough", () =>
+  visit({}, async (page) => {
+    await openOverview(page);
+    await tabTo(page, ".map > svg");
+    await page.keyboard.press("+");
+    const zoomed = await page.locator(".land").getAttribute("transform");
+    assert.match(zoomed ?? "", /scale\(2\)/);
+    await page.keyboard.press("ArrowRight");
+    assert.notEqual(await page.locator(".land").getAttribute("transform"), zoomed);
+
+    await tabTo(page, "input");
+    await page.keyboard.type("BEN");
+    await page.keyboard.press("Enter");
+    await page.keyboard.press("Enter");
+    await drawn(page);
+    assert.equal(await page.locator(":focus").innerText(), "ben");
+    await tabTo(page, ".history a");
+    await page.keyboard.press("Enter");
+    await page.getByRole("link", { name: "Go to the latest" }).waitFor();
+    await page.keyboard.press("Shift+Tab");
+    await page.keyboard.press("Enter");
+    await page.getByRole("searchbox").waitFor();
+    assert.deepEqual(await relays(page).allInnerTexts(), ["ben"]);
+  }));
+
+await test("it fits a phone", () =>
+  visit(PHONE, async (page) => {
+    await openOverview(page);
+    assert.equal(await overflow(page), 0);
+    await page.locator(".cluster").tap();
+    await page.getByRole("button", { name: /Within 1 km of 50.1°N 8.7°E/ }).waitFor();
+    await relays(page).filter({ hasText: "onerror" }).tap();
+    await drawn(page);
+    assert.equal(await page.locator(".plot .mark").count(), 3);
+    assert.equal(await overflow(page), 0);
+  }));
+
+await test("a relay that is down, an unknown id and a lost node are each explained", () =>
+  visit({}, async (page) => {
+    await page.goto(`${PAGE}#/?relay=absent`);
+    await page.getByText("The log holds no report from it").waitFor();
+    await page.goto(`${PAGE}#/?relay=nobody`);
+    await page.getByText("Not enrolled").waitFor();
+    await page.goto(`${PAGE}#/?relay=ada&epoch=1000000`);
+    await page.getByRole("alert").getByText("not final").waitFor();
+    await page.route("**/v1/progress", (route) => route.abort());
+    await page.getByText("The node does not answer").waitFor();
+  }));
+
+await browser.close();
