@@ -126,6 +126,7 @@ void Peers::on_progress(LinkId link, Peer& peer, const Progress& progress) {
   const bool is_new = !peer.progress;
   if (is_new && peer.dialled) dialler_.on_working(*peer.endpoint);
   peer.progress = progress;
+  if (progress.has_reached(furthest_.epoch, furthest_.stage)) furthest_ = {progress.epoch, progress.stage};
   peer.says_member = progress.member;
   peer.progress_at = peer.heard_at = outbox_.now.steady;
   judge_claims(peer);

@@ -64,6 +64,7 @@ class Peers {
     return links;
   }
   std::vector<LinkId> that_reached(Epoch epoch, Stage stage) const {
+    if (!furthest_.has_reached(epoch, stage)) return {};  // Every step asks, and a member has hundreds of links.
     return where([&](const Progress& progress) { return progress.has_reached(epoch, stage); });
   }
 
@@ -97,6 +98,7 @@ class Peers {
   std::vector<Endpoint> member_shortcuts_;
   Allowance everyone_;
   Progress own_;
+  Progress furthest_;  // That any peer has ever claimed.
   SteadyTime maintain_at_;
 };
 
