@@ -47,6 +47,8 @@ void add_machine_options(CLI::App& command, Plan& plan) {
   const CLI::Validator share = between(0, 1);
   const CLI::Validator rate = between(0.01, 1e6);
   command.add_flag("--uneven", plan.uneven, "A few nodes host hundreds of relays, and most a handful");
+  command.add_option("--lone-seats", plan.lone_seats, "Nodes with one relay, which is in the first committee");
+  command.add_option("--lone-relays", plan.lone_relays, "Nodes with one relay, which is not");
   command.add_option("--first-port", plan.first_port)->check(CLI::Range(1024, 65'000));
   command.add_option("--worker-threads", plan.worker_threads, "Of each node")->check(CLI::Range(1, 64));
   command.add_option("--line-mbit", plan.lines.mbit, "A node's line, each way")->check(rate);

@@ -1,10 +1,12 @@
 #include "lab/cluster/layout.h"
 
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "base/random.h"
 #include "io/loopback.h"
+#include "roster/committee.h"
 
 namespace driftway::lab {
 namespace {
@@ -32,6 +34,28 @@ void deal_out(std::span<const std::uint32_t> relays, std::span<Machine> machines
     const auto end = relays.begin() + static_cast<long>(rank) + 1 + std::lround(spare * totals[rank] / totals.back());
     machines[rank].relays.assign(std::exchange(next, end), end);
   }
+}
+
+std::string id_of(std::uint32_t relay) { return fmt::format("relay-{:05}", relay); }
+
+// Takes the relays that get a node each out of `honest`. The first draw depends on places in the roster, not on keys.
+std::vector<std::uint32_t> take_lone_relays(const Plan& plan, std::vector<std::uint32_t>& honest) {
+  Roster roster(plan.relays);
+  for (std::uint32_t relay = 0; relay < plan.relays; ++relay) roster[relay].entry.description.id = id_of(relay);
+  std::set<std::string> seated;
+  for (const Entry& member : draw_committee(roster, {}, plan.seats, plan.committee_seed())) {
+    seated.insert(member.description.id);
+  }
+  std::uint32_t with_seat = plan.lone_seats;
+  std::uint32_t without = plan.lone_relays;
+  std::vector<std::uint32_t> lone;
+  for (const std::uint32_t relay : std::exchange(honest, {})) {
+    std::uint32_t& wanted = seated.contains(id_of(relay)) ? with_seat : without;
+    (wanted > 0 ? lone : honest).push_back(relay);
+    if (wanted > 0) --wanted;
+  }
+  if (with_seat + without > 0) throw Error("there are too few honest relays for --lone-seats and --lone-relays");
+  return lone;
 }
 
 }  // namespace
@@ -62,10 +86,16 @@ void Layout::place_relays() {
   for (std::uint32_t relay = 0; relay < plan_.relays; ++relay) {
     (scenario_.cast[relay].colludes && plan_.nodes() > 1 ? colluding : honest).push_back(relay);
   }
-  const std::size_t nodes = plan_.nodes();
-  const std::size_t in_proportion = (colluding.size() * nodes + plan_.relays - 1) / plan_.relays;
+  const std::vector<std::uint32_t> lone = take_lone_relays(plan_, honest);
+  if (lone.size() + (colluding.empty() ? 1 : 2) > plan_.nodes()) {
+    throw Error("{} nodes are too few for {} lone relays and the rest", plan_.nodes(), lone.size());
+  }
+  const std::size_t nodes = plan_.nodes() - lone.size();
+  const std::size_t shared = plan_.relays - lone.size();
+  const std::size_t in_proportion = (colluding.size() * nodes + shared - 1) / shared;
   const std::size_t colluding_nodes = honest.empty() ? nodes : std::min(in_proportion, nodes - 1);
   deal_out(honest, std::span(machines_).first(nodes - colluding_nodes), plan_.uneven);
+  deal_out(lone, std::span(machines_).subspan(nodes - colluding_nodes, lone.size()), false);
   deal_out(colluding, std::span(machines_).last(colluding_nodes), plan_.uneven);
   for (Machine& each : std::span(machines_).last(colluding_nodes)) each.colludes = true;
 }
@@ -99,7 +129,7 @@ Endpoint Layout::local_http(NodeIndex node) const {
 Description Layout::description(NodeIndex node, std::size_t place) const {
   const Machine& host = machine(node);
   const std::uint32_t relay = host.relays.at(place);
-  return {.id = fmt::format("relay-{:05}", relay),
+  return {.id = id_of(relay),
           .addresses = parse_addresses(plan_.addresses[node]),
           .probe_port = endpoint(node, kFirstProbePortOffset + place).port,
           .peer_port = peer_endpoint(node).port,

@@ -49,7 +49,9 @@ struct Plan {
 
   std::vector<std::string> addresses;  // By node.
   std::uint16_t first_port = 7000;
-  bool uneven = false;  // A few nodes host hundreds of relays, and most a handful.
+  bool uneven = false;            // A few nodes host hundreds of relays, and most a handful.
+  std::uint32_t lone_seats = 0;   // This many honest relays with a seat in the first committee get a node each,
+  std::uint32_t lone_relays = 0;  // and this many without one.
   std::uint32_t worker_threads = 2;
   LinePlan lines;
   FaultPlan faults;
@@ -57,6 +59,7 @@ struct Plan {
 
   std::uint32_t nodes() const { return static_cast<std::uint32_t>(addresses.size()); }
   WallTime first_close() const { return WallTime{Milliseconds{first_close_ms}}; }
+  Digest committee_seed() const { return hash_of("lab committee", seed); }
 };
 
 // Both throw Error, naming the file.

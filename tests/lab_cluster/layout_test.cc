@@ -5,6 +5,8 @@
 #include <set>
 
 #include "lab/cluster/loopback_block.h"
+#include "lab/cluster/node_folder.h"
+#include "log/state.h"
 
 namespace driftway::lab {
 namespace {
@@ -44,6 +46,26 @@ TEST(Layout, UnevenPlacementHasAFewLargeMachinesAndManySmallOnes) {
   EXPECT_GE(Spread::of(sizes).worst, 500);
   EXPECT_EQ(layout.victims(Epoch{1}, 0).size(), 100);
   EXPECT_NE(layout.victims(Epoch{1}, 0), layout.victims(Epoch{2}, 0));
+}
+
+TEST(Layout, GivesLoneRelaysANodeEachWithOrWithoutASeat) {
+  Plan plan = plan_of(100, 12, true);
+  plan.epoch_seconds = 60;
+  plan.seats = 10;
+  plan.lone_seats = 5;
+  plan.lone_relays = 3;
+  const Layout layout(plan);
+  const Committee committee = first_state(found_network(layout)->genesis).committee;
+  std::multiset<bool> seated;
+  for (NodeIndex node = 0; node < plan.nodes(); ++node) {
+    if (layout.machine(node).relays.size() > 1) continue;
+    seated.insert(std::ranges::count(committee, layout.description(node, 0), &Entry::description) > 0);
+  }
+  EXPECT_EQ(seated.count(true), 5);
+  EXPECT_EQ(seated.count(false), 3);
+
+  plan.lone_relays = 6;  // The other relays need an honest node and a colluding one.
+  EXPECT_THROW(Layout{plan}, Error);
 }
 
 TEST(Layout, RefusesMoreNodesThanRelays) { EXPECT_THROW(Layout(plan_of(5, 6, false)), Error); }
