@@ -1,0 +1,143 @@
+// One measured epoch of a large network in the simulator, with all of its checks on: the wait in virtual time, in which
+// computing takes none, and the bytes on each node's links. Neither depends on the machine that runs it.
+#include <CLI/CLI.hpp>
+#include <numeric>
+
+#include "bench/network/shared_work.h"
+#include "lab/sim/conspiracy.h"
+#include "lab/world/accuracy.h"
+
+namespace driftway::bench {
+namespace {
+
+using sim::Machine;
+using sim::Time;
+
+constexpr double kColludingShare = 0.15;
+constexpr double kDownShare = 0.05;
+constexpr std::size_t kFastBytesPerMs = 12'500;
+constexpr std::size_t kSlowBytesPerMs = 1250;
+constexpr sim::Host kOneSlowIn = 10;
+constexpr Seconds kDeadline{600};
+constexpr Seconds kDownBeforeClose{1};
+constexpr double kMegabyte = 1e6;
+constexpr Epoch kMeasured{1};
+
+struct Options {
+  std::uint32_t relays = 9000;
+  std::uint32_t nodes = 300;
+  std::uint32_t seats = 256;
+  std::uint32_t epoch_seconds = 3600;
+  std::uint64_t seed = 1;
+  bool faults = false;
+  bool two_reports = false;
+};
+
+sim::Shape shape_of(const Options& options) {
+  const double share = options.faults || options.two_reports ? kColludingShare : 0;
+  const auto colluding_nodes = static_cast<std::uint32_t>(std::lround(share * options.nodes));
+  const auto colluding_relays = static_cast<std::uint32_t>(std::lround(share * options.relays));
+  return {.honest_nodes = options.nodes - colluding_nodes,
+          .honest_relays = options.relays - colluding_relays,
+          .colluding_nodes = colluding_nodes,
+          .colluding_relays = colluding_relays,
+          .seats = options.seats,
+          .epoch_length = Seconds{options.epoch_seconds},
+          .deadline = kDeadline,
+          .real_audit = true};
+}
+
+void equip(sim::Simulation& simulation) {
+  const auto network = std::make_shared<const Network>(simulation.population.network()->genesis, remembering_rules());
+  for (Machine& machine : simulation.machines) {
+    machine.installation.network = network;
+    machine.installation.line.bytes_per_ms = machine.host % kOneSlowIn == 0 ? kSlowBytesPerMs : kFastBytesPerMs;
+  }
+}
+
+// They lose power, so nobody is told.
+void take_down_leader_and_others(sim::Simulation& simulation) {
+  const Context& context = *simulation.chronicle[kMeasured].context;
+  for (Machine& machine : simulation.machines) {
+    const bool leads = machine.hosts(context.keys[context.leader({}).value]);
+    if (leads || simulation.timeline.dice.chance(kDownShare)) machine.lose_power();
+  }
+}
+
+std::map<sim::Host, double> traffic_so_far_mb(sim::Simulation& simulation) {
+  std::map<sim::Host, double> traffic;
+  for (const Machine* machine : simulation.honest_machines()) {
+    if (!machine->is_up()) continue;
+    auto counters = machine->view().counters;
+    traffic[machine->host] =
+        static_cast<double>(counters["peer_sent_bytes"] + counters["peer_received_bytes"]) / kMegabyte;
+  }
+  return traffic;
+}
+
+void print(std::string_view label, std::vector<double> sample) {
+  if (sample.empty()) return;
+  const std::size_t nodes = sample.size();
+  const double mean = std::reduce(sample.begin(), sample.end()) / static_cast<double>(nodes);
+  const Spread spread = Spread::of(std::move(sample));
+  fmt::print("{:36}{:6}{:9.2f}{:9.2f}{:9.2f}{:9.2f}\n", label, nodes, mean, spread.median, spread.percentile_99,
+             spread.worst);
+}
+
+void measure(const Options& options) {
+  sim::Simulation simulation(shape_of(options), options.seed);
+  sim::Repertoire repertoire;
+  if (options.faults) repertoire.tricks.push_back(sim::Trick::kKeepSilent);
+  if (options.two_reports) repertoire.tricks.push_back(sim::Trick::kTwoReports);
+  const sim::Conspiracy conspiracy(simulation, repertoire);
+  equip(simulation);
+  simulation.run_epochs(1);
+
+  const auto at_start = traffic_so_far_mb(simulation);
+  const Time close = simulation.chronicle[kMeasured].closes_at();
+  simulation.run_for(close - kDownBeforeClose - simulation.timeline.now());
+  const auto at_close = traffic_so_far_mb(simulation);
+  if (options.faults) take_down_leader_and_others(simulation);
+  simulation.run_epochs(1);
+
+  std::vector<double> waits_seconds;
+  std::map<std::string, std::vector<double>> traffic_mb;
+  View view;
+  for (const auto& [host, at_end] : traffic_so_far_mb(simulation)) {
+    const Machine& machine = simulation.machines[host];
+    const WallTime sealed_at = machine.disk.load<WallTime>(Table::kSealedAt, kMeasured).value();
+    waits_seconds.push_back(std::chrono::duration<double>(sealed_at - sim::kBeginning - close).count());
+    view = machine.disk.load<Decision>(Table::kDecision, kMeasured).value().view;
+    const std::string kind = machine.view().seats.empty() ? "no seat" : "seated";
+    traffic_mb[kind + ": MB in all"].push_back(at_end - at_start.at(host));
+    traffic_mb[kind + ": MB after the close"].push_back(at_end - at_close.at(host));
+  }
+  const sim::Chapter& chapter = simulation.chronicle[kMeasured];
+  sim::demand(chapter.statement.value().complete, "the epoch is incomplete");
+  fmt::print("{} reports saved in view {}, in a block of {} bytes\n", chapter.block.value().header.reports, view.value,
+             encode(chapter.block.value()).size());
+  fmt::print("{:36}{:>6}{:>9}{:>9}{:>9}{:>9}\n", "honest and running", "nodes", "mean", "median", "99%", "worst");
+  print("seconds from close to seal", waits_seconds);
+  for (const auto& [label, sample] : traffic_mb) print(label, sample);
+}
+
+}  // namespace
+}  // namespace driftway::bench
+
+int main(int count, char** arguments) try {
+  driftway::bench::Options options;
+  CLI::App program("The wait and the traffic of one epoch, in the simulator");
+  program.option_defaults()->always_capture_default();
+  program.add_option("--relays", options.relays)->check(CLI::Range(1000, 20'000));
+  program.add_option("--nodes", options.nodes, "Each takes about 40 MB at 9,000 relays")->check(CLI::Range(10, 1000));
+  program.add_option("--seats", options.seats)->check(CLI::Range(4, 256));
+  program.add_option("--epoch-seconds", options.epoch_seconds)->check(CLI::Range(60, 3600));
+  program.add_option("--seed", options.seed);
+  program.add_flag("--faults", options.faults, "15% stall, and the first leader and 5% of the nodes die at the close");
+  program.add_flag("--two-reports", options.two_reports, "15% sign two reports each");
+  CLI11_PARSE(program, count, arguments);
+  driftway::bench::measure(options);
+} catch (const std::exception& failure) {
+  std::fprintf(stderr, "%s\n", failure.what());
+  return 1;
+}

@@ -1,0 +1,16 @@
+#!/bin/bash
+# Times schedule and judge on files. Usage: time.sh BUILD RELAYS...
+set -euo pipefail
+build=$(realpath "$1")
+shift
+folder=$(mktemp -d)
+trap 'rm -r "$folder"' EXIT
+cd "$folder"
+for relays; do
+  "$build/bench/study_files" "$relays" .
+  mkdir "$relays"
+  epoch=(--roster roster.csv --beacon "$(printf %064d 0)" --state "$relays")
+  /usr/bin/time -f "$relays schedule: %e s, %M KiB" "$build/driftway-audit" schedule "${epoch[@]}" >pairs.csv
+  /usr/bin/time -f "$relays judge: %e s, %M KiB" "$build/driftway-audit" judge "${epoch[@]}" --rtts rtts.csv >verdict.csv
+  echo "$relays verified: $(grep -c ,verified, verdict.csv)"
+done
