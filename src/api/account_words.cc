@@ -179,7 +179,7 @@ class Narrator {
       say("Of {} far places tried, {} could not be firmly ruled out, {}.", account_.rivals.size(), open,
           lands.empty() ? "with no town near" : "in or near " + some_of(std::move(lands)));
     }
-    say("The hardest to rule out was {}. {}% of the vote did, and that is its score.",
+    say("The hardest to rule out was {}, where the claim got {}% of the vote. That is its score.",
         place_of(account_.rivals.front()), finding_.score_percent);
     if (open == 0 || finding_.reason == Reason::kContested) return;
     say("A claim passes with {}%, or with {}% if its running mean is {}%. This one's mean is {}%.",

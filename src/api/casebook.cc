@@ -31,7 +31,7 @@ std::optional<Country> country_at(Position from, const Rival& rival) {
 std::size_t add_rivals(const AuditParameters& parameters, const scoring::Poll& poll, Account& account) {
   std::array<std::size_t, kRivals> order{};
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](std::size_t index) { return poll.share_percent(index); });
+  std::ranges::sort(order, {}, [&](std::size_t index) { return std::pair(poll.share_percent(index), index); });
   for (const std::size_t index : order) {
     Rival rival{.distance = {scoring::kCirclesKm.at(index / kDirections)},
                 .bearing_degrees = 360.0 * static_cast<double>(index % kDirections) / kDirections,
@@ -116,7 +116,8 @@ std::optional<Account> Casebook::account_of(std::string_view id) const {
     }
     account.testimonies.push_back(std::move(testimony));
   }
-  std::ranges::stable_sort(account.testimonies, {}, &Testimony::distance);
+  std::ranges::sort(account.testimonies, {},
+                    [](const Testimony& each) { return std::tie(each.distance, each.partner.id); });
   return account;
 }
 

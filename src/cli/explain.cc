@@ -41,7 +41,8 @@ std::string witness_line(const Json& witness) {
 std::string witness_table(const Json& explanation, bool all) {
   auto witnesses = explanation.at("witnesses").get<std::vector<Json>>();
   if (witnesses.empty()) return "";
-  std::ranges::stable_sort(witnesses, std::greater{}, [](const Json& each) { return number(each, "weight"); });
+  std::ranges::sort(witnesses, {},
+                    [](const Json& each) { return std::pair(-number(each, "weight"), number(each, "distance_km")); });
   const std::size_t shown = all ? witnesses.size() : std::min(witnesses.size(), kWitnessesShown);
 
   std::string text = "\nWitnesses";

@@ -57,8 +57,8 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
         listen,
         [api = std::make_shared<Api>(sources, audience)](const HttpRequest& request) { return api->answer(request); });
     driver.add_counters([&server] { return server.counters(); });
-    spdlog::info("serving {} routes at http://{}", audience == Audience::kLocal ? "all" : "the public",
-                 to_string(listen.front()));
+    spdlog::info("serving {} routes{} at http://{}", audience == Audience::kLocal ? "all" : "the public",
+                 audience == Audience::kPublic ? "" : " and the page", to_string(listen.front()));
   };
   spdlog::info("network {:?} ({}); relays hosted: {}", environment.network->genesis.name,
                to_hex(environment.network->id), config.relays.size());

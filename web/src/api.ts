@@ -8,6 +8,12 @@ export interface Place {
   lon: number;
 }
 
+export interface Sealed {
+  epoch: number;
+  closed_at_ms: number;
+  valid_until_ms: number;
+}
+
 export interface Progress {
   name: string;
   time_ms: number;
@@ -18,7 +24,7 @@ export interface Progress {
   closes_at_ms: number;
   roster_size: number;
   reports_held: number;
-  verdict: { epoch: number; closed_at_ms: number; valid_until_ms: number } | null;
+  verdict: Sealed | null;
 }
 
 export interface Relay extends Place {
@@ -102,9 +108,12 @@ export async function get<Answer>(path: string): Promise<Answer> {
   }
 }
 
-export async function getVerdict(epoch: number): Promise<Verdict> {
+/** The node ignores `closed`. It keeps a browser from reusing the same epoch of another network at this address. */
+export async function getVerdict({ epoch, closed_at_ms }: Sealed): Promise<Verdict> {
   type Row = [string, string, string, number, number, Status, string, number];
-  const answer = await get<Omit<Verdict, "relays"> & { relays: Row[] }>(`v1/epochs/${epoch}/overview`);
+  const answer = await get<Omit<Verdict, "relays"> & { relays: Row[] }>(
+    `v1/epochs/${epoch}/overview?closed=${closed_at_ms}`,
+  );
   const relays = answer.relays.map(([id, address, country, lat, lon, status, reason, score]) => {
     return { id, address, country, lat, lon, status, reason, score };
   });

@@ -13,7 +13,7 @@ const overview = new Overview();
 const relayView = html("div");
 document.querySelector("main")!.replaceChildren(overview.element, relayView);
 
-let shownEpoch: number | undefined;
+let shownClose: number | undefined;
 let overviewAddress = "#/";
 let visits = 0; // Tells a slow answer that the reader has moved on.
 
@@ -51,9 +51,9 @@ async function poll(): Promise<void> {
   try {
     const progress = await get<Progress>("v1/progress");
     pulse.hear(progress);
-    if (progress.verdict && progress.verdict.epoch !== shownEpoch) {
-      overview.show(await getVerdict(progress.verdict.epoch));
-      shownEpoch = progress.verdict.epoch;
+    if (progress.verdict && progress.verdict.closed_at_ms !== shownClose) {
+      overview.show(await getVerdict(progress.verdict));
+      shownClose = progress.verdict.closed_at_ms;
     }
   } catch {
     pulse.lose();

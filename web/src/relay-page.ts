@@ -22,7 +22,7 @@ function facts(finding: Finding): HTMLElement {
       ? fact(
           "Estimate",
           `${whole(Math.round(distanceKm(estimate, claimOf(finding))))} km from the claim`,
-          `${coordinates(estimate)} ± ${whole(estimate.km)} km`,
+          `${coordinates(estimate)} ±\u00a0${whole(estimate.km)}\u00a0km`,
         )
       : fact("Estimate", "None", "No place is ruled out"),
     fact("Score", percent(finding.score), `Reason: ${finding.reason}`),
