@@ -152,9 +152,9 @@ Location RegionFinder::around(Position estimate, std::span<const Sighting> sight
     const std::int64_t away = chord_squared(centre, patch->centre);
     if (away > farthest.first) farthest = {away, &patch->centre};
   }
+  if (everywhere) return {Estimate{estimate, kFarthest.value}};
   const Kilometres radius = std::min(bound, distance(centre, *farthest.second) + land.patch_radius().value);
-  return {Estimate{estimate, static_cast<std::uint16_t>(radius.value)},
-          everywhere ? std::vector<Country>{} : countries.take_sorted()};
+  return {Estimate{estimate, static_cast<std::uint16_t>(radius.value)}, countries.take_sorted()};
 }
 
 }  // namespace driftway
