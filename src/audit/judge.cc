@@ -20,10 +20,20 @@ constexpr int kJuniorVoice = kFullVoice / 4;
 constexpr int kLeastVoiceToLocate = kJuniorVoice / 2;
 constexpr std::uint32_t kBackersPerMargin = 8;
 
-bool has_enough(const AuditParameters& parameters, const Measurements& measurements) {
+// Each relay counts alike, however many partners it has. Otherwise whoever holds the busiest witnesses could veto an
+// epoch by withholding their reports.
+bool has_enough(const AuditParameters& parameters, const Schedule& schedule, const Measurements& measurements) {
+  constexpr std::uint64_t kWhole = 1'000'000;
   const auto reaches = [&](auto which, std::uint64_t percent) {
-    return 100 * static_cast<std::uint64_t>(std::ranges::count_if(measurements, which)) >=
-           percent * measurements.size();
+    std::uint64_t reached = 0;
+    std::uint64_t possible = 0;
+    for (std::size_t relay = 0; relay + 1 < schedule.first.size(); ++relay) {
+      const auto own = std::span(measurements).first(schedule.first[relay + 1]).subspan(schedule.first[relay]);
+      if (own.empty()) continue;
+      reached += kWhole * static_cast<std::uint64_t>(std::ranges::count_if(own, which)) / own.size();
+      possible += kWhole;
+    }
+    return 100 * reached >= percent * possible;
   };
   return reaches(&RoundTrip::asked, parameters.least_asked_percent) &&
          reaches(&RoundTrip::answered, parameters.least_answered_percent);
@@ -93,7 +103,7 @@ void penalize(const AuditParameters& parameters, const Finding& finding, Standin
 
 Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
                 const Measurements& measurements, Epoch epoch) {
-  Judgement judgement{.complete = has_enough(parameters, measurements)};
+  Judgement judgement{.complete = has_enough(parameters, schedule, measurements)};
   for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
   if (!judgement.complete) return judgement;
 

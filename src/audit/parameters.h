@@ -9,7 +9,7 @@ namespace driftway {
 
 // Everything besides the log that a verdict depends on. Genesis fixes it.
 struct AuditParameters {
-  std::uint8_t least_asked_percent = 60;  // Of the scheduled measurements; below either, an epoch is incomplete.
+  std::uint8_t least_asked_percent = 60;  // Of the average relay's partners; below either, an epoch is incomplete.
   std::uint8_t least_answered_percent = 36;
 
   Digest map = pinned_map();

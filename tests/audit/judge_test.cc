@@ -105,6 +105,15 @@ TEST(Judge, AnEpochWithTooFewMeasurementsIsIncompleteAndCostsNothing) {
   }
 }
 
+TEST(Judge, TheOnlyWitnessCannotVetoAnEpochByWithholdingItsReport) {
+  Network network(1);
+  for (int newcomer = 0; newcomer < 3; ++newcomer) network.add(kFrankfurt, kFrankfurt.position);
+  const Judgement judgement = network.run([](std::uint32_t from, std::uint32_t, RoundTrip& time) {
+    if (from == 0) time = {};
+  });
+  EXPECT_TRUE(judgement.complete);
+}
+
 TEST(Judge, JudgesTinyRosters) {
   for (const std::size_t relays : {0, 1, 2, 5}) {
     const Judgement judgement = Network(relays).run();
