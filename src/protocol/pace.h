@@ -12,8 +12,10 @@ struct Pace {
 
   Milliseconds epoch;
   Milliseconds before_probing = share(40, Seconds{30});  // For partners to open the epoch too.
-  Milliseconds probing_ends_before_close = share(4, Seconds{300});
   Milliseconds report_release = share(8, Seconds{150});  // Reports leave at random times in this, after the probing.
+  // From the last of them to the close. Clocks are no better in a short epoch, so it gets 5 s if it has the room.
+  Milliseconds report_slack = share(8, Seconds{150}, std::min<Milliseconds>(epoch / 2 - Seconds{3}, Seconds{5}));
+  Milliseconds probing_ends_before_close = report_release + report_slack;
   Milliseconds announce = share(400, Seconds{1}, Milliseconds{40});
   Milliseconds announce_after_close = std::min(announce, Milliseconds{500});
   Milliseconds request = share(8, Seconds{2}, Seconds{1});  // Then another peer is asked.
