@@ -131,14 +131,17 @@ void run_http(ByteView input) {
 
 std::vector<Bytes> http_seeds() {
   const Part report = History::get().log.load<Block>(Table::kBlock, {3}).value().body[Section::kReports].at(0);
+  const std::string& id = History::get().network->genesis.founders.at(0).id();
   std::vector<Bytes> seeds;
   for (const Route& route : all_routes()) {
     for (const char* epoch : {"3", "latest"}) {
-      const std::string path =
-          boost::replace_all_copy(boost::replace_all_copy(route.path, "{epoch}", epoch), "{relay}", "0");
+      std::string path = route.path;
+      for (const auto& [name, value] : {std::pair("{epoch}", epoch), {"{relay}", "0"}, {"{file}", "icon.svg"}}) {
+        boost::replace_all(path, name, value);
+      }
       const std::string text =
-          fmt::format("{}\n{}?from=0&hash={}\n\"tag\"\n{}", route.method, path, to_hex(part_hash(report.bytes)),
-                      route.method == "GET" ? "" : text_of(report.bytes));
+          fmt::format("{}\n{}?from=0&relay={}&hash={}\n\"tag\"\n{}", route.method, path, id,
+                      to_hex(part_hash(report.bytes)), route.method == "GET" ? "" : text_of(report.bytes));
       seeds.push_back(with_head(true, bytes_of(text)));
     }
   }
