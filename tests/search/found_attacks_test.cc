@@ -1,0 +1,61 @@
+// Attacks that the search found, at full size. docs/attacks.md describes the ones that still do harm.
+#include <gtest/gtest.h>
+
+#include "lab/search/arena.h"
+
+namespace driftway::search {
+namespace {
+
+struct Found {
+  const char* name;
+  const char* plot;
+  double most_accepted = kMostFalseAccepted;
+  double least_verified = kLeastHonestVerified;
+  const char* world = "usual";
+  std::uint64_t seed = 1;
+};
+
+void PrintTo(const Found& found, std::ostream* out) { *out << found.plot; }
+
+std::string name_of(const testing::TestParamInfo<Found>& info) { return info.param.name; }
+
+class FoundAttack : public testing::TestWithParam<Found> {};
+
+TEST_P(FoundAttack, DoesNoMoreHarmThanIsKnown) {
+  const Found& found = GetParam();
+  const Plot plot = plot_from(found.plot);
+  const Haul haul = Arena(climate_named(found.world, found.seed), 9000).play(plot);
+  EXPECT_LE(haul.false_accepted.share(), found.most_accepted);
+  EXPECT_GE(1 - haul.honest_refused.share(), found.least_verified);
+  EXPECT_LE(haul.margin, plot.colluders());
+}
+
+// Each of these beat an earlier version of the rule.
+const Found kDefeated[] = {
+    {"FloodVouchesForTheHonest", "liars=150 slander=vouch"},
+    {"FloodCallsTheHonestFasterThanLight", "liars=150 slander=fast"},
+    {"FloodSaysThatItNeverAsked", "liars=150 slander=unasked"},
+    {"FloodHasSomeMachinesThere", "liars=100 backers=30"},
+    {.name = "FloodHidesAmongHomeLines", .plot = "liars=1350", .least_verified = 0.9, .world = "homes", .seed = 11},
+    {"HecklersSettleNearTheCore",
+     "country=EE claims=country scattered=yes backers=300 slander=stall victim-km=600 slander-ms=100"},
+};
+INSTANTIATE_TEST_SUITE_P(Defeated, FoundAttack, testing::ValuesIn(kDefeated), name_of);
+
+// These break the promise. Their bounds are today's harm, so that it does not grow and `margin` stays truthful.
+const Found kStillWinning[] = {
+    {"LoneLiarWithAGoodHost", "country=IE liars=1", 1},
+    {"LiarWithAnEscort", "country=GR liars=1 backers=3", 1},
+    {"FloodWithDecoys", "liars=342 decoys=170 discreet=yes", 1},
+    {.name = "FloodFromJustOverTheLine",
+     .plot = "country=ES claims=country liars=1350 timing=exact",
+     .most_accepted = 1,
+     .seed = 21},
+    {"NewcomersCopyTheLucky", "start=newcomers claims=everywhere liars=1350 epochs=3 reaction=follow", 0.04},
+    {"HecklersInEveryCountry", "claims=countries backers=300 slander=slow victim-km=600 slander-ms=100", 0, 0.93},
+    {"LiarsAccuseALargeCountry", "country=US claims=country liars=100 slander=silent victims=country", 0.05, 0.8},
+};
+INSTANTIATE_TEST_SUITE_P(StillWinning, FoundAttack, testing::ValuesIn(kStillWinning), name_of);
+
+}  // namespace
+}  // namespace driftway::search
