@@ -1,1 +1,5 @@
 driftway_library(lab_history driftway_lab_cluster)
+
+add_library(driftway_clock_shift MODULE clock_shift.c)
+set_target_properties(driftway_clock_shift PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_dependencies(driftway_lab_history driftway_clock_shift)

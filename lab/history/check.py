@@ -3,6 +3,7 @@
 
 import argparse
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 from faults import Fault, read_faults
@@ -14,11 +15,12 @@ from tally import Tally
 SLACK_S = 0.25
 
 
-def check(
-    history: History, faults: list[Fault], slack: float = SLACK_S, most_drift: tuple[float, float] | None = None
-) -> Tally:
+def check(history: History, faults: list[Fault], slack: float = SLACK_S, controls: Sequence[Tally] = ()) -> Tally:
+    """`controls` are of runs of the same plan with no fault."""
+    if not all(control.accuracies for control in controls):
+        raise Unusable("a control has no whole epoch")
     tally = Tally()
-    Promises(Ledger(history, tally), faults, slack).check(most_drift)
+    Promises(Ledger(history, tally), faults, slack).check([control.accuracies for control in controls])
     return tally
 
 
@@ -27,12 +29,12 @@ def main() -> int:
     parser.add_argument("records", type=Path, nargs="+", help="folders that hold *.history files, at any depth")
     parser.add_argument("--faults", type=Path, help="one JSON object a line: see docs/history-check.md")
     parser.add_argument("--slack", type=float, default=SLACK_S, help="seconds that clocks and faults' times may be off")
-    drift = "how far below and above the calm epochs' those shares may be, besides the plan's bounds"
-    parser.add_argument("--most-drift", type=float, nargs=2, metavar=("VERIFIED", "ACCEPTED"), help=drift)
+    parser.add_argument("--controls", type=Path, nargs="+", default=[], help="records of the same plan with no fault")
     options = parser.parse_args()
     try:
         faults = read_faults(options.faults) if options.faults else []
-        tally = check(History(options.records), faults, options.slack, options.most_drift)
+        controls = [check(History([folder]), []) for folder in options.controls]
+        tally = check(History(options.records), faults, options.slack, controls)
     except (Unusable, OSError) as cause:
         parser.error(str(cause))
     print(tally)

@@ -158,7 +158,8 @@ class Cluster:
         while (close := self.await_fresh_epoch()) - self.length < healed + 1:
             time.sleep(LOOK_S)
         self.wait_until("the whole epoch's seal", lambda: self.closes_at() > close, HEALING_S + close - time.time())
-        self.wait_until("all to vote", lambda: not any(each.get("abstains_because", True) for each in self.statuses()))
+        voters = self.honest if self.stalls else self.nodes  # A staller withholds its nonce, and stays in quarantine.
+        self.wait_until("all to vote", lambda: all(self.status(node).get("abstains_because") == "" for node in voters))
         time.sleep(1)  # For the recorders to see it too.
 
     def play(self, steps: Iterator[None]) -> None:

@@ -2,20 +2,23 @@
 
 import math
 from collections import defaultdict
-from statistics import fmean
+from collections.abc import Sequence
+from statistics import median
 
 from faults import HEALING_S, Conditions
 from history import Exchange, relay_of
 from record import LOOK_S, margin_s
+from tally import Accuracies
 
 ENOUGH_RELAYS = 0.7  # Such a share asks over 60% of the measurements, and gets answers to over 36%.
 WAKE_UP_S = 0.05  # A client that aims at the margin wakes a little after it, and still counts.
 SHORT_PAUSE_S = 8
+MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the controls.
 SPREAD_S = 2  # For news of a seal to reach a node that has just returned.
 
 
 class Promises(Conditions):
-    def check(self, most_drift: tuple[float, float] | None) -> None:
+    def check(self, controls: Sequence[Accuracies]) -> None:
         self.tally = self.ledger.tally
         self.epochs = sorted(epoch for epoch in self.ledger.statements if epoch > 0)
         self.closes = {
@@ -27,7 +30,7 @@ class Promises(Conditions):
         self.check_timely()
         self.check_no_progress_without_quorum()
         self.check_healing()
-        self.check_accuracy(most_drift)
+        self.check_accuracy(controls)
         self.check_latest()
         self.check_ending()
 
@@ -152,22 +155,21 @@ class Promises(Conditions):
         liars = {relay for relay, truth in enumerate(cast) if truth["lies"]}
         return len(verified & honest) / len(honest), len(verified & liars) / max(len(liars), 1)
 
-    def check_accuracy(self, most_drift: tuple[float, float] | None) -> None:
+    def check_accuracy(self, controls: Sequence[Accuracies]) -> None:
         whole = {
             epoch: self.accuracy(epoch)
             for epoch in self.epochs
             if epoch in self.ledger.verdicts and self.is_whole(epoch)
         }
         first_fault = min((fault.start for fault in self.faults), default=math.inf)
-        calm = [shares for epoch, shares in whole.items() if self.close(epoch) < first_fault]
-        least, most = self.history.plan["least_verified"], self.history.plan["most_accepted"]
-        if most_drift:
-            self.tally.expect("Record: a whole epoch precedes the faults", calm, "there is none to compare with")
-        if most_drift and calm:
-            least = max(least, fmean(verified for verified, _ in calm) - most_drift[0])
-            most = min(most, fmean(accepted for _, accepted in calm) + most_drift[1])
+        self.tally.accuracies = whole
         firsts = {min((e for e in whole if self.close(e) > healed), default=None) for healed in self.healings()}
         for epoch, (verified, accepted) in whole.items():
+            least, most = self.history.plan["least_verified"], self.history.plan["most_accepted"]
+            if controls and self.close(epoch) > first_fault:
+                same = [control[min(control, key=lambda other: abs(other - epoch))] for control in controls]
+                least = max(least, median(shares[0] for shares in same) - MOST_FEWER_VERIFIED)
+                most = min(most, median(shares[1] for shares in same) + MOST_MORE_ACCEPTED)
             when = "the first whole epoch after healing" if epoch in firsts else "other whole epochs"
             story = (
                 f"epoch {epoch}: {verified:.1%} verified (least {least:.1%}), {accepted:.1%} accepted (most {most:.1%})"

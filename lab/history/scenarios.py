@@ -5,7 +5,7 @@ import errno
 import os
 import shutil
 import signal
-import sysconfig
+import struct
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -15,7 +15,7 @@ from cluster import Cluster, Stuck
 from namespace import Namespace
 
 Steps = Iterator[None]
-FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
+CLOCK_SHIFT = "libdriftway_clock_shift.so"
 PAGE_BYTES = 4096
 
 
@@ -200,29 +200,24 @@ def odd_partitions(cluster: Cluster, namespace: Namespace) -> Steps:
 def clocks(cluster: Cluster, _: Namespace) -> Steps:
     def offset(nodes: list[int], seconds: Callable[[], float]) -> None:
         for node in nodes:
-            (draft := cluster.folder / "clock").write_text(f"{seconds():+.3f}\n")
-            draft.rename(cluster.folder / f"clock-{node}")
+            with open(os.open(cluster.folder / f"clock-{node}", os.O_WRONLY | os.O_CREAT), "wb") as file:
+                file.write(struct.pack("q", round(seconds() * 1e9)))  # In place, since the node has it mapped.
 
     def off(kind: str, note: str, nodes: list[int], seconds: Callable[[], float], for_s: float) -> None:
         with cluster.fault(kind, note, nodes=nodes):
             offset(nodes, seconds)
             time.sleep(for_s)
             if not all(abs(each.get("time_ms", 0) / 1000 - time.time()) > 0.2 for each in map(cluster.status, nodes)):
-                raise Stuck("libfaketime did not move the nodes' clocks")
+                raise Stuck("the nodes' clocks did not move")
             offset(nodes, lambda: 0)
-            time.sleep(1)  # libfaketime reads the file once a second.
 
     dice, length = cluster.dice, cluster.length
     offset(cluster.nodes, lambda: 0)
     with killed(cluster, cluster.nodes):
         for node in cluster.nodes:
             cluster.environments[node] = {
-                "LD_PRELOAD": FAKETIME,
-                "FAKETIME_TIMESTAMP_FILE": str(cluster.folder / f"clock-{node}"),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-                "NO_FAKE_STAT": "1",
+                "LD_PRELOAD": str(cluster.programs / CLOCK_SHIFT),
+                "CLOCK_SHIFT_FILE": str(cluster.folder / f"clock-{node}"),
             }
     yield
     off("noise", "clocks off by seconds", cluster.nodes, lambda: dice.choice([-1, 1]) * dice.uniform(1, 2), 3 * length)
@@ -242,9 +237,9 @@ def short(cluster: Cluster) -> Steps:
     yield
 
 
-def calm(cluster: Cluster, _: Namespace) -> Steps:
-    """To see how far accuracy drifts by itself."""
-    time.sleep(8 * cluster.length)
+def control(cluster: Cluster, _: Namespace) -> Steps:
+    """Accuracy drifts by itself in so small a network. It lasts about as long as the other scenarios."""
+    time.sleep(24 * cluster.length)
     yield
 
 

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from verify import Invalid
 
 MOST_SHOWN = 5
+Accuracies = dict[int, tuple[float, float]]  # By whole epoch: the shares of the honest and of the false verified.
 
 
 class Tally:
@@ -14,6 +15,7 @@ class Tally:
         self.cases: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.figures: dict[str, list[float]] = defaultdict(list)
+        self.accuracies: Accuracies = {}
 
     def expect(self, check: str, holds: object, otherwise: str) -> None:
         self.cases[check] += 1
