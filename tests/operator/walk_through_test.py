@@ -1,11 +1,20 @@
-"""docs/launch.md and docs/operating.md, followed with real processes."""
+"""docs/launch.md, docs/operating.md and docs/clients.md, followed with real processes."""
 
+import functools
+import http.server
+import os
+import re
 import shutil
 import signal
+import subprocess
+import threading
 import unittest
+from pathlib import Path
 from typing import Any
 
 from operators import Operator, OperatorTest, failure, run
+
+DOCS = Path(__file__).resolve().parents[2] / "docs"
 
 
 def verified(verdict: Any) -> set[str]:
@@ -16,6 +25,7 @@ class WalkThrough(OperatorTest):
     def test_a_networks_first_days(self) -> None:
         ada, ben, cy, dee = self.launch()
         self.audit(ada, ben)
+        self.fetch_through_a_mirror(ada)
         self.crash_and_return(cy)
         self.recover_from_damage(dee)
         self.join_and_leave(ada)
@@ -53,6 +63,26 @@ class WalkThrough(OperatorTest):
         altered[-1] ^= 1
         export.write_bytes(altered)
         self.assertIn("fails the check", failure(*check))
+
+    def fetch_through_a_mirror(self, operator: Operator) -> None:
+        root = self.folder / "mirror"
+        root.mkdir()
+        handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=str(root))
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), handler))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        (recipe,) = re.findall(r"(?s)## Mirrors.*?```sh\n(.*?)```", (DOCS / "clients.md").read_text())
+        subprocess.run(["sh", "-ec", recipe], cwd=root, env=os.environ | {"node": operator.public_url}, check=True)
+
+        fetch = ["fetch", "--checkpoint", self.genesis, "--all", "--from", f"http://127.0.0.1:{server.server_port}"]
+        self.assertIn(b"\nada,", run(*fetch, "--country", "DE"))
+        self.assertNotIn(b"\nada,", run(*fetch, "--not-in", "DE"))
+        bundle = root / "v1/epochs/latest/bundle"
+        altered = bytearray(bundle.read_bytes())
+        altered[100] ^= 1
+        bundle.write_bytes(altered)
+        self.assertIn("passed over", failure(*fetch))
+        self.assertIn(b"\nada,", run(*fetch, "--from", operator.public_url))
 
     def crash_and_return(self, operator: Operator) -> None:
         operator.stop(signal.SIGKILL)
