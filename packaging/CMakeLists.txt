@@ -4,7 +4,10 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/driftway-audit.service DESTINATION lib
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME driftway-audit.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME driftway-audit.conf)
 install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME driftway-audit)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+# Laid out as in the source, so that the links between them work.
+install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC USE_SOURCE_PERMISSIONS
+        PATTERN __pycache__ EXCLUDE)
 
 # The program writes these two itself, so they cannot fall behind it.
 install(CODE "execute_process(COMMAND \"${CMAKE_CURRENT_SOURCE_DIR}/make-manual.sh\" \"$<TARGET_FILE:driftway-audit>\"

@@ -1,11 +1,15 @@
 """Mistakes on the command line get a message that names the cause, and change nothing."""
 
+import re
 import resource
 import socket
 import subprocess
 import unittest
+from pathlib import Path
 
 from operators import PATIENCE_S, PEER_PORT, PROGRAM, SEED, OperatorTest, failure, run
+
+PACKAGING = Path(__file__).resolve().parents[2] / "packaging"
 
 
 class Options(OperatorTest):
@@ -117,6 +121,23 @@ class Options(OperatorTest):
         self.assertIn("seal of epoch 3", failure(*recompute, "--data", ada.data, "--epoch", 3))
         export = ["export", "--genesis", self.genesis, "--out", self.folder / "out"]
         self.assertIn(ada.public_url, failure(*export, "--node", ada.public_url))
+
+    def test_the_man_page_and_completion_know_every_command_and_option(self) -> None:
+        def completions(*words: str) -> set[str]:
+            script = 'source "$0"; COMP_WORDS=("$@") COMP_CWORD=$(($# - 1)); _driftway_audit "$1" "${!#}"'
+            command = ["bash", "-c", script + '; echo "${COMPREPLY[@]}"', str(PACKAGING / "completion.bash"), PROGRAM]
+            return set(subprocess.check_output([*command, *words], text=True).split())
+
+        subprocess.run([PACKAGING / "make-manual.sh", PROGRAM, self.folder], check=True)
+        manual = (self.folder / "driftway-audit.1").read_text().replace("\\-", "-")
+        sections = {section.split()[0]: section for section in manual.split(".SS ")[1:]}
+        self.assertLessEqual({"init", "relaunch", "export", "fetch", "fit"}, set(sections))
+        self.assertEqual(completions(""), {"--help", "--version", *sections})
+        for command, section in sections.items():
+            with self.subTest(command):
+                options = set(re.findall(r"(?m)^  (?:-\w,|\w+,)?(--[a-z-]+)", run(command, "--help").decode()))
+                self.assertEqual(completions(command, "--"), options)
+                self.assertEqual(set(re.findall(r"\\fB(?:\w+,)?(--[a-z-]+)", section)), options - {"--help"})
 
 
 if __name__ == "__main__":
