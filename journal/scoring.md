@@ -139,6 +139,20 @@ alternative ([refounding.patch](scoring/refounding.patch)): a newcomer that nobo
 It would turn a weakness of the launch into a permanent one, for every country with no relay. A liar accepted is a person at risk, so the
 countries are lost instead.
 
+## A few founders who accuse a continent
+
+The attack search found, after the rule was frozen, that 100 founders who claim the United States and stay silent toward its relays get it contested. A flood
+of that country would give the same reports, and it just fits the budget. [compact-floods.patch](scoring/compact-floods.patch) keeps the low bars
+for compact crowds only:
+
+| Liars spread over the country | 50 | 100 | 200 |
+|---|---|---|---|
+| Honest verified, as shipped | 85.7 | 81.1 | 78.2 |
+| With the patch | 99.2 | 87.5 | 81.0 |
+
+It changed none of ten floods. But it only doubles the price, since the liars can still accuse the east coast alone, and it came after the
+untouched seeds were spent. It is the first thing to take into the next version of the rule.
+
 ## What we would try next
 
 - The bars of step 3 are hand-set ramps. A mixture model that fits the spread of liars over places in each epoch would replace most of them.
