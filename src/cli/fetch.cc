@@ -101,30 +101,41 @@ void add_client_commands(CLI::App& program) {
   CLI::App& fetch =
       *program.add_subcommand("fetch", "Download the latest verdict, check it, and list the relays that match");
   fetch.group("Clients");
-  fetch.add_option("--checkpoint", options->checkpoint, "A checkpoint, or a genesis file under 30 days old");
-  fetch.add_option("--state", options->state,
-                   "A file to carry between runs: refuses rollbacks, and makes refreshes small");
+  fetch.add_option("--checkpoint", options->checkpoint, "A checkpoint, or a genesis file under 30 days old")
+      ->type_name("FILE");
+  fetch
+      .add_option("--state", options->state,
+                  "A file to carry between runs: refuses rollbacks, and makes refreshes small")
+      ->type_name("FILE");
   fetch.add_option("--from", options->sources, "Nodes or mirrors, tried in order")->required()->type_name("URL");
-  fetch.add_option("--country", options->countries, "Only relays that claim one of these")->delimiter(',');
+  fetch.add_option("--country", options->countries, "Only relays that claim one of these")
+      ->delimiter(',')
+      ->option_text("CODE,...");
   fetch.add_option("--not-in", options->excluded, "Only relays that cannot be in any of these countries")
-      ->delimiter(',');
-  fetch.add_option("--least-margin", options->least_margin, "Only relays with at least this margin");
+      ->delimiter(',')
+      ->option_text("CODE,...");
+  fetch
+      .add_option("--least-margin", options->least_margin,
+                  "Only relays whose claim at least this many witnesses would have to fake")
+      ->type_name("N");
   fetch.add_flag("--all", options->all, "List rejected and unverified relays too");
   fetch.add_option("--timeout", options->timeout_s, "Seconds for each download")
       ->check(CLI::Range(1, 3600))
-      ->capture_default_str();
-  fetch.add_option("--format", options->format)
+      ->option_text(fmt::format("N={}", options->timeout_s));
+  fetch.add_option("--format", options->format, "csv, json or geojson")
       ->check(CLI::IsMember({"csv", "json", "geojson"}))
-      ->capture_default_str();
+      ->option_text("NAME=" + options->format);
   fetch.callback([options] { run_fetch(*options); });
 
   const auto wanted = std::make_shared<CheckpointOptions>();
   CLI::App& checkpoint =
       *program.add_subcommand("checkpoint", "Write a fresh checkpoint for clients, from a node that you trust");
   checkpoint.group("Clients");
-  checkpoint.add_option("--genesis", wanted->genesis, "The genesis file, or an older checkpoint")->required();
+  checkpoint.add_option("--genesis", wanted->genesis, "The genesis file, or an older checkpoint")
+      ->required()
+      ->type_name("FILE");
   checkpoint.add_option("--node", wanted->node, "Your own node")->required()->type_name("URL");
-  checkpoint.add_option("--out", wanted->out, "The file to write")->required();
+  checkpoint.add_option("--out", wanted->out, "The file to write")->required()->type_name("FILE");
   checkpoint.callback([wanted] { run_checkpoint(*wanted); });
 }
 
