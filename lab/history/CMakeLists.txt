@@ -2,4 +2,5 @@ driftway_library(lab_history driftway_lab_cluster)
 
 add_library(driftway_clock_shift MODULE clock_shift.c)
 set_target_properties(driftway_clock_shift PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_compile_definitions(driftway_clock_shift PRIVATE _GNU_SOURCE)
 add_dependencies(driftway_lab_history driftway_clock_shift)

@@ -1,0 +1,81 @@
+# Checking the promises from outside
+
+The simulator runs the protocol, but not its sockets, store, threads or HTTP, and it judges with the node's own code.
+The history check was written by someone who had written none of that, to see only what a client sees.
+
+## A client from the formats page alone
+
+`examples/verify.py` came first, from `docs/formats.md`, before any source was read. It verified a live bundle at its
+first run, and then handovers, updates and receipts unchanged. No byte on the page was wrong. These were missing, and are
+there now:
+
+| Gap | What a second client would do |
+|---|---|
+| No bound on the unpacked verdict | Guess. We guessed 16 MiB; it is 32. |
+| Which Ed25519 signatures are valid | Disagree with the nodes about a crafted one |
+| A missing handover, an unknown `base`, and where the next page starts | Guess |
+| Whether a receipt's seal must be complete or unexpired, and which checkpoint it needs | Refuse the receipts of an incomplete epoch |
+| `fffe` read as bytes is 65,279 | Write the wrong value for no answer |
+| The tree's padding, the parts' slots, the counts in `other_parts`, `Dealing` and `Opening` | Be unable to check a block |
+| `refresh_interval_seconds`, the order of ids and of address bytes, where checkpoints and receipts come from | Guess |
+
+One gap is in the node. A report needs an entry for each scheduled partner, but no route serves the open epoch's state
+or schedule. `driftway-lab sign-reports` recomputes the whole epoch before, to learn one number.
+
+## Choices
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Whose reports do clients send? | Relays that `prepare` takes out of the nodes' files | Hosted relays, whose own reports would be twins of the clients', so that no fate could be demanded |
+| How do recorders on many machines know each other's reports? | One script, and signatures that are deterministic | A channel between them, which a partition would cut |
+| What is 30 s in an epoch of 16 s? | 30 intervals between announcements: 1.2 s | 133 ms, less than one round trip across the lab's world. The `cutoff` role covers it, and 54% of those are saved. |
+| How long does a fault excuse a node? | Until it shows an epoch that closed afterwards | The promised two minutes, which would excuse the whole campaign |
+| How do colluders get exactly f seats? | Every relay has a seat | A draw, which gives f in few terms |
+| Reordering without netem or a packet queue | nftables copies a packet to a tun device, which returns it 20 ms later | Loss alone, which reorders only TCP |
+
+## Every run
+
+All used seed 1, on a machine with a load of 100 to 790 on 32 cores. Beacons are fresh each time.
+
+| Run | Node | Result |
+|---|---|---|
+| Two clusters without faults | ddd7b29 or just before | No violation. `third` had no colluders: `--attack none` makes none. |
+| Six loopback machines through `plan`, `machine` and `merge`, no faults | The same | 63.3% falling to 59.9% verified, against a guessed bound of 60%: a violation. The lab's own check failed too. Probes were 130 ms late at the 99th percentile; we suspect the slow line, but did not show it. |
+| Two campaigns | The same | Ended at the first fault by errors of ours: `none` and `light-blend` gave too few colluding nodes. |
+| First whole campaign, 12 clusters, 9 minutes | The same | 32 violations in 6 clusters: A to D below. None of anything else. |
+| Eight `liars` clusters without faults | e55ef18 | See A. |
+| Both `clocks` clusters, with the new clock library | e55ef18 | No violation |
+| Second whole campaign, 16 clusters, 11 minutes | 68b17c9 | One violation: E below. |
+
+## What failed, and what was replaced
+
+**A. Accuracy fell after faults** (17 violations, `liars-crashes` and `liars-bad_disks`). Epoch 1 verified 78% and 82%,
+and later whole epochs about 72%. The other clusters had 72% from the start. Of eight clusters with no fault, seven
+supported 143 claims from epoch 1, and one went 164, 162, 162, 162, 143 and stayed there. So in a network of 240 relays,
+about 40 founders become `contested` within a few epochs, faults or not, and stay so. That is a finding about the rule.
+
+- Before: within 5 points of verified and 10 of accepted of the same cluster's whole epochs before its first fault.
+- After: the same tolerances, against the median of fault-free controls of the same seed in the same epoch, or the
+  nearest whole one. `liars` has three controls and `third` one. Epochs before the first fault meet only the plan's bounds.
+- The first campaign's `liars-crashes` passes the new check. Two controls that both stay high would fail it wrongly.
+
+**B. Wrong clocks gave empty epochs** (7 violations). libfaketime moves the process's clock but not the kernel's packet
+stamps, so nodes dropped 80% of their samples. No real machine is like that.
+
+- Before: libfaketime. After: `clock_shift.c`, which moves both. Offsets, times and checks are the same.
+
+**C. Slow nodes' own reports were refused** (6 violations). Clocks were off by up to 2 s each way, and reports left until
+2 s before the close. The check and the scenario were left alone, and the node now keeps 5 s in an epoch of 16 s. The
+rerun with B's library passed before that change, so the case was marginal, and we cannot show that it was needed.
+
+**D. A wait that could not end** (2 violations, `third-lost_disks` and `third-bad_disks`). A stalling colluder withholds
+its own nonce, so it never leaves quarantine.
+
+- Before: after each fault, wait until every node votes. After: where colluders stall, until every honest node does.
+  What those colluders serve is checked as before.
+
+**E. An epoch that opened under a wrong clock was badly probed** (1 violation, open). All clocks were 60 s fast when it
+opened, so nodes planned 3 s of probing. The clocks stepped back, the close was a minute away, and nobody planned again:
+30% of the pairs were not asked, and 63.0% were verified against a least of 64.1%. The earlier rerun passed because its
+step fell at another point of the epoch. For the same reason, a single node whose clock is corrected by minutes misses
+that epoch's cutoff. The cure is to plan again when the wall clock moves against the steady one.
