@@ -12,7 +12,7 @@ date=$(git log -1 --format=%cD)
 cd "$work/source"
 
 cp -r packaging/debian debian
-cp docs/credits.md debian/copyright
+{ cat docs/credits.md && printf '\nThe LGPL is in /usr/share/common-licenses/LGPL-2.1.\n'; } >debian/copyright
 sed -i "s/@PACKAGES@/$(paste -sd, packaging/debian-packages.txt)/" debian/control
 version=$(sed -n 's/^project(.* VERSION \([0-9.]*\) .*/\1/p' CMakeLists.txt)
 maintainer=$(sed -n 's/^Maintainer: //p' debian/control)
