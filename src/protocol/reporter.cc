@@ -18,11 +18,28 @@ ProbeTask task_of(const Context& context, RelayIndex relay) {
 
 }  // namespace
 
-void Reporter::plan() {
+SteadyTime Reporter::probing_ends() const {
+  const Outbox& outbox = desk_.outbox;
+  return outbox.steady_time_of(desk_.context.state.closes_at) - outbox.pace.probing_ends_before_close;
+}
+
+// The clock may have been wrong before the step or after it, so a plan is replaced only by one that serves either way:
+// one that is long enough to measure in, and that ends sooner unless the first was too short.
+void Reporter::plan_again_if_the_clock_stepped() {
+  const Outbox& outbox = desk_.outbox;
+  const Milliseconds enough = outbox.pace.epoch / 4;
+  const SteadyTime soonest_end = outbox.now.steady + outbox.pace.before_probing + enough;
+  const SteadyTime ends = probing_ends();
+  if (!signed_.empty() || ends < soonest_end) return;
+  if (planned_->ends - planned_->starts < enough) return plan(std::min(ends, soonest_end + enough));
+  if (planned_->ends > ends + outbox.pace.report_slack / 2) plan(ends);
+}
+
+void Reporter::plan(SteadyTime ends) {
   Outbox& outbox = desk_.outbox;
   const Context& context = desk_.context;
-  ProbePlan plan{context.network->id, context.epoch(), outbox.now.steady + outbox.pace.before_probing,
-                 outbox.steady_time_of(context.state.closes_at) - outbox.pace.probing_ends_before_close};
+  ProbePlan plan{context.network->id, context.epoch(), outbox.now.steady + outbox.pace.before_probing, ends};
+  planned_ = {plan.starts, plan.ends};
   bool all_reported = true;  // Before a restart.
   for (const auto& [relay, key] : desk_.roles.relays) {
     plan.tasks.push_back(task_of(context, relay));
@@ -30,7 +47,6 @@ void Reporter::plan() {
   }
   if (all_reported || plan.ends < plan.starts) plan.ends = plan.starts;
   outbox.effects.probe_plan = std::move(plan);
-  planned_ = true;
 }
 
 void Reporter::on_results(const ProbeResults& results) {
@@ -55,7 +71,11 @@ void Reporter::watch(RelayIndex relay) {
 
 void Reporter::advance() {
   Outbox& outbox = desk_.outbox;
-  if (!planned_ && desk_.context.takes_reports() && outbox.now.wall < desk_.context.state.closes_at) plan();
+  if (planned_) {
+    plan_again_if_the_clock_stepped();
+  } else if (desk_.context.takes_reports() && outbox.now.wall < desk_.context.state.closes_at) {
+    plan(probing_ends());
+  }
   while (!unreleased_.empty() && outbox.due(unreleased_.begin()->first)) {
     Part report = std::move(unreleased_.extract(unreleased_.begin()).mapped());
     watch({report.slot});

@@ -16,10 +16,16 @@ class Reporter {
   void report_fates(const Body& final_body);  // To the operator.
 
  private:
-  void plan();
+  SteadyTime probing_ends() const;  // By the wall clock as it now stands.
+  void plan(SteadyTime ends);
+  void plan_again_if_the_clock_stepped();
 
   Desk& desk_;
-  bool planned_ = false;
+  struct Window {
+    SteadyTime starts;
+    SteadyTime ends;
+  };
+  std::optional<Window> planned_;
   std::multimap<SteadyTime, Part> unreleased_;
   Bitmap signed_;
   Bitmap watched_;   // Released since the last check on progress.

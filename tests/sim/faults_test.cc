@@ -122,5 +122,16 @@ TEST(Clocks, OneThatJumpsAheadDoesNotCloseTheEpochForTheOthers) {
   scene.heal_and_recover();
 }
 
+TEST(Clocks, ANodeWhoseClockIsPutRightEarlyInAnEpochStillReportsInIt) {
+  for (const Seconds error : {Seconds{200}, Seconds{-200}}) {
+    Scene scene(seven_nodes());
+    scene.run_epochs(2);
+    scene.run_to_close(Seconds{-10});
+    scene.faults.step_clock(scene.node(0), error, Seconds{40});
+    scene.run_epochs(2);
+    EXPECT_EQ(scene.last_sealed().block->header.reports, 7) << error.count();
+  }
+}
+
 }  // namespace
 }  // namespace driftway::sim
