@@ -8,9 +8,11 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 import urllib.request
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import verify
@@ -20,6 +22,8 @@ BUILD = Path(os.environ["BUILD"])
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 SHAPE = Shape(3, 48, 2, 8, "--attack blend --seats 16 --term-epochs 2")
 LAST_EPOCH = 4  # Two handovers after the checkpoint.
+MOST_EPOCHS_TRIED = 5
+SUBMISSION_MARGIN_MS = 1000  # An eighth of the epoch.
 CMAKE_PROJECT = f"""cmake_minimum_required(VERSION 3.25)
 project(example C)
 find_package(DriftwayAudit REQUIRED)
@@ -66,12 +70,27 @@ class VerifierTest(unittest.TestCase):
             "--out",
             cls.checkpoint,
         )
-        epoch = cluster.status(0)["epoch"]
-        signed = run(BUILD / "driftway-lab", "sign-reports", "--home", home, "--node", cls.url, "--epoch", epoch)
-        cls.twins = [bytes.fromhex(each) for each in json.loads(signed)[0]]
-        get(f"{cls.url}/v1/reports", cls.twins[0])
-        cluster.wait_until("handovers", lambda: cluster.status(0).get("epoch", 0) > LAST_EPOCH)
+        epoch = cls.submit_in_time(cluster, home)
+        cluster.wait_until("handovers", lambda: cluster.status(0).get("epoch", 0) > max(LAST_EPOCH, epoch))
         cluster.kill(cluster.nodes[1:])  # So that `latest` stays the same for all four clients.
+
+    @classmethod
+    def submit_in_time(cls, cluster: Cluster, home: Path) -> int:
+        """On a busy machine, signing can outlast the epoch. Only a report that beats the cutoff must be saved."""
+        for _ in range(MOST_EPOCHS_TRIED):
+            status = cluster.status(0)
+            epoch: int = status["epoch"]
+            signed = run(BUILD / "driftway-lab", "sign-reports", "--home", home, "--node", cls.url, "--epoch", epoch)
+            cls.twins = [bytes.fromhex(each) for each in json.loads(signed)[0]]
+            get(f"{cls.url}/v1/reports", cls.twins[0])
+            if time.time() * 1000 < status["closes_at_ms"] - SUBMISSION_MARGIN_MS:
+                return epoch
+            cluster.wait_until("the next epoch", partial(cls.is_past, cluster, epoch))
+        raise AssertionError("no report could be signed within its epoch")
+
+    @staticmethod
+    def is_past(cluster: Cluster, epoch: int) -> bool:
+        return bool(cluster.status(0).get("epoch", 0) > epoch)
 
     def run_verifier(self, *arguments: object) -> str:
         return run(sys.executable, EXAMPLES / "verify.py", self.checkpoint, self.url, *arguments)
