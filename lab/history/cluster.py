@@ -16,7 +16,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from faults import HEALING_S, Fault
+from faults import HEALING_S, Fault, read_faults
 
 HERE = Path(__file__).resolve().parent
 WARM_UP_S = 12
@@ -53,8 +53,9 @@ class Cluster:
         block = f"127.{random.randrange(128, 256)}.{random.randrange(256)}"
         self.addresses = [f"{block}.{node + 1}" for node in self.nodes]
         (folder / "addresses").write_text("\n".join(self.addresses))
+        self.first_close = int(time.time()) + WARM_UP_S
         plan = f"plan --addresses addresses --out plan.json --seed {seed} --relays {shape.relays} --epochs 10000"
-        plan += f" --epoch-seconds {self.length} --first-close {int(time.time()) + WARM_UP_S} {shape.options}"
+        plan += f" --epoch-seconds {self.length} --first-close {self.first_close} {shape.options}"
         prepare = f"prepare --plan plan.json --data . --records records --unhosted {shape.unhosted} --index"
         for arguments in (plan.split(), prepare.split() + list(map(str, self.nodes))):
             subprocess.run([programs / "driftway-lab", *arguments], cwd=folder, check=True)
@@ -154,11 +155,13 @@ class Cluster:
 
     def settle(self) -> None:
         """Lets a whole epoch pass undisturbed, and waits until every node votes."""
-        healed = time.time()
+        healed = max(time.time(), self.first_close - 2)  # Epoch 0 has no verdict, so it does not count.
         while (close := self.await_fresh_epoch()) - self.length < healed + 1:
             time.sleep(LOOK_S)
         self.wait_until("the whole epoch's seal", lambda: self.closes_at() > close, HEALING_S + close - time.time())
-        voters = self.honest if self.stalls else self.nodes  # A staller withholds its nonce, and stays in quarantine.
+        # A staller that has lost its disk withholds its nonce, and so stays in quarantine.
+        lost = {node for fault in read_faults(self.faults) if fault.kind == "disk" for node in fault.nodes}
+        voters = [node for node in self.nodes if not (self.stalls and node in self.colluders and node in lost)]
         self.wait_until("all to vote", lambda: all(self.status(node).get("abstains_because") == "" for node in voters))
         time.sleep(1)  # For the recorders to see it too.
 

@@ -2,8 +2,8 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
-from statistics import median
+from collections.abc import Sequence, Set
+from statistics import fmean, median
 
 from faults import HEALING_S, Conditions
 from history import Exchange, relay_of
@@ -13,7 +13,7 @@ from tally import Accuracies
 ENOUGH_RELAYS = 0.7  # Such a share asks over 60% of the measurements, and gets answers to over 36%.
 WAKE_UP_S = 0.05  # A client that aims at the margin wakes a little after it, and still counts.
 SHORT_PAUSE_S = 8
-MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the controls.
+MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the controls, and than before the faults.
 SPREAD_S = 2  # For news of a seal to reach a node that has just returned.
 
 
@@ -147,13 +147,16 @@ class Promises(Conditions):
                 story = f"all had epoch {owed} {agreed - healed:.1f} s after the healing at {healed:.1f}"
                 self.tally.expect("Healing: all agree within two minutes", agreed <= healed + HEALING_S, story)
 
-    def accuracy(self, epoch: int) -> tuple[float, float]:
+    def relays_with(self, epoch: int, column: str, value: str) -> set[int]:
+        return {relay for relay, row in enumerate(self.ledger.verdicts[epoch].rows) if row[column] == value}
+
+    def accuracy(self, epoch: int, excused: Set[int] = frozenset()) -> tuple[float, float]:
         """The shares of the honest relays of the nodes present, and of all false claims, that are verified."""
-        verified = {relay for relay, row in enumerate(self.ledger.verdicts[epoch].rows) if row["status"] == "verified"}
+        verified = self.relays_with(epoch, "status", "verified")
         cast = self.history.cast["relays"]
         honest = {relay for relay in self.history.hosted_by(self.present(epoch)) if not cast[relay]["colludes"]}
         liars = {relay for relay, truth in enumerate(cast) if truth["lies"]}
-        return len(verified & honest) / len(honest), len(verified & liars) / max(len(liars), 1)
+        return len((verified | excused) & honest) / len(honest), len(verified & liars) / max(len(liars), 1)
 
     def check_accuracy(self, controls: Sequence[Accuracies]) -> None:
         whole = {
@@ -177,6 +180,22 @@ class Promises(Conditions):
             self.tally.expect(f"Accurate: {when}", verified >= least and accepted <= most, story)
             self.tally.figures[f"% verified in {when}"].append(100 * verified)
             self.tally.figures[f"% false accepted in {when}"].append(100 * accepted)
+        if controls:
+            self.check_drift(whole, [epoch for epoch in whole if self.close(epoch) < first_fault])
+
+    def check_drift(self, whole: Accuracies, calm: list[int]) -> None:
+        """Controls miss a run that starts above them, and a decline that they share. Honest relays turn `contested`
+        with no fault too, so that one loss is left to the controls."""
+        self.tally.expect("Record: a whole epoch precedes the faults", calm, "there is none to compare with")
+        if not calm:
+            return
+        least = fmean(whole[epoch][0] for epoch in calm) - MOST_FEWER_VERIFIED
+        most = fmean(whole[epoch][1] for epoch in calm) + MOST_MORE_ACCEPTED
+        once_verified = set().union(*(self.relays_with(epoch, "status", "verified") for epoch in calm))
+        for epoch in whole:
+            kept, accepted = self.accuracy(epoch, once_verified & self.relays_with(epoch, "reason", "contested"))
+            story = f"epoch {epoch}: {kept:.1%} kept (least {least:.1%}), {accepted:.1%} accepted (most {most:.1%})"
+            self.tally.expect("Accurate: as before the faults", kept >= least and accepted <= most, story)
 
     def check_latest(self) -> None:
         """A short pause is like a slow link, and a node notices only one that would end its links."""

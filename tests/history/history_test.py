@@ -13,6 +13,9 @@ from check import check
 from cluster import Cluster, Shape
 from faults import Fault, read_faults
 from history import Exchange, History, relay_of
+from ledger import Ledger
+from promises import Promises
+from tally import Tally
 from verify import Header, Reader
 
 SHAPE = Shape(6, 48, 8, 8, "--attack blend --term-epochs 2 --deadline-seconds 30 --least-verified 0 --most-accepted 1")
@@ -129,6 +132,15 @@ class HistoryTest(unittest.TestCase):
         self.faults.append(Fault("down", answers[-1].got + 5, answers[-1].got + 10, nodes=[0]))
         self.history.exchanges.append(replace(answers[0], sent=answers[-1].got + 11, got=answers[-1].got + 11))
         self.assert_broken("Returning: an old verdict is never called latest")
+
+    def test_a_decline_that_the_controls_share(self) -> None:
+        ledger = Ledger(self.history, Tally())
+        promises = Promises(ledger, self.faults, slack=0)
+        promises.check([])
+        for row in ledger.verdicts[max(ledger.tally.accuracies)].rows:
+            row.update(status="unverified", reason="inconclusive")
+        promises.check_accuracy([{1: (0, 1)}])
+        self.assertEqual(list(ledger.tally.violations), ["Accurate: as before the faults"])
 
 
 if __name__ == "__main__":
