@@ -81,8 +81,8 @@ class Progress {
     if (text == listed_) return;
     write_file_atomically(nodes_file_, text);
     if (listed_.empty()) {
-      write_output(fmt::format("Up, and listed in {0}. While it runs, its page is at {1}/\n",
-                               nodes_file_.string(), url(crew_[0].node())));
+      write_output(fmt::format("Up, and listed in {0}. While it runs, its page is at {1}/\n", nodes_file_.string(),
+                               url(crew_[0].node())));
     }
     listed_ = std::move(text);
   }
