@@ -50,3 +50,14 @@ region, and 16-bit arithmetic that compilers vectorise, brought it to 0.16 s for
 **Limits.** The region is only as honest as the witnesses that the rule believes: where colluders outnumber a town's relays,
 they can place an accomplice in it. The estimate for a relay with no near witness is pulled toward the nearest one, and its
 radius says so.
+
+**Under the final rule** (seed 106, the first epoch, four attacks). The rule gives a contested relay an empty list and the
+widest radius, because a contested liar's accomplices had kept its true country off its list.
+
+| World | Median error, km | 90th percentile | Inside the radius | True country named | List empty | Median list |
+|---|---|---|---|---|---|---|
+| The check's three | 4 | 7-20 | 99.9% or more | 99.0-100% | 0-1.0% | 2-3 |
+| `towns` | 5-6 | 40-47 | 99.9% or more | 98.4-100% | 0-1.6% | 3 |
+| `anchors` | 14-17 | 850-1,220 | 99.8% or more | 86-97% | 3-14% | 3-6 |
+
+Where the true country was not named the list was empty, which rules nothing out, in all but about 0.01% of relays.
