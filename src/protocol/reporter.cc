@@ -19,8 +19,11 @@ ProbeTask task_of(const Context& context, RelayIndex relay) {
 }  // namespace
 
 SteadyTime Reporter::probing_ends() const {
-  const Outbox& outbox = desk_.outbox;
-  return outbox.steady_time_of(desk_.context.state.closes_at) - outbox.pace.probing_ends_before_close;
+  const Pace& pace = desk_.outbox.pace;
+  const SteadyTime close = desk_.outbox.steady_time_of(desk_.context.state.closes_at);
+  // The epoch after a stall may be half as long. A short one then gives up its extra slack before its measurements.
+  return std::max(close - pace.probing_ends_before_close,
+                  std::min(desk_.opened_at + pace.epoch / 2, close - 2 * pace.report_release));
 }
 
 // The clock may have been wrong before the step or after it, so a plan is replaced only by one that serves either way:
