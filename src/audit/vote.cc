@@ -96,6 +96,7 @@ std::uint8_t Poll::share_percent(std::size_t rival) const {
 
 std::vector<Poll::Vote> Poll::votes_on(std::size_t rival) const {
   std::vector<Vote> votes;
+  votes.reserve(ballots_.size());
   for (const Ballot& ballot : ballots_) {
     votes.push_back({ballot.witness, ballot.weight(rival), static_cast<std::uint16_t>(ballot.support(rival) / kRamp)});
   }
