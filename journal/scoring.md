@@ -4,7 +4,8 @@
 
 Pairs such as 97/3 are % of honest relays verified / % of false claims accepted. Unless stated, they are means over the accuracy check's
 three worlds and three to five seeds, with founders and one epoch, in process. The rule changed between rows, so compare only within a
-row. Tuning used seeds 1-65. Seeds 101-105 were first run on the frozen rule.
+row. Tuning used seeds 1-65. Seeds 101-105 were first run on the frozen rule, as of commit 5553f7e but for its `offline` reason;
+[results.txt](scoring/results.txt) has every row. Eight of them, rerun on the final code, were the same.
 
 ## Where we started
 
@@ -55,6 +56,9 @@ Every refusal is paid for from the slack over 95%, so this came first. The code 
 
 The steeper discount by point is the one gain left on the table. It is a gain only because the check's liars share the points of the
 honest. An operator who moves each claim by 0.1° would triple its weight.
+
+The lower bars have a price that the check does not show: one liar with an escort of real machines is cheaper than under the starting rule
+(12 colluders in Vienna, where it took 1,350).
 
 What still fails with no attack, on real routes: lines over about 14 ms (0.6 points), and a few anchors that are 20-35 ms from their own
 city (about 1 point). Both look exactly like a host 1,000 km away.
