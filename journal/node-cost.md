@@ -33,7 +33,7 @@ We told the threads apart by their order of creation. A seat's heartbeats are 1.
 
 Every step looked through all links for a peer that is ahead, so a member's idle work grew with the square of the
 committee. That walk was about half of the simulator's time at 300 nodes. `Peers` now remembers the furthest claim, and
-skips the walk. We did not time the gain on a real node, and the figures above are from before it.
+skips the walk. The figures above are from before that. With 100 nodes, the alternating runs against the baseline show no gain.
 
 ## What we suspected, and left
 
@@ -43,12 +43,12 @@ skips the walk. We did not time the gain on a real node, and the figures above a
 | Summing the dealings follows the decision | It runs beside the verdict, on the second worker, and is the shorter of the two. |
 | A member writes the reports, the block, and the block again | About 8 MB an hour, of which one copy stays. The first two are what Saved rests on. |
 | Several rosters are held at once | The peak is under 70 MB with the lab's world in the same process, and 17 MB of that is mapped files. |
-| A node that restarted after the close took up to 15 s to serve | In the three slow cases that we read, it had the block within 1.2 s. The rest passed between decision and seal, all in the same seconds of an overloaded machine. |
+| A node that restarted after the close took up to 15 s to serve | In the three slow cases that we read, it had the block within 1.2 s. The rest passed between decision and seal, all in the same seconds of an overloaded machine. On a quiet one, shared by 100 nodes, the slowest took 4 to 7 s from its restart. |
 | HTTP has no limit on its sending rate | Still so. Downloads can fill a slow line, and then delay the probes. Put a mirror in front of such a node. |
 
 ## The wait on one machine
 
-We first read waits of 12 and 29 s as the protocol's. They are the host's: each node needs about a second of CPU between
+On the busy machine we saw waits of 12 and 29 s. They are the host's: each node needs about a second of CPU between
 close and seal, and 100 or 290 nodes ask for it at once, on 32 cores that others were using. In the 29 s run, 99% of the
-nodes had the decision after 5.6 s. So we also built `bench/network`, which gives the network's share of the wait in
+nodes had the decision after 5.6 s. `bench/network` gives the network's share of the wait in
 virtual time.

@@ -29,6 +29,6 @@ announcements grow with the links. Four would save 0.4 MB, and leave four of 9,0
 every epoch. Sixteen buy nothing that we could measure. We keep eight.
 
 Asking whoever announces first has a price: nodes with short delays serve more than their share. The worst node has two to
-three times the mean traffic. We left that alone, as the worst that we saw with eight neighbours was 21 MB.
+three times the mean traffic. We left that alone, as the worst that we saw with eight neighbours and no attack was 20 MB.
 
 Not measured: colluders who offer and never deliver, at each size. The simulator's scenarios cover them at eight only.
