@@ -23,7 +23,7 @@ This is the simulator with 9,000 relays, one seed each, at `67c6a9c`. Time is vi
 
 The last two rows are the hypergeometric tail, for each daily draw.
 
-The fear was wrong. The wait is a few round trips whatever the size, and each failed leader adds about 1.3 s. It is even
+The fear was wrong. The wait is a few round trips whatever the size, and each failed leader adds about 1.1 s. It is even
 shorter with more seats here, since more of the 300 nodes then hear the votes themselves.
 
 What 256 seats do cost is bytes that everyone keeps: the dealings are a quarter of the block, about 6 GB of log a year
