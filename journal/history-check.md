@@ -46,6 +46,7 @@ All used seed 1, on a machine with a load of 100 to 790 on 32 cores. Beacons are
 | Eight `liars` clusters without faults | e55ef18 | See A. |
 | Both `clocks` clusters, with the new clock library | e55ef18 | No violation |
 | Second whole campaign, 16 clusters, 11 minutes | 68b17c9 | One violation: E below. |
+| Third whole campaign, 16 clusters, 10 minutes, with the reviewed checks; run once | 19ae3f0 | 15 violations in 8 clusters: F below. None in `third`. |
 
 ## What failed, and what was replaced
 
@@ -74,11 +75,28 @@ its own nonce, so it never leaves quarantine.
 - Before: after each fault, wait until every node votes. After: where colluders stall, until every honest node does.
   What those colluders serve is checked as before.
 
-**E. An epoch that opened under a wrong clock was badly probed** (1 violation, open). All clocks were 60 s fast when it
+**E. An epoch that opened under a wrong clock was badly probed** (1 violation). All clocks were 60 s fast when it
 opened, so nodes planned 3 s of probing. The clocks stepped back, the close was a minute away, and nobody planned again:
 30% of the pairs were not asked, and 63.0% were verified against a least of 64.1%. The earlier rerun passed because its
 step fell at another point of the epoch. For the same reason, a single node whose clock is corrected by minutes misses
-that epoch's cutoff. The cure is to plan again when the wall clock moves against the steady one.
+that epoch's cutoff. 8298b98 plans again when the wall clock moves against the steady one.
+
+That was not this violation's cause. In the record, the reports were signed 6 s before the clocks stepped back. The epoch
+was of half length, and C's longer slack had left it a window of 2.6 s. 5685c7d restores 6 s there. The third campaign had
+started before that commit, so its clean `third-clocks` shows only that the failure does not always occur.
+
+**F. One epoch was starved in eight clusters at once** (15 violations, open). All are in the epoch that closed at one and
+the same second, as other work took the machine's load from 319 to 594. The three `liars` controls, which have no
+fault, are among them. Six clusters sealed that epoch as incomplete, and two verified over 8 points fewer.
+
+| Cluster | Measurements "not asked" in that epoch | In the epochs before and after |
+|---|---|---|
+| The `liars` controls | 48%, 24% and 45% | 2% |
+| The `third` control, with half the relays | 10% | 4% |
+
+A node does not count questions that were in flight while it stalled for 250 ms, and skips those that are that late
+([probes.md](../docs/probes.md)). That fits, and we did not show it directly. Five of the violations come from the check
+that the review restored, and they alone fail two of the clusters. No check was changed afterwards, and the campaign was not run again.
 
 ## A model's review of the replacements
 
