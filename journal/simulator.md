@@ -61,15 +61,15 @@ That the two seeds passed after the second fix proved little, since any change s
 two scenarios written for it passed on the old code as well. Printing the ranks confirmed the cause, and a scan over
 delays, sizes and seeds then left the node behind in 10 of 32 runs before the fix, and in none after.
 
-## Open: witnesses can veto an epoch
+## Witnesses could veto an epoch
 
 Seed 4985 with 4 seats, at commit 8521abb, runs the real audit on three honest relays and one colluder. By the healing
 all three honest relays had lost their standing as witnesses, so every scheduled pair had the colluder at one end. It
 sent no report. Half of the measurements were asked, 60% are needed, and an incomplete epoch changes no standing, so the
 colluder can keep that up for ever. The log went on, and agreed.
 
-Completeness counts the schedule's entries, so whoever holds nearly all the witnesses can veto it. Counting the relays
-that asked most of their partners would not have that flaw. It is a change to the verdict's rule, and has not been made.
+Completeness counted the schedule's entries, so whoever held nearly all the witnesses could veto it. It now counts each relay
+alike. The seed passes, and `Judge.TheOnlyWitnessCannotVetoAnEpochByWithholdingItsReport` holds the case.
 This was one of about 250 seeds with the real audit, and 25% of its relays collude.
 
 ## Seen, and left as it is
