@@ -1,7 +1,8 @@
 # The baseline
 
 Commit `746fb4d` is the first that we saw run whole epochs on a real cluster, survive kills and finish the accuracy
-check. Later versions are measured against it.
+check. Later versions are measured against it. It has faults that were fixed afterwards, among them two types named `Arrival`,
+which AddressSanitizer showed as a heap overflow.
 
 All runs were on one virtual machine with 32 AMD EPYC cores and 128 GiB, built by g++ 12 in release mode. It was not
 quiet: the two runs below ran side by side, beside builds and other studies, at a load of about 100. So the times are

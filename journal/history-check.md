@@ -47,6 +47,7 @@ All used seed 1, on a machine with a load of 100 to 790 on 32 cores. Beacons are
 | Both `clocks` clusters, with the new clock library | e55ef18 | No violation |
 | Second whole campaign, 16 clusters, 11 minutes | 68b17c9 | One violation: E below. |
 | Third whole campaign, 16 clusters, 10 minutes, with the reviewed checks; run once | 19ae3f0 | 15 violations in 8 clusters: F below. None in `third`. |
+| Fourth whole campaign, 16 clusters, 10 minutes, after the last change to the node | 40acfc5 | No violation |
 
 ## What failed, and what was replaced
 
@@ -96,7 +97,11 @@ fault, are among them. Six clusters sealed that epoch as incomplete, and two ver
 
 A node does not count questions that were in flight while it stalled for 250 ms, and skips those that are that late
 ([probes.md](../docs/probes.md)). That fits, and we did not show it directly. Five of the violations come from the check
-that the review restored, and they alone fail two of the clusters. No check was changed afterwards, and the campaign was not run again.
+that the review restored, and they alone fail two of the clusters. No check was changed afterwards.
+
+The fourth campaign was the one that is due after the last change to the node: commit 40acfc5, the same seed and checks, beside
+one cluster of 9,000 relays. It had no violation. That does not show that F is gone, since nothing in the node was changed for
+it: a machine that starves every node at once still costs an epoch.
 
 ## A model's review of the replacements
 
