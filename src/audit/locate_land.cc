@@ -24,11 +24,4 @@ Land::Land(Spacing spacing, Kilometres patch_radius) : index_(spacing), patch_ra
   }
 }
 
-std::vector<const Land::Patch*> Land::touching(const Point& centre, Kilometres radius) const {
-  std::vector<const Patch*> found;
-  for (const std::uint32_t place : index_.within(centre, radius + patch_radius_.value))
-    found.push_back(&patches_[place]);
-  return found;
-}
-
 }  // namespace driftway

@@ -1,6 +1,7 @@
 // Inhabited land as patches, coarser for a wider search, so that every search meets a few hundred at most.
 #pragma once
 
+#include <ranges>
 #include <vector>
 
 #include "geo/places.h"
@@ -17,7 +18,10 @@ class Land {
   static const Land& for_search(Kilometres radius);
 
   Kilometres patch_radius() const { return patch_radius_; }  // No town is farther from the centre of its patch.
-  std::vector<const Patch*> touching(const Point& centre, Kilometres radius) const;
+  auto touching(const Point& centre, Kilometres radius) const {
+    return index_.within(centre, radius + patch_radius_.value) |
+           std::views::transform([this](std::uint32_t place) -> const Patch& { return patches_[place]; });
+  }
 
  private:
   Land(Spacing spacing, Kilometres patch_radius);

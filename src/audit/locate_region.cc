@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <bitset>
+#include <bit>
 
 #include "audit/locate_land.h"
 #include "geo/zone_map.h"
@@ -92,21 +92,23 @@ class Jury {
 
 class CountrySet {
  public:
-  void add(Country country) {
-    const std::size_t bit = (country.code[0] - 'A') * kLetters + (country.code[1] - 'A');
-    if (!present_[bit]) members_.push_back(country);
-    present_[bit] = true;
-  }
-  std::vector<Country> take_sorted() {
-    std::ranges::sort(members_);
-    return std::move(members_);
+  bool has(Country country) const { return (by_initial_[country.code[0] - 'A'] & bit_of(country)) != 0; }
+  void add(Country country) { by_initial_[country.code[0] - 'A'] |= bit_of(country); }
+
+  std::vector<Country> sorted() const {
+    std::vector<Country> members;
+    for (char initial = 'A'; initial <= 'Z'; ++initial) {
+      for (std::uint32_t bits = by_initial_[initial - 'A']; bits != 0; bits &= bits - 1) {
+        members.push_back({initial, static_cast<char>('A' + std::countr_zero(bits))});
+      }
+    }
+    return members;
   }
 
  private:
-  static constexpr std::size_t kLetters = 26;
+  static std::uint32_t bit_of(Country country) { return 1U << (country.code[1] - 'A'); }
 
-  std::bitset<kLetters * kLetters> present_;
-  std::vector<Country> members_;
+  std::array<std::uint32_t, 'Z' - 'A' + 1> by_initial_{};
 };
 
 }  // namespace
@@ -144,18 +146,21 @@ Location RegionFinder::around(Position estimate, std::span<const Sighting> sight
   CountrySet countries;
   std::pair farthest{std::int64_t{0}, &centre};
   bool everywhere = bound == kFarthest;
-  for (const Land::Patch* patch : land.touching(centre, bound)) {
-    if (jury.rules_out(patch->centre)) {
+  for (const Land::Patch& patch : land.touching(centre, bound)) {
+    const std::int64_t away = chord_squared(centre, patch.centre);
+    const auto is_known = [&](Country country) { return countries.has(country); };
+    // Three patches in four could change nothing, and are not put to the jury.
+    if (!everywhere && away <= farthest.first && std::ranges::all_of(patch.countries, is_known)) continue;
+    if (jury.rules_out(patch.centre)) {
       everywhere = false;
       continue;
     }
-    for (const Country country : patch->countries) countries.add(country);
-    const std::int64_t away = chord_squared(centre, patch->centre);
-    if (away > farthest.first) farthest = {away, &patch->centre};
+    for (const Country country : patch.countries) countries.add(country);
+    if (away > farthest.first) farthest = {away, &patch.centre};
   }
   if (everywhere) return {Estimate{estimate, kFarthest.value}, all_countries()};
   const Kilometres radius = std::min(bound, distance(centre, *farthest.second) + land.patch_radius().value);
-  return {Estimate{estimate, static_cast<std::uint16_t>(radius.value)}, countries.take_sorted()};
+  return {Estimate{estimate, static_cast<std::uint16_t>(radius.value)}, countries.sorted()};
 }
 
 }  // namespace driftway

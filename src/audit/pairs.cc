@@ -2,48 +2,59 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace driftway {
 
-Schedule schedule_of(std::size_t relays, std::span<const Pair> pairs) {
-  std::vector<std::uint32_t> first(relays + 1);
-  for (const auto [a, b] : pairs) {
-    ++first[a + 1];
-    ++first[b + 1];
-  }
-  std::partial_sum(first.begin(), first.end(), first.begin());
+namespace {
 
-  std::vector<std::uint32_t> unsorted(first.back());
-  std::vector<std::uint32_t> next = first;
-  for (const auto [a, b] : pairs) {
-    unsorted[next[a]++] = b;
-    unsorted[next[b]++] = a;
+// By relay: its partners of a lower number, with repeats and in no order.
+struct LowerPartners {
+  std::vector<std::uint32_t> first;
+  std::vector<std::uint32_t> partners;
+
+  LowerPartners(std::size_t relays, std::span<const Pair> pairs) : first(relays + 1), partners(pairs.size()) {
+    for (const auto [a, b] : pairs) ++first[std::max(a, b)];
+    std::partial_sum(first.begin(), first.end(), first.begin());
+    for (const auto [a, b] : pairs) partners[--first[std::max(a, b)]] = std::min(a, b);
   }
 
-  // The lists are symmetric, so writing each relay into its partners' lists, in order, sorts them all.
-  std::vector<RelayIndex> sorted(first.back());
-  next = first;
-  for (std::uint32_t relay = 0; relay < relays; ++relay) {
-    for (std::uint32_t entry = first[relay]; entry < first[relay + 1]; ++entry) {
-      if (unsorted[entry] != relay) sorted[next[unsorted[entry]]++] = {relay};
+  // Visits each pair of two relays once, in order of the higher.
+  void for_each(auto visit) const {
+    std::vector<std::uint32_t> last_with(first.size());
+    for (std::uint32_t higher = 1; higher + 1 < first.size(); ++higher) {
+      last_with[higher] = higher;
+      for (std::uint32_t entry = first[higher]; entry < first[higher + 1]; ++entry) {
+        if (std::exchange(last_with[partners[entry]], higher) != higher) visit(partners[entry], higher);
+      }
     }
   }
+};
 
-  Schedule schedule{.first = {0}};
-  schedule.partners.reserve(sorted.size());
-  for (std::uint32_t relay = 0; relay < relays; ++relay) {
-    std::unique_copy(sorted.begin() + first[relay], sorted.begin() + next[relay],
-                     std::back_inserter(schedule.partners));
-    schedule.first.push_back(static_cast<std::uint32_t>(schedule.partners.size()));
+}  // namespace
+
+// Writing each relay into its partners' lists, in order, sorts them all: first their upper parts, then the lower.
+Schedule schedule_of(std::size_t relays, std::span<const Pair> pairs) {
+  const LowerPartners unsorted(relays, pairs);
+  Schedule schedule{.first = std::vector<std::uint32_t>(relays + 1)};
+  std::vector<std::uint32_t> next(relays);
+  unsorted.for_each([&](std::uint32_t lower, std::uint32_t higher) {
+    ++schedule.first[lower + 1];
+    ++schedule.first[higher + 1];
+    ++next[higher];
+  });
+  std::partial_sum(schedule.first.begin(), schedule.first.end(), schedule.first.begin());
+  std::ranges::transform(next, schedule.first, next.begin(), std::plus{});
+
+  schedule.partners.resize(schedule.first.back());
+  unsorted.for_each([&](std::uint32_t lower, std::uint32_t higher) { schedule.partners[next[lower]++] = {higher}; });
+  next = schedule.first;
+  for (std::uint32_t lower = 0; lower < relays; ++lower) {
+    for (std::uint32_t entry = next[lower]; entry < schedule.first[lower + 1]; ++entry) {
+      schedule.partners[next[schedule.partners[entry].value]++] = {lower};
+    }
   }
   return schedule;
-}
-
-std::optional<std::uint32_t> entry_of(const Schedule& schedule, RelayIndex from, RelayIndex to) {
-  const auto partners = schedule.partners_of(from);
-  const auto found = std::ranges::lower_bound(partners, to);
-  if (found == partners.end() || *found != to) return std::nullopt;
-  return schedule.first[from.value] + static_cast<std::uint32_t>(found - partners.begin());
 }
 
 Measurements incoming(const Schedule& schedule, const Measurements& measurements) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <limits>
 
 #include "audit/round_trip.h"
 
@@ -66,12 +67,14 @@ Rivals::Rivals(const LatencyModel& model) : views_(Offset::kSteps * kDirections)
   for (std::uint8_t step = 0; step < Offset::kSteps; ++step) {
     const Kilometres away = Offset{step}.distance();
     expected_.push_back(model.at(away));
+    least_floors_.push_back(std::numeric_limits<std::int16_t>::max());
     for (std::size_t rival = 0; rival < kRivals; ++rival) {
       const std::size_t circle = rival / kDirections;
       const LatencyModel::Knot there =
           model.at(distance(around_pole(away, 0), around_pole({kCirclesKm[circle]}, rival % kDirections)));
       const std::int16_t floor = scaled(there.fastest - (there.typical - there.fastest) * kHeadroomPercent / 100);
       const std::uint16_t weight = weight_of(floor - scaled(expected_.back().typical));
+      if (weight > 0) least_floors_.back() = std::min(least_floors_.back(), floor);
       for (std::size_t direction = 0; direction < kDirections; ++direction) {
         View& view = views_[step * kDirections + direction];
         const std::size_t turned = circle * kDirections + (rival + direction) % kDirections;

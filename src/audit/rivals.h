@@ -48,10 +48,12 @@ class Rivals {
 
   const View& from(Offset witness) const { return views_[witness.step * kDirections + witness.direction]; }
   const LatencyModel::Knot& expected(Offset witness) const { return expected_[witness.step]; }
+  std::int16_t least_floor(Offset witness) const { return least_floors_[witness.step]; }  // Of those with a weight.
 
  private:
   std::vector<View> views_;
   std::vector<LatencyModel::Knot> expected_;
+  std::vector<std::int16_t> least_floors_;
 };
 
 }  // namespace driftway::scoring

@@ -2,8 +2,11 @@
 // few strangers from the whole roster, since they are the one sample that no choice of claims can stack.
 #include <algorithm>
 #include <array>
+#include <numeric>
+#include <utility>
 
 #include "audit/audit.h"
+#include "audit/bisect.h"
 #include "audit/pairs.h"
 #include "audit/towns.h"
 #include "base/random.h"
@@ -31,6 +34,29 @@ struct Group {
   std::uint64_t odds = 0;
 };
 
+// Distinct witnesses for one relay, in the order of their drawing.
+class Hand {
+ public:
+  explicit Hand(std::size_t relays) : is_held_(relays) {}
+
+  std::size_t size() const { return picks_.size(); }
+
+  void add(std::uint32_t witness) {
+    if (std::exchange(is_held_[witness], 1) == 0) picks_.push_back(witness);
+  }
+
+  std::vector<std::uint32_t> take() {
+    for (const std::uint32_t witness : picks_) is_held_[witness] = 0;
+    std::vector<std::uint32_t> taken = picks_;
+    picks_.clear();
+    return taken;
+  }
+
+ private:
+  std::vector<std::uint32_t> picks_;
+  std::vector<std::uint8_t> is_held_;  // By relay.
+};
+
 struct Ring {
   std::vector<const Group*> groups;
   std::vector<std::uint64_t> odds_so_far;
@@ -43,9 +69,9 @@ struct Ring {
   }
 
   // Adds witnesses to `picks` until it holds `end`, or the ring has no more to give.
-  void draw(std::uint32_t relay, std::size_t end, Random& random, std::vector<std::uint32_t>& picks) const {
+  void draw(std::uint32_t relay, std::size_t end, Random& random, Hand& picks) const {
     const auto pick = [&](std::uint32_t witness) {
-      if (witness != relay && std::ranges::find(picks, witness) == picks.end()) picks.push_back(witness);
+      if (witness != relay) picks.add(witness);
     };
     const std::size_t wanted = end - picks.size();
     if (witnesses <= wanted) {
@@ -53,8 +79,8 @@ struct Ring {
       return;
     }
     for (std::size_t tries = 0; tries < wanted * kDrawsPerPick && picks.size() < end; ++tries) {
-      const auto drawn = std::ranges::upper_bound(odds_so_far, random.below(odds_so_far.back()));
-      const Group& group = *groups[drawn - odds_so_far.begin()];
+      const std::uint64_t drawn = random.below(odds_so_far.back());
+      const Group& group = *groups[count_leading(odds_so_far, [drawn](std::uint64_t odds) { return odds <= drawn; })];
       pick(group.witnesses[random.below(group.witnesses.size())]);
     }
   }
@@ -108,14 +134,16 @@ Surroundings surroundings_of(const Point& centre, Families families, const std::
 }
 
 // What a thin ring cannot supply is drawn from the next.
-Picks pick_for(std::uint32_t relay, const PicksByRing& quotas, const Surroundings& around, Random& random) {
+Picks pick_for(std::uint32_t relay, const PicksByRing& quotas, const Surroundings& around, Random& random, Hand& hand) {
   Picks picks;
-  around.everyone.draw(relay, kStrangers, random, picks.strangers);
+  around.everyone.draw(relay, kStrangers, random, hand);
+  picks.strangers = hand.take();
   std::size_t end = 0;
   for (std::size_t ring = 0; ring < kRings; ++ring) {
     end += quotas[ring];
-    around.rings[ring].draw(relay, end, random, picks.ringed);
+    around.rings[ring].draw(relay, end, random, hand);
   }
+  picks.ringed = hand.take();
   return picks;
 }
 
@@ -123,6 +151,7 @@ std::vector<Picks> pick_for_all(std::span<const Subject> subjects, Random& rando
   const Towns towns(subjects);
   const std::vector<Group> groups = group_witnesses(subjects, towns);
   std::vector<Picks> picks(subjects.size());
+  Hand hand(subjects.size());
   for (std::size_t town = 0; town < towns.centres.size(); ++town) {
     std::array<std::optional<Surroundings>, (kIpv4 | kIpv6) + 1> by_families;
     for (const std::uint32_t relay : towns.relays[town]) {
@@ -130,7 +159,7 @@ std::vector<Picks> pick_for_all(std::span<const Subject> subjects, Random& rando
       auto& around = by_families[families];
       if (!around) around = surroundings_of(towns.centres[town], families, groups);
       picks[relay] =
-          pick_for(relay, subjects[relay].standing.witness ? kWitnessPicks : kNewcomerPicks, *around, random);
+          pick_for(relay, subjects[relay].standing.witness ? kWitnessPicks : kNewcomerPicks, *around, random, hand);
     }
   }
   return picks;
@@ -139,7 +168,7 @@ std::vector<Picks> pick_for_all(std::span<const Subject> subjects, Random& rando
 // Turns picks into pairs while both ends have room.
 class Pairing {
  public:
-  explicit Pairing(std::size_t relays) : load_(relays) {}
+  explicit Pairing(std::size_t relays) : load_(relays) { pairs_.reserve(relays * kMostPartners / 2); }
 
   // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first.
   void pair_witnesses(std::span<const std::uint32_t> witnesses, const std::vector<Picks>& picks) {
@@ -149,10 +178,16 @@ class Pairing {
         if (add(relay, stranger, kMost)) strangers_.push_back(pairs_.back());
       }
     }
-    for (std::size_t rank = 0; rank < kMostPartners; ++rank) {
-      for (const std::uint32_t relay : witnesses) {
-        if (rank < picks[relay].ringed.size()) add(relay, picks[relay].ringed[rank], kMost);
+    // Sorted out first, since going through all the relays' picks for each rank would miss the cache every time.
+    std::vector<std::vector<Pair>> by_rank(std::reduce(kWitnessPicks.begin(), kWitnessPicks.end()));
+    for (std::vector<Pair>& pairs : by_rank) pairs.reserve(witnesses.size());
+    for (const std::uint32_t relay : witnesses) {
+      for (std::size_t rank = 0; const std::uint32_t witness : picks[relay].ringed) {
+        by_rank[rank++].push_back({relay, witness});
       }
+    }
+    for (std::vector<Pair>& pairs : by_rank) {
+      for (const auto [relay, witness] : std::exchange(pairs, {})) add(relay, witness, kMost);
     }
   }
 
@@ -190,7 +225,7 @@ class Pairing {
     return true;
   }
 
-  std::vector<std::size_t> load_;  // By relay. A pair picked from both ends counts twice.
+  std::vector<std::uint16_t> load_;  // By relay. A pair picked from both ends counts twice.
   std::vector<Pair> pairs_;
   std::vector<Pair> strangers_;
 };

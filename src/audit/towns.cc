@@ -8,8 +8,9 @@ namespace driftway::scoring {
 
 Towns::Towns(std::span<const Subject> subjects) {
   static const PlaceIndex index(Spacing::k60Km);
-  std::map<Position, std::uint32_t> first_at;
+  std::map<Position, std::uint32_t> site_at;
   std::map<std::uint32_t, std::uint32_t> town_of_place;
+  std::vector<std::uint32_t> town_of_site;
   const auto town_near = [&](const Point& point) {
     const auto [town, is_new] = town_of_place.try_emplace(index.nearest(point), centres.size());
     if (is_new) {
@@ -20,10 +21,11 @@ Towns::Towns(std::span<const Subject> subjects) {
   };
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
     const Position position = subjects[relay].claim.position;
-    const std::uint32_t first = first_at.try_emplace(position, relay).first->second;
+    const auto [site, is_new] = site_at.try_emplace(position, site_at.size());
     claimed.push_back(point_at(position));
-    site_of.push_back(first);
-    town_of.push_back(first == relay ? town_near(claimed.back()) : town_of[first]);
+    if (is_new) town_of_site.push_back(town_near(claimed.back()));
+    site_of.push_back(site->second);
+    town_of.push_back(town_of_site[site->second]);
     relays[town_of.back()].push_back(relay);
   }
 }

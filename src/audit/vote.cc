@@ -6,6 +6,7 @@ namespace driftway::scoring {
 namespace {
 
 constexpr std::int16_t kRamp = 32;  // Scaled. Over this much, a vote turns from for to against.
+constexpr std::size_t kWeightsIn16Bits = 0xffff / Rivals::kFullWeight;
 
 // A witness next door weighs about half of Rivals::kFullWeight on the nearest circle.
 constexpr std::uint32_t kDoubt = Rivals::kFullWeight / 128;  // An imaginary witness who always votes against.
@@ -21,7 +22,7 @@ constexpr int kFullVoiceScorePercent = 70;
 
 // Witnesses that claim one point tend to share a route, so k of them weigh k^(3/4). A steeper discount would verify
 // more honest relays, but colluders can claim as many points as they like.
-std::uint16_t discounted(std::uint8_t voice, std::uint32_t voices_at_site) {
+std::uint16_t discounted(std::uint16_t voice, std::uint32_t voices_at_site) {
   static const auto shares = [] {
     std::array<std::uint16_t, kMostPartners> by_crowd{};
     for (std::size_t crowd = 0; crowd < by_crowd.size(); ++crowd) {
@@ -45,39 +46,70 @@ bool is_last_of_its_place(const Evidence& evidence, std::uint32_t relay, const T
 
 }  // namespace
 
-std::uint16_t Poll::Ballot::weight(std::size_t rival) const {
-  return static_cast<std::uint16_t>((std::uint32_t{view->weight[rival]} * voice) >> 16);
+std::uint16_t Poll::Ballot::weight(const Rivals::View& view, std::size_t rival) const {
+  return static_cast<std::uint16_t>((std::uint32_t{view.weight[rival]} * voice) >> 16);
 }
 
-std::uint16_t Poll::Ballot::support(std::size_t rival) const {
-  const auto lead = static_cast<std::int16_t>(view->floor[rival] - time + kRamp / 2);
-  return static_cast<std::uint16_t>(weight(rival) * std::min(std::max(lead, std::int16_t{0}), kRamp));
+std::uint16_t Poll::Ballot::support(const Rivals::View& view, std::size_t rival) const {
+  const auto lead = static_cast<std::int16_t>(view.floor[rival] - time + kRamp / 2);
+  return static_cast<std::uint16_t>(weight(view, rival) * std::min(std::max(lead, std::int16_t{0}), kRamp));
 }
 
 Poll::Poll(const Evidence& evidence, const Voices& voices)
     : evidence_(evidence), voices_(voices), crowds_(evidence.relays()) {}
 
-void Poll::count(std::uint32_t relay, Reports reports) {
-  const std::vector<std::uint32_t>& site_of = evidence_.towns.site_of;
-  ballots_.clear();
-  for (const std::uint32_t entry : evidence_.entries_of(relay)) {
-    const std::uint32_t witness = evidence_.partner(entry);
-    const RoundTrip report = reports == Reports::kBoth ? evidence_.slower_report(entry) : evidence_.heard[entry];
-    if (voices_[witness] == 0 || !report.asked()) continue;
-    ballots_.push_back({witness, &evidence_.rivals.from(evidence_.offsets[entry]),
-                        scaled(report.time() - evidence_.lines[witness]), report.answered()});
-    crowds_[site_of[witness]] += voices_[witness];
+// Fills the box from the middle: downward with the ballots that are wholly for the claim, and upward with the others.
+// Which kind comes next cannot be predicted, and this way needs no branch. Returns how many are of the first kind.
+std::size_t Poll::collect(std::uint32_t relay, Reports reports) {
+  const auto entries = evidence_.entries_of(relay);
+  const std::size_t middle = entries.size();
+  if (box_.size() < 2 * middle) box_.resize(2 * middle);
+  std::size_t begin = middle;
+  std::size_t end = middle;
+  // The compiler would otherwise read each array's address again after each store.
+  const std::span partners = evidence_.schedule.partners;
+  const std::span site_of = evidence_.towns.site_of;
+  const std::span offsets = evidence_.offsets;
+  const std::span times = reports == Reports::kBoth ? evidence_.slower_testimony : evidence_.testimony;
+  const std::span voices = voices_;
+  const std::span crowds = crowds_;
+  const std::span box = box_;
+  for (const std::uint32_t entry : entries) {
+    const std::uint32_t witness = partners[entry].value;
+    const std::int16_t time = times[entry];
+    const std::uint16_t voice = voices[witness] * (time != Evidence::kNoTestimony);
+    const std::size_t is_cast = voice > 0 ? 1 : 0;
+    const std::size_t is_whole = time + kRamp / 2 <= evidence_.rivals.least_floor(offsets[entry]) ? 1 : 0;
+    box[end - is_whole * (end - begin + 1)] = {witness, site_of[witness], offsets[entry], time, voice};
+    begin -= is_cast & is_whole;
+    end += is_cast & ~is_whole;
+    crowds[site_of[witness]] += voice;
   }
-  for (Ballot& ballot : ballots_) ballot.voice = discounted(voices_[ballot.witness], crowds_[site_of[ballot.witness]]);
+  ballots_ = std::span(box_).subspan(begin, end - begin);
+  for (Ballot& ballot : ballots_) ballot.voice = discounted(ballot.voice, crowds_[ballot.site]);
+  for (const Ballot& ballot : ballots_) crowds_[ballot.site] = 0;
+  return middle - begin;
+}
 
-  // Local sums and a copied ballot let the compiler vectorize the loop.
+// Local sums and copied ballots let the compiler vectorize the loops.
+void Poll::count(std::uint32_t relay, Reports reports) {
+  const std::size_t whole = collect(relay, reports);
   ByRival<std::uint32_t> weight{};
   ByRival<std::uint32_t> support{};
-  for (const Ballot ballot : ballots_) {
-    crowds_[site_of[ballot.witness]] = 0;
+  for (std::size_t first = 0; first < whole; first += kWeightsIn16Bits) {
+    ByRival<std::uint16_t> sum{};
+    for (const Ballot ballot : ballots_.subspan(first, std::min(kWeightsIn16Bits, whole - first))) {
+      const Rivals::View& view = evidence_.rivals.from(ballot.offset);
+      for (std::size_t rival = 0; rival < kRivals; ++rival) sum[rival] += ballot.weight(view, rival);
+    }
+    for (std::size_t rival = 0; rival < kRivals; ++rival) weight[rival] += sum[rival];
+  }
+  for (std::size_t rival = 0; rival < kRivals; ++rival) support[rival] = weight[rival] * kRamp;
+  for (const Ballot ballot : ballots_.subspan(whole)) {
+    const Rivals::View& view = evidence_.rivals.from(ballot.offset);
     for (std::size_t rival = 0; rival < kRivals; ++rival) {
-      weight[rival] += ballot.weight(rival);
-      support[rival] += ballot.support(rival);
+      weight[rival] += ballot.weight(view, rival);
+      support[rival] += ballot.support(view, rival);
     }
   }
   weight_ = weight;
@@ -90,7 +122,8 @@ Tally Poll::tally(std::uint32_t relay, Reports reports) {
   Tally result{.score_percent = 100,
                .has_witnesses = least_weight >= 2 * kDoubt,
                .has_neighbour = least_weight >= kJuniorNeighbour};
-  result.answered = std::ranges::any_of(ballots_, &Ballot::answered);
+  result.answered =
+      std::ranges::any_of(ballots_, [](const Ballot& ballot) { return ballot.time != Evidence::kSilence; });
   for (std::size_t rival = 0; rival < kRivals; ++rival) {
     const std::uint32_t for_claim = 100 * (support_[rival] / kRamp);
     result.score_percent = std::min(result.score_percent, share_percent(rival));
@@ -108,7 +141,9 @@ std::vector<Poll::Vote> Poll::votes_on(std::size_t rival) const {
   std::vector<Vote> votes;
   votes.reserve(ballots_.size());
   for (const Ballot& ballot : ballots_) {
-    votes.push_back({ballot.witness, ballot.weight(rival), static_cast<std::uint16_t>(ballot.support(rival) / kRamp)});
+    const Rivals::View& view = evidence_.rivals.from(ballot.offset);
+    votes.push_back(
+        {ballot.witness, ballot.weight(view, rival), static_cast<std::uint16_t>(ballot.support(view, rival) / kRamp)});
   }
   return votes;
 }
@@ -136,7 +171,7 @@ std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint3
   for (const Ballot& ballot : ballots_) ++crowds_[town_of[ballot.witness]];
   for (const Ballot& ballot : ballots_) {
     const std::uint32_t town = town_of[ballot.witness];
-    const std::uint64_t support = ballot.support(rival) * kOneWitness;
+    const std::uint64_t support = ballot.support(evidence_.rivals.from(ballot.offset), rival) * kOneWitness;
     if (support >= witnesses_by_town[town])
       shares.emplace_back(support * crowds_[town] / witnesses_by_town[town], support);
   }

@@ -25,6 +25,8 @@ class Poll {
  public:
   // The arguments must outlive the poll. `voices` may change between calls.
   Poll(const Evidence& evidence, const Voices& voices);
+  Poll(const Poll&) = delete;
+  Poll& operator=(const Poll&) = delete;
 
   // A relay's own reports can only make it look slower, and only kBoth reads them.
   enum class Reports : std::uint8_t { kOthers, kBoth };
@@ -47,24 +49,26 @@ class Poll {
  private:
   struct Ballot {
     std::uint32_t witness = 0;
-    const Rivals::View* view = nullptr;
-    std::int16_t time = 0;  // Scaled.
-    bool answered = false;
+    std::uint32_t site = 0;
+    Offset offset;
+    std::int16_t time = 0;    // Scaled.
     std::uint16_t voice = 0;  // In 65536ths.
 
-    std::uint16_t weight(std::size_t rival) const;
-    std::uint16_t support(std::size_t rival) const;  // In 32nds of the weight's unit.
+    std::uint16_t weight(const Rivals::View& view, std::size_t rival) const;
+    std::uint16_t support(const Rivals::View& view, std::size_t rival) const;  // In 32nds of the weight's unit.
   };
 
+  std::size_t collect(std::uint32_t relay, Reports reports);
   void count(std::uint32_t relay, Reports reports);
   std::uint32_t backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town);
 
   const Evidence& evidence_;
   const Voices& voices_;
   std::vector<std::uint32_t> crowds_;  // By site or by town. All zero between calls.
+  std::vector<Ballot> box_;
 
   // Of the relay last counted:
-  std::vector<Ballot> ballots_;
+  std::span<Ballot> ballots_;  // In box_.
   ByRival<std::uint32_t> weight_{};
   ByRival<std::uint32_t> support_{};
 };

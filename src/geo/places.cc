@@ -1,6 +1,7 @@
 #include "geo/places.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <utility>
 
@@ -8,6 +9,13 @@
 #include "geo/map_tables.h"
 
 namespace driftway {
+namespace {
+
+constexpr std::array kAxes = {&Point::x, &Point::y, &Point::z};
+constexpr std::size_t kLeafSize = 24;
+constexpr std::size_t kUsuallyFound = 256;
+
+}  // namespace
 
 std::span<const Place> places(Spacing spacing) {
   return map_tables::kPlaces.first(map_tables::kLevels[std::to_underlying(spacing)].places);
@@ -17,34 +25,55 @@ PlaceIndex::PlaceIndex(Spacing spacing) {
   for (const Place& place : places(spacing)) {
     entries_.push_back({point_at(place.position), static_cast<std::uint32_t>(entries_.size())});
   }
-  std::ranges::sort(entries_, {}, [](const Entry& entry) { return std::pair{entry.point.z, entry.place}; });
+  arrange(entries_, 0);
 }
 
-std::vector<PlaceIndex::Entry>::const_iterator PlaceIndex::first_from(std::int64_t z) const {
-  return std::ranges::lower_bound(entries_, z, {}, [](const Entry& entry) { return std::int64_t{entry.point.z}; });
+void PlaceIndex::arrange(std::span<Entry> tree, std::size_t depth) {
+  const auto rank = [axis = kAxes[depth % kAxes.size()]](const Entry& entry) {
+    return std::int64_t{entry.point.*axis} * (std::int64_t{1} << 32) + entry.place;
+  };
+  if (tree.size() <= kLeafSize) {
+    std::ranges::sort(tree, {}, rank);
+    return;
+  }
+  const std::size_t middle = tree.size() / 2;
+  std::ranges::nth_element(tree, tree.begin() + static_cast<std::ptrdiff_t>(middle), {}, rank);
+  arrange(tree.first(middle), depth + 1);
+  arrange(tree.subspan(middle + 1), depth + 1);
+}
+
+template <typename Visit>
+void PlaceIndex::search(std::span<const Entry> tree, std::size_t depth, const Point& point, const std::int64_t& limit,
+                        const Visit& visit) {
+  if (tree.size() <= kLeafSize) {
+    std::ranges::for_each(tree, visit);
+    return;
+  }
+  const std::size_t middle = tree.size() / 2;
+  const auto axis = kAxes[depth % kAxes.size()];
+  const std::int64_t beyond = std::int64_t{point.*axis} - tree[middle].point.*axis;
+  const auto below = tree.first(middle);
+  const auto above = tree.subspan(middle + 1);
+  search(beyond < 0 ? below : above, depth + 1, point, limit, visit);
+  if (square(beyond) > limit) return;
+  visit(tree[middle]);
+  search(beyond < 0 ? above : below, depth + 1, point, limit, visit);
 }
 
 std::uint32_t PlaceIndex::nearest(const Point& point) const {
   std::pair best{std::numeric_limits<std::int64_t>::max(), std::uint32_t{0}};
-  const auto search = [&](auto entry, const auto& end) {
-    for (; entry != end && square(std::int64_t{entry->point.z} - point.z) <= best.first; ++entry) {
-      best = std::min(best, {chord_squared(entry->point, point), entry->place});
-    }
-  };
-  const auto middle = first_from(point.z);
-  search(middle, entries_.end());
-  search(std::reverse_iterator(middle), entries_.rend());
+  search(entries_, 0, point, best.first,
+         [&](const Entry& entry) { best = std::min(best, {chord_squared(entry.point, point), entry.place}); });
   return best.second;
 }
 
 std::vector<std::uint32_t> PlaceIndex::within(const Point& point, Kilometres radius) const {
   const std::int64_t limit = chord_squared(radius);
-  const auto reach = static_cast<std::int64_t>(square_root(limit));
   std::vector<std::uint32_t> found;
-  for (auto entry = first_from(point.z - reach); entry != entries_.end() && entry->point.z <= point.z + reach;
-       ++entry) {
-    if (chord_squared(entry->point, point) <= limit) found.push_back(entry->place);
-  }
+  found.reserve(kUsuallyFound);
+  search(entries_, 0, point, limit, [&](const Entry& entry) {
+    if (chord_squared(entry.point, point) <= limit) found.push_back(entry.place);
+  });
   return found;
 }
 

@@ -27,7 +27,7 @@ class PlaceIndex {
   explicit PlaceIndex(Spacing spacing);
 
   std::uint32_t nearest(const Point& point) const;
-  std::vector<std::uint32_t> within(const Point& point, Kilometres radius) const;  // From south to north.
+  std::vector<std::uint32_t> within(const Point& point, Kilometres radius) const;  // In one order on every machine.
 
  private:
   struct Entry {
@@ -35,9 +35,15 @@ class PlaceIndex {
     std::uint32_t place;
   };
 
-  std::vector<Entry>::const_iterator first_from(std::int64_t z) const;
+  static void arrange(std::span<Entry> tree, std::size_t depth);
 
-  std::vector<Entry> entries_;  // From south to north.
+  // Visits every entry whose squared chord is at most `limit`, and some others. The visitor may lower the limit.
+  template <typename Visit>
+  static void search(std::span<const Entry> tree, std::size_t depth, const Point& point, const std::int64_t& limit,
+                     const Visit& visit);
+
+  std::vector<Entry>
+      entries_;  // A k-d tree: the middle entry parts the others by x, those of each half by y, and so on.
 };
 
 }  // namespace driftway

@@ -45,11 +45,17 @@ TEST(Poll, AFasterAnswerNeverLowersAScoreAndOwnReportsNeverRaiseIt) {
   const Voices voices(network.subjects.size(), scoring::kFullVoice);
   Poll poll(evidence, voices);
   Random random(network.beacon(), "delays");
+  const auto hear = [&](std::uint32_t entry, std::uint64_t units) {
+    evidence.heard[entry].units = units;
+    evidence.take_testimony(entry);
+  };
   for (std::uint32_t relay = 0; relay < 40; ++relay) {
-    for (const std::uint32_t entry : evidence.entries_of(relay)) evidence.heard[entry].units += random.below(2000);
+    for (const std::uint32_t entry : evidence.entries_of(relay)) {
+      hear(entry, evidence.heard[entry].units + random.below(2000));
+    }
     int score = poll.tally(relay).score_percent;
     for (const std::uint32_t entry : evidence.entries_of(relay)) {
-      evidence.heard[entry].units = 1 + random.below(evidence.heard[entry].units);
+      hear(entry, 1 + random.below(evidence.heard[entry].units));
       const int faster = poll.tally(relay).score_percent;
       ASSERT_GE(faster, score);
       ASSERT_LE(poll.tally(relay, Poll::Reports::kBoth).score_percent, faster);
