@@ -49,6 +49,11 @@ constexpr std::int64_t kManyLiars = 200;
 constexpr std::int64_t kUnevenness = 4;  // A place can have this many times its share of scattered liars,
 constexpr std::int64_t kDeviations = 2;  // and by chance this many standard deviations more.
 
+// To refuse this share of all witnesses is never cheap, however few relays that is: in a small roster, a small place
+// is a continent. So such a story gets the whole allowance for chance, and a wider one.
+constexpr std::int64_t kCostly = 200;
+constexpr std::int64_t kDeviationsIfCostly = 3;
+
 constexpr Kilometres kReachOfPoorHost{400};
 constexpr int kPoorHostDiscount = 2;
 
@@ -211,13 +216,15 @@ class Hearing {
   // How many must tell the story to put the accused in doubt, times kWhole.
   std::int64_t objectors_needed(const Story& story) const {
     const std::int64_t explained = story.accused * share_explained(story);
-    const std::int64_t needed = story.unproven * share_against_unproven(story) +
-                                (story.accused - story.unproven) * kAgainstProven + explained +
-                                kDeviations * static_cast<std::int64_t>(square_root(explained * kWhole));
+    const bool is_costly = share(story.accused) > kCostly;
+    const auto deviation = static_cast<std::int64_t>(square_root(explained * kWhole));
+    std::int64_t needed = story.unproven * share_against_unproven(story) +
+                          (story.accused - story.unproven) * kAgainstProven + explained +
+                          (is_costly ? kDeviationsIfCostly : kDeviations) * deviation;
     const std::int64_t at_most = story.accused <= kSmallPlace ? kAtMostInSmallPlace : kAtMost;
+    if (!is_costly) needed = std::min(needed, story.accused * at_most);
     const std::int64_t fewest = share(story.crowd) < kFlood ? kFewestObjectors : 1;
-    return std::max(
-        {std::min(needed, story.accused * at_most), known_floor(story) / doubt_of_markets_, fewest * kWhole});
+    return std::max({needed, known_floor(story) / doubt_of_markets_, fewest * kWhole});
   }
 
   // Empty if the story needs more colluders than there are.

@@ -68,5 +68,26 @@ TEST(Accuracy, TheVerdictHoldsOnComputedMeasurementsOfABlend) {
   EXPECT_LE(accuracy.false_accepted.share(), kMostFalseAccepted);
 }
 
+// By chance, a dozen of the 36 liars claim one continent. They must not get it refused in some epochs and not in
+// others.
+TEST(Accuracy, IsSteadyInASmallRosterUnderABlend) {
+  const AuditParameters parameters = AuditParameters::built_in();
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    const Scenario scenario = Scenario::draw({.seed = seed}, 240, 0.15, attack_named("blend"));
+    std::vector<Subject> subjects = scenario.founders();
+    Dice dice{seed};
+    double last = 0;
+    for (Epoch epoch{1}; epoch <= Epoch{20}; epoch = epoch + 1) {
+      const Schedule schedule = draw_schedule(parameters, subjects, hash_of("test beacon", epoch));
+      const Judgement judgement = judge(parameters, subjects, schedule, scenario.measure(schedule, dice), epoch);
+      for (std::size_t relay = 0; relay < subjects.size(); ++relay)
+        subjects[relay].standing = judgement.standings[relay];
+      const double verified = accuracy_of(scenario, judgement.findings).honest_verified.share();
+      EXPECT_GT(verified, last - 0.05) << "seed " << seed << ", epoch " << epoch.value;
+      last = verified;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace driftway
