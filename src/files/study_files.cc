@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "audit/pairs.h"
 #include "files/claim_csv.h"
@@ -14,6 +15,68 @@ namespace driftway {
 namespace {
 
 constexpr double kLongestMs = 3'600'000;  // Longer times are read as this.
+
+// A large roster's ids do not fit in the cache. Looked up in batches, their misses overlap.
+class SampleReader {
+ public:
+  explicit SampleReader(const StudyRoster& roster) {
+    index_of_.reserve(roster.ids.size());
+    for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of_.emplace(roster.ids[relay], relay);
+    samples_.reserve(roster.ids.size() * kMostPartners);
+  }
+
+  void add(CsvRow& row) {
+    Row& kept = batch_[waiting_++];
+    kept.from = row.text("from");
+    kept.to = row.text("to");
+    kept.time = round_trip_in(row, "rtt_ms");
+    kept.line = row.line();
+    if (waiting_ == batch_.size()) look_up();
+  }
+
+  std::vector<LatencySample> finish(const std::filesystem::path& path, const Notice& notice) && {
+    look_up();
+    if (strangers_ > 0) {
+      const bool ascii = std::ranges::all_of(first_stranger_, [](unsigned char letter) { return letter < 0x80; });
+      notice(fmt::format("{}, line {}: unknown id {}{}; rows ignored for an unknown id: {}", path.string(),
+                         first_stranger_line_, quoted_text(first_stranger_),
+                         ascii ? "" : " (the roster may encode the same letters differently)", strangers_));
+    } else if (samples_.empty()) {
+      notice(fmt::format("{}: there are no rows below the header", path.string()));
+    }
+    return std::move(samples_);
+  }
+
+ private:
+  struct Row {
+    std::string from;
+    std::string to;
+    Microseconds time{};
+    std::size_t line = 0;
+  };
+
+  void look_up() {
+    auto from = index_of_.end();  // Rows mostly come in runs from one relay.
+    for (const Row& row : std::span(batch_).first(std::exchange(waiting_, 0))) {
+      if (from == index_of_.end() || from->first != row.from) from = index_of_.find(row.from);
+      const auto to = index_of_.find(row.to);
+      if (from != index_of_.end() && to != index_of_.end()) {
+        samples_.push_back({from->second, to->second, row.time});
+      } else if (strangers_++ == 0) {
+        first_stranger_ = from == index_of_.end() ? row.from : row.to;
+        first_stranger_line_ = row.line;
+      }
+    }
+  }
+
+  boost::unordered_flat_map<std::string, std::uint32_t> index_of_;
+  std::array<Row, 64> batch_;
+  std::size_t waiting_ = 0;
+  std::vector<LatencySample> samples_;
+  std::size_t strangers_ = 0;  // Rows.
+  std::string first_stranger_;
+  std::size_t first_stranger_line_ = 0;
+};
 
 }  // namespace
 
@@ -48,32 +111,9 @@ Microseconds round_trip_in(CsvRow& row, std::string_view column) {
 
 std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,
                                             const Notice& notice) {
-  boost::unordered_flat_map<std::string_view, std::uint32_t> index_of;
-  for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of.emplace(roster.ids[relay], relay);
-
-  std::vector<LatencySample> samples;
-  samples.reserve(roster.ids.size() * kMostPartners);
-  auto from = index_of.end();  // Rows mostly come in runs from one relay.
-  std::size_t strangers = 0;
-  std::string first_stranger;
-  read_csv(path, {{"from", "to", "rtt_ms"}}, [&](CsvRow& row) {
-    if (const std::string_view id = row.text("from"); from == index_of.end() || from->first != id) {
-      from = index_of.find(id);
-    }
-    const auto to = index_of.find(row.text("to"));
-    const Microseconds time = round_trip_in(row, "rtt_ms");
-    if (from != index_of.end() && to != index_of.end()) {
-      samples.push_back({from->second, to->second, time});
-    } else if (strangers++ == 0) {
-      const std::string_view id = row.text(from == index_of.end() ? "from" : "to");
-      const bool ascii = std::ranges::all_of(id, [](unsigned char letter) { return letter < 0x80; });
-      first_stranger = fmt::format("{}: unknown id {}{}", row.where(), quoted_text(id),
-                                   ascii ? "" : " (the roster may encode the same letters differently)");
-    }
-  });
-  if (samples.empty() && strangers == 0) notice(fmt::format("{}: there are no rows below the header", path.string()));
-  if (strangers > 0) notice(fmt::format("{}; rows ignored for an unknown id: {}", first_stranger, strangers));
-  return samples;
+  SampleReader reader(roster);
+  read_csv(path, {{"from", "to", "rtt_ms"}}, [&](CsvRow& row) { reader.add(row); });
+  return std::move(reader).finish(path, notice);
 }
 
 Digest parse_beacon(std::string_view hex) {
