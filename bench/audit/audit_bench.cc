@@ -2,7 +2,6 @@
 #include <benchmark/benchmark.h>
 
 #include "audit/locate.h"
-#include "audit/pairs.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
 #include "lab/world/scenario.h"
@@ -41,9 +40,9 @@ void verdict(benchmark::State& state) {
 
 void positions(benchmark::State& state) {
   const Inputs in(state);
-  const Measurements heard = incoming(in.schedule, in.measurements);
+  const scoring::Evidence evidence(in.parameters, in.subjects, in.schedule, in.measurements);
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(locate(in.parameters.model, in.subjects, in.schedule, heard, in.honest));
+    benchmark::DoNotOptimize(locate(evidence, in.honest));
   }
 }
 

@@ -129,7 +129,7 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
   const std::vector<std::uint32_t> backers = poll.backers();
   std::vector<bool> believed;
   for (const std::uint8_t voice : settlement.voices) believed.push_back(voice >= kLeastVoiceToLocate);
-  std::vector<Location> locations = locate(parameters.model, subjects, schedule, evidence.heard, believed);
+  std::vector<Location> locations = locate(evidence, believed);
 
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
     Standing& standing = judgement.standings[relay];

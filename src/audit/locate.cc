@@ -5,60 +5,55 @@
 
 #include "audit/locate_position.h"
 #include "audit/locate_region.h"
-#include "audit/pairs.h"
 
 namespace driftway {
 namespace {
+
+using scoring::Evidence;
 
 constexpr int kNeighbourhoodTenths = 5;  // Witnesses in one square of this size are taken to share their routes.
 
 class Witnesses {
  public:
-  Witnesses(std::span<const Subject> subjects, const Schedule& schedule, const Measurements& heard,
-            const std::vector<bool>& believed)
-      : schedule_(schedule), heard_(heard), said_(incoming(schedule, heard)), believed_(believed) {
+  Witnesses(const Evidence& evidence, const std::vector<bool>& believed) : evidence_(evidence), believed_(believed) {
     std::map<std::pair<int, int>, std::uint32_t> squares;
-    for (const Subject& subject : subjects) {
-      const auto [latitude, longitude] = subject.claim.position;
+    for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+      if (evidence.towns.site_of[relay] < sites_.size()) continue;
+      const auto [latitude, longitude] = evidence.subjects[relay].claim.position;
       const std::pair square{(latitude + 900) / kNeighbourhoodTenths, (longitude + 1800) / kNeighbourhoodTenths};
-      witnesses_.push_back(
-          {point_at(subject.claim.position), squares.try_emplace(square, squares.size()).first->second});
+      sites_.push_back({evidence.towns.claimed[relay], squares.try_emplace(square, squares.size()).first->second});
     }
     crowds_.resize(squares.size());
   }
 
-  // Fastest first.
-  std::vector<Sighting> sightings_of(std::size_t relay) {
-    std::vector<std::uint64_t> ranked;  // The time, and then the witness.
-    ranked.reserve(kMostPartners);
-    for (std::uint32_t entry = schedule_.first[relay]; entry < schedule_.first[relay + 1]; ++entry) {
-      const std::uint32_t witness = schedule_.partners[entry].value;
-      if (!believed_[witness] || !heard_[entry].asked()) continue;
-      ranked.push_back((std::uint64_t{confirmed(heard_[entry], said_[entry]).units} << 32) | witness);
-      ++crowds_[witnesses_[witness].square];
+  // Fastest first, and valid until the next call. A witness cannot make an honest relay look nearer than the relay
+  // itself measured. The relay gains nothing by this, since it could always have looked farther by answering late.
+  std::span<const Sighting> sightings_of(std::uint32_t relay) {
+    ranked_.clear();
+    for (const std::uint32_t entry : evidence_.entries_of(relay)) {
+      const std::uint32_t witness = evidence_.partner(entry);
+      if (!believed_[witness] || !evidence_.heard[entry].asked()) continue;
+      ranked_.push_back((std::uint64_t{evidence_.slower_report(entry).units} << 32) | witness);
     }
-    std::ranges::sort(ranked);
-    std::vector<Sighting> sightings;
-    sightings.reserve(ranked.size());
-    for (const std::uint64_t rank : ranked) {
-      const Witness& witness = witnesses_[static_cast<std::uint32_t>(rank)];
-      sightings.push_back(
-          {witness.point, {static_cast<std::uint16_t>(rank >> 32)}, voice_among(crowds_[witness.square])});
+    std::ranges::sort(ranked_);
+    for (const std::uint64_t rank : ranked_) ++crowds_[site_of(rank).square];
+    sightings_.clear();
+    for (const std::uint64_t rank : ranked_) {
+      const Site& site = site_of(rank);
+      sightings_.push_back({site.point, {static_cast<std::uint16_t>(rank >> 32)}, voice_among(crowds_[site.square])});
     }
-    for (const std::uint64_t rank : ranked) crowds_[witnesses_[static_cast<std::uint32_t>(rank)].square] = 0;
-    return sightings;
+    for (const std::uint64_t rank : ranked_) crowds_[site_of(rank).square] = 0;
+    return sightings_;
   }
 
  private:
-  struct Witness {
+  struct Site {
     Point point;
     std::uint32_t square = 0;
   };
 
-  // A witness cannot make an honest relay look nearer than the relay itself measured. The relay gains nothing by
-  // this, since it could always have looked farther by answering late.
-  static RoundTrip confirmed(RoundTrip heard, RoundTrip said) {
-    return said.asked() ? RoundTrip{std::max(heard.units, said.units)} : heard;
+  const Site& site_of(std::uint64_t rank) const {
+    return sites_[evidence_.towns.site_of[static_cast<std::uint32_t>(rank)]];
   }
 
   // k witnesses in one square weigh sqrt(k).
@@ -73,24 +68,23 @@ class Witnesses {
     return kVoices[std::min(crowd, kMostPartners)];
   }
 
-  const Schedule& schedule_;
-  const Measurements& heard_;
-  const Measurements said_;
+  const Evidence& evidence_;
   const std::vector<bool>& believed_;
-  std::vector<Witness> witnesses_;     // By relay.
+  std::vector<Site> sites_;
   std::vector<std::uint32_t> crowds_;  // By square. Zero between calls.
+  std::vector<std::uint64_t> ranked_;  // The time, and then the witness.
+  std::vector<Sighting> sightings_;
 };
 
 }  // namespace
 
-std::vector<Location> locate(const LatencyModel& model, std::span<const Subject> subjects, const Schedule& schedule,
-                             const Measurements& heard, const std::vector<bool>& believed) {
-  const PositionEstimator estimator(model);
-  const RegionFinder finder(model);
-  Witnesses witnesses(subjects, schedule, heard, believed);
-  std::vector<Location> locations(subjects.size());
-  for (std::size_t relay = 0; relay < subjects.size(); ++relay) {
-    const std::vector<Sighting> sightings = witnesses.sightings_of(relay);
+std::vector<Location> locate(const Evidence& evidence, const std::vector<bool>& believed) {
+  const PositionEstimator estimator(evidence.parameters.model);
+  const RegionFinder finder(evidence.parameters.model);
+  Witnesses witnesses(evidence, believed);
+  std::vector<Location> locations(evidence.relays());
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    const std::span<const Sighting> sightings = witnesses.sightings_of(relay);
     if (sightings.empty() || !sightings.front().time.answered()) continue;
     locations[relay] = finder.around(estimator.estimate(sightings), sightings);
   }

@@ -3,10 +3,9 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <vector>
 
-#include "audit/audit.h"
+#include "audit/evidence.h"
 
 namespace driftway {
 
@@ -15,8 +14,7 @@ struct Location {
   std::vector<Country> countries;    // As in Finding.
 };
 
-// By relay. `heard` is incoming() of the measurements, and `believed` says by relay whose reports to use.
-std::vector<Location> locate(const LatencyModel& model, std::span<const Subject> subjects, const Schedule& schedule,
-                             const Measurements& heard, const std::vector<bool>& believed);
+// By relay. `believed` says by relay whose reports to use.
+std::vector<Location> locate(const scoring::Evidence& evidence, const std::vector<bool>& believed);
 
 }  // namespace driftway

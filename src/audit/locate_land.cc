@@ -19,7 +19,7 @@ Land::Land(Spacing spacing, Kilometres patch_radius) : index_(spacing), patch_ra
   for (const Place& place : places(spacing)) patches_.push_back({point_at(place.position), {place.country}});
   const auto parts = places(Spacing::k60Km);
   for (std::size_t part = patches_.size(); part < parts.size(); ++part) {
-    std::vector<Country>& countries = patches_[index_.nearest(point_at(parts[part].position))].countries;
+    auto& countries = patches_[index_.nearest(point_at(parts[part].position))].countries;
     if (std::ranges::find(countries, parts[part].country) == countries.end()) countries.push_back(parts[part].country);
   }
 }

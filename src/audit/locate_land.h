@@ -1,6 +1,7 @@
 // Inhabited land as patches, coarser for a wider search, so that every search meets a few hundred at most.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <ranges>
 #include <vector>
 
@@ -12,7 +13,7 @@ class Land {
  public:
   struct Patch {
     Point centre;
-    std::vector<Country> countries;  // Those with a town in the patch.
+    boost::container::small_vector<Country, 4> countries;  // Those with a town in the patch.
   };
 
   static const Land& for_search(Kilometres radius);

@@ -209,9 +209,12 @@ class Pairing {
 
   Schedule schedule() const {
     Schedule result = schedule_of(load_.size(), pairs_);
-    for (const auto [a, b] : strangers_) {
-      result.strangers.push_back(*entry_of(result, {a}, {b}));
-      result.strangers.push_back(*entry_of(result, {b}, {a}));
+    const Schedule strangers = schedule_of(load_.size(), strangers_);
+    result.strangers.reserve(strangers.partners.size());
+    for (RelayIndex relay; relay.value < load_.size(); ++relay.value) {
+      for (const RelayIndex stranger : strangers.partners_of(relay)) {
+        result.strangers.push_back(*entry_of(result, relay, stranger));
+      }
     }
     return result;
   }

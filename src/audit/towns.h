@@ -13,7 +13,7 @@ struct Towns {
   std::vector<Point> centres;                      // By town. Only towns that somebody claims are here.
   std::vector<std::vector<std::uint32_t>> relays;  // By town, ascending.
   std::vector<std::uint32_t> town_of;              // By relay.
-  std::vector<std::uint32_t> site_of;              // By relay. Relays that claim the very same point share a number.
+  std::vector<std::uint32_t> site_of;              // By relay. Each claimed point is numbered as it first appears.
   std::vector<Point> claimed;                      // By relay.
 
   explicit Towns(std::span<const Subject> subjects);

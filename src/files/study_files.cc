@@ -160,18 +160,26 @@ Schedule schedule_sampled(std::size_t relays, std::span<const LatencySample> sam
 }
 
 std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule) {
-  std::vector<std::string> cells;
-  cells.reserve(roster.ids.size());
+  std::string cells;  // Side by side, since they are read in no order and should stay in the cache.
+  std::vector<std::size_t> starts{0};
   std::size_t size = 0;
   for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) {
-    cells.push_back(CsvWriter().cell(roster.ids[relay]).take());
-    size += (cells.back().size() + 1) * schedule.partners_of({relay}).size();
+    const std::string cell = CsvWriter().cell(roster.ids[relay]).take();
+    starts.push_back(cells.append(cell).size());
+    size += (cell.size() + 1) * schedule.partners_of({relay}).size();
   }
   std::string text = "a,b\n";
-  text.reserve(text.size() + size);
+  text.resize(text.size() + size);
+  char* next = &text[text.size() - size];
+  const auto write = [&](std::uint32_t relay, char ending) {
+    next = std::copy(cells.data() + starts[relay], cells.data() + starts[relay + 1], next);
+    *next++ = ending;
+  };
   for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) {
     for (const RelayIndex partner : schedule.partners_of({relay})) {
-      if (relay < partner.value) text.append(cells[relay]).append(1, ',').append(cells[partner.value]) += '\n';
+      if (partner.value < relay) continue;
+      write(relay, ',');
+      write(partner.value, '\n');
     }
   }
   return text;

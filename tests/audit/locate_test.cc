@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "audit/pairs.h"
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
 
@@ -26,7 +25,7 @@ class Locate : public testing::Test {
     }
     std::vector<bool> believed(network.sites.size(), true);
     believed.back() = false;
-    return locate(network.parameters.model, network.subjects, schedule, incoming(schedule, measurements), believed);
+    return locate({network.parameters, network.subjects, schedule, measurements}, believed);
   }
   std::vector<Location> run() {
     return run([](std::uint32_t, std::uint32_t, RoundTrip&) {});
