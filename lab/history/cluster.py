@@ -16,7 +16,8 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from faults import HEALING_S, Fault, read_faults
+from faults import Fault, read_faults
+from record import HEALING_S
 
 HERE = Path(__file__).resolve().parent
 WARM_UP_S = 12

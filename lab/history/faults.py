@@ -8,8 +8,8 @@ from pathlib import Path
 import verify
 from history import Unusable
 from ledger import Ledger
+from record import HEALING_S
 
-HEALING_S = 120
 QUARANTINE_EPOCHS = 3  # One for a block to take the node's nonce, and two more.
 KINDS = ("down", "paused", "disk", "clock", "partition", "noise")
 

@@ -5,9 +5,9 @@ from collections import defaultdict
 from collections.abc import Sequence, Set
 from statistics import fmean, median
 
-from faults import HEALING_S, Conditions
+from faults import Conditions
 from history import Exchange, relay_of
-from record import LOOK_S, margin_s
+from record import HEALING_S, LOOK_S, margin_s
 from tally import Accuracies
 
 ENOUGH_RELAYS = 0.7  # Such a share asks over 60% of the measurements, and gets answers to over 36%.

@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 LOOK_S = 0.4
 EAGER_LOOK_S = 0.04  # In the first seconds after a close, to catch the first `saved`.
 EAGER_FOR_S = 2
+HEALING_S = 120  # The promise: within this, all nodes agree again.
 REQUEST_TIMEOUT_S = 30
 PROGRAM_TIMEOUT_S = 120
 LARGE_BODY_BYTES = 64 << 10
@@ -110,6 +111,10 @@ class Clients:
     def summary(self, epoch: int) -> dict[str, Any]:
         return dict(json.loads(self.exchange("epoch", f"/v1/epochs/{epoch}", epoch=epoch) or "{}"))
 
+    def status(self) -> dict[str, Any]:
+        """Its counters explain a bad epoch."""
+        return dict(json.loads(self.exchange("status", "/v1/status") or "{}"))
+
     def ask(self, epoch: int, report: bytes) -> bytes | None:
         relay = int.from_bytes(report[4:8], "little")
         part_hash = hashlib.blake2b(b"\x04part" + report, digest_size=32).hexdigest()
@@ -176,6 +181,7 @@ class Clients:
         for _ in self.looks():
             if epoch < self.unread and all(self.read_epoch(epoch)):
                 epoch += 1
+                self.status()
                 self.fetch()
 
     def watch_latest(self) -> None:
@@ -193,6 +199,10 @@ class Clients:
         for work in (self.follow_epochs, self.read_epochs, self.watch_latest, self.ask_again):
             threading.Thread(target=work, daemon=True).start()
         while time.time() < end and self.unread <= self.plan["epochs"] and not self.stopped.is_set():
+            time.sleep(LOOK_S)
+        # A node that restarted near the last close has that epoch before its peers have confirmed it.
+        end = min(end, time.time() + HEALING_S)
+        while not self.status().get("caught_up") and time.time() < end and not self.stopped.is_set():
             time.sleep(LOOK_S)
         for epoch in range(self.unread):
             self.summary(epoch)

@@ -11,6 +11,7 @@ from pathlib import Path
 import scenarios
 from check import check
 from cluster import Cluster, Shape
+from counters import counts_by_epoch
 from faults import Fault, read_faults
 from history import Exchange, History, relay_of
 from ledger import Ledger
@@ -69,6 +70,11 @@ class HistoryTest(unittest.TestCase):
         self.assertFalse(tally.violations, f"\n{tally}")
         for promise in ("Saved", "Refused", "Identical", "Timely", "No fork: no receipt", "Healing", "Returning"):
             self.assertTrue(any(name.startswith(promise) for name in tally.cases), promise)
+
+    def test_the_record_has_the_nodes_counters(self) -> None:
+        counts = counts_by_epoch(self.history)
+        for epoch in check(self.history, self.faults).accuracies:
+            self.assertGreater(counts[epoch]["probe_questions_sent"], 0)
 
     def test_a_removed_report(self) -> None:
         saved = self.first("saved")
