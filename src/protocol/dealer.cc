@@ -11,9 +11,11 @@ constexpr std::size_t kMostVerifiedAtOnce = 2;
 
 Dealer::Dealer(Desk& desk) : desk_(desk) {
   const Outbox& outbox = desk.outbox;
-  const SteadyTime first = outbox.now.steady + outbox.pace.before_probing;
-  const SteadyTime last = outbox.steady_time_of(desk.context.state.closes_at) - outbox.pace.probing_ends_before_close;
-  const Milliseconds span = std::clamp(last - first, Milliseconds{}, outbox.pace.epoch);
+  const Pace& pace = outbox.pace;
+  const SteadyTime close =
+      std::min(outbox.steady_time_of(desk.context.state.closes_at), outbox.now.steady + pace.epoch);
+  const SteadyTime first = std::max(outbox.now.steady + pace.before_probing, close - pace.probing_ends_before_close);
+  const Milliseconds span = std::max(close - first, Milliseconds{});
   const std::vector<std::uint32_t>& order = desk.context.leader_order;
   for (std::int64_t turn = 0; turn < std::ssize(order); ++turn) {
     if (desk.roles.seats.contains({order[turn]}))

@@ -4,9 +4,9 @@
 
 namespace driftway {
 
-// A member's part in the next beacon before the close. A block needs only f+1 dealings, so seats take turns through the
-// epoch, and one deals only if its own pool or another member's is still short at its turn. Dealings are verified as
-// they come, off this thread.
+// A member's part in the next beacon before the close. A block needs only f+1 dealings, so seats take turns, and one
+// deals only if its own pool or another member's is still short at its turn. Dealings are verified as they come, off
+// this thread. That is a member's heaviest work, so the turns begin when the probing ends.
 class Dealer {
  public:
   explicit Dealer(Desk& desk);

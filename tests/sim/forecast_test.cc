@@ -64,6 +64,21 @@ TEST(Forecast, IsNotUsedByANodeThatHoldsAnotherReportOfTheSameRelay) {
   EXPECT_EQ(late.counter(7, "forecasts_used"), 1);
 }
 
+TEST(Dealing, WaitsForTheEndOfTheProbingAndIsOverBeforeTheClose) {
+  Scene scene(seven_nodes());
+  const auto dealings = [&] {
+    Bitmap dealt;
+    for (const Machine& node : scene.simulation.machines)
+      dealt |= read_journal(node.disk, {1}).items.held({Kind::kDealing});
+    return dealt.count();
+  };
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-61});
+  EXPECT_EQ(dealings(), 0);
+  scene.run_to_close(Seconds{-30});
+  EXPECT_EQ(dealings(), 3);
+}
+
 TEST(Journal, HoldsAVotedBlockWithoutASecondCopyOfItsReportsAndDealings) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
