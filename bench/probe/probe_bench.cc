@@ -9,7 +9,7 @@ namespace {
 void key_of_a_pair(benchmark::State& state) {
   const SecretKey mine = key_of(1);
   const PublicKey theirs = key_of(2).public_key();
-  for ([[maybe_unused]] auto each : state) benchmark::DoNotOptimize(probe_key(mine, theirs, {}, {}));
+  for ([[maybe_unused]] auto each : state) benchmark::DoNotOptimize(probe_key(*mine.shared_secret(theirs), {}, {}));
 }
 BENCHMARK(key_of_a_pair);
 

@@ -15,6 +15,12 @@ constexpr int kNiceness = -10;
 
 FineTime fine_now() { return std::chrono::steady_clock::now(); }
 
+std::vector<SecretKey> keys_of(const std::vector<ProbeHost>& hosts) {
+  std::vector<SecretKey> keys;
+  std::ranges::transform(hosts, std::back_inserter(keys), &ProbeHost::key);
+  return keys;
+}
+
 }  // namespace
 
 void raise_thread_priority() { setpriority(PRIO_PROCESS, 0, kNiceness); }
@@ -22,7 +28,7 @@ void raise_thread_priority() { setpriority(PRIO_PROCESS, 0, kNiceness); }
 class ProbeService::Loop {
  public:
   Loop(const std::vector<ProbeHost>& hosts, const DatagramFactory& open, Deliver deliver, Pacing pacing)
-      : deliver_(std::move(deliver)), pacing_(pacing) {
+      : deliver_(std::move(deliver)), pacing_(pacing), pairer_(keys_of(hosts)) {
     for (const ProbeHost& host : hosts) add_host(host);
     sockets_ = open(endpoints_);
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -45,15 +51,14 @@ class ProbeService::Loop {
       const std::size_t socket = std::ranges::find(endpoints_, endpoint) - endpoints_.begin();
       if (socket == endpoints_.size()) endpoints_.push_back(endpoint);
       hosts_of_socket_.resize(endpoints_.size());
-      hosts_of_socket_[socket].push_back(keys_.size());
+      hosts_of_socket_[socket].push_back(sockets_of_host_.size() - 1);
       sockets[endpoint.ip.index()] = socket;
     }
-    keys_.push_back(host.key);
   }
 
   // Seconds of work on a large node, during which the last plan's partners are still answered.
   void prepare(const ProbePlan& plan, const std::stop_token& stop) {
-    std::vector<ProbePair> pairs = pairs_of(plan, keys_, stop);
+    std::vector<ProbePair> pairs = pairer_.pairs_of(plan, stop);
     if (stop.stop_requested()) return;
     auto prober = std::make_unique<Prober>(plan, std::move(pairs), pacing_, fine_now(), system_entropy(), counts_);
     const std::scoped_lock lock(prepared_mutex_);
@@ -108,7 +113,7 @@ class ProbeService::Loop {
 
   Deliver deliver_;
   Pacing pacing_;
-  std::vector<SecretKey> keys_;  // By host.
+  Pairer pairer_;  // For the preparer.
   std::vector<SocketByFamily> sockets_of_host_;
   std::vector<Endpoint> endpoints_;  // By socket.
   std::vector<std::vector<std::uint32_t>> hosts_of_socket_;

@@ -6,12 +6,12 @@ namespace {
 constexpr Milliseconds kPulse{100};  // While a question is open the asker runs this often, so that it notices a pause.
 static_assert(kPulse < kLongestDelay);
 
-Timetable timetable_for(const ProbePlan& plan, std::span<const ProbePair> pairs, const Pacing& pacing, FineTime now,
-                        const Digest& entropy, ProbeCounts& counts) {
+Timetable::Window window_for_questions(const ProbePlan& plan, FineTime now) {
   const FineTime starts = std::max<FineTime>(plan.starts, now);
   const Nanoseconds window = std::max<FineTime>(plan.ends, starts) - starts;
   const Nanoseconds for_last_answers = std::min<Nanoseconds>(kAnswerWait, window / 8);
-  return {pairs, starts, starts + window - for_last_answers, pacing, entropy, counts};
+  const FineTime ends = starts + window - for_last_answers;
+  return {starts, ends, ends + plan.overtime};
 }
 
 }  // namespace
@@ -20,8 +20,10 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
              const Digest& entropy, ProbeCounts& counts)
     : pairs_(pairs),
       counts_(counts),
+      questions_end_(window_for_questions(plan, now).ends),
       ends_(plan.ends),
-      timetable_(timetable_for(plan, pairs, pacing, now, entropy, counts)),
+      overtime_ends_(plan.ends + plan.overtime),
+      timetable_(pairs, window_for_questions(plan, now), pacing, entropy, counts),
       nonces_(entropy, "probe-nonces"),
       tallies_(pairs.size()) {
   if (!pairs.empty()) last_losses_.resize(std::ranges::max(pairs, {}, &ProbePair::host).host + 1);
@@ -34,7 +36,7 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
 
 std::optional<Asker::Question> Asker::next_question(FineTime now) {
   expire(now);
-  if (!results_ || now >= ends_) return std::nullopt;
+  if (!results_ || now >= overtime_ends_) return std::nullopt;
   const std::optional<std::uint32_t> pair = timetable_.take(now, tallies_);
   if (!pair) return std::nullopt;
   Probe probe{.epoch = results_->epoch,
@@ -44,6 +46,7 @@ std::optional<Asker::Question> Asker::next_question(FineTime now) {
   nonces_.fill(probe.nonce.bytes);
   sent_.push_back({now, probe.nonce, *pair});
   ++tallies_[*pair].asked;
+  if (now > questions_end_) ends_ = std::min(overtime_ends_, ends_ + (now - std::exchange(questions_end_, now)));
   counts_.add(ProbeEvent::kQuestionSent);
   return Question{*pair, probe};
 }
@@ -103,7 +106,7 @@ void Asker::expire(FineTime now) {
 }
 
 std::optional<ProbeResults> Asker::take_results(FineTime now) {
-  if (!results_ || now < ends_) return std::nullopt;
+  if (!results_ || now < ends_at()) return std::nullopt;
   expire(now);
   void_open_questions();
   sent_.clear();
@@ -119,7 +122,7 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
 
 FineTime Asker::wake_at() const {
   if (!results_) return FineTime::max();
-  return std::min({ends_, timetable_.next_due(), sent_.empty() ? ends_ : last_ran_ + kPulse});
+  return std::min({ends_at(), timetable_.next_due(), sent_.empty() ? FineTime::max() : last_ran_ + kPulse});
 }
 
 }  // namespace driftway

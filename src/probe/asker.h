@@ -32,7 +32,7 @@ class Asker {
   void host_lost_packets(std::uint32_t host, FineTime now);  // Silence towards its open questions now proves nothing.
   void void_open_questions();
 
-  std::optional<ProbeResults> take_results(FineTime now);  // Once, when the window has ended.
+  std::optional<ProbeResults> take_results(FineTime now);  // Once, when the asking has ended.
   FineTime wake_at() const;
 
  private:
@@ -43,12 +43,15 @@ class Asker {
     bool open = true;
   };
 
+  FineTime ends_at() const { return timetable_.is_over() ? ends_ : overtime_ends_; }
   void expire(FineTime now);
   void void_question(Sent& sent);
 
   std::span<const ProbePair> pairs_;
   ProbeCounts& counts_;
+  FineTime questions_end_;  // A question that leaves later moves this and `ends_`, so that its answer is waited for.
   FineTime ends_;
+  FineTime overtime_ends_;
   std::optional<ProbeResults> results_;  // All "not asked" until the end.
   Timetable timetable_;
   Random nonces_;

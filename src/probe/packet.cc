@@ -11,11 +11,8 @@ static_assert(sizeof(ProbeKey) == crypto_shorthash_siphashx24_KEYBYTES);
 
 }  // namespace
 
-std::optional<ProbeKey> probe_key(const SecretKey& mine, const PublicKey& theirs, const NetworkId& network,
-                                  Epoch epoch) {
-  const std::optional<Digest> secret = mine.shared_secret(theirs);
-  if (!secret) return std::nullopt;
-  const Digest digest = hash_of("probe-key", *secret, network, epoch);
+ProbeKey probe_key(const Digest& shared_secret, const NetworkId& network, Epoch epoch) {
+  const Digest digest = hash_of("probe-key", shared_secret, network, epoch);
   ProbeKey key;
   std::copy_n(digest.bytes.begin(), key.bytes.size(), key.bytes.begin());
   return key;

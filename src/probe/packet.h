@@ -26,8 +26,7 @@ struct Probe {
 };
 
 // The key of one pair for one epoch, the same at both ends. Empty if `theirs` is not a valid key. Takes about 0.1 ms.
-std::optional<ProbeKey> probe_key(const SecretKey& mine, const PublicKey& theirs, const NetworkId& network,
-                                  Epoch epoch);
+ProbeKey probe_key(const Digest& shared_secret, const NetworkId& network, Epoch epoch);
 
 ProbeBytes seal(const Probe& probe, const ProbeKey& key);
 

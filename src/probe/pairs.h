@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <stop_token>
 #include <vector>
@@ -20,9 +21,28 @@ struct ProbePair {
   ProbeKey key;
 };
 
-// The plan's pairs with their keys, which is slow: keep it off the thread that answers. It leaves out a task whose key
-// is not in `hosts` and a partner whose key is not valid, and gives up early on `stop`.
-std::vector<ProbePair> pairs_of(const ProbePlan& plan, std::span<const SecretKey> hosts,
-                                const std::stop_token& stop = {});
+// Agreeing on a secret is slow, and no partner is answered until it is done. So it remembers those of recent plans.
+class Pairer {
+ public:
+  static constexpr std::size_t kMostRemembered = 1 << 15;  // About 4 MB.
+
+  explicit Pairer(std::span<const SecretKey> hosts) : hosts_(hosts.begin(), hosts.end()) {}
+
+  // The plan's pairs with their keys: keep it off the thread that answers. It leaves out a task whose key is not a
+  // host's and a partner whose key is not valid, and gives up early on `stop`.
+  std::vector<ProbePair> pairs_of(const ProbePlan& plan, const std::stop_token& stop = {});
+
+  std::size_t remembered() const { return secrets_.size(); }
+
+ private:
+  std::optional<Digest> secret_of(std::uint32_t host, const PublicKey& partner);
+
+  std::vector<SecretKey> hosts_;
+  std::map<std::pair<std::uint32_t, PublicKey>, std::optional<Digest>> secrets_;
+};
+
+inline std::vector<ProbePair> pairs_of(const ProbePlan& plan, std::span<const SecretKey> hosts) {
+  return Pairer(hosts).pairs_of(plan);
+}
 
 }  // namespace driftway

@@ -28,6 +28,7 @@ struct ProbePlan {
   SteadyTime starts;
   SteadyTime ends;
   std::vector<ProbeTask> tasks;
+  Milliseconds overtime{};  // How long after `ends` a node that has lost time may go on.
 };
 
 struct RelayResults {
@@ -35,7 +36,7 @@ struct RelayResults {
   std::vector<RoundTrip> round_trips;  // In the order of the task's partners.
 };
 
-// Yielded once, when the window ends.
+// Yielded once, when the asking ends.
 struct ProbeResults {
   Epoch epoch;
   std::vector<RelayResults> relays;

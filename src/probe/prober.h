@@ -12,7 +12,7 @@
 namespace driftway {
 
 // Answers to one partner in one epoch: enough for an honest one that starts again several times.
-inline constexpr std::size_t kAllowance = 4 * kProbeRounds * kLargestBurst;
+inline constexpr std::size_t kAllowance = std::size_t{4} * kMostQuestions;
 
 struct OutgoingProbe {
   std::uint32_t host = 0;  // Whose socket it leaves from.

@@ -3,50 +3,54 @@
 namespace driftway {
 namespace {
 
-constexpr Milliseconds kWidestBurstGap{20};  // Long enough for a passing queue to drain.
-constexpr int kBookedPercent = 85;           // Of a rate limit. Random times need the rest as slack.
+constexpr int kBookedPercent = 85;  // Of a rate limit. Random times need the rest as slack.
+constexpr int kRoundsInHand = 2;    // A pair that is behind may lose yet more.
 
-std::int64_t pairs_that_fit(std::uint32_t per_second, Nanoseconds round) {
-  const std::int64_t questions = std::chrono::floor<Milliseconds>(round).count() * per_second / 1000;
-  return questions * kBookedPercent / 100 / kUsualBurst;
-}
-
-int burst_size(const PairTally& tally, int round) {
-  const int rounds_left = std::max(kRegularRounds - round, 1);
-  return std::clamp((kLeastSamples - tally.asked + rounds_left - 1) / rounds_left, kUsualBurst, kLargestBurst);
+Nanoseconds time_for(std::int64_t questions, std::uint32_t per_second) {
+  return questions * Nanoseconds{Seconds{1}} * 100 / (std::int64_t{kBookedPercent} * per_second);
 }
 
 }  // namespace
 
-Timetable::Timetable(std::span<const ProbePair> pairs, FineTime starts, FineTime ends, const Pacing& pacing,
+Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, const Pacing& pacing,
                      const Digest& entropy, ProbeCounts& counts)
-    : starts_(starts),
-      round_((ends - starts) / kProbeRounds),
-      burst_gap_(std::min<Nanoseconds>(kWidestBurstGap, round_ / 8)),
+    : window_(window),
+      usual_round_((window.ends - window.starts) / kProbeRounds),
       random_(entropy, "probe-times"),
       counts_(counts),
       machine_limit_(pacing.machine_questions_per_second, kMachineClump) {
   const std::size_t tasks = pairs.empty() ? 0 : pairs.back().task + 1;
   relay_limits_.assign(tasks, RateLimit(pacing.relay_questions_per_second, kRelayClump));
-  std::vector<std::int64_t> relay_room(tasks, pairs_that_fit(pacing.relay_questions_per_second, round_));
-  std::int64_t machine_room = pairs_that_fit(pacing.machine_questions_per_second, round_);
+  std::vector<std::int64_t> booked(tasks);
   for (const std::uint32_t pair : random_.permutation(pairs.size())) {
     const std::uint32_t task = pairs[pair].task;
-    if (machine_room <= 0 || relay_room[task] <= 0) continue;
-    --machine_room;
-    --relay_room[task];
-    book_burst({.pair = pair, .task = task}, 0, starts);
+    const Nanoseconds needed = std::max(time_for(booked[task] + 1, pacing.relay_questions_per_second),
+                                        time_for(std::ssize(turns_) + 1, pacing.machine_questions_per_second));
+    if (needed > usual_round_) continue;
+    ++booked[task];
+    shortest_round_ = std::max(shortest_round_, needed);
+    book({.round_ends = window.starts, .pair = pair, .task = task}, 0, window.starts);
   }
 }
 
-void Timetable::book_burst(Turn turn, int round, FineTime now) {
-  const auto choices = static_cast<std::uint64_t>((round_ - burst_gap_).count());
-  for (; round < kProbeRounds; ++round) {
-    const FineTime due = starts_ + round * round_ + Nanoseconds{random_.below(choices)};
-    if (due < now) continue;  // Drawing again from what is left would crowd the end of the round.
-    turns_.push({due, due, turn.pair, turn.task, round, 0});
-    return;
-  }
+Nanoseconds Timetable::round_for(int lacking, FineTime starts, FineTime limit) const {
+  const FineTime regular_rounds_end = window_.starts + kLeastSamples * usual_round_;
+  const Nanoseconds gentle = std::clamp((regular_rounds_end - starts) / lacking, usual_round_ / 2, usual_round_);
+  const Nanoseconds in_time = (limit - starts) / (lacking + kRoundsInHand);
+  return std::max(std::min(gentle, in_time), shortest_round_);
+}
+
+// A pair that can no longer get its samples leaves the time to those that can.
+void Timetable::book(Turn turn, int asked, FineTime now) {
+  const FineTime starts = std::max(turn.round_ends, now);
+  const int lacking = kLeastSamples - asked;
+  const bool has_lost_time = turn.sent < kProbeRounds && (lacking > 0 || turn.round_ends > window_.ends);
+  const FineTime limit = has_lost_time ? window_.overtime_ends : window_.ends;
+  if (lacking > 0) turn.round = round_for(lacking, starts, limit);
+  if (turn.sent == kMostQuestions || starts + std::max(lacking, 1) * turn.round > limit) return;
+  turn.at = turn.due = starts + Nanoseconds{random_.below(turn.round.count())};
+  turn.round_ends = starts + turn.round;
+  turns_.push(turn);
 }
 
 std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairTally> tallies) {
@@ -55,10 +59,10 @@ std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairT
     turns_.pop();
     const PairTally& tally = tallies[turn.pair];
     RateLimit& relay_limit = relay_limits_[turn.task];
-    if (tally.answered >= kLeastSamples) continue;
+    if (tally.answered >= kLeastSamples || tally.asked >= kProbeRounds) continue;
     if (now - turn.due > kLongestDelay) {
       counts_.add(ProbeEvent::kBurstSkipped);
-      book_burst(turn, turn.round + 1, now);
+      book(turn, tally.asked, now);
       continue;
     }
     if (relay_limit.allows_at() > now) {
@@ -68,13 +72,8 @@ std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairT
     }
     relay_limit.take(now);
     machine_limit_.take(now);
-    if (turn.burst_left == 0) turn.burst_left = burst_size(tally, turn.round);
-    if (--turn.burst_left > 0) {
-      turn.at = turn.due = now + burst_gap_;
-      turns_.push(turn);
-    } else {
-      book_burst(turn, turn.round + 1, now);
-    }
+    ++turn.sent;
+    book(turn, tally.asked + 1, now);
     return turn.pair;
   }
   return std::nullopt;

@@ -1,9 +1,11 @@
 // When to ask whom.
 //
-// The window is cut into rounds, and a pair has one burst in each, at a private random time. A burst is usually one
-// question, since samples that are close in time are late together. The regular rounds give a pair its samples. The
-// spare rounds are used only by pairs that still lack answers. A burst that is overdue is skipped and never made up at
-// once: later bursts grow instead, so after a pause a node asks at most twice as fast as usual.
+// A pair's time is cut into rounds, and it gets one question in each, at a private random time. Questions go singly,
+// since samples that are close in time are late together. The regular rounds give a pair its samples. The spare rounds
+// are used only by pairs that still lack answers.
+//
+// A question that is overdue is skipped and never made up at once. The pair's later rounds shrink instead: to half, or
+// further if that is too slow for the time that is left, but never beyond the pace of a node that has started late.
 #pragma once
 
 #include <optional>
@@ -20,11 +22,8 @@
 namespace driftway {
 
 inline constexpr int kLeastSamples = 12;
-inline constexpr int kRegularRounds = 12;
 inline constexpr int kProbeRounds = 16;
-inline constexpr int kUsualBurst = kLeastSamples / kRegularRounds;
-inline constexpr int kLargestBurst = 2;
-static_assert(kLeastSamples / kLargestBurst >= 3, "a minimum is taken over at least three bursts");
+inline constexpr int kMostQuestions = 2 * kProbeRounds;  // To one partner, with those that were voided.
 
 inline constexpr Milliseconds kLongestDelay{250};  // Anything later than this is a pause, not a busy moment.
 inline constexpr std::uint32_t kRelayClump = 4;    // Questions that may leave back to back.
@@ -38,30 +37,39 @@ struct PairTally {
 
 class Timetable {
  public:
-  // If `pacing` cannot fit all the pairs between `starts` and `ends`, a random choice of them is never due.
-  Timetable(std::span<const ProbePair> pairs, FineTime starts, FineTime ends, const Pacing& pacing,
-            const Digest& entropy, ProbeCounts& counts);
+  struct Window {
+    FineTime starts;
+    FineTime ends;
+    FineTime overtime_ends;  // For pairs that have fallen behind.
+  };
+
+  // If `pacing` cannot fit all the pairs into the window, a random choice of them is never due.
+  Timetable(std::span<const ProbePair> pairs, const Window& window, const Pacing& pacing, const Digest& entropy,
+            ProbeCounts& counts);
 
   // A pair to ask now, if any. `tallies` are by pair.
   std::optional<std::uint32_t> take(FineTime now, std::span<const PairTally> tallies);
   FineTime next_due() const;
+  bool is_over() const { return turns_.empty(); }
 
  private:
   struct Turn {
     FineTime at;  // `due`, or later if its relay's limit has held it back.
     FineTime due;
+    FineTime round_ends;
+    Nanoseconds round{};
     std::uint32_t pair = 0;
     std::uint32_t task = 0;
-    int round = 0;
-    int burst_left = 0;  // Zero until the burst begins.
+    int sent = 0;
     bool operator>(const Turn& other) const { return at > other.at; }
   };
 
-  void book_burst(Turn turn, int round, FineTime now);
+  Nanoseconds round_for(int lacking, FineTime starts, FineTime limit) const;
+  void book(Turn turn, int asked, FineTime now);
 
-  FineTime starts_;
-  Nanoseconds round_;
-  Nanoseconds burst_gap_;
+  Window window_;
+  Nanoseconds usual_round_;
+  Nanoseconds shortest_round_{1};  // In which the rate limits let every pair have a question.
   Random random_;
   ProbeCounts& counts_;
   RateLimit machine_limit_;

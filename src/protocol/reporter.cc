@@ -66,6 +66,7 @@ void Reporter::plan(SteadyTime ends) {
     all_reported &= desk_.pool.held(kReports).has(relay.value);
   }
   if (all_reported || plan.ends < plan.starts) plan.ends = plan.starts;
+  plan.overtime = std::clamp(reports_due() - plan.ends, Milliseconds{}, outbox.pace.report_release);
   outbox.effects.probe_plan = std::move(plan);
 }
 

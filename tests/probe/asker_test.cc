@@ -116,13 +116,65 @@ TEST(Asker, CatchesUpAfterAPauseWithoutFiringItsBacklog) {
   EXPECT_LT(exchange.busiest(Seconds{1}), 800 * 12 / 44 * 5 / 2);
 }
 
-TEST(Asker, SaysNotAskedAfterSleepingThroughMostOfTheWindow) {
-  Exchange exchange(1, 80);
+TEST(Asker, SaysNotAskedIfItsRatesDoNotFitWhatIsLeftAfterAPause) {
+  Exchange exchange(1, 80, kStart, {.relay_questions_per_second = 100});
   exchange.round_trip = kLosesAll;
   exchange.run(kStart + Seconds{10});
   exchange.now += Seconds{44};
   exchange.run();
   EXPECT_EQ(exchange.count(kNotAsked), 80);
+}
+
+TEST(Asker, AfterSleepingThroughMostOfTheWindowAsksNoFasterThanALateStarter) {
+  Exchange woken(10, 80);
+  woken.run(kStart + Seconds{5});
+  woken.now += Seconds{45};
+  woken.run();
+  Exchange late(10, 80, kStart + Seconds{50});
+  late.run();
+  EXPECT_EQ(woken.count(kTrue), 800);
+  EXPECT_LE(woken.busiest(Seconds{1}), late.busiest(Seconds{1}));
+}
+
+// As on a machine whose cores are all taken: each turn on a core lets one clump out.
+TEST(Asker, MakesUpForHavingRunOnlyNowAndThen) {
+  Exchange exchange(10, 80);
+  while (exchange.now < kStart + Seconds{52}) {
+    exchange.run(exchange.now + Milliseconds{1});
+    exchange.now += Milliseconds{600};
+  }
+  exchange.run();
+  EXPECT_GT(exchange.near.counts.of(ProbeEvent::kBurstSkipped), 800);
+  EXPECT_EQ(exchange.count(kTrue), 800);
+}
+
+TEST(Asker, GoesIntoOvertimeOnlyIfItIsBehind) {
+  const SteadyTime ends = kStart + Exchange::kWindow;
+  for (const Seconds pause : {Seconds{0}, Seconds{20}, Seconds{57}, Seconds{70}}) {
+    Exchange exchange(2, 80, kStart, {}, 0, Seconds{10});
+    exchange.round_trip = [](const Probe& probe) {
+      return probe.answerer.value == 1000 ? std::nullopt : std::optional(Milliseconds{30});
+    };
+    exchange.run(kStart + Seconds{5});
+    exchange.now += pause;
+    const FineTime woke = exchange.now;
+    exchange.run();
+    EXPECT_EQ(exchange.count(kTrue), pause < Seconds{70} ? 158 : 0);
+    EXPECT_EQ(exchange.count(kSilent), pause < Seconds{70} ? 2 : 0);
+    EXPECT_LE(exchange.results_at, std::max<FineTime>(woke, ends + Seconds{10}));
+    EXPECT_EQ(exchange.results_at > ends, pause > Seconds{20});
+  }
+}
+
+TEST(Asker, GivesUpOnAPartnerThatItCannotSendToWithoutOvertime) {
+  Exchange exchange(1, 10, kStart, {}, 0, Seconds{10});
+  exchange.round_trip = [&](const Probe&) {
+    exchange.near.prober.asker().last_question_was_not_sent();
+    return std::nullopt;
+  };
+  exchange.run();
+  EXPECT_LE(exchange.asked.size(), 10 * kMostQuestions);
+  EXPECT_EQ(exchange.results_at, kStart + Exchange::kWindow);
 }
 
 TEST(Asker, StartingLateAsksFewerPartnersProperlyWithinTheMachinesRate) {

@@ -49,9 +49,9 @@ struct Exchange {
   static constexpr Milliseconds kWindow{60'000};
 
   Exchange(std::size_t relays, std::size_t partners, FineTime joins = kStart, Pacing pacing = {},
-           std::uint32_t seed = 0)
-      : near(plan_for(relays_from(0, relays), relays_from(1000, partners), kStart, kWindow, made_up_endpoint), joins,
-             pacing, seed),
+           std::uint32_t seed = 0, Milliseconds overtime = {})
+      : near(plan_for(relays_from(0, relays), relays_from(1000, partners), kStart, kWindow, made_up_endpoint, overtime),
+             joins, pacing, seed),
         far(plan_for(relays_from(1000, partners), relays_from(0, relays), kStart, {}, made_up_endpoint)),
         now(joins) {}
 
@@ -68,6 +68,7 @@ struct Exchange {
         if (delay) answers.emplace(now + *delay, far.prober.receive(question->bytes, now).value().bytes);
       }
       results = near.prober.asker().take_results(now);
+      results_at = now;
       now = std::min({until, near.prober.asker().wake_at(), answers.empty() ? until : answers.begin()->first});
     }
   }
@@ -95,6 +96,7 @@ struct Exchange {
   std::multimap<FineTime, ProbeBytes> answers;
   std::vector<Asked> asked;
   std::optional<ProbeResults> results;
+  FineTime results_at;
 };
 
 }  // namespace driftway

@@ -9,8 +9,8 @@ inline SecretKey key_of(std::uint32_t relay) { return SecretKey(KeySeed{hash_of(
 // Each of the `hosted` relays is a partner of each of `partners` but itself.
 template <typename EndpointOf>
 ProbePlan plan_for(const std::vector<std::uint32_t>& hosted, const std::vector<std::uint32_t>& partners,
-                   SteadyTime starts, Milliseconds window, const EndpointOf& endpoint_of) {
-  ProbePlan plan{hash_of("test-network"), Epoch{7}, starts, starts + window, {}};
+                   SteadyTime starts, Milliseconds window, const EndpointOf& endpoint_of, Milliseconds overtime = {}) {
+  ProbePlan plan{hash_of("test-network"), Epoch{7}, starts, starts + window, {}, overtime};
   for (const std::uint32_t relay : hosted) {
     ProbeTask task{{relay}, key_of(relay).public_key(), {}};
     for (const std::uint32_t partner : partners) {

@@ -18,7 +18,7 @@ struct Partners : testing::Test {
   FineTime now = kStart;
   OutgoingProbe question = asker.first_question(now);
   FineTime later = now + Milliseconds{10};
-  ProbeKey key = probe_key(key_of(1), key_of(2).public_key(), hash_of("test-network"), Epoch{7}).value();
+  ProbeKey key = probe_key(key_of(1).shared_secret(key_of(2).public_key()).value(), hash_of("test-network"), Epoch{7});
 };
 
 TEST(Packet, HasTheDocumentedBytes) {
@@ -81,7 +81,8 @@ TEST_F(Partners, OnePartnerCannotAnswerForAnother) {
   Probe stolen = *peek(both.first_question(now).bytes);
   stolen.kind = Probe::kAnswer;
   stolen.answerer = {5 - stolen.answerer.value};
-  key = probe_key(key_of(stolen.answerer.value), key_of(1).public_key(), hash_of("test-network"), Epoch{7}).value();
+  key = probe_key(key_of(stolen.answerer.value).shared_secret(key_of(1).public_key()).value(), hash_of("test-network"),
+                  Epoch{7});
   both.prober.receive(seal(stolen, key), now + Milliseconds{1});
   EXPECT_EQ(both.counts.of(kForged), 0);
   EXPECT_EQ(both.counts.of(kQuestionAnswered), 0);
@@ -138,6 +139,26 @@ TEST(Pairs, LeaveOutKeysThatAreNotHostedOrNotValid) {
   const std::vector<ProbePair> pairs = pairs_of(plan, std::vector{key_of(9), key_of(2)});
   ASSERT_EQ(pairs.size(), 1);
   EXPECT_EQ(std::tuple(pairs[0].host, pairs[0].task, pairs[0].partner), std::tuple(1, 1, 1));
+}
+
+TEST(Pairs, RememberSecretsButTakeEachEpochsOwnKeys) {
+  const std::vector hosts{key_of(1), key_of(2)};
+  Pairer pairer(hosts);
+  pairer.pairs_of(plan_for({1, 2}, {3, 4}, kStart, Seconds{60}, made_up_endpoint));
+  ProbePlan next = plan_for({2, 1}, {5, 4}, kStart, Seconds{60}, made_up_endpoint);
+  next.epoch = next.epoch + 1;
+  EXPECT_TRUE(std::ranges::equal(pairer.pairs_of(next), pairs_of(next, hosts), {}, &ProbePair::key, &ProbePair::key));
+  EXPECT_EQ(pairer.remembered(), 6);
+}
+
+TEST(Pairs, RememberOnlySoMany) {
+  ProbePlan plan = plan_for({1}, {2}, kStart, Seconds{60}, made_up_endpoint);
+  for (std::uint32_t each = 0; each < Pairer::kMostRemembered; ++each) {
+    plan.tasks[0].partners.push_back({.key = {hash_of("test-junk", each).bytes}});
+  }
+  Pairer pairer(std::vector{key_of(1)});
+  pairer.pairs_of(plan);
+  EXPECT_LE(pairer.remembered(), Pairer::kMostRemembered);
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ TEST(ProbeService, AnswersFromTheProbedAddressOfAWildcardSocketToTheRostersAddre
   Machine machine({{key_of(1), {{Ipv4{}, own_port(0)}}}});
   const ProbePlan plan = plan_for({1}, {2}, coarse_time(), {}, endpoint_of);
   machine.service.start(plan);
-  const ProbeKey key = probe_key(key_of(2), key_of(1).public_key(), plan.network, plan.epoch).value();
+  const ProbeKey key = probe_key(key_of(2).shared_secret(key_of(1).public_key()).value(), plan.network, plan.epoch);
   const ProbeBytes question = seal({.epoch = plan.epoch, .asker = {2}, .answerer = {1}}, key);
 
   const auto sockets = open_datagram_sockets({loopback(2), loopback(3)});
