@@ -4,7 +4,7 @@
 #include <array>
 #include <set>
 
-#include "audit/markets.h"
+#include "audit/hosting.h"
 #include "audit/split.h"
 
 namespace driftway::scoring {
@@ -46,16 +46,14 @@ constexpr std::array<Lens, 2> kLenses = {{
 class Search {
  public:
   Search(const Evidence& evidence, const Voices& believed, Epoch epoch)
-      : evidence_(evidence), believed_(evidence.towns.centres.size()), young_(believed_.size()) {
+      : evidence_(evidence), hosting_(evidence, believed), young_(evidence.towns.centres.size()) {
     for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
       const Standing& standing = evidence.subjects[relay].standing;
       if (believed[relay] == 0) continue;
-      ++believed_[evidence.towns.town_of[relay]];
       if (epoch < standing.verified_since.value_or(epoch) + evidence.parameters.epochs_to_full_voice) {
         ++young_[evidence.towns.town_of[relay]];
       }
     }
-    expected_ = expected_relays(evidence.towns.centres, believed_, evidence_.witnesses);
   }
 
   // The discs around large towns that could be the operator's. By town.
@@ -63,14 +61,14 @@ class Search {
     const std::vector<Point>& centres = evidence_.towns.centres;
     std::set<std::vector<bool>> areas;
     for (std::size_t centre = 0; centre < centres.size(); ++centre) {
-      if (100 * believed_[centre] < kLeastCentrePercent * evidence_.witnesses) continue;
+      if (100 * hosting_.believed[centre] < kLeastCentrePercent * evidence_.witnesses) continue;
       for (const int radius_km : kRadiiKm) {
         if (radius_km > lens.widest_km) break;
         const std::int64_t reach = chord_squared(Kilometres{radius_km});
         std::vector<bool> area;
         area.reserve(centres.size());
         for (const Point& town : centres) area.push_back(chord_squared(centres[centre], town) <= reach);
-        const std::int64_t size = 100 * sum(believed_, area);
+        const std::int64_t size = 100 * sum(hosting_.believed, area);
         if (size < lens.least_crowd_percent * evidence_.witnesses) continue;
         if (size <= (budget_percent() + kMostDissentersPercent) * evidence_.witnesses) areas.insert(area);
       }
@@ -86,7 +84,7 @@ class Search {
     const std::int64_t needed = needed_percent(std::min(split.crowd, sum(young_, area)));
     if (100 * split.dissenters < needed * split.crowd) return false;
     // As with objections: the dissenters must be nearer than the crowd, by ratio, to the number that is expected there.
-    if (split.dissenters * split.crowd < square(sum(expected_, area))) return false;
+    if (split.dissenters * split.crowd < square(sum(hosting_.expected, area))) return false;
     if (split.spots < kFewestSpots && needed > kAgainstFloodPercent) return false;
     if (split.suspects_percent > kMostSuspectsPercent || split.breadth_percent() < lens.least_breadth_percent)
       return false;
@@ -115,9 +113,8 @@ class Search {
   }
 
   const Evidence& evidence_;
-  std::vector<std::int64_t> believed_;  // By town.
-  std::vector<std::int64_t> young_;     // Of those, the ones not yet verified for epochs_to_full_voice on end.
-  std::vector<std::int64_t> expected_;  // Of the believed, the ones that the markets account for.
+  Hosting hosting_;
+  std::vector<std::int64_t> young_;  // By town: the believed that are not yet verified for epochs_to_full_voice on end.
 };
 
 }  // namespace

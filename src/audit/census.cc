@@ -1,5 +1,7 @@
 #include "audit/census.h"
 
+#include "audit/hosting.h"
+
 namespace driftway::scoring {
 namespace {
 
@@ -31,13 +33,16 @@ Voices majority_of(const Evidence& evidence, const Voices& believed) {
 std::vector<Census> take_census(const Evidence& evidence, const Voices& entitled, const Ruling& ruling,
                                 const Voices& believed) {
   const Voices majority = majority_of(evidence, believed);
-  std::vector<Census> towns(evidence.towns.centres.size());
+  const Hosting hosting(evidence, majority);
+  std::vector<Census> towns;
+  towns.reserve(hosting.believed.size());
+  for (std::size_t town = 0; town < hosting.believed.size(); ++town) {
+    towns.push_back({.believed = hosting.believed[town], .expected = hosting.expected[town]});
+  }
   std::vector<std::int64_t> believed_at(evidence.relays());
   for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
     if (majority[relay] == 0) continue;
-    Census& town = towns[evidence.towns.town_of[relay]];
-    ++town.believed;
-    if (evidence.unproven(relay)) ++town.unproven;
+    if (evidence.unproven(relay)) ++towns[evidence.towns.town_of[relay]].unproven;
     ++believed_at[evidence.towns.site_of[relay]];
   }
   std::vector<std::int64_t> outcasts_at(evidence.relays());

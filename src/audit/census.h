@@ -11,6 +11,7 @@ namespace driftway::scoring {
 struct Census {
   std::int64_t believed = 0;
   std::int64_t unproven = 0;  // Of the believed.
+  std::int64_t expected = 0;  // Of the believed, those that the markets account for.
 
   // Good hosts that object, and the estranged. Unless their stories are true, these are colluders.
   std::int64_t outcasts = 0;

@@ -4,7 +4,7 @@
 #include <map>
 #include <ranges>
 
-#include "audit/markets.h"
+#include "audit/hosting.h"
 
 namespace driftway::scoring {
 namespace {
@@ -36,15 +36,14 @@ struct Count {
 class Survey {
  public:
   Survey(const Evidence& evidence, const Voices& believed)
-      : evidence_(evidence), believed_(believed), sizes_(evidence.towns.centres.size()), remote_(sizes_.size(), true) {
-    for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-      if (believed[relay] > 0) ++sizes_[evidence.towns.town_of[relay]];
-    }
+      : evidence_(evidence),
+        believed_(believed),
+        hosting_(evidence, believed),
+        remote_(evidence.towns.centres.size(), true) {
     const std::vector<Point>& centres = evidence.towns.centres;
-    const std::vector<std::int64_t> expected = expected_relays(centres, sizes_, evidence_.witnesses);
     const std::int64_t reach = chord_squared(kReach);
     for (std::size_t market = 0; market < centres.size(); ++market) {
-      for (std::size_t town = 0; expected[market] > 0 && town < centres.size(); ++town) {
+      for (std::size_t town = 0; hosting_.expected[market] > 0 && town < centres.size(); ++town) {
         if (chord_squared(centres[market], centres[town]) < reach) remote_[town] = false;
       }
     }
@@ -76,19 +75,19 @@ class Survey {
   std::vector<bool> mixed_towns() const {
     Count near_markets;
     Count beyond;
-    std::vector<bool> mixed(sizes_.size());
-    for (std::size_t town = 0; town < sizes_.size(); ++town) {
+    std::vector<bool> mixed(remote_.size());
+    for (std::size_t town = 0; town < remote_.size(); ++town) {
       const std::int64_t late = count_late(town);
       Count& total = remote_[town] ? beyond : near_markets;
-      total = {total.all + sizes_[town], total.late + late};
-      mixed[town] = remote_[town] && late >= kFewestLateRelays && 100 * late >= kMixedPercent * sizes_[town];
+      total = {total.all + hosting_.believed[town], total.late + late};
+      mixed[town] = remote_[town] && late >= kFewestLateRelays && 100 * late >= kMixedPercent * hosting_.believed[town];
     }
     const bool is_ordinary =
         100 * beyond.late * near_markets.all < kLaterThanMarketsPercent * near_markets.late * beyond.all;
-    return is_ordinary ? std::vector<bool>(sizes_.size()) : mixed;
+    return is_ordinary ? std::vector<bool>(remote_.size()) : mixed;
   }
 
-  std::int64_t town_size_of(std::uint32_t relay) const { return sizes_[evidence_.towns.town_of[relay]]; }
+  std::int64_t town_size_of(std::uint32_t relay) const { return hosting_.believed[evidence_.towns.town_of[relay]]; }
 
  private:
   // By the word of far witnesses near the markets.
@@ -124,8 +123,8 @@ class Survey {
 
   const Evidence& evidence_;
   const Voices& believed_;
-  std::vector<std::int64_t> sizes_;  // By town: its believed relays.
-  std::vector<bool> remote_;         // By town.
+  Hosting hosting_;
+  std::vector<bool> remote_;  // By town.
 };
 
 }  // namespace

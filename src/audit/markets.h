@@ -1,17 +1,26 @@
 // Where hosting is known to be. Timing cannot tell a flood from a heckled crowd, but a crowd in Virginia is no
-// surprise, and one in Iceland is. This only ever raises the number of objectors that a story needs.
+// surprise, and one in Iceland is.
 #pragma once
 
-#include <span>
 #include <vector>
 
+#include "base/numbers.h"
 #include "geo/sphere.h"
 
-namespace driftway::scoring {
+namespace driftway {
 
-// By town: how many of its believed relays the nearest market accounts for, in a network of so many witnesses.
-// A market is shared among its towns in proportion to their relays.
-std::vector<std::int64_t> expected_relays(std::span<const Point> places, std::span<const std::int64_t> believed,
-                                          std::int64_t witnesses);
+struct Market {
+  static constexpr Kilometres kRadius{250};  // Any wider, and a flood of Milan would be credited with Zurich.
 
-}  // namespace driftway::scoring
+  Position centre;
+  std::uint16_t per_mille = 0;  // Of all witnesses: those expected within kRadius, and nearer to no other market.
+
+  auto operator<=>(const Market&) const = default;
+};
+
+using Markets = std::vector<Market>;  // Ascending, so that a table has one encoding.
+
+Markets built_in_markets();
+void check_markets(const Markets& markets);  // Throws Invalid.
+
+}  // namespace driftway

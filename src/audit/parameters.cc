@@ -14,6 +14,7 @@ void AuditParameters::check() const {
                   to_hex(map_digest()));
   }
   model.check();
+  check_markets(markets);
   require(std::max({least_asked_percent, least_answered_percent, colluding_percent, verify_now_percent,
                     verify_pooled_percent, verify_outright_percent}) <= 100,
           "a percentage among the audit's parameters exceeds 100");

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "audit/markets.h"
 #include "base/hash.h"
 #include "geo/latency_model.h"
 
@@ -14,6 +15,7 @@ struct AuditParameters {
 
   Digest map = pinned_map();
   LatencyModel model = LatencyModel::built_in();
+  Markets markets = built_in_markets();
 
   std::uint8_t colluding_percent = 15;  // Of the witnesses. No story that needs more liars is entertained.
 

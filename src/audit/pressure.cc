@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "audit/census.h"
-#include "audit/markets.h"
 
 namespace driftway::scoring {
 namespace {
@@ -78,18 +77,11 @@ std::int64_t falling(std::int64_t value, std::int64_t size, std::int64_t knee) {
   return value * square(knee) / square(std::max(size, knee));
 }
 
-std::vector<std::int64_t> believed_in(std::span<const Census> towns) {
-  std::vector<std::int64_t> believed(towns.size());
-  std::ranges::transform(towns, believed.begin(), &Census::believed);
-  return believed;
-}
-
 class Hearing {
  public:
   Hearing(const Evidence& evidence, std::span<const Census> towns, std::int64_t witnesses)
       : centres_(evidence.towns.centres),
         towns_(towns),
-        expected_(expected_relays(centres_, believed_in(towns), witnesses)),
         witnesses_(witnesses),
         budget_(evidence.parameters.colluding_percent * kWhole / 100),
         away_(towns.size()),
@@ -99,7 +91,7 @@ class Hearing {
     std::vector<std::uint32_t> pressure = hear_all();
     std::int64_t expected_in_doubt = 0;
     for (std::size_t town = 0; town < towns_.size(); ++town) {
-      if (pressure[town] >= kContestingPressure) expected_in_doubt += expected_[town];
+      if (pressure[town] >= kContestingPressure) expected_in_doubt += towns_[town].expected;
     }
     if (share(expected_in_doubt) < kManyMarkets) return pressure;
     doubt_of_markets_ = 1;
@@ -170,10 +162,10 @@ class Hearing {
       if (away_[town] > objection.reach) continue;
       story.accused += towns_[town].believed;
       story.unproven += towns_[town].unproven;
-      story.expected += expected_[town];
+      story.expected += towns_[town].expected;
       if (away_[town] <= kPackedRadius) packed += towns_[town].unproven;
       if (away_[town] <= kCrowdRadius)
-        story.crowd += std::max<std::int64_t>(towns_[town].unproven - expected_[town], 0);
+        story.crowd += std::max<std::int64_t>(towns_[town].unproven - towns_[town].expected, 0);
     }
     // A flood next to a market would be credited with that market's share. So a packed crowd loses most of it.
     const std::int64_t lost = ramp(share(packed), kPackedCrowd, kFlood);
@@ -246,7 +238,6 @@ class Hearing {
 
   std::span<const Point> centres_;
   std::span<const Census> towns_;
-  std::vector<std::int64_t> expected_;  // By town.
   std::int64_t witnesses_;
   std::int64_t budget_;
   std::int64_t doubt_of_markets_ = 2;

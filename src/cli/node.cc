@@ -2,9 +2,9 @@
 
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
-#include <sys/un.h>
-#include <unistd.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/local/datagram_protocol.hpp>
 
 #include "cli/operator_commands.h"
 #include "node/node_files.h"
@@ -12,19 +12,18 @@
 namespace driftway {
 namespace {
 
-// The protocol of sd_notify(3), whose library would slow the start of every command. If this datagram is lost, systemd
+// As sd_notify(3), whose library would add a tenth to the start of every command. If this datagram is lost, systemd
 // reports a start that timed out.
 void tell_systemd_ready() {
-  const char* path = secure_getenv("NOTIFY_SOCKET");
-  if (path == nullptr) return;
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
-  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
-  const std::string_view message = "READY=1";
-  const int sender = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  sendto(sender, message.data(), message.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-         offsetof(sockaddr_un, sun_path) + size);
-  close(sender);
+  const char* setting = secure_getenv("NOTIFY_SOCKET");
+  if (setting == nullptr) return;
+  std::string path = setting;
+  if (path.starts_with('@')) path.front() = '\0';
+  boost::asio::io_context context;
+  boost::system::error_code failure;
+  boost::asio::local::datagram_protocol::socket(context, boost::asio::local::datagram_protocol())
+      .send_to(boost::asio::buffer(std::string_view("READY=1")), path, 0, failure);
+  if (failure) spdlog::warn("cannot tell systemd that the node is ready: {}", failure.message());
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
+#include "files/markets_csv.h"
 #include "files/model_csv.h"
 #include "files/study_files.h"
 #include "files/study_state.h"
@@ -20,6 +21,7 @@ struct StudyOptions {
   std::string beacon;
   std::string state;
   std::string model;
+  std::string markets;
   std::string rtts;
   bool any_pairs = false;
 };
@@ -29,6 +31,7 @@ void note(std::string_view message) { fmt::print(stderr, "driftway-audit: {}\n",
 AuditParameters parameters_of(const StudyOptions& options) {
   AuditParameters parameters = AuditParameters::built_in();
   if (!options.model.empty()) parameters.model = read_model(options.model);
+  if (!options.markets.empty()) parameters.markets = read_markets(options.markets);
   parameters.check();
   return parameters;
 }
@@ -124,6 +127,8 @@ void add_study_commands(CLI::App& program) {
   CLI::App* judging = add_command("judge", "Print an epoch's verdict as CSV, and record it in --state", run_judge);
   add_epoch_options(*judging, *options, false);
   add_rtts(judging);
+  judging->add_option("--markets", options->markets, "CSV of country,lat,lon,percent; the default is built in")
+      ->type_name("FILE");
   judging->add_flag("--any-pairs", options->any_pairs,
                     "Use every row, scheduled or not; a missing row means \"not asked\". "
                     "Only then may --beacon and --state be left out");

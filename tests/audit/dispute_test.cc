@@ -164,6 +164,16 @@ TEST(Dispute, ACrowdInAKnownMarketIsNoSignOfAFlood) {
   }
 }
 
+TEST(Dispute, TheMarketsAreThoseOfTheParameters) {
+  constexpr std::uint32_t kNewYork = 14;
+  for (const Markets& markets : {Markets{}, Markets{{kCities[kNewYork].position, 50}}}) {
+    Plot plot;
+    plot.parameters.markets = markets;
+    plot.enrol(6, kCities[kNewYork], kCities[kNewYork].position);
+    EXPECT_EQ(plot.heckle().findings[kNewYork].reason, markets.empty() ? Reason::kContested : Reason::kSupported);
+  }
+}
+
 TEST(Dispute, AFewObjectionsThatReachTooFarDoNotTakeAFloodsNeighbourWithIt) {
   constexpr std::uint32_t kSingapore = 18;
   constexpr std::uint32_t kTokyo = 19;

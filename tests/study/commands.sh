@@ -60,3 +60,7 @@ grep -qE '^DE-1,verified,.*,1,[0-9]+$' third.csv
 grep -qF 'left out host "=liar"' message
 "$audit" judge --any-pairs --roster roster.csv --rtts rtts.csv --model model.csv >any.csv
 (($(grep -c ,verified, any.csv) >= 285))
+
+printf 'country,lat,lon,percent\nDE,50.1,8.7,20\n' >markets.csv
+"$audit" judge --any-pairs --roster roster.csv --rtts rtts.csv --markets markets.csv >any.csv
+(($(grep -c ,verified, any.csv) >= 285))
