@@ -1,6 +1,7 @@
 #include "audit/locate.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <map>
 
 #include "audit/locate_position.h"
@@ -35,7 +36,7 @@ class Witnesses {
       if (!believed_[witness] || !evidence_.heard[entry].asked()) continue;
       ranked_.push_back((std::uint64_t{evidence_.slower_report(entry).units} << 32) | witness);
     }
-    std::ranges::sort(ranked_);
+    boost::sort::pdqsort_branchless(ranked_.begin(), ranked_.end());
     for (const std::uint64_t rank : ranked_) ++crowds_[site_of(rank).square];
     sightings_.clear();
     for (const std::uint64_t rank : ranked_) {
@@ -83,7 +84,8 @@ std::vector<Location> locate(const Evidence& evidence, const std::vector<bool>& 
   const RegionFinder finder(evidence.parameters.model);
   Witnesses witnesses(evidence, believed);
   std::vector<Location> locations(evidence.relays());
-  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+  // Town by town, since neighbours search the same land.
+  for (const std::uint32_t relay : std::views::join(evidence.towns.relays)) {
     const std::span<const Sighting> sightings = witnesses.sightings_of(relay);
     if (sightings.empty() || !sightings.front().time.answered()) continue;
     locations[relay] = finder.around(estimator.estimate(sightings), sightings);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "audit/locate_land.h"
 #include "geo/zone_map.h"
@@ -10,6 +11,7 @@
 namespace driftway {
 namespace {
 
+constexpr std::size_t kMostSightings = 0xffff;
 constexpr std::size_t kMostDiscs = 32;
 constexpr std::int32_t kRoundingKm = 16;  // What rounding two positions to the grid can add to their distance.
 constexpr std::int32_t kLeastAgreeingPercent = 150;  // Of one witness.
@@ -21,11 +23,15 @@ bool agreed(std::int32_t fast, std::int32_t able) {
 }
 
 struct Disc {
-  std::int32_t usual_edge_km = 0;  // These two are from the estimate to the disc's far side.
-  std::int32_t edge_km = 0;
-  std::int32_t away_km = 0;
-  std::uint32_t sighting = 0;
-  auto operator<=>(const Disc&) const = default;
+  std::uint16_t usual_edge_km = 0;  // These two are from the estimate to the disc's far side.
+  std::uint16_t edge_km = 0;
+  std::uint16_t away_km = 0;
+  std::uint16_t sighting = 0;
+
+  // In the order of the fields, as one number, which sorts without branches.
+  std::uint64_t rank() const {
+    return std::uint64_t{usual_edge_km} << 48 | std::uint64_t{edge_km} << 32 | std::uint64_t{away_km} << 16 | sighting;
+  }
 };
 
 // A distance from the estimate beyond which enough discs agree. `discs` is sorted.
@@ -130,14 +136,15 @@ Location RegionFinder::around(Position estimate, std::span<const Sighting> sight
   const Point centre = point_at(estimate);
   std::vector<Disc> discs;
   discs.reserve(sightings.size());
-  for (std::uint32_t sighting = 0; sighting < sightings.size(); ++sighting) {
-    const std::int32_t away_km = distance(centre, sightings[sighting].point).value;
+  for (std::uint16_t sighting = 0; sighting < std::min(sightings.size(), kMostSightings); ++sighting) {
+    const auto away_km = static_cast<std::uint16_t>(distance(centre, sightings[sighting].point).value);
     const std::int16_t reach_km = reach_km_by_units_[sightings[sighting].time.units];
     if (reach_km < away_km) continue;  // The other witnesses have outvoted this one.
-    discs.push_back(
-        {away_km + std::min(reach_km, usual_reach_km_by_km_[away_km]), away_km + reach_km, away_km, sighting});
+    discs.push_back({static_cast<std::uint16_t>(away_km + std::min(reach_km, usual_reach_km_by_km_[away_km])),
+                     static_cast<std::uint16_t>(away_km + reach_km), away_km, sighting});
   }
-  std::ranges::sort(discs);
+  boost::sort::pdqsort_branchless(discs.begin(), discs.end(),
+                                  [](const Disc& a, const Disc& b) { return a.rank() < b.rank(); });
   if (discs.size() > kMostDiscs) discs.resize(kMostDiscs);
 
   const Kilometres bound = outer_bound(discs);

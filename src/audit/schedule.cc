@@ -62,6 +62,11 @@ struct Ring {
   std::vector<std::uint64_t> odds_so_far;
   std::size_t witnesses = 0;
 
+  void reserve(std::size_t most_groups) {
+    groups.reserve(most_groups);
+    odds_so_far.reserve(most_groups);
+  }
+
   void add(const Group& group, std::uint64_t odds) {
     odds_so_far.push_back((groups.empty() ? 0 : odds_so_far.back()) + odds);
     groups.push_back(&group);
@@ -86,11 +91,7 @@ struct Ring {
   }
 };
 
-// The witnesses that a relay with certain families can be paired with, as seen from one town.
-struct Surroundings {
-  std::array<Ring, kRings> rings;
-  Ring everyone;
-};
+using Rings = std::array<Ring, kRings>;
 
 struct Picks {
   std::vector<std::uint32_t> strangers;
@@ -120,46 +121,55 @@ std::vector<Group> group_witnesses(std::span<const Subject> subjects, const Town
   return groups;
 }
 
-Surroundings surroundings_of(const Point& centre, Families families, const std::vector<Group>& groups) {
+Ring ring_of_everyone(Families families, const std::vector<Group>& groups) {
+  Ring everyone;
+  for (const Group& group : groups) {
+    if ((group.families & families) != 0) everyone.add(group, group.witnesses.size());
+  }
+  return everyone;
+}
+
+Rings rings_around(const Point& centre, const Ring& everyone) {
   std::array<std::int64_t, kRings - 1> ends{};
   std::ranges::transform(kRingEndsKm, ends.begin(), [](std::int32_t km) { return chord_squared(Kilometres{km}); });
-  Surroundings around;
-  for (const Group& group : groups) {
-    if ((group.families & families) == 0) continue;
-    const auto ring = std::ranges::upper_bound(ends, chord_squared(centre, group.centre)) - ends.begin();
-    around.rings[ring].add(group, group.odds);
-    around.everyone.add(group, group.witnesses.size());
+  Rings rings;
+  for (Ring& ring : rings) ring.reserve(everyone.groups.size());
+  for (const Group* group : everyone.groups) {
+    const std::int64_t away = chord_squared(centre, group->centre);
+    rings[std::ranges::count_if(ends, [away](std::int64_t end) { return end <= away; })].add(*group, group->odds);
   }
-  return around;
+  return rings;
 }
 
 // What a thin ring cannot supply is drawn from the next.
-Picks pick_for(std::uint32_t relay, const PicksByRing& quotas, const Surroundings& around, Random& random, Hand& hand) {
-  Picks picks;
-  around.everyone.draw(relay, kStrangers, random, hand);
-  picks.strangers = hand.take();
+std::vector<std::uint32_t> pick_ringed(std::uint32_t relay, const PicksByRing& quotas, const Rings& rings,
+                                       Random& random, Hand& hand) {
   std::size_t end = 0;
   for (std::size_t ring = 0; ring < kRings; ++ring) {
     end += quotas[ring];
-    around.rings[ring].draw(relay, end, random, hand);
+    rings[ring].draw(relay, end, random, hand);
   }
-  picks.ringed = hand.take();
-  return picks;
+  return hand.take();
 }
 
 std::vector<Picks> pick_for_all(std::span<const Subject> subjects, Random& random) {
   const Towns towns(subjects);
   const std::vector<Group> groups = group_witnesses(subjects, towns);
+  std::array<Ring, (kIpv4 | kIpv6) + 1> everyone;  // By the families of the relay that picks.
+  for (std::size_t families = 0; families < everyone.size(); ++families) {
+    everyone[families] = ring_of_everyone(families, groups);
+  }
   std::vector<Picks> picks(subjects.size());
   Hand hand(subjects.size());
   for (std::size_t town = 0; town < towns.centres.size(); ++town) {
-    std::array<std::optional<Surroundings>, (kIpv4 | kIpv6) + 1> by_families;
+    std::array<std::optional<Rings>, everyone.size()> rings;
     for (const std::uint32_t relay : towns.relays[town]) {
       const Families families = subjects[relay].families & (kIpv4 | kIpv6);
-      auto& around = by_families[families];
-      if (!around) around = surroundings_of(towns.centres[town], families, groups);
-      picks[relay] =
-          pick_for(relay, subjects[relay].standing.witness ? kWitnessPicks : kNewcomerPicks, *around, random, hand);
+      if (!rings[families]) rings[families] = rings_around(towns.centres[town], everyone[families]);
+      everyone[families].draw(relay, kStrangers, random, hand);
+      picks[relay].strangers = hand.take();
+      const PicksByRing& quotas = subjects[relay].standing.witness ? kWitnessPicks : kNewcomerPicks;
+      picks[relay].ringed = pick_ringed(relay, quotas, *rings[families], random, hand);
     }
   }
   return picks;
@@ -233,9 +243,7 @@ class Pairing {
   std::vector<Pair> strangers_;
 };
 
-}  // namespace
-
-Schedule draw_schedule(const AuditParameters& /*parameters*/, std::span<const Subject> subjects, const Digest& beacon) {
+Pairing pair_all(std::span<const Subject> subjects, const Digest& beacon) {
   Random random(beacon, "schedule");
   const std::vector<Picks> picks = pick_for_all(subjects, random);
   std::vector<std::uint32_t> witnesses;
@@ -246,7 +254,13 @@ Schedule draw_schedule(const AuditParameters& /*parameters*/, std::span<const Su
   Pairing pairing(subjects.size());
   pairing.pair_witnesses(witnesses, picks);
   pairing.pair_newcomers(newcomers, picks);
-  return pairing.schedule();
+  return pairing;
+}
+
+}  // namespace
+
+Schedule draw_schedule(const AuditParameters& /*parameters*/, std::span<const Subject> subjects, const Digest& beacon) {
+  return pair_all(subjects, beacon).schedule();
 }
 
 }  // namespace driftway

@@ -1,6 +1,7 @@
 #include "audit/vote.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace driftway::scoring {
 namespace {
@@ -167,22 +168,25 @@ std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint3
   count(relay, Reports::kOthers);
   const std::size_t rival = std::ranges::min_element(support_) - support_.begin();
 
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> shares;  // Support for each witness stood for, and in all.
+  // Each has a ballot's support in its low bits, below the support for each witness that it stands for.
+  constexpr int kLowBits = 16;
+  std::vector<std::uint64_t> shares;
+  shares.reserve(ballots_.size());
   for (const Ballot& ballot : ballots_) ++crowds_[town_of[ballot.witness]];
   for (const Ballot& ballot : ballots_) {
     const std::uint32_t town = town_of[ballot.witness];
-    const std::uint64_t support = ballot.support(evidence_.rivals.from(ballot.offset), rival) * kOneWitness;
-    if (support >= witnesses_by_town[town])
-      shares.emplace_back(support * crowds_[town] / witnesses_by_town[town], support);
+    const std::uint64_t support = ballot.support(evidence_.rivals.from(ballot.offset), rival);
+    if (support * kOneWitness < witnesses_by_town[town]) continue;
+    shares.push_back((support * kOneWitness * crowds_[town] / witnesses_by_town[town]) << kLowBits | support);
   }
   for (const Ballot& ballot : ballots_) crowds_[town_of[ballot.witness]] = 0;
-  std::ranges::sort(shares, std::greater{});
+  boost::sort::pdqsort_branchless(shares.begin(), shares.end(), std::greater{});
 
   std::uint64_t wanted = support_[rival] * kOneWitness * kBackingPercent / 100;
   std::uint64_t witnesses = 0;
-  for (const auto& [each, all] : shares) {
-    const std::uint64_t taken = std::min(wanted, all);
-    witnesses += taken * kOneWitness / each;
+  for (auto share = shares.begin(); share != shares.end() && wanted > 0; ++share) {
+    const std::uint64_t taken = std::min(wanted, *share % (1U << kLowBits) * kOneWitness);
+    witnesses += taken * kOneWitness / (*share >> kLowBits);
     wanted -= taken;
   }
   return static_cast<std::uint32_t>((witnesses + kOneWitness - 1) / kOneWitness);

@@ -24,14 +24,17 @@ void Random::fill(std::span<std::uint8_t> bytes) {
 
 std::uint64_t Random::next() {
   std::array<std::uint8_t, 8> bytes{};
+  if (used_ + bytes.size() <= buffer_.size()) {
+    return boost::endian::load_little_u64(&buffer_[std::exchange(used_, used_ + bytes.size())]);
+  }
   fill(bytes);
   return boost::endian::load_little_u64(bytes.data());
 }
 
 std::uint64_t Random::below(std::uint64_t bound) {
-  const std::uint64_t uneven = -bound % bound;  // 2^64 mod bound: the draws that would favour small results.
+  // The draws below 2^64 mod bound would favour small results. The first test nearly always saves that division.
   std::uint64_t draw = next();
-  while (draw < uneven) draw = next();
+  while (draw < bound && draw < -bound % bound) draw = next();
   return draw % bound;
 }
 

@@ -1,4 +1,7 @@
 // schedule, judge and fit: the node's own audit code, run on files.
+#include <malloc.h>
+
+#include <limits>
 #include <memory>
 
 #include "audit/audit.h"
@@ -28,6 +31,15 @@ struct StudyOptions {
 
 void note(std::string_view message) { fmt::print(stderr, "driftway-audit: {}\n", message); }
 
+// Each step of a study frees large arrays just before the next needs others. Fresh pages would cost a tenth of the
+// time.
+void keep_freed_memory() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): there is no other thread.
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
+  // NOLINTEND(concurrency-mt-unsafe)
+}
+
 AuditParameters parameters_of(const StudyOptions& options) {
   AuditParameters parameters = AuditParameters::built_in();
   if (!options.model.empty()) parameters.model = read_model(options.model);
@@ -51,7 +63,7 @@ void run_judge(const StudyOptions& options) {
   const StudyRoster roster = read_study_roster(options.roster, note);
   StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
   const std::vector<Subject> subjects = state.subjects_of(roster);
-  const std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
+  std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
 
   Schedule schedule;
   Measurements measurements;
@@ -63,6 +75,7 @@ void run_judge(const StudyOptions& options) {
     schedule = draw_schedule(parameters, subjects, parse_beacon(options.beacon));
     measurements = measurements_of(schedule, samples, Missing::kNoAnswer, note);
   }
+  samples = std::vector<LatencySample>();  // Frees them.
 
   const Judgement judgement = judge(parameters, subjects, schedule, measurements, state.next_epoch());
   if (!judgement.complete) {
@@ -115,7 +128,10 @@ void add_epoch_options(CLI::App& command, StudyOptions& options, bool required) 
 void add_study_commands(CLI::App& program) {
   const auto options = std::make_shared<StudyOptions>();
   const auto add_command = [&](const char* name, const char* summary, void (*run)(const StudyOptions&)) {
-    return program.add_subcommand(name, summary)->group("Studies")->callback([options, run] { run(*options); });
+    return program.add_subcommand(name, summary)->group("Studies")->callback([options, run] {
+      keep_freed_memory();
+      run(*options);
+    });
   };
   const auto add_rtts = [&](CLI::App* command) {
     command->add_option("--rtts", options->rtts, "CSV of from,to,rtt_ms")->type_name("FILE")->required();

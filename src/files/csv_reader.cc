@@ -86,7 +86,10 @@ class Cursor final : public CsvRow {
   }
 
   std::string_view optional_text(std::string_view column) const override {
-    const auto found = std::ranges::find(columns_, column, &Column::first);
+    // A caller mostly passes the very literal that it gave for the header, which saves comparing the letters.
+    const auto found = std::ranges::find_if(columns_, [column](const Column& bound) {
+      return bound.first.size() == column.size() && (bound.first.data() == column.data() || bound.first == column);
+    });
     if (found == columns_.end() || found->second >= records_.cells().size()) return {};
     return without_guard(records_.cells()[found->second]);
   }
