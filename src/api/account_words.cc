@@ -70,11 +70,19 @@ class Narrator {
     return count([](const Testimony& each) { return each.heard.asked(); });
   }
 
+  bool is_by_vote() const { return finding_.reason != Reason::kContested && finding_.reason != Reason::kAlibi; }
+
   void answer() {
     const std::string claim = fmt::format("{} ({})", name_of(claim_.country), text_of(claim_.position));
     switch (finding_.reason) {
       case Reason::kSupported:
         say("Verified: it answered its witnesses too fast to be far from its claim, {}.", claim);
+        break;
+      case Reason::kAlibi:
+        say("Verified by an alibi: the vote alone did not prove its claim, {}. But the relays at its point, this one "
+            "among them, are too fast on some routes to be far from it.",
+            claim);
+        advise("Its provider may peer badly with others nearby. Try traceroute to the nearest witnesses.");
         break;
       case Reason::kContradicted:
         say("Rejected: the witnesses who can tell agree that it answers too slowly to be at its claim, {}.", claim);
@@ -149,7 +157,7 @@ class Narrator {
 
   // The weightiest on the side that decided the finding.
   void quote_chief_witness() {
-    if (finding_.reason == Reason::kTooFewWitnesses || finding_.reason == Reason::kContested) return;
+    if (finding_.reason == Reason::kTooFewWitnesses || !is_by_vote()) return;
     const bool verified = finding_.status == Status::kVerified;
     const auto force = [&](const Testimony& each) { return verified ? each.support : each.weight - each.support; };
     const auto chief = std::ranges::max_element(account_.testimonies, {}, force);
@@ -181,7 +189,7 @@ class Narrator {
     }
     say("The hardest to rule out was {}, where the claim got {}% of the vote. That is its score.",
         place_of(account_.rivals.front()), finding_.score_percent);
-    if (open == 0 || finding_.reason == Reason::kContested) return;
+    if (open == 0 || !is_by_vote()) return;
     say("A claim passes with {}%, or with {}% if its running mean is {}%. This one's mean is {}%.",
         parameters_.verify_outright_percent, parameters_.verify_now_percent, parameters_.verify_pooled_percent,
         account_.standing.pooled_percent.value_or(0));

@@ -2,49 +2,133 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 namespace driftway::scoring {
 namespace {
 
+// Medians outvote scattered colluders only if there are enough times, from enough witnesses.
+constexpr std::size_t kSmallestGroup = 10;
+constexpr std::int64_t kFewestWitnessesOfRoute = 3;
+
+constexpr Kilometres kReach{2500};
 constexpr int kBriskPercent = 30;        // Of the way from the fastest time to the typical one.
-constexpr std::int64_t kFullLead = 128;  // Scaled: a rival that is at best 1.65 times as slow as a brisk host.
-constexpr std::int64_t kDoubt = kFullVoice * kFullLead * kFullLead / 16;  // A witness who always votes against.
-constexpr std::int64_t kAlibiPercent = 50;
+constexpr std::int64_t kFullLead = 256;  // Scaled: a rival that is at best 2.7 times as slow as a brisk host.
+
+// What the quick routes must have against each rival. It is the price of a false alibi, in machines that are near.
+constexpr std::int64_t kLeastSharePercent = 20;
+constexpr std::int64_t kFewestVouchers = 10;
+constexpr std::int64_t kLeastVouchersPercent = 10;  // Of the town's relays.
+
+constexpr std::int64_t kMostSlowPercent = 20;  // Of a group's members. Home lines alone make a tenth.
+
+struct Report {
+  std::int16_t time = 0;  // Scaled.
+  std::uint32_t witness = 0;
+  std::uint32_t member = 0;  // Its place in the group.
+};
+
+// Between the group's point and another.
+struct Route {
+  Offset offset;
+  bool is_in_town = false;
+  std::vector<Report> reports;
+  std::int16_t usual = 0;  // The median time.
+  std::int64_t witnesses = 0;
+};
+
+std::vector<Route> routes_of(const Evidence& evidence, const Voices& jury, std::span<const std::uint32_t> group) {
+  const Towns& towns = evidence.towns;
+  std::map<std::uint32_t, Route> by_site;
+  for (std::uint32_t member = 0; member < group.size(); ++member) {
+    for (const std::uint32_t entry : evidence.entries_of(group[member])) {
+      const std::uint32_t witness = evidence.partner(entry);
+      if (jury[witness] == 0 || !evidence.heard[entry].asked() || evidence.offsets[entry].distance() > kReach) continue;
+      Route& route = by_site[towns.site_of[witness]];
+      route.offset = evidence.offsets[entry];
+      route.is_in_town = towns.town_of[witness] == towns.town_of[group[member]];
+      route.reports.push_back({evidence.testimony[entry], witness, member});
+    }
+  }
+  std::vector<Route> routes;
+  for (Route& route : by_site | std::views::values) {
+    std::ranges::sort(route.reports, {}, &Report::witness);
+    for (std::size_t next = 0; next < route.reports.size(); ++next) {
+      if (next == 0 || route.reports[next].witness != route.reports[next - 1].witness) ++route.witnesses;
+    }
+    if (route.witnesses < kFewestWitnessesOfRoute) continue;
+    const auto middle = route.reports.begin() + std::ssize(route.reports) / 2;
+    std::ranges::nth_element(route.reports, middle, {}, &Report::time);
+    route.usual = middle->time;
+    routes.push_back(std::move(route));
+  }
+  return routes;
+}
+
+// The vote gives no weight to a witness that a typical host at the claim could not satisfy. Stockholm therefore has no
+// say on whether Helsinki is in Copenhagen, even when it measures 6 ms. Here a brisk host will do.
+std::int64_t weight_of(const Evidence& evidence, const Route& route, std::size_t rival) {
+  const LatencyModel::Knot& expected = evidence.rivals.expected(route.offset);
+  const std::int16_t brisk = scaled(expected.fastest + (expected.typical - expected.fastest) * kBriskPercent / 100);
+  const int lead = evidence.rivals.from(route.offset).floor[rival] - brisk;
+  return route.witnesses * square(std::clamp<std::int64_t>(lead, 0, kFullLead));
+}
+
+// The routes that rule the rival out, or none if they have too little weight or too few witnesses.
+std::vector<const Route*> proof_against(const Evidence& evidence, std::span<const Route> routes, std::size_t rival,
+                                        std::int64_t vouchers_needed) {
+  std::vector<const Route*> quick;
+  std::int64_t cast = 0;
+  std::int64_t support = 0;
+  std::int64_t vouchers = 0;
+  for (const Route& route : routes) {
+    const std::int64_t weight = weight_of(evidence, route, rival);
+    const bool is_quick = route.usual < evidence.rivals.from(route.offset).floor[rival];
+    if (is_quick || !route.is_in_town) cast += weight;  // The town's quarrel is the very thing on trial.
+    if (!is_quick || weight == 0) continue;
+    quick.push_back(&route);
+    support += weight;
+    vouchers += route.witnesses;
+  }
+  if (100 * support < kLeastSharePercent * cast || vouchers < vouchers_needed) quick.clear();
+  return quick;
+}
 
 }  // namespace
 
-bool has_alibi(const Evidence& evidence, const Voices& outsiders, std::uint32_t relay) {
-  std::map<std::uint32_t, std::vector<std::uint32_t>> entries_by_site;
-  for (const std::uint32_t entry : evidence.entries_of(relay)) {
-    const std::uint32_t witness = evidence.partner(entry);
-    const bool is_foreign = evidence.subjects[witness].claim.country != evidence.subjects[relay].claim.country;
-    if (outsiders[witness] > 0 && is_foreign && evidence.heard[entry].asked() &&
-        evidence.offsets[entry].distance() <= kFalse) {
-      entries_by_site[evidence.towns.site_of[witness]].push_back(entry);
-    }
-  }
+std::vector<std::uint32_t> find_alibis(const Evidence& evidence, const Voices& jury,
+                                       std::span<const std::uint32_t> group) {
+  if (group.size() < kSmallestGroup) return {};
+  const std::vector<Route> routes = routes_of(evidence, jury, group);
+  const std::int64_t town = std::ssize(evidence.towns.relays[evidence.towns.town_of[group.front()]]);
+  const std::int64_t vouchers_needed = std::max(kFewestVouchers, town * kLeastVouchersPercent / 100);
 
-  ByRival<std::int64_t> weight{};
-  ByRival<std::int64_t> support{};
-  for (const auto& [site, entries] : entries_by_site) {
-    const auto sharing = static_cast<std::int64_t>(square_root(entries.size() << 8));  // k at one point weigh sqrt(k).
-    for (const std::uint32_t entry : entries) {
-      const std::uint32_t witness = evidence.partner(entry);
-      const std::int64_t voice = (outsiders[witness] << 4) / sharing;
-      const LatencyModel::Knot& expected = evidence.rivals.expected(evidence.offsets[entry]);
-      const std::int16_t brisk = scaled(expected.fastest + (expected.typical - expected.fastest) * kBriskPercent / 100);
-      const std::int16_t time = scaled(evidence.heard[entry].time() - evidence.lines[witness]);
-      const ByRival<std::int16_t>& floors = evidence.rivals.from(evidence.offsets[entry]).floor;
-      for (std::size_t rival = 0; rival < kRivals; ++rival) {
-        const std::int64_t cast = voice * square(std::clamp<std::int64_t>(floors[rival] - brisk, 0, kFullLead));
-        weight[rival] += cast;
-        support[rival] += time < floors[rival] ? cast : 0;
+  std::vector<bool> is_refuted(group.size());
+  std::vector<bool> is_timed(group.size());
+  for (std::size_t rival = 0; rival < kRivals; ++rival) {
+    const std::vector<const Route*> proof = proof_against(evidence, routes, rival, vouchers_needed);
+    if (proof.empty()) return {};
+    std::vector<int> leads(group.size());  // By member: its quick times on those routes, less its slow ones.
+    for (const Route* route : proof) {
+      const std::int16_t floor = evidence.rivals.from(route->offset).floor[rival];
+      for (const Report& report : route->reports) {
+        leads[report.member] += report.time < floor ? 1 : -1;
+        is_timed[report.member] = true;
       }
     }
+    // The draw leaves some members untimed against a rival. They pass with the rest, unless the group is a mixture.
+    const auto slow = std::ranges::count_if(leads, [](int lead) { return lead < 0; });
+    const auto quick = std::ranges::count_if(leads, [](int lead) { return lead > 0; });
+    const int least_lead = 100 * slow > kMostSlowPercent * (slow + quick) ? 1 : 0;
+    for (std::size_t member = 0; member < group.size(); ++member) {
+      if (leads[member] < least_lead) is_refuted[member] = true;
+    }
   }
-  return std::ranges::equal(support, weight, [](std::int64_t for_claim, std::int64_t cast) {
-    return 100 * for_claim >= kAlibiPercent * (cast + kDoubt);
-  });
+  std::vector<std::uint32_t> excused;
+  for (std::size_t member = 0; member < group.size(); ++member) {
+    if (is_timed[member] && !is_refuted[member]) excused.push_back(group[member]);
+  }
+  return excused;
 }
 
 }  // namespace driftway::scoring

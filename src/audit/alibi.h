@@ -1,16 +1,20 @@
-// A second reading of what neighbouring countries measured, for a town whose providers peer badly with each other.
+// A second hearing for a provider that peers badly with the rest of its town.
 //
-// The vote gives no weight to a witness that a typical host at the claim could not satisfy. Stockholm therefore has no
-// say on whether Helsinki is in Copenhagen, even when it measures 6 ms. Here every witness counts that a brisk host
-// could satisfy.
+// The vote asks for a large share, since one relay's few quick times may be colluders' reports. But a group of relays
+// times each route many times, from many witnesses. A route on which most of those times are quick is real, and proves
+// that the group is near however slow its other routes are.
 #pragma once
+
+#include <span>
+#include <vector>
 
 #include "audit/vote.h"
 
 namespace driftway::scoring {
 
-// True if, against every rival, half of the `outsiders` within 1,000 km found the relay too fast to be there.
-// Those of its own country are not asked: they may be the rest of a flood.
-bool has_alibi(const Evidence& evidence, const Voices& outsiders, std::uint32_t relay);
+// The members of `group`, who all claim one point, that have an alibi. The group needs quick routes against every
+// rival, and a member must not be slow on most of those itself. No member may be among the `jury`.
+std::vector<std::uint32_t> find_alibis(const Evidence& evidence, const Voices& jury,
+                                       std::span<const std::uint32_t> group);
 
 }  // namespace driftway::scoring

@@ -20,10 +20,6 @@ constexpr std::uint32_t kFloodedCountryPercent = 55;
 constexpr int kOutsideProofPercent = 50;
 constexpr int kClearingRounds = 2;  // With more, a flood that scrapes through in one town walks into the others.
 
-// An alibi is a second chance for liars too. So it is heard only where a refusal costs much, and not in a flood.
-constexpr std::uint32_t kLeastForAlibiPercent = 1;  // Of the witnesses, in the town.
-constexpr std::uint32_t kMostForAlibiPercent = 6;   // Of the witnesses, contested in its country.
-
 constexpr std::uint32_t kAlarmingOutcastsPercent = 2;  // Of the witnesses.
 constexpr std::uint32_t kWitnessesPerBacker = 3000;    // Under alarm, a founder needs one backer for so many.
 constexpr std::uint32_t kFewestBackers = 3;            // With fewer, it is not even put to outsiders.
@@ -39,7 +35,7 @@ class Dispute {
         believed_(consensus.voices),
         tallies_(consensus.tallies),
         settlement_{consensus.voices, std::vector<bool>(evidence.relays()),
-                    std::vector<std::uint8_t>(evidence.relays())} {}
+                    std::vector<std::uint8_t>(evidence.relays()), std::vector<bool>(evidence.relays())} {}
 
   // Half the objections keep a crowd contested, or a flood near the bar would wait for three lucky epochs. In a small
   // town that is one objector, and every dispute that chance had started would last for good.
@@ -65,21 +61,13 @@ class Dispute {
   }
 
   // A town is cleared if witnesses outside the dispute prove most of its believed relays. It may then clear the next.
-  void clear_proven_towns(std::uint32_t witnesses) {
-    std::map<Country, Count> countries = count_by_country();
-    const auto may_plead_alibi = [&](std::uint32_t relay) {
-      return settlement_.pressure[relay] > 0 &&
-             100 * evidence_.towns.relays[evidence_.towns.town_of[relay]].size() >=
-                 std::size_t{kLeastForAlibiPercent} * witnesses &&
-             100 * countries[evidence_.subjects[relay].claim.country].contested <= kMostForAlibiPercent * witnesses;
-    };
+  void clear_proven_towns() {
     Poll poll(evidence_, settlement_.voices);
     for (int round = 0; round < kClearingRounds; ++round) {
       std::vector<int> lead(evidence_.towns.centres.size());
       for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
         if (!settlement_.contested[relay] || believed_[relay] == 0) continue;
-        const bool is_proven = poll.tally(relay).score_percent >= kOutsideProofPercent ||
-                               (may_plead_alibi(relay) && has_alibi(evidence_, settlement_.voices, relay));
+        const bool is_proven = poll.tally(relay).score_percent >= kOutsideProofPercent;
         lead[evidence_.towns.town_of[relay]] += is_proven ? 1 : -1;
       }
       for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
@@ -137,6 +125,28 @@ class Dispute {
     demand_outside_proof(doubted, settlement_.voices);
   }
 
+  // An alibi is a second chance for liars too. So it is not heard against a sign of collusion, nor taken from founders
+  // who are themselves half in doubt: a flood that scraped through in one town would vouch for the others.
+  void hear_alibis(const Voices& entitled, const Ruling& ruling, const Capture& capture, const Pressure& pressure) {
+    std::vector<bool> is_barred = ruling.doubted;
+    for (const std::uint32_t relay : capture.doubted) is_barred[relay] = true;
+    Voices jury = settlement_.voices;
+    // By point, with the vote's winners apart from its losers, since one point may have several providers.
+    std::map<std::pair<std::uint32_t, bool>, std::vector<std::uint32_t>> groups;
+    for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
+      const bool has_won = is_outright(tallies_[relay]);
+      const bool needs_alibi = settlement_.contested[relay] || !has_won;
+      const bool is_half_in_doubt = 2 * pressure.by_town[evidence_.towns.town_of[relay]] >= kContestingPressure;
+      if (needs_alibi || (is_half_in_doubt && evidence_.unproven(relay))) jury[relay] = 0;
+      if (needs_alibi && entitled[relay] > 0 && !is_barred[relay]) {
+        groups[{evidence_.towns.site_of[relay], has_won}].push_back(relay);
+      }
+    }
+    for (const std::vector<std::uint32_t>& group : groups | std::views::values) {
+      for (const std::uint32_t relay : find_alibis(evidence_, jury, group)) settlement_.has_alibi[relay] = true;
+    }
+  }
+
   Settlement finish() && { return std::move(settlement_); }
 
  private:
@@ -188,12 +198,14 @@ Settlement settle_disputes(const Evidence& evidence, const Voices& entitled, con
   Dispute dispute(evidence, consensus);
   dispute.contest_towns(pressure);
   dispute.contest_flooded_countries();
-  dispute.clear_proven_towns(pressure.witnesses);
+  dispute.clear_proven_towns();
   dispute.contest_small_countries();
   dispute.contest_empty_places();
-  dispute.contest_capture(find_capture(evidence, consensus.voices, epoch));
+  const Capture capture = find_capture(evidence, consensus.voices, epoch);
+  dispute.contest_capture(capture);
   dispute.contest_doubted(ruling);
   dispute.contest_small_groups(pressure);
+  dispute.hear_alibis(entitled, ruling, capture, pressure);
   return std::move(dispute).finish();
 }
 

@@ -13,6 +13,7 @@ struct Settlement {
   Voices voices;  // The consensus's, without the contested.
   std::vector<bool> contested;
   std::vector<std::uint8_t> pressure;  // To carry over, so that a dispute outlasts a short silence of its objectors.
+  std::vector<bool> has_alibi;         // It is verified whatever the vote or the dispute, and gains no voice by that.
 };
 
 Settlement settle_disputes(const Evidence& evidence, const Voices& entitled, const Ruling& ruling,

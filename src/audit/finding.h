@@ -19,7 +19,8 @@ enum class Reason : std::uint8_t {
   kTooFewWitnesses,  // Nobody who is believed is placed to tell the claim from some far place.
   kInconclusive,     // The witnesses leave a far place possible.
   kContested,        // Two sides contradict each other, and the evidence cannot separate them.
-  kLast = kContested
+  kAlibi,            // Verified: it failed the vote or is in a dispute, but other routes prove it near.
+  kLast = kAlibi
 };
 
 struct Estimate {

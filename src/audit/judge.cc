@@ -76,7 +76,7 @@ Reason outcome(const AuditParameters& parameters, const Tally& before, const Tal
 }
 
 Status status_of(Reason reason) {
-  if (reason == Reason::kSupported) return Status::kVerified;
+  if (reason == Reason::kSupported || reason == Reason::kAlibi) return Status::kVerified;
   return reason == Reason::kContradicted || reason == Reason::kOutsideCountry ? Status::kRejected : Status::kUnverified;
 }
 
@@ -144,6 +144,7 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
       finding.reason = settlement.contested[relay] ? Reason::kContested
                                                    : outcome(parameters, consensus.tallies[relay], tally,
                                                              *standing.pooled_percent, is_thinly_backed);
+      if (finding.reason != Reason::kSupported && settlement.has_alibi[relay]) finding.reason = Reason::kAlibi;
     }
     finding.status = status_of(finding.reason);
     if (finding.reason == Reason::kContested && finding.estimate) {  // Whoever located it may be on the lying side.
@@ -153,8 +154,9 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
     standing.pressure = settlement.pressure[relay];
     if (finding.status == Status::kVerified) {
       reward(parameters, finding, epoch, standing);
+      const std::uint32_t backed_by = finding.reason == Reason::kAlibi ? 0 : backers[relay];  // They count the vote.
       finding.margin =
-          std::clamp<std::uint32_t>(backers[relay] / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
+          std::clamp<std::uint32_t>(backed_by / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
     } else {
       penalize(parameters, finding, standing);
     }

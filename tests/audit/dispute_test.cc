@@ -202,21 +202,6 @@ TEST(Dispute, AFloodFromJustOverTheLineIsContested) {
   EXPECT_EQ(accepted(judgement), 0);
 }
 
-// Stockholm's times put Helsinki within 700 km of it, but the vote would not expect them, and so does not ask.
-TEST(Dispute, ANeighbourClearsATownWhoseProvidersPeerBadly) {
-  constexpr std::uint32_t kStockholm = 9;
-  constexpr std::uint32_t kHelsinki = 10;
-  for (const int stockholm_ms : {7, 14}) {
-    Plot plot;
-    const Judgement judgement = plot.play([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      const auto [first, second] = std::minmax({from % kCities.size(), to % kCities.size()});
-      if (first == kStockholm && second == kHelsinki) time = RoundTrip::of(Milliseconds{stockholm_ms});
-      if (first == kHelsinki && second == kHelsinki && (from < 700) != (to < 700)) time = kSlow;
-    });
-    EXPECT_EQ(judgement.findings[kHelsinki].reason, stockholm_ms == 7 ? Reason::kSupported : Reason::kContested);
-  }
-}
-
 TEST(Dispute, AFewHecklersCanContestUnprovenFoundersButNotProvenOnes) {
   for (const bool proven : {false, true}) {
     Plot plot;

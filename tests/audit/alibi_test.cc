@@ -1,0 +1,77 @@
+// Helsinki has two providers that peer badly. Of its 100 relays, the last ones are with the second.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+
+namespace driftway::test {
+namespace {
+
+constexpr std::uint32_t kRelays = 2000;
+constexpr std::uint32_t kStockholm = 9;
+constexpr std::uint32_t kHelsinki = 10;
+constexpr std::uint32_t kLast = kRelays - kCities.size() + kHelsinki;
+
+std::uint32_t city_of(std::uint32_t relay) { return relay % kCities.size(); }
+
+struct Quarrel : Network {
+  std::uint32_t second;  // The second provider's relays.
+
+  explicit Quarrel(std::uint32_t relays_of_second) : Network(kRelays), second(relays_of_second) {}
+
+  bool is_second(std::uint32_t relay) const { return relay + second * kCities.size() >= kRelays; }
+
+  // `stockholm_ms(helsinki's relay, stockholm's)` is the time between the two.
+  Judgement play(auto stockholm_ms) {
+    return run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (city_of(to) == kHelsinki) std::swap(from, to);
+      if (city_of(from) != kHelsinki) return;
+      if (city_of(to) == kStockholm) time = RoundTrip::of(Milliseconds{stockholm_ms(from, to)});
+      if (city_of(to) == kHelsinki && is_second(from) != is_second(to)) time = RoundTrip::of(Milliseconds{60});
+    });
+  }
+};
+
+int count(const Judgement& judgement, Reason reason) {
+  int found = 0;
+  for (std::uint32_t relay = kHelsinki; relay < kRelays; relay += kCities.size()) {
+    found += judgement.findings[relay].reason == reason ? 1 : 0;
+  }
+  return found;
+}
+
+// Stockholm's times put Helsinki within 700 km of it, but the vote would not expect them, and so does not ask.
+TEST(Alibi, ANeighbourProvesBothSidesOfAContestedTown) {
+  const Judgement judgement = Quarrel(40).play([](std::uint32_t, std::uint32_t) { return 7; });
+  EXPECT_EQ(count(judgement, Reason::kAlibi), 100);
+  EXPECT_EQ(judgement.findings[kLast].status, Status::kVerified);
+  EXPECT_EQ(judgement.findings[kLast].margin, 1);
+  EXPECT_EQ(judgement.voices[kLast], 0);
+}
+
+TEST(Alibi, ASlowNeighbourProvesNothing) {
+  EXPECT_EQ(count(Quarrel(40).play([](std::uint32_t, std::uint32_t) { return 14; }), Reason::kContested), 100);
+}
+
+TEST(Alibi, ANeighbourProvesAProviderThatIsOutvoted) {
+  Quarrel quarrel(15);
+  for (Subject& subject : quarrel.subjects) subject.standing.streak = quarrel.parameters.epochs_to_standing;
+  const Judgement judgement = quarrel.play([](std::uint32_t, std::uint32_t) { return 7; });
+  EXPECT_EQ(count(judgement, Reason::kSupported), 85);
+  EXPECT_EQ(count(judgement, Reason::kAlibi), 15);
+}
+
+TEST(Alibi, DoesNotCoverAMemberThatIsSlowOnItsGroupsRoutes) {
+  const Judgement judgement =
+      Quarrel(40).play([](std::uint32_t relay, std::uint32_t) { return relay == kLast ? 14 : 7; });
+  EXPECT_EQ(count(judgement, Reason::kAlibi), 99);
+  EXPECT_EQ(judgement.findings[kLast].reason, Reason::kContested);
+}
+
+TEST(Alibi, CannotComeFromAQuarterOfANeighboursWitnesses) {
+  const Judgement judgement =
+      Quarrel(40).play([](std::uint32_t, std::uint32_t witness) { return witness < kRelays / 4 ? 7 : 14; });
+  EXPECT_EQ(count(judgement, Reason::kContested), 100);
+}
+
+}  // namespace
+}  // namespace driftway::test
