@@ -39,7 +39,7 @@ class Rivals {
  public:
   static constexpr std::uint16_t kFullWeight = 2047;
 
-  struct View {
+  struct alignas(64) View {
     ByRival<std::int16_t> floor;    // The fastest credible answer from the rival, scaled.
     ByRival<std::uint16_t> weight;  // Grows with that floor's lead over a typical answer from the claim.
   };

@@ -81,10 +81,15 @@ std::size_t Poll::collect(std::uint32_t relay, Reports reports) {
     const std::uint16_t voice = voices[witness] * (time != Evidence::kNoTestimony);
     const std::size_t is_cast = voice > 0 ? 1 : 0;
     const std::size_t is_whole = time + kRamp / 2 <= evidence_.rivals.least_floor(offsets[entry]) ? 1 : 0;
-    box[end - is_whole * (end - begin + 1)] = {witness, site_of[witness], offsets[entry], time, voice};
+    Ballot& ballot = box[end - is_whole * (end - begin + 1)];  // Filled in place, since a copy would stall.
+    ballot.witness = witness;
+    ballot.site = site_of[witness];
+    ballot.offset = offsets[entry];
+    ballot.time = time;
+    ballot.voice = voice;
+    crowds[ballot.site] += voice;
     begin -= is_cast & is_whole;
     end += is_cast & ~is_whole;
-    crowds[site_of[witness]] += voice;
   }
   ballots_ = std::span(box_).subspan(begin, end - begin);
   for (Ballot& ballot : ballots_) ballot.voice = discounted(ballot.voice, crowds_[ballot.site]);
@@ -92,29 +97,32 @@ std::size_t Poll::collect(std::uint32_t relay, Reports reports) {
   return middle - begin;
 }
 
-// Local sums and copied ballots let the compiler vectorize the loops.
-void Poll::count(std::uint32_t relay, Reports reports) {
-  const std::size_t whole = collect(relay, reports);
-  ByRival<std::uint32_t> weight{};
-  ByRival<std::uint32_t> support{};
-  for (std::size_t first = 0; first < whole; first += kWeightsIn16Bits) {
+// Here and in count(), local sums and copied ballots let the compiler vectorize the loops.
+void Poll::add_weights(std::span<const Ballot> ballots) {
+  while (!ballots.empty()) {
+    const std::size_t taken = std::min(kWeightsIn16Bits, ballots.size());
     ByRival<std::uint16_t> sum{};
-    for (const Ballot ballot : ballots_.subspan(first, std::min(kWeightsIn16Bits, whole - first))) {
+    for (const Ballot ballot : ballots.first(taken)) {
       const Rivals::View& view = evidence_.rivals.from(ballot.offset);
       for (std::size_t rival = 0; rival < kRivals; ++rival) sum[rival] += ballot.weight(view, rival);
     }
-    for (std::size_t rival = 0; rival < kRivals; ++rival) weight[rival] += sum[rival];
+    for (std::size_t rival = 0; rival < kRivals; ++rival) weight_[rival] += sum[rival];
+    ballots = ballots.subspan(taken);
   }
-  for (std::size_t rival = 0; rival < kRivals; ++rival) support[rival] = weight[rival] * kRamp;
+}
+
+void Poll::count(std::uint32_t relay, Reports reports) {
+  const std::size_t whole = collect(relay, reports);
+  weight_ = {};
+  add_weights(ballots_.first(whole));
+  ByRival<std::uint32_t> support{};
+  for (std::size_t rival = 0; rival < kRivals; ++rival) support[rival] = weight_[rival] * kRamp;
   for (const Ballot ballot : ballots_.subspan(whole)) {
     const Rivals::View& view = evidence_.rivals.from(ballot.offset);
-    for (std::size_t rival = 0; rival < kRivals; ++rival) {
-      weight[rival] += ballot.weight(view, rival);
-      support[rival] += ballot.support(view, rival);
-    }
+    for (std::size_t rival = 0; rival < kRivals; ++rival) support[rival] += ballot.support(view, rival);
   }
-  weight_ = weight;
   support_ = support;
+  add_weights(ballots_.subspan(whole));
 }
 
 Tally Poll::tally(std::uint32_t relay, Reports reports) {

@@ -59,6 +59,7 @@ class Poll {
   };
 
   std::size_t collect(std::uint32_t relay, Reports reports);
+  void add_weights(std::span<const Ballot> ballots);
   void count(std::uint32_t relay, Reports reports);
   std::uint32_t backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town);
 

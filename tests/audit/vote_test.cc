@@ -64,6 +64,36 @@ TEST(Poll, AFasterAnswerNeverLowersAScoreAndOwnReportsNeverRaiseIt) {
   }
 }
 
+// The count takes a short cut for the ballots that are wholly for a claim. votes_on() does not.
+TEST(Poll, EachShareIsTheSumOfItsVotes) {
+  Network network(1000);
+  for (int count = 0; count < 100; ++count) network.add(kReykjavik, kFrankfurt.position, Standing::of_founder());
+  const Schedule schedule = network.schedule();
+  const Measurements measurements = network.measure(schedule);
+  const Evidence evidence(network.parameters, network.subjects, schedule, measurements);
+  Random random(network.beacon(), "voices");
+  Voices voices(network.subjects.size());
+  for (std::uint8_t& voice : voices) voice = std::min<std::uint64_t>(random.below(600), scoring::kFullVoice);
+  Poll poll(evidence, voices);
+  constexpr std::uint32_t kDoubt = scoring::Rivals::kFullWeight / 128;
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    poll.tally(relay);
+    for (std::size_t rival = 0; rival < scoring::kRivals; ++rival) {
+      const std::vector<Poll::Vote> votes = poll.votes_on(rival);
+      std::uint32_t weight = kDoubt;
+      std::uint32_t support = 0;
+      std::uint32_t rounded = 0;  // Each divided vote loses less than a unit.
+      for (const Poll::Vote& vote : votes) {
+        weight += vote.weight;
+        support += vote.support;
+        rounded += vote.support < vote.weight ? 1 : 0;
+      }
+      ASSERT_GE(poll.share_percent(rival), 100 * support / weight);
+      ASSERT_LE(poll.share_percent(rival), 100 * (support + rounded) / weight);
+    }
+  }
+}
+
 TEST(Poll, BackersFollowThePopulationAndNotTheSample) {
   const auto backers_among = [](int icelanders) {
     Network network(400);

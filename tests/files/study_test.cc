@@ -52,6 +52,17 @@ TEST_F(Study, RefusesDuplicateIdsAndImpossibleRoundTrips) {
   }
 }
 
+TEST_F(Study, KeepsEveryRowOfALongFileAndNamesTheFirstUnknownId) {
+  std::string rows;
+  for (int row = 1; row <= 1000; ++row) rows += fmt::format("{},{}\n", row % 300 == 0 ? "a,z" : "\"c\",b", row);
+  const std::vector<LatencySample> read = samples(rows);
+  ASSERT_EQ(read.size(), 997);
+  EXPECT_TRUE(std::ranges::is_sorted(read, {}, &LatencySample::time));
+  EXPECT_EQ(read.back().time, Milliseconds{1000});
+  EXPECT_TRUE(std::ranges::all_of(read, [](const LatencySample& one) { return one.from == 2 && one.to == 1; }));
+  EXPECT_THAT(notices, ElementsAre(HasSubstr("line 301: unknown id \"z\"; rows ignored for an unknown id: 3")));
+}
+
 TEST_F(Study, AMissingRowMeansNoAnswerOnlyFromARelayThatReported) {
   const Schedule schedule = schedule_of(3, std::array<Pair, 2>{{{0, 1}, {0, 2}}});
   const auto rows = samples("a,b,2\na,b,1\nb,c,1\nz,a,1\n");
