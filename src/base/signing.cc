@@ -35,16 +35,25 @@ Signature SecretKey::sign(const Scope& scope, ByteView payload) const {
   return signature;
 }
 
+std::optional<ExchangeKey> ExchangeKey::of(const PublicKey& key) {
+  ExchangeKey converted(key);
+  if (crypto_sign_ed25519_pk_to_curve25519(converted.point_.data(), key.bytes.data()) != 0) return std::nullopt;
+  return converted;
+}
+
 std::optional<Digest> SecretKey::shared_secret(const PublicKey& other) const {
+  return shared_secret(ExchangeKey::of(other));
+}
+
+std::optional<Digest> SecretKey::shared_secret(const std::optional<ExchangeKey>& other) const {
+  if (!other) return std::nullopt;
   std::array<std::uint8_t, 32> mine{};
-  std::array<std::uint8_t, 32> theirs{};
   std::array<std::uint8_t, 32> point{};
   crypto_sign_ed25519_sk_to_curve25519(mine.data(), secret_.data());
-  const bool valid = crypto_sign_ed25519_pk_to_curve25519(theirs.data(), other.bytes.data()) == 0 &&
-                     crypto_scalarmult(point.data(), mine.data(), theirs.data()) == 0;
+  const bool valid = crypto_scalarmult(point.data(), mine.data(), other->point_.data()) == 0;
   sodium_memzero(mine.data(), mine.size());
   if (!valid) return std::nullopt;
-  return hash_of("shared-secret", point, std::min(public_key_, other), std::max(public_key_, other));
+  return hash_of("shared-secret", point, std::min(public_key_, other->key_), std::max(public_key_, other->key_));
 }
 
 bool verify(const PublicKey& key, const Scope& scope, ByteView payload, const Signature& signature) {

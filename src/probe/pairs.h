@@ -35,7 +35,9 @@ class Pairer {
   std::size_t remembered() const { return secrets_.size(); }
 
  private:
-  std::optional<Digest> secret_of(std::uint32_t host, const PublicKey& partner);
+  using ExchangeKeys = std::map<PublicKey, std::optional<ExchangeKey>>;
+
+  std::optional<Digest> secret_of(std::uint32_t host, const PublicKey& partner, ExchangeKeys& converted);
 
   std::vector<SecretKey> hosts_;
   std::map<std::pair<std::uint32_t, PublicKey>, std::optional<Digest>> secrets_;
