@@ -9,7 +9,9 @@ static_assert(kPulse < kLongestDelay);
 Timetable::Window window_for_questions(const ProbePlan& plan, FineTime now) {
   const FineTime starts = std::max<FineTime>(plan.starts, now);
   const Nanoseconds window = std::max<FineTime>(plan.ends, starts) - starts;
-  const Nanoseconds for_last_answers = std::min<Nanoseconds>(kAnswerWait, window / 8);
+  // A short window cannot spare the whole wait, and needs less of it if the overtime can supply the rest.
+  const Nanoseconds for_last_answers =
+      std::min<Nanoseconds>(kAnswerWait, window / (plan.overtime < kAnswerWait ? 4 : 8));
   const FineTime ends = starts + window - for_last_answers;
   return {starts, ends, ends + plan.overtime};
 }
@@ -20,7 +22,6 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
              const Digest& entropy, ProbeCounts& counts)
     : pairs_(pairs),
       counts_(counts),
-      questions_end_(window_for_questions(plan, now).ends),
       ends_(plan.ends),
       overtime_ends_(plan.ends + plan.overtime),
       timetable_(pairs, window_for_questions(plan, now), pacing, entropy, counts),
@@ -45,8 +46,7 @@ std::optional<Asker::Question> Asker::next_question(FineTime now) {
               .serial = static_cast<std::uint32_t>(first_serial_ + sent_.size())};
   nonces_.fill(probe.nonce.bytes);
   sent_.push_back({now, probe.nonce, *pair});
-  ++tallies_[*pair].asked;
-  if (now > questions_end_) ends_ = std::min(overtime_ends_, ends_ + (now - std::exchange(questions_end_, now)));
+  if (++tallies_[*pair].asked <= kLeastSamples) last_sample_at_ = now;
   counts_.add(ProbeEvent::kQuestionSent);
   return Question{*pair, probe};
 }
@@ -105,9 +105,15 @@ void Asker::expire(FineTime now) {
   }
 }
 
+// Without a full wait for its last sample, a silent partner would be "not asked".
+FineTime Asker::ends_at() const {
+  if (!timetable_.is_over()) return overtime_ends_;
+  return sent_.empty() ? ends_ : std::clamp(last_sample_at_ + kAnswerWait, ends_, overtime_ends_);
+}
+
 std::optional<ProbeResults> Asker::take_results(FineTime now) {
-  if (!results_ || now < ends_at()) return std::nullopt;
   expire(now);
+  if (!results_ || now < ends_at()) return std::nullopt;
   void_open_questions();
   sent_.clear();
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {

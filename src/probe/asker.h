@@ -43,13 +43,12 @@ class Asker {
     bool open = true;
   };
 
-  FineTime ends_at() const { return timetable_.is_over() ? ends_ : overtime_ends_; }
+  FineTime ends_at() const;
   void expire(FineTime now);
   void void_question(Sent& sent);
 
   std::span<const ProbePair> pairs_;
   ProbeCounts& counts_;
-  FineTime questions_end_;  // A question that leaves later moves this and `ends_`, so that its answer is waited for.
   FineTime ends_;
   FineTime overtime_ends_;
   std::optional<ProbeResults> results_;  // All "not asked" until the end.
@@ -60,6 +59,7 @@ class Asker {
   std::deque<Sent> sent_;              // By serial. Its first is open.
   std::uint32_t first_serial_ = 0;
   FineTime last_ran_;
+  FineTime last_sample_at_;  // Of a question that its pair cannot do without.
 };
 
 }  // namespace driftway

@@ -4,7 +4,7 @@ namespace driftway {
 namespace {
 
 constexpr int kBookedPercent = 85;  // Of a rate limit. Random times need the rest as slack.
-constexpr int kRoundsInHand = 2;    // A pair that is behind may lose yet more.
+constexpr int kRoundsInHand = (kProbeRounds - kLeastSamples) / 2;  // The time that the spare rounds take.
 
 Nanoseconds time_for(std::int64_t questions, std::uint32_t per_second) {
   return questions * Nanoseconds{Seconds{1}} * 100 / (std::int64_t{kBookedPercent} * per_second);
@@ -15,7 +15,7 @@ Nanoseconds time_for(std::int64_t questions, std::uint32_t per_second) {
 Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, const Pacing& pacing,
                      const Digest& entropy, ProbeCounts& counts)
     : window_(window),
-      usual_round_((window.ends - window.starts) / kProbeRounds),
+      usual_round_((window.ends - window.starts) / (kLeastSamples + kRoundsInHand)),
       random_(entropy, "probe-times"),
       counts_(counts),
       machine_limit_(pacing.machine_questions_per_second, kMachineClump) {
@@ -34,10 +34,9 @@ Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, con
 }
 
 Nanoseconds Timetable::round_for(int lacking, FineTime starts, FineTime limit) const {
-  const FineTime regular_rounds_end = window_.starts + kLeastSamples * usual_round_;
-  const Nanoseconds gentle = std::clamp((regular_rounds_end - starts) / lacking, usual_round_ / 2, usual_round_);
-  const Nanoseconds in_time = (limit - starts) / (lacking + kRoundsInHand);
-  return std::max(std::min(gentle, in_time), shortest_round_);
+  const auto to_end_by = [&](FineTime end) { return (end - starts) / (lacking + kRoundsInHand); };
+  const Nanoseconds gentle = std::clamp(to_end_by(window_.ends), usual_round_ / 2, usual_round_);
+  return std::min(gentle, to_end_by(limit));
 }
 
 // A pair that can no longer get its samples leaves the time to those that can.
@@ -46,7 +45,8 @@ void Timetable::book(Turn turn, int asked, FineTime now) {
   const int lacking = kLeastSamples - asked;
   const bool has_lost_time = turn.sent < kProbeRounds && (lacking > 0 || turn.round_ends > window_.ends);
   const FineTime limit = has_lost_time ? window_.overtime_ends : window_.ends;
-  if (lacking > 0) turn.round = round_for(lacking, starts, limit);
+  turn.round = std::max(lacking > 0 ? round_for(lacking, starts, limit) : std::min(turn.round, usual_round_ / 2),
+                        shortest_round_);
   if (turn.sent == kMostQuestions || starts + std::max(lacking, 1) * turn.round > limit) return;
   turn.at = turn.due = starts + Nanoseconds{random_.below(turn.round.count())};
   turn.round_ends = starts + turn.round;

@@ -2,7 +2,7 @@
 //
 // A pair's time is cut into rounds, and it gets one question in each, at a private random time. Questions go singly,
 // since samples that are close in time are late together. The regular rounds give a pair its samples. The spare rounds
-// are used only by pairs that still lack answers.
+// are half as long, and are used only by pairs that still lack answers.
 //
 // A question that is overdue is skipped and never made up at once. The pair's later rounds shrink instead: to half, or
 // further if that is too slow for the time that is left, but never beyond the pace of a node that has started late.

@@ -166,6 +166,13 @@ TEST(Asker, GoesIntoOvertimeOnlyIfItIsBehind) {
   }
 }
 
+TEST(Asker, WaitsInOvertimeForTheLastSampleOfAShortWindow) {
+  Exchange exchange(1, 20, kStart + Seconds{57}, {}, 0, Seconds{2});
+  exchange.round_trip = kLosesAll;
+  exchange.run();
+  EXPECT_EQ(exchange.count(kSilent), 20);
+}
+
 TEST(Asker, GivesUpOnAPartnerThatItCannotSendToWithoutOvertime) {
   Exchange exchange(1, 10, kStart, {}, 0, Seconds{10});
   exchange.round_trip = [&](const Probe&) {
