@@ -18,7 +18,10 @@ constexpr std::int64_t kFullLead = 256;  // Scaled: a rival that is at best 2.7 
 // What the quick routes must have against each rival. It is the price of a false alibi, in machines that are near.
 constexpr std::int64_t kLeastSharePercent = 20;
 constexpr std::int64_t kFewestVouchers = 10;
-constexpr std::int64_t kLeastVouchersPercent = 10;  // Of the town's relays.
+constexpr std::int64_t kLeastVouchersPercent = 10;  // Of the town's relays,
+constexpr std::int64_t kWitnessesPerVoucher = 200;  // but never more than one in so many of all witnesses.
+
+constexpr int kRounds = 4;  // So many providers may lie in a chain, each quick only with the next.
 
 constexpr std::int64_t kMostSlowPercent = 20;  // Of a group's members. Home lines alone make a tenth.
 
@@ -37,13 +40,14 @@ struct Route {
   std::int64_t witnesses = 0;
 };
 
-std::vector<Route> routes_of(const Evidence& evidence, const Voices& jury, std::span<const std::uint32_t> group) {
+std::vector<Route> routes_of(const Evidence& evidence, const std::vector<bool>& jury,
+                             std::span<const std::uint32_t> group) {
   const Towns& towns = evidence.towns;
   std::map<std::uint32_t, Route> by_site;
   for (std::uint32_t member = 0; member < group.size(); ++member) {
     for (const std::uint32_t entry : evidence.entries_of(group[member])) {
       const std::uint32_t witness = evidence.partner(entry);
-      if (jury[witness] == 0 || !evidence.heard[entry].asked() || evidence.offsets[entry].distance() > kReach) continue;
+      if (!jury[witness] || !evidence.heard[entry].asked() || evidence.offsets[entry].distance() > kReach) continue;
       Route& route = by_site[towns.site_of[witness]];
       route.offset = evidence.offsets[entry];
       route.is_in_town = towns.town_of[witness] == towns.town_of[group[member]];
@@ -94,14 +98,13 @@ std::vector<const Route*> proof_against(const Evidence& evidence, std::span<cons
   return quick;
 }
 
-}  // namespace
-
-std::vector<std::uint32_t> find_alibis(const Evidence& evidence, const Voices& jury,
-                                       std::span<const std::uint32_t> group) {
+std::vector<std::uint32_t> excused_of(const Evidence& evidence, const std::vector<bool>& jury,
+                                      std::span<const std::uint32_t> group) {
   if (group.size() < kSmallestGroup) return {};
   const std::vector<Route> routes = routes_of(evidence, jury, group);
   const std::int64_t town = std::ssize(evidence.towns.relays[evidence.towns.town_of[group.front()]]);
-  const std::int64_t vouchers_needed = std::max(kFewestVouchers, town * kLeastVouchersPercent / 100);
+  const std::int64_t vouchers_needed = std::max(
+      kFewestVouchers, std::min(town * kLeastVouchersPercent / 100, evidence.witnesses / kWitnessesPerVoucher));
 
   std::vector<bool> is_refuted(group.size());
   std::vector<bool> is_timed(group.size());
@@ -129,6 +132,30 @@ std::vector<std::uint32_t> find_alibis(const Evidence& evidence, const Voices& j
     if (is_timed[member] && !is_refuted[member]) excused.push_back(group[member]);
   }
   return excused;
+}
+
+}  // namespace
+
+std::vector<bool> find_alibis(const Evidence& evidence, std::span<const Plea> pleas, std::vector<bool> jury) {
+  std::vector<bool> has_alibi(evidence.relays());
+  for (const std::vector<std::uint32_t>& town : evidence.towns.relays) {
+    std::map<std::pair<std::uint32_t, Plea>, std::vector<std::uint32_t>> groups;
+    for (const std::uint32_t relay : town) {
+      if (pleas[relay] != Plea::kNone) groups[{evidence.towns.site_of[relay], pleas[relay]}].push_back(relay);
+    }
+    for (int round = 0; round < kRounds; ++round) {
+      // A group that has won is not heard again, or its real machines would vouch for the members who hide behind them.
+      const auto wins = [&](const auto& group) {
+        const std::vector<std::uint32_t> excused = excused_of(evidence, jury, group.second);
+        for (const std::uint32_t relay : excused) has_alibi[relay] = true;
+        return !excused.empty();
+      };
+      if (std::erase_if(groups, wins) == 0) break;
+      for (const std::uint32_t relay : town) jury[relay] = jury[relay] || has_alibi[relay];
+    }
+    for (const std::uint32_t relay : town) jury[relay] = jury[relay] && !has_alibi[relay];
+  }
+  return has_alibi;
 }
 
 }  // namespace driftway::scoring

@@ -8,13 +8,15 @@
 #include <span>
 #include <vector>
 
-#include "audit/vote.h"
+#include "audit/evidence.h"
 
 namespace driftway::scoring {
 
-// The members of `group`, who all claim one point, that have an alibi. The group needs quick routes against every
-// rival, and a member must not be slow on most of those itself. No member may be among the `jury`.
-std::vector<std::uint32_t> find_alibis(const Evidence& evidence, const Voices& jury,
-                                       std::span<const std::uint32_t> group);
+// Relays are heard together if they claim one point and make one plea, since a point may have several providers.
+enum class Plea : std::uint8_t { kNone, kWonTheVote, kLostTheVote };
+
+// All by relay. A group needs quick routes to the `jury` against every rival, and a member must not be slow on those
+// itself. Whoever has an alibi then joins the jury for the rest of its own town. Nobody in the jury may plead.
+std::vector<bool> find_alibis(const Evidence& evidence, std::span<const Plea> pleas, std::vector<bool> jury);
 
 }  // namespace driftway::scoring

@@ -35,7 +35,7 @@ class Dispute {
         believed_(consensus.voices),
         tallies_(consensus.tallies),
         settlement_{consensus.voices, std::vector<bool>(evidence.relays()),
-                    std::vector<std::uint8_t>(evidence.relays()), std::vector<bool>(evidence.relays())} {}
+                    std::vector<std::uint8_t>(evidence.relays())} {}
 
   // Half the objections keep a crowd contested, or a flood near the bar would wait for three lucky epochs. In a small
   // town that is one objector, and every dispute that chance had started would last for good.
@@ -130,21 +130,18 @@ class Dispute {
   void hear_alibis(const Voices& entitled, const Ruling& ruling, const Capture& capture, const Pressure& pressure) {
     std::vector<bool> is_barred = ruling.doubted;
     for (const std::uint32_t relay : capture.doubted) is_barred[relay] = true;
-    Voices jury = settlement_.voices;
-    // By point, with the vote's winners apart from its losers, since one point may have several providers.
-    std::map<std::pair<std::uint32_t, bool>, std::vector<std::uint32_t>> groups;
+    std::vector<Plea> pleas(evidence_.relays());
+    std::vector<bool> jury(evidence_.relays());
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
       const bool has_won = is_outright(tallies_[relay]);
-      const bool needs_alibi = settlement_.contested[relay] || !has_won;
-      const bool is_half_in_doubt = 2 * pressure.by_town[evidence_.towns.town_of[relay]] >= kContestingPressure;
-      if (needs_alibi || (is_half_in_doubt && evidence_.unproven(relay))) jury[relay] = 0;
-      if (needs_alibi && entitled[relay] > 0 && !is_barred[relay]) {
-        groups[{evidence_.towns.site_of[relay], has_won}].push_back(relay);
+      if (has_won && !settlement_.contested[relay]) {
+        const bool is_half_in_doubt = 2 * pressure.by_town[evidence_.towns.town_of[relay]] >= kContestingPressure;
+        jury[relay] = settlement_.voices[relay] > 0 && !(is_half_in_doubt && evidence_.unproven(relay));
+      } else if (entitled[relay] > 0 && !is_barred[relay]) {
+        pleas[relay] = has_won ? Plea::kWonTheVote : Plea::kLostTheVote;
       }
     }
-    for (const std::vector<std::uint32_t>& group : groups | std::views::values) {
-      for (const std::uint32_t relay : find_alibis(evidence_, jury, group)) settlement_.has_alibi[relay] = true;
-    }
+    settlement_.has_alibi = find_alibis(evidence_, pleas, std::move(jury));
   }
 
   Settlement finish() && { return std::move(settlement_); }

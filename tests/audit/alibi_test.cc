@@ -60,6 +60,18 @@ TEST(Alibi, ANeighbourProvesAProviderThatIsOutvoted) {
   EXPECT_EQ(count(judgement, Reason::kAlibi), 15);
 }
 
+// The first provider has two points, and only the one is quick with Stockholm.
+TEST(Alibi, PassesToAPointInTownThatIsQuickWithOneThatHasIt) {
+  Quarrel quarrel(30);
+  const auto is_apart = [](std::uint32_t relay) { return relay < 25 * kCities.size(); };
+  for (std::uint32_t relay = kHelsinki; is_apart(relay); relay += kCities.size()) {
+    ++quarrel.subjects[relay].claim.position.longitude_tenths;
+  }
+  const Judgement judgement =
+      quarrel.play([&](std::uint32_t relay, std::uint32_t) { return is_apart(relay) ? 14 : 7; });
+  EXPECT_GE(count(judgement, Reason::kAlibi), 95);  // A few draw mostly the second provider at the shared point.
+}
+
 TEST(Alibi, DoesNotCoverAMemberThatIsSlowOnItsGroupsRoutes) {
   const Judgement judgement =
       Quarrel(40).play([](std::uint32_t relay, std::uint32_t) { return relay == kLast ? 14 : 7; });
