@@ -27,7 +27,9 @@ OLDEST_CHECKPOINT_MS = 30 * 86_400_000
 EARLIEST_USE_MS = 600_000
 MOST_BYTES = 32 << 20
 STATUSES = "verified rejected unverified".split()
-REASONS = "supported contradicted outside-country offline too-few-witnesses inconclusive contested alibi".split()
+REASONS = (
+    "supported contradicted outside-country offline too-few-witnesses inconclusive contested alibi unopposed"
+).split()
 
 
 class Invalid(Exception):

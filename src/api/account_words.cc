@@ -70,7 +70,10 @@ class Narrator {
     return count([](const Testimony& each) { return each.heard.asked(); });
   }
 
-  bool is_by_vote() const { return finding_.reason != Reason::kContested && finding_.reason != Reason::kAlibi; }
+  bool is_by_vote() const {
+    return finding_.reason != Reason::kContested && finding_.reason != Reason::kAlibi &&
+           finding_.reason != Reason::kUnopposed;
+  }
 
   void answer() {
     const std::string claim = fmt::format("{} ({})", name_of(claim_.country), text_of(claim_.position));
@@ -83,6 +86,14 @@ class Narrator {
             "among them, are too fast on some routes to be far from it.",
             claim);
         advise("Its provider may peer badly with others nearby. Try traceroute to the nearest witnesses.");
+        break;
+      case Reason::kUnopposed:
+        say("Verified on its record: witnesses proved its claim, {}, before. None is near enough to do so now, and "
+            "the far ones do not speak against it.",
+            claim);
+        advise(
+            "Keep its key, address and claim until another relay near it has become a witness. Without this one, "
+            "nobody could verify a newcomer there.");
         break;
       case Reason::kContradicted:
         say("Rejected: the witnesses who can tell agree that it answers too slowly to be at its claim, {}.", claim);

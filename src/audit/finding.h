@@ -20,7 +20,8 @@ enum class Reason : std::uint8_t {
   kInconclusive,     // The witnesses leave a far place possible.
   kContested,        // Two sides contradict each other, and the evidence cannot separate them.
   kAlibi,            // Verified: it failed the vote or is in a dispute, but other routes prove it near.
-  kLast = kAlibi
+  kUnopposed,        // Verified: it was proven at its claim, has no witness near it now, and none is against it.
+  kLast = kUnopposed
 };
 
 struct Estimate {

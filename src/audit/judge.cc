@@ -5,6 +5,7 @@
 
 #include "audit/audit.h"
 #include "audit/dispute.h"
+#include "audit/last_witness.h"
 #include "audit/locate.h"
 #include "geo/zone_map.h"
 
@@ -76,7 +77,8 @@ Reason outcome(const AuditParameters& parameters, const Tally& before, const Tal
 }
 
 Status status_of(Reason reason) {
-  if (reason == Reason::kSupported || reason == Reason::kAlibi) return Status::kVerified;
+  if (reason == Reason::kSupported || reason == Reason::kAlibi || reason == Reason::kUnopposed)
+    return Status::kVerified;
   return reason == Reason::kContradicted || reason == Reason::kOutsideCountry ? Status::kRejected : Status::kUnverified;
 }
 
@@ -139,11 +141,17 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
     } else {
       const Tally tally = poll.tally(relay);
       finding.score_percent = tally.score_percent;
-      standing.pooled_percent = (standing.pooled_percent.value_or(tally.score_percent) + tally.score_percent) / 2;
+      const std::uint8_t pooled = (standing.pooled_percent.value_or(tally.score_percent) + tally.score_percent) / 2;
       const bool is_thinly_backed = !standing.witness && backers[relay] < kBackersForLowerBars;
-      finding.reason = settlement.contested[relay] ? Reason::kContested
-                                                   : outcome(parameters, consensus.tallies[relay], tally,
-                                                             *standing.pooled_percent, is_thinly_backed);
+      finding.reason = settlement.contested[relay]
+                           ? Reason::kContested
+                           : outcome(parameters, consensus.tallies[relay], tally, pooled, is_thinly_backed);
+      const Tally& first = consensus.first[relay];
+      if (finding.reason != Reason::kTooFewWitnesses || !keeps_record(evidence, relay, first)) {
+        standing.pooled_percent = pooled;
+      } else if (settlement.voices[relay] > 0 && keeps_verdict_alone(evidence, relay, first)) {
+        finding.reason = Reason::kUnopposed;
+      }
       if (finding.reason != Reason::kSupported && settlement.has_alibi[relay]) finding.reason = Reason::kAlibi;
     }
     finding.status = status_of(finding.reason);
@@ -154,7 +162,8 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
     standing.pressure = settlement.pressure[relay];
     if (finding.status == Status::kVerified) {
       reward(parameters, finding, epoch, standing);
-      const std::uint32_t backed_by = finding.reason == Reason::kAlibi ? 0 : backers[relay];  // They count the vote.
+      const std::uint32_t backed_by =
+          finding.reason == Reason::kSupported ? backers[relay] : 0;  // They count the vote.
       finding.margin =
           std::clamp<std::uint32_t>(backed_by / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
     } else {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "audit/last_witness.h"
+
 namespace driftway::scoring {
 namespace {
 
@@ -11,9 +13,11 @@ constexpr std::size_t kWeightsIn16Bits = 0xffff / Rivals::kFullWeight;
 
 // A witness next door weighs about half of Rivals::kFullWeight on the nearest circle.
 constexpr std::uint32_t kDoubt = Rivals::kFullWeight / 128;  // An imaginary witness who always votes against.
+constexpr std::uint32_t kLeastWeight = 2 * kDoubt;
 constexpr std::uint32_t kBenefitOfDoubt = Rivals::kFullWeight / 16;
 constexpr std::uint32_t kJuniorNeighbour = Rivals::kFullWeight / 8;
 constexpr std::uint32_t kContradictingPercent = 75;
+constexpr std::uint32_t kOpposingPercent = 40;
 
 constexpr std::uint64_t kBackingPercent = 75;
 
@@ -37,12 +41,6 @@ std::uint16_t discounted(std::uint16_t voice, std::uint32_t voices_at_site) {
 std::uint8_t earned(std::uint8_t entitled, int score_percent) {
   constexpr int kSpan = kFullVoiceScorePercent - kMuteScorePercent;
   return static_cast<std::uint8_t>(entitled * std::clamp(score_percent - kMuteScorePercent, 0, kSpan) / kSpan);
-}
-
-// Without its voice nobody could verify its successors, and the place would be lost. The operator gains nothing: it has
-// had a machine there, and two keys on that machine would have kept each other's voices.
-bool is_last_of_its_place(const Evidence& evidence, std::uint32_t relay, const Tally& first) {
-  return !evidence.unproven(relay) && !first.has_neighbour && !first.contradicted;
 }
 
 }  // namespace
@@ -129,15 +127,16 @@ Tally Poll::tally(std::uint32_t relay, Reports reports) {
   count(relay, reports);
   const std::uint32_t least_weight = std::ranges::min(weight_);
   Tally result{.score_percent = 100,
-               .has_witnesses = least_weight >= 2 * kDoubt,
+               .has_witnesses = least_weight >= kLeastWeight,
                .has_neighbour = least_weight >= kJuniorNeighbour};
   result.answered =
       std::ranges::any_of(ballots_, [](const Ballot& ballot) { return ballot.time != Evidence::kSilence; });
   for (std::size_t rival = 0; rival < kRivals; ++rival) {
     const std::uint32_t for_claim = 100 * (support_[rival] / kRamp);
     result.score_percent = std::min(result.score_percent, share_percent(rival));
-    result.contradicted |=
-        100 * weight_[rival] - for_claim > kContradictingPercent * (weight_[rival] + kBenefitOfDoubt);
+    const std::uint32_t against = 100 * weight_[rival] - for_claim;
+    result.contradicted |= against > kContradictingPercent * (weight_[rival] + kBenefitOfDoubt);
+    result.opposed |= against > kOpposingPercent * (weight_[rival] + kLeastWeight);
   }
   return result;
 }
@@ -203,13 +202,13 @@ std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint3
 Consensus find_consensus(const Evidence& evidence, const Voices& entitled) {
   Consensus consensus{std::vector<Tally>(evidence.relays()), entitled};
   Poll poll(evidence, consensus.voices);
-  std::vector<bool> is_last(evidence.relays());
   for (int round = 0; round < kRounds; ++round) {
     for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) consensus.tallies[relay] = poll.tally(relay);
+    if (round == 0) consensus.first = consensus.tallies;
     for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-      const Tally& tally = consensus.tallies[relay];
-      if (round == 0) is_last[relay] = is_last_of_its_place(evidence, relay, tally);
-      consensus.voices[relay] = is_last[relay] ? entitled[relay] : earned(entitled[relay], tally.score_percent);
+      consensus.voices[relay] = keeps_voice_alone(evidence, relay, consensus.first[relay])
+                                    ? entitled[relay]
+                                    : earned(entitled[relay], consensus.tallies[relay].score_percent);
     }
   }
   return consensus;

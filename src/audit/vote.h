@@ -19,6 +19,7 @@ struct Tally {
   bool has_witnesses = false;      // Enough weight was cast on every rival for the claim to have a chance.
   bool has_neighbour = false;      // That weight amounts to one junior witness next door.
   bool contradicted = false;       // On some rival, witnesses who can tell agree that the relay is too slow.
+  bool opposed = false;            // On some rival, the votes against are more than a stray few.
 };
 
 class Poll {
@@ -77,10 +78,11 @@ class Poll {
 struct Consensus {
   std::vector<Tally> tallies;  // By relay.
   Voices voices;               // What is left of each voice, given its owner's own score.
+  std::vector<Tally> first;    // By relay, before anybody had lost its voice.
 };
 
 // Votes several times, each time weighing the witnesses by how their own claims did the time before.
-// The last proven witness of a place has nobody to be scored by, and keeps its voice unless it is contradicted.
+// last_witness.h has the one exception.
 Consensus find_consensus(const Evidence& evidence, const Voices& entitled);
 
 }  // namespace driftway::scoring

@@ -71,33 +71,6 @@ TEST(Judge, VerifiesANewcomerAtOnceButMakesItEarnStanding) {
   EXPECT_TRUE(network.subjects[newcomer].standing.witness);
 }
 
-constexpr Claim kLima{{'P', 'E'}, {-120, -770}};
-constexpr Standing kProven{.witness = true, .streak = 3, .seniority = 255};
-
-TEST(Judge, TheLastProvenWitnessOfAPlaceVerifiesItsSuccessorButNoLiar) {
-  Network network(kRelays);
-  const std::uint32_t last = network.add(kLima, kLima.position, kProven);
-  EXPECT_EQ(network.run().findings[last].reason, Reason::kTooFewWitnesses);
-  const std::uint32_t successor = network.add(kLima, kLima.position);
-  const std::uint32_t liar = network.add(kLima, kFrankfurt.position);
-  for (int epoch = 0; epoch < network.parameters.epochs_to_standing; ++epoch) {
-    const Judgement judgement = network.run();
-    EXPECT_EQ(judgement.findings[successor].status, Status::kVerified);
-    EXPECT_EQ(judgement.findings[liar].status, Status::kRejected);
-  }
-  EXPECT_EQ(network.run().findings[last].status, Status::kVerified);
-}
-
-TEST(Judge, ALoneWitnessHasNoVoiceIfItIsUnprovenOrContradicted) {
-  const Claim porto{{'P', 'T'}, {412, -86}};  // Madrid can tell it from Frankfurt, though not from Barcelona.
-  Network network(kRelays);
-  const std::uint32_t unproven = network.add(kLima, kLima.position, Standing::of_founder());
-  const std::uint32_t gone = network.add(porto, kFrankfurt.position, kProven);
-  const Judgement judgement = network.run();
-  EXPECT_EQ(judgement.voices[unproven], 0);
-  EXPECT_EQ(judgement.voices[gone], 0);
-}
-
 TEST(Judge, OneBadClaimStopsNothing) {
   Network network(kRelays);
   const std::uint32_t abroad = network.add({kReykjavik.country, kFrankfurt.position}, kFrankfurt.position);

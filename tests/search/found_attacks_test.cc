@@ -49,6 +49,7 @@ const Found kDefeated[] = {
     {.name = "FloodOfAMarketThatIsSmallerThanListed", .plot = "country=US liars=80", .world = "lopsided", .seed = 2},
     {"FloodOfACountryWithFewerThanListed", "country=GB claims=country liars=300", 0.01, 0.95, "lopsided", 2},
     {"ManyEmptyPlacesFromManyHosts", "claims=remote liars=1350 hosts=anywhere timing=unpadded"},
+    {"NewcomersWaitForEmptyPlaces", "start=newcomers claims=remote liars=200 epochs=8", 0, 0.95, "churn"},
 };
 INSTANTIATE_TEST_SUITE_P(Defeated, FoundAttack, testing::ValuesIn(kDefeated), name_of);
 
@@ -66,6 +67,7 @@ const Found kStillWinning[] = {
     {"ManyEmptyPlacesWithPadding", "claims=remote liars=1350 hosts=anywhere", 1},
     {"FloodOfTwoMarketsFromJustOverTheLine", "country=US claims=region region-km=700 liars=1350 hosts=edge", 0.32,
      0.91},
+    {"MoversOutnumberALoneFounder", "start=movers claims=countries liars=250", 0.03},
     {"CaptureFromAGoodHost", "country=SE liars=300 backers=900", 1},
 };
 INSTANTIATE_TEST_SUITE_P(StillWinning, FoundAttack, testing::ValuesIn(kStillWinning), name_of);
