@@ -12,14 +12,15 @@ namespace {
 
 void print_period(const Period& period) {
   const auto percent = [](const Proportion& proportion) { return fmt::format("{:10.2f}%", 100 * proportion.share()); };
-  write_output(fmt::format("{:6}{}{}{}{}{}{}  {}\n", period.last_epoch, percent(period.verified),
+  write_output(fmt::format("{:6}{}{}{}{}{}{}{}  {}\n", period.last_epoch, percent(period.verified),
                            percent(period.witnesses), percent(period.countries_served),
-                           percent(period.countries_afresh), percent(period.newcomers_verified), percent(period.flaps),
+                           percent(period.countries_in_line), percent(period.countries_afresh),
+                           percent(period.newcomers_verified), percent(period.flaps),
                            fmt::join(period.unserved | std::views::transform(&Country::text), " ")));
 }
 
 void run(const LongRunParameters& parameters) {
-  write_output(" epoch   verified  witnesses  countries     afresh  newcomers      flaps  unserved\n");
+  write_output(" epoch   verified  witnesses  countries    in line     afresh  newcomers      flaps  unserved\n");
   const std::vector<std::string> failures = long_run_failures(run_long(parameters, print_period));
   if (!failures.empty()) throw Error("the long run failed:\n  {}", fmt::join(failures, "\n  "));
 }

@@ -10,12 +10,16 @@ constexpr double kMostVerifiedLoss = 0.01;
 constexpr double kMostCountryLoss = 0.05;
 constexpr double kLeastWitnesses = 0.9;
 
+// A witness that is any farther from a claim is nearer to some place that the claim must be told from.
+constexpr double kWitnessReachKm = kFalseClaimKm / 2;
+
 class ChurningNetwork {
  public:
   explicit ChurningNetwork(const LongRunParameters& parameters)
       : parameters_(parameters),
         scenario_(Scenario::draw(parameters.world, parameters.relays, 0, Attack{})),
-        subjects_(scenario_.founders()) {}
+        subjects_(scenario_.founders()),
+        in_line_(subjects_.size(), true) {}
 
   void run_epoch(Epoch epoch, Period& period) {
     Dice dice{parameters_.world.seed, epoch.value};
@@ -26,7 +30,9 @@ class ChurningNetwork {
     const Judgement judgement = judge(rule_, subjects_, schedule, measure(schedule, offline, dice), epoch);
     if (!judgement.complete) throw Error("epoch {} is incomplete: too many relays are offline", epoch.value);
 
+    extend_lines();
     std::map<Country, Proportion> countries;
+    std::map<Country, Proportion> in_line;
     for (std::size_t relay = 0; relay < subjects_.size(); ++relay) {
       Subject& subject = subjects_[relay];
       const bool was_verified = subject.standing.verified_since.has_value();
@@ -38,7 +44,9 @@ class ChurningNetwork {
       if (was_verified) period.flaps.count(!verified);
       if (joined[relay] && served(countries_[subject.claim.country])) period.newcomers_verified.count(verified);
       countries[subject.claim.country].count(verified);
+      in_line[subject.claim.country].count(in_line_[relay]);
     }
+    for (const auto& [country, relays] : in_line) period.countries_in_line.count(served(relays));
     period.unserved.clear();
     for (const auto& [country, verified] : countries) {
       period.countries_served.count(served(verified));
@@ -71,6 +79,16 @@ class ChurningNetwork {
       if (!leaving[relay]) continue;
       scenario_.cast[relay] = fresh[relay];
       subjects_[relay] = {.claim = scenario_.claim(relay)};
+      in_line_[relay] = false;
+    }
+  }
+
+  void extend_lines() {
+    for (std::size_t relay = 0; relay < in_line_.size(); ++relay) {
+      for (std::size_t elder = 0; elder < in_line_.size() && !in_line_[relay]; ++elder) {
+        in_line_[relay] = in_line_[elder] &&
+                          scenario_.world->km(scenario_.cast[relay].site, scenario_.cast[elder].site) < kWitnessReachKm;
+      }
     }
   }
 
@@ -90,6 +108,7 @@ class ChurningNetwork {
   const AuditParameters rule_ = AuditParameters::built_in();
   Scenario scenario_;
   std::vector<Subject> subjects_;
+  std::vector<bool> in_line_;  // By relay: it is a founder, or has been within reach of a relay that is in line.
   std::map<Country, Proportion> countries_;  // Verified relays, in the epoch before.
 };
 

@@ -26,6 +26,7 @@ struct Period {
   Proportion newcomers_verified;  // In their first epoch, if their country was served in the one before.
   Proportion flaps;               // Verified in the epoch before, and not in this one.
   Proportion countries_afresh;    // Served if its last roster were all founders: a control for what churn has cost.
+  Proportion countries_in_line;  // Served if every founder were verified, and whoever comes within reach of such a one.
   std::vector<Country> unserved;  // In its last epoch.
 };
 

@@ -17,6 +17,15 @@ TEST(LongRun, AChurningNetworkKeepsItsStandingAndItsCountries) {
   EXPECT_GT(periods.back().newcomers_verified.of, 300);
 }
 
+TEST(LongRun, ItsControlLosesOnlyCountriesWhoseLineOfRelaysBreaks) {
+  const auto in_line_at = [](double churn_share) {
+    const LongRunParameters parameters{.relays = 600, .epochs = 12, .periods = 1, .churn_share = churn_share};
+    return run_long(parameters, [](const Period&) {}).back().countries_in_line.share();
+  };
+  EXPECT_EQ(in_line_at(0), 1);
+  EXPECT_THAT(in_line_at(0.3), testing::AllOf(testing::Gt(0.6), testing::Lt(0.98)));
+}
+
 TEST(LongRun, NoticesASlowLoss) {
   const Period first{10, {990, 1000}, {990, 1000}, {66, 70}, {99, 100}};
   Period last = first;
