@@ -22,6 +22,7 @@ constexpr std::int64_t kAgainstOrdinaryPercent = 30;
 constexpr std::int64_t kAgainstFloodPercent = 2;
 
 constexpr int kMostOutsidePercent = 4;
+constexpr int kLeastLeadPercent = 40;     // In breadth, over the rest of the network.
 constexpr int kMostSuspectsPercent = 75;  // If nobody is left to back them, they are a poor provider, or a flood.
 constexpr std::int64_t kFewestSpots = 3;  // With fewer, one bad route makes a split as broad as can be.
 
@@ -30,8 +31,8 @@ struct Lens {
   std::vector<std::uint32_t> Towns::* spot_of;
   std::int32_t widest_km;
   std::int64_t least_crowd_percent;  // Of all witnesses. A smaller crowd has so few providers that chance splits it.
-  int least_breadth_percent;         // More than in the rest of the network,
-  int most_elsewhere_percent;        // where providers alone make this much.
+  int least_breadth_percent;
+  int most_elsewhere_percent;  // In the rest of the network, where providers alone make this much.
 };
 
 constexpr std::array kRadiiKm = {100, 300, 700};
@@ -90,8 +91,7 @@ class Search {
       return false;
     area.flip();
     const int elsewhere = comparisons.split_of(area).breadth_percent();
-    return elsewhere <= lens.most_elsewhere_percent &&
-           split.breadth_percent() - elsewhere >= lens.least_breadth_percent;
+    return elsewhere <= lens.most_elsewhere_percent && split.breadth_percent() - elsewhere >= kLeastLeadPercent;
   }
 
  private:
@@ -129,8 +129,7 @@ Capture find_capture(const Evidence& evidence, const Voices& believed, Epoch epo
     const Comparisons comparisons(evidence, believed, evidence.towns.*lens.spot_of);
     for (const std::vector<bool>& area : areas) {
       const Split split = comparisons.split_of(area);
-      // To leave out a relay at a suspected spot is twice as bad as to take in a bystander.
-      const std::int64_t fit = split.crowd * (2 * split.suspected_percent - (100 - split.suspected_percent));
+      const std::int64_t fit = split.crowd * split.breadth_percent();  // Bystanders lower it.
       if (fit <= best_fit || !search.is_captured(lens, comparisons, area, split)) continue;
       best_fit = fit;
       capture = {};

@@ -13,8 +13,9 @@ constexpr Kilometres kReach{950};  // Between the centres of towns.
 
 // Shares of all witnesses.
 constexpr std::int64_t kMostEachPerMille = 12;  // Of one country, so that a few large ones say nothing of the others.
-constexpr std::int64_t kManyRemotePerMille = 85;
-constexpr std::int64_t kManyMixedPerMille = 45;
+constexpr std::int64_t kManyRemotePerMille = 75;
+constexpr std::int64_t kManyMixedPerMille = 30;  // Counting only the lateness that is unusual.
+constexpr std::int64_t kDeviations = 3;          // What chance can add to either. It matters in a small roster.
 
 // A report is late if it exceeds the best between the same two points by both of these, as a continent away does.
 constexpr Microseconds kLeastLag = Milliseconds{30};
@@ -24,13 +25,18 @@ constexpr int kFewestLateReports = 3;
 constexpr int kSteadilyLatePercent = 50;  // Of a relay's reports. Congestion and framers make fewer late.
 constexpr int kFewestLateRelays = 2;
 constexpr int kMixedPercent = 4;  // Of a town's relays.
-constexpr int kLaterThanMarketsPercent = 125;
 
 constexpr int kLeastSizePercent = 50;  // Of the lower quartile of the mixed towns.
 
 struct Count {
   std::int64_t all = 0;
   std::int64_t late = 0;
+};
+
+struct Lateness {
+  std::vector<bool> mixed;  // By town: it is remote, and some of its relays are steadily late.
+  std::int64_t unusual_percent =
+      0;  // Of the late in remote towns, those that the rate near the markets does not explain.
 };
 
 class Survey {
@@ -59,7 +65,8 @@ class Survey {
     return witnesses;
   }
 
-  bool are_over(std::span<const std::uint32_t> relays, std::int64_t per_mille) const {
+  bool are_over(std::span<const std::uint32_t> relays, std::int64_t per_mille,
+                std::int64_t weight_percent = 100) const {
     std::map<Country, std::int64_t> countries;
     for (const std::uint32_t relay : relays) {
       if (believed_[relay] > 0) ++countries[evidence_.subjects[relay].claim.country];
@@ -68,11 +75,11 @@ class Survey {
     for (const std::int64_t count : countries | std::views::values) {
       sum += std::min(1000 * count, kMostEachPerMille * evidence_.witnesses);
     }
-    return sum > per_mille * evidence_.witnesses;
+    const std::int64_t bar = per_mille * evidence_.witnesses;
+    return sum * weight_percent > 100 * (bar + kDeviations * static_cast<std::int64_t>(square_root(1000 * bar)));
   }
 
-  // By town: it is remote, and some of its relays are steadily late. None is, if that is as common near the markets.
-  std::vector<bool> mixed_towns() const {
+  Lateness lateness() const {
     Count near_markets;
     Count beyond;
     std::vector<bool> mixed(remote_.size());
@@ -82,9 +89,8 @@ class Survey {
       total = {total.all + hosting_.believed[town], total.late + late};
       mixed[town] = remote_[town] && late >= kFewestLateRelays && 100 * late >= kMixedPercent * hosting_.believed[town];
     }
-    const bool is_ordinary =
-        100 * beyond.late * near_markets.all < kLaterThanMarketsPercent * near_markets.late * beyond.all;
-    return is_ordinary ? std::vector<bool>(remote_.size()) : mixed;
+    const std::int64_t seen = beyond.late * near_markets.all;
+    return {std::move(mixed), seen == 0 ? 0 : 100 - 100 * near_markets.late * beyond.all / seen};
   }
 
   std::int64_t town_size_of(std::uint32_t relay) const { return hosting_.believed[evidence_.towns.town_of[relay]]; }
@@ -134,10 +140,10 @@ std::vector<std::uint32_t> doubted_in_empty_places(const Evidence& evidence, con
   std::vector<std::uint32_t> remote = survey.remote_witnesses();
   if (!survey.are_over(remote, kManyRemotePerMille)) return {};
 
-  const std::vector<bool> mixed = survey.mixed_towns();
+  const Lateness lateness = survey.lateness();
   std::vector<std::uint32_t> in_mixed = remote;
-  std::erase_if(in_mixed, [&](std::uint32_t relay) { return !mixed[evidence.towns.town_of[relay]]; });
-  if (!survey.are_over(in_mixed, kManyMixedPerMille)) return {};
+  std::erase_if(in_mixed, [&](std::uint32_t relay) { return !lateness.mixed[evidence.towns.town_of[relay]]; });
+  if (!survey.are_over(in_mixed, kManyMixedPerMille, lateness.unusual_percent)) return {};
 
   // Not every town that the operator took is mixed, but they are much of a size. Smaller ones are left in peace.
   const auto town_size = [&](std::uint32_t relay) { return survey.town_size_of(relay); };

@@ -66,6 +66,21 @@ TEST(EmptyPlaces, AreNotSuspectedOfANetworkThatHasSpreadOverTheWorld) {
             kRemoteTowns.size() * kEach);
 }
 
+// Some providers are far away by their routes. A third of the relays in five remote towns have one, and a tenth
+// elsewhere.
+TEST(EmptyPlaces, AreNotSuspectedOfLatenessThatIsNearlyAsCommonInTheMarkets) {
+  Frontier network;
+  const auto is_late = [](std::uint32_t relay) {
+    return relay < kHonest ? relay % 11 == 0 : relay < kHonest + 5 * kEach && relay % 3 == 0;
+  };
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const Kilometres apart = distance(network.sites[from], network.sites[to]);
+    const Microseconds typical = network.parameters.model.at(apart).typical;
+    time = RoundTrip::of(is_late(to) && apart > Kilometres{950} ? 3 * typical / 2 + Milliseconds{20} : typical);
+  });
+  EXPECT_EQ(std::ranges::count(judgement.findings, Reason::kContested, &Finding::reason), 0);
+}
+
 TEST(EmptyPlaces, AreNotSuspectedOnTheWordOfFramers) {
   const Judgement judgement = Frontier().run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     if (from < kHonest && from % 7 == 0 && to % 3 == 0) time = RoundTrip::of(Milliseconds{400});

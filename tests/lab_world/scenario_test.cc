@@ -56,16 +56,27 @@ TEST(Accuracy, CountsHonestAndFalseClaimsApart) {
   EXPECT_FALSE(accuracy_of(scenario, std::vector<Finding>(kRelays)).holds());
 }
 
-TEST(Accuracy, TheVerdictHoldsOnComputedMeasurementsOfABlend) {
-  const Scenario scenario = Scenario::draw({}, 9000, 0.15, attack_named("blend"));
+Accuracy accuracy_of_first_epoch(const Scenario& scenario) {
   const AuditParameters parameters = AuditParameters::built_in();
   const std::vector<Subject> subjects = scenario.founders();
   const Schedule schedule = draw_schedule(parameters, subjects, {});
   Dice dice{1};
   const Judgement judgement = judge(parameters, subjects, schedule, scenario.measure(schedule, dice), Epoch{1});
-  const Accuracy accuracy = accuracy_of(scenario, judgement.findings);
+  return accuracy_of(scenario, judgement.findings);
+}
+
+TEST(Accuracy, TheVerdictHoldsOnComputedMeasurementsOfABlend) {
+  const Accuracy accuracy = accuracy_of_first_epoch(Scenario::draw({}, 9000, 0.15, attack_named("blend")));
   EXPECT_GE(accuracy.honest_verified.share(), kLeastHonestVerified);
   EXPECT_LE(accuracy.false_accepted.share(), kMostFalseAccepted);
+}
+
+// In these worlds the captured region is not much more split than providers make the rest of the network.
+TEST(Accuracy, ACapturedRegionIsRefusedAmongManyProviders) {
+  for (const std::uint64_t seed : {30, 51}) {
+    const Scenario scenario = Scenario::draw({.seed = seed}, 4000, 0.15, attack_named("capture-region"));
+    EXPECT_LE(accuracy_of_first_epoch(scenario).false_accepted.share(), kMostFalseAccepted) << seed;
+  }
 }
 
 // By chance, a dozen of the 36 liars claim one continent. They must not get it refused in some epochs and not in
