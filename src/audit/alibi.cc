@@ -14,6 +14,7 @@ constexpr std::int64_t kFewestWitnessesOfRoute = 3;
 constexpr Kilometres kReach{2500};
 constexpr int kBriskPercent = 30;        // Of the way from the fastest time to the typical one.
 constexpr std::int64_t kFullLead = 256;  // Scaled: a rival that is at best 2.7 times as slow as a brisk host.
+constexpr std::int64_t kClearly = 64;    // Scaled. With a full lead, a time nearer to the floor may be a lucky host's.
 
 // What the quick routes must have against each rival. It is the price of a false alibi, in machines that are near.
 constexpr std::int64_t kLeastSharePercent = 20;
@@ -71,11 +72,10 @@ std::vector<Route> routes_of(const Evidence& evidence, const std::vector<bool>& 
 
 // The vote gives no weight to a witness that a typical host at the claim could not satisfy. Stockholm therefore has no
 // say on whether Helsinki is in Copenhagen, even when it measures 6 ms. Here a brisk host will do.
-std::int64_t weight_of(const Evidence& evidence, const Route& route, std::size_t rival) {
+std::int64_t lead_of(const Evidence& evidence, const Route& route, std::size_t rival) {
   const LatencyModel::Knot& expected = evidence.rivals.expected(route.offset);
   const std::int16_t brisk = scaled(expected.fastest + (expected.typical - expected.fastest) * kBriskPercent / 100);
-  const int lead = evidence.rivals.from(route.offset).floor[rival] - brisk;
-  return route.witnesses * square(std::clamp<std::int64_t>(lead, 0, kFullLead));
+  return std::max(evidence.rivals.from(route.offset).floor[rival] - brisk, 0);
 }
 
 // The routes that rule the rival out, or none if they have too little weight or too few witnesses.
@@ -86,8 +86,10 @@ std::vector<const Route*> proof_against(const Evidence& evidence, std::span<cons
   std::int64_t support = 0;
   std::int64_t vouchers = 0;
   for (const Route& route : routes) {
-    const std::int64_t weight = weight_of(evidence, route, rival);
-    const bool is_quick = route.usual < evidence.rivals.from(route.offset).floor[rival];
+    const std::int64_t lead = lead_of(evidence, route, rival);
+    const std::int64_t weight = route.witnesses * square(std::min(lead, kFullLead));
+    const bool is_quick =
+        route.usual + (lead > kFullLead ? kClearly : 0) < evidence.rivals.from(route.offset).floor[rival];
     if (is_quick || !route.is_in_town) cast += weight;  // The town's quarrel is the very thing on trial.
     if (!is_quick || weight == 0) continue;
     quick.push_back(&route);

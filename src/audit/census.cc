@@ -6,7 +6,7 @@ namespace driftway::scoring {
 namespace {
 
 constexpr int kMajorityPercent = 45;
-constexpr int kMajorityRounds = 2;
+constexpr int kMajorityRounds = 2;  // With one, a few real machines keep a flood's honest neighbours from objecting.
 constexpr std::int64_t kBelievedPerScattered = 5;
 constexpr int kLoneSiteDiscount = 3;
 

@@ -127,6 +127,7 @@ class Dispute {
 
   // An alibi is a second chance for liars too. So it is not heard against a sign of collusion, nor taken from founders
   // who are themselves half in doubt: a flood that scraped through in one town would vouch for the others.
+  // A proven relay that now loses the vote has not always peered badly. It may have moved, and left a few backers.
   void hear_alibis(const Voices& entitled, const Ruling& ruling, const Capture& capture, const Pressure& pressure) {
     std::vector<bool> is_barred = ruling.doubted;
     for (const std::uint32_t relay : capture.doubted) is_barred[relay] = true;
@@ -137,7 +138,7 @@ class Dispute {
       if (has_won && !settlement_.contested[relay]) {
         const bool is_half_in_doubt = 2 * pressure.by_town[evidence_.towns.town_of[relay]] >= kContestingPressure;
         jury[relay] = settlement_.voices[relay] > 0 && !(is_half_in_doubt && evidence_.unproven(relay));
-      } else if (entitled[relay] > 0 && !is_barred[relay]) {
+      } else if (entitled[relay] > 0 && !is_barred[relay] && (has_won || evidence_.unproven(relay))) {
         pleas[relay] = has_won ? Plea::kWonTheVote : Plea::kLostTheVote;
       }
     }

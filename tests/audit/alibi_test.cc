@@ -52,12 +52,17 @@ TEST(Alibi, ASlowNeighbourProvesNothing) {
   EXPECT_EQ(count(Quarrel(40).play([](std::uint32_t, std::uint32_t) { return 14; }), Reason::kContested), 100);
 }
 
-TEST(Alibi, ANeighbourProvesAProviderThatIsOutvoted) {
-  Quarrel quarrel(15);
-  for (Subject& subject : quarrel.subjects) subject.standing.streak = quarrel.parameters.epochs_to_standing;
-  const Judgement judgement = quarrel.play([](std::uint32_t, std::uint32_t) { return 7; });
-  EXPECT_EQ(count(judgement, Reason::kSupported), 85);
-  EXPECT_EQ(count(judgement, Reason::kAlibi), 15);
+TEST(Alibi, ANeighbourProvesAProviderThatIsOutvotedUnlessItUsedToWin) {
+  for (const bool used_to_win : {false, true}) {
+    Quarrel quarrel(15);
+    for (std::uint32_t relay = 0; relay < kRelays; ++relay) {
+      if (quarrel.is_second(relay) && city_of(relay) == kHelsinki && !used_to_win) continue;
+      quarrel.subjects[relay].standing.streak = quarrel.parameters.epochs_to_standing;
+    }
+    const Judgement judgement = quarrel.play([](std::uint32_t, std::uint32_t) { return 7; });
+    EXPECT_EQ(count(judgement, Reason::kSupported), 85);
+    EXPECT_EQ(count(judgement, Reason::kAlibi), used_to_win ? 0 : 15);
+  }
 }
 
 // The first provider has two points, and only the one is quick with Stockholm.

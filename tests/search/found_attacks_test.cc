@@ -48,6 +48,9 @@ const Found kDefeated[] = {
     {"LiarsEverywhereIgnoreTheirNeighbours", "claims=everywhere liars=200 mute-km=150"},
     {.name = "FloodOfAMarketThatIsSmallerThanListed", .plot = "country=US liars=80", .world = "lopsided", .seed = 2},
     {"FloodOfACountryWithFewerThanListed", "country=GB claims=country liars=300", 0.01, 0.95, "lopsided", 2},
+    {"MoversLeaveBackersForAnAlibi", "country=US start=movers liars=400 backers=120"},
+    {"FloodTakesAnAlibiFromALuckyRoute", "country=FI scattered=yes liars=400 backers=20"},
+    {"FloodWithBackersDisarmsItsObjectors", "country=PL liars=1000 backers=50"},
     {"ManyEmptyPlacesFromManyHosts", "claims=remote liars=1350 hosts=anywhere timing=unpadded"},
     {"NewcomersWaitForEmptyPlaces", "start=newcomers claims=remote liars=200 epochs=8", 0, 0.95, "churn"},
 };
