@@ -112,11 +112,15 @@ class Dispute {
   void contest_small_groups(const Pressure& pressure) {
     const std::uint32_t needed = pressure.witnesses / kWitnessesPerBacker;
     if (!is_alarming(pressure) || needed <= 1) return;
-    const std::vector<std::uint32_t> backers = Poll(evidence_, settlement_.voices).backers();
+    const Voices voices = settlement_.voices;
+    Poll poll(evidence_, voices);
     std::vector<std::uint32_t> doubted;
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
-      if (believed_[relay] == 0 || !evidence_.unproven(relay) || backers[relay] >= needed) continue;
-      if (backers[relay] < kFewestBackers) {
+      if (believed_[relay] == 0 || !evidence_.unproven(relay)) continue;
+      poll.tally(relay);
+      const std::uint32_t backers = poll.backers();
+      if (backers >= needed) continue;
+      if (backers < kFewestBackers) {
         set_contested(relay, true);
       } else {
         doubted.push_back(relay);

@@ -128,7 +128,6 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
   judgement.voices = settlement.voices;
 
   scoring::Poll poll(evidence, settlement.voices);
-  const std::vector<std::uint32_t> backers = poll.backers();
   std::vector<bool> believed;
   for (const std::uint8_t voice : settlement.voices) believed.push_back(voice >= kLeastVoiceToLocate);
   std::vector<Location> locations = locate(evidence, believed);
@@ -142,7 +141,7 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
       const Tally tally = poll.tally(relay);
       finding.score_percent = tally.score_percent;
       const std::uint8_t pooled = (standing.pooled_percent.value_or(tally.score_percent) + tally.score_percent) / 2;
-      const bool is_thinly_backed = !standing.witness && backers[relay] < kBackersForLowerBars;
+      const bool is_thinly_backed = !standing.witness && poll.backers() < kBackersForLowerBars;
       finding.reason = settlement.contested[relay]
                            ? Reason::kContested
                            : outcome(parameters, consensus.tallies[relay], tally, pooled, is_thinly_backed);
@@ -163,7 +162,7 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
     if (finding.status == Status::kVerified) {
       reward(parameters, finding, epoch, standing);
       const std::uint32_t backed_by =
-          finding.reason == Reason::kSupported ? backers[relay] : 0;  // They count the vote.
+          finding.reason == Reason::kSupported ? poll.backers() : 0;  // They count the vote.
       finding.margin =
           std::clamp<std::uint32_t>(backed_by / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
     } else {

@@ -43,6 +43,16 @@ std::uint8_t earned(std::uint8_t entitled, int score_percent) {
   return static_cast<std::uint8_t>(entitled * std::clamp(score_percent - kMuteScorePercent, 0, kSpan) / kSpan);
 }
 
+// By relay: whether a witness's voice has changed since the last count, if there was one.
+std::vector<std::uint8_t> stale_tallies(const Evidence& evidence, const Voices& counted, const Voices& voices) {
+  std::vector<std::uint8_t> is_stale(evidence.relays(), counted.empty() ? 1 : 0);
+  for (std::uint32_t witness = 0; witness < counted.size(); ++witness) {
+    if (voices[witness] == counted[witness]) continue;
+    for (const RelayIndex relay : evidence.schedule.partners_of({witness})) is_stale[relay.value] = 1;
+  }
+  return is_stale;
+}
+
 }  // namespace
 
 std::uint16_t Poll::Ballot::weight(const Rivals::View& view, std::size_t rival) const {
@@ -55,7 +65,14 @@ std::uint16_t Poll::Ballot::support(const Rivals::View& view, std::size_t rival)
 }
 
 Poll::Poll(const Evidence& evidence, const Voices& voices)
-    : evidence_(evidence), voices_(voices), crowds_(evidence.relays()) {}
+    : evidence_(evidence),
+      voices_(voices),
+      crowds_(evidence.relays()),
+      witnesses_by_town_(evidence.towns.centres.size()) {
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    if (voices[relay] > 0) ++witnesses_by_town_[evidence.towns.town_of[relay]];
+  }
+}
 
 // Fills the box from the middle: downward with the ballots that are wholly for the claim, and upward with the others.
 // Which kind comes next cannot be predicted, and this way needs no branch. Returns how many are of the first kind.
@@ -133,7 +150,7 @@ Tally Poll::tally(std::uint32_t relay, Reports reports) {
       std::ranges::any_of(ballots_, [](const Ballot& ballot) { return ballot.time != Evidence::kSilence; });
   for (std::size_t rival = 0; rival < kRivals; ++rival) {
     const std::uint32_t for_claim = 100 * (support_[rival] / kRamp);
-    result.score_percent = std::min(result.score_percent, share_percent(rival));
+    if (for_claim < result.score_percent * (weight_[rival] + kDoubt)) result.score_percent = share_percent(rival);
     const std::uint32_t against = 100 * weight_[rival] - for_claim;
     result.contradicted |= against > kContradictingPercent * (weight_[rival] + kBenefitOfDoubt);
     result.opposed |= against > kOpposingPercent * (weight_[rival] + kLeastWeight);
@@ -156,23 +173,9 @@ std::vector<Poll::Vote> Poll::votes_on(std::size_t rival) const {
   return votes;
 }
 
-std::vector<std::uint32_t> Poll::backers() {
-  std::vector<std::uint32_t> witnesses_by_town(evidence_.towns.centres.size());
-  for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
-    if (voices_[relay] > 0) ++witnesses_by_town[evidence_.towns.town_of[relay]];
-  }
-  std::vector<std::uint32_t> result;
-  result.reserve(evidence_.relays());
-  for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
-    result.push_back(backers_of(relay, witnesses_by_town));
-  }
-  return result;
-}
-
-std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town) {
+std::uint32_t Poll::backers() {
   constexpr std::uint64_t kOneWitness = 256;
   const std::vector<std::uint32_t>& town_of = evidence_.towns.town_of;
-  count(relay, Reports::kOthers);
   const std::size_t rival = std::ranges::min_element(support_) - support_.begin();
 
   // Each has a ballot's support in its low bits, below the support for each witness that it stands for.
@@ -183,8 +186,8 @@ std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint3
   for (const Ballot& ballot : ballots_) {
     const std::uint32_t town = town_of[ballot.witness];
     const std::uint64_t support = ballot.support(evidence_.rivals.from(ballot.offset), rival);
-    if (support * kOneWitness < witnesses_by_town[town]) continue;
-    shares.push_back((support * kOneWitness * crowds_[town] / witnesses_by_town[town]) << kLowBits | support);
+    if (support * kOneWitness < witnesses_by_town_[town]) continue;
+    shares.push_back((support * kOneWitness * crowds_[town] / witnesses_by_town_[town]) << kLowBits | support);
   }
   for (const Ballot& ballot : ballots_) crowds_[town_of[ballot.witness]] = 0;
   boost::sort::pdqsort_branchless(shares.begin(), shares.end(), std::greater{});
@@ -202,8 +205,13 @@ std::uint32_t Poll::backers_of(std::uint32_t relay, const std::vector<std::uint3
 Consensus find_consensus(const Evidence& evidence, const Voices& entitled) {
   Consensus consensus{std::vector<Tally>(evidence.relays()), entitled};
   Poll poll(evidence, consensus.voices);
+  Voices counted;
   for (int round = 0; round < kRounds; ++round) {
-    for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) consensus.tallies[relay] = poll.tally(relay);
+    const std::vector<std::uint8_t> is_stale = stale_tallies(evidence, counted, consensus.voices);
+    for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+      if (is_stale[relay] != 0) consensus.tallies[relay] = poll.tally(relay);
+    }
+    counted = consensus.voices;
     if (round == 0) consensus.first = consensus.tallies;
     for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
       consensus.voices[relay] = keeps_voice_alone(evidence, relay, consensus.first[relay])

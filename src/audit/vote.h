@@ -39,13 +39,13 @@ class Poll {
     std::uint16_t support = 0;  // The part of the weight that is for the claim.
   };
 
-  // These two are about the relay last tallied.
+  // These three are about the relay last tallied.
   std::uint8_t share_percent(std::size_t rival) const;
   std::vector<Vote> votes_on(std::size_t rival) const;
 
-  // By relay: the fewest witnesses in the roster who supply most of its support against its least opposed rival.
-  // A witness that was drawn stands for those of its town that were not.
-  std::vector<std::uint32_t> backers();
+  // The fewest witnesses in the roster who supply most of its support against its least opposed rival. A witness that
+  // was drawn stands for those of its town that were not. Only for a poll whose voices have not changed.
+  std::uint32_t backers();
 
  private:
   struct Ballot {
@@ -62,11 +62,11 @@ class Poll {
   std::size_t collect(std::uint32_t relay, Reports reports);
   void add_weights(std::span<const Ballot> ballots);
   void count(std::uint32_t relay, Reports reports);
-  std::uint32_t backers_of(std::uint32_t relay, const std::vector<std::uint32_t>& witnesses_by_town);
 
   const Evidence& evidence_;
   const Voices& voices_;
   std::vector<std::uint32_t> crowds_;  // By site or by town. All zero between calls.
+  std::vector<std::uint32_t> witnesses_by_town_;
   std::vector<Ballot> box_;
 
   // Of the relay last counted:

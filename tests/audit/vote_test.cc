@@ -103,7 +103,9 @@ TEST(Poll, BackersFollowThePopulationAndNotTheSample) {
     const Measurements measurements = network.measure(schedule);
     const Evidence evidence(network.parameters, network.subjects, schedule, measurements);
     const Voices voices(network.subjects.size(), scoring::kFullVoice);
-    return Poll(evidence, voices).backers()[1];
+    Poll poll(evidence, voices);
+    poll.tally(1);
+    return poll.backers();
   };
   EXPECT_NEAR(backers_among(20), 15, 1);
   EXPECT_NEAR(backers_among(400), 300, 15);
