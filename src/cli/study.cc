@@ -1,6 +1,9 @@
 // schedule, judge and fit: the node's own audit code, run on files.
 #include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
+#include <cstdlib>
 #include <limits>
 #include <memory>
 
@@ -31,13 +34,17 @@ struct StudyOptions {
 
 void note(std::string_view message) { fmt::print(stderr, "driftway-audit: {}\n", message); }
 
-// Each step of a study frees large arrays just before the next needs others. Fresh pages would cost a tenth of the
-// time.
-void keep_freed_memory() {
+// Each step of a study frees large arrays just before the next needs others, and reads some in no order. So the heap
+// keeps what is freed, and asks for huge pages. Whatever is refused costs only time.
+void prepare_heap() {
+  constexpr std::size_t kHeapBytes = 1 << 30;  // Address space, which takes no memory until it is used.
   // NOLINTBEGIN(concurrency-mt-unsafe): there is no other thread.
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
   // NOLINTEND(concurrency-mt-unsafe)
+  void* const heap = std::aligned_alloc(sysconf(_SC_PAGESIZE), kHeapBytes);
+  if (heap != nullptr) madvise(heap, kHeapBytes, MADV_HUGEPAGE);
+  std::free(heap);
 }
 
 AuditParameters parameters_of(const StudyOptions& options) {
@@ -129,7 +136,7 @@ void add_study_commands(CLI::App& program) {
   const auto options = std::make_shared<StudyOptions>();
   const auto add_command = [&](const char* name, const char* summary, void (*run)(const StudyOptions&)) {
     return program.add_subcommand(name, summary)->group("Studies")->callback([options, run] {
-      keep_freed_memory();
+      prepare_heap();
       run(*options);
     });
   };
