@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "audit/audit.h"
+#include "audit/by_town.h"
 #include "audit/dispute.h"
 #include "audit/last_witness.h"
 #include "audit/locate.h"
@@ -106,10 +107,8 @@ void penalize(const AuditParameters& parameters, const Finding& finding, Standin
   if (standing.contradictions >= parameters.epochs_to_dismissal) standing = {.pooled_percent = standing.pooled_percent};
 }
 
-}  // namespace
-
-Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
-                const Measurements& measurements, Epoch epoch) {
+Judgement judge_in_order(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
+                         const Measurements& measurements, Epoch epoch) {
   Judgement judgement{.complete = has_enough(parameters, schedule, measurements)};
   for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
   if (!judgement.complete) return judgement;
@@ -172,6 +171,15 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
     judgement.findings.push_back(std::move(finding));
   }
   return judgement;
+}
+
+}  // namespace
+
+Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
+                const Measurements& measurements, Epoch epoch) {
+  const scoring::ByTown sorted(subjects, schedule, measurements);
+  return sorted.in_roster_order(
+      judge_in_order(parameters, sorted.subjects, sorted.schedule, sorted.measurements, epoch));
 }
 
 }  // namespace driftway

@@ -84,8 +84,7 @@ std::vector<Location> locate(const Evidence& evidence, const std::vector<bool>& 
   const RegionFinder finder(evidence.parameters.model);
   Witnesses witnesses(evidence, believed);
   std::vector<Location> locations(evidence.relays());
-  // Town by town, since neighbours search the same land.
-  for (const std::uint32_t relay : std::views::join(evidence.towns.relays)) {
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
     const std::span<const Sighting> sightings = witnesses.sightings_of(relay);
     if (sightings.empty() || !sightings.front().time.answered()) continue;
     locations[relay] = finder.around(estimator.estimate(sightings), sightings);

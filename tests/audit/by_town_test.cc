@@ -1,0 +1,38 @@
+#include "audit/by_town.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "audit/pairs.h"
+#include "audit/towns.h"
+#include "tests/audit/network.h"
+
+namespace driftway::test {
+namespace {
+
+TEST(ByTown, KeepsEveryReportAndStrangerWithItsRelays) {
+  const Network network(500);
+  const Schedule schedule = network.schedule();
+  Measurements reports(schedule.partners.size());
+  for (std::size_t entry = 0; entry < reports.size(); ++entry) reports[entry].units = entry;
+  const scoring::ByTown sorted(network.subjects, schedule, reports);
+  EXPECT_TRUE(std::ranges::is_sorted(scoring::Towns(sorted.subjects).town_of));
+  ASSERT_EQ(sorted.measurements.size(), reports.size());
+
+  const std::set strangers(schedule.strangers.begin(), schedule.strangers.end());
+  const std::set sorted_strangers(sorted.schedule.strangers.begin(), sorted.schedule.strangers.end());
+  for (std::uint32_t relay = 0; relay < network.subjects.size(); ++relay) {
+    EXPECT_EQ(sorted.subjects[sorted.numbers[relay]].claim, network.subjects[relay].claim);
+    for (std::uint32_t entry = schedule.first[relay]; entry < schedule.first[relay + 1]; ++entry) {
+      const auto moved =
+          entry_of(sorted.schedule, {sorted.numbers[relay]}, {sorted.numbers[schedule.partners[entry].value]});
+      ASSERT_TRUE(moved);
+      ASSERT_EQ(sorted.measurements[*moved], reports[entry]);
+      ASSERT_EQ(sorted_strangers.contains(*moved), strangers.contains(entry));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace driftway::test
