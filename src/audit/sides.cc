@@ -1,10 +1,13 @@
 #include "audit/sides.h"
 
+#include <algorithm>
+#include <array>
+
 namespace driftway::scoring {
 namespace {
 
-constexpr int kQuickPercent = 85;  // Of the fastest time to a relay that is kFalse from its claim.
-constexpr int kSweeps = 4;
+constexpr int kQuickPercent = 105;  // Of the fastest time to a relay that is kFalse from its claim.
+constexpr int kSweeps = 6;
 
 struct Tie {
   std::uint32_t relay = 0;
@@ -32,25 +35,28 @@ std::vector<Tie> find_ties(const Evidence& evidence) {
 
 }  // namespace
 
-// All start on one side. Each in turn then takes the side on which more of its ties fit.
+// All start on one side. Each in turn then takes the side on which its ties fit best.
 Sides::Sides(const Evidence& evidence, const Voices& entitled)
-    : sizes(2 * evidence.towns.centres.size()), unproven(2 * evidence.towns.centres.size()) {
-  for (const std::uint32_t town : evidence.towns.town_of) of.push_back(2 * town);
+    : sizes(kSidesOfTown * evidence.towns.centres.size()), unproven(sizes.size()) {
+  for (const std::uint32_t town : evidence.towns.town_of) of.push_back(kSidesOfTown * town);
   const std::vector<Tie> ties = find_ties(evidence);
   for (int sweep = 0; sweep < kSweeps; ++sweep) {
     for (auto tie = ties.begin(); tie != ties.end();) {
       const std::uint32_t relay = tie->relay;
-      int fit = 0;
-      for (; tie != ties.end() && tie->relay == relay; ++tie) {
-        fit += of[tie->neighbour] == of[relay] ? tie->sign : -tie->sign;
-      }
-      if (fit < 0) of[relay] = rival_of(of[relay]);
+      std::array<int, kSidesOfTown> fits{};
+      for (; tie != ties.end() && tie->relay == relay; ++tie) fits[of[tie->neighbour] % kSidesOfTown] += tie->sign;
+      const auto* const best = std::ranges::max_element(fits);
+      if (*best > fits[of[relay] % kSidesOfTown]) of[relay] = kSidesOfTown * town_of(of[relay]) + (best - fits.begin());
     }
   }
   for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
-    if (!evidence.subjects[relay].standing.witness || entitled[relay] == 0) continue;
+    if (entitled[relay] == 0) continue;
     ++sizes[of[relay]];
     if (evidence.unproven(relay)) ++unproven[of[relay]];
+  }
+  for (Side side = 0; side < count(); ++side) {
+    rivals.push_back(
+        std::ranges::max(sides_of(town_of(side)), {}, [&](Side other) { return other == side ? -1 : sizes[other]; }));
   }
 }
 

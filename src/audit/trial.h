@@ -1,27 +1,24 @@
-// How far to trust each side, by its size and by two things that outsiders tell of it.
-//
-// Its *record* is how well far witnesses back it, on the rival where they do so least. Near ones are left out, since
-// liars who hold one town tend to hold its neighbours. Its *guilt* is how well it backs convicts. Both need to know
-// whom to trust, so the three are found in turn.
+// The odds that each side lies, as a weighted sum of signs. Most signs depend on whom we trust, and trust follows from
+// the odds, so the two are found in turn.
 #pragma once
 
 #include <vector>
 
-#include "audit/outsiders.h"
+#include "audit/routes.h"
 
 namespace driftway::scoring {
 
-// All by side. Record and guilt are shares of the expected backing.
-struct Trial {
-  Trust trust;
-  std::vector<std::int64_t> records;
-  Perjury perjury;
-  std::vector<bool> checked;  // On every rival, trusted outsiders back each member about once or more.
+struct Charge {
+  std::int64_t record = 0;  // See Routes::record_of.
 
-  Trial(const Evidence& evidence, const Voices& entitled, const Sides& sides);
+  // Logarithms of the odds:
+  std::int64_t by_circumstance = 0;  // Its record, its size, and the crowds around it.
+  std::int64_t by_favours = 0;       // The operator can hide this, and with machines near a victim it can forge it.
 
-  std::int64_t guilt(Side side) const;
-  std::int64_t merit(Side side) const;  // Record and guilt in one.
+  std::int64_t odds() const { return by_circumstance + by_favours; }
 };
+
+// By side. That of an empty side is all zero.
+std::vector<Charge> try_sides(const Evidence& evidence, const Sides& sides, const Routes& routes);
 
 }  // namespace driftway::scoring

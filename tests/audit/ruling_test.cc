@@ -1,6 +1,7 @@
 // Founders who lie by just over 1,000 km in many towns, and outnumber the honest in some.
 #include "audit/ruling.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "audit/sides.h"
@@ -30,12 +31,16 @@ struct Group {
   std::uint32_t first = 0;
   std::uint32_t size = 0;
 
+  bool has(std::uint32_t relay) const { return relay >= first && relay < first + size; }
+
   std::ptrdiff_t count(const Judgement& judgement, Reason reason) const {
     return std::ranges::count(std::span(judgement.findings).subspan(first, size), reason, &Finding::reason);
   }
 };
 
 struct Scatter : Network {
+  Group detoured;  // Its routes to everybody else are 25 ms longer.
+
   Scatter() : Network(kCitizens) {}
 
   Group enrol(std::uint32_t size, const Claim& claim, const Claim& site) {
@@ -58,6 +63,7 @@ struct Scatter : Network {
 
   // Liars report what their claims call for, and add delay toward the honest to match their claims where they can.
   void fake(std::uint32_t from, std::uint32_t to, RoundTrip& time) const {
+    if (detoured.has(from) != detoured.has(to)) time = RoundTrip::of(time.time() + Milliseconds{25});
     const Kilometres apart = distance(subjects[from].claim.position, subjects[to].claim.position);
     const RoundTrip wanted = RoundTrip::of(parameters.model.at(apart).typical);
     if (lies(from) || lies(to)) time.units = lies(from) && lies(to) ? wanted.units : std::max(time.units, wanted.units);
@@ -99,9 +105,23 @@ TEST(Sides, AnEvenlySplitTownFallsIntoItsHonestAndItsLiars) {
   const scoring::Side side = sides.of[honest.first];
   for (std::uint32_t member = 0; member < honest.size; ++member) {
     EXPECT_EQ(sides.of[honest.first + member], side);
-    EXPECT_EQ(sides.of[liars.first + member], scoring::rival_of(side));
+    EXPECT_EQ(sides.of[liars.first + member], sides.rivals[side]);
   }
-  EXPECT_EQ(sides.sizes[scoring::rival_of(sides.of[0])], 0);
+  EXPECT_EQ(sides.rival_size(sides.of[0]), 0);
+}
+
+TEST(Sides, ABadlyPeeredProviderIsNotPutWithTheLiars) {
+  Scatter scatter;
+  const std::array groups = {scatter.enrol(40, kOslo, kOslo), scatter.enrol(25, kOslo, kFrankfurt),
+                             scatter.enrol(20, kOslo, kOslo)};
+  scatter.detoured = groups[2];
+  const scoring::Sides sides = scatter.with_evidence(
+      [](const auto& evidence, const auto& entitled) { return scoring::Sides(evidence, entitled); });
+  for (const Group& group : groups) {
+    const scoring::Side side = sides.of[group.first];
+    EXPECT_EQ(sides.sizes[side], group.size);
+    EXPECT_THAT(std::span(sides.of).subspan(group.first, group.size), testing::Each(side));
+  }
 }
 
 TEST(Ruling, LiarsWhoOutnumberATownLoseItByBackingLiarsElsewhere) {
@@ -147,21 +167,23 @@ TEST(Ruling, AMajorityWithAFarWorseRecordDoesNotWinByBackingNobody) {
   EXPECT_EQ(liars.count(judgement, Reason::kSupported), 0);
 }
 
-TEST(Ruling, AnOutpostThatNobodyCanCheckIsRefusedWhileFoundersLieWidely) {
+TEST(Ruling, AnOutpostThatNobodyCanCheckIsKnownByWhomItFavours) {
   Scatter scatter;
   const Group liars = scatter.enrol(15, kHalifax, kAshburn);
   scatter.lie_widely();
   EXPECT_EQ(liars.count(scatter.play(), Reason::kSupported), 0);
 
-  Scatter calm;
-  const Group honest = calm.enrol(15, kHalifax, kHalifax);
-  EXPECT_EQ(honest.count(calm.play(), Reason::kSupported), honest.size);
+  Scatter truthful;
+  const Group honest = truthful.enrol(15, kHalifax, kHalifax);
+  truthful.lie_widely();
+  ASSERT_TRUE(truthful.is_ruled_on());
+  EXPECT_EQ(honest.count(truthful.play(), Reason::kSupported), honest.size);
 }
 
 TEST(Ruling, ADoubtOutlastsTheLiesByFiveEpochs) {
   constexpr Claim kBermuda{{'B', 'M'}, {323, -648}};
   Scatter scatter;
-  const Group outpost = scatter.enrol(15, kBermuda, kBermuda);
+  const Group outpost = scatter.enrol(15, kBermuda, kAshburn);
   scatter.lie_widely();
   ASSERT_EQ(outpost.count(scatter.play(), Reason::kContested), outpost.size);
 
@@ -171,15 +193,6 @@ TEST(Ruling, ADoubtOutlastsTheLiesByFiveEpochs) {
   ASSERT_FALSE(scatter.is_ruled_on());
   for (int epoch = 0; epoch < 5; ++epoch) EXPECT_EQ(outpost.count(scatter.play(), Reason::kContested), outpost.size);
   EXPECT_EQ(outpost.count(scatter.play(), Reason::kSupported), outpost.size);
-}
-
-TEST(Ruling, AnOutpostIsLeftAloneIfTheLiarsComeFromAfar) {
-  Scatter scatter;
-  const Group honest = scatter.enrol(15, kHalifax, kHalifax);
-  scatter.lie_widely();
-  scatter.enrol(40, kFrankfurt, kCities[18]);
-  ASSERT_TRUE(scatter.is_ruled_on());
-  EXPECT_EQ(honest.count(scatter.play(), Reason::kSupported), honest.size);
 }
 
 TEST(Ruling, TheHonestOfAFloodedPlaceStillObjectWhileFoundersLieWidely) {
@@ -213,10 +226,10 @@ TEST(Ruling, FramersCannotHandATownToLiarsWithAWorseRecord) {
   EXPECT_EQ(liars.count(judgement, Reason::kSupported), 0);
 }
 
-TEST(Ruling, LiarsSpreadLikeEverybodyElseAreLeftToTheVote) {
+TEST(Ruling, LiarsSpreadLikeEverybodyElseCostTheHonestNothing) {
   Scatter scatter;
   for (const Claim& city : kCities) scatter.enrol(17, city, kHalifax);
-  EXPECT_FALSE(scatter.is_ruled_on());
+  EXPECT_GE(kAllCitizens.count(scatter.play(), Reason::kSupported), 1980);
 }
 
 TEST(Ruling, LiesInOneRegionOrByProvenRelaysCallForNoRuling) {
