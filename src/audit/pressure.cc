@@ -49,7 +49,7 @@ constexpr std::int64_t kUnevenness = 4;  // A place can have this many times its
 constexpr std::int64_t kDeviations = 2;  // and by chance this many standard deviations more.
 
 // To refuse this share of all witnesses is never cheap, however few relays that is: in a small roster, a small place
-// is a continent. So such a story gets the whole allowance for chance, and a wider one.
+// is a continent. So such a story gets a wider allowance for chance, up to as many objectors as accused.
 constexpr std::int64_t kCostly = 200;
 constexpr std::int64_t kDeviationsIfCostly = 3;
 
@@ -214,7 +214,7 @@ class Hearing {
                           (story.accused - story.unproven) * kAgainstProven + explained +
                           (is_costly ? kDeviationsIfCostly : kDeviations) * deviation;
     const std::int64_t at_most = story.accused <= kSmallPlace ? kAtMostInSmallPlace : kAtMost;
-    if (!is_costly) needed = std::min(needed, story.accused * at_most);
+    needed = std::min(needed, story.accused * (is_costly ? kWhole : at_most));
     const std::int64_t fewest = share(story.crowd) < kFlood ? kFewestObjectors : 1;
     return std::max({needed, known_floor(story) / doubt_of_markets_, fewest * kWhole});
   }

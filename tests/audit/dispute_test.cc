@@ -164,6 +164,23 @@ TEST(Dispute, ACrowdInAKnownMarketIsNoSignOfAFlood) {
   }
 }
 
+// Four of 100 witnesses are a costly place to refuse, and with liars all around, chance could explain many objectors.
+TEST(Dispute, AsManyObjectorsAsAccusedSufficeInASmallRoster) {
+  constexpr std::uint32_t kSingapore = 18;
+  constexpr std::uint32_t kFirstLiar = 80;
+  Network network(kFirstLiar);
+  for (int added = 0; added < 5; ++added) network.add(kCities[kSingapore], kFrankfurt.position, Standing::of_founder());
+  for (std::size_t city = 2; city < 14; ++city) {
+    network.add(kCities[city], kCities[kSingapore].position, Standing::of_founder());
+  }
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const Kilometres apart = distance(network.subjects[from].claim.position, network.subjects[to].claim.position);
+    if (std::max(from, to) < kFirstLiar) return;
+    time = apart == Kilometres{0} ? kSlow : RoundTrip::of(network.parameters.model.at(apart).typical);
+  });
+  EXPECT_EQ(judgement.findings[kSingapore].reason, Reason::kContested);
+}
+
 TEST(Dispute, TheMarketsAreThoseOfTheParameters) {
   constexpr std::uint32_t kNewYork = 14;
   for (const Markets& markets : {Markets{}, Markets{{kCities[kNewYork].position, 50}}}) {
