@@ -1,7 +1,5 @@
-// How many objections it takes to put a place in doubt.
-//
-// Many liars over a few honest relays report the same times as a few hecklers among many honest ones, so this is a
-// matter of odds, not proof. Each witness has one objection to spend, and it is spread over everybody that it accuses.
+// Which towns the objections put in doubt. Each witness has one objection to spend, and it is spread over everybody
+// that it accuses; story.h says how much it counts.
 #pragma once
 
 #include <vector>
