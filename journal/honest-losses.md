@@ -86,7 +86,7 @@ loss is only slower. We left it and the bounds alone.
 **Can a lost country be regained safely?** On the anchors' real routes we took the nine remote countries with fewer than eight relays. For seven, some
 anchor over 1,000 km away is as quick, within 1 ms, toward at least 27 of the 30 nearest sites abroad, and for four toward all 30. Pooling epochs cannot help, since routes do not
 change, and a remembered fingerprint of the place is one that such a host can pad itself to. So neither was built.
-[Refounding after a wait](scoring.md#countries-that-lose-their-last-witness) admits liars.
+[Refounding after a wait](scoring.md#countries-that-lose-their-last-witness) admits liars. [last-witness.md](last-witness.md) has the second attempt.
 
 ## Large and small rosters
 

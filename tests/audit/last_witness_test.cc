@@ -82,6 +82,16 @@ TEST(LastWitness, GetsNothingIfWeakWitnessesAreAgainstItOrHalfProveAFounder) {
   }
 }
 
+TEST(LastWitness, AWitnessTooWeakToProveItCanStillOpposeIt) {
+  const Claim nazca{{'P', 'E'}, {-148, -749}};
+  for (const Position site : {kLima.position, kMiami}) {
+    Network network(kRelays);
+    const std::uint32_t last = network.add(kLima, site, kProven);
+    network.subjects[network.add(nazca, nazca.position, kProven)].standing.seniority = 0;
+    EXPECT_EQ(network.run().findings[last].reason, site == kMiami ? Reason::kTooFewWitnesses : Reason::kUnopposed);
+  }
+}
+
 TEST(LastWitness, AMoverDoesNotOutlastTheNeighbourThatExposedIt) {
   for (const int seniority : {0, 255}) {
     Network network(kRelays);
