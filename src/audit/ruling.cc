@@ -8,7 +8,9 @@ namespace driftway::scoring {
 namespace {
 
 // Logarithms of the odds that a side lies. A liar accepted weighs many honest relays refused, so doubt starts early.
-constexpr std::int64_t kDoubtingOdds = share_of(-280);
+constexpr std::int64_t kDoubtingOdds = share_of(-330);
+constexpr std::int64_t kGraceOfVerified = share_of(200);  // Or chance alone would add to the doubted in each epoch.
+constexpr std::int64_t kGraceOfEvenSpread = share_of(250);
 constexpr std::int64_t kDiscreditingOdds = share_of(100);
 constexpr std::int64_t kCatchingFavours = share_of(300);
 constexpr std::int64_t kOverrulingFavours = share_of(-100);
@@ -23,6 +25,10 @@ constexpr std::int64_t kAlarmingPerMille = 4;    // Of the witnesses.
 constexpr std::int64_t kAlarmingElsewhere = 12;  // Relays beyond kFalse of any of the caught,
 constexpr std::int64_t kMostFromOneTown = 5;     // counting no more than this on a side.
 
+// How much more bunched the caught are than an even spread would make them.
+constexpr std::int64_t kEvenPercent = 135;
+constexpr std::int64_t kUnevenPercent = 170;
+
 bool is_alarming(std::int64_t relays, const Evidence& evidence) {
   return relays >= kAlarmingElsewhere && 1000 * relays > kAlarmingPerMille * evidence.witnesses;
 }
@@ -33,10 +39,9 @@ class Bench {
       : evidence_(evidence), sides_(sides), charges_(try_sides(evidence, sides, routes)), accused_(sides.count()) {
     for (Side side = 0; side < sides_.count(); ++side) caught_ += caught_in(side);
     for (const Favour& favour : routes.favours()) {
-      if (favour.strength == kOne && is_discredited(favour.favoured)) {
-        accused_[favour.witness] += sides_.sizes[favour.slighted];
-      }
+      if (is_discredited(favour.favoured)) accused_[favour.witness] += sides_.sizes[favour.slighted];
     }
+    doubting_odds_ = kDoubtingOdds + kGraceOfEvenSpread * evenness() / kOne;
   }
 
   // The honest of a flooded region are caught just like liars, so the caught must be found far apart.
@@ -77,7 +82,8 @@ class Bench {
     if (100 * sides_.rival_size(side) > kMostOverturnedPercent * sides_.sizes[side] && record_lead(side) < 0)
       return true;
     const Charge& charge = charges_[side];
-    return charge.by_circumstance + std::max(charge.by_favours, kMostAcquittalByFavours) > kDoubtingOdds;
+    const std::int64_t grace = 2 * sides_.verified[side] > sides_.sizes[side] ? kGraceOfVerified : 0;
+    return charge.by_circumstance + std::max(charge.by_favours, kMostAcquittalByFavours) > doubting_odds_ + grace;
   }
 
  private:
@@ -87,11 +93,25 @@ class Bench {
     return sides_.is_minority(side) && charges_[side].by_favours > kCatchingFavours ? sides_.unproven[side] : 0;
   }
 
+  // Colluders who are spread like everybody else hold few towns. This compares the share of its town that a caught
+  // relay finds caught too with the share of the whole network. Up to kOne.
+  std::int64_t evenness() const {
+    std::int64_t shares = 0;
+    for (Side side = 0; side < sides_.count(); ++side) {
+      const std::int64_t caught = caught_in(side);
+      if (caught > 0) shares += kOne * caught * (caught - 1) / (sides_.sizes[side] + sides_.rival_size(side) - 1);
+    }
+    const std::int64_t percent = 100 * shares * evidence_.witnesses / (kOne * square(caught_) + 1);
+    return kOne * (kUnevenPercent - std::clamp(percent, kEvenPercent, kUnevenPercent)) /
+           (kUnevenPercent - kEvenPercent);
+  }
+
   const Evidence& evidence_;
   const Sides& sides_;
   std::vector<Charge> charges_;
-  std::vector<std::int64_t> accused_;  // By side: the relays that it clearly slights for the discredited.
+  std::vector<std::int64_t> accused_;  // By side: the relays that it slights for the discredited.
   std::int64_t caught_ = 0;
+  std::int64_t doubting_odds_ = 0;
 };
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace driftway::scoring {
 namespace {
 
-constexpr int kQuickPercent = 105;  // Of the fastest time to a relay that is kFalse from its claim.
+constexpr int kQuickPercent = 115;  // Of the fastest time to a relay that is kFalse from its claim.
 constexpr int kSweeps = 6;
 
 struct Tie {
@@ -37,7 +37,7 @@ std::vector<Tie> find_ties(const Evidence& evidence) {
 
 // All start on one side. Each in turn then takes the side on which its ties fit best.
 Sides::Sides(const Evidence& evidence, const Voices& entitled)
-    : sizes(kSidesOfTown * evidence.towns.centres.size()), unproven(sizes.size()) {
+    : sizes(kSidesOfTown * evidence.towns.centres.size()), unproven(sizes.size()), verified(sizes.size()) {
   for (const std::uint32_t town : evidence.towns.town_of) of.push_back(kSidesOfTown * town);
   const std::vector<Tie> ties = find_ties(evidence);
   for (int sweep = 0; sweep < kSweeps; ++sweep) {
@@ -53,6 +53,7 @@ Sides::Sides(const Evidence& evidence, const Voices& entitled)
     if (entitled[relay] == 0) continue;
     ++sizes[of[relay]];
     if (evidence.unproven(relay)) ++unproven[of[relay]];
+    if (evidence.subjects[relay].standing.verified_since) ++verified[of[relay]];
   }
   for (Side side = 0; side < count(); ++side) {
     rivals.push_back(

@@ -21,6 +21,7 @@ struct Sides {
   std::vector<Side> of;                // By relay. Only those with a voice are counted in the sizes.
   std::vector<std::int64_t> sizes;     // By side.
   std::vector<std::int64_t> unproven;  // By side.
+  std::vector<std::int64_t> verified;  // By side: in the epoch before.
   std::vector<Side> rivals;            // By side: the largest other of its town.
 
   Sides(const Evidence& evidence, const Voices& entitled);

@@ -18,7 +18,7 @@ constexpr std::int64_t kLeastExposure = share_of(-250);  // Machines can be had 
 
 // Hundredths of the log odds for one unit of each sign, by logistic regression; see journal/sides.md.
 constexpr std::int64_t kConstant = -154;
-constexpr std::int64_t kSquaredRecord = -713;
+constexpr std::int64_t kSquaredRecord = -600;
 constexpr std::int64_t kOutnumbered = 155;       // The log of its rival's size over its own. A majority earns nothing.
 constexpr std::int64_t kExposure = 101;          // The log of the trusted in the hideouts, over those around it.
 constexpr std::int64_t kAlarm = 154;             // The log of the share of all witnesses that is suspect, over a tenth.
