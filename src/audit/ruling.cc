@@ -1,6 +1,7 @@
 #include "audit/ruling.h"
 
 #include <algorithm>
+#include <set>
 
 #include "audit/trial.h"
 
@@ -19,7 +20,12 @@ constexpr std::int64_t kOverrulingFavours = share_of(-100);
 constexpr std::int64_t kMostAcquittalByFavours = share_of(-550);
 constexpr std::int64_t kSafeRecord = share_of(60);
 constexpr std::int64_t kRecordNoise = share_of(10);
-constexpr std::int64_t kMostOverturnedPercent = 150;  // Of the winner's size, unless it has the better record.
+constexpr std::int64_t kOutshining = share_of(10);  // A record this much over twice another.
+
+// Sizes of a side's rival, against its own.
+constexpr std::int64_t kNotablePercent = 10;
+constexpr std::int64_t kEvenMatchPercent = 150;
+constexpr std::int64_t kMostOverturnedPercent = 250;
 
 constexpr std::int64_t kAlarmingPerMille = 4;    // Of the witnesses.
 constexpr std::int64_t kAlarmingElsewhere = 12;  // Relays beyond kFalse of any of the caught,
@@ -38,8 +44,11 @@ class Bench {
   Bench(const Evidence& evidence, const Sides& sides, const Routes& routes)
       : evidence_(evidence), sides_(sides), charges_(try_sides(evidence, sides, routes)), accused_(sides.count()) {
     for (Side side = 0; side < sides_.count(); ++side) caught_ += caught_in(side);
+    std::set<std::pair<Side, Side>> slights;
     for (const Favour& favour : routes.favours()) {
-      if (is_discredited(favour.favoured)) accused_[favour.witness] += sides_.sizes[favour.slighted];
+      if (is_discredited(favour.favoured) && slights.emplace(favour.witness, favour.slighted).second) {
+        accused_[favour.witness] += sides_.sizes[favour.slighted];
+      }
     }
     doubting_odds_ = kDoubtingOdds + kGraceOfEvenSpread * evenness() / kOne;
   }
@@ -79,8 +88,7 @@ class Bench {
   bool is_in_doubt(Side side) const {
     if (sides_.sizes[side] == 0) return false;
     if (sides_.is_minority(side) && (is_discredited(side) || !is_discredited(sides_.rivals[side]))) return false;
-    if (100 * sides_.rival_size(side) > kMostOverturnedPercent * sides_.sizes[side] && record_lead(side) < 0)
-      return true;
+    if (is_upstart(side) || is_outshone(side)) return true;
     const Charge& charge = charges_[side];
     const std::int64_t grace = 2 * sides_.verified[side] > sides_.sizes[side] ? kGraceOfVerified : 0;
     return charge.by_circumstance + std::max(charge.by_favours, kMostAcquittalByFavours) > doubting_odds_ + grace;
@@ -88,6 +96,18 @@ class Bench {
 
  private:
   std::int64_t record_lead(Side side) const { return charges_[side].record - charges_[sides_.rivals[side]].record; }
+
+  // A few liars at a hub can look better than an honest majority with bad routes.
+  bool is_upstart(Side side) const {
+    const std::int64_t percent = 100 * sides_.rival_size(side) / sides_.sizes[side];
+    return percent > kMostOverturnedPercent || (percent > kEvenMatchPercent && record_lead(side) < 0);
+  }
+
+  // Framers can give the favours to either side of a town, but not the record.
+  bool is_outshone(Side side) const {
+    return 100 * sides_.rival_size(side) >= kNotablePercent * sides_.sizes[side] &&
+           record_lead(side) + charges_[side].record + kOutshining < 0;
+  }
 
   std::int64_t caught_in(Side side) const {
     return sides_.is_minority(side) && charges_[side].by_favours > kCatchingFavours ? sides_.unproven[side] : 0;
