@@ -131,5 +131,5 @@ figures come from arithmetic unless a finding says "reproduced".
 | 32 | Medium | HTTP took turns by connection, so 39 connections from two addresses would make every bundle a 503. Reproduced at a lower rate. | Fixed in c0870e4. Turns go by source. 39 sources can still do it, so clients need mirrors. |
 | 33 | Low | `recompute` and `export` gave up at the first answer of a busy node. Reproduced. | Fixed |
 | 34 | Medium | A store written before these changes opens, but its epochs with reports do not recompute: the scoring rule changed and kept version 1. Reproduced. | Stands. It is harmless only until a network is launched. |
-| 35 | Low | Under load, idle guests and unfinished handshakes count as sharers. A node that is behind is a guest, and can be held to 10 KB/s a link. | Reduced. Handshakes no longer count, which leaves 31 KB/s. |
+| 35 | Low | Under load, idle guests and unfinished handshakes count as sharers. A node that is behind is a guest, and can be held to 10 KB/s a link. | Reduced. Only guests that are being served count. A crowd that keeps asking still leaves each 31 KB/s. |
 | 36 | Low | One relay that signs two reports makes many forecasts miss, and a trickle of reports puts them off. The verdict then takes as long as it did without them. | Stands. The forecast's gain holds only in calm epochs. |

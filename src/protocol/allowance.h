@@ -10,6 +10,7 @@ namespace driftway {
 class Allowance {
  public:
   bool available(SteadyTime now) const { return repaid_at_ <= now + kBurst; }
+  bool is_in_use(SteadyTime now) const { return repaid_at_ > now; }
   void exhaust(SteadyTime now) { repaid_at_ = now + kBurst + Seconds{1}; }
   void spend(SteadyTime now, std::size_t bytes) {
     repaid_at_ = std::max(repaid_at_, now) + Milliseconds((bytes + kLeastChargeBytes) / kBytesPerMillisecond);

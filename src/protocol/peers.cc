@@ -254,8 +254,9 @@ void Peers::charge(LinkId link, std::size_t bytes) {
   const SteadyTime now = outbox_.now.steady;
   const bool congested = !everyone_.available(now);
   Peer& peer = peers_.at(link);
-  // Guests cost nothing, so under load all of them together get what one link would.
-  const std::size_t sharers = congested && peer.is_guest() ? guests().size() : 0;
+  // Guests cost nothing, so under load all that are being served together get what one link would.
+  const auto takes = [&](LinkId guest) { return guest == link || peers_.at(guest).allowance.is_in_use(now); };
+  const std::size_t sharers = congested && peer.is_guest() ? std::ranges::count_if(guests(), takes) : 0;
   peer.allowance.spend(now, congested ? bytes * std::max(kCongestionCharge, sharers) : bytes);
   if (!congested) everyone_.spend(now, bytes);
 }

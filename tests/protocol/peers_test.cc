@@ -64,5 +64,19 @@ TEST_F(PeersTest, ACrowdOfGuestsIsServedNoMoreThanTwoLinksWouldBe) {
   EXPECT_LT(served / kSeconds, 9'000'000);
 }
 
+TEST_F(PeersTest, IdleGuestsTakeNothingFromOneThatIsCatchingUp) {
+  constexpr std::size_t kPage = 20'000;
+  constexpr std::size_t kSeconds = 300;
+  for (std::uint64_t guest = 0; guest < 128; ++guest) dial_in({guest}, {});
+  peers.charge({0}, 4'000'000 * 2 * kSeconds);  // The node is congested throughout.
+  std::size_t served = 0;
+  for (std::size_t tenth = 0; tenth < 10 * kSeconds; ++tenth) {
+    outbox.begin({{}, outbox.now.steady + Milliseconds{100}});
+    for (; peers.may_serve({1}); served += kPage) peers.charge({1}, kPage);
+  }
+  EXPECT_GT(served / kSeconds, 200'000);
+  EXPECT_LT(served / kSeconds, 300'000);
+}
+
 }  // namespace
 }  // namespace driftway::testing
