@@ -71,9 +71,10 @@ rule, at 94.2% under c0870e4, and at 95.2 to 97.0% under 32c467b, which these ru
 cluster, and nothing is promised against 30% colluders. It was exceeded from epoch 1, before any fault. Run 10 kept the bound
 and the workload, and the newer rule accepted at most 28.6%.
 
-**D. Two recorders never got a verdict through `fetch` (open).** Their nodes had been down for 20 s over the last close. Each
+**D. Two recorders never got a verdict through `fetch`.** Their nodes had been down for 20 s over the last close. Each
 recorder read the last epoch, ran its one last `fetch` under 3 s after the restart, and ended. The node rightly answered 503,
-since it had not yet heard from its peers. The recorder should outlast that. We changed neither it nor the check.
+since it had not yet heard from its peers. The recorder now waits for its node to catch up before that last `fetch`, for the
+two minutes that healing may take. The check is the same.
 
 ## Bottlenecks
 

@@ -1,0 +1,65 @@
+# Probing on a machine that is short of CPU
+
+In the history check, epochs came out incomplete with 20 to 53% of their measurements "not asked"
+([history-check.md](history-check.md), F to H). Starvation was suspected, and had not been shown.
+
+All runs here are of the campaign's clusters with no fault, started together on 8 cores of a busy 32-core AMD EPYC, once each. The
+campaign has 2.5 `liars` and 2 `third` clusters for each 8 cores. So "3 and 2" is a little over its load, and "4 and 3" is half as much
+again. Figures are of the `liars` epochs. "Excess" is the median of the reported minimum less the injected delay, which is 0.2 ms for a
+cluster alone.
+
+## The cause
+
+3 and 2 showed it at once: 11 of 21 epochs were incomplete. The nodes counted 29,000 skipped questions an epoch, 26,000 packets
+dropped as strangers, and **no stall**. We had expected stalls. `perf` gave these core-seconds an epoch:
+
+| Work | In all | In the 8 s of probing, which have 64 |
+|---|---|---|
+| Probe threads, with the lab's wire; two thirds is the kernel | 20 | All |
+| Verifying dealings, and the workers' other jobs | 17 | Most |
+| The clients' `sign-reports`, each of which recomputes the last epoch | 14 | All |
+| Links, HTTP and the driver | 26 | A third |
+| The recorders' Python, and `fetch` | 11 | Half |
+| Agreeing on the pairs' secrets | 6 | All, at the start |
+
+No thread spun, and in the last 5 s of each epoch the cores were mostly idle. Three things went wrong together.
+
+- **The heavy work fell in the window.** Seats dealt during the probing, and every secret was agreed again. A node drops questions
+  until it has its keys, which made the strangers.
+- **A thread that waits for a core cannot keep its rate.** Niceness counts only within a scheduling group. Each turn on a core lets
+  a clump of 48 questions out, so a node that needs 3,000 a second falls behind once it waits 16 ms for each. That is far below a stall.
+  We did not time the waits, but larger clumps cut the skips by more than half.
+- **Lost time was lost for good.** An overdue question cost its pair a round, and a pair with 11 samples is "not asked". So 85% of the
+  questions gave 69% of the measurements.
+
+The campaign's first epochs are probably its worst because all 18 clusters then probe at the same moments. Later, many are paused,
+cut off, late or finished. Clusters with no fault did not get lighter: epochs 6 and 7 were as bad as epoch 1.
+
+## What was tried
+
+The rule changed meanwhile. An unloaded cluster verified 72 to 83% in the rows marked *, and 84 to 85% in the others.
+
+| Variant | Clusters | Incomplete | Not asked: mean, worst | Excess, ms | Verified, where complete |
+|---|---|---|---|---|---|
+| Before * | 3 and 2 | 11 of 21 | 31%, 61% | 2.1-5.1 | 66-83% |
+| The probe thread under `SCHED_RR` * | 3 and 2 | 6 of 9 | 51%, 96% | | From 66% |
+| With a scheduler slice of 0.3 ms * | 3 and 2 | 1 of 9 | 27%, 46% | | From 54% |
+| Clumps ten times as large * | 3 and 2 | 1 of 9 | 16%, 56% | | From 12% |
+| Dealing after the probing, secrets remembered, shrinking rounds and overtime * | 3 and 2 | 0 of 15 | 0.1%, 0.8% | 1.2-2.3 | 71-82% |
+| The same * | 5 and 3 | 14 of 25 | 34%, 78% | | 32-67% |
+| The same | 4 and 3 | 3 of 20 | 25%, 53% | 6.6-8.8 | From 33% |
+| Also a block's parts checked once for a machine's clients | 4 and 3 | 0 of 20 | 3.6%, 13% | 3.4-5.0 | From 68% |
+| **Also each key converted once, and spare rounds of half length** | 3 and 2 | 0 of 12 | 0.0%, 0.0% | 1.3-1.7 | 84-85% |
+| The same | 4 and 3 | 0 of 16 | 4.1%, 15% | 3.8-5.2 | 55-83% |
+
+The losers were a line each: `sched_setscheduler`, `sched_setattr`, and `kMachineClump` and `kRelayClump` times ten.
+
+- Real-time priority was the great surprise. A thread that runs at once wakes for every packet, where a late one takes several at a
+  time. The kernel's share doubled, and the keys and the seals starved instead.
+- Larger clumps get the questions out, and spoil the times. We suspect the lines' queues.
+- The last step shows no gain at 4 and 3, where runs differ by more than it could give.
+- Shorter spare rounds first made a silent partner "not asked" in a window of 5 s, which two tests of the wire caught. The last sample
+  is now waited for in the overtime, and a window with no overtime keeps more of itself for answers.
+
+At half as much again as the campaign's load, epochs are now complete, but the cores are full for 14 s in 16 and the times are
+too long. No timetable mends that: a partner cannot tell a late answer from a far one.
