@@ -14,8 +14,9 @@ constexpr Kilometres kReach{950};  // Between the centres of towns.
 // Shares of all witnesses.
 constexpr std::int64_t kMostEachPerMille = 12;  // Of one country, so that a few large ones say nothing of the others.
 constexpr std::int64_t kManyRemotePerMille = 75;
-constexpr std::int64_t kManyMixedPerMille = 30;  // Counting only the lateness that is unusual.
-constexpr std::int64_t kDeviations = 3;          // What chance can add to either. It matters in a small roster.
+constexpr std::int64_t kManyMixedPerMille = 30;   // Counting only the lateness that is unusual.
+constexpr std::int64_t kStillMixedPerMille = 20;  // If they were refused last time, or a close case need only wait.
+constexpr std::int64_t kDeviations = 3;           // What chance can add to each. It matters in a small roster.
 
 // A report is late if it exceeds the best between the same two points by both of these, as a continent away does.
 constexpr Microseconds kLeastLag = Milliseconds{30};
@@ -143,7 +144,12 @@ std::vector<std::uint32_t> doubted_in_empty_places(const Evidence& evidence, con
   const Lateness lateness = survey.lateness();
   std::vector<std::uint32_t> in_mixed = remote;
   std::erase_if(in_mixed, [&](std::uint32_t relay) { return !lateness.mixed[evidence.towns.town_of[relay]]; });
-  if (!survey.are_over(in_mixed, kManyMixedPerMille, lateness.unusual_percent)) return {};
+  const auto refused = std::ranges::count_if(in_mixed, [&](std::uint32_t relay) {
+    const Standing& standing = evidence.subjects[relay].standing;
+    return standing.pooled_percent && !standing.verified_since;
+  });
+  const std::int64_t bar = 2 * refused > std::ssize(in_mixed) ? kStillMixedPerMille : kManyMixedPerMille;
+  if (!survey.are_over(in_mixed, bar, lateness.unusual_percent)) return {};
 
   // Not every town that the operator took is mixed, but they are much of a size. Smaller ones are left in peace.
   const auto town_size = [&](std::uint32_t relay) { return survey.town_size_of(relay); };

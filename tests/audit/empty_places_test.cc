@@ -66,19 +66,33 @@ TEST(EmptyPlaces, AreNotSuspectedOfANetworkThatHasSpreadOverTheWorld) {
             kRemoteTowns.size() * kEach);
 }
 
-// Some providers are far away by their routes. A third of the relays in five remote towns have one, and a tenth
-// elsewhere.
-TEST(EmptyPlaces, AreNotSuspectedOfLatenessThatIsNearlyAsCommonInTheMarkets) {
-  Frontier network;
-  const auto is_late = [](std::uint32_t relay) {
-    return relay < kHonest ? relay % 11 == 0 : relay < kHonest + 5 * kEach && relay % 3 == 0;
+// Some providers are far away by their routes. A third of the relays in five remote towns have one, and one in `rarity`
+// of the others.
+std::ptrdiff_t contested_with_late_providers(Frontier& network, std::uint32_t rarity) {
+  const auto is_late = [&](std::uint32_t relay) {
+    return relay < kHonest ? relay % rarity == 0 : relay < kHonest + 5 * kEach && relay % 3 == 0;
   };
   const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     const Kilometres apart = distance(network.sites[from], network.sites[to]);
     const Microseconds typical = network.parameters.model.at(apart).typical;
     time = RoundTrip::of(is_late(to) && apart > Kilometres{950} ? 3 * typical / 2 + Milliseconds{20} : typical);
   });
-  EXPECT_EQ(std::ranges::count(judgement.findings, Reason::kContested, &Finding::reason), 0);
+  return std::ranges::count(judgement.findings, Reason::kContested, &Finding::reason);
+}
+
+TEST(EmptyPlaces, AreNotSuspectedOfLatenessThatIsNearlyAsCommonInTheMarkets) {
+  Frontier network;
+  EXPECT_EQ(contested_with_late_providers(network, 11), 0);
+}
+
+TEST(EmptyPlaces, StayRefusedWhileTheCaseIsClose) {
+  Frontier fresh;
+  EXPECT_EQ(contested_with_late_providers(fresh, 17), 0);
+  Frontier refused;
+  refused.lie();
+  refused.sites = fresh.sites;
+  EXPECT_GT(contested_with_late_providers(refused, 17), 0);
+  EXPECT_EQ(std::ranges::count(refused.run().findings, Reason::kContested, &Finding::reason), 0);
 }
 
 TEST(EmptyPlaces, AreNotSuspectedOnTheWordOfFramers) {
