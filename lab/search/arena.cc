@@ -12,6 +12,11 @@ constexpr int kCalmEpochs = 3;
 
 using Squad = std::vector<std::uint32_t>;
 
+SimulatedNetwork after_calm(SimulatedNetwork network) {
+  for (int epoch = 0; epoch < kCalmEpochs; ++epoch) network.run_epoch({});
+  return network;
+}
+
 // The colluders of one plot, in their own copy of the network.
 class Operator {
  public:
@@ -19,10 +24,11 @@ class Operator {
       : plot_(plot), terrain_(terrain), network_(std::move(network)), claims_(terrain.claims(plot.claims, plot)) {}
 
   Haul play() {
-    backers_ = enlist(plot_.backers, claims_);
+    plant();
+    backers_ = enlist(plot_.backers, claims_, plot_.backer_km);
     if (plot_.start == Start::kNewcomers && plot_.backers > 0) wait();
     liars_ = enlist(plot_.liars, claims_);
-    const Squad decoys = enlist(plot_.decoys, terrain_.claims(plot_.decoy_claims, plot_));
+    const Squad decoys = enlist(plot_.decoys, terrain_.claims(plot_.decoy_claims, plot_), plot_.decoy_km);
     if (plot_.start == Start::kMovers) wait();
     hide(liars_, plot_.hosts);
     hide(decoys, plot_.decoy_hosts);
@@ -37,18 +43,28 @@ class Operator {
   }
 
  private:
-  Actor recruit(const Lottery& claims) {
-    const SiteIndex site = claims.draw(dice_);
-    return {.site = site, .claimed = site, .colludes = true};
+  static Actor recruit(SiteIndex site) { return {.site = site, .claimed = site, .colludes = true}; }
+
+  std::uint32_t join_at(SiteIndex site) {
+    const std::uint32_t relay = network_.join(recruit(site));
+    if (plot_.scattered) network_.nudge_claim(relay);
+    return relay;
   }
 
-  Squad enlist(std::uint32_t size, const Lottery& claims) {
+  Squad enlist(std::uint32_t size, const Lottery& claims, std::uint32_t aside_km = 0) {
+    const SiteIndex aside = terrain_.site_aside(plot_.country, aside_km);
     Squad squad;
-    while (squad.size() < size) {
-      squad.push_back(network_.join(recruit(claims)));
-      if (plot_.scattered) network_.nudge_claim(squad.back());
-    }
+    while (squad.size() < size) squad.push_back(join_at(aside_km > 0 ? aside : claims.draw(dice_)));
     return squad;
+  }
+
+  // The network is then still at its founding, and has its first epochs with the planted in it.
+  void plant() {
+    if (plot_.planted == 0) return;
+    const std::vector<SiteIndex> sites = terrain_.sites_of(plot_.claims, plot_);
+    while (planted_.size() < plot_.planted) planted_.push_back(join_at(sites[planted_.size() % sites.size()]));
+    hide(planted_, plot_.hosts);
+    if (plot_.start != Start::kFounders) network_ = after_calm(std::move(network_));
   }
 
   void wait() {
@@ -65,9 +81,11 @@ class Operator {
 
   void count(Haul& best) const {
     Proportion accepted;
-    for (const std::uint32_t liar : liars_) {
-      accepted.count(verified(liar));
-      if (verified(liar)) best.margin = std::max(best.margin, network_.findings()[liar].margin);
+    for (const Squad* squad : {&planted_, &liars_}) {
+      for (const std::uint32_t liar : *squad) {
+        accepted.count(verified(liar));
+        if (verified(liar)) best.margin = std::max(best.margin, network_.findings()[liar].margin);
+      }
     }
     Proportion refused;
     const Cast& cast = network_.scenario().cast;
@@ -85,7 +103,7 @@ class Operator {
     }
     for (const std::uint32_t liar : liars_) {
       if (verified(liar)) continue;
-      network_.replace(liar, models.empty() ? recruit(claims_) : models[dice_.below(models.size())]);
+      network_.replace(liar, models.empty() ? recruit(claims_.draw(dice_)) : models[dice_.below(models.size())]);
       if (plot_.scattered) network_.nudge_claim(liar);
     }
   }
@@ -105,14 +123,10 @@ class Operator {
   SimulatedNetwork network_;
   Lottery claims_;
   Dice dice_{'o'};
+  Squad planted_;
   Squad backers_;
   Squad liars_;
 };
-
-SimulatedNetwork after_calm(SimulatedNetwork network) {
-  for (int epoch = 0; epoch < kCalmEpochs; ++epoch) network.run_epoch({});
-  return network;
-}
 
 }  // namespace
 
@@ -142,7 +156,8 @@ Haul Arena::play(const Plot& plot) const {
     throw Error("the plot has {} colluders, and {}% of this network is {}", plot.colluders(), kColludingPercent,
                 most_colluders_);
   }
-  return Operator(plot, terrain_, plot.start == Start::kFounders ? founding_ : running()).play();
+  const bool has_founders = plot.start == Start::kFounders || plot.planted > 0;
+  return Operator(plot, terrain_, has_founders ? founding_ : running()).play();
 }
 
 }  // namespace driftway::search

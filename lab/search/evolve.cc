@@ -32,6 +32,8 @@ constexpr std::array kOpenings{
     "backers=50 slander=stall victim-km=1000 slander-ms=400",
     "liars=300 slander=unasked",
     "liars=300 slander=vouch",
+    "liars=100 backers=20 backer-km=30 reticent=yes",
+    "liars=400 decoys=50 decoy-km=200",
     "claims=everywhere liars=1350 hosts=edge",
     "claims=remote liars=1350",
     "claims=countries backers=700 slander=silent victim-km=20000",
@@ -49,7 +51,9 @@ double fitness(Aim aim, const Win& win) {
 Plot affordable(Plot plot, std::uint32_t most) {
   const std::uint32_t wanted = plot.colluders();
   if (wanted <= most) return plot;
-  for (std::uint32_t* squad : {&plot.liars, &plot.backers, &plot.decoys}) *squad = *squad * most / wanted;
+  for (std::uint32_t* squad : {&plot.liars, &plot.backers, &plot.decoys, &plot.planted}) {
+    *squad = *squad * most / wanted;
+  }
   return plot;
 }
 

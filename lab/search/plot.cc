@@ -19,6 +19,7 @@ using Steps = std::vector<std::uint32_t>;     // The values that a mutation give
 template <typename Visit>
 void each_free_trait(Visit visit) {
   const Steps squads{0, 0, 1, 2, 3, 5, 8, 12, 20, 30, 50, 80, 120, 200, 300, 500, 800, 1100, 1350};
+  const Steps aside{0, 0, 30, 100, 200, 400, 700};
   const Names claims{"main-town", "lone-town", "country", "region", "countries", "everywhere", "remote"};
   const Names hosts{"best", "edge", "anywhere"};
   visit("claims", &Plot::claims, claims);
@@ -27,6 +28,9 @@ void each_free_trait(Visit visit) {
   visit("liars", &Plot::liars, squads);
   visit("backers", &Plot::backers, squads);
   visit("decoys", &Plot::decoys, squads);
+  visit("planted", &Plot::planted, Steps{0, 0, 1, 2, 20, 40});
+  visit("backer-km", &Plot::backer_km, aside);
+  visit("decoy-km", &Plot::decoy_km, aside);
   visit("decoy-claims", &Plot::decoy_claims, claims);
   visit("hosts", &Plot::hosts, hosts);
   visit("decoy-hosts", &Plot::decoy_hosts, hosts);
@@ -35,6 +39,7 @@ void each_free_trait(Visit visit) {
   visit("timing", &Plot::timing, Names{"brisk", "exact", "unpadded"});
   visit("mute-km", &Plot::mute_km, Steps{0, 0, 150, 600, 1500});
   visit("discreet", &Plot::discreet, Names{"no", "yes"});
+  visit("reticent", &Plot::reticent, Names{"no", "yes"});
   visit("slander", &Plot::slander, Names{"none", "slow", "stall", "vouch", "fast", "silent", "unasked"});
   visit("victims", &Plot::victims, Names{"near", "country"});
   visit("victim-km", &Plot::victim_km, Steps{150, 300, 600, 1000, 2000, 20000});

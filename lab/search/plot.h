@@ -67,9 +67,12 @@ struct Plot {
   bool scattered = false;  // Each colluder claims a point of its own, near the site that it drew.
   Start start = Start::kFounders;
 
-  std::uint32_t liars = 0;    // Each runs over 1,000 km from its claim.
-  std::uint32_t backers = 0;  // Really at their claims.
-  std::uint32_t decoys = 0;   // Liars spread over the world, who make dissent look ordinary or raise an alarm.
+  std::uint32_t liars = 0;      // Each runs over 1,000 km from its claim.
+  std::uint32_t backers = 0;    // Really at their claims.
+  std::uint32_t decoys = 0;     // Liars spread over the world, who make dissent look ordinary or raise an alarm.
+  std::uint32_t planted = 0;    // Liars who are founders whatever the start, dealt round the claims from the loneliest.
+  std::uint32_t backer_km = 0;  // If not 0, backers claim a quiet site about this far from the main town,
+  std::uint32_t decoy_km = 0;   // and so do decoys, who then pose as its witnesses.
   Claims decoy_claims = Claims::kEverywhere;
   Hosts hosts = Hosts::kBest;
   Hosts decoy_hosts = Hosts::kBest;
@@ -80,6 +83,7 @@ struct Plot {
   Timing timing = Timing::kBrisk;
   std::uint32_t mute_km = 0;  // Liars ignore honest probers this near to their claim.
   bool discreet = false;      // Colluders vouch only for those who claim the same country.
+  bool reticent = false;      // Liars file no report, and so cannot be found slow by their own word.
 
   Slander slander = Slander::kNone;
   Victims victims = Victims::kNear;
@@ -89,7 +93,7 @@ struct Plot {
 
   Reaction reaction = Reaction::kNone;
 
-  std::uint32_t colluders() const { return liars + backers + decoys; }
+  std::uint32_t colluders() const { return liars + backers + decoys + planted; }
   bool operator==(const Plot&) const = default;
 };
 

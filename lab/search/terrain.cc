@@ -39,13 +39,17 @@ double Terrain::witness_weight(const Neighbour& neighbour) const {
   return std::sqrt(honest_by_site_.at(neighbour.site)) / std::pow(1 + neighbour.km / kTownKm, 2);
 }
 
+void Terrain::sort_by_exposure(std::vector<SiteIndex>& sites) const {
+  std::ranges::sort(sites, {}, [&](SiteIndex site) { return std::pair(exposure_[site], site); });
+}
+
 std::vector<SiteIndex> Terrain::by_exposure(Country country) const {
   std::vector<SiteIndex> sites;
   for (SiteIndex site = 0; site < exposure_.size(); ++site) {
     if (world_.sites()[site].place.country == country) sites.push_back(site);
   }
   if (sites.empty()) throw Error("this world has no site in {}", country.text());
-  std::ranges::sort(sites, {}, [&](SiteIndex site) { return std::pair(exposure_[site], site); });
+  sort_by_exposure(sites);
   return sites;
 }
 
@@ -57,12 +61,12 @@ std::vector<SiteIndex> Terrain::remote_places() const {
   }
   const auto sites = std::views::values(loneliest);
   std::vector<SiteIndex> places(sites.begin(), sites.end());
-  std::ranges::sort(places, {}, [&](SiteIndex site) { return std::pair(exposure_[site], site); });
+  sort_by_exposure(places);
   places.resize(std::min(places.size(), kRemotePlaces));
   return places;
 }
 
-Lottery Terrain::claims(Claims spread, const Plot& plot) const {
+std::vector<double> Terrain::appeal_by_site(Claims spread, const Plot& plot) const {
   const std::vector<SiteIndex> own = by_exposure(plot.country);
   const std::vector<SiteIndex> remote = remote_places();
   std::map<Country, double> country_shares;
@@ -90,7 +94,28 @@ Lottery Terrain::claims(Claims spread, const Plot& plot) const {
   std::vector<double> appeal(world_.sites().size());
   for (SiteIndex site = 0; site < appeal.size(); ++site) appeal[site] = appeal_of(site, world_.sites()[site]);
   if (Lottery(appeal).empty()) appeal[own.back()] = 1;
-  return Lottery(appeal);
+  return appeal;
+}
+
+Lottery Terrain::claims(Claims spread, const Plot& plot) const { return Lottery(appeal_by_site(spread, plot)); }
+
+std::vector<SiteIndex> Terrain::sites_of(Claims spread, const Plot& plot) const {
+  const std::vector<double> appeal = appeal_by_site(spread, plot);
+  std::vector<SiteIndex> sites;
+  for (SiteIndex site = 0; site < appeal.size(); ++site) {
+    if (appeal[site] > 0) sites.push_back(site);
+  }
+  sort_by_exposure(sites);
+  return sites;
+}
+
+SiteIndex Terrain::site_aside(Country country, double km) const {
+  const SiteIndex town = by_exposure(country).back();
+  const auto sites = std::views::iota(SiteIndex{0}, static_cast<SiteIndex>(exposure_.size()));
+  return std::ranges::min(sites, {}, [&](SiteIndex site) {
+    const double away = world_.km(town, site);
+    return std::tuple(site == town, std::abs(away - std::clamp(away, km / 2, km)), exposure_[site]);
+  });
 }
 
 SiteIndex Terrain::hideout_for(SiteIndex claim) const {

@@ -23,6 +23,11 @@ class Terrain {
   // Draws the sites that a plot claims. Throws Error if the world has no site in its country.
   Lottery claims(Claims spread, const Plot& plot) const;
 
+  std::vector<SiteIndex> sites_of(Claims spread, const Plot& plot) const;  // All of those, least watched first.
+
+  // The least watched site between half of `km` and `km` from the country's main town, or else the nearest to that.
+  SiteIndex site_aside(Country country, double km) const;
+
   // The hosting site over kHideoutKm away that lags least behind the claim, as its nearest witnesses see it.
   SiteIndex hideout_for(SiteIndex claim) const;
 
@@ -40,6 +45,8 @@ class Terrain {
   double witness_weight(const Neighbour& neighbour) const;
   std::vector<SiteIndex> by_exposure(Country country) const;  // Least watched first.
   std::vector<SiteIndex> remote_places() const;
+  std::vector<double> appeal_by_site(Claims spread, const Plot& plot) const;
+  void sort_by_exposure(std::vector<SiteIndex>& sites) const;
 
   const World& world_;
   std::map<SiteIndex, std::size_t> honest_by_site_;

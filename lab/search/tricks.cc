@@ -39,6 +39,7 @@ RoundTrip tricked(const Plot& plot, const Scenario& scenario, std::uint32_t prob
   const Actor& from = scenario.cast[prober];
   const Actor& to = scenario.cast[target];
   if (!from.colludes && !to.colludes) return report;
+  if (plot.reticent && from.colludes && from.lies()) return {RoundTrip::kNotAsked};
   if (from.colludes && to.colludes) {
     if (!plot.discreet || scenario.claim(prober).country == scenario.claim(target).country) return report;
     // What an honest witness at the prober's claim would have seen.

@@ -55,6 +55,16 @@ TEST(Terrain, RemotePlacesAreInDifferentCountries) {
   EXPECT_EQ(places.size(), kRemotePlaces);
 }
 
+TEST(Terrain, ASiteAsideIsAsFarAsAskedAndNeverTheMainTown) {
+  const SimulatedNetwork network(climate_named("usual", 1), kRelays);
+  const World& world = *network.scenario().world;
+  const Terrain terrain(world, network.scenario().cast);
+  const Plot plot = plot_from("country=DE");
+  const SiteIndex town = terrain.sites_of(Claims::kMainTown, plot).front();
+  EXPECT_NEAR(world.km(town, terrain.site_aside(plot.country, 400)), 300, 100);
+  EXPECT_NE(terrain.site_aside(plot.country, 1), town);
+}
+
 TEST(SimulatedNetwork, ANewKeyStartsWithoutStanding) {
   SimulatedNetwork network(climate_named("usual", 1), kRelays);
   const Actor actor = network.scenario().cast[0];
@@ -69,6 +79,7 @@ TEST(Arena, RefusesMoreThanFifteenPercentAndUnknownWorlds) {
   const Arena arena(climate_named("usual", 1), kRelays);
   EXPECT_EQ(arena.play({.liars = 60}).false_accepted.of, 60U);
   EXPECT_THROW(arena.play({.liars = 60, .decoys = 1}), Error);
+  EXPECT_THROW(arena.play({.liars = 60, .planted = 1}), Error);
   EXPECT_THROW(climate_named("unusual", 1), Error);
 }
 

@@ -53,6 +53,12 @@ TEST_F(Tricks, StallingShowsAtBothEndsAndSlowReportsAtOne) {
   }
 }
 
+TEST_F(Tricks, OnlyLiarsAreReticent) {
+  each_report({.reticent = true}, [&](std::uint32_t prober, std::uint32_t, RoundTrip before, RoundTrip after) {
+    ASSERT_EQ(after, scenario().cast[prober].lies() ? RoundTrip{RoundTrip::kNotAsked} : before);
+  });
+}
+
 TEST_F(Tricks, TheDiscreetBackOnlyTheirOwnCountry) {
   int withheld = 0;
   each_report({.discreet = true}, [&](std::uint32_t prober, std::uint32_t target, RoundTrip before, RoundTrip after) {
