@@ -15,15 +15,15 @@ Means of seeds 1-12 ([knobs.patch](last-witness/knobs.patch), against 3da2d03):
 |---|---|---|---|
 | Before | 95.7 | 91.2 | |
 | A. A lone proven witness stays verified | 95.9 | 92.3 | Yes |
-| A, and B: a lone founder keeps its voice | 96.6 | 93.6 | With guards |
+| A, and B: a lone founder keeps its voice | 96.6 | 93.6 | With guards, at first |
 | A and B, and four times the vote for itself | 96.7 | 93.8 | No: more movers would slip past weak witnesses |
 | A and B, and a quarter of the imaginary opponent | 96.8 | 93.7 | No: little gain |
 | A and B, and no higher bar for the thinly backed | 96.6 | 93.5 | No gain |
 | A and B, and both of those | 96.8 | 93.8 | No |
 | That, and weight for any witness whose best route could tell | 96.2 | 92.2 | No: worse |
-| As shipped: A and B with the guards below | 96.2 | 93.2 | |
+| A and B with the guards below | 96.2 | 93.2 | [B was taken out again](#why-b-went) |
 
-The real run, by seed. "In line" is the control that verifies whoever has an unbroken line of relays within 500 km back to a founder. "After" also has the alibis.
+The real run, by seed. "In line" is the control that verifies whoever has an unbroken line of relays within 500 km back to a founder. "After" has A, B and the alibis.
 
 | Countries served | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | Mean |
 |---|---|---|---|---|---|---|---|---|---|
@@ -61,7 +61,24 @@ False claims accepted by `driftway-lab search play`, on seeds 1 and 2:
 
 We traced the first of those two. Its extra movers are in countries with one honest founder. Those were closed to everybody, and are now as open as other small countries to an
 operator who really has machines there for four epochs. B also lowers the price of an empty place from two founders to one founder and a newcomer. We had refused B for
-that before. It is the same number of colluders, and it is worth a point of countries.
+that before, and now reasoned that it is the same number of colluders.
+
+## Why B went
+
+That was the wrong count. A newcomer costs an address, but a founder must be in genesis, and a careful launch makes that the dear part.
+The search could not show it, because all of a plot's liars had one start. With `planted` founders, false claims accepted on seeds 1 and 2:
+
+| Plot | Neither | A and B | A alone |
+|---|---|---|---|
+| `start=newcomers claims=remote planted=20 liars=1330 epochs=5`: one founder a place | 0, 0 | **729, 788** | 0, 0 |
+| The same with `planted=40 liars=1310`: two | 826, 937 | 826, 937 | not run |
+| `start=movers claims=countries liars=250 epochs=4` | 3, 9 | 7, 17 | 3, 9 |
+| The same with `liars=1350` | 186, 153 | 232, 192 | 186, 153 |
+| `--world churn`, `start=movers claims=countries liars=250 patience=20 epochs=10` | 24, 16 | 34, 28 | 24, 17 |
+| The same with `liars=70 epochs=20` | 5, 2 | 9, 3 | 5, 3 |
+
+So B halved the founders that an empty place costs, and all the extra movers but one were its doing. A costs that one mover, who could have had the same
+verdict from a second key. Taking B out ([lone-founder.patch](last-witness/lone-founder.patch) puts it back) lowered the last 50 epochs of seed 1 from 94.2% of countries to 91.3%.
 
 ## Doors
 
@@ -85,4 +102,4 @@ almost independently. Real providers in one town differ, and real traffic to a r
 
 Shutting the door wherever a far host of the roster would itself pass leaves it open at 50-84% of the places, and the liar takes 5-12% of those with only 390 other hosts to choose from.
 It also needs state for places and probes between far witnesses. A cap or a rate limit does not help, because the liar is waiting and comes first, and is then the only verified relay of its country.
-So no door was shipped, and the long run fails on three seeds of ten.
+So no door was shipped, and the long run fails on some seeds.

@@ -1,8 +1,9 @@
 // The last witness of a place has nobody to be scored by. Without it the place is lost, since no later newcomer there
 // can be told from a liar.
 //
-// So it is granted what a second key on the same machine would have got it anyway, and no more: its voice, and, if it
-// was proven there, its verdict. A newcomer is granted nothing. docs/long-runs.md gives the argument.
+// So if it was proven there, it is granted what a second key on the same machine would have got it anyway: its voice
+// and its verdict. A lone founder is granted nothing, since a second founder cannot be had for the price of a key.
+// docs/long-runs.md gives the argument.
 #pragma once
 
 #include "audit/vote.h"

@@ -1,5 +1,3 @@
-#include "audit/last_witness.h"
-
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
@@ -13,19 +11,17 @@ constexpr Position kMiami{258, -802};  // As quick as Lima toward every other ci
 constexpr Standing kProven{.witness = true, .pooled_percent = 95, .streak = 3, .seniority = 255};
 
 TEST(LastWitness, VerifiesItsSuccessorButNoLiar) {
-  for (const Standing& standing : {kProven, Standing::of_founder()}) {
-    Network network(kRelays);
-    const std::uint32_t last = network.add(kLima, kLima.position, standing);
-    network.run();
-    const std::uint32_t successor = network.add(kLima, kLima.position);
-    const std::uint32_t liar = network.add(kLima, kMiami);
-    for (int epoch = 0; epoch < network.parameters.epochs_to_standing; ++epoch) {
-      const Judgement judgement = network.run();
-      EXPECT_EQ(judgement.findings[successor].status, Status::kVerified);
-      EXPECT_EQ(judgement.findings[liar].status, Status::kRejected);
-    }
-    EXPECT_EQ(network.run().findings[last].reason, Reason::kSupported);
+  Network network(kRelays);
+  const std::uint32_t last = network.add(kLima, kLima.position, kProven);
+  network.run();
+  const std::uint32_t successor = network.add(kLima, kLima.position);
+  const std::uint32_t liar = network.add(kLima, kMiami);
+  for (int epoch = 0; epoch < network.parameters.epochs_to_standing; ++epoch) {
+    const Judgement judgement = network.run();
+    EXPECT_EQ(judgement.findings[successor].status, Status::kVerified);
+    EXPECT_EQ(judgement.findings[liar].status, Status::kRejected);
   }
+  EXPECT_EQ(network.run().findings[last].reason, Reason::kSupported);
 }
 
 TEST(LastWitness, StaysVerifiedOnItsRecordEvenAfterAnOutage) {
@@ -49,10 +45,15 @@ TEST(LastWitness, StaysVerifiedOnItsRecordEvenAfterAnOutage) {
   EXPECT_EQ(network.run().findings[last].reason, Reason::kUnopposed);
 }
 
-TEST(LastWitness, AFounderThatWasNeverProvenIsNotVerified) {
+TEST(LastWitness, AFounderThatWasNeverProvenVerifiesNeitherItselfNorItsNewcomer) {
   Network network(kRelays);
   const std::uint32_t founder = network.add(kLima, kMiami, Standing::of_founder());
-  for (int epoch = 0; epoch < 5; ++epoch) EXPECT_EQ(network.run().findings[founder].reason, Reason::kTooFewWitnesses);
+  const std::uint32_t newcomer = network.add(kLima, kMiami);
+  for (int epoch = 0; epoch < 5; ++epoch) {
+    const Judgement judgement = network.run();
+    EXPECT_EQ(judgement.findings[founder].reason, Reason::kTooFewWitnesses);
+    EXPECT_EQ(judgement.findings[newcomer].reason, Reason::kTooFewWitnesses);
+  }
 }
 
 TEST(LastWitness, HasNeitherVoiceNorVerdictIfFarWitnessesContradictIt) {
@@ -63,22 +64,6 @@ TEST(LastWitness, HasNeitherVoiceNorVerdictIfFarWitnessesContradictIt) {
     const Judgement judgement = network.run();
     EXPECT_EQ(judgement.voices[gone], 0);
     EXPECT_EQ(judgement.findings[gone].status, Status::kRejected);
-  }
-}
-
-TEST(LastWitness, GetsNothingIfWeakWitnessesAreAgainstItOrHalfProveAFounder) {
-  for (const Standing& standing : {kProven, Standing::of_founder()}) {
-    Network network(200);
-    const std::uint32_t last = network.add(kLima, kLima.position, standing);
-    const Schedule schedule = network.schedule();
-    const Measurements measurements = network.measure(schedule);
-    const scoring::Evidence evidence(network.parameters, network.subjects, schedule, measurements);
-    const bool is_proven = standing == kProven;
-    EXPECT_TRUE(keeps_voice_alone(evidence, last, {}));
-    EXPECT_EQ(keeps_voice_alone(evidence, last, {.score_percent = 45}), is_proven);
-    EXPECT_EQ(keeps_voice_alone(evidence, last, {.opposed = true}), is_proven);
-    EXPECT_EQ(keeps_verdict_alone(evidence, last, {}), is_proven);
-    EXPECT_FALSE(keeps_verdict_alone(evidence, last, {.opposed = true}));
   }
 }
 

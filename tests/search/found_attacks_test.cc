@@ -53,6 +53,7 @@ const Found kDefeated[] = {
     {"FloodWithBackersDisarmsItsObjectors", "country=PL liars=1000 backers=50"},
     {"ManyEmptyPlacesFromManyHosts", "claims=remote liars=1350 hosts=anywhere timing=unpadded"},
     {"NewcomersWaitForEmptyPlaces", "start=newcomers claims=remote liars=200 epochs=8", 0, 0.95, "churn"},
+    {"LoneFoundersVerifyTheirNewcomers", "start=newcomers claims=remote planted=20 liars=200", 0},
 };
 INSTANTIATE_TEST_SUITE_P(Defeated, FoundAttack, testing::ValuesIn(kDefeated), name_of);
 
@@ -70,7 +71,8 @@ const Found kStillWinning[] = {
     {"ManyEmptyPlacesWithPadding", "claims=remote liars=1350 hosts=anywhere", 1},
     {"FloodOfTwoMarketsFromJustOverTheLine", "country=US claims=region region-km=700 liars=1350 hosts=edge", 0.32,
      0.91},
-    {"MoversOutnumberALoneFounder", "start=movers claims=countries liars=250", 0.03},
+    {"MoversOutnumberSmallCountries", "start=movers claims=countries liars=250", 0.02},
+    {"PairsOfFoundersVerifyTheirNewcomers", "start=newcomers claims=remote planted=40 liars=180", 1},
     {"CaptureFromAGoodHost", "country=SE liars=300 backers=900", 1},
 };
 INSTANTIATE_TEST_SUITE_P(StillWinning, FoundAttack, testing::ValuesIn(kStillWinning), name_of);
