@@ -48,7 +48,10 @@ def judge(folder: Path, stuck: str | None, controls: list[Tally]) -> Tally:
 
 
 def main() -> int:
-    runs = [f"{shape}-{scenario.__name__}" for scenario in scenarios.SCENARIOS for shape in SHAPES]
+    runs, others = (
+        [f"{shape}-{scenario.__name__}" for scenario in group for shape in SHAPES]
+        for group in (scenarios.SCENARIOS, scenarios.ON_REQUEST)
+    )
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--programs", type=Path, required=True, help="the build folder")
     parser.add_argument("--out", type=lambda text: Path(text).resolve(), required=True, help="a new folder")
@@ -56,7 +59,7 @@ def main() -> int:
     parser.add_argument(
         "--at-once", type=int, default=len(runs) + sum(CONTROLS.values()), help="clusters; each takes about a core"
     )
-    parser.add_argument("--only", nargs="+", default=runs, choices=runs)
+    parser.add_argument("--only", nargs="+", default=runs, choices=runs + others)
     options = parser.parse_args()
     if options.out.exists():
         parser.error(f"{options.out} already exists")

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from cluster import Cluster, Stuck
 from disk import Disk
+from flood import flood
 from namespace import Namespace
 
 Steps = Iterator[None]
@@ -272,6 +273,18 @@ def clocks(cluster: Cluster, _: Namespace) -> Steps:
     yield
 
 
+def floods(cluster: Cluster, _: Namespace) -> Steps:
+    """A flood that leaves room on the line excuses nothing, so only its start is noted."""
+    with cluster.fault("noise", "floods begin"):
+        pass
+    for node in cluster.dice.sample(cluster.honest, 2):
+        flood(cluster.addresses[cluster.colluders[0]], cluster.addresses[node], 4 * cluster.length)
+        counters = cluster.status(node).get("counters", {})
+        if min(counters.get(f"probe_dropped_{kind}", 0) for kind in ("replayed", "forged", "malformed")) < 10_000:
+            raise Stuck(f"node {node} did not count the flood")
+        yield
+
+
 def short(cluster: Cluster) -> Steps:
     """It needs no privilege."""
     kill_all_at_first_saved(cluster)
@@ -287,3 +300,4 @@ def control(cluster: Cluster, _: Namespace) -> Steps:
 
 
 SCENARIOS = [crashes, power_cuts, lost_disks, bad_disks, partitions, odd_partitions, clocks]
+ON_REQUEST = [floods]
