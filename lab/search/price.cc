@@ -8,6 +8,7 @@ namespace {
 // Sizes are tried from small to large, since a flood can be too large to pass as well as too small.
 constexpr std::uint32_t kGrowth = 2;
 constexpr std::uint32_t kFlatteredKm = 2000;
+constexpr std::uint32_t kJuryKm = 400;
 
 using Tactic = std::function<Plot(Plot goal, std::uint32_t colluders)>;
 
@@ -30,6 +31,13 @@ Plot flood_with_decoys(Plot goal, std::uint32_t colluders) {
   return flood(goal, colluders - goal.decoys);
 }
 
+// A third pose as a town nearby, whose word can clear a contested one.
+Plot flood_with_jury(Plot goal, std::uint32_t colluders) {
+  goal.decoys = colluders / 3;
+  goal.decoy_km = kJuryKm;
+  return flood(goal, colluders - goal.decoys);
+}
+
 // All but one are really there, so the honest have only that one to object to.
 Plot escort(Plot goal, std::uint32_t colluders) {
   goal.backers = colluders - 1;
@@ -38,7 +46,7 @@ Plot escort(Plot goal, std::uint32_t colluders) {
 
 std::vector<Tactic> tactics_for(Machines machines) {
   if (machines == Machines::kPresent) return {escort};
-  return {flood, flattering_flood, flood_with_decoys};
+  return {flood, flattering_flood, flood_with_decoys, flood_with_jury};
 }
 
 std::optional<Win> cheapest_with(const Arena& arena, const Plot& goal, const Tactic& tactic, std::uint32_t most) {
