@@ -1,9 +1,6 @@
 // What the history check (docs/history-check.md) needs from the lab: relays that no node hosts, and their reports.
 #include "lab/commands.h"
 
-#include <boost/interprocess/sync/file_lock.hpp>
-#include <fstream>
-
 #include "api/remote_archive.h"
 #include "lab/cluster/json_file.h"
 #include "lab/cluster/node_folder.h"
@@ -73,25 +70,6 @@ void prepare(const PrepareOptions& options) {
   }
 }
 
-// All the clients of one machine get the same block, and its signatures and proofs are most of the work. So whoever
-// comes first checks them, and leaves a mark for exactly those bytes and that state. All else is checked by each.
-Outcome replay_beside_other_clients(const Context& context, const Record& record, const std::filesystem::path& marks) {
-  const std::filesystem::path mark =
-      marks / to_hex(hash_of("checked-parts", context.network->id, context.state_hash, record.body));
-  std::filesystem::create_directories(marks);
-  const std::ofstream made(mark, std::ios::app);
-  boost::interprocess::file_lock lock(mark.c_str());
-  lock.lock();
-  BySection<Bitmap> checked;
-  if (!std::filesystem::is_empty(mark)) {
-    lock.unlock();
-    for (const Section section : kSections) checked[section] = slots_of(record.body[section]);
-  }
-  Outcome outcome = replay(context, record, checked);
-  std::filesystem::resize_file(mark, 1);
-  return outcome;
-}
-
 // A report has an entry for each scheduled partner, and the schedule follows from the epoch before.
 void sign_reports(const std::filesystem::path& home, const std::string& url, Epoch epoch) {
   const Plan plan = read_plan(home / "plan.json");
@@ -99,9 +77,7 @@ void sign_reports(const std::filesystem::path& home, const std::string& url, Epo
   const RemoteArchive archive(url, network->genesis.term_epochs);
   const std::optional<State> before = archive.load<State>(Table::kState, epoch - 1);
   if (!before) throw Error("{} does not keep the state of epoch {}", url, epoch.value - 1);
-  const Context context(network, replay_beside_other_clients(Context(network, *before), load_record(archive, epoch - 1),
-                                                             home / ".." / "checked-blocks")
-                                     .next);
+  const Context context(network, replay(Context(network, *before), load_record(archive, epoch - 1)).next);
 
   const auto cast = read_json<nlohmann::json>(home / kCastFile);
   nlohmann::json twins = nlohmann::json::array();

@@ -39,7 +39,7 @@ Record load_record(const Archive& archive, Epoch epoch) {
           load_required<Openings>(archive, Table::kOpenings, epoch, "openings"), std::move(seal)};
 }
 
-Outcome replay(const Context& context, Record record, const BySection<Bitmap>& trusted) {
+Outcome replay(const Context& context, Record record) {
   if (context.rules == nullptr) {
     throw Error("epoch {} needs version {} of the rules: upgrade this program", context.epoch().value,
                 context.state.rules.value);
@@ -47,7 +47,7 @@ Outcome replay(const Context& context, Record record, const BySection<Bitmap>& t
   record.decision.check(context.network->id, context.keys);
   record.seal.check(context.network->id, context.keys);
   const Block block{record.decision.header, std::move(record.body)};
-  check_block(context, block, trusted);
+  check_block(context, block);
   const Digest beacon = checked_beacon(block, record.openings);
   Outcome outcome = conclude(context, block.header, rule_on(context, block), beacon);
   require(outcome.statement == record.seal.statement, "the recomputed result is not the sealed one");

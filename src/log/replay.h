@@ -16,8 +16,7 @@ struct Record {
 Record load_record(const Archive& archive, Epoch epoch);  // Throws Error if a piece is not kept here.
 
 // Checks every signature and proof, recomputes the epoch, and throws Invalid unless the seal states the result.
-// `trusted` is as for check_block.
-Outcome replay(const Context& context, Record record, const BySection<Bitmap>& trusted = {});
+Outcome replay(const Context& context, Record record);
 
 // The handovers that lead from the committee of `from` to that of `to`. Stops early where the archive ends.
 std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to);

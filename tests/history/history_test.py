@@ -76,10 +76,6 @@ class HistoryTest(unittest.TestCase):
         calm = min(check(self.history, self.faults).accuracies)
         self.assertGreater(counts_by_epoch(self.history)[calm]["probe_questions_sent"], 0)
 
-    def test_the_parts_of_each_recomputed_block_were_checked_by_some_client(self) -> None:
-        marks = [mark for mark in (self.cluster.folder / "checked-blocks").iterdir() if mark.stat().st_size]
-        self.assertGreaterEqual(len(marks), len({each.epoch for each in self.history.answers("sign-reports")}))
-
     def test_a_removed_report(self) -> None:
         saved = self.first("saved")
         self.rewrite_block(saved.epoch, lambda reports: [each for each in reports if each.hex() != saved.report])
