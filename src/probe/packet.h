@@ -25,7 +25,7 @@ struct Probe {
   Nonce nonce;
 };
 
-// The key of one pair for one epoch, the same at both ends. Empty if `theirs` is not a valid key. Takes about 0.1 ms.
+// The key of one pair for one epoch, the same at both ends.
 ProbeKey probe_key(const Digest& shared_secret, const NetworkId& network, Epoch epoch);
 
 ProbeBytes seal(const Probe& probe, const ProbeKey& key);

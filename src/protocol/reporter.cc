@@ -52,7 +52,10 @@ void Reporter::plan_again_if_the_clock_stepped() {
   const Outbox& outbox = desk_.outbox;
   if (!signed_.empty() || reports_due() <= outbox.now.steady + outbox.pace.before_probing) return;
   if (planned_->ends <= planned_->starts) return plan(std::min(probing_ends(), end_of_ample_window()));
-  if (planned_->ends > reports_due() + outbox.pace.report_slack / 2) plan(probing_ends());
+  const Milliseconds slack = outbox.pace.report_slack;
+  if (planned_->ends > reports_due() + slack / 2 || planned_->ends + planned_->overtime > reports_due() + slack) {
+    plan(probing_ends());
+  }
 }
 
 void Reporter::plan(SteadyTime ends) {
@@ -67,6 +70,7 @@ void Reporter::plan(SteadyTime ends) {
   }
   if (all_reported || plan.ends < plan.starts) plan.ends = plan.starts;
   plan.overtime = std::clamp(reports_due() - plan.ends, Milliseconds{}, outbox.pace.report_release);
+  planned_->overtime = plan.overtime;
   outbox.effects.probe_plan = std::move(plan);
 }
 

@@ -30,6 +30,7 @@ class Reporter {
   struct Window {
     SteadyTime starts;
     SteadyTime ends;
+    Milliseconds overtime{};
   };
   std::optional<Window> planned_;
   std::optional<ProbeResults> meagre_;  // To fall back on, if there is no time for the second window.
