@@ -20,6 +20,7 @@ constexpr std::int64_t kFloodPercent = 12;
 // Dissenters needed, as a share of the crowd.
 constexpr std::int64_t kAgainstOrdinaryPercent = 30;
 constexpr std::int64_t kAgainstFloodPercent = 2;
+constexpr std::int64_t kOutsidersPerLocal = 4;  // From outside, two providers at one point look different anyway.
 
 constexpr int kMostOutsidePercent = 4;
 constexpr int kLeastLeadPercent = 40;     // In breadth, over the rest of the network.
@@ -83,7 +84,8 @@ class Search {
     if (100 * split.crowd > budget_percent() * evidence_.witnesses || split.outside_percent > kMostOutsidePercent)
       return false;
     const std::int64_t needed = needed_percent(std::min(split.crowd, sum(young_, area)));
-    if (100 * split.dissenters < needed * split.crowd) return false;
+    const std::int64_t heard = split.locals + (split.dissenters - split.locals) / kOutsidersPerLocal;
+    if (100 * heard < needed * split.crowd) return false;
     // As with objections: the dissenters must be nearer than the crowd, by ratio, to the number that is expected there.
     if (split.dissenters * split.crowd < square(sum(hosting_.expected, area))) return false;
     if (split.spots < kFewestSpots && needed > kAgainstFloodPercent) return false;

@@ -114,6 +114,7 @@ Split Comparisons::split_of(const std::vector<bool>& area) const {
     spot.on_suspects += sides.on_suspects[relay].all;
     const bool in_crowd = is_inside && believed_[relay] > 0 && !sides.dissents[relay];
     if (in_crowd) ++spot.crowd;
+    if (is_inside && sides.dissents[relay]) ++split.locals;
     if (sides.by_dissenters[relay].all > 0) {
       spot.suspects.add(sides.suspect[relay]);
       if (in_crowd) suspects.add(sides.suspect[relay]);

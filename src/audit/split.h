@@ -17,6 +17,7 @@ struct Split {
   std::vector<bool> undisputed;  // By relay: no dissenter finds it late.
 
   std::int64_t dissenters = 0;  // Inside the area or not.
+  std::int64_t locals = 0;      // Of them, those inside.
   std::int64_t spots = 0;       // That dissenters claim.
   std::int64_t crowd = 0;       // The area's believed relays that do not dissent.
 
