@@ -14,6 +14,11 @@ inline constexpr std::int64_t kOne = 256;  // Shares, chances, logarithms and we
 
 constexpr std::int64_t share_of(std::int64_t percent) { return kOne * percent / 100; }
 
+constexpr std::int64_t log_ratio(std::int64_t above, std::int64_t below) {
+  const auto log = [](std::int64_t value) { return logarithm(static_cast<std::uint32_t>(value)); };
+  return (log(above) - log(below)) / (kLogOne / kOne);
+}
+
 using Trust = std::vector<std::int64_t>;  // By side: the chance that it is honest.
 
 // Two sides that claim one town should be about as quick with a third. An honest witness finds liars only as quick as

@@ -11,7 +11,7 @@ namespace {
 // Logarithms of the odds that a side lies. A liar accepted weighs many honest relays refused, so doubt starts early.
 constexpr std::int64_t kDoubtingOdds = share_of(-330);
 constexpr std::int64_t kGraceOfVerified = share_of(200);  // Or chance alone would add to the doubted in each epoch.
-constexpr std::int64_t kGraceOfEvenSpread = share_of(250);
+constexpr std::int64_t kGracePerOversize = 2;             // The log of its size over the room for liars.
 constexpr std::int64_t kDiscreditingOdds = share_of(100);
 constexpr std::int64_t kCatchingFavours = share_of(300);
 constexpr std::int64_t kOverrulingFavours = share_of(-100);
@@ -31,9 +31,12 @@ constexpr std::int64_t kAlarmingPerMille = 4;    // Of the witnesses.
 constexpr std::int64_t kAlarmingElsewhere = 12;  // Relays beyond kFalse of any of the caught,
 constexpr std::int64_t kMostFromOneTown = 5;     // counting no more than this on a side.
 
-// How much more bunched the caught are than an even spread would make them.
-constexpr std::int64_t kEvenPercent = 135;
-constexpr std::int64_t kUnevenPercent = 170;
+// The room for liars.
+constexpr std::int64_t kLeastRoom = 4 * kOne;
+constexpr std::int64_t kDeviations = 3;
+constexpr std::int64_t kRoomPerPiled = 3;
+constexpr std::int64_t kAlwaysUnseenPercent = 2;  // Of the witnesses.
+constexpr std::int64_t kUnseenPerRoom = 16;
 
 bool is_alarming(std::int64_t relays, const Evidence& evidence) {
   return relays >= kAlarmingElsewhere && 1000 * relays > kAlarmingPerMille * evidence.witnesses;
@@ -50,7 +53,7 @@ class Bench {
         accused_[favour.witness] += sides_.sizes[favour.slighted];
       }
     }
-    doubting_odds_ = kDoubtingOdds + kGraceOfEvenSpread * evenness() / kOne;
+    room_ = find_room();
   }
 
   // The honest of a flooded region are caught just like liars, so the caught must be found far apart.
@@ -88,10 +91,12 @@ class Bench {
   bool is_in_doubt(Side side) const {
     if (sides_.sizes[side] == 0) return false;
     if (sides_.is_minority(side) && (is_discredited(side) || !is_discredited(sides_.rivals[side]))) return false;
-    if (is_upstart(side) || is_outshone(side)) return true;
+    const std::int64_t oversize = std::max<std::int64_t>(log_ratio(kOne * sides_.sizes[side], room_), 0);
+    if (is_upstart(side) || (oversize == 0 && is_outshone(side))) return true;
     const Charge& charge = charges_[side];
-    const std::int64_t grace = 2 * sides_.verified[side] > sides_.sizes[side] ? kGraceOfVerified : 0;
-    return charge.by_circumstance + std::max(charge.by_favours, kMostAcquittalByFavours) > doubting_odds_ + grace;
+    const std::int64_t grace = std::min(kGracePerOversize * oversize, kDiscreditingOdds - kDoubtingOdds) +
+                               (2 * sides_.verified[side] > sides_.sizes[side] ? kGraceOfVerified : 0);
+    return charge.by_circumstance + std::max(charge.by_favours, kMostAcquittalByFavours) > kDoubtingOdds + grace;
   }
 
  private:
@@ -113,17 +118,24 @@ class Bench {
     return sides_.is_minority(side) && charges_[side].by_favours > kCatchingFavours ? sides_.unproven[side] : 0;
   }
 
-  // Colluders who are spread like everybody else hold few towns. This compares the share of its town that a caught
-  // relay finds caught too with the share of the whole network. Up to kOne.
-  std::int64_t evenness() const {
-    std::int64_t shares = 0;
+  // The size of side that liars could well make up, times kOne. If the caught are spread over their towns as evenly as
+  // the whole budget would be, there is next to none. It grows if they pile up somewhere, or leave much of it unseen.
+  std::int64_t find_room() const {
+    const std::int64_t budget_percent = evidence_.parameters.colluding_percent;
+    std::int64_t piled = 0;
+    std::int64_t shares = 0;  // Of its town, that each caught relay finds caught too.
     for (Side side = 0; side < sides_.count(); ++side) {
       const std::int64_t caught = caught_in(side);
-      if (caught > 0) shares += kOne * caught * (caught - 1) / (sides_.sizes[side] + sides_.rival_size(side) - 1);
+      if (caught == 0) continue;
+      const std::int64_t town = sides_.sizes[side] + sides_.rival_size(side);
+      const std::int64_t even = share_of(town * budget_percent);
+      const auto deviation = static_cast<std::int64_t>(square_root(kOne * even));
+      piled += std::max<std::int64_t>(kOne * caught - even - kDeviations * deviation, 0);
+      shares += kOne * caught * (caught - 1) / (town - 1);
     }
-    const std::int64_t percent = 100 * shares * evidence_.witnesses / (kOne * square(caught_) + 1);
-    return kOne * (kUnevenPercent - std::clamp(percent, kEvenPercent, kUnevenPercent)) /
-           (kUnevenPercent - kEvenPercent);
+    const std::int64_t unseen = share_of(evidence_.witnesses * (budget_percent - kAlwaysUnseenPercent)) -
+                                evidence_.witnesses * shares / (caught_ + 1);
+    return std::max(kRoomPerPiled * piled + std::max<std::int64_t>(unseen, 0) / kUnseenPerRoom, kLeastRoom);
   }
 
   const Evidence& evidence_;
@@ -131,7 +143,7 @@ class Bench {
   std::vector<Charge> charges_;
   std::vector<std::int64_t> accused_;  // By side: the relays that it slights for the discredited.
   std::int64_t caught_ = 0;
-  std::int64_t doubting_odds_ = 0;
+  std::int64_t room_ = 0;
 };
 
 }  // namespace

@@ -27,11 +27,6 @@ constexpr std::int64_t kFavoursToTrusted = -260;
 constexpr std::int64_t kFavouredBySuspects = 322;  // and the log of favours received over slights.
 constexpr std::int64_t kFavouredByTrusted = -98;
 
-constexpr std::int64_t log_ratio(std::int64_t above, std::int64_t below) {
-  const auto log = [](std::int64_t value) { return logarithm(static_cast<std::uint32_t>(value)); };
-  return (log(above) - log(below)) / (kLogOne / kOne);
-}
-
 std::int64_t trust_at(std::int64_t log_odds) {
   static constexpr auto kLogOdds = [] {
     std::array<std::int64_t, kOne - 1> by_trust{};

@@ -25,6 +25,7 @@ constexpr Claim kAshburn = kCities[15];
 constexpr Claim kMontreal = kCities[17];
 constexpr Claim kOslo{{'N', 'O'}, {599, 107}};
 constexpr Claim kHalifax{{'C', 'A'}, {447, -636}};
+constexpr Claim kBermuda{{'B', 'M'}, {323, -648}};
 constexpr Claim kChicago{{'U', 'S'}, {419, -876}};
 
 struct Group {
@@ -181,7 +182,6 @@ TEST(Ruling, AnOutpostThatNobodyCanCheckIsKnownByWhomItFavours) {
 }
 
 TEST(Ruling, ADoubtOutlastsTheLiesByFiveEpochs) {
-  constexpr Claim kBermuda{{'B', 'M'}, {323, -648}};
   Scatter scatter;
   const Group outpost = scatter.enrol(15, kBermuda, kAshburn);
   scatter.lie_widely();
@@ -230,6 +230,22 @@ TEST(Ruling, LiarsSpreadLikeEverybodyElseCostTheHonestNothing) {
   Scatter scatter;
   for (const Claim& city : kCities) scatter.enrol(17, city, kHalifax);
   EXPECT_GE(kAllCitizens.count(scatter.play(), Reason::kSupported), 1980);
+}
+
+// Nobody can check Bermuda, and a crowd lies at just the distance from which a lie would come.
+TEST(Ruling, ALargeSideIsDoubtedOnlyIfTheCaughtLeaveRoomForSoManyLiars) {
+  for (const bool liars_pile_up : {false, true}) {
+    Scatter scatter;
+    const Group honest = scatter.enrol(60, kBermuda, kBermuda);
+    scatter.lie_widely();
+    if (liars_pile_up) scatter.enrol(40, kStockholm, kFrankfurt);
+    ASSERT_TRUE(scatter.is_ruled_on());
+    const Judgement judgement = scatter.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      scatter.fake(from, to, time);
+      if (honest.has(from) && !honest.has(to)) time = {};  // So no favour of theirs acquits them.
+    });
+    EXPECT_EQ(honest.count(judgement, Reason::kContested), liars_pile_up ? honest.size : 0);
+  }
 }
 
 TEST(Ruling, LiesInOneRegionOrByProvenRelaysCallForNoRuling) {
