@@ -19,10 +19,8 @@ constexpr std::int64_t kClearly = 64;    // Scaled. With a full lead, a time nea
 // What the quick routes must have against each rival. It is the price of a false alibi, in machines that are near.
 constexpr std::int64_t kLeastSharePercent = 20;
 constexpr std::int64_t kFewestVouchers = 10;
-constexpr std::int64_t kLeastVouchersPercent = 10;  // Of the town's relays,
-constexpr std::int64_t kWitnessesPerVoucher = 200;  // but never more than one in so many of all witnesses.
-
-constexpr int kRounds = 4;  // So many providers may lie in a chain, each quick only with the next.
+constexpr std::int64_t kWitnessesPerVoucher = 250;
+constexpr std::int64_t kPleadersPerVoucher = 4;
 
 constexpr std::int64_t kMostSlowPercent = 20;  // Of a group's members. Home lines alone make a tenth.
 
@@ -35,23 +33,24 @@ struct Report {
 // Between the group's point and another.
 struct Route {
   Offset offset;
-  bool is_in_town = false;
+  bool can_vouch = false;  // Not from the group's own town, whose sides are on trial.
   std::vector<Report> reports;
   std::int16_t usual = 0;  // The median time.
   std::int64_t witnesses = 0;
 };
 
-std::vector<Route> routes_of(const Evidence& evidence, const std::vector<bool>& jury,
-                             std::span<const std::uint32_t> group) {
+std::vector<Route> routes_of(const Evidence& evidence, const Jury& jury, std::span<const std::uint32_t> group) {
   const Towns& towns = evidence.towns;
   std::map<std::uint32_t, Route> by_site;
   for (std::uint32_t member = 0; member < group.size(); ++member) {
     for (const std::uint32_t entry : evidence.entries_of(group[member])) {
       const std::uint32_t witness = evidence.partner(entry);
-      if (!jury[witness] || !evidence.heard[entry].asked() || evidence.offsets[entry].distance() > kReach) continue;
+      if (!jury.sits[witness] || !evidence.heard[entry].asked() || evidence.offsets[entry].distance() > kReach)
+        continue;
       Route& route = by_site[towns.site_of[witness]];
+      const std::uint32_t town = towns.town_of[witness];
       route.offset = evidence.offsets[entry];
-      route.is_in_town = towns.town_of[witness] == towns.town_of[group[member]];
+      route.can_vouch = jury.is_market_city[town] && town != towns.town_of[group[member]];
       route.reports.push_back({evidence.testimony[entry], witness, member});
     }
   }
@@ -90,23 +89,19 @@ std::vector<const Route*> proof_against(const Evidence& evidence, std::span<cons
     const std::int64_t weight = route.witnesses * square(std::min(lead, kFullLead));
     const bool is_quick =
         route.usual + (lead > kFullLead ? kClearly : 0) < evidence.rivals.from(route.offset).floor[rival];
-    if (is_quick || !route.is_in_town) cast += weight;  // The town's quarrel is the very thing on trial.
+    cast += weight;
     if (!is_quick || weight == 0) continue;
     quick.push_back(&route);
     support += weight;
-    vouchers += route.witnesses;
+    if (route.can_vouch) vouchers += route.witnesses;
   }
   if (100 * support < kLeastSharePercent * cast || vouchers < vouchers_needed) quick.clear();
   return quick;
 }
 
-std::vector<std::uint32_t> excused_of(const Evidence& evidence, const std::vector<bool>& jury,
-                                      std::span<const std::uint32_t> group) {
-  if (group.size() < kSmallestGroup) return {};
+std::vector<std::uint32_t> excused_of(const Evidence& evidence, const Jury& jury, std::span<const std::uint32_t> group,
+                                      std::int64_t vouchers_needed) {
   const std::vector<Route> routes = routes_of(evidence, jury, group);
-  const std::int64_t town = std::ssize(evidence.towns.relays[evidence.towns.town_of[group.front()]]);
-  const std::int64_t vouchers_needed = std::max(
-      kFewestVouchers, std::min(town * kLeastVouchersPercent / 100, evidence.witnesses / kWitnessesPerVoucher));
 
   std::vector<bool> is_refuted(group.size());
   std::vector<bool> is_timed(group.size());
@@ -136,26 +131,40 @@ std::vector<std::uint32_t> excused_of(const Evidence& evidence, const std::vecto
   return excused;
 }
 
+struct Group {
+  Point point;
+  Plea plea = Plea::kNone;
+  std::vector<std::uint32_t> members;
+};
+
+std::vector<Group> groups_of(const Evidence& evidence, std::span<const Plea> pleas) {
+  std::map<std::pair<std::uint32_t, Plea>, std::vector<std::uint32_t>> by_site;
+  for (std::uint32_t relay = 0; relay < evidence.relays(); ++relay) {
+    if (pleas[relay] != Plea::kNone) by_site[{evidence.towns.site_of[relay], pleas[relay]}].push_back(relay);
+  }
+  std::vector<Group> groups;
+  for (std::vector<std::uint32_t>& members : by_site | std::views::values) {
+    if (members.size() < kSmallestGroup) continue;
+    groups.push_back({evidence.towns.claimed[members.front()], pleas[members.front()], std::move(members)});
+  }
+  return groups;
+}
+
 }  // namespace
 
-std::vector<bool> find_alibis(const Evidence& evidence, std::span<const Plea> pleas, std::vector<bool> jury) {
+std::vector<bool> find_alibis(const Evidence& evidence, std::span<const Plea> pleas, const Jury& jury) {
+  const std::vector<Group> groups = groups_of(evidence, pleas);
+  const std::int64_t reach = chord_squared(kFalse);
   std::vector<bool> has_alibi(evidence.relays());
-  for (const std::vector<std::uint32_t>& town : evidence.towns.relays) {
-    std::map<std::pair<std::uint32_t, Plea>, std::vector<std::uint32_t>> groups;
-    for (const std::uint32_t relay : town) {
-      if (pleas[relay] != Plea::kNone) groups[{evidence.towns.site_of[relay], pleas[relay]}].push_back(relay);
+  for (const Group& group : groups) {
+    std::int64_t pleaders = 0;  // All the groups of a flood can call on the same vouchers.
+    for (const Group& other : groups) {
+      if (other.plea == group.plea && chord_squared(group.point, other.point) <= reach)
+        pleaders += std::ssize(other.members);
     }
-    for (int round = 0; round < kRounds; ++round) {
-      // A group that has won is not heard again, or its real machines would vouch for the members who hide behind them.
-      const auto wins = [&](const auto& group) {
-        const std::vector<std::uint32_t> excused = excused_of(evidence, jury, group.second);
-        for (const std::uint32_t relay : excused) has_alibi[relay] = true;
-        return !excused.empty();
-      };
-      if (std::erase_if(groups, wins) == 0) break;
-      for (const std::uint32_t relay : town) jury[relay] = jury[relay] || has_alibi[relay];
-    }
-    for (const std::uint32_t relay : town) jury[relay] = jury[relay] && !has_alibi[relay];
+    const std::int64_t vouchers =
+        std::max({kFewestVouchers, evidence.witnesses / kWitnessesPerVoucher, pleaders / kPleadersPerVoucher});
+    for (const std::uint32_t relay : excused_of(evidence, jury, group.members, vouchers)) has_alibi[relay] = true;
   }
   return has_alibi;
 }

@@ -7,6 +7,7 @@
 #include "audit/alibi.h"
 #include "audit/capture.h"
 #include "audit/empty_places.h"
+#include "audit/hosting.h"
 #include "audit/pressure.h"
 #include "audit/small_countries.h"
 
@@ -34,6 +35,7 @@ class Dispute {
       : evidence_(evidence),
         believed_(consensus.voices),
         tallies_(consensus.tallies),
+        is_market_city_(find_market_cities(evidence)),
         settlement_{consensus.voices, std::vector<bool>(evidence.relays()),
                     std::vector<std::uint8_t>(evidence.relays())} {}
 
@@ -60,10 +62,14 @@ class Dispute {
     }
   }
 
-  // A town is cleared if witnesses outside the dispute prove most of its believed relays. It may then clear the next.
+  // A town is cleared if the markets' cities outside the dispute prove most of its believed relays.
   void clear_proven_towns() {
-    Poll poll(evidence_, settlement_.voices);
+    Voices voices(evidence_.relays());
+    Poll poll(evidence_, voices);
     for (int round = 0; round < kClearingRounds; ++round) {
+      for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
+        voices[relay] = is_market_city_[evidence_.towns.town_of[relay]] ? settlement_.voices[relay] : 0;
+      }
       std::vector<int> lead(evidence_.towns.centres.size());
       for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
         if (!settlement_.contested[relay] || believed_[relay] == 0) continue;
@@ -136,17 +142,17 @@ class Dispute {
     std::vector<bool> is_barred = ruling.doubted;
     for (const std::uint32_t relay : capture.doubted) is_barred[relay] = true;
     std::vector<Plea> pleas(evidence_.relays());
-    std::vector<bool> jury(evidence_.relays());
+    Jury jury{std::vector<bool>(evidence_.relays()), is_market_city_};
     for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
       const bool has_won = is_outright(tallies_[relay]);
       if (has_won && !settlement_.contested[relay]) {
         const bool is_half_in_doubt = 2 * pressure.by_town[evidence_.towns.town_of[relay]] >= kContestingPressure;
-        jury[relay] = settlement_.voices[relay] > 0 && !(is_half_in_doubt && evidence_.unproven(relay));
+        jury.sits[relay] = settlement_.voices[relay] > 0 && !(is_half_in_doubt && evidence_.unproven(relay));
       } else if (entitled[relay] > 0 && !is_barred[relay] && (has_won || evidence_.unproven(relay))) {
         pleas[relay] = has_won ? Plea::kWonTheVote : Plea::kLostTheVote;
       }
     }
-    settlement_.has_alibi = find_alibis(evidence_, pleas, std::move(jury));
+    settlement_.has_alibi = find_alibis(evidence_, pleas, jury);
   }
 
   Settlement finish() && { return std::move(settlement_); }
@@ -189,6 +195,7 @@ class Dispute {
   const Evidence& evidence_;
   const Voices& believed_;
   std::span<const Tally> tallies_;
+  std::vector<bool> is_market_city_;  // By town.
   Settlement settlement_;
 };
 

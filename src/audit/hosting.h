@@ -17,4 +17,8 @@ struct Hosting {
   Hosting(const Evidence& evidence, const Voices& voices);
 };
 
+// By town: whether it is the city at a market's centre. Founders can fill an empty town without being there, and
+// vouch from it. In such a city there are honest relays to outvote or accuse them.
+std::vector<bool> find_market_cities(const Evidence& evidence);
+
 }  // namespace driftway::scoring

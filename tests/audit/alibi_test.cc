@@ -52,29 +52,60 @@ TEST(Alibi, ASlowNeighbourProvesNothing) {
   EXPECT_EQ(count(Quarrel(40).play([](std::uint32_t, std::uint32_t) { return 14; }), Reason::kContested), 100);
 }
 
-TEST(Alibi, ANeighbourProvesAProviderThatIsOutvotedUnlessItUsedToWin) {
+TEST(Alibi, ANeighbourProvesTheOutvotedOfAContestedTownUnlessTheyUsedToWin) {
   for (const bool used_to_win : {false, true}) {
-    Quarrel quarrel(15);
-    for (std::uint32_t relay = 0; relay < kRelays; ++relay) {
-      if (quarrel.is_second(relay) && city_of(relay) == kHelsinki && !used_to_win) continue;
-      quarrel.subjects[relay].standing.streak = quarrel.parameters.epochs_to_standing;
-    }
+    Quarrel quarrel(40);
+    if (used_to_win) quarrel.subjects[kLast].standing.streak = quarrel.parameters.epochs_to_standing;
     const Judgement judgement = quarrel.play([](std::uint32_t, std::uint32_t) { return 7; });
-    EXPECT_EQ(count(judgement, Reason::kSupported), 85);
-    EXPECT_EQ(count(judgement, Reason::kAlibi), used_to_win ? 0 : 15);
+    EXPECT_EQ(judgement.findings[kLast].reason, used_to_win ? Reason::kContested : Reason::kAlibi);
   }
 }
 
-// The first provider has two points, and only the one is quick with Stockholm.
-TEST(Alibi, PassesToAPointInTownThatIsQuickWithOneThatHasIt) {
-  Quarrel quarrel(30);
-  const auto is_apart = [](std::uint32_t relay) { return relay < 25 * kCities.size(); };
-  for (std::uint32_t relay = kHelsinki; is_apart(relay); relay += kCities.size()) {
-    ++quarrel.subjects[relay].claim.position.longitude_tenths;
+TEST(Alibi, DoesNotOverruleAMajorityThatIsNotInDoubt) {
+  Quarrel quarrel(15);
+  for (std::uint32_t relay = 0; relay < kRelays; ++relay) {
+    if (quarrel.is_second(relay) && city_of(relay) == kHelsinki) continue;
+    quarrel.subjects[relay].standing.streak = quarrel.parameters.epochs_to_standing;
   }
-  const Judgement judgement =
-      quarrel.play([&](std::uint32_t relay, std::uint32_t) { return is_apart(relay) ? 14 : 7; });
-  EXPECT_GE(count(judgement, Reason::kAlibi), 95);  // A few draw mostly the second provider at the shared point.
+  const Judgement judgement = quarrel.play([](std::uint32_t, std::uint32_t) { return 7; });
+  EXPECT_EQ(count(judgement, Reason::kSupported), 85);
+  EXPECT_EQ(count(judgement, Reason::kAlibi), 0);
+}
+
+TEST(Alibi, NeedsOneVoucherForEveryFourWhoPleadAlike) {
+  for (const std::uint32_t vouchers : {14, 15}) {
+    Quarrel quarrel(40);
+    for (std::uint32_t relay = kStockholm + vouchers * kCities.size(); relay < kRelays; relay += kCities.size()) {
+      quarrel.subjects[relay].standing = {};
+    }
+    const Judgement judgement = quarrel.play([](std::uint32_t, std::uint32_t) { return 7; });
+    EXPECT_EQ(judgement.findings[kHelsinki].reason, vouchers == 15 ? Reason::kAlibi : Reason::kContested);
+  }
+}
+
+TEST(Alibi, CannotComeFromATownThatIsNoMarket) {
+  Quarrel quarrel(40);
+  std::erase_if(quarrel.parameters.markets,
+                [](const Market& market) { return market.centre == kCities[kStockholm].position; });
+  EXPECT_EQ(count(quarrel.play([](std::uint32_t, std::uint32_t) { return 7; }), Reason::kContested), 100);
+}
+
+// The liars file no report, so they raise no objection and the town's majority stays on the jury.
+TEST(Alibi, CannotComeFromRealMachinesInTheTownItself) {
+  Network network(kRelays);
+  Claim next_door = kCities[kHelsinki];
+  ++next_door.position.latitude_tenths;
+  constexpr std::uint32_t kLiars = 40;
+  for (std::uint32_t added = 0; added < kLiars; ++added)
+    network.add(kCities[kHelsinki], kMadrid.position, Standing::of_founder());
+  for (std::uint32_t added = 0; added < 25; ++added) network.add(next_door, next_door.position, Standing::of_founder());
+  const auto lies = [](std::uint32_t relay) { return relay >= kRelays && relay < kRelays + kLiars; };
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (from >= kRelays && lies(to)) time = RoundTrip::of(Milliseconds{1});
+    if (lies(from)) time = {};
+  });
+  const auto liars = std::span(judgement.findings).subspan(kRelays, kLiars);
+  EXPECT_EQ(std::ranges::count(liars, Status::kVerified, &Finding::status), 0);
 }
 
 TEST(Alibi, DoesNotCoverAMemberThatIsSlowOnItsGroupsRoutes) {

@@ -50,7 +50,9 @@ const Found kDefeated[] = {
     {"FloodOfACountryWithFewerThanListed", "country=GB claims=country liars=300", 0.01, 0.95, "lopsided", 2},
     {"MoversLeaveBackersForAnAlibi", "country=US start=movers liars=400 backers=120"},
     {"FloodTakesAnAlibiFromALuckyRoute", "country=FI scattered=yes liars=400 backers=20"},
-    {"FloodWithBackersDisarmsItsObjectors", "country=PL liars=1000 backers=50"},
+    // Poland's own relays, 6% of the honest, are contested along with the flood.
+    {"FloodWithBackersDisarmsItsObjectors", "country=PL liars=1000 backers=50", 0.01, 0.93},
+    {"OutvotedLiarsTakeAnAlibiFromAnEmptyTown", "country=FI liars=12 decoys=25 decoy-km=200"},
     {"ManyEmptyPlacesFromManyHosts", "claims=remote liars=1350 hosts=anywhere timing=unpadded"},
     {"NewcomersWaitForEmptyPlaces", "start=newcomers claims=remote liars=200 epochs=8", 0, 0.95, "churn"},
     {"LoneFoundersVerifyTheirNewcomers", "start=newcomers claims=remote planted=20 liars=200", 0},
