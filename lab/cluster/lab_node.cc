@@ -77,23 +77,53 @@ bool is_withheld_by_staller(const Send& send) {
          std::holds_alternative<Decision>(message) || std::holds_alternative<Sealed>(message);
 }
 
-// The product's protocol, except that colluders forge their results, and may stall. It also notes how far honest
-// results are off.
+// A report that differs by one unit of time, signed afresh for each relay of this machine.
+void swap_in_second_reports(const Layout& layout, NodeIndex node, const NetworkId& network, Send& send) {
+  auto message = decode<Message>(*send.message);
+  auto* items = std::get_if<Items>(&message);
+  if (items == nullptr || items->shelf.kind != Kind::kReport) return;
+  for (Part& part : items->parts) {
+    if (std::ranges::count(layout.machine(node).relays, part.slot) == 0) continue;
+    auto report = body_of<Report>(part.bytes);
+    const auto answered = std::ranges::find_if(report.round_trips, &RoundTrip::answered);
+    if (answered == report.round_trips.end()) continue;
+    *answered = RoundTrip::of(answered->time() + RoundTrip::kUnit);
+    const Scope scope{network, Purpose::kReport, items->epoch};
+    part.bytes = encode(Signed<Report>::by(lab_key(layout.plan(), part.slot), scope, report));
+  }
+  send.message = std::make_shared<const Bytes>(encode(message));
+}
+
+using Tampering = std::function<void(std::vector<Send>&)>;
+
+Tampering tampering_of(const Layout& layout, NodeIndex node, const NetworkId& network) {
+  return [&layout, node, network](std::vector<Send>& sends) {
+    if (!layout.machine(node).colludes) return;
+    const FaultPlan& faults = layout.plan().faults;
+    if (faults.stall) std::erase_if(sends, is_withheld_by_staller);
+    for (Send& send : sends) {
+      if (faults.two_reports && send.link.value % 2 == 1) swap_in_second_reports(layout, node, network, send);
+    }
+  };
+}
+
+// The product's protocol, except that colluders forge their results, and may tamper with what they send. It also notes
+// how far honest results are off.
 class LabProtocol final : public Protocol {
  public:
   LabProtocol(std::unique_ptr<Protocol> product, const Scenario& scenario, Surroundings& surroundings,
-              std::filesystem::path probe_errors, bool stalls)
+              std::filesystem::path probe_errors, Tampering tamper)
       : product_(std::move(product)),
         scenario_(scenario),
         surroundings_(surroundings),
         probe_errors_(std::move(probe_errors)),
-        stalls_(stalls) {}
+        tamper_(std::move(tamper)) {}
 
   Effects step(Now now, Event event) override {
     if (auto* results = std::get_if<ProbeResults>(&event)) go_over(*results);
     Effects effects = product_->step(now, std::move(event));
     if (effects.probe_plan) remember(*effects.probe_plan);
-    if (stalls_) std::erase_if(effects.sends, is_withheld_by_staller);
+    tamper_(effects.sends);
     return effects;
   }
 
@@ -129,7 +159,7 @@ class LabProtocol final : public Protocol {
   const Scenario& scenario_;
   Surroundings& surroundings_;
   const std::filesystem::path probe_errors_;
-  const bool stalls_;
+  const Tampering tamper_;
   Epoch epoch_;
   std::map<RelayIndex, std::vector<std::uint32_t>> partners_;
 };
@@ -149,8 +179,7 @@ void run_lab_node(const NodePaths& paths, NodeIndex node, std::optional<Origin> 
     environment.datagrams = wire.wrap(environment.datagrams);
     environment.protocol = [&](const ProtocolInputs& inputs) {
       return std::make_unique<LabProtocol>(standard_protocol(inputs), layout.scenario(), surroundings,
-                                           paths.probe_errors,
-                                           layout.plan().faults.stall && layout.machine(node).colludes);
+                                           paths.probe_errors, tampering_of(layout, node, inputs.network->id));
     };
     return environment;
   });

@@ -8,7 +8,7 @@
 
 namespace driftway::lab {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultPlan, kill_at, kill_share, down_seconds, stall)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultPlan, kill_at, kill_share, down_seconds, stall, two_reports)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, attack, least_verified, most_accepted, epochs,
                                    epoch_seconds, deadline_seconds, seats, term_epochs, first_close_ms, warm_up_seconds,

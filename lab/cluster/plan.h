@@ -17,7 +17,8 @@ struct FaultPlan {
   std::vector<double> kill_at;
   double kill_share = 0.1;
   double down_seconds = 10;
-  bool stall = false;  // Colluders report, but their seats do nothing.
+  bool stall = false;        // Colluders report, but their seats do nothing.
+  bool two_reports = false;  // Colluders sign two, so that no node can judge before the block is decided.
 };
 
 struct LinePlan {
