@@ -133,3 +133,32 @@ figures come from arithmetic unless a finding says "reproduced".
 | 34 | Medium | A store written before these changes opens, but its epochs with reports do not recompute: the scoring rule changed and kept version 1. Reproduced. | Stands. It is harmless only until a network is launched. |
 | 35 | Low | Under load, idle guests and unfinished handshakes count as sharers. A node that is behind is a guest, and can be held to 10 KB/s a link. | Reduced. Only guests that are being served count. A crowd that keeps asking still leaves each 31 KB/s. |
 | 36 | Low | One relay that signs two reports makes many forecasts miss, and a trickle of reports puts them off. The verdict then takes as long as it did without them. | Stands. The forecast's gain holds only in calm epochs. |
+
+# The third review
+
+Again a model's review, by one that wrote none of the code that it read. It covered every change from 3da2d03 to 39bc6e9 in
+`src/base`, `log`, `protocol`, `probe`, `node` and `cli`, and in the history check. It did not cover the scoring rule.
+
+The papers could still not be found. The notes on DHPVSS and the opening of TON's account of Simplex, both named above, were opened
+again. Neither the votes nor the beacon's algebra changed. As we read the scheme, it asks only that dealings are fixed before any is
+opened, and not when they are made.
+
+## What held
+
+| Change | Why it is safe |
+|---|---|
+| Seats deal once the probing ends | Every turn that is left falls due at the close, whatever the clock did, so the n − f honest seats can still supply f+1 dealings. No leader proposes without them, and a block with fewer is invalid. With f seats silent, the honest have dealt halfway to the close on average, which is before the first forecast. |
+| Remembered secrets | They are filed under both public keys, so a new key gets a new one. The packets' key still hashes in the network and the epoch. The last preparing thread is joined before the next starts. |
+| Converted keys | The same two checks reject a bad key, and the hash is of the same bytes. |
+| Overtime | It ends when reports are due, 150 s before the close. Both rate limits apply in it, and a partner gets at most 32 questions, of the 128 that it will answer. |
+| Guests' allowance | A guest is charged for at least 16 sharers and for every guest in debt, so taking turns gains a crowd little. |
+| `Random::below` | 2⁶⁴ mod the bound is below the bound, so the added test rejects the same draws. |
+
+## Findings
+
+| | Weight | Finding | Outcome |
+|---|---|---|---|
+| 37 | Medium | The history check's clients came to share the checking of a block. That weakened no check, but it lightened the load of the test that had failed from load. | See [history-check.md](history-check.md#the-changes-after-the-fifth-campaign) |
+| 38 | Low | The test for a clock step leaves out the overtime. A node that has lost time, and whose clock then steps forward by 150 to 225 s, can sign after the close. | Stands |
+| 39 | Low | Dealing begins just as overtime does, so a member that is short of CPU verifies dealings while it catches up. | Stands |
+| 40 | Low | The remembered secrets are all dropped when there are 32,768. A node of over about 400 relays fills that within an epoch, and gains nothing. | Stands |

@@ -7,6 +7,7 @@ import time
 
 PACKETS_PER_SECOND = 20_000
 COPIES = 20  # Of each kind, for one packet that was overheard.
+ANSWER = 1  # In a probe's second byte.
 IP_AND_UDP_HEADERS = struct.Struct("!12x4s6xH4x")  # The source's address, and the target's port.
 
 
@@ -20,13 +21,17 @@ def flood(source: str, target: str, for_s: float) -> None:
         sender.bind((source, 0))
         port, probe, due = 0, b"", time.time()
         end = due + for_s
+        live_ports = set()  # A window's last questions go to the clients' relays, which have no socket to flood.
         while (due := due + 3 * COPIES / PACKETS_PER_SECOND) < end:
             time.sleep(max(due - time.time(), 0))
             with contextlib.suppress(BlockingIOError):
                 while packet := tap.recv(2048, socket.MSG_DONTWAIT):
                     origin, to_port = IP_AND_UDP_HEADERS.unpack_from(packet)
-                    if socket.inet_ntoa(origin) != source:
-                        port, probe = to_port, packet[IP_AND_UDP_HEADERS.size :]
+                    heard = packet[IP_AND_UDP_HEADERS.size :]
+                    if heard[1] == ANSWER:
+                        live_ports.add(to_port)
+                    if socket.inet_ntoa(origin) != source and to_port in live_ports:
+                        port, probe = to_port, heard
             if probe:
                 replay, forgery, junk = probe, probe[:-1] + bytes([probe[-1] ^ 1]), probe[:-1]
                 for payload in [replay, forgery, junk] * COPIES:

@@ -280,7 +280,7 @@ def floods(cluster: Cluster, _: Namespace) -> Steps:
     for node in cluster.dice.sample(cluster.honest, 2):
         flood(cluster.addresses[cluster.colluders[0]], cluster.addresses[node], 4 * cluster.length)
         counters = cluster.status(node).get("counters", {})
-        if min(counters.get(f"probe_dropped_{kind}", 0) for kind in ("replayed", "forged", "malformed")) < 10_000:
+        if min(counters.get(f"probe_dropped_{kind}", 0) for kind in ("replayed", "forged", "malformed")) < 100_000:
             raise Stuck(f"node {node} did not count the flood")
         yield
 
