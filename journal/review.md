@@ -158,7 +158,7 @@ opened, and not when they are made.
 
 | | Weight | Finding | Outcome |
 |---|---|---|---|
-| 37 | Medium | The history check's clients came to share the checking of a block. That weakened no check, but it lightened the load of the test that had failed from load. | See [history-check.md](history-check.md#the-changes-after-the-fifth-campaign) |
-| 38 | Low | The test for a clock step leaves out the overtime. A node that has lost time, and whose clock then steps forward by 150 to 225 s, can sign after the close. | Stands |
+| 37 | Medium | The history check's clients came to share the checking of a block. That weakened no check, but it lightened the load of the test that had failed from load. | Reverted in 81c9005, before the next campaign |
+| 38 | Low | The test for a clock step leaves out the overtime. A node that has lost time, and whose clock then steps forward by 150 to 225 s, can sign after the close. Reproduced. | Fixed in 2ed91c4. A new plan drops the samples so far, so such a step in a window's last minute can now leave a large node too little time. |
 | 39 | Low | Dealing begins just as overtime does, so a member that is short of CPU verifies dealings while it catches up. | Stands |
 | 40 | Low | The remembered secrets are all dropped when there are 32,768. A node of over about 400 relays fills that within an epoch, and gains nothing. | Stands |

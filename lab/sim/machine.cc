@@ -154,7 +154,8 @@ void Machine::act(Effects& effects) {
   }
   if (std::optional<ProbePlan>& plan = effects.probe_plan) {
     probing_ = plan->epoch;
-    const Time ends = plan->ends - kSteadyBeginning;
+    const bool loses_time = extra_job_time > Time{};
+    const Time ends = plan->ends + (loses_time ? plan->overtime : Milliseconds{}) - kSteadyBeginning;
     later(ends, [this, number = ++plans_, plan = std::move(*plan)] {
       if (number == plans_ && plan.starts < plan.ends) deliver(surroundings_.probe(*this, plan));
     });

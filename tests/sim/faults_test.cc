@@ -149,12 +149,13 @@ bool asked_all_partners(const Chapter& chapter, std::uint32_t relay) {
 }
 
 // Node 0's clock is wrong from before epoch 2 opens until `put_right_after` into it.
-bool reports_in_full(Seconds epoch_length, Seconds error, Seconds put_right_after) {
+bool reports_in_full(Seconds epoch_length, Seconds error, Seconds put_right_after, Time extra_job_time = {}) {
   Shape shape = seven_nodes();
   shape.epoch_length = epoch_length;
   Scene scene(shape);
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-1});
+  scene.node(0).extra_job_time = extra_job_time;
   scene.faults.step_clock(scene.node(0), error, put_right_after + Seconds{1});
   scene.run_epochs(2);
   return asked_all_partners(scene.chapter({2}), 0);
@@ -172,6 +173,11 @@ TEST(Clocks, ASlowClockThatIsPutRightJustAfterTheSigningHastensTheReport) {
 
 TEST(Clocks, ASlowClockThatIsPutRightLateInTheWindowEndsItInTime) {
   EXPECT_TRUE(reports_in_full(Seconds{3600}, Seconds{-1000}, Seconds{3000}));
+}
+
+// The window itself would still end in time, but a busy node goes on beyond it.
+TEST(Clocks, ASlowClockThatIsPutRightDoesNotLeaveTheOvertimeAfterTheClose) {
+  EXPECT_TRUE(reports_in_full(Seconds{3600}, Seconds{-200}, Seconds{1000}, Milliseconds{100}));
 }
 
 TEST(Clocks, ANodeThatStartsWhileTheOthersReleaseTheirReportsStillReports) {
