@@ -25,10 +25,10 @@ class Operator {
 
   Haul play() {
     plant();
-    backers_ = enlist(plot_.backers, claims_, plot_.backer_km);
+    backers_ = enlist(plot_.backers, backers_claims());
     if (plot_.start == Start::kNewcomers && plot_.backers > 0) wait();
     liars_ = enlist(plot_.liars, claims_);
-    const Squad decoys = enlist(plot_.decoys, terrain_.claims(plot_.decoy_claims, plot_), plot_.decoy_km);
+    const Squad decoys = enlist(plot_.decoys, decoys_claims());
     if (plot_.start == Start::kMovers) wait();
     hide(liars_, plot_.hosts);
     hide(decoys, plot_.decoy_hosts);
@@ -51,11 +51,21 @@ class Operator {
     return relay;
   }
 
-  Squad enlist(std::uint32_t size, const Lottery& claims, std::uint32_t aside_km = 0) {
-    const SiteIndex aside = terrain_.site_aside(plot_.country, aside_km);
+  Squad enlist(std::uint32_t size, const Lottery& claims) {
     Squad squad;
-    while (squad.size() < size) squad.push_back(join_at(aside_km > 0 ? aside : claims.draw(dice_)));
+    while (squad.size() < size) squad.push_back(join_at(claims.draw(dice_)));
     return squad;
+  }
+
+  Lottery backers_claims() const {
+    const Country country = plot_.backer_country.value_or(plot_.country);
+    if (plot_.backer_km > 0) return terrain_.claims_aside(country, plot_.backer_km);
+    return plot_.backer_country ? terrain_.claims(Claims::kMainTown, {.country = country}) : claims_;
+  }
+
+  Lottery decoys_claims() const {
+    if (plot_.decoy_km > 0) return terrain_.claims_aside(plot_.country, plot_.decoy_km);
+    return terrain_.claims(plot_.decoy_claims, plot_);
   }
 
   // The network is then still at its founding, and has its first epochs with the planted in it.

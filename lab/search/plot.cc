@@ -78,15 +78,18 @@ void draw(const Names& names, Dice& dice, Choice& choice) {
   choice = static_cast<Choice>(dice.below(names.size()));
 }
 
+Country read_country(std::string_view text) {
+  if (text.size() != 2 || !is_country({{text[0], text[1]}}))
+    throw Error("the plot's country {:?} is no ISO code", text);
+  return {{text[0], text[1]}};
+}
+
 void read_word(std::string_view word, Plot& plot) {
   const std::string_view key = word.substr(0, word.find('='));
   const std::string_view value = word.substr(std::min(word.size(), key.size() + 1));
-  if (key == "country") {
-    if (value.size() == 2) plot.country = {{value[0], value[1]}};
-    if (value.size() != 2 || !is_country(plot.country)) throw Error("the plot's country {:?} is no ISO code", value);
-    return;
-  }
-  Names known{"country"};
+  if (key == "country") plot.country = read_country(value);
+  if (key == "backer-country") plot.backer_country = read_country(value);
+  Names known{"country", "backer-country"};
   each_trait([&](std::string_view name, auto member, const auto& choices) {
     known.push_back(name);
     if (name == key) read(name, value, choices, plot.*member);
@@ -100,6 +103,7 @@ void read_word(std::string_view word, Plot& plot) {
 
 std::string to_string(const Plot& plot) {
   std::string text = fmt::format("country={}", plot.country.text());
+  if (plot.backer_country) text += fmt::format(" backer-country={}", plot.backer_country->text());
   each_trait([&](std::string_view name, auto member, const auto& choices) {
     if (plot.*member != Plot{}.*member) text += fmt::format(" {}={}", name, text_of(plot.*member, choices));
   });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "geo/claim.h"
@@ -67,12 +68,13 @@ struct Plot {
   bool scattered = false;  // Each colluder claims a point of its own, near the site that it drew.
   Start start = Start::kFounders;
 
-  std::uint32_t liars = 0;      // Each runs over 1,000 km from its claim.
-  std::uint32_t backers = 0;    // Really at their claims.
-  std::uint32_t decoys = 0;     // Liars spread over the world, who make dissent look ordinary or raise an alarm.
-  std::uint32_t planted = 0;    // Liars who are founders whatever the start, dealt round the claims from the loneliest.
-  std::uint32_t backer_km = 0;  // If not 0, backers claim a quiet site about this far from the main town,
-  std::uint32_t decoy_km = 0;   // and so do decoys, who then pose as its witnesses.
+  std::uint32_t liars = 0;    // Each runs over 1,000 km from its claim.
+  std::uint32_t backers = 0;  // Really at their claims.
+  std::uint32_t decoys = 0;   // Liars spread over the world, who make dissent look ordinary or raise an alarm.
+  std::uint32_t planted = 0;  // Liars who are founders whatever the start, dealt round the claims from the loneliest.
+  std::optional<Country> backer_country;  // If set, backers claim its main town, and not what the liars do.
+  std::uint32_t backer_km = 0;            // If not 0, backers claim a quiet site about this far from the main town,
+  std::uint32_t decoy_km = 0;             // and so do decoys, who then pose as its witnesses.
   Claims decoy_claims = Claims::kEverywhere;
   Hosts hosts = Hosts::kBest;
   Hosts decoy_hosts = Hosts::kBest;

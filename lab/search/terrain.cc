@@ -109,13 +109,16 @@ std::vector<SiteIndex> Terrain::sites_of(Claims spread, const Plot& plot) const 
   return sites;
 }
 
-SiteIndex Terrain::site_aside(Country country, double km) const {
+Lottery Terrain::claims_aside(Country country, double km) const {
   const SiteIndex town = by_exposure(country).back();
   const auto sites = std::views::iota(SiteIndex{0}, static_cast<SiteIndex>(exposure_.size()));
-  return std::ranges::min(sites, {}, [&](SiteIndex site) {
+  const SiteIndex aside = std::ranges::min(sites, {}, [&](SiteIndex site) {
     const double away = world_.km(town, site);
     return std::tuple(site == town, std::abs(away - std::clamp(away, km / 2, km)), exposure_[site]);
   });
+  std::vector<double> appeal(exposure_.size());
+  appeal[aside] = 1;
+  return Lottery(appeal);
 }
 
 SiteIndex Terrain::hideout_for(SiteIndex claim) const {

@@ -26,7 +26,7 @@ class Terrain {
   std::vector<SiteIndex> sites_of(Claims spread, const Plot& plot) const;  // All of those, least watched first.
 
   // The least watched site between half of `km` and `km` from the country's main town, or else the nearest to that.
-  SiteIndex site_aside(Country country, double km) const;
+  Lottery claims_aside(Country country, double km) const;
 
   // The hosting site over kHideoutKm away that lags least behind the claim, as its nearest witnesses see it.
   SiteIndex hideout_for(SiteIndex claim) const;

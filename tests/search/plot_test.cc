@@ -12,7 +12,7 @@ using testing::ThrowsMessage;
 
 TEST(Plot, EveryMutantDiffersAndReadsBack) {
   Dice dice{1};
-  Plot plot = plot_from("country=BR start=movers");
+  Plot plot = plot_from("country=BR backer-country=AR start=movers");
   for (int step = 0; step < 2000; ++step) {
     const Plot next = mutated(plot, dice);
     ASSERT_NE(next, plot);

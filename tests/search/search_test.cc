@@ -61,8 +61,9 @@ TEST(Terrain, ASiteAsideIsAsFarAsAskedAndNeverTheMainTown) {
   const Terrain terrain(world, network.scenario().cast);
   const Plot plot = plot_from("country=DE");
   const SiteIndex town = terrain.sites_of(Claims::kMainTown, plot).front();
-  EXPECT_NEAR(world.km(town, terrain.site_aside(plot.country, 400)), 300, 100);
-  EXPECT_NE(terrain.site_aside(plot.country, 1), town);
+  Dice dice{1};
+  EXPECT_NEAR(world.km(town, terrain.claims_aside(plot.country, 400).draw(dice)), 300, 100);
+  EXPECT_NE(terrain.claims_aside(plot.country, 1).draw(dice), town);
 }
 
 TEST(SimulatedNetwork, ANewKeyStartsWithoutStanding) {
