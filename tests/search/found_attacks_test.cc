@@ -55,6 +55,9 @@ const Found kDefeated[] = {
     {"OutvotedLiarsTakeAnAlibiFromAnEmptyTown", "country=FI liars=12 decoys=25 decoy-km=200"},
     {"ManyEmptyPlacesFromManyHosts", "claims=remote liars=1350 hosts=anywhere timing=unpadded"},
     {"NewcomersWaitForEmptyPlaces", "start=newcomers claims=remote liars=200 epochs=8", 0, 0.95, "churn"},
+    {"OutvotedLiarsBringAFalseJury", "country=FI liars=12 decoys=25 decoy-km=200"},
+    {"OutvotedLiarsBringAFewRealMachines", "country=CA liars=12 backers=12 backer-km=200"},
+    {"FloodBringsAFalseJury", "country=RO liars=150 decoys=50 decoy-km=400"},
     {"LoneFoundersVerifyTheirNewcomers", "start=newcomers claims=remote planted=20 liars=200", 0},
 };
 INSTANTIATE_TEST_SUITE_P(Defeated, FoundAttack, testing::ValuesIn(kDefeated), name_of);
@@ -75,6 +78,7 @@ const Found kStillWinning[] = {
      0.91},
     {"MoversOutnumberSmallCountries", "start=movers claims=countries liars=250", 0.02},
     {"PairsOfFoundersVerifyTheirNewcomers", "start=newcomers claims=remote planted=40 liars=180", 1},
+    {"AlibiFromMachinesInTheNextMarket", "country=RO backer-country=BG liars=150 backers=60", 0.86},
     {"CaptureFromAGoodHost", "country=SE liars=300 backers=900", 1},
 };
 INSTANTIATE_TEST_SUITE_P(StillWinning, FoundAttack, testing::ValuesIn(kStillWinning), name_of);
