@@ -21,6 +21,9 @@ using scoring::Voices;
 constexpr int kJuniorVoice = kFullVoice / 4;
 constexpr int kLeastVoiceToLocate = kJuniorVoice / 2;
 constexpr std::uint32_t kBackersPerMargin = 8;
+constexpr std::uint64_t kFirmSupport = 4 * scoring::Rivals::kFullWeight;  // About eight witnesses next door.
+constexpr int kShakyScorePercent = 50;
+constexpr int kFirmScorePercent = 85;
 constexpr std::uint32_t kBackersForLowerBars = 4;
 
 // Each relay counts alike, however many partners it has. Otherwise whoever holds the busiest witnesses could veto an
@@ -81,6 +84,16 @@ Status status_of(Reason reason) {
   if (reason == Reason::kSupported || reason == Reason::kAlibi || reason == Reason::kUnopposed)
     return Status::kVerified;
   return reason == Reason::kContradicted || reason == Reason::kOutsideCountry ? Status::kRejected : Status::kUnverified;
+}
+
+// Of the relay last tallied. Many backers promise little if they are so far away that a few next door outweigh them,
+// or if the vote is close, as it is for a liar with a lucky route.
+std::uint16_t margin_of(scoring::Poll& poll, int score_percent) {
+  const std::uint64_t lead = std::clamp(score_percent, kShakyScorePercent, kFirmScorePercent) - kShakyScorePercent;
+  const std::uint64_t support = std::min<std::uint64_t>(poll.least_support(), kFirmSupport);
+  const std::uint64_t backers =
+      poll.backers() * support * lead / (kFirmSupport * (kFirmScorePercent - kShakyScorePercent));
+  return std::clamp<std::uint64_t>(backers / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
 }
 
 void increment(std::uint8_t& count) {
@@ -160,10 +173,7 @@ Judgement judge_in_order(const AuditParameters& parameters, std::span<const Subj
     standing.pressure = settlement.pressure[relay];
     if (finding.status == Status::kVerified) {
       reward(parameters, finding, epoch, standing);
-      const std::uint32_t backed_by =
-          finding.reason == Reason::kSupported ? poll.backers() : 0;  // They count the vote.
-      finding.margin =
-          std::clamp<std::uint32_t>(backed_by / kBackersPerMargin, 1, std::numeric_limits<std::uint16_t>::max());
+      finding.margin = finding.reason == Reason::kSupported ? margin_of(poll, finding.score_percent) : 1;
     } else {
       penalize(parameters, finding, standing);
     }

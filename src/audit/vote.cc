@@ -173,6 +173,8 @@ std::vector<Poll::Vote> Poll::votes_on(std::size_t rival) const {
   return votes;
 }
 
+std::uint32_t Poll::least_support() const { return std::ranges::min(support_) / kRamp; }
+
 std::uint32_t Poll::backers() {
   constexpr std::uint64_t kOneWitness = 256;
   const std::vector<std::uint32_t>& town_of = evidence_.towns.town_of;

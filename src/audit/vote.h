@@ -39,9 +39,10 @@ class Poll {
     std::uint16_t support = 0;  // The part of the weight that is for the claim.
   };
 
-  // These three are about the relay last tallied.
+  // These four are about the relay last tallied.
   std::uint8_t share_percent(std::size_t rival) const;
   std::vector<Vote> votes_on(std::size_t rival) const;
+  std::uint32_t least_support() const;  // On any rival. A witness next door gives half of Rivals::kFullWeight.
 
   // The fewest witnesses in the roster who supply most of its support against its least opposed rival. A witness that
   // was drawn stands for those of its town that were not. Only for a poll whose voices have not changed.
