@@ -32,7 +32,7 @@ void Comparisons::Count::add(bool is_some, std::int64_t weight) {
 int Comparisons::Count::percent() const { return all == 0 ? 0 : static_cast<int>(100 * some / all); }
 
 // A witness compares only at spots that it has shown to be within its reach, so its own line and routes cancel out.
-// Silence is late.
+// Silence is late. Its best time must be confirmed, or by inventing one it could make all the others late.
 Comparisons::Comparisons(const Evidence& evidence, const Voices& believed, std::span<const std::uint32_t> spot_of)
     : evidence_(evidence), believed_(believed), spot_of_(spot_of), by_town_(evidence.towns.centres.size()) {
   struct Spot {
@@ -50,7 +50,7 @@ Comparisons::Comparisons(const Evidence& evidence, const Voices& believed, std::
       if (believed[evidence.partner(entry)] == 0 || !evidence.told[entry].asked()) continue;
       entries.push_back(entry);
       Spot& spot = spot_at(entry);
-      spot = {std::min(spot.best, evidence.told[entry].time()), spot.relays + 1};
+      spot = {std::min(spot.best, evidence.slower_report(entry).time()), spot.relays + 1};
     }
     for (const std::uint32_t entry : entries) {
       const Spot& spot = spot_at(entry);

@@ -92,22 +92,33 @@ TEST(Capture, IsNotSuspectedOfOneBadRouteInAnOrdinaryTown) {
   EXPECT_EQ(std::ranges::count(judgement.findings, Reason::kContested, &Finding::reason), 0);
 }
 
-// Every third relay of Riga is with a provider that only Helsinki and two of its neighbours reach by a detour.
-TEST(Capture, IsNotSuspectedOfTwoProvidersThatLookDifferentFromAbroad) {
+// An honest crowd in Riga. Two of its relays find every third one late, and so do the Finns, who measure `finns_best`.
+std::ptrdiff_t verified_in_riga(std::uint32_t crowd, RoundTrip finns_best, RoundTrip back_to_finns) {
   constexpr Claim kRiga{{'L', 'V'}, {569, 241}};
   const auto is_finn = [](std::uint32_t relay) { return relay < kOthers && relay % kCities.size() == 10; };
   Network network(kOthers);
   for (std::uint32_t relay = 0; relay < kOthers; ++relay) {
     if (is_finn(relay)) network.subjects[relay].claim.position.longitude_tenths += relay / kCities.size() % 3;
   }
-  for (std::uint32_t added = 0; added < 110; ++added) network.add(kRiga, kRiga.position, Standing::of_founder());
+  for (std::uint32_t added = 0; added < crowd; ++added) network.add(kRiga, kRiga.position, Standing::of_founder());
   const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (in_crowd(from) && is_finn(to)) time = back_to_finns;
     if (!in_crowd(to)) return;
     if (!in_crowd(from)) time.units = std::max(time.units, RoundTrip::of(Milliseconds{20}).units);
-    if (is_finn(from)) time = RoundTrip::of(Milliseconds{7});
+    if (is_finn(from)) time = finns_best;
     if (is_every_third(to) && (is_finn(from) || from == kOthers || from == kOthers + 1)) time = kLate;
   });
-  EXPECT_EQ(verified(judgement, in_crowd), 110);
+  return verified(judgement, in_crowd);
+}
+
+TEST(Capture, IsNotSuspectedOfTwoProvidersThatLookDifferentFromAbroad) {
+  constexpr RoundTrip kQuick = RoundTrip::of(Milliseconds{7});
+  EXPECT_EQ(verified_in_riga(110, kQuick, kQuick), 110);
+  EXPECT_LT(verified_in_riga(150, kQuick, kQuick), 10);  // Unless the crowd is nearly the whole budget.
+}
+
+TEST(Capture, IsNotSuspectedOnQuickTimesThatOnlyOneEndReports) {
+  EXPECT_EQ(verified_in_riga(150, RoundTrip::of(Milliseconds{7}), kLate), 150);
 }
 
 TEST(Capture, IsNotLookedForInASmallCrowd) {
