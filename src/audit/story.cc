@@ -12,6 +12,7 @@ constexpr std::int64_t kAgainstProven = 3000;
 constexpr std::int64_t kAgainstUnproven = 1200;          // Up to kCommonLag. It then falls with the square of the lag,
 constexpr std::int64_t kAgainstUnprovenAtLongLag = 300;  // down to this.
 constexpr std::int64_t kFloodFactor = 20;                // A flood needs up to this many times fewer.
+constexpr std::int64_t kSmallFloodFactor = 4;
 constexpr std::int64_t kAtMost = 6000;
 constexpr std::int64_t kAtMostInSmallPlace = 4000;  // Where refusing costs little, and chance makes liars a majority.
 constexpr Microseconds kCommonLag = Milliseconds{25};
@@ -22,8 +23,10 @@ constexpr std::int64_t kFewestObjectors = 2;
 
 // Sizes of a crowd that no market accounts for, as shares of all witnesses.
 constexpr Kilometres kCrowdRadius{1000};
-constexpr std::int64_t kOrdinaryCrowd = 300;  // Beyond this, the benefit of the doubt falls with its square.
-constexpr std::int64_t kSuspectCrowd = 800;   // Even poor hosts are heard against it.
+constexpr std::int64_t kOrdinaryCrowd = 300;      // Beyond this, the benefit of the doubt falls with its square.
+constexpr std::int64_t kOrdinaryTown = 50;        // It starts to fall here already, if the markets expect nothing,
+constexpr std::int64_t kOrdinaryPerExpected = 2;  // and later by this many times what they do expect.
+constexpr std::int64_t kSuspectCrowd = 800;       // Even poor hosts are heard against it.
 constexpr std::int64_t kFlood = 1200;
 constexpr std::int64_t kWholeBudgetFlood = 1450;
 constexpr std::int64_t kBudgetSlack = 300;  // A story's reach takes in some bystanders.
@@ -117,7 +120,11 @@ class Hearing {
   std::int64_t share_against_unproven(const Story& story) const {
     const std::int64_t by_lag =
         std::max(falling(kAgainstUnproven, story.lag.count(), kCommonLag.count()), kAgainstUnprovenAtLongLag);
-    return std::max(falling(by_lag, share(story.crowd), kOrdinaryCrowd), by_lag / kFloodFactor);
+    const auto against_crowd = [&](std::int64_t ordinary, std::int64_t most_factor) {
+      return std::max(falling(by_lag, share(story.crowd), ordinary), by_lag / most_factor);
+    };
+    return std::min(against_crowd(kOrdinaryCrowd, kFloodFactor),
+                    against_crowd(kOrdinaryTown + kOrdinaryPerExpected * share(story.expected), kSmallFloodFactor));
   }
 
   // Either the accused or the objectors are the place's honest relays. The number that is nearer to the expected one,
