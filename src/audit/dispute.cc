@@ -62,10 +62,13 @@ class Dispute {
     }
   }
 
-  // A town is cleared if the markets' cities outside the dispute prove most of its believed relays.
-  void clear_proven_towns() {
+  // A town is cleared if witnesses outside the dispute prove most of its believed relays. A flood can bring its own
+  // from an empty town, so it needs the markets' cities. Others may need all, since a story can reach every near
+  // market.
+  void clear_proven_towns(const Pressure& pressure) {
     Voices voices(evidence_.relays());
-    Poll poll(evidence_, voices);
+    Poll of_markets(evidence_, voices);
+    Poll of_all(evidence_, settlement_.voices);
     for (int round = 0; round < kClearingRounds; ++round) {
       for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
         voices[relay] = is_market_city_[evidence_.towns.town_of[relay]] ? settlement_.voices[relay] : 0;
@@ -73,8 +76,9 @@ class Dispute {
       std::vector<int> lead(evidence_.towns.centres.size());
       for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
         if (!settlement_.contested[relay] || believed_[relay] == 0) continue;
-        const bool is_proven = poll.tally(relay).score_percent >= kOutsideProofPercent;
-        lead[evidence_.towns.town_of[relay]] += is_proven ? 1 : -1;
+        const std::uint32_t town = evidence_.towns.town_of[relay];
+        Poll& poll = pressure.may_be_flooded[town] ? of_markets : of_all;
+        lead[town] += poll.tally(relay).score_percent >= kOutsideProofPercent ? 1 : -1;
       }
       for (std::uint32_t relay = 0; relay < evidence_.relays(); ++relay) {
         if (lead[evidence_.towns.town_of[relay]] <= 0) continue;
@@ -207,7 +211,7 @@ Settlement settle_disputes(const Evidence& evidence, const Voices& entitled, con
   Dispute dispute(evidence, consensus);
   dispute.contest_towns(pressure);
   dispute.contest_flooded_countries();
-  dispute.clear_proven_towns();
+  dispute.clear_proven_towns(pressure);
   dispute.contest_small_countries();
   dispute.contest_empty_places();
   const Capture capture = find_capture(evidence, consensus.voices, epoch);

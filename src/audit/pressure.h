@@ -15,7 +15,8 @@ inline constexpr std::uint32_t kMostPressure = 4 * kContestingPressure;
 struct Pressure {
   std::vector<std::uint32_t> by_town;  // A town is in doubt from kContestingPressure on.
   std::uint32_t witnesses = 0;
-  std::uint32_t outcasts = 0;  // As in Census, in the towns that are not in doubt: there they may be the honest.
+  std::uint32_t outcasts = 0;        // As in Census, in the towns that are not in doubt: there they may be the honest.
+  std::vector<bool> may_be_flooded;  // By town: its own relays object, and it holds far more than the markets expect.
 };
 
 Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, const Ruling& ruling,

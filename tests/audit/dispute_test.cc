@@ -160,7 +160,9 @@ TEST(Dispute, ACrowdInAKnownMarketIsNoSignOfAFlood) {
   for (const int hecklers : {6, 40}) {
     Plot plot;
     plot.enrol(hecklers, kCities[kNewYork], kCities[kNewYork].position);
-    EXPECT_EQ(plot.heckle().findings[kNewYork].reason, hecklers == 6 ? Reason::kSupported : Reason::kContested);
+    const Judgement judgement = plot.heckle();
+    EXPECT_EQ(judgement.findings[kNewYork].reason, hecklers == 6 ? Reason::kSupported : Reason::kAlibi);
+    EXPECT_EQ(judgement.findings[kNewYork + 1].reason, Reason::kSupported);  // Ashburn has no objector of its own.
   }
 }
 

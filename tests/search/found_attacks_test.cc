@@ -53,6 +53,11 @@ const Found kDefeated[] = {
     // Poland's own relays, 6% of the honest, are contested along with the flood.
     {"FloodWithBackersDisarmsItsObjectors", "country=PL liars=1000 backers=50", 0.01, 0.93},
     {"OutvotedLiarsTakeAnAlibiFromAnEmptyTown", "country=FI liars=12 decoys=25 decoy-km=200"},
+    {"SmallFloodAccusesTheCore", "country=GB liars=80"},
+    {"HecklersLeaveNoMarketToClearTheCore",
+     "country=NL claims=region region-km=700 backers=300 slander=stall victim-km=300 slander-ms=100"},
+    {"SmallFloodAccusesItsNeighbours", "country=SE claims=country liars=150 hosts=edge"},
+    {"SmallFloodOfACountryWithNoMarket", "country=TR liars=150"},
     {"ManyEmptyPlacesFromManyHosts", "claims=remote liars=1350 hosts=anywhere timing=unpadded"},
     {"NewcomersWaitForEmptyPlaces", "start=newcomers claims=remote liars=200 epochs=8", 0, 0.95, "churn"},
     {"OutvotedLiarsBringAFalseJury", "country=FI liars=12 decoys=25 decoy-km=200"},
