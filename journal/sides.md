@@ -115,3 +115,47 @@ On seeds 61-76, over six epochs, of 96 runs of the two attacks:
 
 On three kinds of world that were kept back, `edge` holds 25 of 45 runs (1 before), so the gain is real and smaller than the tuned worlds suggest. One thing got worse there:
 with no attack and large crowds that no market lists, the worst run verified 85.5%, where it was 93.6%.
+
+## Favours in place of guilt
+
+Guilt needs the latency model to say where a suspect seems to be, so it fails where routes are bad, which is where it is wanted. Its code is in [sides/guilt](sides/guilt).
+A *favour* needs no model: one witness side is quicker with one side of a split town than with the other. Everything that the route shares cancels.
+
+| Option | Numbers | Kept |
+|---|---|---|
+| Favours against guilt, as a test of one side under `edge` | Area under the curve 0.98-0.99 against 0.95-0.97. With favours in the model, guilt added nothing | favours |
+| Four sides a town, not two | Relays on a side with both kinds: 2,270 against 5,199. A bad provider had been put with the liars | four |
+| The first rounds hear only far favours | Liars who would be accepted: 385 against 1,208 | yes |
+| Plain logistic regression for the weights | Worse than the next row at the bar that we need | no |
+| The same with a liar weighing 8-16 honest relays, on seeds 11-42 of three worlds, each plain, sparse and with crowds abroad | The constants of `trial.cc`. The record's weight was fitted at -7.13 and set to -6 by hand | yes |
+| A fixed budget of refusals; records from far witnesses only; weighing a favour by its surprise; the rival's favours as a sign | No gain | no |
+
+On seeds 1-10, plain and with crowds abroad, the two attacks then held in 108 of 120 runs with 0.5% accepted, against 82 and 2.6%. Three things got worse:
+
+| Case | Guilt | Favours |
+|---|---|---|
+| 300 framers near a victim: verified | 96 | 94 |
+| Liars who favour nobody beyond 600 km | 96.7/1.4 | 96.1/3.7 |
+| Founders' `move` | 96.6 | 96.2 |
+
+Favours are a tell that the operator can drop, or forge with machines near a victim. So they acquit only so far, and never hand a town to a side with a far worse record.
+
+## Room for liars
+
+Founders' `move` then missed in a fifth of its runs. Every liar is in Frankfurt, so Madrid, Oslo and Kyiv have just the circumstances of a lie, and were doubted though their liars had
+been caught beside them. The old grace for evenly spread liars did not fire: those near Frankfurt are never caught, which makes the rest look bunched.
+
+Runs that hold, of 250 each, on seeds 11-60 of five worlds. [room.patch](sides/room.patch) has the options as switches on commit 24aa761.
+
+| Grace for a side | `move` | `edge-backed` | `edge` (accepted) |
+|---|---|---|---|
+| By how evenly the caught are spread | 202 | 235 | 237 (0.10) |
+| By its size over the caught that are piled above 15% of their towns | 241 | 228 | |
+| That, only where a minority was caught beside it | 222 | 233 | |
+| The piles, and the part of the budget that is unseen | 244 | 234 | |
+| That, with piles counted in full | 229 | | 237 (0.13) |
+| That, with piles counted only beyond three deviations, and threefold | 247 | 233 | 236 (0.14) |
+| That, with room for at least 6, or 10 | 241, 238 | | |
+
+We had expected one of the two measures to do. Piles tell `edge` from `move`, and the unseen budget tells `edge-backed` from it, and neither tells both. The least room is 4, which keeps the doubt about
+a small outpost in the unit tests' network, and costs a few runs of `move`. At 2,500 relays the room raises what `edge` gets accepted from 0.09% to 0.15%.
