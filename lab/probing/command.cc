@@ -1,5 +1,8 @@
 #include <sys/resource.h>
 
+#include "base/codec.h"
+#include "files/whole_file.h"
+#include "io/clock.h"
 #include "lab/commands.h"
 #include "lab/probing/real_path.h"
 #include "lab/probing/trial.h"
@@ -13,7 +16,7 @@ void print(const TrialOutcome& outcome) {
     if (count > 0) fmt::print("{:<32}{}\n", name, count);
   }
   if (outcome.flood_packets > 0) fmt::print("{:<32}{}\n", "flood packets", outcome.flood_packets);
-  fmt::print("{:<32}{:.2f} s, with the wire\n", "CPU", outcome.cpu_seconds);
+  if (outcome.cpu_seconds > 0) fmt::print("{:<32}{:.2f} s, with the wire\n", "CPU", outcome.cpu_seconds);
   fmt::print("{:<32}{:.2f}% of {}, and {:.2f}% of those answered\n", "asked", percent(outcome.asked), outcome.asked.of,
              percent(outcome.answered));
   fmt::print("{:<32}least {:.3f}, median {:.3f}, 99th percentile {:.3f}, worst {:.3f} ms\n", "minimum less injected",
@@ -22,6 +25,43 @@ void print(const TrialOutcome& outcome) {
   fmt::print("{:<32}{:.1f}% ({:.1f}% with perfect probes){}\n", "honest relays verified",
              percent(outcome.honest_verified), percent(outcome.honest_verified_at_best),
              outcome.complete ? "" : ": the epoch is incomplete");
+}
+
+struct SeparateMachines {
+  std::vector<std::string> addresses;
+  std::uint32_t index = 0;
+  std::uint32_t starts = 0;
+  std::filesystem::path out;
+  std::vector<std::filesystem::path> merge;
+};
+
+void add_options(CLI::App& command, SeparateMachines& separate) {
+  CLI::Option* addresses = command.add_option("--addresses", separate.addresses, "Of separate machines, by index");
+  addresses->delimiter(',')->excludes("--flood");
+  for (CLI::Option* option : {command.add_option("--index", separate.index, "This one's place among them, from 0"),
+                              command.add_option("--starts", separate.starts, "When all begin, in Unix seconds"),
+                              command.add_option("--out", separate.out, "A file for this one's measurements")}) {
+    addresses->needs(option->needs(addresses));
+  }
+  command.add_option("--merge", separate.merge, "Judge those files")->excludes(addresses)->excludes("--flood");
+}
+
+void run(const Trial& trial, const SeparateMachines& separate) {
+  if (!separate.addresses.empty()) {
+    TrialPlace place{.machine = separate.index, .starts = WallTime{Seconds{separate.starts}}};
+    if (place.starts < SystemClock().now().wall) throw Error("--starts has passed");
+    std::ranges::transform(separate.addresses, std::back_inserter(place.addresses), parse_ip);
+    return write_file_atomically(separate.out, text_of(encode(run_trial_share(trial, place))));
+  }
+  std::vector<TrialShare> shares;
+  for (const std::filesystem::path& file : separate.merge) {
+    try {
+      shares.push_back(decode<TrialShare>(bytes_of(read_file(file))));
+    } catch (const Invalid& cause) {
+      throw Error("{}: {}", file.string(), cause.what());
+    }
+  }
+  print(shares.empty() ? run_trial(trial) : merge_trial_shares(trial, shares));
 }
 
 void add_trial_command(CLI::App& program) {
@@ -35,7 +75,8 @@ void add_trial_command(CLI::App& program) {
   command.add_option("--machines", trial->machines)->check(CLI::Range(1, 2'000));
   command.add_option("--window-seconds", trial->window)->check(CLI::Range(1, 3'600))->default_str("20");
   command.add_option("--seed", trial->world.seed);
-  command.add_option("--port", trial->port, "On addresses in 127.77.0.0/16")->check(CLI::Range(1024, 65'534));
+  command.add_option("--port", trial->port, "On addresses in 127.77.0.0/16, or the first on each separate machine")
+      ->check(CLI::Range(1024, 65'534));
   const auto set_mbit = [trial](std::uint64_t mbit) { trial->line.bits_per_second = mbit * 1'000'000; };
   command.add_option_function<std::uint64_t>("--mbit", set_mbit, "Each machine's line")
       ->check(rate)
@@ -50,13 +91,15 @@ void add_trial_command(CLI::App& program) {
       ->excludes(storm);
   command.add_option("--flood", trial->flood_packets_per_second, "Packets a second at the first machine")->check(rate);
   command.add_option("--flood-for", trial->flood_share, "The share of the window that the flood lasts")->check(share);
+  const auto separate = std::make_shared<SeparateMachines>();
+  add_options(command, *separate);
 
-  command.callback([trial] {
+  command.callback([trial, separate] {
     rlimit files{};
     getrlimit(RLIMIT_NOFILE, &files);
     files.rlim_cur = files.rlim_max;
     setrlimit(RLIMIT_NOFILE, &files);
-    print(run_trial(*trial));
+    run(*trial, *separate);
   });
 }
 

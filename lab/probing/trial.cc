@@ -3,7 +3,9 @@
 #include <boost/endian/conversion.hpp>
 #include <future>
 
+#include "io/clock.h"
 #include "lab/probing/flood.h"
+#include "lab/probing/real_path.h"
 #include "lab/probing/salvo_prober.h"
 #include "lab/wire/wire.h"
 #include "node/probe_service.h"
@@ -16,19 +18,15 @@ constexpr Microseconds kTimeForAKey{400};            // Generous, so that no sal
 
 Microseconds from_ms(double ms) { return Microseconds{std::llround(ms * 1000)}; }
 
-Endpoint endpoint_of(std::uint32_t relay, std::uint16_t port) {
+Endpoint loopback_endpoint(std::uint32_t relay, std::uint16_t port) {
   Ipv4 ip;
   boost::endian::store_big_u32(ip.bytes.data(), kFirstAddress + relay);
   return {ip, port};
 }
 
-std::uint32_t relay_at(const Endpoint& endpoint) {
-  return boost::endian::load_big_u32(std::get<Ipv4>(endpoint.ip).bytes.data()) - kFirstAddress;
-}
-
 class Run {
  public:
-  explicit Run(const Trial& trial)
+  explicit Run(const Trial& trial, std::span<const IpAddress> separate = {})
       : trial_(trial),
         scenario_(Scenario::draw(trial.world, trial.relays, 0, attack_named("none"))),
         subjects_(scenario_.founders()),
@@ -36,12 +34,16 @@ class Run {
         measurements_(schedule_.partners.size()) {
     for (std::uint32_t relay = 0; relay < trial.relays; ++relay) {
       keys_.emplace_back(KeySeed{hash_of("trial-key", relay).bytes});
+      const auto port = static_cast<std::uint16_t>(trial.port + (relay / trial.machines));
+      endpoints_.push_back(separate.empty() ? loopback_endpoint(relay, trial.port)
+                                            : Endpoint{separate[relay % trial.machines], port});
+      require(relay_at_.emplace(endpoints_.back(), relay).second, "an address is given twice");
     }
   }
 
   TrialOutcome run() {
     const std::size_t workers = std::min(trial_.machines, std::thread::hardware_concurrency());
-    const Microseconds lead = trial_.storm ? Seconds{1} + kTimeForAKey * (measurements_.size() / workers) : Seconds{};
+    const Microseconds lead = trial_.storm ? time_for_keys(workers) : Seconds{};
     starts_ = std::chrono::ceil<Milliseconds>(std::chrono::steady_clock::now() + lead);
     const std::clock_t cpu_before = std::clock();
     std::vector<std::future<void>> machines;
@@ -50,8 +52,8 @@ class Run {
       machines.push_back(std::async(std::launch::async, [this, machine] { run_machine(machine); }));
     }
     if (floods()) {
-      outcome_.flood_packets =
-          flood_.run(endpoint_of(0, trial_.port + 1), trial_.flood_packets_per_second, time_at(trial_.flood_share));
+      outcome_.flood_packets = flood_.run(loopback_endpoint(0, trial_.port + 1), trial_.flood_packets_per_second,
+                                          time_at(trial_.flood_share));
     }
     for (std::future<void>& machine : machines) machine.get();
     outcome_.cpu_seconds = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
@@ -59,17 +61,53 @@ class Run {
     return outcome_;
   }
 
+  TrialShare run_share(const TrialPlace& place) {
+    const Now now = SystemClock().now();
+    const SteadyTime calibrates = now.steady + (place.starts - now.wall);
+    starts_ = calibrates + place.calibration + std::chrono::ceil<Milliseconds>(time_for_keys(trial_.machines));
+    std::this_thread::sleep_until(calibrates);
+    const auto paths =
+        measure_real_paths(std::span(endpoints_).first(trial_.machines), place.machine, place.calibration);
+    for (std::uint32_t other = 0; other < trial_.machines; ++other) {
+      const std::optional<Microseconds> path = paths[other];
+      if (!path) throw Error("{} did not answer", to_string(endpoints_[other]));
+      real_paths_[endpoints_[other].ip] = *path;
+    }
+    run_machine(place.machine);
+    return {trial_.world.seed, measurements_};
+  }
+
+  TrialOutcome merge(std::span<const TrialShare> shares) {
+    for (const TrialShare& share : shares) {
+      require(share.seed == trial_.world.seed && share.measurements.size() == measurements_.size(),
+              "a share is of another seed or number of relays");
+      std::ranges::transform(share.measurements, measurements_, measurements_.begin(),
+                             [](RoundTrip theirs, RoundTrip known) { return theirs.asked() ? theirs : known; });
+    }
+    score();
+    return outcome_;
+  }
+
  private:
+  Microseconds time_for_keys(std::size_t workers) const {
+    return Seconds{1} + kTimeForAKey * (measurements_.size() / workers);
+  }
   bool floods() const { return trial_.flood_packets_per_second > 0; }
   bool is_watched(std::uint32_t relay) const { return !floods() || relay % trial_.machines == 0; }
   SteadyTime time_at(double share) const { return starts_ + std::chrono::round<Milliseconds>(trial_.window * share); }
 
   DatagramFactory sockets_of(std::uint32_t machine) {
     const auto path = [this](const Endpoint& local, const Endpoint& remote) {
-      return Path{from_ms(scenario_.path_ms(relay_at(local), relay_at(remote))), from_ms(trial_.world.jitter_mean_ms),
-                  trial_.world.packet_loss};
+      return Path{from_ms(scenario_.path_ms(relay_at_.at(local), relay_at_.at(remote))),
+                  from_ms(trial_.world.jitter_mean_ms), trial_.world.packet_loss};
     };
-    const Wire wire({trial_.line, hash_of("trial-wire", trial_.world.seed, machine), path});
+    const auto real_path = [this](const IpAddress& ip) {
+      return real_paths_.empty() ? Microseconds{} : real_paths_.at(ip);
+    };
+    const Wire wire({.line = trial_.line,
+                     .seed = hash_of("trial-wire", trial_.world.seed, machine),
+                     .path = path,
+                     .real_path = real_path});
     return wire.wrap(floods() && machine == 0 ? flood_.tap(open_datagram_sockets) : open_datagram_sockets);
   }
 
@@ -79,10 +117,10 @@ class Run {
     std::vector<Endpoint> endpoints;
     std::vector<ProbeHost> hosts;
     for (std::uint32_t relay = machine; relay < trial_.relays; relay += trial_.machines) {
-      hosts.push_back({keys.emplace_back(keys_[relay]), {endpoints.emplace_back(endpoint_of(relay, trial_.port))}});
+      hosts.push_back({keys.emplace_back(keys_[relay]), {endpoints.emplace_back(endpoints_[relay])}});
       ProbeTask& task = plan.tasks.emplace_back(RelayIndex{relay}, keys_[relay].public_key());
       for (const RelayIndex partner : schedule_.partners_of({relay})) {
-        task.partners.push_back({partner, keys_[partner.value].public_key(), endpoint_of(partner.value, trial_.port)});
+        task.partners.push_back({partner, keys_[partner.value].public_key(), endpoints_[partner.value]});
       }
     }
     const DatagramFactory open = sockets_of(machine);
@@ -145,6 +183,9 @@ class Run {
   std::vector<Subject> subjects_;
   Schedule schedule_;
   std::vector<SecretKey> keys_;
+  std::vector<Endpoint> endpoints_;  // By relay.
+  std::map<Endpoint, std::uint32_t> relay_at_;
+  std::map<IpAddress, Microseconds> real_paths_;  // Empty over loopback.
   SteadyTime starts_;
   Flood flood_;
   Measurements measurements_;
@@ -155,5 +196,19 @@ class Run {
 }  // namespace
 
 TrialOutcome run_trial(const Trial& trial) { return Run(trial).run(); }
+
+TrialShare run_trial_share(const Trial& trial, const TrialPlace& place) {
+  if (place.addresses.size() != trial.machines || place.machine >= trial.machines || trial.machines > trial.relays) {
+    throw Error("each of the {} machines needs an address and a relay, and this must be one of them", trial.machines);
+  }
+  if (trial.port + ((trial.relays - 1) / trial.machines) > std::numeric_limits<std::uint16_t>::max()) {
+    throw Error("there are too few ports from {} up for a machine's relays", trial.port);
+  }
+  return Run(trial, place.addresses).run_share(place);
+}
+
+TrialOutcome merge_trial_shares(const Trial& trial, std::span<const TrialShare> shares) {
+  return Run(trial).merge(shares);
+}
 
 }  // namespace driftway

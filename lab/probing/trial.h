@@ -1,5 +1,5 @@
-// One epoch's probing and nothing else, on real packets over loopback. A machine is a probe service behind its own
-// wire.
+// One epoch's probing and nothing else, on real packets. A machine is a probe service behind its own wire. All run in
+// this process over loopback, or else each on a separate machine.
 #pragma once
 
 #include <map>
@@ -40,5 +40,21 @@ struct TrialOutcome {
 };
 
 TrialOutcome run_trial(const Trial& trial);
+
+// One of the separate machines. All must be given the same, but for `machine`.
+struct TrialPlace {
+  std::vector<IpAddress> addresses;  // One for each of the trial's machines. Its relays take ports from the trial's up.
+  std::uint32_t machine = 0;
+  WallTime starts;          // With measuring the real paths, which the wire then takes off what it injects.
+  Seconds calibration{10};  // How long that takes.
+};
+
+struct TrialShare {
+  std::uint64_t seed = 0;
+  Measurements measurements;  // Those of the other machines' relays are not asked.
+};
+
+TrialShare run_trial_share(const Trial& trial, const TrialPlace& place);
+TrialOutcome merge_trial_shares(const Trial& trial, std::span<const TrialShare> shares);  // Without counters or CPU.
 
 }  // namespace driftway

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "io/clock.h"
 #include "lab/probing/real_path.h"
 #include "lab/probing/trial.h"
 #include "lab/wire/wire.h"
@@ -125,6 +126,27 @@ TEST(Trial, SalvosInflateMinimaWhereTheSpreadScheduleDoesNot) {
   EXPECT_GT(spread.answered.some, 0);
   EXPECT_GE(spread.least_excess_ms, 0);
   EXPECT_GT(storm.excess_ms.median, 5 * spread.excess_ms.median);
+}
+
+TEST(Trial, SeparateMachinesEachMeasureTheirOwnShare) {
+  Trial trial = small_trial();
+  trial.machines = 2;
+  trial.storm = true;  // It asks every partner however slow the host is.
+  TrialPlace place{{loopback(1).ip, loopback(2).ip}, 0, SystemClock().now().wall, kWindow};
+  auto first = std::async(std::launch::async, run_trial_share, trial, place);
+  place.machine = 1;
+  const std::vector shares{run_trial_share(trial, place), first.get()};
+  const TrialOutcome all = merge_trial_shares(trial, shares);
+  EXPECT_EQ(all.asked.share(), 1);
+  EXPECT_GT(all.answered.some, 0);
+  EXPECT_EQ(merge_trial_shares(trial, {shares.data(), 1}).asked.some +
+                merge_trial_shares(trial, {&shares.back(), 1}).asked.some,
+            all.asked.some);
+
+  place.machine = 2;
+  EXPECT_THROW(run_trial_share(trial, place), Error);
+  ++trial.world.seed;
+  EXPECT_THROW(merge_trial_shares(trial, shares), Invalid);
 }
 
 TEST(Trial, AFloodIsCountedAndGetsNoAnswer) {
