@@ -1,6 +1,6 @@
 # Floods of 50 to 400
 
-The accuracy check floods three countries with the whole budget, and Iceland with 150. We played floods of 50, 150, 400 and 800 founders against 28 countries, most from Frankfurt,
+The accuracy check floods three countries with the whole budget, and Iceland with 150. We played floods of 50, 150, 400 and 800 founders against 30 countries, most from Frankfurt,
 and found two faults that no named attack shows. Figures are from the check's worlds in process, for one epoch, on seeds 11-16, which also chose the constants.
 
 ## Fifty liars took a tenth of the honest

@@ -98,7 +98,8 @@ std::ptrdiff_t verified_in_riga(std::uint32_t crowd, RoundTrip finns_best, Round
   const auto is_finn = [](std::uint32_t relay) { return relay < kOthers && relay % kCities.size() == 10; };
   Network network(kOthers);
   for (std::uint32_t relay = 0; relay < kOthers; ++relay) {
-    if (is_finn(relay)) network.subjects[relay].claim.position.longitude_tenths += relay / kCities.size() % 3;
+    std::int16_t& longitude = network.subjects[relay].claim.position.longitude_tenths;
+    if (is_finn(relay)) longitude = static_cast<std::int16_t>(longitude + relay / kCities.size() % 3);
   }
   for (std::uint32_t added = 0; added < crowd; ++added) network.add(kRiga, kRiga.position, Standing::of_founder());
   const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
