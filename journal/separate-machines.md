@@ -1,7 +1,7 @@
 # Running on separate machines
 
 Until now every run shared one kernel. SIGKILL stood in for a power cut, and the wait for a verdict mostly measured nodes
-competing for cores. These runs used rented virtual machines with one AMD EPYC core each, and two or four for the largest
+competing for cores. These runs used rented virtual machines with one AMD EPYC core each, and two to four for the largest
 nodes. Their traffic goes through tunnels that run on those same cores. Real round trips were 1.2 to 1.7 ms at the median.
 The current figures are in [performance.md](../docs/performance.md#separate-machines) and
 [history-check.md](../docs/history-check.md#on-separate-machines). Every run had seed 1.
@@ -10,7 +10,8 @@ The current figures are in [performance.md](../docs/performance.md#separate-mach
 
 Eight requests failed before one for 12 machines was met. That cluster was grown three times. Of the 988 machines added, 63
 never started, and their places could not be refilled in time, so the steps were 44, 236 and 937 and not 50, 250 and 1,000.
-The last step took 13 minutes to start. All runs together cost about 885 core-hours.
+The last step took 13 minutes to start. Runs 1 to 16 cost about 885 core-hours. Later requests, for up to 50 machines, were each met
+within a minute, and runs 17 to 19 cost 99.
 
 ## Every run
 
@@ -31,16 +32,56 @@ The last step took 13 minutes to start. All runs together cost about 885 core-ho
 | 14 | 937 | 32c467b | As 6. One side kept a quorum. | No violation. One download of 11,244 failed. |
 | 15 | 937 | 32c467b | As 7, for one epoch | **2 violations**: D. Three downloads of 2,811 failed. |
 | 16 | 8 | 32c467b | 240 relays, packets of at most 1,500 bytes, power loss and partitions | No violation |
+| 17 | 12 | 39bc6e9 | As 5, with the faults [below](#the-faults-at-9000-relays) and epochs of 45 s, 23 epochs | **5 violations of Accurate**: C. No other. |
+| 18 | 50 | ab111f5 | 9,000 relays, 15% colluders, those faults, 23 epochs | No violation |
+| 19 | 25 | ab111f5, with the lab of a3b1088 | The probe storm and the spread schedule, seven cases once each | [probes.md](../docs/probes.md#the-storm-on-separate-machines) |
 
 The other runs had packets of up to 60,000 bytes. In runs 4 and 5 the first cut aimed at the leader came 29 s late, in the next
 epoch, so it was made again later.
+
+## The faults at 9,000 relays
+
+Runs 4 and 9 could not show that a healed network is accurate again, since 3,000 relays missed the bound with no fault too. The
+choice was between loosening the bound, comparing with controls, and paying for the size that the promise is made for. We paid: 86
+core-hours a run. The size and the timetable were fixed beforehand. Fifty machines of three cores with epochs of 75 s make 0.8 relays
+a core for each second, which leaves room for the short epoch after a stall. The cores were 20 to 35% busy, so two would probably do.
+
+```
+driftway-lab plan --relays 9000 --attack blend --seats 256 --term-epochs 3 --deadline-seconds 60 --downloads 10 \
+    --epochs 23 --epoch-seconds 75 ...
+```
+
+With colluders in f seats it is `--relays 256 --colluders 0.30078125 --stall --least-verified 0.3 --most-accepted 0.3`, and
+`prepare --unhosted 8`. Times are in epoch lengths from the first close. Every side had colluders, and the check had `--slack 1`.
+
+| When | Fault | Next whole epoch | Verified in it, run 18 |
+|---|---|---|---|
+| | None | 1, 2 | 98.3, 98.1% |
+| 2, at the first `saved` | Power loss on all | 4 | 98.1% |
+| 4.5 to 5.2 | Even partition, 25 and 25 | 7 | 98.1% |
+| 7.15 to 8.7 | Lopsided, 8 and 42 | 10 | 98.0% |
+| 10.5 to 11.2 | One-way, 25 and 25 | 13 | 98.1% |
+| 13.2 to 14.5 | Flapping: six partitions of 5 to 16 s, in four shapes | 16 | 98.1% |
+| 16.5 to 19.05 | Three sides, of 25, 17 and 8 | 20 | 98.1% |
+| 0.2 s after 22 | Power loss on the leader, for 15 s | 23 | 98.2% |
+
+No epoch accepted a false claim. Run 17 had the leader's cut second, five flaps, and 12 machines in like proportions.
+
+- Four epochs were incomplete, each one that a partition without a quorum had spoilt. Epoch 9 was complete and verified 83.7%: the
+  eight machines that were cut off had it open for its last 20 s at most. They had no penalty in epoch 10.
+- In runs 17 and 18 the leader that lost power happened to be a colluders' node. In run 18 it would have led honestly, and in run 17 not at all.
+- The median of the minimum less the injected delay rose steadily, from -0.08 ms in epoch 1 to 0.28 ms in epoch 23. We do not know why.
+  The real paths are measured only before the run.
+- At this size no late report met the check "sent after the cutoff", since the seal came sooner than the margin. All such fell under "after the seal".
+- Of 10,984 downloads two failed, after epochs 7 and 8, around the lopsided partition.
 
 ## Cutting power at the first `saved`
 
 A cut that is ordered from outside arrives seconds late. So a script on each machine held a connection to every node's public
 port. It killed its own node when its client was told `saved`, or when any of those connections closed. In run 5 all twelve
 were dead within 31 ms of each other. SIGKILL leaves unsynced writes in the cache, and the power cut that dropped them came
-4 to 40 s later. The longer gaps, once each in runs 4 and 5, may have let the kernel write some of them out.
+4 to 40 s later. The longer gaps, once each in runs 4 and 5, may have let the kernel write some of them out. From
+run 17 on, the cut was ordered as soon as the last script had ended, and was over within 0.7 s. In run 18 all fifty were dead within 38 ms.
 
 The campaign's `power_cuts` does the same on one machine, with no gap: see [history-check.md](history-check.md).
 
@@ -51,7 +92,7 @@ tunnels the rest. Minima were 2.6 ms late at the median and 38 ms at the 99th pe
 a core for each second of epoch. That is still near the limit: an epoch that follows a stall can be half as long, and one such
 verified 85%. An hourly epoch is 60 times slower.
 
-**B. 3,000 relays do not keep 95%, with faults or without (open).** The figures here count the clients' 24 relays as
+**B. 3,000 relays do not keep 95%, with faults or without.** The figures here count the clients' 24 relays as
 unverified, so they are 0.9 points below the checker's.
 
 | Honest relays verified | Epoch 1 | Whole epochs from 10 to 17 | The last epoch |
@@ -69,7 +110,8 @@ rule, at 94.2% under c0870e4, and at 95.2 to 97.0% under 32c467b, which these ru
 
 **C. Colluders in f seats got 34% of their claims accepted.** The bound of 30% was borrowed from the campaign's smaller
 cluster, and nothing is promised against 30% colluders. It was exceeded from epoch 1, before any fault. Run 10 kept the bound
-and the workload, and the newer rule accepted at most 28.6%.
+and the workload, and the newer rule accepted at most 28.6%. Run 17 kept them too, and failed again: 36.4% in epoch 1, 33.8 to
+35.1% until epoch 10, and under 30% from epoch 13. It verified 73.7% in every whole epoch, before the faults and after each.
 
 **D. Two recorders never got a verdict through `fetch`.** Their nodes had been down for 20 s over the last close. Each
 recorder read the last epoch, ran its one last `fetch` under 3 s after the restart, and ended. The node rightly answered 503,
@@ -91,5 +133,5 @@ two minutes that healing may take. The check is the same.
 
 ## Not done
 
-The probe storm ran only on one machine. The hour had 16 machines, so a seat had 15 links at most and not 255. An hour of 290
+The hour had 16 machines, so a seat had 15 links at most and not 255. An hour of 290
 nodes and a campaign, side by side on four shared cores, starved each other and were stopped before any result.
