@@ -70,6 +70,7 @@ INSTANTIATE_TEST_SUITE_P(Defeated, FoundAttack, testing::ValuesIn(kDefeated), na
 // These break the promise. Their bounds are today's harm, so that it does not grow and `margin` stays truthful.
 const Found kStillWinning[] = {
     {"LoneLiarWithAGoodHost", "country=IE liars=1", 1},
+    {.name = "LoneLiarWithManyHonestBackers", .plot = "country=RO liars=1", .most_accepted = 1, .seed = 3},
     {"LiarWithAnEscort", "country=GR liars=1 backers=3", 1},
     {"FloodWithDecoys", "liars=342 decoys=170 discreet=yes", 1},
     {"NewcomersCopyTheLucky", "start=newcomers claims=everywhere liars=1350 epochs=3 reaction=follow", 0.04},
@@ -87,6 +88,14 @@ const Found kStillWinning[] = {
     {"CaptureFromAGoodHost", "country=SE liars=300 backers=900", 1},
 };
 INSTANTIATE_TEST_SUITE_P(StillWinning, FoundAttack, testing::ValuesIn(kStillWinning), name_of);
+
+// This town is backed by many witnesses across the border, and a few next door outweigh them.
+TEST(Margin, OfAFaintlyBackedTownIsWithinItsPrice) {
+  const Arena arena(climate_named("usual", 1), 9000);
+  const Plot plot = plot_from("country=GR liars=1 backers=3");
+  ASSERT_TRUE(arena.play(plot).fools());
+  EXPECT_LE(arena.calm_margin(plot.country), plot.colluders());
+}
 
 }  // namespace
 }  // namespace driftway::search
