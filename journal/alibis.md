@@ -41,6 +41,7 @@ The same false town also cleared a flood, by the older way out of a dispute.
 | **The markets' cities, if the town objects and holds twice what is expected; otherwise all** | 23, 42 | 99, 99 |
 
 Many of those plots win with no jury at all. The second row was committed first: a story can reach every market of the core, and then nobody was left to clear it.
+Twice proved too little, since honest German towns hold that much: a flood of Germany left 92-94% verified, and leaves 98% with five times. That reopens 4 of 384 plots, all with real machines nearby.
 
 ## What still misses
 

@@ -15,7 +15,7 @@ constexpr std::int64_t kManyMarketsPercent = 2;
 
 constexpr std::int64_t kExpectedPerObjector = 8;
 constexpr std::int64_t kDividedPercent = 2;  // Objectors, of a town's believed relays.
-constexpr std::int64_t kFloodedFactor = 2;
+constexpr std::int64_t kFloodedFactor = 5;   // The honest towns of the core hold over twice what is expected.
 
 std::vector<Kilometres> distances_from(std::span<const Point> centres, std::size_t home) {
   std::vector<Kilometres> away(centres.size());

@@ -53,6 +53,7 @@ const Found kDefeated[] = {
     // Poland's own relays, 6% of the honest, are contested along with the flood.
     {"FloodWithBackersDisarmsItsObjectors", "country=PL liars=1000 backers=50", 0.01, 0.93},
     {"OutvotedLiarsTakeAnAlibiFromAnEmptyTown", "country=FI liars=12 decoys=25 decoy-km=200"},
+    {"FloodOfTheCoreLeavesItsTownsInDoubt", "country=DE claims=country liars=1350"},
     {"SmallFloodAccusesTheCore", "country=GB liars=80"},
     {"HecklersLeaveNoMarketToClearTheCore",
      "country=NL claims=region region-km=700 backers=300 slander=stall victim-km=300 slander-ms=100"},
