@@ -194,6 +194,53 @@ point to starvation, and cannot prove it or rule out a fault in the node.
 - `third-power_cuts` had no violation in this campaign's 43 epochs. Probing, the protocol and the node's driver are the same as at
   8dc3212, so that shows only that G does not always occur.
 
+## The changes after the fifth campaign
+
+The node was changed for F, G and H ([starved-probes.md](starved-probes.md)), and the rule for I ([steadiness.md](steadiness.md)). Whoever
+made those fixes also changed the check. A language model that wrote neither read the changes before the sixth campaign. No
+comparison, limit, scenario or seed had changed.
+
+| Change | As strict? | Now |
+|---|---|---|
+| The clients of one machine checked a block's signatures and proofs once between them | Each check was, since the mark was for the same bytes and state. **The load was not.** It took work out of the probing window of a test that had failed from load. At one and a half times the campaign's load, it alone turned 3 incomplete epochs of 20 into none. | Reverted, so that a pass is the node's doing |
+| A recorder waits at its end for its node to catch up | Looser, by the two minutes that healing is allowed. The campaign stops its recorders by a signal, which skips the wait. | Kept |
+| Recorders read the nodes' counters | Yes. It adds a request an epoch. | Kept |
+| `verify.py` knows two more reasons | Yes. Accuracy goes by `status`. | Kept |
+
+### Would the sixth campaign fail with no fault?
+
+[steady.cc](history-check/steady.cc) plays the campaign's two rosters in process, with its seed, its 8 silent relays, the wire's congestion and fresh
+beacons. [odds.py](history-check/odds.py) draws campaigns from those runs, and applies the two comparisons of accuracy. It guesses which epochs are whole.
+These figures, at 8b076a3, were taken before the campaign ran.
+
+| Roster | Runs of 45 epochs | Times too long by | Verified: mean, range | Campaigns that fail |
+|---|---|---|---|---|
+| `liars` | 80 | 0.2 or 1.5 ms | 85.0%, 83.2 to 85.2% | None |
+| `third` | 600 | 0.2 or 0.8 ms | 68.6%, 61.7 to 74.1% | 7% |
+| `third` | 600 | 1.5 ms, as under the campaign's load | 68.4%, 59.3 to 74.1% | 20% |
+
+A few bad runs decide these shares, so they are rough: 300 runs at 259f041 gave 1 to 2%, and 13%.
+
+`third` has 81 honest relays on its nodes, so the check's 5 points allow four and not five. Three small groups come and go independently:
+
+- Two Swedish relays are each other's only witness. One congested minimum mutes one, and both are then unverified.
+- Two Ukrainian relays are contested whenever two objectors in Moldova both reach them, which is the fewest that count.
+- One to three German relays have scores at the bar.
+
+In about one run of twenty, four relays in the United States are also verified in the first epochs, before the dispute there takes them.
+
+We tried sparing a proven relay for one epoch if it loses only because its neighbour was muted. The best of four versions cut 12% to 7%.
+It would also give a relay that moves one more epoch, so we left it out, and left the check alone.
+
+### Runs before the sixth campaign
+
+Each was run once, two clusters at a time on four cores, which is about the campaign's load for each core.
+
+| Run | Node | Result |
+|---|---|---|
+| `floods` on both clusters and its four controls, seed 1 | 39bc6e9 | No violation in 147 epochs. `third` once verified 64.2%, against a least of 64.1%. Under half of the flood arrived: between windows it stayed on a port with no socket. |
+| `floods` with that mended, `clocks` and `lost_disks`, on both clusters, seed 2 | 8b076a3 | No violation in 112 epochs. They had no controls, so accuracy met only the plan's bounds. |
+
 ## What the check does not cover
 
 | Promise | What is missing |
@@ -202,6 +249,7 @@ point to starvation, and cannot prove it or rule out a fault in the node.
 | Timely: 10 minutes after an hour's epoch | Only 20 s after an epoch of 16 s. The age that a node gives for its last verdict is not checked. |
 | Identical | All nodes and the recomputing client are one build on one machine. No node is made to differ from the seal, so none has to stop. |
 | No fork | No leader equivocates or censors. |
+| A client can recompute each epoch | A recomputation counts as a violation only if it ends in another result, and not if it fails earlier, since nodes are often down. |
 | The beacon cannot be predicted or steered | Only that there is one, and that none shows before its block is final. |
 | No probe storm; late or half-replicated reports at scale | No storm is made, and only the clients' 8 relays send late or twin reports on purpose. |
 | Joins, departures, new keys, rule versions and relaunch | No scenario has them. |
