@@ -105,6 +105,41 @@ the east of the United States, which a unit test holds, keeps its credit. The 30
 The prices hardly moved: the medians are 48 from abroad and 12 escorted. Listed markets got cheaper (the United Kingdom from
 1,350 to 319, Switzerland from 512 to 255), and some remote countries dearer (Brazil from 192 to 384).
 
+## Against alibis, the last witness and `margin`
+
+The alibi for a group and the last witness were both made to verify more honest relays, and the plots of the time showed no harm. They could not:
+backers always claimed what the liars did, and all liars had one start. With words for those, we compared each rule with that of 3da2d03
+on 750 random plots, and then swept whatever newly won over 16 countries. The random plots found the first hole below, in a few cases of 750.
+
+| Against | Attack | Before | After | Outcome |
+|---|---|---|---|---|
+| Alibis | Founders falsely claim an empty town 200-400 km away, win their own vote, and vouch for 12 outvoted liars. With real machines, 12 to 25 do. | 0 of 12 | 119 of 384 plots newly win; Finland for 37 colluders, not 256 | Fixed: only the markets' cities vouch |
+| | The same jury, at a third of the size of a contested flood | 0 | 36 of 512 plots newly win | Fixed |
+| | Real machines in the next market's city | 0 | Most, for about a third of the flood | Still wins, near the escorted price |
+| That fix, which also let only those cities clear a town | 80 liars in Britain, or 300 hecklers around the Netherlands, put every near market in doubt, and leave none to clear the rest | 99% verified | 81%; 75% | Fixed: only a town that may be flooded needs them |
+| The last witness | One lying founder in each of 20 empty places verifies its newcomers | 0 | 729 of 1,350 | [Fixed](last-witness.md#why-b-went) |
+| Sides | 576 floods with decoys | | 19 newly win, 28 newly lose, and 53 cost the honest over 3 points more | Left. We blamed the overruling of objectors, but switching it off changed one of the 19. |
+| `margin` | Three machines in a Greek border town outweigh its many faint backers in Bulgaria | | 6, for a price of 4 | Fixed: faint support counts for less |
+| | One liar with a lucky route to Bucharest scrapes through, backed by the honest | | 6, for a price of 1 | Its own is now 1, since a close vote counts for less. The honest town's is still 10. |
+
+Who may clear a contested town? The figures are for seed 1, but the last column's are for seed 2.
+
+| Option | Britain's 80 liars | 300 hecklers | 1,350 liars around Germany | 1,000 in Romania, with 333 machines 200 km away |
+|---|---|---|---|---|
+| Anybody outside the dispute | 96% verified | 99% | 98% | All accepted |
+| Only the markets' cities | 81% | 75% | 90% | None |
+| Anybody, unless those cities oppose it | 95% | 99% | 98% | All accepted |
+| Only those cities, if the town has objectors and over twice the relays expected | 96% | 93% | 92% | None |
+| The same, with five times (kept) | 99% | 99% | 98% | None |
+
+The honest towns of Germany hold over twice what the markets expect, which the fourth option missed. The last row also has the markets' deafness to objections from afar.
+
+**Two regressions showed only when we measured the other worlds, after the rule was fixed for the final figures.** All the comparisons above were in the usual world. A flood of Spain with the whole budget
+is accepted in the congested world (1,077 on seed 21, none on seed 22), because Madrid is deaf to objections from afar, and in the world with mistaken claims (1,314 or more on seeds 21-23), because the honest side is overruled.
+On seed 21 the rule of 3da2d03 refused both. [flood.patch](attack-search/flood.patch) refuses all four and changes none of the other 48 cells of the table of worlds. It has not been through the accuracy check, and is not applied.
+
+Odd rosters found nothing: 1,800 networks of 1 to 1,000 relays and 12 of 32,768, with extreme reports and parameters, passed under the address and undefined-behaviour sanitizers.
+
 ## Wrong guesses
 
 We expected silence, unpadded answers and too-fast reports aimed at objectors to get liars accepted. The search kept

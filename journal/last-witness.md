@@ -78,7 +78,8 @@ The search could not show it, because all of a plot's liars had one start. With 
 | The same with `liars=70 epochs=20` | 5, 2 | 9, 3 | 5, 3 |
 
 So B halved the founders that an empty place costs, and all the extra movers but one were its doing. A costs that one mover, who could have had the same
-verdict from a second key. Taking B out ([lone-founder.patch](last-witness/lone-founder.patch) puts it back) lowered the last 50 epochs of seed 1 from 94.2% of countries to 91.3%.
+verdict from a second key. Taking B out ([lone-founder.patch](last-witness/lone-founder.patch) puts it back) lowered the last 50 epochs of seed 1 from 94.2% of countries to 91.3%,
+and, with the narrower alibis, the mean of ten seeds from 93.4% to 92.3%. The same three seeds fail, and so now does the run with 3,000 relays and detours.
 
 ## Doors
 
@@ -102,4 +103,4 @@ almost independently. Real providers in one town differ, and real traffic to a r
 
 Shutting the door wherever a far host of the roster would itself pass leaves it open at 50-84% of the places, and the liar takes 5-12% of those with only 390 other hosts to choose from.
 It also needs state for places and probes between far witnesses. A cap or a rate limit does not help, because the liar is waiting and comes first, and is then the only verified relay of its country.
-So no door was shipped, and the long run fails on some seeds.
+So no door was shipped, and the long run fails on three seeds of ten.
