@@ -73,3 +73,30 @@ one verdict an epoch. Close to served was 5.6 and 8.3 s at the median, 12.3 and 
 
 The rule was repaired with this world's seeds 1, 2 and 5 to 8 in view, so the accuracy above is not that of an unseen
 world. In-process, the unseen seeds 3 and 4 gave 97.0-98.0% verified and at most 0.52% accepted.
+
+## Against `cdf095a`
+
+The baseline ran alternately with `cdf095a`, on 100 nodes. That
+machine ran nothing else, but its host was contended. The last column is how long its cores waited for the host's, in all. It
+favours `cdf095a` in the first and third runs.
+
+| Three runs each | Close to served: median | 99% | Honest verified | False accepted, of 1,350 | Cores waited |
+|---|---|---|---|---|---|
+| Baseline, `746fb4d` | 6.8, 6.3, 6.0 s | 8.4, 7.9, 7.1 s | 96.9, 97.5, 85.4% | 3, 0, 4 | 1,480, 1,384, 1,629 s |
+| `cdf095a` | 1.2, 2.6, 1.9 s | 2.1, 3.5, 2.9 s | 97.9, 97.5, 97.9% | 0, 0, 0 | 439, 1,587, 718 s |
+
+The baseline's third run failed the lab's check of 95% verified. Its minimum less the injected delay was 89 ms at 99%, against
+18 and 9 ms in its other runs. `cdf095a` had 1.5, 4.8 and 1.9 ms, with medians of 0.41, 0.90 and 0.46 ms.
+
+## Against the final commit
+
+The same command, in turn with `99374c0` on a machine that ran nothing else. All six runs passed the lab's checks, and accepted no
+false claim. The cores waited for the host's for 763, 46 and 5 s in the baseline's runs, and 464, 214 and 83 s in the others, which
+had the timing of the studies before them.
+
+| Three runs each | Close to served: median | 99% | Honest verified | Minimum less injected: 99% | Median node: CPU | Traffic |
+|---|---|---|---|---|---|---|
+| `746fb4d` | 5.5, 4.7, 4.7 s | 6.4, 6.0, 5.8 s | 97.4, 97.8, 98.1% | 2.9, 1.0, 0.7 ms | 12.6, 11.7, 11.0 s | 18.2, 17.9, 17.8 MB |
+| `99374c0` | 1.7, 1.2, 1.2 s | 2.9, 2.2, 2.3 s | 97.8, 98.0, 98.0% | 1.4, 1.1, 0.9 ms | 11.9, 11.4, 11.4 s | 18.8, 19.0, 18.6 MB |
+
+So the wait is well under half, and a node's CPU is the same. The busiest node's traffic rose, from 212-240 MB to 284-293 MB.

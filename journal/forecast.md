@@ -23,14 +23,32 @@ Consensus was a fifth of the wait. The rest was computing on input that had been
 | Judge the first proposal while it is voted on | Not built. It hides two rounds of votes, about 0.3 s, and nothing where cores are short. |
 | Only members judge, and the others download the verdict | Not built. Nobody else would check the committee, and members' work is what the seal waits for. |
 | Update a verdict as reports come | Not built. One report can change every relay's weight, and each version of the rules would need it. |
-| Chosen: judge the pool before the close, and use that if the block has the same bytes | 3.4 s fell to 1.2 s on those six cores. [performance.md](../docs/performance.md#the-wait) has the alternating runs. |
+| Chosen: judge the pool before the close, and use that if the block has the same bytes | 3.4 s fell to 1.2 s on those six cores. The alternating runs are below. |
 
 It changes no message, and nothing that is signed. It needs no lock of ours: the forecast is a deferred `shared_future`, and the
 job that seals either finds it done, waits for it, or is given a new one.
 
 A wrong forecast costs its volunteer another 0.4 s, and there are at most two. Any relay can cause that, by signing two reports or
 by sending one at the cutoff. So this shortens the usual wait, and not the worst. In the timed runs, where nobody did so, every
-node that stayed up used its forecast.
+node that stayed up used its forecast. [performance.md](../docs/performance.md#the-wait) has later runs in which the colluders spoil it:
+the median node then has the decision after 1.0 to 1.3 s and the seal after 3.2 to 3.5 s.
+
+## With and without
+
+`bad3ac4` has no forecast. It ran alternately with the later commits on a quiet machine, with the command of
+[performance.md](../docs/performance.md#the-wait).
+
+| Three runs each | Commit | Close to served: median | 99% | Median node has the decision, the seal |
+|---|---|---|---|---|
+| 100 nodes | `bad3ac4` | 4.9, 4.4, 4.4 s | 6.0, 6.0, 5.8 s | 0.7, 4.2 s |
+| | `4a5b762` | 1.2, 1.3, 1.3 s | 2.3, 2.7, 2.2 s | 0.5, 1.0 s |
+| `--nodes 290 --epoch-seconds 160 --warm-up-seconds 30` | `bad3ac4` | 16.6, 14.7, 14.0 s | 17.3, 15.6, 15.1 s | 1.9, 12.4 s |
+| | `8d4bdb6` | 5.2, 4.6, 5.0 s | 6.4, 5.3, 6.0 s | 1.2, 2.5 s |
+| 100 nodes, with faults | `8d4bdb6` | 3.8, 2.6, 2.7 s | 8.7, 6.7, 14.0 s | 2.0, 2.5 s |
+
+Each run saved all 9,000 reports, verified 97.8 to 98.1% and accepted no false claim. The faults are `--stall --kill-at 1
+--kill-share 0.05 --down-seconds 20`: the colluders' seats do nothing, and the leader and five nodes die at the close. The
+slowest of those six served 11, 6 and 4 s after its restart.
 
 ## What is left
 

@@ -51,8 +51,8 @@ skips the walk. The figures above are from before that. With 100 nodes, the alte
 [forecast.md](forecast.md) has the wait.
 
 **Idle waking.** The directory's poll and the view's refresh each woke an idle node apart from its tick, and now share it. We expected
-0.4 s an hour, and two hourly runs side by side gave 5.0 and 4.8 s. The goal of 4 s is still missed. The lab's two polls a second are part of
-that figure, and we have not measured a node without them.
+0.4 s an hour, and two hourly runs side by side gave 5.0 and 4.8 s. The lab's two polls a second are part of
+that figure: see [below](#without-the-lab).
 
 **Probes.** The median excess was 0.24 ms only because the epochs were short: at the hourly pace both commits give 0.16 ms. The least
 of 12 jitters is 0.08 ms of that. Asking 16 times would take off 0.02 ms for a third more packets, so we left it.
@@ -78,9 +78,27 @@ kept the 3 GB, which leaves 85 honest copies. An erasure code would meet both, a
 also drops nothing in a small network, which stopped every node after ten months. Such a network now drops nothing for 3,000 epochs.
 Our first version of that lost blocks, as [the review](review.md) found.
 
-**Catching up.** A node 47 epochs behind took 160 s at 10 Mbit/s to replay them, and takes 5 s to skip. It then lacks those verdicts, so it
+**Catching up.** At `bad3ac4` a new node needed 9 to 12 s for a year's log, and 17 to 19 s at 10 Mbit/s. A node 47 epochs
+behind took 160 to 177 s at 10 Mbit/s to replay them, and takes 5 s to skip. It then lacks those verdicts, so it
 still replays up to 24 MB. A new node waited 2 s before it noticed that it was behind. Starting from `checkpoint`, and not from genesis,
 would make its time independent of the log, but the older committees would then have to be fetched backwards.
 
 **Clocks.** Peers could tell each other the time, but four of eight neighbours collude for one node in 50. Other relays' reports are a
 signal that 15% cannot fake, so a node with meagre results from a short window measures again until a third of the roster has reported.
+
+## Without the lab
+
+The 4.8 s that missed the goal were those of the lab's node, which is polled twice a second and delays its own packets.
+`bench/node/volunteer.sh` runs the product instead. At `39bc6e9`, which also has a [faster verdict](verdict-speed.md), four nodes without a
+seat used 3.6 to 4.0 s in a real hour. In an epoch of 400 s they used 2.7 to 2.8 s, under `perf record`, on four busy cores.
+
+| Mean of the four | Seconds | What we could do |
+|---|---|---|
+| libsodium | 0.80 | It is 9,000 signatures. Checking them in batches needs another library, whose idea of a valid signature must be the same. Not checking would let forged reports spread. |
+| The program, off the protocol's thread | 0.59 | It is the verdict and the schedule, whose profile is flat. |
+| The kernel | 0.68 | Mostly waking threads, for probes and messages. |
+| The program on the protocol's thread, and libc | 0.39 | No function has over 0.05 s. |
+| libdecaf | 0.15 | The beacon. |
+
+The other 53 minutes add 1.1 s, mostly for one tick a second. That tick is how a node notices a step of its clock, so we
+left it, and changed nothing in the node.

@@ -38,7 +38,7 @@ time_command recompute --genesis genesis --file exported
 driftway-audit node --config node.toml 2>node.log & # It ends with the namespace.
 download --retry 60 --retry-delay 1 --retry-all-errors "$node/v1/epochs/latest"
 sleep 10 # It first deals, and derives its probe keys.
-for route in {,/verdict{,.csv,.json,.geojson},/bundle,/update,/seal,/decision,/block,/openings,/state,/handover} \
+for route in "" {/verdict{,.csv,.json,.geojson},/bundle,/update,/seal,/decision,/block,/openings,/state,/handover} \
   /overview "/explanation?relay=$relay" "/reports/0?hash=$(printf %064d 0)"; do
   time_thrice "N${route%\?*}" download "$node/v1/epochs/720$route"
 done
