@@ -23,13 +23,17 @@ std::vector<Kilometres> distances_from(std::span<const Point> centres, std::size
   return away;
 }
 
+bool is_outsized(const Census& town) { return town.believed > kFloodedFactor * town.expected; }
+
 // If a market's relays all lie, then the honest ones that it is expected to have are outvoted, and object. Until they
 // do, its towns are deaf to objections from afar, or a few liars in one country would take its neighbours with them.
+// A town that is itself of a flood's size hears all.
 std::vector<bool> find_deaf_towns(const Court& court, std::span<const Point> centres) {
   const std::int64_t reach = chord_squared(Market::kRadius);
   std::vector<bool> is_deaf(centres.size());
   for (std::size_t home = 0; home < centres.size(); ++home) {
-    if (court.towns[home].expected == 0) continue;
+    const Census& own = court.towns[home];
+    if (own.expected == 0 || (is_outsized(own) && 100 * own.believed > kFloodedTownPercent * court.witnesses)) continue;
     std::int64_t expected = 0;
     std::int64_t objectors = 0;
     for (std::size_t town = 0; town < centres.size(); ++town) {
@@ -90,8 +94,7 @@ bool doubts_many_markets(const Court& court, std::span<const std::uint32_t> pres
 }
 
 bool may_be_flooded(const Census& town) {
-  return 100 * std::ssize(town.objections) > kDividedPercent * town.believed &&
-         town.believed > kFloodedFactor * town.expected;
+  return 100 * std::ssize(town.objections) > kDividedPercent * town.believed && is_outsized(town);
 }
 
 }  // namespace

@@ -83,6 +83,7 @@ class Bench {
   bool is_overruled(Side side) const {
     if (!is_discredited(side) || charges_[side].by_favours < kOverrulingFavours) return false;
     if (sides_.rival_size(side) > 0 && record_lead(side) > kRecordNoise) return false;
+    if (100 * sides_.rival_size(side) > kFloodedTownPercent * evidence_.witnesses) return false;
     const std::int64_t liars = sides_.rival_size(side) + accused_[side] + caught_ - caught_in(side);
     return 100 * liars > evidence_.parameters.colluding_percent * evidence_.witnesses;
   }

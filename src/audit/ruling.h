@@ -11,6 +11,8 @@
 
 namespace driftway::scoring {
 
+inline constexpr std::int64_t kFloodedTownPercent = 7;  // Of the witnesses. No objection to so many is dismissed.
+
 // All by relay.
 struct Ruling {
   Voices voices;                // The entitled, less the discredited.

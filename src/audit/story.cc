@@ -29,7 +29,8 @@ constexpr std::int64_t kOrdinaryPerExpected = 2;  // and later by this many time
 constexpr std::int64_t kSuspectCrowd = 800;       // Even poor hosts are heard against it.
 constexpr std::int64_t kFlood = 1200;
 constexpr std::int64_t kWholeBudgetFlood = 1450;
-constexpr std::int64_t kBudgetSlack = 300;  // A story's reach takes in some bystanders.
+constexpr std::int64_t kUnheardOfFactor = 20;  // Times what the markets expect.
+constexpr std::int64_t kBudgetSlack = 300;     // A story's reach takes in some bystanders.
 
 // Beyond this share of all witnesses within this distance, a crowd may be a flood even in a market.
 constexpr std::int64_t kPackedCrowd = 1000;
@@ -136,11 +137,14 @@ class Hearing {
 
   // Liars who are scattered elsewhere are scattered here too, and must not take a large region with them.
   // That is no excuse for a crowd that takes the whole budget, or a few decoys would buy the largest flood.
+  // Honest relays with mistaken claims serve as decoys too, so the excuse ends sooner where the markets expect nothing.
   std::int64_t share_explained(const Story& story) const {
     const std::int64_t liars = liars_elsewhere(story);
     const std::int64_t expected =
         kUnevenness * liars + share(story.accused) * ramp(liars, kMostHonestScattered, kManyLiars) / kWhole;
-    return expected * (kWhole - ramp(share(story.crowd), kFlood, kWholeBudgetFlood)) / kWhole;
+    const bool is_unheard_of = story.unproven > kUnheardOfFactor * story.expected;
+    const std::int64_t crowd = share(story.crowd) + (is_unheard_of ? kFlood - kSuspectCrowd : 0);
+    return expected * (kWhole - ramp(crowd, kFlood, kWholeBudgetFlood)) / kWhole;
   }
 
   // How many must tell the story to put the accused in doubt, times kWhole.
