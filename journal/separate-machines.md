@@ -10,8 +10,8 @@ The current figures are in [performance.md](../docs/performance.md#separate-mach
 
 Eight requests failed before one for 12 machines was met. That cluster was grown three times. Of the 988 machines added, 63
 never started, and their places could not be refilled in time, so the steps were 44, 236 and 937 and not 50, 250 and 1,000.
-The last step took 13 minutes to start. Runs 1 to 16 cost about 885 core-hours. Later requests, for up to 50 machines, were each met
-within a minute, and runs 17 to 19 cost 99.
+The last step took 13 minutes to start. Runs 1 to 16 cost about 885 core-hours. Later requests, for up to 62 machines, were each met
+within a minute, and runs 17 to 21 cost 194.
 
 ## Every run
 
@@ -35,6 +35,8 @@ within a minute, and runs 17 to 19 cost 99.
 | 17 | 12 | 39bc6e9 | As 5, with the faults [below](#the-faults-at-9000-relays) and epochs of 45 s, 23 epochs | **5 violations of Accurate**: C. No other. |
 | 18 | 50 | ab111f5 | 9,000 relays, 15% colluders, those faults, 23 epochs | No violation |
 | 19 | 25 | ab111f5, with the lab of a3b1088 | The probe storm and the spread schedule, seven cases once each | [probes.md](../docs/probes.md#the-storm-on-separate-machines) |
+| 20 | 50 | 99374c0 | As 18, after the rule had changed | No violation |
+| 21 | 12 | 99374c0 | As 17, beside run 20 and with its timetable | **9 violations of Accurate**: C. No other. |
 
 The other runs had packets of up to 60,000 bytes. In runs 4 and 5 the first cut aimed at the leader came 29 s late, in the next
 epoch, so it was made again later.
@@ -44,7 +46,7 @@ epoch, so it was made again later.
 Runs 4 and 9 could not show that a healed network is accurate again, since 3,000 relays missed the bound with no fault too. The
 choice was between loosening the bound, comparing with controls, and paying for the size that the promise is made for. We paid: 86
 core-hours a run. The size and the timetable were fixed beforehand. Fifty machines of three cores with epochs of 75 s make 0.8 relays
-a core for each second, which leaves room for the short epoch after a stall. The cores were 20 to 35% busy, so two would probably do.
+a core for each second, which leaves room for the short epoch after a stall. The cores were 20 to 35% busy in run 18, but about 50% on the slower machines of run 20.
 
 ```
 driftway-lab plan --relays 9000 --attack blend --seats 256 --term-epochs 3 --deadline-seconds 60 --downloads 10 \
@@ -54,26 +56,28 @@ driftway-lab plan --relays 9000 --attack blend --seats 256 --term-epochs 3 --dea
 With colluders in f seats it is `--relays 256 --colluders 0.30078125 --stall --least-verified 0.3 --most-accepted 0.3`, and
 `prepare --unhosted 8`. Times are in epoch lengths from the first close. Every side had colluders, and the check had `--slack 1`.
 
-| When | Fault | Next whole epoch | Verified in it, run 18 |
-|---|---|---|---|
-| | None | 1, 2 | 98.3, 98.1% |
-| 2, at the first `saved` | Power loss on all | 4 | 98.1% |
-| 4.5 to 5.2 | Even partition, 25 and 25 | 7 | 98.1% |
-| 7.15 to 8.7 | Lopsided, 8 and 42 | 10 | 98.0% |
-| 10.5 to 11.2 | One-way, 25 and 25 | 13 | 98.1% |
-| 13.2 to 14.5 | Flapping: six partitions of 5 to 16 s, in four shapes | 16 | 98.1% |
-| 16.5 to 19.05 | Three sides, of 25, 17 and 8 | 20 | 98.1% |
-| 0.2 s after 22 | Power loss on the leader, for 15 s | 23 | 98.2% |
+| When | Fault | Next whole epoch | Verified in it: run 18 | Run 20 |
+|---|---|---|---|---|
+| | None | 1, 2 | 98.3, 98.1% | 98.1, 98.1% |
+| 2, at the first `saved` | Power loss on all | 4 | 98.1% | 98.0% |
+| 4.5 to 5.2 | Even partition, 25 and 25 | 7 | 98.1% | 98.1% |
+| 7.15 to 8.7 | Lopsided, 8 and 42 | 10 | 98.0% | 97.9% |
+| 10.5 to 11.2 | One-way, 25 and 25 | 13 | 98.1% | 98.1% |
+| 13.2 to 14.5 | Flapping: six partitions of 5 to 16 s, in four shapes | 16 | 98.1% | 98.2% |
+| 16.5 to 19.05 | Three sides, of 25, 17 and 8 | 20 | 98.1% | 98.2% |
+| 0.2 s after 22 | Power loss on the leader, for 15 s | 23 | 98.2% | 98.1% |
 
-No epoch accepted a false claim. Run 17 had the leader's cut second, five flaps, and 12 machines in like proportions.
+No epoch of either accepted a false claim. Run 17 had the leader's cut second, five flaps, and 12 machines in like proportions.
 
-- Four epochs were incomplete, each one that a partition without a quorum had spoilt. Epoch 9 was complete and verified 83.7%: the
+- In each, four epochs were incomplete, each one that a partition without a quorum had spoilt. Epoch 9 was complete and verified under 84%: the
   eight machines that were cut off had it open for its last 20 s at most. They had no penalty in epoch 10.
 - In runs 17 and 18 the leader that lost power happened to be a colluders' node. In run 18 it would have led honestly, and in run 17 not at all.
-- The median of the minimum less the injected delay rose steadily, from -0.08 ms in epoch 1 to 0.28 ms in epoch 23. We do not know why.
+  In runs 20 and 21 it was an honest one.
+- The median of the minimum less the injected delay rose through each run: from -0.08 to 0.28 ms, and from -0.28 to 0.01 ms. We do not know why.
   The real paths are measured only before the run.
 - At this size no late report met the check "sent after the cutoff", since the seal came sooner than the margin. All such fell under "after the seal".
-- Of 10,984 downloads two failed, after epochs 7 and 8, around the lopsided partition.
+- Of about 11,000 downloads in each run, two and seven failed. All were after epochs 7 and 8, around the lopsided partition.
+- The check took 224 s on run 18. Runs 20 and 21 were checked with repeated signature checks and scans cached, as under [Bottlenecks](#bottlenecks).
 
 ## Cutting power at the first `saved`
 
@@ -81,7 +85,8 @@ A cut that is ordered from outside arrives seconds late. So a script on each mac
 port. It killed its own node when its client was told `saved`, or when any of those connections closed. In run 5 all twelve
 were dead within 31 ms of each other. SIGKILL leaves unsynced writes in the cache, and the power cut that dropped them came
 4 to 40 s later. The longer gaps, once each in runs 4 and 5, may have let the kernel write some of them out. From
-run 17 on, the cut was ordered as soon as the last script had ended, and was over within 0.7 s. In run 18 all fifty were dead within 38 ms.
+run 17 on, the cut was ordered as soon as the last script had ended, and was over within 1.1 s of the first kill. All fifty were dead within 38 ms in
+run 18, and 56 ms in run 20, by their own clocks.
 
 The campaign's `power_cuts` does the same on one machine, with no gap: see [history-check.md](history-check.md).
 
@@ -106,12 +111,13 @@ In run 4, `contested` went from 63 relays to 86, 136 and 147 in the first four e
 in the badly measured epoch after the first power cut, and the run ended about a point under its control. So under that rule a
 fault may have left a penalty. Run 9 shows none. The same world with no packets and no faults settles at 95.8% under the first
 rule, at 94.2% under c0870e4, and at 95.2 to 97.0% under 32c467b, which these runs came too early for. We had chosen 3,000 relays believing that 2,500 were enough. The bound was not changed. At
-9,000 relays every complete epoch verified over 97%, those with faults too.
+9,000 relays every whole epoch verified over 97%.
 
 **C. Colluders in f seats got 34% of their claims accepted.** The bound of 30% was borrowed from the campaign's smaller
 cluster, and nothing is promised against 30% colluders. It was exceeded from epoch 1, before any fault. Run 10 kept the bound
 and the workload, and the newer rule accepted at most 28.6%. Run 17 kept them too, and failed again: 36.4% in epoch 1, 33.8 to
-35.1% until epoch 10, and under 30% from epoch 13. It verified 73.7% in every whole epoch, before the faults and after each.
+35.1% until epoch 10, and under 30% from epoch 13. It verified 73.7% in every whole epoch, before the faults and after each. Run 21 accepted 33.8 to 35.1% in
+all nine whole epochs, of which two came before any fault, and verified 72.5 to 74.3%.
 
 **D. Two recorders never got a verdict through `fetch`.** Their nodes had been down for 20 s over the last close. Each
 recorder read the last epoch, ran its one last `fetch` under 3 s after the restart, and ended. The node rightly answered 503,
@@ -132,6 +138,8 @@ two minutes that healing may take. The check is the same.
   run 6 that gave the same output in 15 s instead of about 40.
 
 ## Not done
+
+The rule changed once more after runs 20 and 21 had started (1b02084: `pressure`, `ruling` and `story` in `src/audit`). That has not run on separate machines.
 
 The hour had 16 machines, so a seat had 15 links at most and not 255. An hour of 290
 nodes and a campaign, side by side on four shared cores, starved each other and were stopped before any result.
