@@ -24,6 +24,9 @@ Those runs had the bar at 10%, 15% and 20%, between which little moved.
 | Such a market is never in doubt | At 20%, 585 of 666 runs hold, against 511. At 35%, floods of Spain and Singapore pass, since their honest can be that few | no |
 | It ignores only objections from beyond 250 km | At 15%, 797 of 1,008 hold, against 723, and as many floods pass as before. At 30%, three more do | yes |
 
+We had compared the options only in worlds without congestion or mistaken claims. In a congested one, too few of Madrid's honest objected, and a flood of 1,350 passed. So a town of over 7% of the
+witnesses hears all ([attack-search.md](attack-search.md)). Where Warsaw is that large, 50 liars in Ukraine again leave 83%.
+
 ## Small countries were accepted
 
 150 liars in Ireland face 13 honest relays, and 18 objectors were needed. The discount against a crowd began only at 3% of the witnesses. In 14 countries, mostly small, a fifth of all false claims were accepted.
