@@ -49,6 +49,8 @@ All used seed 1, on a machine with a load of 100 to 790 on 32 cores. Beacons are
 | Third whole campaign, 16 clusters, 10 minutes, with the reviewed checks; run once | 19ae3f0 | 15 violations in 8 clusters: F below. None in `third`. |
 | Fourth whole campaign, 16 clusters, 10 minutes, after what was then the last change to the node | 40acfc5 | No violation |
 | Fifth whole campaign, 18 clusters with `power_cuts`, 14 minutes; run once | cdf095a | 25 violations in 7 clusters: H and I below. None in `third`. |
+| Sixth campaign, spoilt by our errors | 99374c0 | Four clusters ended at their first partition. No violation in the other 14. |
+| Seventh whole campaign, 18 clusters, 16 minutes; run once | 1b02084 | 5 violations: J below. None of a promise. |
 
 ## What failed, and what was replaced
 
@@ -87,7 +89,7 @@ That was not this violation's cause. In the record, the reports were signed 6 s 
 was of half length, and C's longer slack had left it a window of 2.6 s. 5685c7d restores 6 s there. The third campaign had
 started before that commit, so its clean `third-clocks` shows only that the failure does not always occur.
 
-**F. One epoch was starved in eight clusters at once** (15 violations, open). All are in the epoch that closed at one and
+**F. One epoch was starved in eight clusters at once** (15 violations). All are in the epoch that closed at one and
 the same second, as other work took the machine's load from 319 to 594. The three `liars` controls, which have no
 fault, are among them. Six clusters sealed that epoch as incomplete, and two verified over 8 points fewer.
 
@@ -136,7 +138,7 @@ gone afterwards, or the scenario stops. All runs had seed 1 and four cores.
 The second run's stop was the scenario's error. Eight of `third`'s seats are the clients', and on no node. It now waits for an
 epoch whose leader is on one. No check changed.
 
-**G. An incomplete epoch, a minute after a cut** (open). 41% of its measurements were "not asked", against 4% in the epoch before
+**G. An incomplete epoch, a minute after a cut**. 41% of its measurements were "not asked", against 4% in the epoch before
 and 15% in the one after. The control beside it sealed a verdict. The epoch before was sealed 3.2 s late, which leaves about 5 s to
 probe in, and the cores were shared. That resembles F, but we did not show the cause, changed nothing, and did not run it again.
 
@@ -148,7 +150,7 @@ scenario was changed, and nothing was run again. The load average was 11 at the 
 
 The shares of "not asked" below are counted over the last 60 entries of each report in a block.
 
-**H. Starved epochs, in a control too** (19 violations, open).
+**H. Starved epochs, in a control too** (19 violations).
 
 | `liars` cluster | Epochs | Not asked | Outcome | Violations |
 |---|---|---|---|---|
@@ -164,7 +166,7 @@ shorter, and 127 whole epochs had 2% on average and 5% at most. So this is very 
 record lacks the nodes' `probe_stalls` and `probe_bursts_skipped`, which would prove it. A smaller `--at-once`, or staggered starts,
 should avoid it; neither was tried.
 
-**I. Accuracy swings by 10 points with no fault** (6 violations, open).
+**I. Accuracy swings by 10 points with no fault** (6 violations).
 
 | `liars` cluster | Epochs | Verified | The least allowed |
 |---|---|---|---|
@@ -179,7 +181,7 @@ three clusters also had high epochs after their faults. So the record shows no h
 network of 240 relays are unsteady. Against such controls, a comparison within 5 points in one epoch raises false alarms, and misses
 real losses in the low epochs. It was left as it is, and the six count.
 
-**G, read again** (still open). Its records had been deleted, and only the checker's tally and the figures above were left. Those
+**G, read again.** Its records had been deleted, and only the checker's tally and the figures above were left. Those
 point to starvation, and cannot prove it or rule out a fault in the node.
 
 - Its three violations are one event: 41% not asked is just over the 40% that a complete epoch allows.
@@ -207,7 +209,7 @@ comparison, limit, scenario or seed had changed.
 | Recorders read the nodes' counters | Yes. It adds a request an epoch. | Kept |
 | `verify.py` knows two more reasons | Yes. Accuracy goes by `status`. | Kept |
 
-### Would the sixth campaign fail with no fault?
+### Would the next campaign fail with no fault?
 
 [steady.cc](history-check/steady.cc) plays the campaign's two rosters in process, with its seed, its 8 silent relays, the wire's congestion and fresh
 beacons. [odds.py](history-check/odds.py) draws campaigns from those runs, and applies the two comparisons of accuracy. It guesses which epochs are whole.
@@ -240,6 +242,37 @@ Each was run once, two clusters at a time on four cores, which is about the camp
 |---|---|---|
 | `floods` on both clusters and its four controls, seed 1 | 39bc6e9 | No violation in 147 epochs. `third` once verified 64.2%, against a least of 64.1%. Under half of the flood arrived: between windows it stayed on a port with no socket. |
 | `floods` with that mended, `clocks` and `lost_disks`, on both clusters, seed 2 | 8b076a3 | No violation in 112 epochs. They had no controls, so accuracy met only the plan's bounds. |
+
+## The sixth and seventh campaigns
+
+A language model that wrote neither the node nor the check's comparisons ran both, with seed 1, on a machine that did nothing else. The exception is
+that the sixth's records were checked on one core during the seventh's last minutes.
+
+**The sixth was spoilt.** `nft` was not installed, which we had not tested, so the four clusters with partitions ended at their first cut and the
+campaign gave no result. We checked the other 14 records with its own code: 409 epochs, and no violation. Without those four the load was lower.
+The rule changed while it ran, so the seventh was due in any case.
+
+**F to I did not recur in either.** No epoch that had to be complete was not, of 315 and 371, though the cores were as full as before.
+
+**J. Five `third` clusters never began** (5 violations, open). `await_fresh_epoch` asks the 12 nodes in turn, and wants all to have opened an epoch
+within 3.2 s of the last close. In these it waited its 240 s in vain, before any fault.
+
+| `third` cluster, in its first 15 epochs | Sealed on all nodes within 3.2 s | Seen open by all recorders by then | First fault, in epoch |
+|---|---|---|---|
+| The control | 7 | 6 | |
+| `crashes`, `lost_disks`, `bad_disks` | 8, 8, 8 | 7, 5, 8 | Never |
+| `odd_partitions` | 14 | 12 | Never |
+| `clocks`, `power_cuts`, `partitions` | 9, 12, 10 | 5, 9, 8 | 9, 11, 16 |
+
+- The nodes were often in time, and the scenario missed it. Six of the seven `liars` scenarios were late too: their first faults came in epochs 4 to 9, and not in 2.
+- At most 1% of the CPU was idle from 2 to 8 s after each close. A request then took 60 to 80 ms, against 2 ms before the close, so a round of 12 takes about a second.
+- That alone does not explain `odd_partitions`. Every node and recorder has a scheduling group of its own, and all 18 scenarios share one. We suspect that they
+  starved, but they record nothing that would show it.
+- We first suspected the dealing, which now comes just before the close. But those seconds were the idlest. Deciding to sealing took 0.9 to 1.2 s, and 0.3 s
+  in the same clusters once the five had stopped. The fifth campaign's records are gone, so we could not compare with it.
+- With a third of the seats silent, many epochs need a second view, which leaves little of the 3.2 s.
+
+Nothing was changed or run again. The next step is to time the scenario's rounds, and then to see why a seal costs `third` four times what it costs `liars`.
 
 ## What the check does not cover
 
