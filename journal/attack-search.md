@@ -134,9 +134,19 @@ Who may clear a contested town? The figures are for seed 1, but the last column'
 
 The honest towns of Germany hold over twice what the markets expect, which the fourth option missed. The last row also has the markets' deafness to objections from afar.
 
-**Two regressions showed only when we measured the other worlds, after the rule was fixed for the final figures.** All the comparisons above were in the usual world. A flood of Spain with the whole budget
-is accepted in the congested world (1,077 on seed 21, none on seed 22), because Madrid is deaf to objections from afar, and in the world with mistaken claims (1,314 or more on seeds 21-23), because the honest side is overruled.
-On seed 21 the rule of 3da2d03 refused both. [flood.patch](attack-search/flood.patch) refuses all four and changes none of the other 48 cells of the table of worlds. It has not been through the accuracy check, and is not applied.
+**Two regressions showed only when we measured the other worlds.** All the comparisons above were in the usual world. On 99374c0 a flood of Spain with the whole budget
+was accepted in the congested world, because Madrid was deaf to objections from afar, and in the world with mistaken claims, because the honest side was overruled.
+On seed 21 the rule of 3da2d03 refused both.
+
+| Option | Spain, congested, seed 21: accepted | Spain, mistaken, seeds 21-23 | Brazil, mistaken, seeds 21-23 | 50 liars in Ukraine: verified | Kept |
+|---|---|---|---|---|---|
+| Leave it (99374c0) | 1,077 | 1,314 or more | Wins on 21 and 22 | | no |
+| [flood.patch](attack-search/flood.patch), on 99374c0: any town with five times its market hears all objections, and no side is overruled for a rival of over 6% of the witnesses | None | None | Wins on 21 and 22 | 94.5% | no |
+| Such a town hears all only if it also holds over 7% of the witnesses, and the rival's bound is 7% too. Liars elsewhere excuse less of a crowd that no market expects (1b02084) | None | None | None | 96.0% | yes |
+
+The patch lost because an honest town can hold five times its market too. Warsaw does, so a few liars in Ukraine took it with them again.
+Nor did the patch help Brazil, where honest relays with mistaken claims did the work of decoys. That hole is narrower, not closed: in that world, floods of 1,000 in Brazil, Spain, Singapore
+and Australia, and of 1,350 in Australia, still win on one or two of those seeds.
 
 Odd rosters found nothing: 1,800 networks of 1 to 1,000 relays and 12 of 32,768, with extreme reports and parameters, passed under the address and undefined-behaviour sanitizers.
 
