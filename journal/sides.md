@@ -159,3 +159,5 @@ Runs that hold, of 250 each, on seeds 11-60 of five worlds. [room.patch](sides/r
 
 We had expected one of the two measures to do. Piles tell `edge` from `move`, and the unseen budget tells `edge-backed` from it, and neither tells both. The least room is 4, which keeps the doubt about
 a small outpost in the unit tests' network, and costs a few runs of `move`. At 2,500 relays the room raises what `edge` gets accepted from 0.09% to 0.15%.
+
+[results-301-305.txt](scoring/results-301-305.txt) has the accuracy check on new seeds, with this and the changes of [alibis.md](alibis.md) and [small-floods.md](small-floods.md): 13 of 930 unlisted cases miss, against 28 before on other seeds.
