@@ -64,7 +64,8 @@ std::vector<std::int64_t> sum_of(std::span<const std::vector<Push>> pushes, std:
 
 // Against a flood, a few objections of a hundred are enough, and a few of a hundred always reach too far. So where
 // they are more than enough, they are scaled down, and a neighbour falls only if a fair share of them accuse it.
-std::vector<std::uint32_t> pressure_by_town(const Court& court, std::span<const Point> centres) {
+std::vector<std::uint32_t> pressure_by_town(const Court& court, std::span<const Point> centres,
+                                            const std::vector<bool>& is_deaf) {
   std::vector<std::vector<Push>> pushes(centres.size());
   for (std::size_t home = 0; home < centres.size(); ++home) {
     if (court.towns[home].objections.empty()) continue;
@@ -73,7 +74,6 @@ std::vector<std::uint32_t> pressure_by_town(const Court& court, std::span<const 
       if (const Push push = push_of(court, away, objection); push.force > 0) pushes[home].push_back(push);
     }
   }
-  const std::vector<bool> is_deaf = find_deaf_towns(court, centres);
   const std::vector<std::int64_t> unscaled = sum_of(pushes, centres, is_deaf);
   for (std::size_t home = 0; home < centres.size(); ++home) {
     for (Push& push : pushes[home]) push.force = push.force * kMostForce / std::max(unscaled[home], kMostForce);
@@ -103,9 +103,11 @@ Pressure weigh_objections(const Evidence& evidence, const Voices& entitled, cons
                           const Consensus& consensus) {
   const std::vector<Census> towns = take_census(evidence, entitled, ruling, consensus.voices);
   Court court{towns, std::max<std::int64_t>(evidence.witnesses, 1), evidence.parameters.colluding_percent};
-  Pressure pressure{pressure_by_town(court, evidence.towns.centres), static_cast<std::uint32_t>(evidence.witnesses)};
+  const std::vector<bool> is_deaf = find_deaf_towns(court, evidence.towns.centres);
+  Pressure pressure{pressure_by_town(court, evidence.towns.centres, is_deaf),
+                    static_cast<std::uint32_t>(evidence.witnesses)};
   court.trusts_markets = doubts_many_markets(court, pressure.by_town);
-  if (court.trusts_markets) pressure.by_town = pressure_by_town(court, evidence.towns.centres);
+  if (court.trusts_markets) pressure.by_town = pressure_by_town(court, evidence.towns.centres, is_deaf);
   for (std::size_t town = 0; town < towns.size(); ++town) {
     if (pressure.by_town[town] < kContestingPressure) pressure.outcasts += towns[town].outcasts;
     pressure.may_be_flooded.push_back(may_be_flooded(towns[town]));
