@@ -11,7 +11,8 @@ Spread Spread::of(std::vector<double> sample) {
 }
 
 bool counts_as_honest(const Scenario& scenario, std::uint32_t relay, Epoch epoch) {
-  return !scenario.cast[relay].colludes && !scenario.cast[relay].mistaken && scenario.is_up(relay, epoch);
+  return !scenario.cast[relay].colludes && !scenario.cast[relay].mistaken && scenario.is_up(relay, epoch) &&
+         !scenario.is_struck(relay, epoch);
 }
 
 Accuracy accuracy_of(const Scenario& scenario, Epoch epoch, std::span<const Finding> findings) {

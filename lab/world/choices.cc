@@ -22,6 +22,11 @@ constexpr Choice kVocabulary[] = {
     {"mistaken", "World: the share of the honest whose claim is wrong", "", 0, 1},
     {"churn", "World: the share of the honest who are replaced in each epoch", "", 0, 1},
     {"outages", "World: 0 keeps every relay up and reporting", "", 0, 1},
+    {"struck", "World: the share of the relays that one wide fault strikes", "", 0, 1},
+    {"struck-from", "World: that fault's first epoch", "", 1, 1e6},
+    {"struck-in", "World: it strikes relays anywhere, or those nearest to one", "anywhere region"},
+    {"struck-by", "World: they answer only each other, file no report, or are congested", "partition mute congestion"},
+    {"struck-pairs", "World: the share of their pairs with the rest that a partition spoils", "", 0, 1},
     {"hub", "World: one town holds this share of the relays", "", 0, 0.99},
     {"cities", "World: all relays are in so many towns", "", 1, 50},
 

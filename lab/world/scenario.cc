@@ -12,6 +12,7 @@ constexpr double kLost = 0.01;       // Every sample that one relay takes of ano
 constexpr double kDelayed = 0.01;
 
 constexpr double kCongestionMs = 10;
+constexpr double kWideCongestionMs = 40;
 constexpr double kDelayMs = 3;
 constexpr double kJitterMs = 0.08;  // What is left of it in a minimum.
 
@@ -71,7 +72,11 @@ Act act(const Scenario& scenario, std::uint32_t colluder, std::uint32_t partner,
 std::optional<double> trouble_ms(const Scenario& scenario, std::uint32_t prober, std::uint32_t target, Epoch epoch) {
   Dice dice{scenario.world->key(), 't', epoch.value, prober, target};
   if (dice.chance(kLost) || !scenario.is_up(target, epoch)) return std::nullopt;
-  return dice.chance(kDelayed) ? dice.exponential(kDelayMs) : 0;
+  const double delay_ms = dice.chance(kDelayed) ? dice.exponential(kDelayMs) : 0;
+  const WideFault& fault = scenario.world->wide_fault();
+  const int struck = (scenario.is_struck(prober, epoch) ? 1 : 0) + (scenario.is_struck(target, epoch) ? 1 : 0);
+  if (fault.kind == WideFault::Kind::kPartition && struck == 1 && dice.chance(fault.pairs)) return std::nullopt;
+  return delay_ms + (fault.kind == WideFault::Kind::kCongestion ? struck * kWideCongestionMs : 0);
 }
 
 RoundTrip sampled(const World& world, std::uint32_t prober, std::uint32_t target, Epoch epoch,
@@ -144,6 +149,10 @@ bool Scenario::is_up(std::uint32_t relay, Epoch epoch) const {
   return cast[relay].listed && !Dice{world->key(), 'u', epoch.value, relay}.chance(outages * kOffline);
 }
 
+bool Scenario::is_struck(std::uint32_t relay, Epoch epoch) const {
+  return !cast[relay].colludes && world->strikes(relay, cast[relay].body.site, epoch);
+}
+
 std::optional<double> Scenario::probe_ms(std::uint32_t prober, std::uint32_t target, Epoch epoch) const {
   const std::optional<double> least =
       cast[target].colludes && !cast[prober].colludes
@@ -166,7 +175,8 @@ Measurements Scenario::measure(const Schedule& schedule, Epoch epoch) const {
   for (std::uint32_t row = 0; row < roster.size(); ++row) {
     const std::uint32_t prober = roster[row];
     const bool late = Dice{world->key(), 'l', epoch.value, prober}.chance(world->habits().outages * kLateReport);
-    if (late || !is_up(prober, epoch)) continue;
+    const bool mute = world->wide_fault().kind == WideFault::Kind::kMute && is_struck(prober, epoch);
+    if (late || mute || !is_up(prober, epoch)) continue;
     for (std::uint32_t entry = schedule.first[row]; entry < schedule.first[row + 1]; ++entry) {
       const std::uint32_t target = roster[schedule.partners[entry].value];
       const RoundTrip measured = sampled(*world, prober, target, epoch, probe_ms(prober, target, epoch));

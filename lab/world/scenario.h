@@ -62,6 +62,7 @@ struct Scenario {
   std::vector<std::uint32_t> listed() const;  // The roster.
   std::vector<Subject> founders() const;      // Of the roster.
   bool is_up(std::uint32_t relay, Epoch epoch) const;
+  bool is_struck(std::uint32_t relay, Epoch epoch) const;  // By the world's wide fault, which spares the colluders.
 
   // The least round trip that the network ever allows. Symmetric.
   double path_ms(std::uint32_t a, std::uint32_t b) const { return world->path_ms(cast[a].body, cast[b].body); }

@@ -61,6 +61,7 @@ World::World(std::uint64_t key, const Settings& settings, const Routes* mesh)
   }
   draw_shares(dice);
   concentrate(dice);
+  if (choices_.if_set("struck")) draw_wide_fault();
 }
 
 // Countries grow unevenly, and within each, busy towns draw more of the data centres than of the homes.
@@ -120,6 +121,33 @@ void World::concentrate(Dice& dice) {
       (*shares)[chosen] += *hub;
     }
   }
+}
+
+void World::draw_wide_fault() {
+  using enum WideFault::Kind;
+  const std::string kind = choices_.word("struck-by", "partition");
+  wide_fault_ = {.share = choices_.if_set("struck").value_or(0),
+                 .from = {static_cast<std::uint32_t>(choices_.if_set("struck-from").value_or(1))},
+                 .regional = choices_.word("struck-in", "anywhere") == "region",
+                 .kind = kind == "mute"         ? kMute
+                         : kind == "congestion" ? kCongestion
+                                                : kPartition,
+                 .pairs = choices_.if_set("struck-pairs").value_or(1)};
+  Dice dice{key_, 'r'};
+  const SiteIndex centre = Lottery(shares_).draw(dice);
+  std::vector<SiteIndex> sites(size());
+  std::iota(sites.begin(), sites.end(), 0);
+  std::ranges::stable_sort(sites, {}, [&](SiteIndex site) { return km(site, centre); });
+  struck_sites_.resize(size());
+  for (double left = wide_fault_.share; const SiteIndex site : sites) {
+    struck_sites_[site] = left > shares_[site] / 2;
+    left -= shares_[site];
+  }
+}
+
+bool World::strikes(std::uint32_t relay, SiteIndex site, Epoch epoch) const {
+  if (wide_fault_.share == 0 || epoch < wide_fault_.from) return false;
+  return wide_fault_.regional ? struck_sites_[site] : Dice{key_, 's', relay}.chance(wide_fault_.share);
 }
 
 Placement World::machine_at(SiteIndex site, bool home, Dice& dice) const {

@@ -38,6 +38,17 @@ struct Habits {
   double outages = 0;
 };
 
+// One fault that strikes many relays at once: the choices that begin with `struck`.
+struct WideFault {
+  enum class Kind : std::uint8_t { kPartition, kMute, kCongestion };
+
+  double share = 0;
+  Epoch from;
+  bool regional = false;
+  Kind kind = Kind::kPartition;
+  double pairs = 1;
+};
+
 class World {
  public:
   // With a mesh, half of the keys give a world on its routes.
@@ -46,6 +57,8 @@ class World {
   std::uint64_t key() const { return key_; }
   const Settings& choices() const { return choices_.made(); }
   const Habits& habits() const { return habits_; }
+  const WideFault& wide_fault() const { return wide_fault_; }
+  bool strikes(std::uint32_t relay, SiteIndex site, Epoch epoch) const;  // The wide fault does.
 
   SiteIndex size() const { return static_cast<SiteIndex>(routes_.sites.size()); }
   const Claim& place(SiteIndex site) const { return routes_.sites[site].place; }
@@ -64,6 +77,7 @@ class World {
  private:
   void draw_shares(Dice& dice);
   void concentrate(Dice& dice);
+  void draw_wide_fault();
 
   std::uint64_t key_;
   Choices choices_;
@@ -72,6 +86,8 @@ class World {
   std::vector<Point> points_;
   std::vector<double> shares_;
   std::vector<double> home_shares_;
+  WideFault wide_fault_;
+  std::vector<bool> struck_sites_;  // If it is regional.
 };
 
 }  // namespace driftway
