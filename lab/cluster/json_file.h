@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "files/content.h"
 #include "files/whole_file.h"
 
 namespace driftway::lab {
@@ -11,7 +12,7 @@ namespace driftway::lab {
 template <typename Value>
 Value read_json(const std::filesystem::path& file) {
   try {
-    return nlohmann::json::parse(read_file(file)).get<Value>();
+    return nlohmann::json::parse(read_text_file(file)).get<Value>();
   } catch (const nlohmann::json::exception& cause) {
     throw Error("{}: {}", file.string(), cause.what());
   }

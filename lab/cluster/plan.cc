@@ -1,9 +1,11 @@
 #include "lab/cluster/plan.h"
 
 #include <set>
-#include <sstream>
 
 #include "base/address.h"
+#include "base/quoted_text.h"
+#include "files/content.h"
+#include "files/csv_records.h"
 #include "lab/cluster/json_file.h"
 
 namespace driftway {
@@ -21,16 +23,40 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settin
                                    first_port, uneven, lone_seats, lone_relays, worker_threads, lines, faults,
                                    downloads)
 
-Plan read_plan(const std::filesystem::path& file) { return read_json<Plan>(file); }
+Plan read_plan(const std::filesystem::path& file) {
+  const auto given = read_json<nlohmann::json>(file);
+  const auto fail = [&](const std::string& key, std::string_view cause) {
+    throw Error("{}: {} {}", file.string(), quoted_text(key), cause);
+  };
+  const nlohmann::json blank = Plan{};
+  for (const nlohmann::json& difference : nlohmann::json::diff(blank, given)) {
+    const nlohmann::json::json_pointer key(difference.at("path"));
+    if (difference.at("op") == "remove") fail(key.to_string(), "is missing");
+    if (difference.at("op") == "replace" && !(blank.at(key).is_number() && given.at(key).is_number()) &&
+        blank.at(key).type() != given.at(key).type()) {
+      fail(key.to_string(), fmt::format("must be of type {}", blank.at(key).type_name()));
+    }
+  }
+  // The conversion would take -1 or 2.5 for a count, and pass over a key that it does not know.
+  const auto plan = read_json<Plan>(file);
+  for (const nlohmann::json& difference : nlohmann::json::diff(given, plan)) {
+    fail(difference.at("path"),
+         difference.at("op") == "remove" ? "is not a key of a plan" : "is out of range, or not a whole number");
+  }
+  return plan;
+}
+
 void write_plan(const std::filesystem::path& file, const Plan& plan) { write_json(file, plan); }
 
 std::vector<std::string> read_addresses(const std::filesystem::path& file) {
-  std::istringstream lines(read_file(file));
+  const std::string content = read_text_file(file);
   std::vector<std::string> addresses;
   std::set<IpAddress> seen;
   std::size_t number = 1;
-  for (std::string line, word; std::getline(lines, line); ++number) {
-    if (!(std::istringstream(line) >> word)) continue;
+  for (std::string_view rest = content; !rest.empty(); rest.remove_prefix(first_line_size(rest)), ++number) {
+    const std::string line(rest.substr(0, first_line_size(rest)));
+    const std::string word = visible_part(line.substr(0, line.find('#')));
+    if (word.empty()) continue;
     try {
       require(seen.insert(parse_ip(word)).second, "this address is listed twice");
       require(seen.begin()->index() == seen.rbegin()->index(), "the addresses must be all IPv4 or all IPv6");

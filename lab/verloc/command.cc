@@ -26,8 +26,9 @@ void run(const VerlocOptions& options, bool judging) {
   const Schedule schedule = verloc::draw_references(roster.ids.size(), parse_beacon(options.beacon));
   if (!judging) return write_output(pairs_csv(roster, schedule));
   const LatencyModel model = options.model.empty() ? LatencyModel::built_in() : read_model(options.model);
-  const Measurements measurements =
-      measurements_of(schedule, read_round_trips(options.rtts, roster, note), Missing::kNoAnswer, note);
+  const std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
+  check_samples(roster.positions(), samples);  // Refuses times in another unit.
+  const Measurements measurements = measurements_of(schedule, samples, Missing::kNoAnswer, note);
   write_output(verdict_csv(
       roster,
       {.complete = true, .findings = verloc::verify(model, roster.claims, schedule, measurements, options.threshold)}));

@@ -141,17 +141,13 @@ Routes draw_routes(Dice& dice) {
 }
 
 Routes read_mesh(const std::filesystem::path& hosts, const std::filesystem::path& round_trips) {
-  const Notice ignore = [](std::string_view) {};  // `driftway-audit fit` tells what is odd in these files.
-  const StudyRoster roster = read_study_roster(hosts, ignore);
+  const Notice note = [](std::string_view message) { fmt::print(stderr, "driftway-lab: {}\n", message); };
+  const StudyRoster roster = read_study_roster(hosts, note);
   const std::size_t size = roster.claims.size();
   if (size > kMostHosts) throw Error("{}: the lab takes at most {} hosts", hosts.string(), kMostHosts);
-  const std::vector<LatencySample> samples = read_round_trips(round_trips, roster, ignore);
+  const std::vector<LatencySample> samples = read_round_trips(round_trips, roster, note);
   Routes all{.rtt_ms = std::vector(size * size, kUnknown)};
-  std::vector<Position> positions;
-  for (const Claim& claim : roster.claims) {
-    all.sites.push_back({claim});
-    positions.push_back(claim.position);
-  }
+  for (const Claim& claim : roster.claims) all.sites.push_back({claim});
   for (const LatencySample& sample : samples) {
     const float known = all.between(sample.from, sample.to);
     const float ms = std::chrono::duration<float, std::milli>(sample.time).count();
@@ -159,7 +155,7 @@ Routes read_mesh(const std::filesystem::path& hosts, const std::filesystem::path
         known == kUnknown ? ms : std::max(known, ms);
   }
 
-  const std::vector<SuspectHost> suspects = fit_latency(positions, samples).suspects;
+  const std::vector<SuspectHost> suspects = fit_latency(roster.positions(), samples).suspects;
   std::vector<std::size_t> kept;
   for (std::size_t host = 0; host < size; ++host) {
     all.between(host, host) = 0;

@@ -1,6 +1,7 @@
 #include "cli/client_files.h"
 
 #include "cli/operator_commands.h"
+#include "files/content.h"
 #include "files/whole_file.h"
 
 namespace driftway {
@@ -39,7 +40,8 @@ client::Client read_client_file(const fs::path& path) {
   try {
     return client::Client::open(bytes_of(bytes));
   } catch (const Invalid& cause) {
-    throw Error("{} is not a checkpoint, a saved state or a genesis file: {}", path.string(), cause.what());
+    throw Error("{} is not a checkpoint, a saved state or a genesis file: {}", path.string(),
+                binary_fault(bytes, cause));
   }
 }
 

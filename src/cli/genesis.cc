@@ -32,7 +32,9 @@ Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
   for (Relay& founder : founders) {
     descriptions.push_back(founder.entry.description);
     if (directory && !directory->lists(founder.entry)) {
-      throw Error("{} does not list founder {:?} with its key and address", options.directory.string(), founder.id());
+      throw Error("{} does not list founder {:?} with its key and address, which are {} and {}",
+                  options.directory.string(), founder.id(), to_hex(founder.entry.key),
+                  to_string(founder.entry.description.addresses));
     }
     if (const auto problem = claim_problem(founder.entry.description.claim)) {
       tell("founder {:?} cannot be verified: {}", founder.id(), *problem);

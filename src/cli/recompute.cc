@@ -9,6 +9,7 @@
 #include "cli/format1_verdict.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
+#include "files/content.h"
 #include "files/whole_file.h"
 #include "format1/audit.h"
 #include "node/data_folder.h"
@@ -74,7 +75,7 @@ auto check_file(const LogOptions& options, const NetworkId& network, const auto&
     if (wanted && *wanted != exported.epoch) throw Invalid("it holds epoch {}", exported.epoch.value);
     return check(exported);
   } catch (const Invalid& cause) {
-    throw Error("{} fails the check: {}", options.file.string(), cause.what());
+    throw Error("{} fails the check: {}", options.file.string(), binary_fault(bytes, cause));
   }
 }
 

@@ -52,14 +52,8 @@ AuditParameters parameters_of(const StudyOptions& options) {
   return parameters;
 }
 
-std::vector<Position> positions_of(const StudyRoster& roster) {
-  std::vector<Position> positions(roster.claims.size());
-  std::ranges::transform(roster.claims, positions.begin(), &Claim::position);
-  return positions;
-}
-
 void check_physics(const StudyRoster& roster, std::span<const LatencySample> samples) {
-  const std::vector<SuspectHost> suspects = check_samples(positions_of(roster), samples);
+  const std::vector<SuspectHost> suspects = check_samples(roster.positions(), samples);
   if (suspects.empty()) return;
   note(fmt::format("relays whose claims or times would need signals faster than light in fibre: {} of {}, above all {}",
                    suspects.size(), roster.ids.size(), quoted_text(roster.ids[suspects.front().host])));
@@ -114,7 +108,7 @@ void run_fit(const StudyOptions& options) {
     return !in_country(hosts.claims[sample.from]) || !in_country(hosts.claims[sample.to]);
   });
 
-  const LatencyFit fit = fit_latency(positions_of(hosts), samples);
+  const LatencyFit fit = fit_latency(hosts.positions(), samples);
   for (const SuspectHost& suspect : fit.suspects) {
     note(fmt::format("left out host {}: {} of its round trips are faster than light in fibre",
                      quoted_text(hosts.ids[suspect.host]), suspect.impossible_samples));

@@ -5,7 +5,7 @@
 #include "base/loopback.h"
 #include "config/toml_table.h"
 #include "files/claim_csv.h"
-#include "files/whole_file.h"
+#include "files/content.h"
 
 namespace driftway {
 namespace {
@@ -17,6 +17,10 @@ constexpr std::uint32_t kMostRecentEpochs = 1'000'000;
 constexpr std::uint32_t kMostWorkerThreads = 64;
 constexpr std::uint32_t kMostProbesPerSecond = 1'000'000;
 constexpr std::uint32_t kMostHttpMbit = 10'000;
+const std::initializer_list<std::string_view> kNodeKeys{
+    "genesis",   "data",        "directory",  "peer_listen",   "public_http",    "local_http",
+    "seeds",     "public_page", "archive",    "recent_epochs", "worker_threads", "probes_per_second",
+    "http_mbit", "mirror_port", "checkpoint", "relay"};
 
 Families families_of(const std::vector<Endpoint>& endpoints) {
   Families families = 0;
@@ -33,7 +37,7 @@ std::vector<Endpoint> endpoints_in(const TomlTable& table, std::string_view key)
   return endpoints;
 }
 
-RelayConfig relay_in(const TomlTable& table, const NodeConfig& node, const fs::path& folder) {
+RelayConfig relay_in(const TomlTable& table, const NodeConfig& node) {
   RelayConfig relay;
   Description& description = relay.description;
   description.id = table.text("id");
@@ -50,7 +54,7 @@ RelayConfig relay_in(const TomlTable& table, const NodeConfig& node, const fs::p
       table.checked("lat", [&] { return make_claim(table.text("country"), table.number("lat"), table.number("lon")); });
   table.checked("id", [&] { description.check(); });
 
-  relay.key_file = folder / table.text("key");
+  relay.key_file = table.path("key");
   relay.leaving = table.flag("leaving");
   relay.probe_listen = endpoints_in(table, "probe_listen");
   const Families bound = families_of(relay.probe_endpoints());
@@ -63,9 +67,15 @@ RelayConfig relay_in(const TomlTable& table, const NodeConfig& node, const fs::p
 void read_relays(const TomlTable& top, const fs::path& file, NodeConfig& config) {
   std::set<std::string> ids;
   for (const toml::table* each : top.tables("relay")) {
+    for (const std::string_view key : kNodeKeys) {
+      if (const toml::node* stray = each->get(key)) {
+        throw Error("{}, line {}: {} is a setting of the node; move it above the first [[relay]]", file.string(),
+                    stray->source().begin.line, key);
+      }
+    }
     const TomlTable table(*each, file.string(),
                           {"id", "key", "address", "probe_port", "probe_listen", "country", "lat", "lon", "leaving"});
-    const RelayConfig& relay = config.relays.emplace_back(relay_in(table, config, file.parent_path()));
+    const RelayConfig& relay = config.relays.emplace_back(relay_in(table, config));
     // A key that is being replaced stays beside its successor until its seat's term ends.
     if (!relay.leaving && !ids.insert(relay.description.id).second) {
       table.fail("id", "an earlier [[relay]] has the same id, and neither is leaving");
@@ -84,9 +94,12 @@ std::uint16_t public_port_of(const RelayConfig& relay, const std::vector<Endpoin
 
 toml::table parse_file(const fs::path& file) {
   try {
-    return toml::parse(read_file(file));
+    return toml::parse(read_text_file(file));
   } catch (const toml::parse_error& error) {
-    throw Error("{}, line {}: {}", file.string(), error.source().begin.line, error.description());
+    // The line is not quoted, since the file may be a key that was named by mistake.
+    const bool is_vague = error.description().contains("could not determine value type");
+    throw Error("{}, line {}: {}{}", file.string(), error.source().begin.line, error.description(),
+                is_vague ? "; put text in straight quotes (\"), and write a number with 0-9, . and - only" : "");
   }
 }
 
@@ -124,13 +137,9 @@ void name_mirror(NodeConfig& config) {
 
 NodeConfig read_config(const fs::path& file) {
   const toml::table document = parse_file(file);
-  const TomlTable top(
-      document, file.string(),
-      {"genesis", "data", "directory", "peer_listen", "public_http", "local_http", "seeds", "public_page", "archive",
-       "recent_epochs", "worker_threads", "probes_per_second", "http_mbit", "mirror_port", "checkpoint", "relay"});
-  const fs::path folder = file.parent_path();
-  NodeConfig config{.genesis = folder / top.text("genesis"), .data = folder / top.text("data")};
-  if (top.has("directory") || top.has("relay")) config.directory = folder / top.text("directory");
+  const TomlTable top(document, file.string(), kNodeKeys);
+  NodeConfig config{.genesis = top.path("genesis"), .data = top.path("data")};
+  if (top.has("directory") || top.has("relay")) config.directory = top.path("directory");
 
   config.peer_listen = endpoints_in(top, "peer_listen");
   if (top.has("relay") && config.peer_listen.empty()) top.fail("peer_listen", "a node with relays needs it");

@@ -3,9 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <boost/algorithm/string/trim.hpp>
-
 #include "base/quoted_text.h"
+#include "files/content.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
@@ -28,7 +27,7 @@ auto column(const CsvRow& row, std::string_view name, Parse parse) {
 }  // namespace
 
 SecretKey read_key_file(const fs::path& file) {
-  const std::string text = boost::trim_copy(read_file(file), std::locale::classic());
+  const std::string text = visible_part(read_text_file(file));
   if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
     throw Error("{0} is open to users other than its owner: run chmod 600 {0}", file.string());
   }
@@ -60,7 +59,7 @@ std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {
     genesis.check();
     return std::make_shared<const Network>(std::move(genesis));
   } catch (const Invalid& cause) {
-    throw Error("{} is not a genesis file that this program can use: {}", file.string(), cause.what());
+    throw Error("{} is not a genesis file that this program can use: {}", file.string(), binary_fault(bytes, cause));
   }
 }
 

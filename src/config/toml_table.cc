@@ -31,6 +31,14 @@ std::string TomlTable::text(std::string_view key) const {
   return *value;
 }
 
+std::filesystem::path TomlTable::path(std::string_view key) const {
+  const std::string value = text(key);
+  if (value.starts_with('~') || value.starts_with('$')) {
+    fail(key, fmt::format("only a shell expands {}; write the path in full, or put ./ before it", value.front()));
+  }
+  return std::filesystem::path(file_).parent_path() / value;
+}
+
 std::vector<std::string> TomlTable::texts(std::string_view key) const {
   if (!has(key)) return {};
   const toml::array* list = required(key).as_array();

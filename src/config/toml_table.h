@@ -3,6 +3,7 @@
 
 #include <toml++/toml.h>
 
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,6 +19,7 @@ class TomlTable {
 
   bool has(std::string_view key) const { return table_.contains(key); }
   std::string text(std::string_view key) const;
+  std::filesystem::path path(std::string_view key) const;      // From the folder that holds the file.
   std::vector<std::string> texts(std::string_view key) const;  // One string, a list of them, or absent.
   double number(std::string_view key) const;
   std::uint32_t whole(std::string_view key, std::uint32_t least, std::uint32_t most) const;

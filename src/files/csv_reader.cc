@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <cmath>
 #include <optional>
 
 #include "base/error.h"
 #include "base/quoted_text.h"
+#include "files/content.h"
 #include "files/csv_records.h"
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
@@ -17,7 +17,6 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostLinesAboveHeader = 100;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kTypesetMinus = "\xe2\x88\x92";  // U+2212, as in coordinates copied from a web page.
 
 struct Header {
@@ -27,9 +26,12 @@ struct Header {
   std::string_view body;  // All that follows it.
 
   auto naming(std::string_view column) const {
-    return [column](const std::string& name) { return boost::iequals(boost::trim_copy(name), column); };
+    return [column](const std::string& name) { return boost::iequals(visible_part(name), column); };
   }
-  bool has(std::string_view column) const { return std::ranges::any_of(names, naming(column)); }
+  std::size_t place_of(std::string_view column) const {
+    return std::ranges::find_if(names, naming(column)) - names.begin();
+  }
+  bool has(std::string_view column) const { return place_of(column) < names.size(); }
 };
 
 std::vector<std::string> cells_of(std::string_view line, char separator) {
@@ -42,26 +44,52 @@ std::vector<std::string> cells_of(std::string_view line, char separator) {
   return {records.cells().begin(), records.cells().end()};
 }
 
-Header find_header(std::string_view content, std::string_view name, const std::vector<std::string_view>& required) {
+// A title is passed over. A row that fills every required column is data, as when a file was sorted with its header.
+void refuse_data_above(const Header& header, std::string_view above, std::string_view name,
+                       const std::vector<std::string_view>& required) {
+  for (std::size_t line = 1; line < header.line; ++line, above.remove_prefix(first_line_size(above))) {
+    const std::vector<std::string> cells = cells_of(above.substr(0, first_line_size(above)), header.separator);
+    const auto is_filled = [&](std::string_view column) {
+      return header.place_of(column) < cells.size() && !cells[header.place_of(column)].empty();
+    };
+    if (std::ranges::all_of(required, is_filled)) {
+      throw Error("{}, line {}: this looks like data, but is above the header; move line {} to the top", name, line,
+                  header.line);
+    }
+  }
+}
+
+Header find_header(const std::string_view whole, std::string_view name, const std::vector<std::string_view>& required) {
   std::vector<std::string_view> fewest_missing = required;
-  std::size_t closest_line = 0;
+  Header closest;
+  std::string_view content = whole;
   for (std::size_t line = 1; line <= kMostLinesAboveHeader + 1 && !content.empty(); ++line) {
     const std::size_t size = first_line_size(content);
     for (const char separator : {',', ';', '\t'}) {
       Header header{cells_of(content.substr(0, size), separator), separator, line, content.substr(size)};
       std::vector<std::string_view> missing = required;
       std::erase_if(missing, [&](std::string_view column) { return header.has(column); });
-      if (missing.empty()) return header;
-      if (missing.size() < fewest_missing.size()) std::tie(fewest_missing, closest_line) = std::pair{missing, line};
+      if (missing.empty()) {
+        refuse_data_above(header, whole, name, required);
+        return header;
+      }
+      if (missing.size() < fewest_missing.size()) std::tie(fewest_missing, closest) = std::pair{missing, header};
     }
     content.remove_prefix(size);
   }
-  if (closest_line == 0) {
-    throw Error("{}: found no header row with the columns {}, separated by commas, semicolons or tabs", name,
+  if (closest.line == 0) {
+    throw Error("{}: found no header row at its top with the columns {}, separated by commas, semicolons or tabs", name,
                 fmt::join(required, ", "));
   }
-  throw Error("{}, line {}: the header has no column named {}; it needs {}", name, closest_line,
-              fmt::join(fewest_missing, " or "), fmt::join(required, ", "));
+  throw Error("{}, line {}: the header has no column named {}; it needs {}, and has {}", name, closest.line,
+              fmt::join(fewest_missing, " or "), fmt::join(required, ", "),
+              quoted_text(fmt::to_string(fmt::join(closest.names, ", "))));
+}
+
+// As 1.100 or -12,345 could, but not 0.100, 1.10 or 1234.500. `mark` is the place of the point or comma.
+bool could_group_thousands(std::string_view number, std::size_t mark) {
+  const std::size_t first = number.find_first_of("0123456789");
+  return first < mark && mark - first <= 3 && number[first] != '0' && number.size() - mark == 4;
 }
 
 class Cursor final : public CsvRow {
@@ -72,14 +100,14 @@ class Cursor final : public CsvRow {
   void bind(std::string_view column) {
     if (std::ranges::count_if(header_.names, header_.naming(column)) > 1)
       throw Invalid("two columns are named {}", column);
-    const auto found = std::ranges::find_if(header_.names, header_.naming(column));
-    if (found != header_.names.end()) columns_.emplace_back(column, found - header_.names.begin());
+    if (header_.has(column)) columns_.push_back({column, header_.place_of(column)});
   }
 
   bool next() {
     do {
       if (!records_.next()) return false;
-    } while (std::ranges::equal(records_.cells(), header_.names));  // Files that were joined repeat the header.
+      // Files that were joined repeat the header, each with its byte-order mark.
+    } while (std::ranges::equal(records_.cells(), header_.names, {}, without_invisibles, without_invisibles));
     if (records_.cells().size() > header_.names.size()) {
       throw Invalid("the row has {} cells, but the header has {}; a cell that holds {} must be in quotes",
                     records_.cells().size(), header_.names.size(), quoted_text({&header_.separator, 1}));
@@ -88,18 +116,16 @@ class Cursor final : public CsvRow {
   }
 
   std::string_view optional_text(std::string_view column) const override {
-    // A caller mostly passes the very literal that it gave for the header, which saves comparing the letters.
-    const auto found = std::ranges::find_if(columns_, [column](const Column& bound) {
-      return bound.first.size() == column.size() && (bound.first.data() == column.data() || bound.first == column);
-    });
-    if (found == columns_.end() || found->second >= records_.cells().size()) return {};
-    return without_guard(records_.cells()[found->second]);
+    const std::size_t found = index_of(column);
+    if (found == columns_.size() || columns_[found].place >= records_.cells().size()) return {};
+    return without_guard(without_invisibles(records_.cells()[columns_[found].place]));
   }
 
   double number(std::string_view column) override {
     std::string_view digits = text(column);
     const auto mark = std::ranges::find_if(digits, [](char letter) { return letter == '.' || letter == ','; });
     if (mark != digits.end()) settle_decimal_mark(column, *mark);
+    if (!mark_is_certain_) note_doubt(columns_[index_of(column)], digits, mark - digits.begin());
     if (digits.starts_with(kTypesetMinus) || (mark != digits.end() && *mark == ',')) {
       respelled_ = digits;
       if (mark != digits.end()) respelled_[mark - digits.begin()] = '.';
@@ -115,11 +141,47 @@ class Cursor final : public CsvRow {
     return value;
   }
 
+  // After the last row. 1.100 is ambiguous in a column of whole numbers, unless some number shows what the mark means.
+  void refuse_doubtful_numbers() const {
+    for (const Column& column : columns_) {
+      if (mark_is_certain_ || !column.has_whole || column.doubtful.empty()) continue;
+      throw Error(
+          "{}, line {}: {} is {} among whole numbers, so its '{}' may group thousands; do not group them, or "
+          "give it a fourth decimal",
+          name_, column.doubtful_line, column.name, quoted_text(column.doubtful), decimal_mark_.value_or('.'));
+    }
+  }
+
   std::size_t line() const override { return header_.line + records_.line(); }
   std::string where() const override { return fmt::format("{}, line {}", name_, line()); }
 
  private:
-  using Column = std::pair<std::string_view, std::size_t>;
+  struct Column {
+    std::string_view name;
+    std::size_t place = 0;
+    bool has_whole = false;
+    std::string doubtful;  // The first number whose mark could group thousands.
+    std::size_t doubtful_line = 0;
+  };
+
+  std::size_t index_of(std::string_view column) const {
+    // A caller mostly passes the very literal that it gave for the header, which saves comparing the letters.
+    const auto is_it = [column](const Column& bound) {
+      return bound.name.size() == column.size() && (bound.name.data() == column.data() || bound.name == column);
+    };
+    return std::ranges::find_if(columns_, is_it) - columns_.begin();
+  }
+
+  void note_doubt(Column& column, std::string_view number, std::size_t mark) {
+    if (mark == number.size()) {
+      column.has_whole = true;
+    } else if (!could_group_thousands(number, mark)) {
+      mark_is_certain_ = true;
+    } else if (column.doubtful.empty()) {
+      column.doubtful = number;
+      column.doubtful_line = line();
+    }
+  }
 
   // Where both marks appear, one of them may group thousands, and nothing says which.
   void settle_decimal_mark(std::string_view column, char mark) {
@@ -134,6 +196,7 @@ class Cursor final : public CsvRow {
   CsvRecords records_;
   std::vector<Column> columns_;
   std::optional<char> decimal_mark_;
+  bool mark_is_certain_ = header_.separator == ',';
   std::string respelled_;  // The last number that from_chars could not take as it stood.
 };
 
@@ -147,9 +210,7 @@ std::string_view CsvRow::text(std::string_view column) const {
 
 void parse_csv(std::string_view content, std::string_view name, const CsvColumns& columns,
                const CsvRowHandler& handle) {
-  if (content.contains('\0')) throw Error("{}: this is not UTF-8 text; save it as \"CSV UTF-8\"", name);
-  if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
-  Cursor cursor(name, find_header(content, name, columns.required));
+  Cursor cursor(name, find_header(as_text(content, name), name, columns.required));
   try {
     for (const std::string_view column : columns.required) cursor.bind(column);
     for (const std::string_view column : columns.optional) cursor.bind(column);
@@ -157,6 +218,7 @@ void parse_csv(std::string_view content, std::string_view name, const CsvColumns
   } catch (const Error& error) {
     throw Error("{}: {}", cursor.where(), error.what());
   }
+  cursor.refuse_doubtful_numbers();
 }
 
 void read_csv(const std::filesystem::path& path, const CsvColumns& columns, const CsvRowHandler& handle) {

@@ -1,7 +1,7 @@
 // Reads CSV as people and spreadsheets save it (docs/studies.md, "Files").
 //
 // The header is the first row that names every required column, in any order and letter case. It also settles the
-// separator: comma, semicolon or tab. Rows above it, repeats of it, blank rows and other columns are passed over.
+// separator: comma, semicolon or tab. A title above it, repeats of it, blank rows and other columns are passed over.
 #pragma once
 
 #include <filesystem>

@@ -87,6 +87,12 @@ class SampleReader {
 
 }  // namespace
 
+std::vector<Position> StudyRoster::positions() const {
+  std::vector<Position> all(claims.size());
+  std::ranges::transform(claims, all.begin(), &Claim::position);
+  return all;
+}
+
 StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice) {
   struct Entry {
     Claim claim;
@@ -97,6 +103,9 @@ StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& n
     const std::string_view id = row.text("id");
     const auto [entry, added] = entries.try_emplace(std::string(id), Entry{claim_in(row), row.line()});
     if (!added) throw Invalid("duplicate id {}, which is also on line {}", quoted_text(id), entry->second.line);
+    if (id.starts_with('#')) {
+      notice(fmt::format("{}: {} is read as an id, since CSV has no comments", row.where(), quoted_text(id)));
+    }
     if (const auto problem = claim_problem(entry->second.claim)) {
       notice(fmt::format("{}: the claim of {} is refused: {}", row.where(), quoted_text(id), *problem));
     }

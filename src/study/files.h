@@ -19,6 +19,8 @@ using Notice = std::function<void(std::string_view)>;
 struct StudyRoster {
   std::vector<std::string> ids;
   std::vector<Claim> claims;
+
+  std::vector<Position> positions() const;
 };
 
 // A claim outside its country is kept, with a notice: one bad claim never stops an epoch.

@@ -106,6 +106,10 @@ TEST(Config, EveryMistakeNamesItsLineAndKey) {
       {"data =", "dta =", "line 2: unknown key \"dta\""},
       {"lat =", "latitude =", "line 12: unknown key \"latitude\""},
       {"\"/d\"", "/d", "line 2: "},
+      {"\"/d\"", "“/d”", "put text in straight quotes"},
+      {"\"/d\"", "\"~/d\"", "line 2: data: only a shell expands ~"},
+      {"\"k\"", "\"$HOME/k\"", "line 8: key: only a shell expands $"},
+      {"lon = 17", "lon = 17\narchive = true", "line 14: archive is a setting of the node; move it above the first"},
       {"\"/d\"", "5", "line 2: data: expected some text"},
       {"directory = \"r.csv\"", "", "directory: it is required"},
       {"key = \"k\"", "", "line 6: key: it is required"},
@@ -147,6 +151,11 @@ TEST(KeyFile, IsPrivateNeverOverwrittenAndNeverQuoted) {
   EXPECT_THAT(failure_of([&] { write_key_file(file, key_number(2)); }), HasSubstr("File exists"));
   EXPECT_EQ(read_key_file(file).public_key(), key_number(1).public_key());
 
+  scratch.write("relay.key", "\ufeff" + to_hex(key_number(1).seed()) + "\u00a0\r\n");
+  EXPECT_EQ(read_key_file(file).public_key(), key_number(1).public_key());
+  scratch.write("relay.key", std::string({'\xff', '\xfe', 'a', 0}));
+  EXPECT_THAT(failure_of([&] { read_key_file(file); }), HasSubstr("not UTF-8"));
+
   scratch.write("relay.key", std::string(63, 'a') + "z\r\n");
   EXPECT_THAT(failure_of([&] { read_key_file(file); }), AllOf(HasSubstr("not a key file"), Not(HasSubstr("aaaa"))));
   fs::permissions(file, fs::perms::group_read, fs::perm_options::add);
@@ -164,6 +173,7 @@ TEST(GenesisFile, MustBeWholeAndValid) {
     EXPECT_THAT(failure_of([&] { read_genesis_file(network.scratch.write("bad", content)); }),
                 HasSubstr("bad is not a genesis file"));
   }
+  EXPECT_THAT(failure_of([&] { read_genesis_file(network.scratch.write("bad", "<html>")); }), HasSubstr("it is text"));
 }
 
 TEST(DirectoryFile, NamesTheRowAndColumnOfAMistake) {

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "files/claim_csv.h"
+#include "files/content.h"
 #include "files/csv_reader.h"
 #include "files/csv_records.h"
 #include "files/csv_writer.h"
@@ -48,6 +49,8 @@ TEST(CsvReader, ReadsFilesAsPeopleSaveThem) {
            "id\tcountry\tlat\tlon\nw\tNA\t-22.56\t+17.08\n007\tIS\t6.414e1\t-21.9\n",
            "LON, Note ,Lat,\"Country\", ID\n17.08,\"a, \"\"b\"\"\nc\",-22.56,na, w \n-21.9,,64.14,is,\"007\",,\n",
            "Our \"relays\", by id\n\n,,,\nid,country,lat,lon\n\nw,NA,-22.56,17.08\n,,,\n  \n007,IS,64.14,-21.9\n\n",
+           "id\u00a0,country,lat,lon\nw\u00a0,\u200bNA,\u200e-22.56,17.08\n\"\u00a0 007 \u202f\",IS,64.14,-21.9\n",
+           "\ufeffid,country,lat,lon\nw,NA,-22.56,17.08\n\ufeffid,country,lat,lon\n007,IS,64.14,-21.9\n",
        }) {
     EXPECT_EQ(read(content), expected) << content;
   }
@@ -71,6 +74,38 @@ TEST(CsvReader, NamesTheLineAndTheCause) {
   for (const std::string_view number : {"nan", "inf", "1e999", "0x10", "5 0", "+-5", "50N"}) {
     EXPECT_THAT(complaint_about_row(fmt::format("a,DE,{},8", number)), HasSubstr("not a plain finite number"));
   }
+}
+
+TEST(CsvReader, NeverTakesDataForATitle) {
+  EXPECT_THAT(complaint("Relays\nA,DE,50,8\nid,country,lat,lon\nx,DE,50,8\n"),
+              HasSubstr("line 2: this looks like data, but is above the header; move line 3 to the top"));
+  EXPECT_THAT(complaint("A;DE;50,1;8,7;\nid;country;lat;lon;note\nx;DE;50;8\n"), HasSubstr("line 1: this looks like"));
+  EXPECT_EQ(read("Who,,Where,\nid,country,lat,lon\nx,DE,50,8\n").size(), 1);
+  EXPECT_THAT(complaint("# id,country,lat,lon\n"), HasSubstr("and has \"# id, country, lat, lon\""));
+}
+
+TEST(CsvReader, NeverTakesAThousandForOne) {
+  const auto times = [](std::string_view content) {
+    std::vector<double> all;
+    parse_csv(content, "t.csv", {{"id", "ms"}}, [&](CsvRow& row) { all.push_back(row.number("ms")); });
+    return all;
+  };
+  for (const std::string_view content : {"id;ms\na;35\nb;1.100\nc;9\n", "id\tms\na\t35\nb\t1,100\nc\t9\n"}) {
+    EXPECT_THAT([&] { times(content); }, testing::ThrowsMessage<Error>(testing::AllOf(HasSubstr("t.csv, line 3: ms is"),
+                                                                                      HasSubstr("thousands"))));
+  }
+  EXPECT_THAT(times("id,ms\na,35\nb,1.100\n"), ElementsAre(35, 1.1));
+  EXPECT_THAT(times("id;ms\na;35,000\nb;1,100\n"), ElementsAre(35, 1.1));
+  EXPECT_THAT(times("id;ms\na;35\nb;1,1000\n"), ElementsAre(35, 1.1));
+  EXPECT_THAT(times("id;ms\na;35\nb;1,100\nc;0,250\n"), ElementsAre(35, 1.1, 0.25));
+}
+
+TEST(BinaryFault, SaysWhatTheFileIsInstead) {
+  const Invalid cause("cut short");
+  EXPECT_EQ(binary_fault("", cause), "it is empty");
+  EXPECT_THAT(binary_fault("<html>404</html>\r\n", cause), HasSubstr("it is text"));
+  EXPECT_THAT(binary_fault("\x1f\x8b\x08", cause), HasSubstr("compressed"));
+  EXPECT_EQ(binary_fault("\x02\x03net", cause), "cut short");
 }
 
 // A quoted empty cell at the end of a line changes no record, but sends it through libcsv.

@@ -41,6 +41,11 @@ TEST_F(Study, SortsTheRosterAndKeepsABadClaimWithANotice) {
   EXPECT_THAT(notices, ElementsAre(HasSubstr("line 2: the claim of \"b\" is refused")));
 }
 
+TEST_F(Study, SaysThatARowIsNoComment) {
+  EXPECT_THAT(roster("a,DE,50,8\n#b,DE,50,8\n").ids, ElementsAre("#b", "a"));
+  EXPECT_THAT(notices, ElementsAre(HasSubstr("line 3: \"#b\" is read as an id")));
+}
+
 TEST_F(Study, RefusesDuplicateIdsAndImpossibleRoundTrips) {
   EXPECT_THAT([&] { roster("a,DE,50,8\na,DE,50,8\n"); },
               ThrowsMessage<Error>(HasSubstr("line 3: duplicate id \"a\", which is also on line 2")));

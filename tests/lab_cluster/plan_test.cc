@@ -1,0 +1,61 @@
+#include "lab/cluster/plan.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "lab/cluster/json_file.h"
+
+namespace driftway::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class PlanFiles : public testing::Test {
+ protected:
+  ~PlanFiles() override { std::filesystem::remove(file); }
+
+  std::vector<std::string> addresses(std::string_view content) const {
+    write_file_atomically(file, content);
+    return read_addresses(file);
+  }
+
+  Plan edited(const char* patch) const {
+    write_plan(file, {.relays = 50, .colluders = 0.15, .settings = {{"a", "b"}}, .addresses = {"127.0.0.1"}});
+    auto plan = read_json<nlohmann::json>(file);
+    plan.merge_patch(nlohmann::json::parse(patch));
+    write_json(file, plan);
+    return read_plan(file);
+  }
+
+  const std::filesystem::path file = std::filesystem::temp_directory_path() / fmt::format("plan-test-{}", getpid());
+};
+
+TEST_F(PlanFiles, NoAddressIsDropped) {
+  for (const std::string_view content : {"127.0.0.1\n127.0.0.2\n", "127.0.0.1\r127.0.0.2\r",
+                                         "\ufeff127.0.0.1\u00a0\r\n\r\n# 127.0.0.3\r\n 127.0.0.2 # spare"}) {
+    EXPECT_THAT(addresses(content), ElementsAre("127.0.0.1", "127.0.0.2")) << content;
+  }
+  EXPECT_THAT([&] { addresses("127.0.0.1\n127.0.0.2 127.0.0.3\n"); },
+              ThrowsMessage<Error>(HasSubstr("line 2: \"127.0.0.2 127.0.0.3\" is not an IP address")));
+}
+
+TEST_F(PlanFiles, AnEditIsTakenAsItStandsOrNamed) {
+  const Plan plan = edited(R"({"relays": 60.0, "lines": {"mbit": 5}, "faults": {"kill_at": [1, 0.5]}})");
+  EXPECT_EQ(plan.relays, 60);
+  EXPECT_EQ(plan.lines.mbit, 5);
+  EXPECT_THAT(plan.faults.kill_at, ElementsAre(1, 0.5));
+  for (const auto& mistake : std::vector<std::pair<const char*, const char*>>{
+           {R"({"relays": -1})", R"("/relays" is out of range)"},
+           {R"({"epochs": 2.5})", R"("/epochs" is out of range, or not a whole number)"},
+           {R"({"first_port": 70000})", R"("/first_port" is out of range)"},
+           {R"({"relays": "60"})", R"("/relays" must be of type number)"},
+           {R"({"stall": true})", R"("/stall" is not a key of a plan)"},
+           {R"({"faults": {"stall": null}})", R"("/faults/stall" is missing)"}}) {
+    EXPECT_THAT([&] { edited(mistake.first); }, ThrowsMessage<Error>(HasSubstr(mistake.second)));
+  }
+}
+
+}  // namespace
+}  // namespace driftway::lab
