@@ -34,11 +34,14 @@ Time demand_agreement(Simulation& simulation) {
   return simulation.timeline.now() - began;
 }
 
-bool close_was_set_by_fast_clocks(const ReferenceLog& reference) {
+// Lists that were signed before the healing can state any time, and so set a close that is past or out of reach.
+bool old_lists_spoiled_the_open_epoch(const Simulation& simulation, Time healed_at) {
   constexpr Seconds kMoreThanSkew{5};
-  if (reference.open_epoch() == Epoch{0}) return false;
-  const EpochRecord& previous = reference[reference.open_epoch() - 1];
-  return previous.block->header.cutoff > kBeginning + previous.sealed_at + kMoreThanSkew;
+  const EpochRecord& open = simulation.reference.open();
+  const Time cutoff = simulation.reference[simulation.reference.open_epoch() - 1].block->header.cutoff - kBeginning;
+  const bool lists_are_old = cutoff < healed_at - kMoreThanSkew || cutoff > open.opened_at + kMoreThanSkew;
+  const Time length = simulation.shape.epoch_length;
+  return lists_are_old && std::chrono::abs(open.closes_at() - open.opened_at - length) > length / 2;
 }
 
 }  // namespace
@@ -218,18 +221,16 @@ void Faults::heal() {
 void demand_recovery(Simulation& simulation) {
   const ReferenceLog& reference = simulation.reference;
   const std::vector<Machine*> honest = simulation.honest_machines();
+  const Time healed_at = simulation.timeline.now();
   const Time waited_to_agree = demand_agreement(simulation);
   constexpr Seconds kStep{15};
   ++simulation.timeline.counts[fmt::format("seen: agreement within {:3} s of healing",
                                            (kStep * (1 + waited_to_agree / kStep)).count())];
-  // Such an epoch may be overdue though its close lies ahead, and then the next one is the empty one after a stall.
-  if (close_was_set_by_fast_clocks(reference)) {
-    simulation.run_epochs(1);
-    demand_agreement(simulation);
-  }
 
   // An epoch that opened before the nodes were back is not whole.
-  simulation.run_epochs(2);
+  simulation.run_epochs(1);
+  if (old_lists_spoiled_the_open_epoch(simulation, healed_at)) simulation.run_epochs(1);
+  simulation.run_epochs(1);
   demand_completeness(simulation, reference.open_epoch() - 1);
   for (std::uint32_t waited = 0;
        !std::ranges::all_of(honest, [&](const Machine* node) { return is_settled(*node, reference); }); ++waited) {
