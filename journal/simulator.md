@@ -153,7 +153,7 @@ On a shared 32-core AMD EPYC. A seed of 4 seats takes 0.5 s of one core, and one
 
 ### The last sweep
 
-It ran once, on df79178, with new seeds and `--keep-going --jobs 8`, on machines of eight cores. **Two seeds failed, and their cause is not mended.**
+It ran once, on df79178, with new seeds and `--keep-going --jobs 8`, on machines of eight cores. **Two seeds failed, and their cause was [mended afterwards](wrong-clocks.md#a-close-is-kept-or-given-up-at-once).**
 
 | Options | Seeds | Epochs | Failed | Seconds on a machine |
 |---|---|---|---|---|

@@ -5,6 +5,32 @@ namespace {
 
 constexpr std::chrono::days kYear{365};
 
+// As a sender outside the node would make it.
+Bytes report_of_relay_0(Scene& scene) {
+  const Context& context = *scene.simulation.reference.open().context;
+  const RoundTrip measured = RoundTrip::of(Milliseconds{9});
+  const Report report{context.epoch(), {0}, {1}, std::vector(context.schedule.partners_of({0}).size(), measured)};
+  const SecretKey& key = scene.simulation.population.secret_of(context.state.roster[0].entry.key);
+  return encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report));
+}
+
+// Every clock is fast for just as long as the members take to close an epoch and to list.
+void close_by_fast_clocks(Scene& scene, Time before_close, Time step) {
+  scene.run_to_close(-before_close);
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, step, Seconds{5});
+  scene.simulation.run_for(Seconds{20});
+}
+
+// Senders hand in every report 30 s before the close that the log announces.
+void expect_announced_close_to_be_kept(Scene& scene) {
+  const EpochRecord& record = scene.simulation.reference.open();
+  scene.senders.share = 1;
+  scene.senders.timings = {Timing::kInTime};
+  scene.run_epochs(1);
+  EXPECT_GE(record.sealed_at, record.closes_at());
+  EXPECT_EQ(record.block->header.reports, record.block->header.relays);
+}
+
 TEST(Cutoff, AfterClocksWereWildAtACloseTheScheduleIsSoonRightAgain) {
   for (const Time step : {Time{kYear}, Time{-kYear}}) {
     for (const Host wild : {3, 5, 7}) {
@@ -30,7 +56,7 @@ TEST(Cutoff, AStallWhileTheCloseIsAYearAheadEndsLikeAnyOther) {
   scene.run_epochs(2);
   scene.run_to_close(Seconds{-1});
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{30});
-  scene.simulation.run_for(Seconds{60});
+  scene.simulation.run_for(Seconds{20});
   ASSERT_GT(scene.simulation.reference.open().closes_at(), kYear);
   for (Host host = 0; host < 3; ++host) scene.faults.kill(scene.node(host), kUntilHealed);
   scene.simulation.run_for(5 * scene.simulation.shape.epoch_length);
@@ -47,6 +73,62 @@ TEST(Cutoff, AfterFastClocksClosedAnEpochEarlyTheNextKeepsItsAnnouncedClose) {
   scene.run_epochs(1);
   EXPECT_GE(scene.last_sealed().sealed_at, scene.last_sealed().closes_at());
   EXPECT_EQ(scene.last_sealed().block->header.reports, 7);
+}
+
+// The steps put the next close on either side of the longest that an epoch can last, which is 420 s here.
+TEST(Cutoff, SecondsAfterFastClocksAreRightTheOpenEpochKeepsItsAnnouncedClose) {
+  for (const Time step : std::vector<Time>{Seconds{100}, Seconds{130}, Seconds{250}, Seconds{400}, kYear}) {
+    for (const Seconds before_close : {Seconds{1}, Seconds{90}}) {
+      SCOPED_TRACE(fmt::format("{} ms fast, {} s before the close", step.count(), before_close.count()));
+      Scene scene(seven_nodes());
+      scene.run_epochs(2);
+      close_by_fast_clocks(scene, before_close, step);
+      expect_announced_close_to_be_kept(scene);
+    }
+  }
+}
+
+TEST(Cutoff, ACloseThatWasTooFarAwayIsKeptIfAStallHasBroughtItWithinReach) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, Seconds{250}, Seconds{10});
+  scene.run_epochs(1);
+  ASSERT_GT(scene.simulation.reference.open().closes_at(), scene.simulation.timeline.now() + Seconds{470});
+  scene.faults.partition({{{0, 1}, {1, 1}, {2, 1}}}, Seconds{100});
+  expect_announced_close_to_be_kept(scene);
+}
+
+TEST(Cutoff, MembersWhoseClocksWereBrieflyFastWaitForTheAnnouncedCloseToList) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  close_by_fast_clocks(scene, Seconds{90},
+                       Seconds{190});  // The log makes the next epoch look 190 s shorter than it is.
+  for (Host host = 0; host < 3; ++host) scene.faults.step_clock(scene.node(host), kYear, Seconds{2});
+  scene.simulation.run_for(Seconds{2});
+  const EpochRecord& record = scene.simulation.reference.open();
+  scene.run_epochs(1);
+  EXPECT_GE(record.sealed_at, record.closes_at() - Seconds{5});
+}
+
+TEST(Cutoff, ANodeWhoseClockWasBrieflyFastTakesReportsAgain) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.simulation.on_results = [](Machine& /*machine*/, ProbeResults& results) { results.relays.clear(); };
+  scene.faults.step_clock(scene.node(0), kYear, Seconds{10});
+  scene.run_to_close(Seconds{-30});
+  scene.node(0).submit(report_of_relay_0(scene));
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.last_sealed().block->header.reports, 1);
+}
+
+// A quorum that gives up a close must have f + 1 honest seats in it.
+TEST(Cutoff, ColludersAndTwoSlowClocksCannotGiveUpAClose) {
+  Scene scene(five_and_two_colluders(), {{Trick::kLieAboutProgress}});
+  scene.run_epochs(2);
+  for (Host host = 0; host < 2; ++host) scene.faults.step_clock(scene.node(host), -kYear, kUntilHealed);
+  scene.run_epochs(1);
+  EXPECT_GE(scene.last_sealed().sealed_at, scene.last_sealed().closes_at());
 }
 
 // With f empty lists beside it, an early one would let a colluding leader make an empty block.
@@ -79,14 +161,9 @@ TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsSentThen) {
   scene.faults.partition({{{0, 1}, {1, 1}, {2, 1}}}, Seconds{700});
   ASSERT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().epoch == Epoch{3}; }, Seconds{800}));
   const EpochRecord& late = scene.record({3});
-  const Context& context = *late.context;
   ASSERT_GT(scene.simulation.timeline.now(), late.closes_at() + Seconds{300});
 
-  const RoundTrip measured = RoundTrip::of(Milliseconds{9});
-  const Report report{{3}, {0}, {1}, std::vector(context.schedule.partners_of({0}).size(), measured)};
-  const SecretKey& key = scene.simulation.population.secret_of(context.state.roster[0].entry.key);
-  EXPECT_EQ(scene.node(0).submit(encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report)))->kind,
-            Admission::Kind::kPending);
+  EXPECT_EQ(scene.node(0).submit(report_of_relay_0(scene))->kind, Admission::Kind::kPending);
   scene.run_epochs(1);
   EXPECT_EQ(late.block->header.reports, 0);
 }

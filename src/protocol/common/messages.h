@@ -40,11 +40,12 @@ struct Progress {
   Epoch epoch;
   Stage stage{};
   bool member = false;
-  bool overlay = false;         // The sender wants reports, dealings and changes to flow over this link.
-  View view;                    // Between members only.
-  std::vector<Digest> blocks;   // Likewise: the latest proposed blocks that it can serve.
-  bool needs_dealings = false;  // Likewise: invalid dealings have taken slots that others may count as valid.
-  bool catching_up = false;     // The sender has no reason to think that its epoch is the network's.
+  bool overlay = false;                // The sender wants reports, dealings and changes to flow over this link.
+  View view;                           // Between members only.
+  std::vector<Digest> blocks;          // Likewise: the latest proposed blocks that it can serve.
+  bool needs_dealings = false;         // Likewise: invalid dealings have taken slots that others may count as valid.
+  bool close_is_out_of_reach = false;  // Likewise: by the sender's clock, no epoch lasts until the logged close.
+  bool catching_up = false;            // The sender has no reason to think that its epoch is the network's.
 
   bool operator==(const Progress&) const = default;
   bool has_reached(Epoch other, Stage other_stage) const {

@@ -23,22 +23,26 @@ Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const
       opened_at_(outbox.now.steady),
       latest_close_(opened_at_ + planned_length(context, archive)) {}
 
-SteadyTime Cutoff::expected_close() const {
-  return std::min(outbox_.steady_time_of(context_.state.closes_at), latest_close_);
+SteadyTime Cutoff::expected_close() const { return std::min(announced_close(), latest_close_); }
+
+// Only genesis may set a close that is far away.
+bool Cutoff::is_out_of_reach() const {
+  return context_.epoch() != Epoch{0} &&
+         !outbox_.due(announced_close() - longest_length(context_) - outbox_.timeouts.grace);
 }
 
-// Wrong clocks can have put any close and any cutoff into the log. Senders were told the close, so it stands if an
-// epoch can last that long. Otherwise the planned length counts. Only genesis may set a close that is far away.
-bool Cutoff::has_closed() const {
-  const SteadyTime announced = outbox_.steady_time_of(context_.state.closes_at);
-  const Milliseconds grace = outbox_.timeouts.grace;
-  const bool stands = context_.epoch() == Epoch{0} || announced <= opened_at_ + longest_length(context_) + grace;
-  return others_have_listed() || outbox_.due(announced) || (!stands && outbox_.due(latest_close_ + grace));
+// This node's clock may only be slow, so it needs a quorum's word. Where it cannot hear one, the planned length counts.
+bool Cutoff::is_given_up() const {
+  return is_out_of_reach() && (quorum_would_close() || outbox_.due(latest_close_ + outbox_.timeouts.grace));
 }
 
-// Usually the steady clock confirms it, and no message is waited for.
+bool Cutoff::has_closed() const { return others_have_listed() || outbox_.due(announced_close()) || is_given_up(); }
+
+// Usually both clocks agree, and no message is waited for. The steady one is not enough: fast clocks can have logged a
+// cutoff that makes the planned length too short.
 bool Cutoff::is_confirmed() const {
-  return outbox_.due(latest_close_ - outbox_.timeouts.earliest_list) || others_have_listed() || quorum_has_closed();
+  return outbox_.due(std::max(announced_close(), latest_close_) - outbox_.timeouts.earliest_list) ||
+         others_have_listed() || quorum_would_close() || is_given_up();
 }
 
 // One of them is honest, and so was confirmed.
@@ -46,9 +50,14 @@ bool Cutoff::others_have_listed() const {
   return pool_.held({Kind::kList}).count() >= context_.thresholds.one_honest();
 }
 
-bool Cutoff::quorum_has_closed() const {
+// The caller answers for this node's own seats.
+bool Cutoff::quorum_would_close() const {
+  const Epoch epoch = context_.epoch();
+  const auto would_close = [epoch](const Progress& theirs) {
+    return theirs.has_reached(epoch, Stage::kClosed) || (theirs.epoch == epoch && theirs.close_is_out_of_reach);
+  };
   std::set<Endpoint> closed;
-  for (const LinkId link : peers_.that_reached(context_.epoch(), Stage::kClosed)) {
+  for (const LinkId link : peers_.where(would_close)) {
     if (const std::optional<Endpoint>& endpoint = peers_.all().at(link).endpoint) closed.insert(*endpoint);
   }
   std::size_t seats = roles_.seats.size();

@@ -6,6 +6,12 @@
 namespace driftway {
 
 // When the open epoch closes, on a node whose wall clock may be wrong.
+//
+// Senders go by the close in the log, so it must be kept. But wrong clocks can log one that is a year away, so it
+// cannot always be. The line between the two is drawn from the present, never from when this node opened the epoch, so
+// that all whose clocks are right draw the same one, senders included. A close within reach is waited for. One out of
+// reach is given up as soon as a quorum says so, before anybody has measured for it: the epoch ends empty, as after a
+// stall.
 class Cutoff {
  public:
   Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
@@ -16,15 +22,20 @@ class Cutoff {
   // By the wall clock as it now stands, unless that makes the epoch longer than was planned.
   SteadyTime expected_close() const;
 
-  // By this node's clock, by the lists of others, or because the epoch has lasted too long.
+  // Whether, by the wall clock as it now stands, the logged close is further away than any epoch lasts.
+  bool is_out_of_reach() const;
+
+  // By this node's clock, by the lists of others, or because the close is given up.
   bool has_closed() const;
 
   // Whether more than this node's wall clock says so. A list that comes early can cost others their reports.
   bool is_confirmed() const;
 
  private:
+  SteadyTime announced_close() const { return outbox_.steady_time_of(context_.state.closes_at); }
+  bool is_given_up() const;
   bool others_have_listed() const;
-  bool quorum_has_closed() const;
+  bool quorum_would_close() const;
 
   const Context& context_;
   const Roles& roles_;

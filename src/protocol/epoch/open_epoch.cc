@@ -50,7 +50,8 @@ Progress OpenEpoch::progress() const {
           .member = roles_.is_member(),
           .view = voter_.view(),
           .blocks = {blocks.end() - std::min<std::ptrdiff_t>(std::ssize(blocks), kMostBlocksNamed), blocks.end()},
-          .needs_dealings = dealer_.is_in_need()};
+          .needs_dealings = dealer_.is_in_need(),
+          .close_is_out_of_reach = cutoff_.is_out_of_reach()};
 }
 
 void OpenEpoch::describe(NodeView& view) const {
@@ -125,8 +126,9 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
 
 void OpenEpoch::submit(const Part& report) {
   check_part(*context_, Section::kReports, report);
-  // Its members may not have listed yet, if they were down or the epoch opened late.
-  if (stage_ >= Stage::kClosed) return;
+  // Its members may not have listed yet, if they were down or the epoch opened late. The stage will not do: it stays
+  // closed when a fast clock is put right.
+  if (stage_ >= Stage::kDecided || cutoff_.has_closed()) return;
   pool_.add({Kind::kReport}, report);
   reporter_.watch({report.slot});
 }

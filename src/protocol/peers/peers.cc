@@ -210,6 +210,7 @@ void Peers::tell(LinkId link, Peer& peer) {
     progress.view = own_.view;
     progress.blocks = own_.blocks;
     progress.needs_dealings = own_.needs_dealings;
+    progress.close_is_out_of_reach = own_.close_is_out_of_reach;
   }
   if (peer.told == progress && outbox_.now.steady < peer.told_at + outbox_.timeouts.heartbeat) return;
   outbox_.send(link, progress);
