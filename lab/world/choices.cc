@@ -27,6 +27,7 @@ constexpr Choice kVocabulary[] = {
     {"struck-in", "World: it strikes relays anywhere, or those nearest to one", "anywhere region"},
     {"struck-by", "World: they answer only each other, file no report, or are congested", "partition mute congestion"},
     {"struck-pairs", "World: the share of their pairs with the rest that a partition spoils", "", 0, 1},
+    {"struck-ms", "World: what congestion adds to each of their round trips", "", 0, 1000},
     {"hub", "World: one town holds this share of the relays", "", 0, 0.99},
     {"cities", "World: all relays are in so many towns", "", 1, 50},
 

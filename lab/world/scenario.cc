@@ -12,7 +12,6 @@ constexpr double kLost = 0.01;       // Every sample that one relay takes of ano
 constexpr double kDelayed = 0.01;
 
 constexpr double kCongestionMs = 10;
-constexpr double kWideCongestionMs = 40;
 constexpr double kDelayMs = 3;
 constexpr double kJitterMs = 0.08;  // What is left of it in a minimum.
 
@@ -76,7 +75,7 @@ std::optional<double> trouble_ms(const Scenario& scenario, std::uint32_t prober,
   const WideFault& fault = scenario.world->wide_fault();
   const int struck = (scenario.is_struck(prober, epoch) ? 1 : 0) + (scenario.is_struck(target, epoch) ? 1 : 0);
   if (fault.kind == WideFault::Kind::kPartition && struck == 1 && dice.chance(fault.pairs)) return std::nullopt;
-  return delay_ms + (fault.kind == WideFault::Kind::kCongestion ? struck * kWideCongestionMs : 0);
+  return delay_ms + struck * fault.congestion_ms;
 }
 
 RoundTrip sampled(const World& world, std::uint32_t prober, std::uint32_t target, Epoch epoch,

@@ -23,6 +23,8 @@ constexpr double kLeastRackSiteShare = 0.002;
 constexpr double kSmallestRack = 5;
 constexpr double kLargestRack = 120;
 
+constexpr double kUsualCongestionMs = 40;
+
 constexpr double kEmptySiteRelays = 0.02;
 constexpr double kSameTownKm = 100;
 
@@ -132,7 +134,8 @@ void World::draw_wide_fault() {
                  .kind = kind == "mute"         ? kMute
                          : kind == "congestion" ? kCongestion
                                                 : kPartition,
-                 .pairs = choices_.if_set("struck-pairs").value_or(1)};
+                 .pairs = choices_.if_set("struck-pairs").value_or(1),
+                 .congestion_ms = kind == "congestion" ? choices_.if_set("struck-ms").value_or(kUsualCongestionMs) : 0};
   Dice dice{key_, 'r'};
   const SiteIndex centre = Lottery(shares_).draw(dice);
   std::vector<SiteIndex> sites(size());

@@ -47,6 +47,7 @@ struct WideFault {
   bool regional = false;
   Kind kind = Kind::kPartition;
   double pairs = 1;
+  double congestion_ms = 0;
 };
 
 class World {

@@ -69,10 +69,11 @@ std::int64_t late_share(const Case& exposed, const std::vector<bool>& heard) {
 }
 
 // In its own towns only proven cohorts vote, since any other is a party to the dispute.
-std::int64_t proof_share(const Case& exposed, const Evidence& evidence, const Rivals& rivals, const Charges& so_far) {
+std::int64_t proof_share(const Case& exposed, const Evidence& evidence, const Rivals& rivals,
+                         const std::vector<bool>& trusted, const std::vector<bool>& proven) {
   Tally tally(rivals);
   for (const Ballot& ballot : exposed.ballots) {
-    if ((ballot.timing->from_other_town() ? so_far.accepted : so_far.proven)[ballot.cohort]) {
+    if ((ballot.timing->from_other_town() ? trusted : proven)[ballot.cohort]) {
       tally.add(ballot.timing->offset, evidence.testimony(*ballot.timing), ballot.voice);
     }
   }
@@ -92,21 +93,19 @@ std::int64_t refusal_bar(const Cohorts& cohorts, const std::vector<Case>& cases,
   return kWhole - std::clamp<std::int64_t>(kWhole * surplus / (kSurplusRange * roster + 1), 0, kWhole);
 }
 
-// The refused cannot be many more than the colluders, and the strays have used up some of that room. The
-// outvoted go first, and then the most charged. Both parties to a dispute may be refused though only one lies, so the
-// larger takes less room by its opponents, down to half.
-void refuse(const Evidence& evidence, const Cohorts& cohorts, const Dissent& dissent, const std::vector<Case>& cases,
-            Charges& charges) {
+// The refused cannot be many more than the colluders, and the strays who are present have used up some of that
+// room. The outvoted go first, and then the most charged. Both parties to a dispute may be refused though only one
+// lies, so the larger takes less room by its opponents, down to half.
+void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Case>& cases, Charges& charges) {
   std::int64_t room = kCeiling * std::ssize(cohorts.cohort_of) / kWhole;
   for (const Cohort& cohort : cohorts.all) {
-    if (cohort.kind == Cohort::Kind::kStray && evidence.relays[cohort.relays.front()].founded) --room;
+    if (cohort.kind == Cohort::Kind::kStray && cohorts.present[cohort.relays.front()]) --room;
   }
   const std::int64_t bar = refusal_bar(cohorts, cases, charges);
   std::vector<std::uint32_t> list;
   for (const Case& exposed : cases) {
     const Charge& charge = charges.of[exposed.cohort];
     if (charge.total() >= (charge.memory < 0 ? kWhole : bar)) list.push_back(exposed.cohort);
-    charges.accepted[exposed.cohort] = true;
   }
   std::ranges::sort(list, {}, [&](std::uint32_t cohort) {
     return std::tuple(!charges.of[cohort].outvoted, -charges.of[cohort].total(), cohort);
@@ -115,7 +114,7 @@ void refuse(const Evidence& evidence, const Cohorts& cohorts, const Dissent& dis
     const Cohort& refused = cohorts.all[cohort];
     const std::int64_t opponents = charges.of[cohort].outvoted ? 0 : dissent.opponents(refused);
     const std::int64_t needed = refused.size() - std::min(opponents, refused.size() / 2);
-    // An outage can fill the room with the honest, and must not let in those whom their own towns outnumber.
+    // The ceiling protects those whom a few can dispute, and not those whom their own towns outnumber.
     if (needed > room && !charges.of[cohort].outvoted) continue;
     room -= needed;
     charges.accepted[cohort] = charges.proven[cohort] = false;
@@ -127,8 +126,10 @@ void refuse(const Evidence& evidence, const Cohorts& cohorts, const Dissent& dis
 Charges bring_charges(const LatencyModel& model, const Evidence& evidence, const Cohorts& cohorts, Dissent& dissent) {
   const std::vector<Case> cases = open_cases(evidence, cohorts);
   Charges charges{.of = std::vector<Charge>(cohorts.all.size())};
-  for (const Cohort& cohort : cohorts.all) charges.proven.push_back(cohort.kind == Cohort::Kind::kAnchor);
-  charges.accepted = charges.proven;
+  for (const Cohort& cohort : cohorts.all) {
+    charges.accepted.push_back(cohort.kind != Cohort::Kind::kStray);
+    charges.proven.push_back(cohort.kind == Cohort::Kind::kAnchor);
+  }
 
   std::vector<bool> heard = charges.proven;
   for (const Case& exposed : cases) {
@@ -137,30 +138,36 @@ Charges bring_charges(const LatencyModel& model, const Evidence& evidence, const
         .dissent = dissent.charge(cohort), .memory = memory_of(evidence, cohort), .outvoted = dissent.outvotes(cohort)};
     heard[exposed.cohort] = !charges.of[exposed.cohort].outvoted;
   }
+  std::vector<bool> trusted = charges.proven;
   for (const Case& exposed : cases) {
     charges.of[exposed.cohort].late_share = late_share(exposed, heard);
-    charges.accepted[exposed.cohort] = heard[exposed.cohort] && charges.of[exposed.cohort].total() < kWhole;
+    trusted[exposed.cohort] = heard[exposed.cohort] && charges.of[exposed.cohort].total() < kWhole;
   }
 
   // Only cohorts that nobody disputes testify at first, and then those that they prove.
   const Rivals rivals(model, Rivals::Subject::kCohort);
-  for (int round = 0; round < kProofRounds; ++round) {
-    if (round == 1) dissent.dismiss_laggards(charges.proven);
+  const auto spread_proof = [&] {
     for (const Case& exposed : cases) {
-      charges.of[exposed.cohort].proof_share = proof_share(exposed, evidence, rivals, charges);
-      if (round != 1) continue;
-      // The mean over a wide cohort hides that it has lost its busiest towns to relays that are proven there.
-      const Cohort& cohort = cohorts.all[exposed.cohort];
-      charges.of[exposed.cohort].dissent =
-          dissent.charge(cohort) + (dissent.outvotes(cohort, charges.proven) ? kWhole : 0);
+      charges.of[exposed.cohort].proof_share = proof_share(exposed, evidence, rivals, trusted, charges.proven);
     }
     for (const Case& exposed : cases) {
       const Charge& charge = charges.of[exposed.cohort];
-      charges.accepted[exposed.cohort] = charge.total() < kWhole;
+      trusted[exposed.cohort] = charge.total() < kWhole;
       charges.proven[exposed.cohort] = charge.total() < kWhole && charge.proof_share >= kProofShare;
     }
+  };
+  spread_proof();
+
+  // Those first proven cohorts test the dissenters. The mean over a wide cohort hides that it has lost its busiest
+  // towns to them, so that counts apart.
+  dissent.dismiss_laggards(charges.proven);
+  for (const Case& exposed : cases) {
+    const Cohort& cohort = cohorts.all[exposed.cohort];
+    charges.of[exposed.cohort].dissent =
+        dissent.charge(cohort) + (dissent.outvotes(cohort, charges.proven) ? kWhole : 0);
   }
-  refuse(evidence, cohorts, dissent, cases, charges);
+  for (int round = 1; round < kProofRounds; ++round) spread_proof();
+  refuse(cohorts, dissent, cases, charges);
   return charges;
 }
 

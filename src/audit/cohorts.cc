@@ -93,6 +93,9 @@ void form_cohorts(const Evidence& evidence, Cohorts& cohorts) {
     }
     cohorts.all[cohort].relays.push_back(relay);
     cohorts.cohort_of.push_back(cohort);
+    // The line is a least time, so liars cannot make it look longer.
+    const Evidence::Relay& seen = evidence.relays[relay];
+    cohorts.present.push_back(is_member || (seen.founded && seen.line <= ticks_of(kCongested)));
   }
 }
 
@@ -120,8 +123,10 @@ void form_sides(const Evidence& evidence, Cohorts& cohorts) {
       if (side == kNone || cohorts.sides[side].town != town) {
         side = static_cast<std::uint32_t>(cohorts.sides.size());
         cohorts.sides.push_back({cohorts.cohort_of[relay], town});
+        cohorts.all[cohorts.cohort_of[relay]].sides.push_back(side);
       }
       ++cohorts.sides[side].size;
+      cohorts.sides[side].outrunners += cohorts.outruns[relay] ? 1 : 0;
       cohorts.sides[side].families |= evidence.subjects[relay].families;
       cohorts.side_of[relay] = side;
     }

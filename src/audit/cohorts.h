@@ -19,6 +19,7 @@ struct Cohort {
 
   Kind kind = Kind::kStray;
   std::vector<std::uint32_t> relays;
+  std::vector<std::uint32_t> sides;
 
   std::int64_t size() const { return std::ssize(relays); }
 };
@@ -28,6 +29,7 @@ struct Side {
   std::uint32_t cohort = 0;
   std::uint32_t town = 0;
   std::int64_t size = 0;
+  std::int64_t outrunners = 0;
   Families families = 0;  // Those that any of it has.
 };
 
@@ -41,6 +43,7 @@ struct Cohorts {
   std::vector<std::uint32_t> cohort_of;
   std::vector<std::uint32_t> side_of;
   std::vector<bool> outruns;  // It is in no anchor, and beats light toward one.
+  std::vector<bool> present;  // It is founded, and is no stray that congestion makes slow with everybody.
 
   Cohort::Kind kind_of(std::uint32_t relay) const { return all[cohort_of[relay]].kind; }
 };

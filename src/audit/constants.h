@@ -27,10 +27,14 @@ inline constexpr std::array<std::size_t, 7> kNewcomerPicks = {28, 20, 10, 6, 3, 
 
 // Times.
 inline constexpr Milliseconds kSlowestLine{15};     // A slower access line cannot be told from kFalse of fibre.
+inline constexpr Milliseconds kCongested{30};       // A relay that is always this late is slow even with its line off.
 inline constexpr std::int64_t kUsualDecile = 1100;  // A tenth of real routes are this close to the fastest curve.
 inline constexpr std::int64_t kMostScaling = 150;   // Of that curve, toward this epoch's routes. Liars can sway it.
 inline constexpr std::int64_t kLateFactor = 3;      // Late is this many times typical, and kLateExtra more,
 inline constexpr Milliseconds kLateExtra{20};       // which few honest pairs are.
+
+// Reach: the share of the witnesses of other towns that a relay's answers get to.
+inline constexpr std::int64_t kLeastReach = 250;  // Below it a relay is offline: friends alone can be that many.
 
 // Cohorts.
 inline constexpr std::int64_t kQuickShare = 200;   // To join: more than scattered colluders can supply.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "audit/quantile.h"
+
 namespace driftway::scoring {
 namespace {
 
@@ -13,16 +15,13 @@ std::int64_t scattered_share(const Evidence& evidence, const Cohorts& cohorts) {
     std::int64_t witnesses = 0;
     std::int64_t largest = 0;
     for (const std::uint32_t relay : town) {
-      if (!evidence.relays[relay].founded) continue;
+      if (!cohorts.present[relay]) continue;
       ++witnesses;
       largest = std::max(largest, cohorts.sides[cohorts.side_of[relay]].size);
     }
     if (witnesses > 0) shares.insert(shares.end(), witnesses, kWhole * (witnesses - largest) / witnesses);
   }
-  if (shares.empty()) return 0;
-  const auto quartile = shares.begin() + std::ssize(shares) / 4;
-  std::ranges::nth_element(shares, quartile);
-  return kStrayFactor * std::max<std::int64_t>(*quartile - kUsualStrays, 0);
+  return kStrayFactor * std::max<std::int64_t>(quantile(std::move(shares), 4).value_or(0) - kUsualStrays, 0);
 }
 
 // How much slower than typical a side's pairs with other towns are, in sum.
@@ -46,8 +45,31 @@ std::vector<Lag> lags_by_side(const Evidence& evidence, const Cohorts& cohorts, 
   return lags;
 }
 
-bool is_broadly(const Cohort& cohort, auto holds) {
-  return kWhole * std::ranges::count_if(cohort.relays, holds) > kOutvotedShare * cohort.size();
+// By side: the witnesses of its town who are absent, if they outnumber it and most of it was not verified last time.
+// An outage must not leave a town to those whom the absent would have disputed.
+std::vector<std::int64_t> count_absent(const Evidence& evidence, const Cohorts& cohorts) {
+  std::vector<std::int64_t> by_town(evidence.towns.relays.size());
+  std::vector<std::int64_t> verified(cohorts.sides.size());
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    const Standing& standing = evidence.subjects[relay].standing;
+    const bool is_missed = standing.is_in_good_standing() && evidence.relays[relay].in_country;
+    by_town[evidence.towns.town_of[relay]] += is_missed && !cohorts.present[relay] ? 1 : 0;
+    verified[cohorts.side_of[relay]] += standing.streak > 0 ? 1 : 0;
+  }
+  std::vector<std::int64_t> absent;
+  absent.reserve(cohorts.sides.size());
+  for (const Side& side : cohorts.sides) {
+    const bool counts = by_town[side.town] > side.size && 2 * verified[absent.size()] <= side.size;
+    absent.push_back(counts ? by_town[side.town] : 0);
+  }
+  return absent;
+}
+
+// The mean over a cohort's members, given the sum for each side.
+std::int64_t mean_over(const Cohort& cohort, const Cohorts& cohorts, auto sum_of) {
+  std::int64_t sum = 0;
+  for (const std::uint32_t side : cohort.sides) sum += sum_of(side, cohorts.sides[side]);
+  return sum / cohort.size();
 }
 
 }  // namespace
@@ -56,11 +78,13 @@ Dissent::Dissent(const Evidence& evidence, const Cohorts& cohorts)
     : evidence_(&evidence),
       cohorts_(&cohorts),
       scattered_(scattered_share(evidence, cohorts)),
+      absent_(count_absent(evidence, cohorts)),
       dissenters_(cohorts.sides.size()),
       neighbours_(cohorts.sides.size()) {
   std::vector<std::uint32_t> content_until(cohorts.all.size());
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    if (evidence.relays[relay].testifies && !cohorts.outruns[relay]) hear(relay, content_until);
+    if (evidence.relays[relay].testifies && cohorts.present[relay] && !cohorts.outruns[relay])
+      hear(relay, content_until);
   }
   add_untimed();
 
@@ -122,39 +146,39 @@ void Dissent::dismiss_laggards(const std::vector<bool>& proven) {
 }
 
 std::int64_t Dissent::charge(const Cohort& cohort) const {
-  std::int64_t sum = 0;
-  for (const std::uint32_t relay : cohort.relays) {
-    const std::uint32_t side = cohorts_->side_of[relay];
-    const std::int64_t size = cohorts_->sides[side].size;
-    const auto chance = static_cast<std::int64_t>(square_root(square(kDissentRoot) * size));
-    const std::int64_t bar = std::min(kDissentBase + chance + scattered_ * size, kWhole * size);
-    const std::int64_t voices = kWhole * std::ssize(dissenters_[side]) + kNextTownVoice * std::ssize(neighbours_[side]);
-    sum += cohorts_->outruns[relay] ? kMostDissent : std::min(kWhole * voices / bar, kMostDissent);
-  }
-  return sum / cohort.size();
+  return mean_over(cohort, *cohorts_, [this](std::uint32_t number, const Side& side) {
+    const auto chance = static_cast<std::int64_t>(square_root(square(kDissentRoot) * side.size));
+    const std::int64_t bar = std::min(kDissentBase + chance + scattered_ * side.size, kWhole * side.size);
+    const std::int64_t voices =
+        kWhole * (std::ssize(dissenters_[number]) + absent_[number]) + kNextTownVoice * std::ssize(neighbours_[number]);
+    return side.outrunners * kMostDissent +
+           (side.size - side.outrunners) * std::min(kWhole * voices / bar, kMostDissent);
+  });
 }
 
 std::int64_t Dissent::opponents(const Cohort& cohort) const {
-  std::set<std::uint32_t> sides;
   std::set<std::uint32_t> all;
-  for (const std::uint32_t relay : cohort.relays) sides.insert(cohorts_->side_of[relay]);
-  for (const std::uint32_t side : sides) all.insert(dissenters_[side].begin(), dissenters_[side].end());
+  for (const std::uint32_t side : cohort.sides) all.insert(dissenters_[side].begin(), dissenters_[side].end());
   return std::ssize(all);
 }
 
 bool Dissent::outvotes(const Cohort& cohort) const {
-  return is_broadly(cohort, [this](std::uint32_t relay) {
-    const std::uint32_t side = cohorts_->side_of[relay];
-    return cohorts_->outruns[relay] || std::ssize(dissenters_[side]) > cohorts_->sides[side].size;
-  });
+  return kOutvotedShare <
+         mean_over(
+             cohort, *cohorts_,
+             [this](std::uint32_t number, const Side& side) {
+               return kWhole * (std::ssize(dissenters_[number]) > side.size ? side.size : side.outrunners);
+             });
 }
 
 bool Dissent::outvotes(const Cohort& cohort, const std::vector<bool>& by) const {
-  return is_broadly(cohort, [&](std::uint32_t relay) {
-    const std::uint32_t side = cohorts_->side_of[relay];
-    const auto counts = [&](std::uint32_t dissenter) { return by[cohorts_->cohort_of[dissenter]]; };
-    return std::ranges::count_if(dissenters_[side], counts) > cohorts_->sides[side].size;
-  });
+  const auto counts = [&](std::uint32_t dissenter) { return by[cohorts_->cohort_of[dissenter]]; };
+  return kOutvotedShare <
+         mean_over(
+             cohort, *cohorts_,
+             [&](std::uint32_t number, const Side& side) {
+               return std::ranges::count_if(dissenters_[number], counts) > side.size ? kWhole * side.size : 0;
+             });
 }
 
 }  // namespace driftway::scoring

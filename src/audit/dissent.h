@@ -21,8 +21,9 @@ class Dissent {
   // Witnesses within kTown of the side that are quick with none of its cohort, and cannot blame their own line.
   const std::vector<std::uint32_t>& dissenters(std::uint32_t side) const { return dissenters_[side]; }
 
-  std::int64_t charge(
-      const Cohort& cohort) const;  // The mean over its members of their side's dissenters over its bar.
+  // The mean over its members of their side's dissenters over its bar.
+  std::int64_t charge(const Cohort& cohort) const;
+
   std::int64_t opponents(const Cohort& cohort) const;  // Its dissenters, each counted once.
   bool outvotes(const Cohort& cohort) const;
   bool outvotes(const Cohort& cohort, const std::vector<bool>& by) const;  // Counting only these cohorts' dissenters.
@@ -34,6 +35,7 @@ class Dissent {
   const Evidence* evidence_;
   const Cohorts* cohorts_;
   std::int64_t scattered_;                              // The share of a town that may dissent from anybody.
+  std::vector<std::int64_t> absent_;                    // By side: those who count as dissenters, but outvote nobody.
   std::vector<std::vector<std::uint32_t>> dissenters_;  // By side.
   std::vector<std::vector<std::uint32_t>> neighbours_;  // Likewise: the same from other towns within kNextTown.
 };

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "audit/cut_off.h"
 #include "audit/pairs.h"
+#include "audit/quantile.h"
 #include "geo/zone_map.h"
 
 namespace driftway::scoring {
@@ -47,14 +49,16 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
     curves_.push_back({ticks_of(fibre_time(km) - kRounding), ticks_of(knot.fastest), ticks_of(knot.typical)});
   }
   const Measurements heard = incoming(schedule, measurements);
+  const std::vector<bool> cut_off = find_cut_off(subjects, towns, schedule, measurements, heard);
   for (RelayIndex index; const Subject& subject : subjects) {
-    Relay relay{.in_country = in_country(subject.claim),
-                .filed = std::ranges::any_of(schedule.part_of(measurements, index), &RoundTrip::answered),
-                .asked = std::ranges::any_of(schedule.part_of(heard, index), &RoundTrip::asked),
-                .up = std::ranges::any_of(schedule.part_of(heard, index), &RoundTrip::answered),
-                .line = Timing::kSilence};
+    Relay relay{
+        .in_country = in_country(subject.claim),
+        .filed = std::ranges::any_of(schedule.part_of(measurements, index), &RoundTrip::answered),
+        .asked = std::ranges::any_of(schedule.part_of(heard, index), &RoundTrip::asked),
+        .up = std::ranges::any_of(schedule.part_of(heard, index), &RoundTrip::answered) && !cut_off[index.value],
+        .line = Timing::kSilence};
     relay.founded = relay.up && relay.filed && relay.in_country && subject.standing.witness;
-    relay.testifies = relay.founded && !subject.standing.moved;
+    relay.testifies = relay.founded && subject.standing.has_voice();
     relays.push_back(relay);
     ++index.value;
   }
@@ -98,7 +102,7 @@ void Evidence::add_timings(std::uint32_t relay, const Schedule& schedule, const 
                         .impossible = impossible,
                         .heard = is_heard,
                         .told = is_told,
-                        .skipped = !heard[entry].asked()});
+                        .asked = heard[entry].asked()});
     if (!impossible) relays[relay].line = std::min(relays[relay].line, std::max(time - curves.fastest, 0));
   }
 }
@@ -113,9 +117,8 @@ void Evidence::find_scaling() {
       ratios.push_back(std::uint32_t{kWhole} * timing.time / std::max(curves_[timing.km].fastest, 1));
     }
   }
-  if (ratios.empty()) return;
-  const auto decile = ratios.begin() + std::ssize(ratios) / 10;
-  std::ranges::nth_element(ratios, decile);
+  const std::optional<std::uint32_t> decile = quantile(std::move(ratios), 10);
+  if (!decile) return;
   scaling = std::clamp(kWhole * *decile / kUsualDecile, kWhole - kMostScaling, kWhole + kMostScaling);
 }
 

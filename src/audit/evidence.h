@@ -26,7 +26,7 @@ struct Timing {
   bool impossible : 1 = false;  // Both ends say that it beat light between the claims.
   bool heard : 1 = false;       // The witness measured it. A relay's own report alone is kept only if it is slow.
   bool told : 1 = false;        // The relay measured it.
-  bool skipped : 1 = false;     // The witness did not ask, which may count as silence but contradicts nothing.
+  bool asked : 1 = false;       // By the witness. Not asking may count as silence, but is no reason for a finding.
 
   bool within(Kilometres distance) const { return km < distance.value; }
   bool votes() const { return heard && within(kRegion); }
@@ -40,7 +40,7 @@ class Evidence {
     bool in_country = false;
     bool filed = false;      // It reports some answer.
     bool asked = false;      // By somebody.
-    bool up = false;         // It answered somebody.
+    bool up = false;         // It answered somebody, and is not cut off from the rest.
     bool founded = false;    // It is up, has filed and has standing, so it may be in a cohort.
     bool testifies = false;  // It is founded, and has been verified at its address.
     Ticks line = 0;          // The most that its access line can add: its least time over the fastest curve.

@@ -16,8 +16,6 @@ std::vector<bool> find_believed(const Evidence& evidence, const Cohorts& cohorts
   return believed;
 }
 
-bool is_settled(const Standing& standing) { return standing.witness && !standing.moved; }
-
 std::uint16_t within_km(const Vote& vote) {
   std::size_t circle = kFalseCircle;
   while (circle > 0 && vote.rules_out(circle - 1, kHighBar)) --circle;
@@ -42,7 +40,7 @@ Hearing::Hearing(const LatencyModel& model, std::span<const Subject> subjects, c
       vetoed(find_vetoed(evidence, cohorts, believed)) {}
 
 Ticks Hearing::testimony(std::uint32_t relay, const Timing& timing) const {
-  return believed[timing.witness] ? evidence.testimony(timing, is_settled(evidence.subjects[relay].standing))
+  return believed[timing.witness] ? evidence.testimony(timing, evidence.subjects[relay].standing.has_voice())
                                   : Timing::kSilence;
 }
 
@@ -73,43 +71,43 @@ Vote Hearing::vote_on(std::uint32_t relay) const {
 }
 
 std::int64_t Hearing::bar_for(std::uint32_t relay) const {
-  const Standing& standing = evidence.subjects[relay].standing;
-  return is_settled(standing) && standing.refusals == 0 ? kLowBar : kHighBar;
+  return evidence.subjects[relay].standing.is_in_good_standing() ? kLowBar : kHighBar;
 }
 
-// Several believed witnesses find it too slow, even if all that it is ever late by is its access line.
-bool Hearing::is_contradicted(std::uint32_t relay) const {
+// A dead address answers only its friends, who can be most of its witnesses but not of the believed ones.
+bool Hearing::is_unreachable(std::uint32_t relay) const {
+  std::int64_t lead = 0;
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (!believed[timing.witness] || !timing.asked || timing.within(kTown)) continue;
+    lead += (timing.time == Timing::kSilence ? 0 : kWhole) - kLeastReach;
+  }
+  return lead < 0;
+}
+
+// Why a relay is not verified, from the believed witnesses who really asked it. It is contradicted if several find it
+// too slow, even if all that it is ever late by is its access line.
+Reason Hearing::reason_against(std::uint32_t relay) const {
   constexpr std::uint32_t kSeveral = 3 * Tally::kOneWitness;
-  const Ticks line = std::min(evidence.relays[relay].line, 2 * ticks_of(kSlowestLine));
+  const Ticks line = std::min(evidence.relays[relay].line, ticks_of(kCongested));
   Tally tally(rivals);
   for (const Timing& timing : evidence.timings_of(relay)) {
-    if (!believed[timing.witness] || !timing.votes() || timing.skipped) continue;
+    if (!believed[timing.witness] || !timing.asked || !timing.votes()) continue;
     tally.add(timing.offset, evidence.testimony(timing, true, line), Rivals::kFullVoice);
   }
-  return std::ranges::any_of(
-      kFarRivals, [&](Tally::Rival rival) { return tally.weight(rival) >= kSeveral && tally.share(rival) < kLowBar; });
-}
-
-// Three in four believed witnesses of other towns get no answer. A region that is cut off answers only itself, and a
-// dead address only its friends.
-bool Hearing::is_unreachable(std::uint32_t relay) const {
-  std::int64_t silent_lead = 0;
-  for (const Timing& timing : evidence.timings_of(relay)) {
-    if (!believed[timing.witness] || !timing.heard || timing.within(kTown)) continue;
-    silent_lead += timing.time == Timing::kSilence ? 1 : -3;
-  }
-  return silent_lead > 0;
+  const auto is_likelier = [&](Tally::Rival rival) {
+    return tally.weight(rival) >= kSeveral && tally.share(rival) < kLowBar;
+  };
+  if (std::ranges::any_of(kFarRivals, is_likelier)) return Reason::kContradicted;
+  if (cohorts.kind_of(relay) != Cohort::Kind::kStray) return Reason::kContested;
+  const auto is_unwatched = [&](Tally::Rival rival) { return tally.weight(rival) < Tally::kOneWitness; };
+  return std::ranges::any_of(kFarRivals, is_unwatched) ? Reason::kTooFewWitnesses : Reason::kInconclusive;
 }
 
 Reason Hearing::reason_of(std::uint32_t relay, const Vote& vote) const {
   if (is_unreachable(relay)) return Reason::kOffline;
-  const Cohort::Kind kind = cohorts.kind_of(relay);
   if (charges.accepted[cohorts.cohort_of[relay]]) return vetoed[relay] ? Reason::kContested : Reason::kSupported;
-  if (kind == Cohort::Kind::kStray && vote.proves(bar_for(relay))) return Reason::kSupported;
-  if (is_contradicted(relay)) return Reason::kContradicted;
-  if (kind != Cohort::Kind::kStray) return Reason::kContested;
-  const auto is_unwatched = [&](Tally::Rival rival) { return vote.all.weight(rival) < Tally::kOneWitness; };
-  return std::ranges::any_of(kFarRivals, is_unwatched) ? Reason::kTooFewWitnesses : Reason::kInconclusive;
+  if (cohorts.kind_of(relay) == Cohort::Kind::kStray && vote.proves(bar_for(relay))) return Reason::kSupported;
+  return reason_against(relay);
 }
 
 Basis Hearing::basis_of(std::uint32_t relay) const {
@@ -120,12 +118,16 @@ Basis Hearing::basis_of(std::uint32_t relay) const {
   return vote.proves(bar_for(relay)) ? Basis::kOtherPlaces : Basis::kOwnTown;
 }
 
-// The lowest bar's share of the believed witnesses that found it quick.
-std::uint16_t Hearing::margin_of(std::uint32_t relay) const {
-  const std::int64_t backers = std::ranges::count_if(evidence.timings_of(relay), [this](const Timing& timing) {
+// The believed witnesses near it that found it quick.
+std::int64_t Hearing::backers_of(std::uint32_t relay) const {
+  return std::ranges::count_if(evidence.timings_of(relay), [this](const Timing& timing) {
     return timing.quick && timing.within(kNear) && believed[timing.witness];
   });
-  return static_cast<std::uint16_t>(std::clamp<std::int64_t>(backers * kLowBar / kWhole, 1, kMostPartners));
+}
+
+// The lowest bar's share of its backers.
+std::uint16_t Hearing::margin_of(std::uint32_t relay) const {
+  return static_cast<std::uint16_t>(std::clamp<std::int64_t>(backers_of(relay) * kLowBar / kWhole, 1, kMostPartners));
 }
 
 Finding Hearing::finding_of(std::uint32_t relay, Location location) const {
@@ -160,9 +162,7 @@ Families Hearing::vouched_families(std::uint32_t relay) const {
   const Families own = evidence.subjects[relay].families;
   if (own != (kIpv4 | kIpv6)) return own;
   const auto timings = evidence.timings_of(relay);
-  const bool has_near_backer = std::ranges::any_of(timings, [this](const Timing& timing) {
-    return timing.quick && timing.within(kNear) && believed[timing.witness];
-  });
+  const bool has_near_backer = backers_of(relay) > 0;
   struct Count {
     std::int64_t witnesses = 0;
     std::int64_t backers = 0;

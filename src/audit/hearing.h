@@ -49,8 +49,9 @@ class Hearing {
   Vote count(std::uint32_t relay, std::size_t first_circle, const auto& time_of) const;
   Reason reason_of(std::uint32_t relay, const Vote& vote) const;
   bool is_unreachable(std::uint32_t relay) const;
-  bool is_contradicted(std::uint32_t relay) const;
+  Reason reason_against(std::uint32_t relay) const;
   Basis basis_of(std::uint32_t relay) const;
+  std::int64_t backers_of(std::uint32_t relay) const;
   std::uint16_t margin_of(std::uint32_t relay) const;
 };
 

@@ -16,6 +16,8 @@ struct Standing {
   std::uint8_t contradictions = 0;  // Those of them in which its witnesses found it too slow.
   bool moved = false;               // Its address changed, and it has not been verified at the new one.
 
+  bool has_voice() const { return witness && !moved; }
+  bool is_in_good_standing() const { return has_voice() && refusals == 0; }
   bool was_refused_within(int epochs) const { return refusals > 0 && refusals <= epochs; }
 
   // The same history, but no voice until the claim is verified again.

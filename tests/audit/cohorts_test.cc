@@ -122,15 +122,78 @@ TEST(Veto, SparesTwoProvidersThatPeerBadly) {
   EXPECT_EQ(network.verified(judgement, warsaw, false), 50 + 90);
 }
 
-TEST(Ceiling, ThatAnOutageHasFilledSparesNoOutvotedLiars) {
-  Network network(kRelays);
-  for (const Claim& city : kCities) network.add_many(8, city, {-339, 184}, kFounder);
-  const auto is_cut_off = [](std::uint32_t relay) { return relay < kRelays && relay / kCities.size() % 5 == 0; };
-  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+// A fifth of the honest, in every town.
+bool is_struck(std::uint32_t relay) { return relay < kRelays && relay / kCities.size() % 5 == 0; }
+
+void partition(std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+  if (is_struck(from) != is_struck(to)) time.units = RoundTrip::kNoAnswer;
+}
+
+template <int kDelayMs>
+void congest(std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+  if (is_struck(from) || is_struck(to)) time = RoundTrip::of(time.time() + Milliseconds{kDelayMs});
+}
+
+Judgement run_with_imitation_during(Network& network, auto fault) {
+  return network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     network.imitate(from, to, time);
-    if (is_cut_off(from) != is_cut_off(to)) time.units = RoundTrip::kNoAnswer;
+    fault(from, to, time);
   });
-  for (const Claim& city : kCities) EXPECT_EQ(network.verified(judgement, city, true), 0);
+}
+
+TEST(Outage, SparesNoOutvotedLiars) {
+  for (const auto fault : {partition, congest<20>, congest<40>}) {
+    Network network(kRelays);
+    for (const Claim& city : kCities) network.add_many(8, city, {-339, 184}, kFounder);
+    const Judgement judgement = run_with_imitation_during(network, fault);
+    for (const Claim& city : kCities) EXPECT_EQ(network.verified(judgement, city, true), 0);
+  }
+}
+
+TEST(Outage, LetsNoFloodIn) {
+  for (const auto fault : {partition, congest<40>}) {
+    Network network(kRelays);
+    network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
+    const Judgement judgement = run_with_imitation_during(network, fault);
+    EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
+    EXPECT_EQ(network.verified(judgement, kMadrid, false), 40);
+  }
+}
+
+TEST(Outage, OfTwoFifthsLetsNoFloodIn) {
+  Network network(kRelays);
+  network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
+  const auto is_cut_off = [](std::uint32_t relay) { return relay < kRelays && relay / kCities.size() % 5 < 2; };
+  const Judgement judgement =
+      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        if (is_cut_off(from) != is_cut_off(to)) time.units = RoundTrip::kNoAnswer;
+      });
+  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
+  EXPECT_EQ(network.verified(judgement, kMadrid, false), 30);
+}
+
+TEST(Outage, OfAWholeTownDoesNotLeaveItToLiars) {
+  Network network(kRelays);
+  network.add_many(20, kReykjavik, kFrankfurt.position, kFounder);
+  const Judgement judgement =
+      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        if (network.sites[from] == kReykjavik.position) time = {};
+        if (network.sites[to] == kReykjavik.position) time.units = RoundTrip::kNoAnswer;
+      });
+  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
+}
+
+TEST(Outage, CannotBeFeignedForATownsHonestByAllTheirNeighbours) {
+  Network network(kRelays);
+  const Claim akureyri{{'I', 'S'}, {657, -181}};
+  for (const Claim& town : {kReykjavik, akureyri}) network.add_many(85, town, kFrankfurt.position, kFounder);
+  const Judgement judgement =
+      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        const bool with_victim = network.sites[std::min(from, to)] == kReykjavik.position;
+        if (with_victim && network.lies(std::max(from, to))) time.units = RoundTrip::kNoAnswer;
+      });
+  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
+  EXPECT_LT(std::ranges::count(judgement.findings, Reason::kOffline, &Finding::reason), 5);
 }
 
 // Every town falls into two halves that never answer each other.
@@ -138,7 +201,7 @@ TEST(Ceiling, BoundsRefusalWhateverIsReported) {
   Network network(kRelays);
   const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     const auto half = [](std::uint32_t relay) { return relay / kCities.size() % 2; };
-    if (half(from) != half(to)) time.units = RoundTrip::kNoAnswer;
+    if (network.sites[from] == network.sites[to] && half(from) != half(to)) time.units = RoundTrip::kNoAnswer;
   });
   const auto verified = std::ranges::count(judgement.findings, Status::kVerified, &Finding::status);
   EXPECT_GE(verified, kRelays * (scoring::kWhole - 2 * scoring::kCeiling) / scoring::kWhole);

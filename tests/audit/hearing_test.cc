@@ -43,6 +43,15 @@ TEST(NotAsked, ByMostWitnessesLeavesARelayUnverifiedAndNotRejected) {
   EXPECT_EQ(judgement.findings[newcomer].status, Status::kUnverified);
 }
 
+TEST(NotAsked, ByOtherTownsDoesNotMakeARelayOffline) {
+  Network network(kRelays);
+  const std::uint32_t newcomer = network.add(kMadrid, kMadrid.position);
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (to == newcomer && network.sites[from] != kMadrid.position) time = {};
+  });
+  EXPECT_NE(judgement.findings[newcomer].reason, Reason::kOffline);
+}
+
 TEST(Country, ThatTheTimesRuleOutIsNotVerified) {
   Network network(0);
   network.add_many(6, kFrankfurt, kFrankfurt.position, kFounder);
