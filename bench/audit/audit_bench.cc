@@ -1,7 +1,9 @@
-// The schedule, the verdict and its parts on one core, in the lab's world with 15% false claims.
+// The schedule, the verdict and its parts, in the lab's world with 15% false claims. The verdict's second argument is
+// its threads, and the rest use one.
 #include <benchmark/benchmark.h>
 
 #include "audit/locate.h"
+#include "base/parallel.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
 #include "lab/world/plot.h"
@@ -32,9 +34,11 @@ void schedule(benchmark::State& state) {
 
 void verdict(benchmark::State& state) {
   const Inputs in(state);
+  loop_threads = state.range(1);
   while (state.KeepRunning()) {
     benchmark::DoNotOptimize(judge(in.parameters, in.subjects, in.schedule, in.measurements, Epoch{1}));
   }
+  loop_threads = 1;
 }
 
 void positions(benchmark::State& state) {
@@ -65,7 +69,7 @@ void by_relays(benchmark::internal::Benchmark* timed) {
 }
 
 BENCHMARK(schedule)->Apply(by_relays);
-BENCHMARK(verdict)->Apply(by_relays);
+BENCHMARK(verdict)->ArgsProduct({{900, 9000, 90'000}, {1, 2, 6}})->UseRealTime()->Unit(benchmark::kMillisecond);
 BENCHMARK(positions)->Apply(by_relays);
 BENCHMARK(round_trips_csv)->Apply(by_relays);
 

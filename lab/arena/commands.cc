@@ -3,11 +3,11 @@
 #include <ranges>
 #include <thread>
 
+#include "base/parallel.h"
 #include "files/claim_csv.h"
 #include "files/whole_file.h"
 #include "lab/arena/inspect.h"
 #include "lab/arena/long_run.h"
-#include "lab/arena/parallel.h"
 #include "lab/arena/search.h"
 #include "lab/world/case_options.h"
 

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/parallel.h"
+
 namespace driftway::scoring {
 namespace {
 
@@ -147,9 +149,10 @@ Charges bring_charges(const LatencyModel& model, const Evidence& evidence, const
   // Only cohorts that nobody disputes testify at first, and then those that they prove.
   const Rivals rivals(model, Rivals::Subject::kCohort);
   const auto spread_proof = [&] {
-    for (const Case& exposed : cases) {
+    in_parallel(cases.size(), loop_threads, [&](std::size_t number) {
+      const Case& exposed = cases[number];
       charges.of[exposed.cohort].proof_share = proof_share(exposed, evidence, rivals, trusted, charges.proven);
-    }
+    });
     for (const Case& exposed : cases) {
       const Charge& charge = charges.of[exposed.cohort];
       trusted[exposed.cohort] = charge.total() < kWhole;

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/parallel.h"
+
 namespace driftway::scoring {
 namespace {
 
@@ -63,17 +65,17 @@ Labels cluster(const Graph& relays) {
 }
 
 Graph near_pairs(const Evidence& evidence) {
-  Graph graph(evidence.size());
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    if (!evidence.relays[relay].founded) continue;
-    graph[relay].reserve(evidence.timings_of(relay).size());
+  return map_indices(evidence.size(), [&](std::uint32_t relay) {
+    std::vector<Link> links;
+    if (!evidence.relays[relay].founded) return links;
+    links.reserve(evidence.timings_of(relay).size());
     for (const Timing& timing : evidence.timings_of(relay)) {
       // On the witness's word alone, a liar would be quick with every honest relay that had no time to ask it.
       if (!timing.within(kNear) || (timing.quick && !timing.told)) continue;
-      graph[relay].push_back({timing.witness, static_cast<std::int32_t>((timing.quick ? kWhole : 0) - kQuickShare)});
+      links.push_back({timing.witness, static_cast<std::int32_t>((timing.quick ? kWhole : 0) - kQuickShare)});
     }
-  }
-  return graph;
+    return links;
+  });
 }
 
 // A witness with nobody near it is a cohort of one.

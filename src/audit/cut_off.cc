@@ -2,6 +2,7 @@
 
 #include "audit/constants.h"
 #include "audit/quantile.h"
+#include "base/parallel.h"
 
 namespace driftway::scoring {
 namespace {
@@ -34,8 +35,8 @@ std::vector<bool> find_cut_off(std::span<const Subject> subjects, const Towns& t
     }
     return asked == 0 ? std::nullopt : std::optional(kWhole * answered / asked);
   };
-  std::vector<std::int64_t> reach(subjects.size());
-  for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) reach[relay] = reach_of(relay).value_or(kWhole);
+  const auto reach =
+      map_indices(subjects.size(), [&](std::uint32_t relay) { return reach_of(relay).value_or(kWhole); });
   const std::int64_t median = quantile(reach, 2).value_or(0);
   std::vector<std::uint32_t> doubtful;  // The rest, which nearly all reach, are in the main part for good.
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {

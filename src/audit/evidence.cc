@@ -5,6 +5,7 @@
 #include "audit/cut_off.h"
 #include "audit/pairs.h"
 #include "audit/quantile.h"
+#include "base/parallel.h"
 #include "geo/zone_map.h"
 
 namespace driftway::scoring {
@@ -43,7 +44,7 @@ std::vector<bool> find_excused(std::span<const Evidence::Relay> relays, const Sc
 
 Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, const Schedule& schedule,
                    const Measurements& measurements)
-    : subjects(roster), towns(roster), first_{0} {
+    : subjects(roster), towns(roster) {
   for (Kilometres km; km <= kFarthest; ++km.value) {
     const LatencyModel::Knot knot = model.at(km);
     curves_.push_back({ticks_of(fibre_time(km) - kRounding), ticks_of(knot.fastest), ticks_of(knot.typical)});
@@ -63,24 +64,26 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
     ++index.value;
   }
   const std::vector<bool> excused = find_excused(relays, schedule, measurements, heard);
-  timings_.reserve(schedule.partners.size());
-  for (std::uint32_t relay = 0; relay < size(); ++relay) {
+  timings_.resize(size());
+  for_each_index(size(), [&](std::uint32_t relay) {
     if (relays[relay].up) add_timings(relay, schedule, measurements, heard, excused[relay]);
-    first_.push_back(static_cast<std::uint32_t>(timings_.size()));
-  }
+  });
   find_scaling();
   const std::int64_t strict = std::min(scaling, kWhole);
   strict_factor_ = (kWhole << kFactorBits) / strict;
   lenient_factor_ = (kWhole << kFactorBits) / scaling;
-  for (Timing& timing : timings_) {
-    timing.quick = timing.heard && timing.within(kFalse) &&
-                   kWhole * timing.time < strict * curves_[kFalse.value - timing.km].fastest;
-  }
+  for_each_index(size(), [&](std::uint32_t relay) {
+    for (Timing& timing : timings_[relay]) {
+      timing.quick = timing.heard && timing.within(kFalse) &&
+                     kWhole * timing.time < strict * curves_[kFalse.value - timing.km].fastest;
+    }
+  });
 }
 
 void Evidence::add_timings(std::uint32_t relay, const Schedule& schedule, const Measurements& told,
                            const Measurements& heard, bool excused) {
   const Point& claim = towns.claimed[relay];
+  timings_[relay].reserve(schedule.partners_of({relay}).size());
   for (std::uint32_t entry = schedule.first[relay]; entry < schedule.first[relay + 1]; ++entry) {
     const std::uint32_t witness = schedule.partners[entry].value;
     if (!relays[witness].testifies) continue;
@@ -94,15 +97,16 @@ void Evidence::add_timings(std::uint32_t relay, const Schedule& schedule, const 
     if (!is_heard && (apart >= kNextTown || time < slowest_line_)) continue;
     if (time < curves.light && !is_told) time = Timing::kSilence;  // One witness's word neither proves nor condemns.
     const bool impossible = time < curves.light;
-    timings_.push_back({.witness = witness,
-                        .time = static_cast<std::uint16_t>(time),
-                        .km = static_cast<std::uint16_t>(apart.value),
-                        .offset = apart < kRegion ? Offset::between(claim, towns.claimed[witness], apart) : Offset{},
-                        .late = impossible || time > kLateFactor * curves.typical + late_extra_,
-                        .impossible = impossible,
-                        .heard = is_heard,
-                        .told = is_told,
-                        .asked = heard[entry].asked()});
+    timings_[relay].push_back(
+        {.witness = witness,
+         .time = static_cast<std::uint16_t>(time),
+         .km = static_cast<std::uint16_t>(apart.value),
+         .offset = apart < kRegion ? Offset::between(claim, towns.claimed[witness], apart) : Offset{},
+         .late = impossible || time > kLateFactor * curves.typical + late_extra_,
+         .impossible = impossible,
+         .heard = is_heard,
+         .told = is_told,
+         .asked = heard[entry].asked()});
     if (!impossible) relays[relay].line = std::min(relays[relay].line, std::max(time - curves.fastest, 0));
   }
 }

@@ -55,9 +55,7 @@ class Evidence {
   std::int64_t scaling = kWhole;  // This epoch's quickest routes, as a share of the model's.
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(relays.size()); }
-  std::span<const Timing> timings_of(std::uint32_t relay) const {
-    return std::span(timings_).subspan(first_[relay], first_[relay + 1] - first_[relay]);
-  }
+  std::span<const Timing> timings_of(std::uint32_t relay) const { return timings_[relay]; }
   Ticks typical(const Timing& timing) const { return curves_[timing.km].typical; }
   Ticks line_of(std::uint32_t relay) const { return std::min(relays[relay].line, slowest_line_); }
 
@@ -89,9 +87,8 @@ class Evidence {
 
   Ticks slowest_line_ = ticks_of(kSlowestLine);
   Ticks late_extra_ = ticks_of(kLateExtra);
-  std::vector<Curves> curves_;  // By km.
-  std::vector<std::uint32_t> first_;
-  std::vector<Timing> timings_;
+  std::vector<Curves> curves_;                // By km.
+  std::vector<std::vector<Timing>> timings_;  // By relay.
   std::int64_t strict_factor_ = 0;
   std::int64_t lenient_factor_ = 0;
 };

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "audit/by_town.h"
+#include "base/parallel.h"
 
 namespace driftway {
 namespace scoring {
@@ -96,9 +97,8 @@ Judgement judgement_of(const AuditParameters& parameters, const Hearing& hearing
   const Evidence& evidence = hearing.evidence;
   Judgement judgement{.complete = true};
   std::vector<Location> locations = locate(parameters.model, evidence, hearing.believed);
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    judgement.findings.push_back(hearing.finding_of(relay, std::move(locations[relay])));
-  }
+  judgement.findings = map_indices(
+      evidence.size(), [&](std::uint32_t relay) { return hearing.finding_of(relay, std::move(locations[relay])); });
   carry_over(evidence.subjects, judgement.findings);
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     Finding& finding = judgement.findings[relay];

@@ -6,6 +6,7 @@
 
 #include "audit/locate_position.h"
 #include "audit/locate_region.h"
+#include "base/parallel.h"
 
 namespace driftway {
 namespace {
@@ -81,13 +82,16 @@ class Witnesses {
 std::vector<Location> locate(const LatencyModel& model, const Evidence& evidence, const std::vector<bool>& believed) {
   const PositionEstimator estimator(model);
   const RegionFinder finder(model);
-  Witnesses witnesses(evidence, believed);
+  const Witnesses prepared(evidence, believed);
   std::vector<Location> locations(evidence.size());
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    const std::span<const Sighting> sightings = witnesses.sightings_of(relay);
-    if (sightings.empty() || !sightings.front().time.answered()) continue;
-    locations[relay] = finder.around(estimator.estimate(sightings), sightings);
-  }
+  in_batches(evidence.size(), [&](std::uint32_t first, std::uint32_t end) {
+    Witnesses witnesses = prepared;
+    for (std::uint32_t relay = first; relay < end; ++relay) {
+      const std::span<const Sighting> sightings = witnesses.sightings_of(relay);
+      if (sightings.empty() || !sightings.front().time.answered()) continue;
+      locations[relay] = finder.around(estimator.estimate(sightings), sightings);
+    }
+  });
   return locations;
 }
 

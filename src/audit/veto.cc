@@ -1,21 +1,22 @@
 #include "audit/veto.h"
 
+#include "base/parallel.h"
+
 namespace driftway::scoring {
 namespace {
 
 // By relay: its mean lag toward believed witnesses who are not near, less its own line.
 std::vector<std::int64_t> find_lags(const Evidence& evidence, const std::vector<bool>& believed) {
-  std::vector<std::int64_t> lags(evidence.size());
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+  return map_indices(evidence.size(), [&](std::uint32_t relay) {
+    std::int64_t sum = 0;
     std::int64_t pairs = kPresumedPairs;
     for (const Timing& timing : evidence.timings_of(relay)) {
       if (!believed[timing.witness] || !timing.votes() || timing.within(kNear)) continue;
-      lags[relay] += evidence.lag(timing, evidence.line_of(relay));
+      sum += evidence.lag(timing, evidence.line_of(relay));
       ++pairs;
     }
-    lags[relay] /= pairs;
-  }
-  return lags;
+    return sum / pairs;
+  });
 }
 
 // A relay that is slow with most of its neighbours has a bad route, and no escort.
@@ -42,17 +43,16 @@ bool is_suspect(std::uint32_t relay, const Evidence& evidence, const std::vector
 
 std::vector<bool> find_vetoed(const Evidence& evidence, const Cohorts& cohorts, const std::vector<bool>& believed) {
   const std::vector<std::int64_t> lags = find_lags(evidence, believed);
-  std::vector<bool> vetoed(evidence.size());
+  const std::vector<int> suspect = map_indices(evidence.size(), [&](std::uint32_t relay) {
+    return cohorts.kind_of(relay) != Cohort::Kind::kStray && is_suspect(relay, evidence, believed, lags) ? 1 : 0;
+  });
   std::vector<std::int64_t> suspects(cohorts.sides.size());
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    vetoed[relay] = cohorts.kind_of(relay) != Cohort::Kind::kStray && is_suspect(relay, evidence, believed, lags);
-    suspects[cohorts.side_of[relay]] += vetoed[relay] ? 1 : 0;
-  }
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) suspects[cohorts.side_of[relay]] += suspect[relay];
+  std::vector<bool> vetoed(evidence.size());
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const std::uint32_t side = cohorts.side_of[relay];
-    if (suspects[side] < kLeastSplit || kWhole * suspects[side] < kSplitShare * cohorts.sides[side].size) {
-      vetoed[relay] = false;
-    }
+    vetoed[relay] = suspect[relay] != 0 && suspects[side] >= kLeastSplit &&
+                    kWhole * suspects[side] >= kSplitShare * cohorts.sides[side].size;
   }
   return vetoed;
 }

@@ -1,1 +1,1 @@
-driftway_library(base PkgConfig::sodium fmt::fmt Boost::headers)
+driftway_library(base PkgConfig::sodium fmt::fmt Boost::headers Threads::Threads)

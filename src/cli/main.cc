@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <thread>
+
+#include "base/parallel.h"
 #include "cli/commands.h"
 
 int main(int argc, char** argv) {
@@ -13,6 +16,7 @@ int main(int argc, char** argv) {
   driftway::add_checkpoint_command(program);
   driftway::add_study_commands(program);
 
+  driftway::loop_threads = std::thread::hardware_concurrency();
   try {
     program.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/parallel.h"
 #include "base/random.h"
 #include "config/node_files.h"
 #include "files/claim_csv.h"
@@ -64,7 +65,10 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
   add_counters([this] { return probes_->counters(); });
   add_counters([this] { return environment_.links->counters(); });
   for (std::uint32_t worker = 0; worker < config.worker_threads; ++worker) {
-    workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+    workers_.emplace_back([this, threads = config.worker_threads](const std::stop_token& stop) {
+      loop_threads = threads;
+      work(stop);
+    });
   }
 }
 

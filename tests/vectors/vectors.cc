@@ -1,6 +1,6 @@
 // Usage: audit_vectors THREADS
 // Prints the digests of made-up networks' inputs, schedules and verdicts, which must equal expected.txt on every
-// machine. Each thread computes all of them at the same time as the others, and they must agree.
+// machine. The nth thread computes all of them with loops on n threads, beside the others, and they must agree.
 //
 // A change to expected.txt is a change to the rule: once a network runs, it needs a new rule version.
 #include <fmt/format.h>
@@ -8,6 +8,7 @@
 #include <future>
 
 #include "audit/audit.h"
+#include "base/parallel.h"
 #include "base/random.h"
 #include "geo/places.h"
 
@@ -145,7 +146,12 @@ std::string all_vectors() {
 
 int main(int argc, char** argv) {
   std::vector<std::future<std::string>> threads(argc > 1 ? std::stoul(argv[1]) : 1);
-  for (auto& thread : threads) thread = std::async(std::launch::async, driftway::all_vectors);
+  for (std::size_t number = 0; auto& thread : threads) {
+    thread = std::async(std::launch::async, [loop_threads = ++number] {
+      driftway::loop_threads = loop_threads;
+      return driftway::all_vectors();
+    });
+  }
   std::string agreed;
   for (auto& thread : threads) {
     const std::string text = thread.get();
