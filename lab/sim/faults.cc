@@ -34,14 +34,18 @@ Time demand_agreement(Simulation& simulation) {
   return simulation.timeline.now() - began;
 }
 
-// Lists that were signed before the healing can state any time, and so set a close that is past or out of reach.
-bool old_lists_spoiled_the_open_epoch(const Simulation& simulation, Time healed_at) {
+// Lists that were signed before the healing can state any time, and so set a close that is past or out of reach. That
+// excuses the epoch only if it ended soon: one that ran on was measured for.
+bool old_lists_cut_the_last_epoch_short(const Simulation& simulation, Time healed_at) {
   constexpr Seconds kMoreThanSkew{5};
-  const EpochRecord& open = simulation.reference.open();
-  const Time cutoff = simulation.reference[simulation.reference.open_epoch() - 1].block->header.cutoff - kBeginning;
-  const bool lists_are_old = cutoff < healed_at - kMoreThanSkew || cutoff > open.opened_at + kMoreThanSkew;
+  const auto cutoff_of = [&](Epoch epoch) { return simulation.reference[epoch].block->header.cutoff - kBeginning; };
+  const Epoch epoch = simulation.reference.open_epoch() - 1;
+  const EpochRecord& last = simulation.reference[epoch];
+  const Time listed_at = cutoff_of(epoch - 1);
+  const bool lists_are_old = listed_at < healed_at - kMoreThanSkew || listed_at > last.opened_at + kMoreThanSkew;
   const Time length = simulation.shape.epoch_length;
-  return lists_are_old && std::chrono::abs(open.closes_at() - open.opened_at - length) > length / 2;
+  return lists_are_old && std::chrono::abs(last.closes_at() - last.opened_at - length) > length / 2 &&
+         cutoff_of(epoch) < last.opened_at + length / 2;
 }
 
 }  // namespace
@@ -228,9 +232,8 @@ void demand_recovery(Simulation& simulation) {
                                            (kStep * (1 + waited_to_agree / kStep)).count())];
 
   // An epoch that opened before the nodes were back is not whole.
-  simulation.run_epochs(1);
-  if (old_lists_spoiled_the_open_epoch(simulation, healed_at)) simulation.run_epochs(1);
-  simulation.run_epochs(1);
+  simulation.run_epochs(2);
+  if (old_lists_cut_the_last_epoch_short(simulation, healed_at)) simulation.run_epochs(1);
   demand_completeness(simulation, reference.open_epoch() - 1);
   for (std::uint32_t waited = 0;
        !std::ranges::all_of(honest, [&](const Machine* node) { return is_settled(*node, reference); }); ++waited) {
