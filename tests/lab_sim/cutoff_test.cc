@@ -124,11 +124,26 @@ TEST(Cutoff, ANodeWhoseClockWasBrieflyFastTakesReportsAgain) {
 
 // A quorum that gives up a close must have f + 1 honest seats in it.
 TEST(Cutoff, ColludersAndTwoSlowClocksCannotGiveUpAClose) {
-  Scene scene(five_and_two_colluders(), {{Trick::kLieAboutProgress}});
+  Scene scene(five_and_two_colluders(), {{Trick::kFalseLists, Trick::kLieAboutProgress}});
   scene.run_epochs(2);
   for (Host host = 0; host < 2; ++host) scene.faults.step_clock(scene.node(host), -kYear, kUntilHealed);
   scene.run_epochs(1);
   EXPECT_GE(scene.last_sealed().sealed_at, scene.last_sealed().closes_at());
+}
+
+// Only node 6 has both families, so no other hears a quorum.
+TEST(Cutoff, MembersWhoCannotHearAQuorumGiveUpAFarCloseAfterThePlannedLength) {
+  Shape shape = seven_nodes();
+  shape.families = {kIpv4, kIpv4, kIpv4, kIpv6, kIpv6, kIpv6, kIpv4 | kIpv6};
+  Scene scene(shape);
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{30});
+  scene.simulation.run_for(Seconds{60});
+  const EpochRecord& record = scene.simulation.reference.open();
+  ASSERT_GT(record.closes_at(), kYear);
+  scene.run_epochs(1);
+  EXPECT_LE(record.sealed_at, record.opened_at + 3 * shape.epoch_length / 2);
 }
 
 // With f empty lists beside it, an early one would let a colluding leader make an empty block.
