@@ -323,3 +323,24 @@ A language model that wrote none of them read the late changes, two of them the 
 | 2a912f3: the announced close stands | An epoch only closes later than before, and at most one and a half lengths and the grace after it opened. Clocks still decide nothing about safety. | In such an epoch nodes still plan their probes for the earlier time. |
 | 6332417, c6e36c9, 99b5ee1: voting, quarantine and catching up are divided into classes | The conditions and their order are the same. Each class that starts jobs has its own guard against a late result. The planted bug is still one list too few. | |
 | faa8b85: the history check compares both outputs of `fetch` | The old check was wrong, since plain `fetch` now prints the clients' table. Output with diagnostics meets the old comparison, and four more fields. | The output, and not the option, chooses the comparison. So a `--diagnostics` that printed the plain table would have passed. The checker now demands both kinds. |
+
+# The ninth review
+
+A language model that wrote neither read 9c23d1a, [which keeps a close or gives it up at once](wrong-clocks.md#a-close-is-kept-or-given-up-at-once), and
+47af89b, its referee. It planted bugs and ran scenarios, and found no defect in the node.
+
+| Finding | Outcome |
+|---|---|
+| The new referee was less strict. It passed over any epoch whose close old lists had put far away, which is the very epoch that closed early. With the old node planted, seed 104791 passed. | Mended: only an epoch that ended within half a length is passed over. The old node fails 104791 and 104250 again. The new one passes both, 220001 to 220400, and 300001 to 301200 with mostly clock faults, of which 13 had an epoch passed over. |
+| `ColludersAndTwoSlowClocksCannotGiveUpAClose` passed even if a slow clock gave up alone, because its colluders never listed early. | They now do, and that bug fails it. |
+| No `Cutoff` test needed the fallback on the planned length. Members with no address family in common do need it. | It has a test, which fails without it. |
+| An epoch can be later than the manual's 35 minutes. Clocks that were 85 minutes fast for 88 minutes made one last 145, where the old node closed it after 65. | The manual now says 95 minutes from when the clocks are right. |
+| One fast clock and f false lists can now cause empty epochs: 13 in 60 lengths when colluders always state a late time, and none before. Full epochs were 59, and 57 before. | Left. That is more than f seats, and one slow clock could already cause an empty epoch. |
+| All clocks a year back for 30 s make two empty epochs, where the old node lost nothing. In the second half of an hour, that hour's verdict is lost. | Left. A node cannot tell this from fast clocks that are put right, and assumption C allows it. |
+| No `Cutoff` test fails if the flag of another epoch is counted. | Left. By reading, it is bound to the epoch. |
+
+- **The flag** counts only from a member's confirmed endpoint, once for each seat, and only on a node whose own clock agrees or has closed. Colluders could already
+  claim to have closed, which counts the same. If they withhold it, the honest quorum is enough. No block's validity reads it or a clock.
+- **The stall under a year-long close** takes the same course with the kill at 20 s as the old node did at 60 s: an overdue epoch, an empty one, a whole one. It still catches `wild-close-is-awaited`.
+- **The history check** ran `liars-clocks` and `liars-wild_clocks` once, on eight busy cores, and **did not pass**. They had 20 and 31 violations, and the controls 19, 20 and 28.
+  All were of accuracy or of incomplete epochs, so the run says nothing on those. Every other check held.
