@@ -445,3 +445,68 @@ Colluders in f seats were not run on separate machines.
 | Verified in the first whole epoch after healing | 88.8 to 96.4% | 96.8 to 97.3% |
 | False claims accepted in it | `liars` 8 to 19%, `third` 27 to 48% | 0.88 to 1.03% |
 | Violations | **4** | **2** |
+
+## Mending the check after K, N and O
+
+No scenario's faults, delays, limits or seed changed. The node is that of 87e7a21.
+
+### N: the delay line
+
+It is now a C program with real-time priority. A write to the tun device also runs the receiver's half of TCP, so the line does that work for all twelve nodes,
+and had one node's share of the cores to do it in. We changed the language and the priority together, and do not know what each gains alone.
+
+`liars-wide_area` ran once, beside three controls on seven cores, as in the last check. It ran its kills and its partition, with no violation. The line was never
+20 ms late, where it had been 2.1 s. The slowest verdict with a quorum took 1.8 s.
+
+### K: false claims in every complete epoch
+
+The plan's bound now holds in each. On the last check's record of 50 machines it flags epoch 8, at 39.16%, and epochs 7 and 11, at 1.03%. Complete epochs with a fault had
+at most 16.7% in `wide_area`, against a bound of 30% and the controls' 13.9%. Plans with colluders in f seats still have no bound, and only their whole epochs are compared.
+
+Five clusters on cores that were shared with other work, at a load of up to 500, had incomplete and late epochs, and show nothing about the faults. But whole epochs of `liars` then accepted up to 28%.
+In process, leaving 10% of the pairs unasked gives up to 22%. So in so small a network, short probing alone lets some liars in.
+
+### O: groups that controls lose too
+
+In three real `liars` controls, the same ten relays were `contested` in 6 epochs of 81, in two stretches. In process that happens in under 1% of epochs, and we did not find out why.
+So [chance.py](history-check/chance.py) adds such stretches at about the real rate. Its runs have times too long by 1 ms, and 2% of pairs unasked. The old comparison then fails 28% of clusters,
+where the last check had 2 of 13, so the model is on the harsh side.
+
+`liars` now has the excuse that `third` had, but only against the controls: a decline from its own start is judged as before. It also has the average, and seven controls.
+Both clusters fail if a whole epoch has over five errors that no control had.
+
+| Percent of clusters that fail: before, now | `liars`, with the stretches | Without | Another world, not looked at first | `third` |
+|---|---|---|---|---|
+| **No fault** | **28.5, 2.4** | 1.9, 2.5 | 0.0, 0.2 | 5.0, 5.0 |
+| 5 relays lost in one epoch | 36, 20 | 15, 15 | 1, 3 | 74, 75 |
+| 7 | 44, 80 | 26, 84 | 16, 88 | 86, 91 |
+| 10 | 72, 100 | 66, 100 | 69, 100 | 86, 99 |
+| 5 lost for good | 63, 63 | 57, 56 | 3, 21 | 99, 99 |
+| 7 | 81, 96 | 75, 96 | 36, 98 | 100, 100 |
+| 3 liars more in one epoch | 39, 16 | 14, 12 | 2, 2 | 24, 24 |
+| 4 | 91, 88 | 88, 88 | 100, 100 | 94, 94 |
+| 3 liars more for good | 66, 64 | 56, 51 | 4, 4 | 70, 70 |
+| 4 | 96, 96 | 97, 96 | 100, 100 | 100, 100 |
+| Those very ten, for good | 96, 96 | | | |
+| Those very ten, in one epoch | **69, 5** | | | |
+
+A figure has 1,000 trials, and 5,000 with no fault. The first column's old catches include its false alarms. Five relays and three liars are inside the old bounds, which caught them only with the help
+of chance. The last row is the price: a fault that costs just those ten relays one epoch looks like a control, so no comparison can catch it and spare the controls.
+
+| Also tried | False alarms in `liars` | Why not |
+|---|---|---|
+| `third`'s comparison as it was | 1.4% | It excuses a decline that the controls share, which the first review would not allow. |
+| The excuse with no bound on new errors | 0.9 to 1.5% | It caught 7 or 10 lost relays no better than the old one, or a little worse. |
+| The excuse with no average | 1.3% | It caught the ten, lost for good, in 8% of trials. |
+| Three controls | 3.9% | Now and then none of them loses the ten. |
+| At most two new errors | 0.9 to 2.5% | It catches far more, but real clusters under load have more stray errors than these runs, and we had too few real ones to tell. |
+
+All but the fourth were measured in an earlier model, in which another group returned while the ten were away, and the old comparison failed 16 to 17%.
+
+**`third`'s false alarms are not mended.** Under the present rule they are 1.4 to 5% of clusters in process, mostly from a group of five that no control happened to lose. The last check had none in nine.
+Seven controls about halve them, but then three liars more for good are caught in 56% of trials and not 71%. So by these models a quarter to over a half of whole campaigns still fail by chance.
+
+### Colluders in f seats on separate machines
+
+The steps were rehearsed once on 12 machines with f colluding seats of 256, and on 12 with 15% colluders: 19 epochs of 30 s, a power loss at the first `saved`, and even, lopsided, one-way and flapping partitions.
+The only violation was that the first had no controls. It verified 90.1 to 92.4% and accepted 28.6% in every whole epoch, before the faults and after.

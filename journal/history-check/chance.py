@@ -1,43 +1,73 @@
-"""False alarms and catches of the checks of accuracy, for one `third` cluster. Argument: steady.cc's table of runs."""
+"""False alarms and catches of the comparison with controls, for one cluster.
+
+Arguments: steady.cc's table of runs, the number of false claims, and `promised` or `beyond`. Any more are relays that
+are lost together now and then, as often as real controls lose them.
+"""
 
 import csv
 import random
 import sys
 from collections import defaultdict
 from pathlib import Path
+from statistics import median
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "lab/history"))
-from accuracy import compare_beyond_chance, compare_epochs  # noqa: E402
-from tally import Accuracies, Accuracy  # noqa: E402
+from accuracy import compare, compare_on_average, compare_with_start, near, new_errors  # noqa: E402
+from results import Accuracies, Accuracy  # noqa: E402
 
+GOES, STAYS_AWAY = 0.037, 2 / 3  # In an epoch.
+table, false_claims, promised, group = (
+    sys.argv[1],
+    int(sys.argv[2]),
+    sys.argv[3] == "promised",
+    set(map(int, sys.argv[4:])),
+)
+dice, away = random.Random(0), False
 runs: dict[int, Accuracies] = defaultdict(dict)
-for row in csv.DictReader(Path(sys.argv[1]).read_text().splitlines()):
+for row in csv.DictReader(Path(table).read_text().splitlines()):
     honest, verified, contested, others, accepted = (
         {relay for relay, reason in enumerate(row["reasons"]) if reason in wanted}
         for wanted in ("012345678", "078", "6", "abcdefghi", "ahi")
     )
-    liars = accepted | set(sorted(others - accepted)[: 32 - len(accepted)])  # Only their number matters.
-    runs[int(row["run"])][int(row["epoch"])] = Accuracy(honest, verified, contested, liars, accepted)
-dice = random.Random(0)
+    liars = accepted | set(sorted(others - accepted)[: false_claims - len(accepted)])  # Only their number matters.
+    away = row["epoch"] != "1" and dice.random() < (STAYS_AWAY if away else GOES)
+    missing = group if away else set()
+    runs[int(row["run"])][int(row["epoch"])] = Accuracy(
+        honest, verified - missing, contested | missing, liars, accepted
+    )
 
 
-def fails(lost: int, admitted: int, lasting: bool) -> tuple[bool, bool]:
-    """With one control as before, and with three as now."""
-    run, *others = (runs[each] for each in dice.sample(range(len(runs)), 4))
-    controls = [{epoch: each[epoch] for epoch in range(1, 27)} for each in others]
-    epochs = [epoch for epoch in range(3, dice.choice([30, 43, 20, 20, 22])) if dice.random() < 0.45] or [5]
+def failed_before(calm: Accuracies, later: Accuracies, controls: list[Accuracies]) -> bool:
+    findings = list(compare_with_start(calm, later))
+    for epoch, accuracy in later.items():
+        shares = zip(*(control[min(epoch, 27)].shares() for control in controls), strict=True)
+        findings.append(near("", epoch, accuracy.shares(), (median(next(shares)), median(next(shares)))))
+    bad, new = [each.epoch for each in findings if not each.holds], new_errors(calm | later, controls)
+    if promised:
+        return bool(bad)
+    return any(len(new[epoch]) > 1 for epoch in bad) or not compare_on_average(later, controls, 1).holds
+
+
+def fails(lost: int | set[int], admitted: int, lasting: bool) -> tuple[bool, bool]:
+    run, *others = (runs[each] for each in dice.sample(range(len(runs)), 1 + (7 if promised else 3)))
+    controls = [{epoch: each[epoch] for epoch in range(1, 28)} for each in others]
+    length = dice.choice([30, 26, 12, 12, 19, 21, 22, 18])  # As the scenarios'.
+    epochs = [epoch for epoch in range(3, length) if dice.random() < 0.45] or [5]
     later, first = {epoch: run[epoch] for epoch in epochs}, run[epochs[0]]
-    gone = set(dice.sample(sorted(first.verified), lost))
+    gone = set(dice.sample(sorted(first.verified), lost)) if isinstance(lost, int) else lost
     come = set(dice.sample(sorted(first.liars - first.accepted), admitted))
     for epoch in epochs if lasting else epochs[:1]:
-        later[epoch] = run[epoch]._replace(verified=run[epoch].verified - gone, accepted=run[epoch].accepted | come)
-    before = compare_epochs({1: run[1]}, later, controls[:1])
-    now = compare_beyond_chance({1: run[1]}, later, controls)
-    return not all(each.holds for each in before), not all(each.holds for each in now)
+        was = run[epoch]
+        later[epoch] = was._replace(
+            verified=was.verified - gone, contested=was.contested | gone, accepted=was.accepted | come
+        )
+    now = compare({1: run[1]}, later, controls, promised)
+    return failed_before({1: run[1]}, later, controls[:3]), not all(each.holds for each in now)
 
 
-PLANTED = [(0, 0), (3, 0), (4, 0), (5, 0), (9, 0), (0, 3), (0, 4)]
+PLANTED: list[tuple[int | set[int], int]] = [(0, 0), (5, 0), (7, 0), (10, 0), (0, 3), (0, 4)]
+PLANTED += [(group, 0)] if group else []
 for (lost, admitted), lasting in [(each, False) for each in PLANTED] + [(each, True) for each in PLANTED[1:]]:
-    trials = [fails(lost, admitted, lasting) for _ in range(1000 if lost or admitted else 10_000)]
+    trials = [fails(lost, admitted, lasting) for _ in range(1000 if lost or admitted else 5000)]
     before, now = (sum(each) / len(trials) for each in zip(*trials, strict=True))
-    print(f"{lost} lost, {admitted} admitted, {'for good' if lasting else 'once'}: {before:.2%} before, {now:.2%} now")
+    print(f"{lost} lost, {admitted} admitted, {'for good' if lasting else 'once'}: {before:.1%} before, {now:.1%} now")

@@ -1,5 +1,6 @@
 // Plays the campaign's two rosters in process, with no fault and fresh beacons. Prints a CSV row for each epoch.
-// Arguments: relays, colluders, world seed, runs, epochs, and the milliseconds that a busy machine adds on average.
+// Arguments: relays, colluders, world seed, runs, epochs, the milliseconds that a busy machine adds on average, and
+// the share of pairs that it does not ask.
 #include <fmt/format.h>
 
 #include <map>
@@ -13,15 +14,15 @@ int main(int, char** argv) {
   plan.relays = std::stoi(argv[1]);
   plan.colluders = std::stod(argv[2]) / plan.relays;
   plan.seed = std::stoi(argv[3]);
-  plan.attack = "blend";
+  plan.settings = {{"share", "1"}};
   for (int node = 1; node <= 12; ++node) plan.addresses.push_back(fmt::format("127.0.0.{}", node));
   const lab::Layout layout(plan);
-  const Scenario& scenario = layout.scenario();
+  const Scenario& scenario = layout.scenario(Epoch{1});
   const double excess_ms = std::stod(argv[6]);
   std::vector<bool> unhosted(plan.relays);
   for (lab::NodeIndex node = 0; node < 8; ++node) unhosted[layout.machine(node).relays[1]] = true;
 
-  const AuditParameters rule = AuditParameters::built_in();
+  const AuditParameters rule{};
   fmt::print("run,epoch,verified,accepted,reasons\n");
   for (int run = 0; run < std::stoi(argv[4]); ++run) {
     std::vector<Subject> subjects = scenario.founders();
@@ -33,13 +34,12 @@ int main(int, char** argv) {
         for (std::uint32_t entry = schedule.first[relay]; !unhosted[relay] && entry < schedule.first[relay + 1];
              ++entry) {
           const std::uint32_t target = schedule.partners[entry].value;
-          Dice wire{plan.seed, 'w', epoch.value, relay, target};  // As the lab's wire.
-          const auto congestion_ms = scenario.world->draw_congestion_ms(wire);
-          const auto probe_ms = scenario.probe_ms(relay, target);
+          if (dice.chance(std::stod(argv[7]))) continue;
+          const auto probe_ms = scenario.probe_ms(relay, target, epoch);
           RoundTrip time{RoundTrip::kNoAnswer};
-          if (congestion_ms && probe_ms && !unhosted[target])
-            time = round_trip_of(*probe_ms + *congestion_ms + excess_ms / 2 + dice.exponential(excess_ms / 2));
-          times[entry] = scenario.reported(relay, target, time);
+          if (probe_ms && !unhosted[target])
+            time = round_trip_of(*probe_ms + excess_ms / 2 + dice.exponential(excess_ms / 2));
+          times[entry] = scenario.reported(relay, target, time, epoch);
         }
       }
       const Judgement judgement = judge(rule, subjects, schedule, times, epoch);
@@ -55,11 +55,5 @@ int main(int, char** argv) {
       }
       fmt::print("{},{},{:.4f},{:.4f},{}\n", run, epoch.value, verified.share(), accepted.share(), reasons);
     }
-  }
-  for (std::uint32_t relay = 0; relay < plan.relays; ++relay) {
-    const Claim &claim = scenario.claim(relay), &truth = scenario.world->sites()[scenario.cast[relay].site].place;
-    fmt::print(stderr, "{} claims {} site {}, is in {}, at {} {}\n", relay, claim.country.text(),
-               scenario.cast[relay].claimed, truth.country.text(), claim.position.latitude_tenths,
-               claim.position.longitude_tenths);
   }
 }

@@ -1,4 +1,4 @@
-"""Accurate: whole epochs meet the plan's bounds, and faults leave no penalty."""
+"""Accurate: whole epochs meet the plan's bounds, and faults let no liars in and leave no penalty."""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -12,7 +12,9 @@ from results import Accuracies, Accuracy
 PROMISED_COLLUDERS = 0.15
 MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the controls, and than before the faults.
 MOST_FEWER_VERIFIED_ON_AVERAGE = 0.03
-MOST_NEW_ERRORS = 1
+# An error is new if no control ever made it.
+MOST_NEW_ERRORS_OUT_OF_BOUNDS, MOST_NEW_ERRORS = 1, 5
+CHANCE_EPOCHS = 3  # How long a group stays lost in a control, on average.
 
 
 class Finding(NamedTuple):
@@ -55,34 +57,54 @@ def nearest(control: Accuracies, epoch: int) -> Accuracy:
     return control[min(control, key=lambda other: abs(other - epoch))]
 
 
-def compare_epochs(calm: Accuracies, later: Accuracies, controls: Sequence[Accuracies]) -> Iterator[Finding]:
-    """Controls miss a run that starts above them, and a decline that they share, so a run is compared with its own
-    start too. Honest relays turn `contested` with no fault, so that one loss is left to the controls."""
-    for epoch, accuracy in later.items():
-        verified, accepted = zip(*(nearest(control, epoch).shares() for control in controls), strict=True)
-        yield near("as in the controls", epoch, accuracy.shares(), (median(verified), median(accepted)))
+def new_errors(epochs: Accuracies, controls: Sequence[Accuracies]) -> dict[int, list[int]]:
+    faultless = [each for control in controls for each in control.values()]
+    always_verified = set.intersection(*(each.verified for each in faultless))
+    ever_accepted = set().union(*(each.accepted for each in faultless))
+    return {
+        epoch: sorted((always_verified & each.honest - each.verified) | (each.accepted - ever_accepted))
+        for epoch, each in epochs.items()
+    }
+
+
+def compare_with_start(calm: Accuracies, later: Accuracies) -> Iterator[Finding]:
+    """Controls miss a run that starts above them, and a decline that they share. Honest relays turn `contested` with no
+    fault, so that one loss is left to the controls."""
     once_verified = set().union(*(each.verified for each in calm.values()))
     for epoch, accuracy in (calm | later).items():
         kept = accuracy._replace(verified=accuracy.verified | (once_verified & accuracy.contested))
         yield near("as before the faults", epoch, kept.shares(), mean_shares(list(calm.values())))
 
 
-def compare_beyond_chance(calm: Accuracies, later: Accuracies, controls: Sequence[Accuracies]) -> Iterator[Finding]:
-    """In a small network, groups of neighbours come and go with the beacon, and now and then several go at once. So a
-    bad epoch passes if controls lost the same relays, but for one. The average has a tighter bound instead."""
-    faultless = [each for control in controls for each in control.values()]
-    always_verified = set.intersection(*(each.verified for each in faultless))
-    ever_accepted = set().union(*(each.accepted for each in faultless))
-    for finding in compare_epochs(calm, later, controls):
-        accuracy = (calm | later)[finding.epoch]
-        unusual = (always_verified & accuracy.honest - accuracy.verified) | (accuracy.accepted - ever_accepted)
-        by_chance = len(unusual) <= MOST_NEW_ERRORS
-        story = f"{finding.story}; no control did the same to {sorted(unusual)}"
-        yield finding._replace(holds=finding.holds or by_chance, story=story)
+def compare_on_average(later: Accuracies, controls: Sequence[Accuracies], least_epochs: int) -> Finding:
+    """A run of fewer epochs may lose as much in all as one of `least_epochs`."""
+    verified, accepted = mean_shares([nearest(control, epoch) for control in controls for epoch in later])
+    bounds = (
+        verified - MOST_FEWER_VERIFIED_ON_AVERAGE * max(least_epochs / len(later), 1),
+        accepted + MOST_MORE_ACCEPTED,
+    )
+    return within("as in the controls, on average", max(later), mean_shares(list(later.values())), *bounds)
+
+
+def compare(calm: Accuracies, later: Accuracies, controls: Sequence[Accuracies], promised: bool) -> Iterator[Finding]:
+    """In a small network, groups of neighbours come and go with no fault. So a bad epoch passes if controls made the
+    same errors, but for one. In return, new errors and the average have tighter bounds. With more colluders than
+    `promised`, controls also stray from their own start."""
+    new = new_errors(calm | later, controls)
+
+    def unless_by_chance(finding: Finding) -> Finding:
+        by_chance = len(new[finding.epoch]) <= MOST_NEW_ERRORS_OUT_OF_BOUNDS
+        story = f"{finding.story}; no control did the same to {new[finding.epoch]}"
+        return finding._replace(holds=finding.holds or by_chance, story=story)
+
+    for epoch, accuracy in later.items():
+        verified, accepted = zip(*(nearest(control, epoch).shares() for control in controls), strict=True)
+        finding = near("as in the controls", epoch, accuracy.shares(), (median(verified), median(accepted)))
+        yield unless_by_chance(finding._replace(holds=finding.holds and len(new[epoch]) <= MOST_NEW_ERRORS))
+    for finding in compare_with_start(calm, later):
+        yield finding if promised else unless_by_chance(finding)
     if later:
-        verified, accepted = mean_shares([nearest(control, epoch) for control in controls for epoch in later])
-        bounds = verified - MOST_FEWER_VERIFIED_ON_AVERAGE, accepted + MOST_MORE_ACCEPTED
-        yield within("as in the controls, on average", max(later), mean_shares(list(later.values())), *bounds)
+        yield compare_on_average(later, controls, CHANCE_EPOCHS if promised else 1)
 
 
 def check_addresses(run: Conditions) -> None:
@@ -91,6 +113,17 @@ def check_addresses(run: Conditions) -> None:
         offered = {address for row in verdict.rows if row["status"] == "verified" for address in row["address"].split()}
         story = f"epoch {epoch} offers {sorted(offered - answering)}"
         run.ledger.results.expect("Accurate: only addresses that answer are offered", offered <= answering, story)
+
+
+def check_false_claims(run: Conditions) -> None:
+    """A fault may cost honest relays an epoch's verification. But clients use every complete verdict."""
+    most = run.history.plan["most_accepted"]
+    for epoch, verdict in sorted(run.ledger.verdicts.items()):
+        if epoch > 0 and verdict.complete and not run.is_whole(epoch):
+            accepted = accuracy_of(run, epoch).share_accepted()
+            story = f"epoch {epoch}: {accepted:.2%} accepted (most {most:.2%})"
+            run.ledger.results.expect("Accurate: a fault lets no liars into a complete epoch", accepted <= most, story)
+            run.ledger.results.figures["% false accepted in complete epochs with a fault"].append(100 * accepted)
 
 
 def check_accuracy(run: Conditions, controls: Sequence[Accuracies]) -> None:
@@ -109,14 +142,12 @@ def check_accuracy(run: Conditions, controls: Sequence[Accuracies]) -> None:
     first_fault = min((fault.start for fault in run.faults), default=math.inf)
     calm = {epoch: each for epoch, each in whole.items() if run.close(epoch) < first_fault}
     later = {epoch: each for epoch, each in whole.items() if epoch not in calm}
-    beyond_promise = plan["colluders"] > PROMISED_COLLUDERS
-    if beyond_promise and later:
+    promised = plan["colluders"] <= PROMISED_COLLUDERS
+    if later and not promised:
         results.expect("Record: more colluders than promised need controls", controls, "there is none")
     if controls:
         results.expect("Record: a whole epoch precedes the faults", calm, "there is none to compare with")
-    if controls and calm and beyond_promise:
-        findings += compare_beyond_chance(calm, later, controls)
-    elif controls and calm:
-        findings += compare_epochs(calm, later, controls)
+    if controls and calm:
+        findings += compare(calm, later, controls, promised)
     for finding in findings:
         results.expect(f"Accurate: {finding.check}", finding.holds, finding.story)

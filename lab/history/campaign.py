@@ -18,7 +18,7 @@ from check import check
 from cluster import Cluster, Shape, Stuck
 from faults import read_faults
 from history import History, Unusable
-from namespace import Namespace
+from namespace import DELAY_LINE, Namespace
 from results import Results
 
 # So few relays leave many without a witness, so accuracy is compared with that of controls.
@@ -37,7 +37,8 @@ COMMITTEES = {
     "third": "--term-epochs 3 --seats 121",
     "full": "--term-epochs 3 --seats 256",
 }
-CONTROLS = {"liars": 3, "third": 3, "full": 0}  # Beacons are fresh in each run, so one control is too few.
+# Enough to meet the groups that come and go by chance. A third of `liars` controls never lose its largest.
+CONTROLS = {"liars": 7, "third": 3, "full": 0}
 
 
 class Run(NamedTuple):
@@ -80,7 +81,7 @@ def by_name(runs: list[Run]) -> dict[str, Run]:
 def play(name: str, run: Run, options: argparse.Namespace) -> tuple[list[int], str | None]:
     """The epochs that were left undisturbed, and why the scenario did not end, if it did not."""
     os.setsid()  # Or all scenarios would share what the scheduler gives one node.
-    shape, namespace = SHAPES[run.shape], Namespace()
+    shape, namespace = SHAPES[run.shape], Namespace(options.out / "programs")
     shape = replace(shape, options=f"{shape.options} {run.committee or COMMITTEES[run.shape]}")
     cluster = Cluster(shape, options.out / "programs", options.out / name, options.seed)
     if run.preloaded:
@@ -120,7 +121,7 @@ def main() -> int:
         parser.error(f"{options.out} already exists")
     (options.out / "programs").mkdir(parents=True)
     # A rebuild must not change them in the middle of a run.
-    for program in ("driftway-audit", "driftway-lab", *PRELOADED):
+    for program in ("driftway-audit", "driftway-lab", DELAY_LINE, *PRELOADED):
         shutil.copy(options.programs / program, options.out / "programs")
 
     runs = {name: known[name] for name in options.only}

@@ -4,20 +4,21 @@ import contextlib
 import ctypes
 import fcntl
 import os
-import queue
 import socket
 import struct
 import subprocess
-import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from cluster import spawn
+
+DELAY_LINE = "driftway-delay-line"
 CLONE_NEWNS, CLONE_NEWNET = 0x0002_0000, 0x4000_0000
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 DETOUR_S = 0.02
 LARGEST_PACKET_BYTES = 65_535
-MOST_HELD_PACKETS = 10_000
+MOST_QUEUED_PACKETS = 10_000
 THROUGH_DETOUR = 'dup to ip daddr device "detour"'
 
 
@@ -26,12 +27,12 @@ def run(command: str, text: str | None = None) -> None:
 
 
 class Namespace:
-    def __init__(self) -> None:
+    def __init__(self, programs: Path) -> None:
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET | CLONE_NEWNS):
             raise OSError(ctypes.get_errno(), "cannot make a network namespace")
         run("mount --make-rprivate /")
         run("ip link set lo up")
-        self.held: queue.Queue[tuple[float, bytes]] = queue.Queue(MOST_HELD_PACKETS)
+        self.programs = programs
         self.lasting_rules: list[str] = []
 
     def mount_small_disk(self, folder: Path) -> None:
@@ -83,17 +84,7 @@ class Namespace:
         fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"detour", IFF_TUN | IFF_NO_PI))
         for setting in ("route_localnet", "accept_local"):
             Path(f"/proc/sys/net/ipv4/conf/detour/{setting}").write_text("1")
-        run(f"ip link set detour up mtu {LARGEST_PACKET_BYTES} txqueuelen {MOST_HELD_PACKETS}")
+        run(f"ip link set detour up mtu {LARGEST_PACKET_BYTES} txqueuelen {MOST_QUEUED_PACKETS}")
         run("ip route add 127.0.0.0/8 dev detour")
-
-        def take() -> None:
-            while packet := os.read(device, LARGEST_PACKET_BYTES):
-                self.held.put((time.monotonic() + delay_s, packet))
-
-        def give_back() -> None:
-            for due, packet in iter(self.held.get, None):
-                time.sleep(max(due - time.monotonic(), 0))
-                os.write(device, packet)
-
-        for work in (take, give_back):
-            threading.Thread(target=work, daemon=True).start()
+        spawn([self.programs / DELAY_LINE, round(delay_s * 1e9)], stdin=device)
+        os.close(device)

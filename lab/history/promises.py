@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
 
-from accuracy import check_accuracy, check_addresses
+from accuracy import check_accuracy, check_addresses, check_false_claims
 from enrolment import check_roster, settled_roster
 from faults import Conditions
 from history import Exchange, relay_of
@@ -37,6 +37,7 @@ class Promises(Conditions):
         self.check_sealing_resumes()
         check_roster(self)
         check_addresses(self)
+        check_false_claims(self)
         check_accuracy(self, controls)
         self.check_latest()
         self.check_ending()

@@ -11,7 +11,7 @@ MOST_SHOWN = 5
 
 
 class Accuracy(NamedTuple):
-    """Of one whole epoch."""
+    """Of one complete epoch."""
 
     honest: set[int]
     verified: set[int]  # Of the honest.
@@ -19,8 +19,11 @@ class Accuracy(NamedTuple):
     liars: set[int]
     accepted: set[int]  # Of the liars.
 
+    def share_accepted(self) -> float:
+        return len(self.accepted) / max(len(self.liars), 1)
+
     def shares(self) -> tuple[float, float]:
-        return len(self.verified) / len(self.honest), len(self.accepted) / max(len(self.liars), 1)
+        return len(self.verified) / len(self.honest), self.share_accepted()
 
 
 Accuracies = dict[int, Accuracy]  # By epoch.

@@ -1,9 +1,9 @@
-"""The comparison with controls where colluders hold f seats: it must excuse chance, and nothing else."""
+"""The comparison with controls: it must excuse chance, and nothing else."""
 
 import unittest
 from collections.abc import Iterable
 
-from accuracy import compare_beyond_chance
+from accuracy import compare
 from results import Accuracies, Accuracy
 
 HONEST, LIARS = set(range(80)), set(range(80, 110))
@@ -18,7 +18,7 @@ def epoch(lost: Iterable[int] = (), accepted: Iterable[int] = ()) -> Accuracy:
 def broken(changed: Accuracies) -> set[str]:
     calm = dict.fromkeys(EPOCHS, epoch())
     controls = [calm, calm, calm | {2: epoch(UNSTEADY)}]
-    findings = compare_beyond_chance({1: epoch()}, calm | changed, controls)
+    findings = compare({1: epoch()}, calm | changed, controls, promised=False)
     return {finding.check for finding in findings if not finding.holds}
 
 
@@ -37,6 +37,40 @@ class AccuracyTest(unittest.TestCase):
 
     def test_a_small_loss_that_lasts_is_not(self) -> None:
         self.assertEqual(broken(dict.fromkeys(EPOCHS, epoch({0, 1, 2}))), {"as in the controls, on average"})
+
+
+class PromisedAccuracyTest(unittest.TestCase):
+    """Of 196 honest relays, ten are `contested` together now and then, which is just over five points."""
+
+    HONEST, GROUP = frozenset(range(196)), frozenset(range(10))
+
+    def epoch(self, contested: Iterable[int] = (), lost: Iterable[int] = ()) -> Accuracy:
+        return Accuracy(set(self.HONEST), set(self.HONEST) - {*contested, *lost}, set(contested), {200}, set())
+
+    def broken(self, changed: Accuracies, epochs: Iterable[int] = EPOCHS) -> set[str]:
+        calm = dict.fromkeys(EPOCHS, self.epoch())
+        controls = [calm, calm, calm | {9: self.epoch(self.GROUP)}]
+        later = dict.fromkeys(epochs, self.epoch()) | changed
+        return {each.check for each in compare({1: self.epoch()}, later, controls, promised=True) if not each.holds}
+
+    def test_a_group_that_a_control_lost_is_chance(self) -> None:
+        self.assertFalse(self.broken({5: self.epoch(self.GROUP)}))
+        self.assertFalse(self.broken({5: self.epoch(self.GROUP)}, epochs=[5]))
+
+    def test_not_if_it_stays_away(self) -> None:
+        for epochs in (EPOCHS, [5, 6]):
+            changed = dict.fromkeys(epochs, self.epoch(self.GROUP))
+            self.assertEqual(self.broken(changed, epochs), {"as in the controls, on average"})
+
+    def test_not_if_it_is_lost_for_another_reason(self) -> None:
+        self.assertEqual(self.broken({5: self.epoch(lost=self.GROUP)}), {"as before the faults"})
+
+    def test_not_with_two_more(self) -> None:
+        self.assertEqual(self.broken({5: self.epoch(range(12))}), {"as in the controls"})
+
+    def test_six_that_no_control_lost_fail_within_the_five_points(self) -> None:
+        self.assertFalse(self.broken({5: self.epoch(range(40, 45))}))
+        self.assertEqual(self.broken({5: self.epoch(range(40, 46))}), {"as in the controls"})
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import scenarios
-from accuracy import check_accuracy, check_addresses
+from accuracy import check_accuracy, check_addresses, check_false_claims
 from check import check
 from cluster import Cluster, Shape
 from counters import counts_by_epoch
@@ -151,6 +151,22 @@ class HistoryTest(unittest.TestCase):
         honest, _, _, liars, _ = ledger.results.accuracies[last]
         check_accuracy(promises, [{1: Accuracy(honest, set(), set(), liars, liars)}])
         self.assertEqual(list(ledger.results.violations), ["Accurate: as before the faults"])
+
+    def test_liars_let_in_while_nodes_were_cut_off(self) -> None:
+        """The honest may lose that epoch."""
+        self.history.plan.update(most_accepted=0.5)
+        ledger, name = Ledger(self.history, Results()), "Accurate: a fault lets no liars into a complete epoch"
+        epoch = max(number for number, verdict in ledger.verdicts.items() if verdict.complete)
+        close, rows = ledger.statements[epoch].closed_at / 1000, ledger.verdicts[epoch].rows
+        faults = [Fault("partition", close - 4, close - 3, sides=[[0], [1, 2, 3, 4, 5]])]
+        for row in rows:
+            row["status"] = "unverified"
+        check_false_claims(Conditions(ledger, faults, slack=0))
+        self.assertNotIn(f"epoch {epoch}:", str(ledger.results.violations))
+        for row, truth in zip(rows, self.history.cast["relays"], strict=True):
+            row["status"] = "verified" if truth["lies"] else "unverified"
+        Promises(ledger, faults, slack=0).check([])
+        self.assertIn(f"epoch {epoch}: 100.00% accepted (most 50.00%)", ledger.results.violations[name])
 
     def test_a_report_saved_after_the_stated_cutoff(self) -> None:
         """Though a fault had left no node working."""
