@@ -25,6 +25,7 @@ using PicksByRing = std::array<std::size_t, kRings>;
 constexpr std::size_t kDrawsPerPick = 8;
 constexpr std::size_t kKeptForNewcomers = 30;  // Of each witness's partners.
 constexpr std::size_t kDecidingPicks = 20;     // A newcomer's nearest.
+constexpr std::size_t kFarPicks = kWitnessPicks[kRings - 2] + kWitnessPicks[kRings - 1];
 
 // The witnesses of one town that have the same address families.
 struct Group {
@@ -175,15 +176,16 @@ class Pairing {
  public:
   explicit Pairing(std::size_t relays) : load_(relays) { pairs_.reserve(relays * kMostPartners / 2); }
 
-  // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first.
+  // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first. Before
+  // those come the farthest picks, so that no crowd nearby can take all of a witness's partners.
   void pair_witnesses(std::span<const std::uint32_t> witnesses, const std::vector<Picks>& picks) {
     constexpr std::size_t kMost = kMostPartners - kKeptForNewcomers;
     // Sorted out first, since going through all the relays' picks for each rank would miss the cache every time.
     std::vector<std::vector<Pair>> by_rank(std::reduce(kWitnessPicks.begin(), kWitnessPicks.end()));
     for (std::vector<Pair>& pairs : by_rank) pairs.reserve(witnesses.size());
     for (const std::uint32_t relay : witnesses) {
-      for (std::size_t rank = 0; const std::uint32_t witness : picks[relay]) {
-        by_rank[rank++].push_back({relay, witness});
+      for (std::size_t rank = kFarPicks; const std::uint32_t witness : picks[relay]) {
+        by_rank[rank++ % by_rank.size()].push_back({relay, witness});
       }
     }
     for (std::vector<Pair>& pairs : by_rank) {

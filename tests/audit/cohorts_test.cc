@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "audit/constants.h"
+#include "audit/cut_off.h"
 #include "audit/explanation.h"
+#include "audit/pairs.h"
 #include "tests/audit/network.h"
 
 namespace driftway::test {
@@ -183,17 +185,25 @@ TEST(Outage, OfAWholeTownDoesNotLeaveItToLiars) {
   EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
 }
 
-TEST(Outage, CannotBeFeignedForATownsHonestByAllTheirNeighbours) {
-  Network network(kRelays);
-  const Claim akureyri{{'I', 'S'}, {657, -181}};
-  for (const Claim& town : {kReykjavik, akureyri}) network.add_many(85, town, kFrankfurt.position, kFounder);
-  const Judgement judgement =
-      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-        const bool with_victim = network.sites[std::min(from, to)] == kReykjavik.position;
-        if (with_victim && network.lies(std::max(from, to))) time.units = RoundTrip::kNoAnswer;
-      });
-  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
-  EXPECT_LT(std::ranges::count(judgement.findings, Reason::kOffline, &Finding::reason), 5);
+// A crowd this large fills the honest relays' partners, from next door and from the other side of the world.
+TEST(Outage, CannotBeFeignedForATownsHonestByTheirPartners) {
+  for (const Claim& other : {Claim{{'I', 'S'}, {657, -181}}, Claim{{'N', 'Z'}, {-369, 1748}}}) {
+    Network network(0);
+    for (const Claim& city : kCities) network.add_many(city == kReykjavik ? 20 : 300, city, city.position, kFounder);
+    network.add_many(500, {{'F', 'O'}, {620, -68}}, kFrankfurt.position, kFounder);
+    network.add_many(500, other, kFrankfurt.position, kFounder);
+    const Schedule pairs = network.schedule();
+    Measurements times = network.measure(pairs);
+    for (std::uint32_t from = 0; from < network.sites.size(); ++from) {
+      for (std::uint32_t entry = pairs.first[from]; entry < pairs.first[from + 1]; ++entry) {
+        const auto [lower, higher] = std::minmax({from, pairs.partners[entry].value});
+        if (network.sites[lower] == kReykjavik.position && network.lies(higher)) times[entry] = {RoundTrip::kNoAnswer};
+      }
+    }
+    const std::vector<bool> cut_off =
+        scoring::find_cut_off(network.subjects, scoring::Towns(network.subjects), pairs, times, incoming(pairs, times));
+    EXPECT_LE(std::ranges::count(cut_off, true), 5) << other.country.text();
+  }
 }
 
 // Every town falls into two halves that never answer each other.
