@@ -1,6 +1,7 @@
 add_executable(long_log main.cc)
 add_executable(close_path close_path.cc)
-foreach(program long_log close_path)
+add_executable(cold_commits cold_commits.cc)
+foreach(program long_log close_path cold_commits)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
   target_link_libraries(${program} PRIVATE driftway_lab_world driftway_store driftway_files)
 endforeach()

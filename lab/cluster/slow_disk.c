@@ -1,11 +1,12 @@
 /* Preloaded into a node, this gives its store a disk that does SLOW_DISK_IOPS operations a second. A sync takes as many
- * as ext4 needs on a virtual machine's disk, and one more for each run of pages that was written since the last. Reads
- * are taken to come from the kernel's cache.
+ * as ext4 needs on a virtual machine's disk, and one more for each run of pages that was written since the last. To
+ * overwrite a part of a page takes one too, since the kernel may have to read it first. Other reads are free.
  */
 #include <dlfcn.h>
 #include <pthread.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -28,11 +29,26 @@ __attribute__((constructor)) static void start(void) {
   *(void**)&next_fdatasync = dlsym(RTLD_NEXT, "fdatasync");
 }
 
+static void spend(int64_t operations) {
+  const int64_t wait_ns = operations * 1000000000 / operations_per_second;
+  nanosleep(&(struct timespec){wait_ns / 1000000000, wait_ns % 1000000000}, NULL);
+}
+
+static int is_only_on_disk(int file, int64_t page) {
+  for (size_t at = unsynced_count; at > 0; --at) {
+    if (unsynced[at - 1] == ((int64_t)file << 32 | page)) return 0;
+  }
+  struct stat status;
+  return fstat(file, &status) == 0 && page * kPageBytes < status.st_size;
+}
+
 /* SQLite writes with this, and nothing else in a node does. */
 ssize_t pwrite64(int file, const void* bytes, size_t size, off64_t offset) {
   pthread_mutex_lock(&disk);
   for (int64_t page = offset / kPageBytes; page * kPageBytes < offset + (off64_t)size; ++page) {
     if (unsynced_count == kMostUnsyncedPages) abort();
+    const int is_partial = page * kPageBytes < offset || (page + 1) * kPageBytes > offset + (off64_t)size;
+    if (is_partial && is_only_on_disk(file, page)) spend(1);
     unsynced[unsynced_count++] = (int64_t)file << 32 | page;
   }
   pthread_mutex_unlock(&disk);
@@ -69,8 +85,7 @@ static int64_t take_runs(int file) {
 static void wait_for_disk(int file) {
   pthread_mutex_lock(&disk);
   const int64_t runs = take_runs(file);
-  const int64_t wait_ns = runs == 0 ? 0 : (kOperationsPerSync + runs) * 1000000000 / operations_per_second;
-  nanosleep(&(struct timespec){wait_ns / 1000000000, wait_ns % 1000000000}, NULL);
+  if (runs > 0) spend(kOperationsPerSync + runs);
   pthread_mutex_unlock(&disk);
 }
 

@@ -81,7 +81,7 @@ class Store : public Archive {
   // All or nothing, and on the disk when it returns. Throws Error otherwise, after which the node must stop.
   virtual void commit(std::span<const Write> writes) = 0;
 
-  // Does the slow upkeep that a later commit would otherwise have to do. Throws as `commit` does.
+  // Does the slow upkeep that commits put off, such as freeing the space of erased values. Throws as `commit` does.
   virtual void compact() {}
 };
 

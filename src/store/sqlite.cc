@@ -11,11 +11,11 @@ constexpr int kLongestLockWaitMs = 10'000;
 
 }  // namespace
 
-Connection::Connection(std::filesystem::path file, int open_flags) : file_(std::move(file)) {
+Connection::Connection(std::filesystem::path file, int open_flags, const char* vfs) : file_(std::move(file)) {
   sqlite3* opened = nullptr;
   // An absolute path is never taken for a URI.
   const int result =
-      sqlite3_open_v2(std::filesystem::absolute(file_).c_str(), &opened, open_flags | SQLITE_OPEN_NOMUTEX, nullptr);
+      sqlite3_open_v2(std::filesystem::absolute(file_).c_str(), &opened, open_flags | SQLITE_OPEN_NOMUTEX, vfs);
   handle_.reset(opened);
   check(result);
   sqlite3_busy_timeout(opened, kLongestLockWaitMs);

@@ -13,7 +13,7 @@ namespace driftway::sqlite {
 // For one thread at a time. Every method throws Damaged or Error, naming the file.
 class Connection {
  public:
-  Connection(std::filesystem::path file, int open_flags);
+  Connection(std::filesystem::path file, int open_flags, const char* vfs = nullptr);
 
   void execute(const char* script);
   std::string ask(const char* query);  // The first column of the first row.

@@ -11,6 +11,7 @@
 #include "format1/structures.h"
 #include "store/sqlite.h"
 #include "store/stored_value.h"
+#include "store/whole_page_vfs.h"
 
 namespace driftway {
 namespace {
@@ -90,7 +91,8 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
   if (!fs::exists(file) || fs::is_empty(file)) {
     throw Damaged("{} is missing or empty. Start the node once with --recover", file.string());
   }
-  auto connection = std::make_unique<Connection>(file, flags);
+  const char* vfs = flags == SQLITE_OPEN_READWRITE ? sqlite::whole_page_vfs() : nullptr;
+  auto connection = std::make_unique<Connection>(file, flags, vfs);
   // Closing would otherwise rewrite a store that is refused.
   connection->check(sqlite3_db_config(connection->handle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
   if (connection->ask("PRAGMA application_id") != kApplicationId) connection->damaged("it is not a node's store");
@@ -121,16 +123,33 @@ Bytes checked_value(const Connection& connection, const Key& key, ByteView store
   }
 }
 
+// Deleting a value reads all its pages, one after another. So a commit only marks it as erased, with an empty row whose
+// kind is the complement of the value's, and the next compaction deletes both.
+constexpr const char* kPut = "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)";
+constexpr const char* kMark =
+    "INSERT OR IGNORE INTO entries SELECT ~kind, epoch, slot, NULL FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)";
+constexpr const char* kUnmark = "DELETE FROM entries WHERE (kind, epoch, slot) = (~?, ?, ?)";
+constexpr const char* kGet =
+    "SELECT value FROM entries WHERE (kind, epoch, slot) = (?1, ?2, ?3)"
+    " AND NOT EXISTS (SELECT 1 FROM entries WHERE (kind, epoch, slot) = (~?1, ?2, ?3))";
+constexpr const char* kDeleteMarked =
+    "BEGIN IMMEDIATE;"
+    "DELETE FROM entries WHERE (kind, epoch, slot) IN (SELECT ~kind, epoch, slot FROM entries WHERE kind < 0);"
+    "DELETE FROM entries WHERE kind < 0;"
+    "COMMIT";
+
 void write_all(Connection& connection, std::span<const Write> writes) {
   connection.execute("BEGIN IMMEDIATE");
   for (const auto& [key, value] : writes) {
     if (value) {
       const Bytes stored = pack_value(key, *value);
-      Query put(connection, "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)");
+      Query unmark(connection, kUnmark);
+      bind_key(unmark, key).next_row();
+      Query put(connection, kPut);
       bind_key(put, key).bind(stored).next_row();
     } else {
-      Query erase(connection, "DELETE FROM entries WHERE kind = ? AND epoch = ? AND slot = ?");
-      bind_key(erase, key).next_row();
+      Query mark(connection, kMark);
+      bind_key(mark, key).next_row();
     }
   }
   connection.execute("COMMIT");
@@ -146,8 +165,7 @@ class SqliteArchive : public Archive {
   std::optional<Bytes> get(const Key& key) const override {
     std::unique_ptr<Connection> connection = borrow();
     std::optional<Bytes> value;
-    if (Query find(*connection, "SELECT value FROM entries WHERE kind = ? AND epoch = ? AND slot = ?");
-        bind_key(find, key).next_row()) {
+    if (Query find(*connection, kGet); bind_key(find, key).next_row()) {
       value = checked_value(*connection, key, find.bytes(0), format_);
     }
     const std::lock_guard lock(mutex_);
@@ -211,8 +229,9 @@ class SqliteStore final : public Store {
     write([&] { write_all(*writer_, writes); });
   }
 
-  // A passive one waits for no reader, and leaves in the log what a reader's snapshot needs.
   void compact() override {
+    write([&] { writer_->execute(kDeleteMarked); });
+    // A passive one waits for no reader, and leaves in the log what a reader's snapshot needs.
     if (log_pages_ >= kPagesWorthCompaction) write([&] { writer_->execute("PRAGMA wal_checkpoint(PASSIVE)"); });
   }
 
@@ -272,7 +291,7 @@ std::unique_ptr<Archive> open_stopped_archive(const fs::path& folder, std::uint8
 void check_store(const fs::path& folder) {
   const std::unique_ptr<Connection> connection = connect(folder, SQLITE_OPEN_READONLY);
   if (connection->ask("PRAGMA integrity_check(1)") != "ok") connection->damaged("its pages are inconsistent");
-  for (Query all(*connection, "SELECT kind, epoch, slot, value FROM entries"); all.next_row();) {
+  for (Query all(*connection, "SELECT kind, epoch, slot, value FROM entries WHERE kind >= 0"); all.next_row();) {
     const Key key{static_cast<Table>(all.number(0)),
                   {static_cast<std::uint32_t>(all.number(1))},
                   static_cast<std::uint32_t>(all.number(2))};

@@ -2,6 +2,8 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <map>
+#include <ranges>
 
 #include "store/sqlite.h"
 #include "store/sqlite_store.h"
@@ -44,7 +46,17 @@ Bytes noise(std::size_t size) {
 class StoreTest : public testing::Test {
  protected:
   StoreTest() { create_store(folder, std::array{Write{kFirst, noise(20'000)}}); }
-  ~StoreTest() override { on_sync = nullptr; }
+  ~StoreTest() override {
+    on_sync = nullptr;
+    replace_call<void>(nullptr, nullptr);
+  }
+
+  // Of SQLite's system calls. With no name, all are restored.
+  template <typename Call>
+  static void replace_call(const char* name, Call* call) {
+    sqlite3_vfs* system = sqlite3_vfs_find(nullptr);
+    ASSERT_EQ(system->xSetSystemCall(system, name, reinterpret_cast<sqlite3_syscall_ptr>(call)), SQLITE_OK);
+  }
 
   static void put(Store& store, const Key& key, std::optional<Bytes> value) {
     store.commit(std::array{Write{key, std::move(value)}});
@@ -145,6 +157,74 @@ TEST_F(StoreTest, ACommitTakesOneSyncAndLeavesTheCompactionForLater) {
   EXPECT_EQ(fs::file_size(folder / "log.sqlite-wal"), log_bytes);
 }
 
+TEST_F(StoreTest, ACommitOverwritesTheLogInWholePagesButForItsEnds) {
+  constexpr off64_t kPageBytes = 4096;
+  static std::map<off64_t, bool> was_first_written_whole;
+  const auto store = open_store(folder);
+  put(*store, kSecond, noise(6'000'000));
+  store->compact();
+  put(*store, kFirst, Bytes{1});
+  was_first_written_whole.clear();
+  replace_call(
+      "pwrite64", +[](int descriptor, const void* bytes, size_t size, off64_t offset) {
+        const off64_t end = offset + static_cast<off64_t>(size);
+        for (off64_t page = offset - offset % kPageBytes; page < end; page += kPageBytes) {
+          was_first_written_whole.emplace(page, page >= offset && page + kPageBytes <= end);
+        }
+        return pwrite64(descriptor, bytes, size, offset);
+      });
+  put(*store, kFirst, noise(3'000'000));
+  EXPECT_GT(was_first_written_whole.size(), 3'000'000 / kPageBytes);
+  EXPECT_LE(std::ranges::count(was_first_written_whole | std::views::values, false), 2);
+}
+
+TEST_F(StoreTest, ErasesAValueWithoutReadingIt) {
+  static std::size_t bytes_read;
+  const auto store = open_store(folder);
+  put(*store, kSecond, noise(3'000'000));
+  bytes_read = 0;
+  replace_call(
+      "pread64", +[](int descriptor, void* bytes, size_t size, off64_t offset) {
+        bytes_read += size;
+        return pread64(descriptor, bytes, size, offset);
+      });
+  put(*store, kSecond, std::nullopt);
+  EXPECT_LT(bytes_read, 40'000);
+  EXPECT_EQ(store->get(kSecond), std::nullopt);
+  check_store(folder);
+  store->compact();
+  EXPECT_GT(bytes_read, 2'500'000);
+}
+
+// Each commit is larger than SQLite's cache, which then writes some frames early, reads them back and rewrites them.
+TEST_F(StoreTest, EverythingIsInTheFilesAtEachSyncWhateverIsWrittenErasedAndCompacted) {
+  const auto store = open_store(folder);
+  Random random(Digest{}, "mixed");
+  std::map<Key, std::optional<Bytes>> expected;
+  for (int round = 0; round < 30; ++round) {
+    std::vector<Write> writes(1 + random.below(30));
+    for (auto& [key, value] : writes) {
+      key = {random.below(2) == 0 ? Table::kHead : Table::kJournal, {}, static_cast<std::uint32_t>(random.below(10))};
+      if (random.below(3) != 0) random.fill(value.emplace(random.below(random.below(2) == 0 ? 5'000 : 200'000)));
+      expected[key] = value;
+    }
+    on_sync = [&](const std::string& /*path*/) {
+      fs::remove_all(scratch / "crashed");
+      fs::create_directory(scratch / "crashed");
+      for (const char* name : {"log.sqlite", "log.sqlite-wal"}) fs::copy(folder / name, scratch / "crashed");
+      return true;
+    };
+    store->commit(writes);
+    on_sync = nullptr;
+    if (random.below(3) == 0) store->compact();
+    const auto crashed = open_archive(scratch / "crashed");
+    for (const auto& [key, value] : expected) {
+      ASSERT_EQ(store->get(key), value);
+      ASSERT_EQ(crashed->get(key), value);
+    }
+  }
+}
+
 TEST_F(StoreTest, AFailedCompactionEndsAllWritingAndLosesNothing) {
   auto store = open_store(folder);
   put(*store, kSecond, noise(6'000'000));
@@ -192,13 +272,11 @@ TEST_F(StoreTest, AFullDiskFailsTheWholeCommitAndLosesNothing) {
     return pwrite64(descriptor, bytes, size, offset);
   };
   auto store = open_store(folder);
-  sqlite3_vfs* system = sqlite3_vfs_find(nullptr);
-  ASSERT_EQ(system->xSetSystemCall(system, "pwrite64", reinterpret_cast<sqlite3_syscall_ptr>(write_or_fail)),
-            SQLITE_OK);
+  replace_call("pwrite64", write_or_fail);
   EXPECT_THAT(failure_of([&] { store->commit(std::array{Write{kFirst}, Write{kSecond, noise(1 << 20)}}); }),
               HasSubstr("the disk is full"));
   store.reset();
-  system->xSetSystemCall(system, "pwrite64", nullptr);
+  replace_call<void>("pwrite64", nullptr);
 
   store = open_store(folder);
   EXPECT_EQ(store->get(kFirst), noise(20'000));
@@ -245,6 +323,7 @@ TEST_F(StoreTest, ReusesTheSpaceOfErasedValues) {
     const auto store = open_store(folder);
     for (std::uint32_t epoch = 0; epoch < 40; ++epoch) {
       store->commit(std::array{Write{{Table::kBlock, {epoch + 2}}, noise(100'000)}, Write{{Table::kBlock, {epoch}}}});
+      store->compact();
     }
   }
   EXPECT_LT(fs::file_size(file), 500'000);
