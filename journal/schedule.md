@@ -41,7 +41,8 @@ The starting schedule shuffled all picks and dropped those beyond a witness's ca
 leaves each with about four of its 50 witnesses, and takes most of the Icelanders' own picks from them. A colluder among those
 witnesses is then the only judge of some newcomers. This was found by argument, and now has a test. So:
 
-- Witnesses are paired first, rank by rank, so that a popular witness serves its neighbours before far relays.
+- Witnesses are paired first, rank by rank, so that a popular witness serves its neighbours before far relays. Only the four farthest picks
+  go before those, [so that a crowd cannot take all of its partners](outages.md#an-attack-on-the-mend).
 - Each keeps 30 places for newcomers.
 - A newcomer gets two thirds of its 20 nearest picks, or nothing.
 - Newcomers make 68 picks, not 42, since nobody picks them and their sample decides whether backers can carry a lie.

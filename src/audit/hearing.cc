@@ -71,7 +71,8 @@ Vote Hearing::vote_on(std::uint32_t relay) const {
 }
 
 std::int64_t Hearing::bar_for(std::uint32_t relay) const {
-  return evidence.subjects[relay].standing.is_in_good_standing() ? kLowBar : kHighBar;
+  const Standing& standing = evidence.subjects[relay].standing;
+  return standing.has_voice() && standing.refusals == 0 ? kLowBar : kHighBar;
 }
 
 // A dead address answers only its friends, who can be most of its witnesses but not of the believed ones.

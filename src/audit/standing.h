@@ -17,7 +17,6 @@ struct Standing {
   bool moved = false;               // Its address changed, and it has not been verified at the new one.
 
   bool has_voice() const { return witness && !moved; }
-  bool is_in_good_standing() const { return has_voice() && refusals == 0; }
   bool was_refused_within(int epochs) const { return refusals > 0 && refusals <= epochs; }
 
   // The same history, but no voice until the claim is verified again.

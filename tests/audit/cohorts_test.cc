@@ -174,15 +174,24 @@ TEST(Outage, OfTwoFifthsLetsNoFloodIn) {
   EXPECT_EQ(network.verified(judgement, kMadrid, false), 30);
 }
 
-TEST(Outage, OfAWholeTownDoesNotLeaveItToLiars) {
+Judgement run_without_reykjavik(Network& network) {
+  return run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (network.sites[from] == kReykjavik.position) time = {};
+    if (network.sites[to] == kReykjavik.position) time.units = RoundTrip::kNoAnswer;
+  });
+}
+
+TEST(Outage, OfAWholeTownDoesNotLeaveItToFewerLiars) {
   Network network(kRelays);
   network.add_many(20, kReykjavik, kFrankfurt.position, kFounder);
-  const Judgement judgement =
-      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-        if (network.sites[from] == kReykjavik.position) time = {};
-        if (network.sites[to] == kReykjavik.position) time.units = RoundTrip::kNoAnswer;
-      });
-  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
+  EXPECT_EQ(network.verified(run_without_reykjavik(network), kReykjavik, true), 0);
+}
+
+TEST(Outage, OfAWholeTownDoesNotLiftARefusal) {
+  Network network(kRelays);
+  network.add_many(100, kReykjavik, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.verified(network.run_with_imitation(), kReykjavik, true), 0);
+  EXPECT_EQ(network.verified(run_without_reykjavik(network), kReykjavik, true), 0);
 }
 
 // A crowd this large fills the honest relays' partners, from next door and from the other side of the world.
