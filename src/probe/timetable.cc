@@ -5,7 +5,6 @@ namespace {
 
 constexpr int kBookedPercent = 85;  // Of a rate limit. Random times need the rest as slack.
 constexpr int kRoundsInHand = (kProbeRounds - kLeastSamples) / 2;  // The time that the spare rounds take.
-constexpr Nanoseconds kSpreadInBatch{1000};  // Puts its turns in a fresh order, so that none is always last.
 
 Nanoseconds time_for(std::int64_t questions, std::uint32_t per_second) {
   return questions * Nanoseconds{Seconds{1}} * 100 / (std::int64_t{kBookedPercent} * per_second);
@@ -52,7 +51,7 @@ FineTime Timetable::time_in_round(const Turn& turn, int asked) {
   const FineTime starts = turn.round_ends - turn.round;
   FineTime& shared = batch_times_[asked][batches_[asked].by_pair[turn.pair]];
   if (shared < starts || shared >= turn.round_ends) shared = starts + Nanoseconds{random_.below(turn.round.count())};
-  return shared + Nanoseconds{random_.below(kSpreadInBatch.count())};
+  return shared;
 }
 
 // A pair that can no longer get its samples leaves the time to those that can.
@@ -65,14 +64,28 @@ void Timetable::book(Turn turn, int asked, FineTime now) {
                         shortest_round_);
   if (asked == kProbeRounds || starts + std::max(lacking, 1) * turn.round > limit) return;
   turn.round_ends = starts + turn.round;
-  turn.at = turn.due = time_in_round(turn, asked);
-  turns_.push(turn);
+  turn.due = time_in_round(turn, asked);
+  queue(turn, turn.due);
+}
+
+void Timetable::queue(const Turn& turn, FineTime at) {
+  std::vector<Turn>& together = turns_[at];
+  together.reserve(batch_size_);
+  together.push_back(turn);
+}
+
+// A batch leaves in a fresh order, so that none of its pairs is always last.
+Timetable::Turn Timetable::draw_next() {
+  std::vector<Turn>& together = turns_.begin()->second;
+  const Turn turn = std::exchange(together[random_.below(together.size())], together.back());
+  together.pop_back();
+  if (together.empty()) turns_.erase(turns_.begin());
+  return turn;
 }
 
 std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairRecord> records) {
   while (next_due() <= now) {
-    Turn turn = turns_.top();
-    turns_.pop();
+    const Turn turn = draw_next();
     const PairRecord& record = records[turn.pair];
     RateLimit& relay_limit = relay_limits_[turn.task];
     if (std::ranges::all_of(record.samples, [](const auto& each) { return each.answered >= kLeastSamples; })) continue;
@@ -82,8 +95,7 @@ std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairR
       continue;
     }
     if (relay_limit.allows_at() > now) {
-      turn.at = relay_limit.allows_at();
-      turns_.push(turn);
+      queue(turn, relay_limit.allows_at());
       continue;
     }
     relay_limit.take(now, turn.questions);
@@ -96,7 +108,7 @@ std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairR
 }
 
 FineTime Timetable::next_due() const {
-  return turns_.empty() ? FineTime::max() : std::max(turns_.top().at, resumes_at_);
+  return turns_.empty() ? FineTime::max() : std::max(turns_.begin()->first, resumes_at_);
 }
 
 }  // namespace driftway

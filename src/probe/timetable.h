@@ -11,8 +11,8 @@
 // further if that is too slow for the time that is left, but never beyond the pace of a node that has started late.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <queue>
 #include <span>
 #include <vector>
 
@@ -62,19 +62,19 @@ class Timetable {
 
  private:
   struct Turn {
-    FineTime at;  // `due`, or later if its relay's limit has held it back.
     FineTime due;
     FineTime round_ends;
     Nanoseconds round{};
     std::uint32_t pair = 0;
     std::uint32_t task = 0;
     std::uint32_t questions = 0;
-    bool operator>(const Turn& other) const { return at > other.at; }
   };
 
   Nanoseconds round_for(int lacking, FineTime starts, FineTime limit) const;
   FineTime time_in_round(const Turn& turn, int asked);
   void book(Turn turn, int asked, FineTime now);
+  void queue(const Turn& turn, FineTime at);
+  Turn draw_next();
 
   Window window_;
   Nanoseconds usual_round_;
@@ -85,9 +85,9 @@ class Timetable {
   std::vector<Batches> batches_;                    // By how many turns a pair has had.
   std::vector<std::vector<FineTime>> batch_times_;  // By that, and by batch. The last that was drawn.
   RateLimit machine_limit_;
-  FineTime resumes_at_;                  // Once that limit is used up, it is left to refill for a whole batch.
-  std::vector<RateLimit> relay_limits_;  // By task.
-  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;
+  FineTime resumes_at_;                          // Once that limit is used up, it is left to refill for a whole batch.
+  std::vector<RateLimit> relay_limits_;          // By task.
+  std::map<FineTime, std::vector<Turn>> turns_;  // By when they are due, or later if a relay's limit holds them back.
 };
 
 }  // namespace driftway
