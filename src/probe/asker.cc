@@ -67,7 +67,8 @@ std::optional<Asker::Question> Asker::next_question(FineTime now) {
 
 void Asker::answered(std::uint32_t pair, const Probe& answer, FineTime at) {
   const std::uint32_t place = answer.serial - first_serial_;
-  if (place >= sent_.size() || !sent_[place].open || sent_[place].pair != pair || sent_[place].nonce != answer.nonce) {
+  if (place >= sent_.size() || !sent_[place].open || sent_[place].pair != pair || sent_[place].nonce != answer.nonce ||
+      at - sent_[place].at >= kAnswerWait) {
     counts_.add(ProbeEvent::kReplayed);
     return;
   }
@@ -139,7 +140,9 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
 FineTime Asker::wake_at() const {
   if (!results_) return FineTime::max();
   if (left_in_turn_ > 0) return last_ran_;
-  return std::min({ends_at(), timetable_.next_due(), sent_.empty() ? FineTime::max() : sent_.front().at + kAnswerWait});
+  // A lost answer is worth waking for only once it can be what holds up the results.
+  const bool awaits_last = timetable_.is_over() && !sent_.empty();
+  return std::min(ends_at(), awaits_last ? sent_.front().at + kAnswerWait : timetable_.next_due());
 }
 
 }  // namespace driftway
