@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "probe/shared_secret.h"
 #include "tests/net/loopback.h"
 #include "tests/probe/exchange.h"
 
@@ -12,16 +13,9 @@ namespace {
 void key_of_a_pair(benchmark::State& state) {
   const SecretKey mine = key_of(1);
   const PublicKey theirs = key_of(2).public_key();
-  for ([[maybe_unused]] auto each : state) benchmark::DoNotOptimize(probe_key(*mine.shared_secret(theirs), {}, {}));
+  for ([[maybe_unused]] auto each : state) benchmark::DoNotOptimize(probe_key(*shared_secret(mine, theirs), {}, {}));
 }
 BENCHMARK(key_of_a_pair);
-
-void key_of_a_pair_once_converted(benchmark::State& state) {
-  const SecretKey mine = key_of(1);
-  const std::optional<ExchangeKey> theirs = ExchangeKey::of(key_of(2).public_key());
-  for ([[maybe_unused]] auto each : state) benchmark::DoNotOptimize(probe_key(*mine.shared_secret(theirs), {}, {}));
-}
-BENCHMARK(key_of_a_pair_once_converted);
 
 // Sent and read by one thread that never sleeps, in batches over 250 sockets.
 void packet(benchmark::State& state) {

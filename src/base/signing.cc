@@ -58,27 +58,6 @@ Signature SecretKey::sign(const Scope& scope, ByteView payload) const {
   return signature;
 }
 
-std::optional<ExchangeKey> ExchangeKey::of(const PublicKey& key) {
-  ExchangeKey converted(key);
-  if (crypto_sign_ed25519_pk_to_curve25519(converted.point_.data(), key.bytes.data()) != 0) return std::nullopt;
-  return converted;
-}
-
-std::optional<Digest> SecretKey::shared_secret(const PublicKey& other) const {
-  return shared_secret(ExchangeKey::of(other));
-}
-
-std::optional<Digest> SecretKey::shared_secret(const std::optional<ExchangeKey>& other) const {
-  if (!other) return std::nullopt;
-  std::array<std::uint8_t, 32> mine{};
-  std::array<std::uint8_t, 32> point{};
-  crypto_sign_ed25519_sk_to_curve25519(mine.data(), secret_.data());
-  const bool valid = crypto_scalarmult(point.data(), mine.data(), other->point_.data()) == 0;
-  sodium_memzero(mine.data(), mine.size());
-  if (!valid) return std::nullopt;
-  return hash_of("shared-secret", point, std::min(public_key_, other->key_), std::max(public_key_, other->key_));
-}
-
 // Eight times any point has prime order, so only such a point is eight times its own eighth. libsodium's own test
 // of the order is not used, because some of its versions pass a point with a part of order two.
 bool has_prime_order(const PublicKey& key) {

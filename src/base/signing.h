@@ -39,19 +39,6 @@ struct Scope {
   Epoch epoch;
 };
 
-// A valid public key with its X25519 form. Making one takes longer than using it.
-class ExchangeKey {
- public:
-  static std::optional<ExchangeKey> of(const PublicKey& key);
-
- private:
-  friend class SecretKey;
-  explicit ExchangeKey(const PublicKey& key) : key_(key) {}
-
-  PublicKey key_;
-  std::array<std::uint8_t, 32> point_{};
-};
-
 // An Ed25519 key. Its seed is a relay's one secret: its other keys are derived from it.
 class SecretKey {
  public:
@@ -63,10 +50,6 @@ class SecretKey {
   const PublicKey& public_key() const { return public_key_; }
   KeySeed seed() const;
   Signature sign(const Scope& scope, ByteView payload) const;
-
-  // The X25519 secret that this key and `other` both compute. Empty if `other` is not a valid key.
-  std::optional<Digest> shared_secret(const PublicKey& other) const;
-  std::optional<Digest> shared_secret(const std::optional<ExchangeKey>& other) const;
 
  private:
   std::array<std::uint8_t, 64> secret_{};

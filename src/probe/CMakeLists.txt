@@ -1,1 +1,2 @@
-driftway_library(probe driftway_base)
+find_package(Decaf REQUIRED)
+driftway_library(probe driftway_base decaf)

@@ -34,15 +34,13 @@ class Pairer {
   explicit Pairer(std::span<const SecretKey> hosts) : hosts_(hosts.begin(), hosts.end()) {}
 
   // The plan's pairs with their keys: keep it off the thread that answers. It leaves out a task whose key is not a
-  // host's, and gives up early on `stop`. A partner with no valid key is asked like any other, and cannot answer.
+  // host's, and gives up early on `stop`. A partner with whom there is no secret is asked, and cannot answer.
   std::vector<ProbePair> pairs_of(const ProbePlan& plan, const std::stop_token& stop = {});
 
   std::size_t remembered() const { return secrets_.size(); }
 
  private:
-  using ExchangeKeys = std::map<PublicKey, std::optional<ExchangeKey>>;
-
-  std::optional<Digest> secret_of(std::uint32_t host, const PublicKey& partner, ExchangeKeys& converted);
+  std::optional<Digest> secret_of(std::uint32_t host, const PublicKey& partner);
 
   std::vector<SecretKey> hosts_;
   std::map<std::pair<std::uint32_t, PublicKey>, std::optional<Digest>> secrets_;

@@ -41,15 +41,6 @@ TEST(PublicKey, HasPrimeOrderOnlyWithoutTorsion) {
   EXPECT_FALSE(has_prime_order(PublicKey{{2}})) << "not on the curve";
 }
 
-TEST(SharedSecret, IsTheSameAtBothEndsOnly) {
-  const SecretKey first(KeySeed{{1}});
-  const SecretKey second(KeySeed{{2}});
-  const SecretKey third(KeySeed{{3}});
-  EXPECT_EQ(first.shared_secret(second.public_key()).value(), second.shared_secret(first.public_key()).value());
-  EXPECT_NE(first.shared_secret(second.public_key()), third.shared_secret(second.public_key()));
-  EXPECT_FALSE(first.shared_secret(PublicKey{}));
-}
-
 TEST(Merkle, APathProvesOneLeafAtOnePlace) {
   for (std::size_t size = 1; size <= 17; ++size) {
     std::vector<Digest> leaves(size);

@@ -9,6 +9,7 @@
 #include "lab/probing/trial.h"
 #include "lab/wire/wire.h"
 #include "probe/packet.h"
+#include "probe/shared_secret.h"
 #include "tests/lab_wire/machine.h"
 
 namespace driftway {
@@ -42,7 +43,7 @@ TEST(ProbeService, AnswersFromTheProbedAddressOfAWildcardSocketToTheRostersAddre
   Machine machine({{key_of(1), {{Ipv4{}, own_port(0)}}}});
   const ProbePlan plan = plan_for({1}, {2}, coarse_time(), {}, endpoint_of);
   machine.service.start(plan);
-  const ProbeKey key = probe_key(key_of(2).shared_secret(key_of(1).public_key()).value(), plan.network, plan.epoch);
+  const ProbeKey key = probe_key(shared_secret(key_of(2), key_of(1).public_key()).value(), plan.network, plan.epoch);
   const ProbeBytes question = seal({.epoch = plan.epoch, .asker = {2}, .answerer = {1}}, key);
 
   const auto sockets = open_datagram_sockets({loopback(2), loopback(3)});

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "probe/shared_secret.h"
 #include "tests/probe/exchange.h"
 
 namespace driftway {
@@ -18,7 +19,7 @@ struct Partners : testing::Test {
   FineTime now = kStart;
   OutgoingProbe question = asker.first_question(now);
   FineTime later = now + Milliseconds{10};
-  ProbeKey key = probe_key(key_of(1).shared_secret(key_of(2).public_key()).value(), hash_of("test-network"), Epoch{7});
+  ProbeKey key = probe_key(shared_secret(key_of(1), key_of(2).public_key()).value(), hash_of("test-network"), Epoch{7});
 };
 
 TEST(Packet, HasTheDocumentedBytes) {
@@ -81,7 +82,7 @@ TEST_F(Partners, OnePartnerCannotAnswerForAnother) {
   Probe stolen = *peek(both.first_question(now).bytes);
   stolen.kind = Probe::kAnswer;
   stolen.answerer = {5 - stolen.answerer.value};
-  key = probe_key(key_of(stolen.answerer.value).shared_secret(key_of(1).public_key()).value(), hash_of("test-network"),
+  key = probe_key(shared_secret(key_of(stolen.answerer.value), key_of(1).public_key()).value(), hash_of("test-network"),
                   Epoch{7});
   both.prober.receive(seal(stolen, key), kIpv4, now + Milliseconds{1});
   EXPECT_EQ(both.counts.of(kForged), 0);
