@@ -27,6 +27,9 @@ std::vector<ProbePair> Pairer::pairs_of(const ProbePlan& plan, const std::stop_t
                        probe_key(secret ? *secret : system_entropy(), plan.network, plan.epoch)});
     }
   }
+  // The pairs of a batch are then neighbours in memory, in each list that is kept by pair.
+  std::ranges::sort(pairs, {},
+                    [](const ProbePair& pair) { return std::tie(pair.endpoints.front().ip, pair.remote, pair.task); });
   return pairs;
 }
 

@@ -19,7 +19,7 @@ Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, con
       random_(entropy, "probe-times"),
       counts_(counts),
       machine_limit_(pacing.machine_questions_per_second, kMachineClump) {
-  const std::size_t tasks = pairs.empty() ? 0 : pairs.back().task + 1;
+  const std::size_t tasks = pairs.empty() ? 0 : std::ranges::max(pairs, {}, &ProbePair::task).task + 1;
   relay_limits_.assign(tasks, RateLimit(pacing.relay_questions_per_second, kRelayClump));
   batch_size_ = static_cast<std::int64_t>(batch_size_for(tasks));
   batches_ = draw_batches(pairs, batch_size_, kProbeRounds, random_);

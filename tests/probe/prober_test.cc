@@ -160,7 +160,8 @@ TEST(Pairs, RememberSecretsButTakeEachEpochsOwnKeys) {
 TEST(Pairs, RememberOnlySoMany) {
   ProbePlan plan = plan_for({1}, {2}, kStart, Seconds{60}, made_up_endpoint);
   for (std::uint32_t each = 0; each < Pairer::kMostRemembered; ++each) {
-    plan.tasks[0].partners.push_back({.key = {hash_of("test-junk", each).bytes}});
+    plan.tasks[0].partners.push_back(
+        {.key = {hash_of("test-junk", each).bytes}, .endpoints = {made_up_endpoint(each)}});
   }
   Pairer pairer(std::vector{key_of(1)});
   pairer.pairs_of(plan);
