@@ -42,7 +42,6 @@ class Surroundings {
                      .busy_share = layout_.plan().lines.busy_share},
             .seed = hash_of("lab wire", layout_.plan().seed, node_),
             .path = std::bind_front(&Surroundings::path, this),
-            .padding = std::bind_front(&Surroundings::padding, this),
             .link_round_trip = std::bind_front(&Surroundings::link_round_trip, this),
             .real_path = std::bind_front(&Surroundings::real_path, this)};
   }
@@ -51,15 +50,14 @@ class Surroundings {
   Path path(const Endpoint& answerer, const Endpoint& asker) const {
     const std::optional<std::uint32_t> target = layout_.relay_at(answerer);
     if (!target) return {};
+    const std::uint32_t prober = *layout_.relay_at(asker);
+    const std::optional<Microseconds> whole = injected(prober, *target);
+    if (!whole) return {.loss = 1};
+    // Nothing that a colluder does shortens its path.
+    const bool colludes = scenario().cast[*target].colludes;
+    const Microseconds least = colludes ? time_of_ms(scenario().path_ms(prober, *target)) : Microseconds{};
     const PacketNoise noise;
-    return {time_of_ms(scenario().path_ms(*layout_.relay_at(asker), *target)), time_of_ms(noise.jitter_mean_ms),
-            noise.loss};
-  }
-
-  std::optional<Microseconds> padding(const Endpoint& answerer, const Endpoint& asker) const {
-    const std::optional<std::uint32_t> target = layout_.relay_at(answerer);
-    const std::optional<Microseconds> whole = target ? injected(*layout_.relay_at(asker), *target) : Microseconds{};
-    return whole ? std::optional(*whole - path(answerer, asker).round_trip) : std::nullopt;
+    return {std::max(*whole, least), time_of_ms(noise.jitter_mean_ms), noise.loss};
   }
 
   Microseconds link_round_trip(const Endpoint& remote) const {

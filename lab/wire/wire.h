@@ -14,7 +14,7 @@ namespace driftway {
 class Links;
 
 struct Path {
-  Microseconds round_trip{};  // The least.
+  Microseconds round_trip{};  // The least, with what a colluder adds.
   Microseconds jitter{};      // The mean of an exponential extra on each round trip.
   double loss = 0;            // The chance that a question or its answer is lost.
 };
@@ -26,9 +26,6 @@ struct WireSettings {
 
   // Between the source of an answer, which may be anyone, and the relay hosted here that it came to.
   std::function<Path(const Endpoint& answerer, const Endpoint& asker)> path;
-
-  // Optional. What a colluder adds to its answers, or nothing to stay silent. Less than zero counts as zero.
-  std::function<std::optional<Microseconds>(const Endpoint& answerer, const Endpoint& asker)> padding;
 
   // To the machine at the other end of a link. If that one dialled, the port means nothing.
   std::function<Microseconds(const Endpoint& remote)> link_round_trip;

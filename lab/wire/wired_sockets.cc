@@ -26,19 +26,17 @@ bool is_answer(const Datagram& datagram) {
 // Packets that wait for their `at`.
 class Held {
  public:
-  void add(const Arrival& packet) { packets_.push(packet); }
-  FineTime next_due() const { return packets_.empty() ? FineTime::max() : packets_.top().at; }
+  void add(const Arrival& packet) { packets_.emplace(packet.at, std::make_unique<Arrival>(packet)); }
+  FineTime next_due() const { return packets_.empty() ? FineTime::max() : packets_.top().first; }
 
   template <typename Take>
   void release(FineTime now, const Take& take) {
-    for (; next_due() <= now; packets_.pop()) take(packets_.top());
+    for (; next_due() <= now; packets_.pop()) take(*packets_.top().second);
   }
 
  private:
-  struct Later {
-    bool operator()(const Arrival& one, const Arrival& other) const { return one.at > other.at; }
-  };
-  std::priority_queue<Arrival, std::vector<Arrival>, Later> packets_;
+  using Entry = std::pair<FineTime, std::unique_ptr<Arrival>>;  // Small, since a heap moves its entries often.
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> packets_;
 };
 
 class WiredSockets final : public DatagramSockets {
@@ -92,14 +90,10 @@ class WiredSockets final : public DatagramSockets {
 
   // Empty if the answer or its question is lost on the way.
   std::optional<Nanoseconds> flight_time(const Datagram& answer) {
-    const WireSettings& settings = machine_->settings;
-    const Endpoint asker{answer.local, endpoints_[answer.socket].port};
-    const Path path = settings.path(answer.remote, asker);
-    const std::optional<Microseconds> padding =
-        settings.padding ? settings.padding(answer.remote, asker) : Microseconds{};
-    if (!padding || std::bernoulli_distribution(path.loss)(dice_)) return std::nullopt;
+    const Path path = machine_->settings.path(answer.remote, {answer.local, endpoints_[answer.socket].port});
+    if (std::bernoulli_distribution(path.loss)(dice_)) return std::nullopt;
     const auto jitter = std::chrono::round<Nanoseconds>(path.jitter * std::exponential_distribution()(dice_));
-    return machine_->still_to_inject(path.round_trip + std::max(*padding, Microseconds{}), answer.remote.ip) + jitter;
+    return machine_->still_to_inject(path.round_trip, answer.remote.ip) + jitter;
   }
 
   void send_due() {

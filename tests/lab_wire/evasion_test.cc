@@ -74,9 +74,10 @@ struct SecondAddress : Evasion {
     const Endpoint evader_ipv6{parse_ip("::1"), own_port(1)};
     asking.endpoints.push_back(asker_ipv6);
     evader.endpoints.push_back(evader_ipv6);
-    const Wire wire({.path = [](const Endpoint&, const Endpoint&) { return Path{}; },
-                     .padding = [&](const Endpoint& answerer,
-                                    const Endpoint&) { return answerer == evader_ipv6 ? delay : Microseconds{}; }});
+    const Path over_ipv6 = delay ? Path{.round_trip = *delay} : Path{.loss = 1};
+    const Wire wire({.path = [&](const Endpoint& answerer, const Endpoint&) {
+      return answerer == evader_ipv6 ? over_ipv6 : Path{};
+    }});
     open = wire.wrap(open_datagram_sockets);
     Machine far({{key_of(3), {loopback(3), evader_ipv6}}});
     ProbePlan answering = plan_for({3}, {1}, coarse_time(), {}, endpoint_of);

@@ -59,21 +59,16 @@ TEST(ProbeService, AnswersFromTheProbedAddressOfAWildcardSocketToTheRostersAddre
   EXPECT_LE(answers[0].datagram.size, question.size());
 }
 
-TEST(Wire, InjectsThePathAndAColluderCanOnlyAddToIt) {
-  const auto padding = [](const Endpoint& answerer, const Endpoint&) -> std::optional<Microseconds> {
-    if (answerer == loopback(3)) return Milliseconds{200};
-    if (answerer == loopback(4)) return Milliseconds{-50};
-    if (answerer == loopback(5)) return std::nullopt;
-    return Microseconds{};
-  };
+TEST(Wire, InjectsWhatTheRealPathLacksOfEachPath) {
   const auto path = [](const Endpoint& answerer, const Endpoint&) {
-    return Path{.round_trip = Milliseconds{300}, .loss = answerer == loopback(6) ? 1.0 : 0.0};
+    return Path{.round_trip = Milliseconds{answerer == loopback(3) ? 500 : 300},
+                .loss = answerer == loopback(4) ? 1.0 : 0.0};
   };
-  const Wire wire({.path = path, .padding = padding, .real_path = [](const IpAddress&) { return Milliseconds{200}; }});
-  Machine far({host(2), host(3), host(4), host(5), host(6)});
+  const Wire wire({.path = path, .real_path = [](const IpAddress&) { return Milliseconds{200}; }});
+  Machine far({host(2), host(3), host(4)});
   Machine near({host(1)}, wire.wrap(open_datagram_sockets));
-  far.service.start(plan_for({2, 3, 4, 5, 6}, {1}, coarse_time(), {}, endpoint_of));
-  near.service.start(plan_for({1}, {2, 3, 4, 5, 6}, coarse_time(), kWindow, endpoint_of));
+  far.service.start(plan_for({2, 3, 4}, {1}, coarse_time(), {}, endpoint_of));
+  near.service.start(plan_for({1}, {2, 3, 4}, coarse_time(), kWindow, endpoint_of));
 
   const std::vector<RoundTrip> measured = near.results().relays[0].round_trips;
   const auto about = [](int ms) {
@@ -81,9 +76,7 @@ TEST(Wire, InjectsThePathAndAColluderCanOnlyAddToIt) {
   };
   EXPECT_THAT(measured[0].time(), about(100));
   EXPECT_THAT(measured[1].time(), about(300));
-  EXPECT_THAT(measured[2].time(), about(100));
-  EXPECT_EQ(measured[3].units, RoundTrip::kNoAnswer);
-  EXPECT_EQ(measured[4].units, RoundTrip::kNoAnswer);
+  EXPECT_EQ(measured[2].units, RoundTrip::kNoAnswer);
 }
 
 TEST(Wire, HoldsAnAnswerUntilItsStampAndAQuestionNotAtAll) {
