@@ -33,6 +33,8 @@ concept OfBytes = std::same_as<typename T::value_type, std::uint8_t> || std::sam
 
 class Writer {
  public:
+  Writer() { bytes_.reserve(64); }  // Growing from nothing would take six allocations for a probe.
+
   void raw(ByteView bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
   void count(std::uint64_t value);  // Seven bits a byte, lowest first.
   Bytes take() { return std::move(bytes_); }
