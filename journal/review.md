@@ -344,3 +344,38 @@ A language model that wrote neither read 9c23d1a, [which keeps a close or gives 
 - **The stall under a year-long close** takes the same course with the kill at 20 s as the old node did at 60 s: an overdue epoch, an empty one, a whole one. It still catches `wild-close-is-awaited`.
 - **The history check** ran `liars-clocks` and `liars-wild_clocks` once, on eight busy cores, and **did not pass**. They had 20 and 31 violations, and the controls 19, 20 and 28.
   All were of accuracy or of incomplete epochs, so the run says nothing on those. Every other check held.
+
+# The tenth review
+
+A language model that wrote none of them read 3dcc18e, [which mends the history check](history-check.md#mending-the-check-after-k-n-and-o), and the rule for
+absent relays (f081211, c62c559 and 9f1d1bb). It ran no campaign.
+
+- **The delay line is as strict.** With 80 connections, `wide_area`'s median round trip was 80.3 ms, none was under 80, and 0.53% of 31,430 packets were lost. Asked for
+  5% loss, and then 20% reordered and 10% duplicated of what is left, 20,000 datagrams had 4.8, 19.3 and 7.7%, with a median detour of 20.1 ms.
+- **The bound on false claims in every complete epoch** only adds a check.
+- **The comparison with controls was less strict, and is mended.** It excused any number of relays that some control had lost at some time. Its planted losses were drawn evenly,
+  so nearly all were new errors, but a fault costs the weakest relays first. Now an epoch is excused only if one control epoch had as many errors, but for one.
+
+| Percent of `liars` clusters that fail, with the stretches and without | Before 3dcc18e | That, at 8 points in place of 5 | 3dcc18e | Now |
+|---|---|---|---|---|
+| No fault | 28.7, 1.9 | 2.3, 0.1 | 2.3, 2.0 | 3.2, 2.0 |
+| Any 10 lost in one epoch | 71, 64 | 13, 5 | 100, 100 | 100, 100 |
+| The weakest 10 | 73, 63 | 14, 8 | 6, 4 | 16, 56 |
+| The weakest 15 | 96, 98 | 40, 38 | 10, 26 | 47, 100 |
+| The weakest 20 | 100, 100 | 86, 91 | **21, 69** | 98, 100 |
+| The very ten that controls lose | 69 | 5 | 3 | 6 |
+
+These are [chance.py](history-check/chance.py)'s, on 120 runs under the rule of c62c559, which hardly moved the rates. The second column, from a variant with 400 trials, is the old comparison
+at about today's false alarms. `third`'s rose from 4.4 to 4.7%. A penalty of one epoch that is no worse than a control's worst still passes. Excusing no first epoch after
+healing would catch it, with 21% false alarms.
+
+**The two tests of the ceiling are as strict.** Like the old one, `BoundsRefusalWhateverIsReported` fails with no ceiling, and with one of 27%. `SparesNoOutvotedLiars` fails if the ceiling
+spares the outvoted. No test of the rule fails if strays take no room, and none did before. The old test's even split of the whole network now leaves 475 of 1,000 verified, where it demanded 520.
+
+**The rule for absent relays had three defects at 9f1d1bb.** `driftway-lab search` found none of them.
+
+| Finding | Before f081211 | At 9f1d1bb |
+|---|---|---|
+| An absent relay counts against a side that was lately refused, and so renews the refusal. Two of a town's 52 relays are down, and the rest are congested for one epoch. | They lose that epoch. | They lose 13. If the dead outnumber them, it does not end. |
+| Founders who never answer stay in good standing, count as absent and take no room. 1,350 of them, with no machine, claim the towns that others cannot prove, in six worlds. | 96.8 to 98.9% of the honest are verified. | 79 to 93% at c62c559, and the same in the two that were run again. Before, that took machines that answer. |
+| A remote relay's least time can be 30 ms over the fastest curve if a flood is silent toward it. It is then absent, and cannot dissent. 1,350 liars flood each of 109 remote towns of 3 to 20. | 23 floods get in, of towns of at most 5. | 38, and of towns of 6 and 9. With every founded relay present, 23. |

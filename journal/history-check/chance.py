@@ -1,13 +1,13 @@
 """False alarms and catches of the comparison with controls, for one cluster.
 
 Arguments: steady.cc's table of runs, the number of false claims, and `promised` or `beyond`. Any more are relays that
-are lost together now and then, as often as real controls lose them.
+are lost together now and then, as often as real controls lose them. A negative number lost means the weakest relays.
 """
 
 import csv
 import random
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import median
 
@@ -35,6 +35,7 @@ for row in csv.DictReader(Path(table).read_text().splitlines()):
     runs[int(row["run"])][int(row["epoch"])] = Accuracy(
         honest, verified - missing, contested | missing, liars, accepted
     )
+losses = Counter(relay for run in runs.values() for each in run.values() for relay in each.honest - each.verified)
 
 
 def failed_before(calm: Accuracies, later: Accuracies, controls: list[Accuracies]) -> bool:
@@ -54,7 +55,12 @@ def fails(lost: int | set[int], admitted: int, lasting: bool) -> tuple[bool, boo
     length = dice.choice([30, 26, 12, 12, 19, 21, 22, 18])  # As the scenarios'.
     epochs = [epoch for epoch in range(3, length) if dice.random() < 0.45] or [5]
     later, first = {epoch: run[epoch] for epoch in epochs}, run[epochs[0]]
-    gone = set(dice.sample(sorted(first.verified), lost)) if isinstance(lost, int) else lost
+    if isinstance(lost, set):
+        gone = lost
+    elif lost < 0:  # The weakest.
+        gone = set(sorted(first.verified, key=lambda relay: losses[relay] * dice.random())[lost:])
+    else:
+        gone = set(dice.sample(sorted(first.verified), lost))
     come = set(dice.sample(sorted(first.liars - first.accepted), admitted))
     for epoch in epochs if lasting else epochs[:1]:
         was = run[epoch]
@@ -66,6 +72,7 @@ def fails(lost: int | set[int], admitted: int, lasting: bool) -> tuple[bool, boo
 
 
 PLANTED: list[tuple[int | set[int], int]] = [(0, 0), (5, 0), (7, 0), (10, 0), (0, 3), (0, 4)]
+PLANTED += [(-10, 0), (-15, 0), (-20, 0)]
 PLANTED += [(group, 0)] if group else []
 for (lost, admitted), lasting in [(each, False) for each in PLANTED] + [(each, True) for each in PLANTED[1:]]:
     trials = [fails(lost, admitted, lasting) for _ in range(1000 if lost or admitted else 5000)]

@@ -67,6 +67,14 @@ def new_errors(epochs: Accuracies, controls: Sequence[Accuracies]) -> dict[int, 
     }
 
 
+def is_worse_than_ever(accuracy: Accuracy, controls: Sequence[Accuracies]) -> bool:
+    """A fault costs the weakest relays first. Controls lose each of those at some time, but never all at once."""
+    faultless = [each for control in controls for each in control.values()]
+    more_lost = len(accuracy.honest - accuracy.verified) - max(len(each.honest - each.verified) for each in faultless)
+    more_accepted = len(accuracy.accepted) - max(len(each.accepted) for each in faultless)
+    return max(more_lost, more_accepted) > MOST_NEW_ERRORS_OUT_OF_BOUNDS
+
+
 def compare_with_start(calm: Accuracies, later: Accuracies) -> Iterator[Finding]:
     """Controls miss a run that starts above them, and a decline that they share. Honest relays turn `contested` with no
     fault, so that one loss is left to the controls."""
@@ -88,13 +96,16 @@ def compare_on_average(later: Accuracies, controls: Sequence[Accuracies], least_
 
 def compare(calm: Accuracies, later: Accuracies, controls: Sequence[Accuracies], promised: bool) -> Iterator[Finding]:
     """In a small network, groups of neighbours come and go with no fault. So a bad epoch passes if controls made the
-    same errors, but for one. In return, new errors and the average have tighter bounds. With more colluders than
-    `promised`, controls also stray from their own start."""
-    new = new_errors(calm | later, controls)
+    same errors, and as many in one epoch, but for one. In return, new errors and the average have tighter bounds. With
+    more colluders than `promised`, controls also stray from their own start."""
+    whole = calm | later
+    new = new_errors(whole, controls)
 
     def unless_by_chance(finding: Finding) -> Finding:
-        by_chance = len(new[finding.epoch]) <= MOST_NEW_ERRORS_OUT_OF_BOUNDS
+        is_worst = is_worse_than_ever(whole[finding.epoch], controls)
+        by_chance = len(new[finding.epoch]) <= MOST_NEW_ERRORS_OUT_OF_BOUNDS and not is_worst
         story = f"{finding.story}; no control did the same to {new[finding.epoch]}"
+        story += ", or had an epoch as bad" if is_worst else ""
         return finding._replace(holds=finding.holds or by_chance, story=story)
 
     for epoch, accuracy in later.items():

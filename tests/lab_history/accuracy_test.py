@@ -38,6 +38,12 @@ class AccuracyTest(unittest.TestCase):
     def test_a_small_loss_that_lasts_is_not(self) -> None:
         self.assertEqual(broken(dict.fromkeys(EPOCHS, epoch({0, 1, 2}))), {"as in the controls, on average"})
 
+    def test_liars_that_controls_accepted_only_at_different_times(self) -> None:
+        calm = dict.fromkeys(EPOCHS, epoch())
+        controls = [calm | {2: epoch(accepted={liar, liar + 1})} for liar in (80, 82, 84)]
+        findings = compare({1: epoch()}, calm | {5: epoch(accepted=range(80, 84))}, controls, promised=False)
+        self.assertEqual({each.epoch for each in findings if not each.holds}, {5})
+
 
 class PromisedAccuracyTest(unittest.TestCase):
     """Of 196 honest relays, ten are `contested` together now and then, which is just over five points."""
@@ -67,6 +73,14 @@ class PromisedAccuracyTest(unittest.TestCase):
 
     def test_not_with_two_more(self) -> None:
         self.assertEqual(self.broken({5: self.epoch(range(12))}), {"as in the controls"})
+
+    def test_not_if_controls_lost_them_only_at_different_times(self) -> None:
+        """Each is a weak relay, as those are that a fault costs first."""
+        calm = dict.fromkeys(EPOCHS, self.epoch())
+        controls = [calm, calm | {8: self.epoch(range(10, 20))}, calm | {9: self.epoch(self.GROUP)}]
+        for lost, holds in ((11, True), (12, False)):
+            findings = compare({1: self.epoch()}, calm | {5: self.epoch(range(lost))}, controls, promised=True)
+            self.assertEqual(all(each.holds for each in findings), holds)
 
     def test_six_that_no_control_lost_fail_within_the_five_points(self) -> None:
         self.assertFalse(self.broken({5: self.epoch(range(40, 45))}))
