@@ -25,10 +25,12 @@ constexpr const char* kFile = "log.sqlite";
 constexpr const char* kLogFile = "log.sqlite-wal";
 constexpr std::array kFiles{kFile, kLogFile, "log.sqlite-shm"};
 constexpr std::size_t kRewrittenBytes = 1 << 20;
-// The write-ahead log's length, in pages of 4 KiB, from which a compaction is worth its three syncs, and from which a
-// commit makes one first.
-constexpr int kPagesWorthCompaction = 1'000;
-constexpr int kMostLogPages = 32'000;
+// The largest there is. SQLite reuses freed pages in any order, so a value may take one disk operation for each.
+constexpr int kPageBytes = 64 << 10;
+// The write-ahead log's length from which a compaction is worth its three syncs, and from which a commit makes one
+// first.
+constexpr int kPagesWorthCompaction = (4 << 20) / kPageBytes;
+constexpr int kMostLogPages = (128 << 20) / kPageBytes;
 
 void expect(bool succeeded, std::string_view action, const fs::path& path) {
   if (!succeeded) throw Error("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno));
@@ -106,7 +108,7 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
     throw Error("{} has format {}, and not format {}", file.string(), found, format);
   }
   connection->check(sqlite3_db_config(connection->handle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr));
-  connection->execute("PRAGMA cache_size = -256");  // KiB. Values are read whole and once; the kernel caches them.
+  connection->execute("PRAGMA cache_size = 8");  // Pages. Values are read whole and once; the kernel caches them.
   return connection;
 }
 
@@ -205,7 +207,7 @@ class SqliteStore final : public Store {
     rewrite_log(folder);
     writer_ = connect(folder, SQLITE_OPEN_READWRITE);
     writer_->execute(
-        "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 16777216;"
+        "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 33554432;"
         "PRAGMA secure_delete = OFF");
     // This also ends SQLite's own checkpoints, which it makes inside whichever commit fills the log.
     sqlite3_wal_hook(
@@ -266,11 +268,11 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
   fs::remove(draft);
   {
     Connection connection(draft, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
-    connection.execute(fmt::format("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = FULL;"
+    connection.execute(fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = FULL;"
                                    "PRAGMA application_id = {}; PRAGMA user_version = {};"
                                    "CREATE TABLE entries (kind INTEGER, epoch INTEGER, slot INTEGER, value BLOB,"
                                    "                      PRIMARY KEY (kind, epoch, slot))",
-                                   kApplicationId, kFormatVersion)
+                                   kPageBytes, kApplicationId, kFormatVersion)
                            .c_str());
     write_all(connection, first);
   }

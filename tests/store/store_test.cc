@@ -189,14 +189,14 @@ TEST_F(StoreTest, ErasesAValueWithoutReadingIt) {
         return pread64(descriptor, bytes, size, offset);
       });
   put(*store, kSecond, std::nullopt);
-  EXPECT_LT(bytes_read, 40'000);
+  EXPECT_LT(bytes_read, 200'000);
   EXPECT_EQ(store->get(kSecond), std::nullopt);
   check_store(folder);
   store->compact();
   EXPECT_GT(bytes_read, 2'500'000);
 }
 
-// Each commit is larger than SQLite's cache, which then writes some frames early, reads them back and rewrites them.
+// Most commits are larger than SQLite's cache, which then writes some frames early, reads them back and rewrites them.
 TEST_F(StoreTest, EverythingIsInTheFilesAtEachSyncWhateverIsWrittenErasedAndCompacted) {
   const auto store = open_store(folder);
   Random random(Digest{}, "mixed");
@@ -205,7 +205,7 @@ TEST_F(StoreTest, EverythingIsInTheFilesAtEachSyncWhateverIsWrittenErasedAndComp
     std::vector<Write> writes(1 + random.below(30));
     for (auto& [key, value] : writes) {
       key = {random.below(2) == 0 ? Table::kHead : Table::kJournal, {}, static_cast<std::uint32_t>(random.below(10))};
-      if (random.below(3) != 0) random.fill(value.emplace(random.below(random.below(2) == 0 ? 5'000 : 200'000)));
+      if (random.below(3) != 0) random.fill(value.emplace(random.below(random.below(2) == 0 ? 30'000 : 300'000)));
       expected[key] = value;
     }
     on_sync = [&](const std::string& /*path*/) {
@@ -284,7 +284,8 @@ TEST_F(StoreTest, AFullDiskFailsTheWholeCommitAndLosesNothing) {
 }
 
 TEST_F(StoreTest, NoticesAFlippedByteAndSaysHowToRecover) {
-  overwrite(static_cast<std::streamoff>(fs::file_size(file)) - 2'000, "flipped");
+  constexpr std::streamoff kEndOfTablesPage = 2 << 16;
+  overwrite(kEndOfTablesPage - 2'000, "flipped");
   EXPECT_THAT(failure_of([&] { open_store(folder)->get(kFirst); }),
               testing::AllOf(HasSubstr("checksum"), HasSubstr("--recover")));
   EXPECT_THROW(check_store(folder), Damaged);
@@ -322,11 +323,11 @@ TEST_F(StoreTest, ReusesTheSpaceOfErasedValues) {
   {
     const auto store = open_store(folder);
     for (std::uint32_t epoch = 0; epoch < 40; ++epoch) {
-      store->commit(std::array{Write{{Table::kBlock, {epoch + 2}}, noise(100'000)}, Write{{Table::kBlock, {epoch}}}});
+      store->commit(std::array{Write{{Table::kBlock, {epoch + 2}}, noise(1'000'000)}, Write{{Table::kBlock, {epoch}}}});
       store->compact();
     }
   }
-  EXPECT_LT(fs::file_size(file), 500'000);
+  EXPECT_LT(fs::file_size(file), 5'000'000);
 }
 
 TEST_F(StoreTest, ReadersNeverSeeHalfACommit) {
