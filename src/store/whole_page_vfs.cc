@@ -12,18 +12,20 @@ namespace driftway::sqlite {
 namespace {
 
 constexpr int kPieceBytes = 64 << 10;  // A multiple of every kernel's page. SQLite cannot write 128 KiB at once.
+constexpr sqlite3_int64 kMostSpareBytes = 8 << 20;
 
 // Stands in for the methods of one open log.
 class Log : public sqlite3_io_methods {
  public:
   explicit Log(sqlite3_file* file) : sqlite3_io_methods(*file->pMethods), system_(*file->pMethods), file_(file) {
+    system_.xFileSize(file, &synced_length_);  // If it fails, the first sync merely leaves room.
     xWrite = [](sqlite3_file* log, const void* bytes, int size, sqlite3_int64 offset) {
       return of(log).write(static_cast<const char*>(bytes), size, offset);
     };
     xRead = [](sqlite3_file* log, void* bytes, int size, sqlite3_int64 offset) {
       return of(log).read(bytes, size, offset);
     };
-    xSync = after_flush<&sqlite3_io_methods::xSync>;
+    xSync = [](sqlite3_file* log, int flags) { return of(log).sync(flags); };
     xTruncate = after_flush<&sqlite3_io_methods::xTruncate>;
     xFileSize = after_flush<&sqlite3_io_methods::xFileSize>;
     // What is still gathered was never synced, and so belongs to no commit.
@@ -42,6 +44,22 @@ class Log : public sqlite3_io_methods {
 
   int flush() {
     return size_ == 0 ? SQLITE_OK : system_.xWrite(file_, gathered_.data(), std::exchange(size_, 0), offset_);
+  }
+
+  int sync(int flags) {
+    sqlite3_int64 length = 0;
+    if (const int result = xFileSize(file_, &length); result != SQLITE_OK) return result;
+    if (length > synced_length_) leave_room_after(length);
+    return system_.xSync(file_, flags);
+  }
+
+  // Zeros are no frame. If they do not fit on the disk, the commit is none the worse.
+  void leave_room_after(sqlite3_int64 length) {
+    gathered_.fill(0);
+    const sqlite3_int64 wanted = length + std::min(length, kMostSpareBytes);
+    for (synced_length_ = length; synced_length_ < wanted; synced_length_ += kPieceBytes) {
+      if (system_.xWrite(file_, gathered_.data(), kPieceBytes, synced_length_) != SQLITE_OK) return;
+    }
   }
 
   int read(void* bytes, int size, sqlite3_int64 offset) {
@@ -71,6 +89,7 @@ class Log : public sqlite3_io_methods {
   std::array<char, kPieceBytes> gathered_{};
   sqlite3_int64 offset_ = 0;  // Where they go in the file. They never cross into the next piece.
   int size_ = 0;
+  sqlite3_int64 synced_length_ = 0;
 };
 
 int open_file(sqlite3_vfs* /*ours*/, const char* name, sqlite3_file* file, int flags, int* opened_flags) {

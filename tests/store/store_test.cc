@@ -4,6 +4,7 @@
 #include <atomic>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "store/sqlite.h"
 #include "store/sqlite_store.h"
@@ -176,6 +177,17 @@ TEST_F(StoreTest, ACommitOverwritesTheLogInWholePagesButForItsEnds) {
   put(*store, kFirst, noise(3'000'000));
   EXPECT_GT(was_first_written_whole.size(), 3'000'000 / kPageBytes);
   EXPECT_LE(std::ranges::count(was_first_written_whole | std::views::values, false), 2);
+}
+
+TEST_F(StoreTest, FewCommitsLengthenTheLog) {
+  const auto store = open_store(folder);
+  std::set<std::uintmax_t> lengths;
+  for (std::uint32_t slot = 0; slot < 50; ++slot) {
+    put(*store, {Table::kJournal, {}, slot}, Bytes{1});
+    lengths.insert(fs::file_size(folder / "log.sqlite-wal"));
+  }
+  EXPECT_LE(lengths.size(), 7);
+  EXPECT_LT(*lengths.rbegin(), 16 << 20);
 }
 
 TEST_F(StoreTest, ErasesAValueWithoutReadingIt) {
