@@ -140,7 +140,7 @@ void World::draw_wide_fault() {
   const SiteIndex centre = Lottery(shares_).draw(dice);
   std::vector<SiteIndex> sites(size());
   std::iota(sites.begin(), sites.end(), 0);
-  std::ranges::stable_sort(sites, {}, [&](SiteIndex site) { return km(site, centre); });
+  std::ranges::sort(sites, {}, [&](SiteIndex site) { return std::pair(km(site, centre), site); });
   struck_sites_.resize(size());
   for (double left = wide_fault_.share; const SiteIndex site : sites) {
     struck_sites_[site] = left > shares_[site] / 2;

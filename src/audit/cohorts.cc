@@ -95,9 +95,6 @@ void form_cohorts(const Evidence& evidence, Cohorts& cohorts) {
     }
     cohorts.all[cohort].relays.push_back(relay);
     cohorts.cohort_of.push_back(cohort);
-    // The line is a least time, so liars cannot make it look longer.
-    const Evidence::Relay& seen = evidence.relays[relay];
-    cohorts.present.push_back(is_member || (seen.founded && seen.line <= ticks_of(kCongested)));
   }
 }
 
@@ -113,6 +110,20 @@ void find_anchors(const Evidence& evidence, Cohorts& cohorts) {
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     cohorts.outruns.push_back(cohorts.kind_of(relay) != Cohort::Kind::kAnchor &&
                               std::ranges::any_of(evidence.timings_of(relay), beats_light));
+  }
+}
+
+// The line is a least time, which liars cannot lengthen if an anchor has timed the relay from nearby. From afar, an
+// ordinary route can look like congestion.
+void find_present(const Evidence& evidence, Cohorts& cohorts) {
+  const auto by_near_anchor = [&](const Timing& timing) {
+    return timing.within(kFalse) && cohorts.kind_of(timing.witness) == Cohort::Kind::kAnchor;
+  };
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    const bool congested = cohorts.kind_of(relay) == Cohort::Kind::kStray &&
+                           evidence.relays[relay].line > ticks_of(kCongested) &&
+                           std::ranges::any_of(evidence.timings_of(relay), by_near_anchor);
+    cohorts.present.push_back(evidence.relays[relay].founded && !congested);
   }
 }
 
@@ -140,6 +151,7 @@ void form_sides(const Evidence& evidence, Cohorts& cohorts) {
 Cohorts::Cohorts(const Evidence& evidence) {
   form_cohorts(evidence, *this);
   find_anchors(evidence, *this);
+  find_present(evidence, *this);
   form_sides(evidence, *this);
 }
 

@@ -45,23 +45,20 @@ std::vector<Lag> lags_by_side(const Evidence& evidence, const Cohorts& cohorts, 
   return lags;
 }
 
-// An outage must not leave a town to those whom the absent would have disputed. So by side: its town's absent
-// witnesses, if most of it was lately refused, or if they outnumber it and most of it was not verified last time.
+// An outage must not hand a town to those whom its witnesses had kept out. So by side: those who were verified last
+// time and are absent now, if they outnumber it and most of it was not. The long absent would keep out the honest too.
 std::vector<std::int64_t> count_absent(const Evidence& evidence, const Cohorts& cohorts) {
   std::vector<std::int64_t> by_town(evidence.towns.relays.size());
   std::vector<std::int64_t> verified(cohorts.sides.size());
-  std::vector<std::int64_t> refused(cohorts.sides.size());
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const Standing& standing = evidence.subjects[relay].standing;
-    const bool is_missed = standing.has_voice() && standing.contradictions == 0 && evidence.relays[relay].in_country;
-    by_town[evidence.towns.town_of[relay]] += is_missed && !cohorts.present[relay] ? 1 : 0;
+    const bool is_missed = standing.has_voice() && standing.verified_since && !cohorts.present[relay];
+    by_town[evidence.towns.town_of[relay]] += is_missed ? 1 : 0;
     verified[cohorts.side_of[relay]] += standing.streak > 0 ? 1 : 0;
-    refused[cohorts.side_of[relay]] += standing.was_refused_within(kMemoryEpochs) ? 1 : 0;
   }
   std::vector<std::int64_t> absent(cohorts.sides.size());
   for (std::size_t number = 0; const Side& side : cohorts.sides) {
-    const std::int64_t usual = 2 * refused[number] > side.size ? kUsualStrays : kWhole;
-    const bool counts = kWhole * by_town[side.town] > usual * side.size && 2 * verified[number] <= side.size;
+    const bool counts = by_town[side.town] > side.size && 2 * verified[number] <= side.size;
     absent[number++] = counts ? by_town[side.town] : 0;
   }
   return absent;

@@ -55,7 +55,8 @@ void increment(std::uint8_t& count) {
 void record(const AuditParameters& parameters, const Finding& finding, Epoch epoch, Standing& standing) {
   if (finding.status == Status::kVerified) {
     if (finding.reason == Reason::kCarriedOver) standing.streak = 0;
-    increment(standing.streak);
+    // An outage may be all that lifted a refusal, so that epoch earns no benefit of the doubt in the next.
+    if (standing.refusals == 0) increment(standing.streak);
     standing = {.witness = standing.witness,
                 .verified_since = standing.verified_since.value_or(epoch),
                 .streak = standing.streak};

@@ -153,13 +153,36 @@ TEST(Outage, SparesNoOutvotedLiars) {
 }
 
 TEST(Outage, LetsNoFloodIn) {
-  for (const auto fault : {partition, congest<40>}) {
-    Network network(kRelays);
-    network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
-    const Judgement judgement = run_with_imitation_during(network, fault);
-    EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
-    EXPECT_EQ(network.verified(judgement, kMadrid, false), 40);
-  }
+  Network network(kRelays);
+  network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
+  const Judgement judgement = run_with_imitation_during(network, partition);
+  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
+  EXPECT_EQ(network.verified(judgement, kMadrid, false), 40);
+}
+
+TEST(Outage, ByCongestionAtAnAnchorLetsNoFloodIn) {
+  Network network(kRelays);
+  const std::uint32_t first = network.add_many(600, kFrankfurt, kFrankfurt.position, kFounder);
+  network.add_many(270, kReykjavik, kFrankfurt.position, kFounder);
+  const auto is_congested = [first](std::uint32_t relay) { return relay >= first && relay < first + 300; };
+  const Judgement judgement =
+      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        if (is_congested(from) || is_congested(to)) time = RoundTrip::of(time.time() + Milliseconds{40});
+      });
+  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
+}
+
+TEST(Outage, IsNotInferredFromFarRoutesAlone) {
+  Network network(kRelays);
+  const Claim auckland{{'N', 'Z'}, {-369, 1748}};
+  const std::uint32_t first = network.add_many(4, auckland, auckland.position, kFounder);
+  network.add_many(150, auckland, kFrankfurt.position, kFounder);
+  const auto is_remote = [first](std::uint32_t relay) { return relay >= first && relay < first + 4; };
+  const Judgement judgement =
+      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        if (is_remote(from) || is_remote(to)) time = RoundTrip::of(time.time() + Milliseconds{40});
+      });
+  EXPECT_EQ(network.verified(judgement, auckland, true), 0);
 }
 
 TEST(Outage, OfTwoFifthsLetsNoFloodIn) {
@@ -174,24 +197,41 @@ TEST(Outage, OfTwoFifthsLetsNoFloodIn) {
   EXPECT_EQ(network.verified(judgement, kMadrid, false), 30);
 }
 
-Judgement run_without_reykjavik(Network& network) {
+Judgement run_without(Network& network, auto is_down) {
   return run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-    if (network.sites[from] == kReykjavik.position) time = {};
-    if (network.sites[to] == kReykjavik.position) time.units = RoundTrip::kNoAnswer;
+    if (is_down(to)) time.units = RoundTrip::kNoAnswer;
+    if (is_down(from)) time = {};
   });
 }
 
-TEST(Outage, OfAWholeTownDoesNotLeaveItToFewerLiars) {
+TEST(Outage, OfAWholeTownDoesNotHandItToThoseWhomItKeptOut) {
   Network network(kRelays);
-  network.add_many(20, kReykjavik, kFrankfurt.position, kFounder);
-  EXPECT_EQ(network.verified(run_without_reykjavik(network), kReykjavik, true), 0);
+  network.add(kReykjavik, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.verified(network.run_with_imitation(), kReykjavik, false), 50);
+  const auto is_down = [&](std::uint32_t relay) { return network.sites[relay] == kReykjavik.position; };
+  EXPECT_EQ(network.verified(run_without(network, is_down), kReykjavik, true), 0);
 }
 
-TEST(Outage, OfAWholeTownDoesNotLiftARefusal) {
+TEST(Outage, ThatLiftsARefusalDoesSoOnlyWhileItLasts) {
   Network network(kRelays);
-  network.add_many(100, kReykjavik, kFrankfurt.position, kFounder);
-  ASSERT_EQ(network.verified(network.run_with_imitation(), kReykjavik, true), 0);
-  EXPECT_EQ(network.verified(run_without_reykjavik(network), kReykjavik, true), 0);
+  const Claim auckland{{'N', 'Z'}, {-369, 1748}};
+  const std::uint32_t first = network.add_many(2, auckland, auckland.position, kFounder);
+  network.add_many(100, auckland, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.verified(network.run_with_imitation(), auckland, true), 0);
+  run_without(network, [first](std::uint32_t relay) { return relay == first || relay == first + 1; });
+  EXPECT_EQ(network.verified(network.run_with_imitation(), auckland, true), 0);
+}
+
+TEST(Outage, OfLongStandingDoesNotKeepTheLivingRefused) {
+  Network network(kRelays);
+  network.add_many(60, kReykjavik, kReykjavik.position, kFounder);
+  network.run();
+  const auto is_dead = [](std::uint32_t relay) { return relay >= kRelays; };
+  run_without(network, is_dead);
+  for (Subject& subject : std::span(network.subjects).first(kRelays)) {
+    if (subject.claim == kReykjavik) subject.standing = {.witness = true, .refusals = 1};
+  }
+  EXPECT_EQ(network.verified(run_without(network, is_dead), kReykjavik, false), 50);
 }
 
 // A crowd this large fills the honest relays' partners, from next door and from the other side of the world.
