@@ -75,6 +75,7 @@ class ProbeService::Loop {
         counts_.add(ProbeEvent::kClockStep);
         prober_->asker().void_open_questions();
       }
+      for (const Arrival& arrival : arrivals.list) prober_->expect(arrival.datagram.payload());
       for (const Arrival& arrival : arrivals.list) take(arrival);
       ask();
       if (auto results = prober_->asker().take_results(fine_now())) deliver_(std::move(*results));

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "probe/prefetch.h"
+
 namespace driftway {
 namespace {
 
@@ -82,6 +84,11 @@ void Asker::answered(std::uint32_t pair, const Probe& answer, FineTime at) {
   ++samples.answered;
   samples.least = std::min(samples.least, at - sent.at);
   counts_.add(ProbeEvent::kQuestionAnswered);
+}
+
+void Asker::expect(std::uint32_t pair, const Probe& answer) const {
+  prefetch(records_[pair]);
+  if (const std::uint32_t place = answer.serial - first_serial_; place < sent_.size()) prefetch(sent_[place]);
 }
 
 void Asker::void_open_questions() {

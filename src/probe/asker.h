@@ -37,6 +37,8 @@ class Asker {
   // `answer` is authentic.
   void answered(std::uint32_t pair, const Probe& answer, FineTime at);
 
+  void expect(std::uint32_t pair, const Probe& answer) const;  // As Prober::expect. It may be forged.
+
   void void_open_questions();  // Their answers will be ignored.
 
   std::optional<ProbeResults> take_results(FineTime now);  // Once, when the asking has ended.

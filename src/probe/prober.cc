@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "probe/prefetch.h"
+
 namespace driftway {
 namespace {
 
@@ -21,6 +23,25 @@ Prober::Prober(const ProbePlan& plan, std::vector<ProbePair> pairs, const Pacing
   }
 }
 
+std::optional<std::uint32_t> Prober::pair_of(const Probe& probe) const {
+  const auto found = pair_by_relays_.find(probe.kind == Probe::kQuestion ? both(probe.answerer, probe.asker)
+                                                                         : both(probe.asker, probe.answerer));
+  if (probe.epoch != epoch_ || found == pair_by_relays_.end()) return std::nullopt;
+  return found->second;
+}
+
+void Prober::expect(ByteView packet) const {
+  const std::optional<Probe> probe = peek(packet);
+  const std::optional<std::uint32_t> pair = probe ? pair_of(*probe) : std::nullopt;
+  if (!pair) return;
+  prefetch(pairs_[*pair]);
+  if (probe->kind == Probe::kQuestion) {
+    prefetch(answered_nonces_[*pair]);
+  } else {
+    asker_.expect(*pair, *probe);
+  }
+}
+
 std::optional<OutgoingProbe> Prober::receive(ByteView packet, Families family, FineTime at) {
   const auto drop = [this](ProbeEvent why) {
     counts_.add(why);
@@ -28,16 +49,14 @@ std::optional<OutgoingProbe> Prober::receive(ByteView packet, Families family, F
   };
   const std::optional<Probe> probe = peek(packet);
   if (!probe) return drop(ProbeEvent::kMalformed);
-  const bool is_question = probe->kind == Probe::kQuestion;
-  const auto found =
-      pair_by_relays_.find(is_question ? both(probe->answerer, probe->asker) : both(probe->asker, probe->answerer));
-  if (probe->epoch != epoch_ || found == pair_by_relays_.end()) return drop(ProbeEvent::kStranger);
-  const std::uint32_t pair = found->second;
+  const std::optional<std::uint32_t> found = pair_of(*probe);
+  if (!found) return drop(ProbeEvent::kStranger);
+  const std::uint32_t pair = *found;
   if (!is_sealed_with(packet, pairs_[pair].key)) return drop(ProbeEvent::kForged);
   const ByFamily<Endpoint>& endpoints = pairs_[pair].endpoints;
   const auto to = std::ranges::find(endpoints, family, [](const Endpoint& each) { return family_of(each.ip); });
   if (to == endpoints.end()) return drop(ProbeEvent::kStranger);
-  if (is_question) return answer(pair, *to, *probe);
+  if (probe->kind == Probe::kQuestion) return answer(pair, *to, *probe);
   asker_.answered(pair, *probe, at);
   return std::nullopt;
 }

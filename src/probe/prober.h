@@ -32,6 +32,9 @@ class Prober {
   // Takes any bytes, which came over `family`. Returns the answer to send at once, if they call for one.
   std::optional<OutgoingProbe> receive(ByteView packet, Families family, FineTime at);
 
+  // Changes nothing. Call it for packets that came together before receiving any, so that their cache misses overlap.
+  void expect(ByteView packet) const;
+
   // The question to send at once, if one is due. Call it until there is none, and again at asker().wake_at().
   std::optional<OutgoingProbe> next_question(FineTime now);
 
@@ -40,6 +43,7 @@ class Prober {
  private:
   using AnsweredNonces = boost::container::small_vector<std::uint32_t, kProbeRounds>;  // The first four bytes of each.
 
+  std::optional<std::uint32_t> pair_of(const Probe& probe) const;
   std::optional<OutgoingProbe> answer(std::uint32_t pair, const Endpoint& to, Probe question);
   OutgoingProbe address(std::uint32_t pair, const Endpoint& to, const Probe& probe) const;
 

@@ -76,6 +76,7 @@ std::vector<Probe> run_probes(ByteView input) {
       const bool is_first = std::max(probe->asker, probe->answerer) == site.pairs[0].remote;
       std::ranges::copy(seal(*probe, site.pairs[is_first ? 0 : 1].key), packet.begin());
     }
+    prober.expect(packet);
     const std::optional<OutgoingProbe> answer = prober.receive(packet, kIpv4, now);
     expect(!answer || answer->bytes.size() <= packet.size(), "an answer is larger than its question");
   }

@@ -130,6 +130,7 @@ TEST_F(Partners, AnAnswerStampedBeforeItsQuestionIsVoid) {
 RC_GTEST_FIXTURE_PROP(Partners, JunkIsCountedAndNeverAnswered, (Bytes junk, bool right_size, std::uint8_t kept)) {
   if (right_size) junk.resize(kProbeBytes);
   std::copy_n(question.bytes.begin(), std::min<std::size_t>(junk.size(), kept % 40), junk.begin());
+  answerer.prober.expect(junk);
   RC_ASSERT(!answerer.prober.receive(junk, kIpv4, now));
   RC_ASSERT(answerer.counts.of(kMalformed) + answerer.counts.of(kStranger) + answerer.counts.of(kForged) == 1U);
 }
