@@ -26,17 +26,19 @@ bool is_answer(const Datagram& datagram) {
 // Packets that wait for their `at`.
 class Held {
  public:
-  void add(const Arrival& packet) { packets_.emplace(packet.at, std::make_unique<Arrival>(packet)); }
-  FineTime next_due() const { return packets_.empty() ? FineTime::max() : packets_.top().first; }
+  void add(const Arrival& packet) { packets_.push(packet); }
+  FineTime next_due() const { return packets_.empty() ? FineTime::max() : packets_.top().at; }
 
   template <typename Take>
   void release(FineTime now, const Take& take) {
-    for (; next_due() <= now; packets_.pop()) take(*packets_.top().second);
+    for (; next_due() <= now; packets_.pop()) take(packets_.top());
   }
 
  private:
-  using Entry = std::pair<FineTime, std::unique_ptr<Arrival>>;  // Small, since a heap moves its entries often.
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> packets_;
+  struct Later {
+    bool operator()(const Arrival& one, const Arrival& other) const { return one.at > other.at; }
+  };
+  std::priority_queue<Arrival, std::vector<Arrival>, Later> packets_;
 };
 
 class WiredSockets final : public DatagramSockets {
