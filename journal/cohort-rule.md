@@ -108,4 +108,4 @@ as silence. It still bars a verdict, but no longer contradicts a claim. The vect
 The last came from the history check on 50 machines. A partition cut off 14% of the relays, all honest, for most of an epoch. They filled the ceiling, the outvoted liars no longer fitted, and 533 of 1,361
 were accepted. The outvoted are now refused whatever room is left, and the same block gives 27, for 50 more of the honest. With no ceiling at all it gave 12. The lab's 140 cases on seeds 20000 to 20009 have
 the same table as before, and so has block 31000, which was played again. A flood is not outvoted, so it can still pass in such an epoch: the room should not be charged for relays
-that were merely cut off, and we have no test yet that tells them from silent liars.
+that were merely cut off, and [outages.md](outages.md) has the test that tells them from silent liars.

@@ -379,3 +379,5 @@ spares the outvoted. No test of the rule fails if strays take no room, and none 
 | An absent relay counts against a side that was lately refused, and so renews the refusal. Two of a town's 52 relays are down, and the rest are congested for one epoch. | They lose that epoch. | They lose 13. If the dead outnumber them, it does not end. |
 | Founders who never answer stay in good standing, count as absent and take no room. 1,350 of them, with no machine, claim the towns that others cannot prove, in six worlds. | 96.8 to 98.9% of the honest are verified. | 79 to 93% at c62c559, and the same in the two that were run again. Before, that took machines that answer. |
 | A remote relay's least time can be 30 ms over the fastest curve if a flood is silent toward it. It is then absent, and cannot dissent. 1,350 liars flood each of 109 remote towns of 3 to 20. | 23 floods get in, of towns of at most 5. | 38, and of towns of 6 and 9. With every founded relay present, 23. |
+
+All three are [mended](outages.md#an-attack-on-the-mend).

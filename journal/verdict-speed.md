@@ -70,3 +70,18 @@ These are seconds for `schedule` and `judge` together, on one core, with the fil
 
 Taking turns at 9,000 relays, twice in each of three turns, the release 5063d5a took 0.48, 0.48, 0.49, 0.48, 0.49 and 0.48 s, and
 1ae3ac8 took 0.49, 0.47, 0.49, 0.45, 0.46 and 0.51 s. Each judged its own default world. The medians of all runs at 1ae3ac8 give a ratio of 11.3.
+
+## Threads
+
+With 90,000 relays, judging again after the decision was the longest step of the wait, and it used one core. No function has over a sixth of it, so there was no one thing to make cheaper.
+The loops over relays and over cohorts now run on a node's `worker_threads`. These are three runs each of `audit_bench`, in turn on a quiet machine, in ms.
+
+| | 9,000 relays | 90,000 |
+|---|---|---|
+| Before | 237, 238, 247 | 2,778, 3,101, 2,764 |
+| One thread | 247, 247, 229 | 2,754, 2,651, 2,584 |
+| Two, the default | 167, 169, 163 | 1,695, 1,728, 1,589 |
+| Six | 104, 96, 91 | 1,115, 1,083, 1,027 |
+
+About 0.75 s stays on one thread: forming the cohorts, where each relay's move depends on the last, and renumbering by town. We took the lab's twenty lines around `std::async` and not oneTBB or OpenMP, whose
+packaged runtimes ThreadSanitizer cannot see into. We did not build with either. Judging only what a second report changes was not tried: one pair can move a cohort, so it would be a second rule to keep identical.
