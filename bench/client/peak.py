@@ -6,12 +6,14 @@ the last verdict but one, and refreshes once through BUILD's library. One that e
 
 import argparse
 import ctypes
+import fcntl
 import hashlib
 import json
 import os
 import random
 import shutil
 import socketserver
+import struct
 import sys
 import threading
 import time
@@ -24,6 +26,7 @@ PORT = 7401
 LONGEST_WAIT_S = 30
 FAILURES_SHOWN = 5
 DRIP_BYTES_A_SECOND = 2500  # Just above what the library gives up on.
+TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 
 
 class Bytes(ctypes.Structure):
@@ -40,6 +43,13 @@ def serve(options: argparse.Namespace) -> None:
     config = options.copy / "node.toml"
     config.write_text(config.read_text().replace(f"127.91.0.1:{PORT}", f"0.0.0.0:{PORT}"))
     os.execv(options.build / "driftway-audit", ["driftway-audit", "node", "--config", str(config)])
+
+
+def delay(options: argparse.Namespace) -> None:
+    """Makes a device that hands each packet back after half a round trip."""
+    os.dup2(os.open("/dev/net/tun", os.O_RDWR), 0)
+    fcntl.ioctl(0, TUNSETIFF, struct.pack("16sH22x", options.device.encode(), IFF_TUN | IFF_NO_PI))
+    os.execv(options.build / "driftway-delay-line", ["driftway-delay-line", str(options.round_trip_ms * 500_000)])
 
 
 def collude(options: argparse.Namespace) -> None:
@@ -102,7 +112,7 @@ def ask(options: argparse.Namespace) -> None:
 
     def run(client: dict[str, Any]) -> None:
         client["late"] = time.time() - client["began"]
-        client.update(refresh(library, states[client["away"]], options.sources))
+        client.update(refresh(library, states[client["away"]], options.sources), cpu=time.thread_time())
 
     threads = [threading.Thread(target=run, args=(client,)) for client in clients]
     for client, thread in zip(clients, threads, strict=True):
@@ -123,6 +133,8 @@ def report(options: argparse.Namespace) -> None:
         print("Without the verdict:", json.dumps(client)[:500])
     late_s = max(client.get("late", 0) for client in clients)
     print(f"Clients started up to {late_s:.2f} s late, which counts as waiting: their machines should not be busy.")
+    cpu_s = [client["cpu"] for client in clients if "cpu" in client]
+    print(f"Those that ended took {1000 * sum(cpu_s) / max(len(cpu_s), 1):.0f} ms of CPU each.")
     for away in sorted({client["away"] for client in clients}):
         waits = sorted(client["wait"] for client in clients if client["away"] == away)
         ranks = ", ".join(
@@ -137,15 +149,19 @@ def report(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    parsers = {part: commands.add_parser(part.__name__, help=part.__doc__) for part in (serve, collude, ask, report)}
+    parts = (serve, delay, collude, ask, report)
+    parsers = {part: commands.add_parser(part.__name__, help=part.__doc__) for part in parts}
     for part, each in parsers.items():
         each.set_defaults(part=part)
-        if part in (serve, ask):
+        if part in (serve, delay, ask):
             each.add_argument("build", type=Path)
+        if part in (serve, ask):
             each.add_argument("folder", type=Path)
-        else:
+        if part in (collude, report):
             each.add_argument("--epoch", type=int, default=720, help="the folder's last")
     parsers[serve].add_argument("copy", type=Path)
+    parsers[delay].add_argument("device")
+    parsers[delay].add_argument("round_trip_ms", type=int)
     parsers[collude].add_argument("honest", help="the address of a node")
     parsers[collude].add_argument("--tricks", nargs="+", default=["stall", "drip", "replay"])
     parsers[ask].add_argument("--clients", type=int, required=True)

@@ -2,9 +2,11 @@
 # Usage: peak_in_namespaces.sh BUILD FOLDER MIRRORS
 # The first minute of an hour, in which 400,000 clients ask a network of MACHINES nodes, scaled down to MIRRORS of them
 # with the same load on each. Every mirror and each of 32 client addresses has a network namespace. After 20 s the busiest
-# 5% of the mirrors go silent. The links add no delay. FOLDER comes from
+# 5% of the mirrors go silent. FOLDER comes from
 #   BUILD/bench/month_log 9000 FOLDER --mirrors $(seq -f 10.1.%g.1 MIRRORS)
 # Variables: MACHINES=1000, COLLUDING_PERCENT=15, TRICKS="stall drip replay", AWAY_SHARE=0, EPOCH=720 (the folder's last),
+# ROUND_TRIPS_MS="40 100 200 300", each for an equal share of the clients (0 for no delay),
+# CORES, a list for taskset, to starve the nodes and clients but not the network,
 # and FIXED_LIST=1 to give every client all the mirrors in one order, as release 0.1.0 needs.
 set -euo pipefail
 [[ ${IN_NAMESPACE:-} ]] || IN_NAMESPACE=1 exec unshare --map-root-user --net --pid --kill-child --mount-proc "$0" "$@"
@@ -22,11 +24,21 @@ ip link set lo up
 ip link add switch address 02:00:00:00:00:01 up type bridge # Or it changes when a port goes.
 ip address add 10.0.0.1/8 dev switch
 
+# Each round trip has a device that hands packets back half of it later. A rule sends a client's through it, both ways.
+read -ra round_trips <<<"${ROUND_TRIPS_MS:-40 100 200 300}"
+echo 0 | tee /proc/sys/net/ipv4/conf/{all,default}/rp_filter >/dev/null
+for ms in "${round_trips[@]}"; do
+  ((ms > 0)) || continue
+  python3 "$peak" delay "$build" "delay$ms" "$ms" &
+  until ip link set "delay$ms" up txqueuelen 10000 2>/dev/null; do kill -0 $! && sleep 0.02 || exit; done
+  ip route add default dev "delay$ms" table $((1000 + ms))
+done
+
 # NAME ADDRESS COMMAND... It ends with the namespace. Routes go through the switch, to keep the kernel's ARP table small.
 echo 1 >/proc/sys/net/ipv4/ip_forward
 start() {
   # shellcheck disable=SC2016
-  unshare --net bash -ec 'ip link add line up type veth peer name "$1" netns 1; ip link set lo up
+  ${CORES:+taskset -c "$CORES"} unshare --net bash -ec 'ip link add line up type veth peer name "$1" netns 1; ip link set lo up
     ip address add "$2/32" dev line; ip route add default via 10.0.0.1 dev line onlink
     echo 0 | tee /proc/sys/net/ipv4/conf/{all,line}/accept_redirects >/dev/null
     until [[ -e $1.up ]]; do sleep 0.1; done; exec "${@:3}"' - "$@" >"$1.out" 2>"$1.log" &
@@ -50,6 +62,9 @@ done
 
 begins=$(($(date +%s) + 12))
 for each in {1..32}; do
+  for way in from to; do
+    ip rule add iif switch "$way" "10.2.$each.1" table $((1000 + round_trips[each % ${#round_trips[@]}]))
+  done
   start "client$each" "10.2.$each.1" python3 "$peak" ask "$build" "$folder" --start "$begins" \
     --clients $((400000 * mirrors / ${MACHINES:-1000} / 32)) --away-share "${AWAY_SHARE:-0}" --sources "${sources[@]}"
   clients+=($!)
