@@ -2,7 +2,7 @@
 
 The node follows a copy of a log in a network namespace of its own. Clients come at random times over a veth pair, each
 from another address on a new connection. The node's CPU includes the kernel's work on the packets that it sends, up to
-the client's socket, less what it uses when idle.
+the client's socket, less what it uses when idle. The other threads' idle work varies, so the server's own is also given.
 """
 
 import argparse
@@ -14,10 +14,10 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 NODE, PORT = "10.0.0.1", 7401
-IDLE_SECONDS = 2
 CLIENTS = [f"10.0.1.{host}" for host in range(1, 251)]
 
 
@@ -38,8 +38,10 @@ def start_node(options: argparse.Namespace, folder: Path) -> int:
     return pid
 
 
-def cpu_microseconds(pid: int) -> float:
-    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1000
+def cpu_microseconds(pid: int) -> Counter[str]:
+    """By thread."""
+    files = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return Counter({path.parent.name: int(path.read_text().split()[0]) // 1000 for path in files})
 
 
 async def refresh(address: str, epoch: int, delay: float = 0) -> tuple[bytes | None, float]:
@@ -61,20 +63,22 @@ async def measure(options: argparse.Namespace, pid: int) -> None:
     assert expected
     for rate in options.rates:
         before = cpu_microseconds(pid)
-        await asyncio.sleep(IDLE_SECONDS)
-        idle_a_second = (cpu_microseconds(pid) - before) / IDLE_SECONDS
+        await asyncio.sleep(options.seconds)
+        idle = cpu_microseconds(pid) - before
         delays = sorted(random.uniform(0, options.seconds) for _ in range(rate * options.seconds))
         before, started = cpu_microseconds(pid), time.monotonic()
         clients = (refresh(CLIENTS[n % len(CLIENTS)], options.epoch, delay) for n, delay in enumerate(delays))
         answers = await asyncio.gather(*clients)
         seconds = time.monotonic() - started
-        cpu = cpu_microseconds(pid) - before - idle_a_second * seconds
+        used = cpu_microseconds(pid) - before
+        cpu = used.total() - idle.total() * seconds / options.seconds
         assert all(body in (None, expected) for body, _ in answers)
         waits = sorted(wait for body, wait in answers if body)
         print(
             f"{len(expected)} bytes, {rate} offered a second: {len(waits) / seconds:.1f} served,",
             f"{1 - len(waits) / len(answers):.1%} refused, wait at 99% {1000 * waits[len(waits) * 99 // 100]:.0f} ms,",
-            f"{cpu / len(waits):.0f} us of CPU for each served",
+            f"{cpu / len(waits):.0f} us of CPU for each served,",
+            f"{max((used - idle).values()) / len(waits):.0f} on the server's thread",
             flush=True,
         )
 
