@@ -58,7 +58,8 @@ bool cannot_be_rebound(std::string_view host) {
 const Routes& all_routes() {
   static const Routes routes = [] {
     Routes all;
-    for (const auto add : {add_status_routes, add_epoch_routes, add_verdict_routes, add_bundle_routes, add_log_routes,
+    // They are tried in order, and nearly every request is a client's.
+    for (const auto add : {add_bundle_routes, add_status_routes, add_epoch_routes, add_verdict_routes, add_log_routes,
                            add_partner_routes, add_report_routes, add_explain_routes, add_page_routes}) {
       add(all);
     }
@@ -84,7 +85,7 @@ HttpResponse Api::dispatch(const HttpRequest& request) {
     if (request.method != route.method && !(reads && request.method == "HEAD")) {
       HttpResponse refusal =
           response_of(HttpError(HttpStatus::kMethodNotAllowed, "method", "this route takes {}", route.method));
-      refusal.headers["Allow"] = reads ? "GET, HEAD" : route.method;
+      refusal.headers.set("Allow", reads ? "GET, HEAD" : route.method);
       return refusal;
     }
     add_query(query, *parameters);
@@ -106,10 +107,10 @@ HttpResponse Api::answer(const HttpRequest& request) {
 std::optional<HttpResponse> Api::try_answer(const HttpRequest& request) {
   try {
     HttpResponse response = dispatch(request);
-    const auto tag = response.headers.find("ETag");
-    if (tag != response.headers.end() &&
-        (request.if_none_match == "*" || request.if_none_match.contains(tag->second))) {
-      response.status = HttpStatus::kNotModified;
+    if (!request.if_none_match.empty()) {
+      const std::string_view tag = response.headers.get("ETag");
+      const bool is_held = !tag.empty() && (request.if_none_match == "*" || request.if_none_match.contains(tag));
+      if (is_held) response.status = HttpStatus::kNotModified;
     }
     return response;
   } catch (const NotReady&) {

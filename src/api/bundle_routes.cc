@@ -19,7 +19,7 @@ std::optional<Epoch> complete_before(const Archive& archive, Epoch epoch) {
 }  // namespace
 
 void add_bundle_routes(Routes& routes) {
-  for (const std::string name : {"bundle", "update"}) {
+  for (const std::string name : {"update", "bundle"}) {
     const auto handle = [name](const Call& call) {
       return call.sealed_resource(name, [&](Epoch epoch) {
         const Archive& archive = call.sources.archive;

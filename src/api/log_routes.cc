@@ -29,7 +29,7 @@ HttpResponse handovers(const Call& call) {
     return binary_response(encode(page));
   });
   if (terms_behind > kHandoversAPage) {
-    response.headers["Link"] = fmt::format("</v1/handovers?from={}>; rel=\"next\"", last.value);
+    response.headers.set("Link", fmt::format("</v1/handovers?from={}>; rel=\"next\"", last.value));
   }
   return call.brief(std::move(response));
 }

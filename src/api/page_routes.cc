@@ -17,9 +17,9 @@ HttpResponse page_file(const Call& call, std::string_view name) {
   if (file == kPageFiles.end()) throw HttpError(HttpStatus::kNotFound, "file", "there is no {}", quoted_text(name));
   HttpResponse response = call.cached(fmt::format("/page/{}", name), true,
                                       [&] { return response_of(file->content_type, std::string(file->content)); });
-  response.headers["Cache-Control"] = "no-cache";  // The next release has other files under these names.
-  response.headers["Content-Security-Policy"] = kPolicy;
-  response.headers["Referrer-Policy"] = "no-referrer";
+  response.headers.set("Cache-Control", "no-cache");  // The next release has other files under these names.
+  response.headers.set("Content-Security-Policy", kPolicy);
+  response.headers.set("Referrer-Policy", "no-referrer");
   return response;
 }
 

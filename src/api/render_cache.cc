@@ -18,7 +18,7 @@ std::size_t cost(const HttpResponse& response) { return response.body->size() + 
 
 HttpResponse prepared(HttpResponse response) {
   const Digest tag = hash_bytes("entity tag", bytes_of(*response.body));
-  response.headers["ETag"] = fmt::format("\"{}\"", to_hex(ByteView(tag.bytes).first(kTagBytes)));
+  response.headers.set("ETag", fmt::format("\"{}\"", to_hex(ByteView(tag.bytes).first(kTagBytes))));
   if (response.body->size() >= kSmallestFileBytes) {
     const auto file = std::make_shared<const MemoryFile>(*response.body);
     response.body = {file, &file->content()};

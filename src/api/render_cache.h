@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 
 #include "base/clock.h"
 #include "http/message.h"

@@ -58,20 +58,20 @@ HttpResponse Call::cached(const std::string& name, bool is_current, const Render
 HttpResponse Call::sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const {
   const Epoch asked = epoch();
   const std::string path = fmt::format("/v1/epochs/{}/{}", asked.value, name);
-  HttpResponse response = cached(path, asked == view.last_complete, [&] {
+  const auto render_with_headers = [&] {
     const Statement statement = decode<Seal>(stored(Table::kSeal, asked, name)).statement;
     HttpResponse rendered = render(asked);
-    rendered.headers["Content-Location"] = path;
-    rendered.headers["Driftway-Epoch"] = std::to_string(asked.value);
-    rendered.headers["Driftway-Closed-At-Ms"] = std::to_string(statement.closed_at.time_since_epoch().count());
-    return rendered;
-  });
-  return brief(std::move(response));
+    rendered.headers.set("Content-Location", path);
+    rendered.headers.set("Driftway-Epoch", std::to_string(asked.value));
+    rendered.headers.set("Driftway-Closed-At-Ms", std::to_string(statement.closed_at.time_since_epoch().count()));
+    return brief(std::move(rendered));
+  };
+  return cached(path, asked == view.last_complete, std::cref(render_with_headers));
 }
 
 HttpResponse Call::brief(HttpResponse response) const {
   const Seconds life = std::clamp(genesis().epoch_length / kBriefLivesAnEpoch, Seconds{1}, kLongestBriefLife);
-  response.headers["Cache-Control"] = fmt::format("public, max-age={}", life.count());
+  response.headers.set("Cache-Control", fmt::format("public, max-age={}", life.count()));
   return response;
 }
 

@@ -1,7 +1,6 @@
 // HTTP requests and responses as plain values, so that the routes need no socket.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -33,10 +32,21 @@ struct HttpRequest {
   std::string host;  // The Host header. Empty if there is none.
 };
 
+// Kept as they are sent, so that a cached response is cheap to copy and to send. Names are case-sensitive.
+class HttpHeaders {
+ public:
+  void set(std::string_view name, std::string_view value);  // Throws Error if the value has a line break.
+  std::string_view get(std::string_view name) const;        // Empty if there is none.
+  const std::string& lines() const { return lines_; }
+
+ private:
+  std::string lines_;
+};
+
 // The answer to HEAD has its body too. The server sends only its length.
 struct HttpResponse {
   HttpStatus status = HttpStatus::kOk;
-  std::map<std::string, std::string> headers;
+  HttpHeaders headers;
   std::shared_ptr<const std::string_view> body;  // Never null. It owns what it views, and responses may share it.
   std::optional<int> body_file;                  // A descriptor with the same bytes, open for as long as `body` lives.
 };

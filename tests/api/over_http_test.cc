@@ -31,7 +31,7 @@ TEST(RemoteArchiveTest, WaitsForABusyNodeWhereAClientMovesOn) {
   const HttpServer server({endpoint}, [requests = 0](const HttpRequest&) mutable {
     if (++requests > 2) return response_of(kBinaryType, "x");
     HttpResponse busy = response_of(HttpError(HttpStatus::kUnavailable, "node", "busy"));
-    busy.headers["Retry-After"] = "1";
+    busy.headers.set("Retry-After", "1");
     return busy;
   });
   EXPECT_THAT(failure_of([&] { download(to_string(endpoint), "/x"); }), HasSubstr("answered 503"));

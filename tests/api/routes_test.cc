@@ -51,7 +51,7 @@ TEST_F(RoutesTest, AnOverdueEpochIsIncompleteUntilItsVerdictComesAndIsThenLate) 
   log.clock.time.wall += Seconds{1};
   EXPECT_EQ(json("/v1/epochs/0")["state"], "incomplete");
   EXPECT_EQ(json("/v1/epochs/0")["final"], false);
-  EXPECT_EQ(get("/v1/epochs/0").headers["Cache-Control"], "no-store");
+  EXPECT_EQ(get("/v1/epochs/0").headers.get("Cache-Control"), "no-store");
 
   log.seal();
   EXPECT_EQ(json("/v1/epochs/0")["state"], "complete");
@@ -89,11 +89,12 @@ TEST_F(RoutesTest, RenderingsAreSharedAndCacheable) {
   HttpResponse numbered = get("/v1/epochs/0/verdict");
   HttpResponse latest = get("/v1/epochs/latest/verdict?ignored=1");
   EXPECT_EQ(numbered.body.get(), latest.body.get());
-  EXPECT_EQ(numbered.headers["Cache-Control"], "public, max-age=30");  // A relaunch counts from 0 again.
-  EXPECT_EQ(latest.headers["Cache-Control"], "public, max-age=30");
-  EXPECT_EQ(latest.headers["Content-Location"], "/v1/epochs/0/verdict");
+  EXPECT_EQ(numbered.headers.get("Cache-Control"), "public, max-age=30");  // A relaunch counts from 0 again.
+  EXPECT_EQ(latest.headers.get("Cache-Control"), "public, max-age=30");
+  EXPECT_EQ(latest.headers.get("Content-Location"), "/v1/epochs/0/verdict");
 
-  const HttpRequest again{"HEAD", "/v1/epochs/latest/verdict", "\"other\", W/" + latest.headers["ETag"]};
+  const HttpRequest again{"HEAD", "/v1/epochs/latest/verdict",
+                          "\"other\", W/" + std::string(latest.headers.get("ETag"))};
   EXPECT_EQ(local.answer(again).status, kNotModified);
   log.seal();
   EXPECT_EQ(local.answer(again).status, kOk);
@@ -190,11 +191,11 @@ TEST_F(RoutesTest, HandoversComeInPages) {
   HttpResponse first = get("/v1/handovers?from=1");
   EXPECT_EQ(page_of(first).size(), kHandoversAPage);
   EXPECT_EQ(page_of(first).front().seal.statement.epoch, Epoch{1});
-  EXPECT_EQ(first.headers["Link"], "</v1/handovers?from=64>; rel=\"next\"");
+  EXPECT_EQ(first.headers.get("Link"), "</v1/handovers?from=64>; rel=\"next\"");
 
   const HttpResponse last = get("/v1/handovers?from=64");
   EXPECT_EQ(page_of(last).size(), 2);
-  EXPECT_FALSE(last.headers.contains("Link"));
+  EXPECT_EQ(last.headers.get("Link"), "");
   EXPECT_TRUE(page_of(get("/v1/handovers?from=4294967295")).empty());
   log.seal();
   EXPECT_EQ(page_of(get("/v1/handovers?from=64")).size(), 3);
@@ -269,7 +270,7 @@ TEST_F(RoutesTest, MalformedRequestsNameTheField) {
   EXPECT_EQ(error_of(get("/v1/epochs/0/reports/0")), is(kBadRequest, "hash"));
   EXPECT_EQ(error_of(get("/v1/epochs/0/reports/0?hash=zz")), is(kBadRequest, "hash"));
   EXPECT_EQ(error_of(get("/v1/epochs/0/reports/me?hash=zz")), is(kBadRequest, "relay"));
-  EXPECT_EQ(local.answer({"DELETE", "/v1/epochs/0"}).headers["Allow"], "GET, HEAD");
+  EXPECT_EQ(local.answer({"DELETE", "/v1/epochs/0"}).headers.get("Allow"), "GET, HEAD");
   EXPECT_EQ(error_of(get("/v1/reports")), is(kMethodNotAllowed, "method"));
 }
 

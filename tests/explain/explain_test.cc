@@ -322,7 +322,7 @@ TEST_F(ExplainTest, ThePageIsPublicOnlyWhereItIsOpened) {
   }
   EXPECT_EQ(opened.answer({.target = "/v1/status"}).status, kNotFound);
   EXPECT_EQ(opened.answer({.target = "/page/.."}).status, kNotFound);
-  EXPECT_THAT(opened.answer({.target = "/"}).headers["Content-Security-Policy"], HasSubstr("default-src 'none'"));
+  EXPECT_THAT(opened.answer({.target = "/"}).headers.get("Content-Security-Policy"), HasSubstr("default-src 'none'"));
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ std::string head_of(const HttpResponse& response, bool is_http_1_0, bool keep_al
       fmt::format("HTTP/1.{} {} {}\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", is_http_1_0 ? 0 : 1, status,
                   std::string(http::obsolete_reason(http::int_to_status(status))), fmt::gmtime(std::time(nullptr)));
   if (keep_alive == is_http_1_0) head += keep_alive ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
-  for (const auto& [name, value] : response.headers) head.append(name).append(": ").append(value).append("\r\n");
+  head += response.headers.lines();
   if (response.status != HttpStatus::kNotModified) head += fmt::format("Content-Length: {}\r\n", response.body->size());
   return head += "\r\n";
 }
@@ -147,7 +147,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (limited_source_ && sends_body && !admits(response.body->size())) {
       ++shared_.deferred;
       response = response_of({HttpStatus::kUnavailable, "node", "its line is busy: try later, or another node"});
-      response.headers["Retry-After"] = kRetryAfterSeconds;
+      response.headers.set("Retry-After", kRetryAfterSeconds);
     }
     head_ = head_of(response, parser_->get().version() == 10, keep_alive_);
     body_ = std::move(response.body);
