@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "net/datagram_stamps.h"
+#include "net/descriptor.h"
 
 namespace driftway {
 namespace {
@@ -30,18 +31,6 @@ int checked(int result) {
   if (result < 0) throw std::system_error(errno, std::generic_category());
   return result;
 }
-
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(checked(number)) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() { close(number_); }
-  operator int() const { return number_; }
-
- private:
-  int number_;
-};
 
 union SocketAddress {
   sockaddr_in6 ipv6;

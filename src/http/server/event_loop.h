@@ -1,0 +1,57 @@
+// One thread's waits for descriptors and for times.
+//
+// A mirror is woken a few times a second, so every system call and every page of code that it touches is cold. Asio
+// took twice the calls for a refresh (journal/http.md).
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+
+#include "net/descriptor.h"
+
+namespace driftway {
+
+class EventLoop {
+ public:
+  using Instant = std::chrono::steady_clock::time_point;
+  static constexpr Instant kNever = Instant::max();
+  static Instant now() { return std::chrono::steady_clock::now(); }
+
+  enum class Readiness : std::uint8_t { kNone, kReadable, kWritable };
+
+  // Owns a descriptor that does not block. While the loop runs, it may be destroyed only by its own `resume`.
+  class Waiter {
+   public:
+    Waiter(EventLoop& loop, Descriptor descriptor);
+    Waiter(const Waiter&) = delete;
+    virtual ~Waiter();
+
+    // Called again and again while the last `wait` is over, and now and then when it is not.
+    virtual void resume() = 0;
+
+   protected:
+    void wait(Readiness readiness, Instant until);  // For whichever comes first. It replaces the last wait.
+    int descriptor() const { return descriptor_; }
+
+   private:
+    EventLoop& loop_;
+    Descriptor descriptor_;
+    Readiness watched_ = Readiness::kNone;
+    std::multimap<Instant, Waiter*>::iterator alarm_;
+  };
+
+  EventLoop();
+
+  void run();
+  void stop();  // From any thread.
+
+ private:
+  int timeout_ms() const;
+
+  Descriptor epoll_;
+  Descriptor stop_;
+  std::multimap<Instant, Waiter*> alarms_;  // One for each waiter.
+};
+
+}  // namespace driftway

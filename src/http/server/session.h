@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "http/server/event_loop.h"
+#include "http/server/request_reader.h"
+#include "http/server/send_turns.h"
+
+namespace driftway {
+
+class Session;
+
+// What the connections of one server share.
+struct Sessions {
+  HttpServer::Handler handler;
+  HttpLimits limits;
+  EventLoop loop;
+  SendTurns turns{limits.bytes_per_second};
+  std::map<IpAddress, std::list<Session*>> queues;  // By source. Only the first has booked a turn.
+  std::map<int, std::unique_ptr<Session>> open;     // By descriptor.
+  std::atomic<std::uint64_t> deferred = 0;
+  std::atomic<std::uint64_t> requests = 0;
+  std::atomic<std::uint64_t> malformed = 0;
+  std::atomic<std::uint64_t> bytes_sent = 0;
+};
+
+// One connection. Each step ends by going on to another, by waiting, or by closing, which destroys the session.
+// It receives at most once and sends at most one piece before it waits, so that no client can hold the thread.
+class Session final : public EventLoop::Waiter {
+ public:
+  Session(Sessions& shared, Descriptor socket, const IpAddress& remote, ConnectionCensus::Ticket ticket);
+
+  void resume() override;
+
+ private:
+  using Step = void (Session::*)();
+  using Readiness = EventLoop::Readiness;
+
+  void receive();
+  void parse();
+  void answer();
+  void respond(HttpResponse response);
+  void join_queue();
+  void book_turn();
+  void take_turn();
+  void send();
+  void finish();
+  void discard();
+  void close();
+
+  void then(Step step, Readiness readiness, EventLoop::Instant until = EventLoop::kNever);
+  void close_after(std::chrono::nanoseconds time) { deadline_ = EventLoop::now() + time; }
+  bool admits(std::size_t bytes);
+
+  Sessions& shared_;
+  ConnectionCensus::Ticket ticket_;
+  std::optional<IpAddress> limited_source_;  // Empty if the rate does not apply.
+  Step step_ = &Session::receive;
+  EventLoop::Instant deadline_;
+  std::uint64_t downloads_ = 0;
+
+  RequestReader reader_;
+  bool stream_has_ended_ = false;
+  std::optional<HttpRequest> request_;
+
+  std::shared_ptr<const std::string_view> body_;
+  std::optional<int> body_file_;
+  std::string head_;                    // What is not yet sent of it,
+  std::string_view piece_;              // of the part of the body that has this turn,
+  std::string_view rest_;               // and of the body after that.
+  EventLoop::Instant turn_;             // Booked for `piece_`.
+  std::chrono::nanoseconds time_left_;  // The deadline stands still in the queue.
+};
+
+}  // namespace driftway
