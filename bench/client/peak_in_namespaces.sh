@@ -9,7 +9,8 @@
 # CORES, a list for taskset, to starve the nodes and clients but not the network,
 # and FIXED_LIST=1 to give every client all the mirrors in one order, as release 0.1.0 needs.
 set -euo pipefail
-[[ ${IN_NAMESPACE:-} ]] || IN_NAMESPACE=1 exec unshare --map-root-user --net --pid --kill-child --mount-proc "$0" "$@"
+((EUID == 0)) || as_root=--map-root-user # The delay lines then lack their priority.
+[[ ${IN_NAMESPACE:-} ]] || IN_NAMESPACE=1 exec unshare ${as_root:+"$as_root"} --net --pid --kill-child --mount-proc "$0" "$@"
 peak=$(realpath "$(dirname "$0")")/peak.py
 build=$(realpath "$1")
 folder=$(realpath "$2")
