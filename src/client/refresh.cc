@@ -9,6 +9,8 @@ constexpr std::size_t kMostAtOnce = 6;
 constexpr std::size_t kHedgesBeforeSlowing = 12;  // By then the client's own line is the likely cause.
 constexpr std::size_t kMostSlowings = 6;
 constexpr int kLateWakeDivisor = 4;
+constexpr int kWakesADownload = 3;
+constexpr int kMostWaitsExcused = 8;
 constexpr int kWaitsForWholeBundle = 4;
 constexpr std::size_t kLaggingSourcesBelieved =
     6;                             // If 15% replay the last verdict, 1 client in 90,000 meets no other.
@@ -46,12 +48,11 @@ class Refresh {
   std::vector<Problem> run() {
     while (!is_done_ && !(queue_.empty() && attempts_.empty())) {
       const SteadyTime next_start = queue_.empty() ? SteadyTime::max() : std::max(queue_.begin()->first, hedge_at_);
-      if (transport_.now() >= next_start) {
-        start_next();
-      } else if (std::optional<Reply> reply = transport_.wait(next_start)) {
+      // Also when that time has passed, since an answer may have come while this machine was busy.
+      if (std::optional<Reply> reply = transport_.wait(next_start)) {
         take(std::move(*reply));
-      } else if (transport_.now() - next_start > usual_wait_ / kLateWakeDivisor && !attempts_.empty()) {
-        postpone_hedge();  // This machine is starved, and more downloads would only add to its load.
+      } else if (!excuse_sources(transport_.now() - next_start)) {
+        start_next();
       }
     }
     for (const auto& [source, attempt] : attempts_) {
@@ -75,6 +76,7 @@ class Refresh {
     if (attempts_.size() == kMostAtOnce) drop_slowest();
     const SteadyTime now = transport_.now();
     hedge_at_ = now + back_off_ + usual_wait_ * (1 << std::min(hedges_ / kHedgesBeforeSlowing, kMostSlowings));
+    has_excused_ = false;
     attempts_[source] = {.started_at = now};
     advance(source);
   }
@@ -100,10 +102,19 @@ class Refresh {
     attempt.replies[attempt.awaited] = std::move(reply);
     advance(source);
     // A change of committee takes a second file. Only the first counts, so a staller can buy no more than one wait.
-    if (is_first_file && attempts_.contains(source)) postpone_hedge();
+    if (is_first_file && attempts_.contains(source)) postpone_hedge(usual_wait_);
   }
 
-  void postpone_hedge() { hedge_at_ = std::max(hedge_at_, transport_.now() + usual_wait_); }
+  // A machine that wakes late is starved, and more downloads would only add to its load. But only once for each source
+  // that it asks, or it would never leave a staller.
+  bool excuse_sources(Milliseconds lateness) {
+    if (attempts_.empty() || lateness <= usual_wait_ / kLateWakeDivisor) return false;
+    if (std::exchange(has_excused_, true)) return false;
+    postpone_hedge(std::min(usual_wait_ + kWakesADownload * lateness, kMostWaitsExcused * usual_wait_));
+    return true;
+  }
+
+  void postpone_hedge(Milliseconds wait) { hedge_at_ = std::max(hedge_at_, transport_.now() + wait); }
 
   // When all are busy, clients that go straight from one to the next fill every line with refusals.
   void back_off() {
@@ -160,6 +171,7 @@ class Refresh {
   std::size_t lagging_ = 0;
   int busy_replies_ = 0;
   Milliseconds back_off_{};
+  bool has_excused_ = false;
   bool is_done_ = false;
   std::vector<Problem> problems_;
 };

@@ -37,13 +37,14 @@ class SimulatedTransport : public client::Transport {
     }
     EXPECT_TRUE(running.try_emplace(id, elapsed + server.delay, server.bytes_at_once, reply).second);
     most_at_once = std::max(most_at_once, running.size());
+    elapsed += pause_after_start;
   }
   void cancel(std::size_t id) override { EXPECT_EQ(running.erase(id), 1U); }
   std::size_t bytes_received(std::size_t id) const override { return running.at(id).bytes; }
   std::optional<client::Reply> wait(SteadyTime until) override {
     const auto first = std::ranges::min_element(running, {}, [](const auto& each) { return each.second.ends; });
-    if (first == running.end() || SteadyTime{first->second.ends} > until) {
-      elapsed = until.time_since_epoch() + oversleep;
+    if (first == running.end() || SteadyTime{first->second.ends} > std::max(until, now())) {
+      if (until > now()) elapsed = until.time_since_epoch() + oversleep;
       return std::nullopt;
     }
     elapsed = std::max(elapsed, first->second.ends);
@@ -62,6 +63,7 @@ class SimulatedTransport : public client::Transport {
   std::vector<std::pair<std::string, Milliseconds>> asked;
   Milliseconds elapsed{};
   Milliseconds oversleep{};
+  Milliseconds pause_after_start{};
   std::size_t most_at_once = 0;
 };
 
@@ -124,6 +126,20 @@ TEST_F(RefreshTest, DoesNotBlameASourceForItsOwnLateWaking) {
   problems_with(std::vector(48, Server{at(7), 2s}));
   EXPECT_EQ(held(), 7U);
   EXPECT_EQ(transport.asked.size(), 1U);
+}
+
+TEST_F(RefreshTest, TakesAnAnswerThatCameWhileItHadNoCpu) {
+  transport.pause_after_start = 500ms;
+  problems_with(std::vector(48, Server{at(7)}));
+  EXPECT_EQ(held(), 7U);
+  EXPECT_EQ(transport.asked.size(), 1U);
+}
+
+TEST_F(RefreshTest, LeavesAStallerEvenIfItAlwaysWakesLate) {
+  transport.oversleep = 500ms;
+  EXPECT_THAT(problems_with({staller, {at(7)}}), ElementsAre("it is slow"));
+  EXPECT_EQ(held(), 7U);
+  EXPECT_LT(transport.elapsed, 5s);
 }
 
 TEST_F(RefreshTest, AfterTwoMonthsAsksNobodyUntilItHasAFreshCheckpoint) {
