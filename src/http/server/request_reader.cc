@@ -22,12 +22,17 @@ std::optional<HttpRequest> RequestReader::next(bool stream_has_ended) {
   if (!parser_) {
     if (unread_.empty()) return std::nullopt;
     parser_.emplace();
+    header_bytes_ = 0;
     parser_->header_limit(limits_.header_bytes);
     parser_->body_limit(limits_.body_bytes);
   }
   error_code failure;
   while (!failure && !parser_->is_done() && !unread_.empty()) {
-    unread_.erase(0, parser_->put(boost::asio::buffer(unread_), failure));
+    const bool is_in_header = !parser_->is_header_done();
+    const std::size_t taken = parser_->put(boost::asio::buffer(unread_), failure);
+    unread_.erase(0, taken);
+    if (is_in_header) header_bytes_ += taken;
+    if (header_bytes_ > limits_.header_bytes) failure = http::error::header_limit;
   }
   if (!parser_->is_done() && (!failure || failure == http::error::need_more)) {
     const bool is_full = unread_.size() >= limits_.header_bytes + limits_.body_bytes;

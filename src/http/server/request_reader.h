@@ -32,6 +32,7 @@ class RequestReader {
   const HttpLimits& limits_;
   std::string unread_;
   std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
+  std::size_t header_bytes_ = 0;  // That it has taken. Its own limit is on each piece that it is given.
   Style style_;
 };
 
