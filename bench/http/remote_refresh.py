@@ -2,7 +2,7 @@
 
 The node follows a copy of a log in a network namespace of its own. Clients come at random times over a veth pair, each
 from another address on a new connection. The node's CPU includes the kernel's work on the packets that it sends, up to
-the client's socket, less what it uses when idle. The other threads' idle work varies, so the server's own is also given.
+the client's socket, less what it uses when idle. That varies, so the server's thread is also given alone.
 """
 
 import argparse
