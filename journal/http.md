@@ -53,7 +53,7 @@ would queue in front of probes, and the node does not limit its rate of sending.
 
 ## Smaller choices
 
-- Routes are a function from request to response, and Beast is in one file. The tests and the fuzzer need no socket.
+- Routes are a function from request to response, and only Beast's parser is used. The tests and the fuzzer need no socket.
 - The client is libcurl. Mirrors need HTTPS and proxies, and a second Beast file would slow every build.
 - An export has no route or checking code of its own. A remote node is one more `Archive`, and an export is the least of
   an archive that `recompute` accepts.
@@ -113,6 +113,29 @@ ended at epoch 50, for which we changed the constant in the release's `month_log
 | Now, 30 a second | 10,900 | 232, 192, 335 | 57, 45, 100 |
 
 Five of the six miss the target of 200 µs, so the busy machine was not the reason for the earlier misses. The samples are small, about 40 and 240 refreshes.
+
+## Fewer cold pages for a refresh
+
+A trace showed 17 system calls for a refresh, and a profile 38% in our process, led by `malloc` and by maps. All versions then ran side by side,
+three times, on 32 cores that did nothing else: `remote_refresh.py --epoch 50 --rates 8 30 --seconds 6`. Each row adds to the one above,
+except that the two losers each add to the chosen one. The samples are small, 48 and 180 refreshes.
+
+| µs for each refresh | 30 a second | 8 a second, as at the peak | The server's thread alone, at 8 |
+|---|---|---|---|
+| Before | 259, 203, 227 | 289, 314, 276 | 242, 263, 227 |
+| Headers kept as they are sent, `Cache-Control` cached with them, and the clients' routes tried first | 205, 185, 178 | 231, 227, 214 | 180, 196, 164 |
+| **And epoll in place of Asio: 9 system calls** | 182, 144, 188 | 228, 183, 225 | 179, 155, 172 |
+| Lost: sleeping until the next booked turn | 199, 144, 185 | 219, 222, 221 | 189, 174, 175 |
+| Lost: closing at once, so that the client's close wakes nobody | 187, 166, 185 | 232, 202, 245 | 186, 165, 180 |
+| The floor | 123, 106, 113 | 126, 121, 122 | 126, 121, 122 |
+
+We had guessed that system calls and wake-ups were the cost. The small change gains 40 to 70 µs, and the new loop only 12 to 18, which is inside the
+spread between runs, though it was ahead in five of six pairs. It stays because it takes 30 a second under 200 µs in every run. At 8 a second we still miss that
+in two of three, where the other threads' idle work blurs the figure by 30 to 50 µs. The losers are `http/fewer-wakes.patch`. Closing at once would
+also cost a client that needs a second file a round trip. On a busy machine everything is dearer: the floor took 165 to 383 µs, and the server 246 to 428.
+
+Testing the reading of requests apart from sockets found a hole: Beast applies its limit on headers to each piece that it is given, so short lines in
+small packets passed it. `RequestReader` counts them itself.
 
 ## The first explanation
 

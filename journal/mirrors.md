@@ -52,8 +52,36 @@ without it the code is that design. Its gain was not measured alone.
 looked slow, and the nodes sent 680 MB in place of 256. Long paths may do some of that too, which only a run with real delay can show.
 Two causes were found by reading, and mended. A change of committee takes two files in turn, and both had to fit into one wait: the wait now
 starts again after a source's first file. And a client that woke late took its own delay for the source's: it now waits again. Each gives
-one download in place of two or more in `tests/client/refresh_test.cc`. The starved run has not been repeated, so the gain in bytes is not known.
+one download in place of two or more in `tests/client/refresh_test.cc`.
 The price is that a colluder who sends one true file and then stalls holds a client for two waits, not one.
+
+## With delay, and starved again
+
+The clients now have round trips of 40, 100, 200 and 300 ms, a quarter each, to every mirror. That is an assumption, with no loss or jitter. The five cases ran side
+by side, three times, each on cores of its own of a machine that did nothing else. A client takes 28 to 30 ms of CPU here, loading and saving
+included, so they need 3.9 cores. The starved cases had 3 for clients and nodes together (`CORES`), and the others 7.
+
+| | Without the verdict after 30 s, of 8,000 | Wait at 99%, s | Nodes sent, MB |
+|---|---|---|---|
+| An ordinary hour | 0, 0, 0 | 1.24, 1.23, 1.24 | 98, 97, 98 |
+| A handover, before the two mends below | 0, 0, 0 | 1.66, 1.58, 1.57 | 331, 333, 331 |
+| A handover | 0, 0, 0 | 1.57, 1.56, 1.56 | 331, 330, 331 |
+| A handover, starved, before | 5,766, 4,197, 3,890 | Over 30 | 615, 640, 652 |
+| A handover, starved | 4,872, 1,358, 2,385 | Over 30 | 596, 509, 576 |
+
+Delay costs 0.4 s at 99% in an ordinary hour. At a handover it costs 30% more bytes, since far clients hedge, and both sources then send both files.
+Three more runs of each hour on a busy machine took up to 1.25 and 1.65 s at 99%, and also served everyone: 48,000 of 48,000 for each.
+
+Two more faults of a starved client were found by reading, and each has a test. They were measured only together.
+
+- One that lost its CPU just after asking a source asked the next without looking for the answer. It now always looks first.
+- The last mend went too far: one that always woke late never hedged, so a staller held it for 20 s, and a dripper for longer. Lateness now
+  excuses the sources once for each that is asked, for longer the later it woke, up to eight waits.
+
+**Starved runs still fail.** Most of that is the shortage itself: the work takes over 80 s of those cores, and thousands of threads share them evenly, so nearly all
+finish late. A client's CPU rose only to 31 to 36 ms, so hedging takes little from the others. But the nodes still send 1.5 to 1.8 times as much, since they starve
+too and really are slow. One pair on a busy machine, with 5 cores each that other work shared, went the other way: 788 unserved before, and 4,214 after.
+Starving only the nodes, and a peak above what the lines carry, were not run.
 
 ## Not built
 
