@@ -81,7 +81,13 @@ Two more faults of a starved client were found by reading, and each has a test. 
 **Starved runs still fail.** Most of that is the shortage itself: the work takes over 80 s of those cores, and thousands of threads share them evenly, so nearly all
 finish late. A client's CPU rose only to 31 to 36 ms, so hedging takes little from the others. But the nodes still send 1.5 to 1.8 times as much, since they starve
 too and really are slow. One pair on a busy machine, with 5 cores each that other work shared, went the other way: 788 unserved before, and 4,214 after.
-Starving only the nodes, and a peak above what the lines carry, were not run.
+Starving only the nodes was not run.
+
+**A peak that fills the lines still collapses.** Two single runs at a handover offered just what the honest lines can carry, 2.5 times the target's load on each.
+With `MACHINES=400`, 18,131 of 20,000 had no verdict after 30 s. With `http_mbit = 2`, 6,299 of 8,000 had none, although the nodes sent 257 MB, about enough for all.
+The machine's load passed 900 in both, and clients began up to 20 and 8 s late, so CPU played a part that we could not separate. Our guess at the rest: a crowded node
+admits an update and makes it wait 300 ms, which with a round trip outlasts the hedge, so the lines carry copies. Untried: let a client that has met a 503, or has one
+source's first file, hedge more slowly.
 
 ## Not built
 
