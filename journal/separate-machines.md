@@ -208,11 +208,10 @@ A median node of the 250 used 8.9 s of CPU and 18.3 MB of traffic an epoch, and 
 
 - **The long waits come after the seal**, where a node waits for its own commit. Every node that stayed up had the seal within 8.1 s, but for some seats
   in epoch 2 that got the block late and sealed by 14.7 s. The long waits fall on all sites and on both kinds of line, and 246 of the 250 nodes had one over 3 s.
-- **We do not know why that commit is slow**, since we recorded no disk operations. It was quick in epoch 1, the first with a full block, and slow from
-  epoch 2 on. That fits a cost that begins once the write-ahead log has been compacted and is overwritten in place, or writes that the kernel still had queued. Neither is tested.
+- **We did not know why that commit was slow**, since we had recorded no disk operations. [It read the log that it overwrote](slow-disks.md#commits-that-read). It was quick in epoch 1, the first with a full block, and slow from
+  epoch 2 on. That fits a cost that begins once the write-ahead log has been compacted and is overwritten in place, or writes that the kernel still had queued.
   A compaction that starts between the decision and the seal does not explain it: in epoch 2, 16 of the 18 nodes that sealed within a second of deciding were slow too.
 - **The lab's slow disk did not predict this.** Its 4.5 to 4.7 s are from runs of one epoch, and here too the first epoch was the good one.
-  The next step is several epochs on one really throttled disk, with a trace of its operations.
 - **Before the seal, the longest step at the median is mostly the block**, 1.2 to 1.7 s after the proposal. The prepared verdict was spoiled, as `--two-reports` intends: no node used it more than once.
   In epoch 2 the first view timed out although nobody was killed or stalling.
 - **With 90,000 relays the longest step is judging again**, which ends 4.7 s after the decision at the median. The block takes 1.8 s. A median machine's cores were 19% busy during the wait.
@@ -225,4 +224,49 @@ Timers that scale with the epoch are shorter at 75 s than at an hour, and a disk
 
 We started 1,000 machines of one core in the same four sites, for the same run with two epochs of 90 s. Starting them, setting the delays and copying
 the programs took 16 minutes, and we had to release them before the first measured close. That cost 309 core-hours and gave no records.
-So the growth of the wait between 44 and 937 machines is still unexplained. Another try needs about 25 minutes and 400 core-hours.
+Another try needs about 25 minutes and 400 core-hours.
+
+## The same 250 again
+
+These runs are of 1848b70, whose commits [no longer read](slow-disks.md#commits-that-read). The rule and the close had changed too. The sites, sizes and options were as above, but
+with `--warm-up-seconds 40` and the lab's own calibration. The three ran once each, in turn, on the same machines. The last had ten idle machines in its network, and the others none.
+All passed the lab's checks, verifying 96.8 to 97.0% and accepting 0.5 to 0.9%. With the trials on eight machines they cost 121 core-hours.
+
+| Disks, epoch | View | Close to served: median, 99%, worst, s | 99% before | Sealed to served: median, worst, s |
+|---|---|---|---|---|
+| 20 IOPS, 1 | 0 | 5.79, 7.01, 7.04 | 7.75 | 1.1, 1.4 |
+| 20 IOPS, 2 | 0 | 5.61, 6.44, 7.75 | 36.62 | 0.4, 2.3 |
+| 20 IOPS, 3, with faults | 1 | 6.87, 7.79, 8.23 | 44.81 | 0.4, 1.2 |
+| 20 IOPS, 4, with faults | 1 | 6.88, 7.39, 7.82 | 21.17 | 0.4, 1.2 |
+| Fast, 1 | 0 | 5.12, 6.18, 7.86 | | 0.3, 0.6 |
+| Fast, 2 | 0 | 5.23, 6.51, 6.87 | | 0.2, 0.4 |
+| Fast, among 260, 1 | 0 | 4.97, 6.04, 6.50 | | 0.3, 0.6 |
+| Fast, among 260, 2 | 0 | 5.32, 6.10, 6.36 | | 0.2, 0.4 |
+
+**The bound of 15 s is met, and the goal of 5 s is missed.** Fast disks miss it too: slow ones now add 0.4 to 0.7 s at the median. A median machine made
+two reads at most during a wait, and the worst 45. Its one core, which the tunnel and the lab share, was 70 to 80% busy.
+
+| Seconds after the close, median of nodes with a seat, epoch 2 | 20 IOPS | Fast |
+|---|---|---|
+| Has the lists | 0.38 | 0.31 |
+| Has the proposal | 0.74 | 0.47 |
+| Has the block | 2.05 | 1.65 |
+| Notarized | 2.75 | 2.31 |
+| Decided | 3.21 | 2.77 |
+| Judged | 4.54 | 4.21 |
+| Sealed | 5.18 | 5.02 |
+| Served | 5.62 | 5.25 |
+
+What is left is fetching the block, 1.2 to 1.3 s, and judging it again and sealing, 2.0 to 2.3 s.
+
+- **Killed nodes are still slow to return.** The 28 served 17 to 35 s after the close, of which they were down for 10. Before, it was 21 to 39 s. The slowest of epoch 4 spent
+  9 s reading from the disk that holds the programs, and 11 s reading its data folder, a gap in the cache at a time. We left that.
+- A median node's peak memory was 100 to 108 MB, against 94 before. We did not separate the store's share from the other changes'.
+- In epoch 1 the seal's commit probably still lengthens the log, which would explain its 1.1 s.
+
+### The tunnels' first packet
+
+Beyond 256 machines, the tunnels delay the first packet to a peer after 30 s of quiet. We asked whether that is why the median wait grew from 1.5 s on 44 machines to 3.4 to 7.0 s on 937.
+Ten idle machines turned the delay on: their first connections took 19 to 47 ms, and their second 2 to 5. **The wait did not change.** That does not clear the tunnels at 937, where each machine
+probes fewer of the others, and so leaves more paths quiet. But 250 machines of one core take 5 s without that delay, in four sites and with a spoiled verdict. So a wait of that
+size needs no such cause. The growth itself is still not profiled.

@@ -101,3 +101,55 @@ The simulator's chronicle learned of decisions from commits. Once openings could
 them early. It now learns of a step when its messages are released or its writes are synced, whichever is first, and so also holds
 decisions and seals that a crash then undid against all later ones. It must not learn sooner: a step that is held back may
 rest on the node's own unsynced vote. The Sync checks still go by the disk alone.
+
+## Commits that read
+
+On 250 machines the seal's commit took up to 42 s, from the second epoch on
+([separate-machines.md](separate-machines.md#the-wait-on-250-machines)). We suspected checkpoints, queued writes and ext4's journal.
+It was none of them. On eight machines at 20 IOPS we traced each request to the block devices, and each `pwrite` of two nodes.
+A slow commit there, of 2 to 4 s, was a row of single 4 KiB **reads**, 20 a second, made inside `pwrite`.
+
+- These machines drop idle pages from the cache within a minute or so, although memory is free. A small server will do the like in an idle hour.
+- After its first compaction the write-ahead log is overwritten in place.
+- A frame is 24 bytes and a page, so no write covers a whole page of the file. The kernel must read each dropped page first, and does not read ahead for a write.
+
+The seal's 3.5 MB are 850 pages, which at 50 ms make 42.5 s. Epoch 1 was quick because it appended.
+
+`build/bench/cold_commits FOLDER` drives the real store through six epochs of a member, drops the cache before the reports and
+before the votes, and keeps two epochs. It found two more causes, which a run of four epochs cannot meet, since nothing is dropped before the 48th.
+Each row ran once on two such machines at 20 IOPS, one that reads 2.5 MB ahead and one 128 KB. The slow rows were stopped in epoch 4.
+
+| Epochs 1 to 5, s | The reports' commit | The seal's commit | The compaction |
+|---|---|---|---|
+| Before | 36 to 40 | 47 to 58 | 0.8 to 2.6 |
+| Only marks | 34 to 41 | 44 to 47 | 2.1 to 12 |
+| Only aligned writes | 0.4 to 0.9 | 2.2 to 8.7, and 44 in epoch 5 | 0.7 to 2.8 |
+| Both | 0.4 to 0.5 | 0.2 to 0.3 | 1.9 to 5.4, and 39 to 41 in epoch 5 |
+| Both, and large pages (eight machines) | 0.4 to 1.3 | 0.2 to 0.3, and once 1.3 | 1.6 to 6.2 |
+
+1. **Aligned writes.** `store/whole_page_vfs.h` gathers SQLite's writes to the log into aligned pieces, so only the two ends of a commit can need a read.
+2. **Marks.** SQLite deletes a value by following its chain of pages, and the seal erases the journal and an old epoch. A commit now only marks
+   a value as erased, and the compaction deletes it.
+3. **Pages of 64 KiB.** Freed pages are reused in any order, often backwards, which defeats read-ahead: that is epoch 5. It would also have slowed a client's
+   read of an old block or state. After 1,500 modelled epochs (`slow-disks/page_order.py`), a median block had 494 jumps with pages of 4 KiB, 122 with 16 and 35 with 64.
+   The file was 2.6%, 6.7% and 6.3% larger than its values. A vote now writes 128 KB and not 28, which is still one request.
+4. **Room ahead.** A sync that lengthens the log takes 9 operations, and one that overwrites takes 3. The log now doubles, with zeros, by 8 MB at most.
+
+| Eight machines of six cores, 9,000 relays, 20 IOPS, epochs of 45 s, one run each | Close to served in epoch 1, s | In later epochs |
+|---|---|---|
+| Before | 3.1 to 3.7 | 1.4 to 5.4 |
+| 1 and 2 | 4.3 | 1.0 to 1.6 |
+| All four | 1.0 to 1.8 | 1.2 to 1.9 |
+
+In the first row most pages were still cached. We do not know why epoch 1 was slower in the second. The trace cost some operations in all three.
+
+So the floor above was too high. Five syncs of three operations, and three more requests for the seal's bulk, are 0.9 s. A vote takes 0.15 s and the seal 0.2 to 0.3 s,
+which is that floor.
+
+On 250 machines, 99% of nodes then served within 6.4 to 7.8 s ([separate-machines.md](separate-machines.md#the-same-250-again)).
+
+We did not try these. Truncating the log after each compaction would avoid the reads, but make every sync a long one. Reading the log ahead of a commit
+leaves a read for each gap in the cache. Locking it in memory needs more than the usual limit of 8 MB.
+
+The lab's slow disk now charges a read for each page that is partly overwritten. With it the benchmark predicts 34 s and 44 s for the old commits, and 1.3 s and 0.9 s for the new.
+It still charges every sync as a long one.

@@ -36,7 +36,7 @@ One gap remains: SQLite takes damage in the write-ahead log for its end, and dro
 rollback that nobody notices, and such a seat counts against f. Old values are checked only when they are read, or by
 `doctor` and `--recover`, since reading gigabytes at each start would delay a return after a crash.
 
-[slow-disks.md](slow-disks.md) says when commits and checkpoints are made.
+[slow-disks.md](slow-disks.md) says when commits and checkpoints are made, and how a commit avoids reading the disk.
 
 ## Compression
 
