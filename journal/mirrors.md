@@ -83,9 +83,11 @@ finish late. A client's CPU rose only to 31 to 36 ms, so hedging takes little fr
 too and really are slow. One pair on a busy machine, with 5 cores each that other work shared, went the other way: 788 unserved before, and 4,214 after.
 Starving only the nodes was not run.
 
-**A peak that fills the lines still collapses.** Two single runs at a handover offered just what the honest lines can carry, 2.5 times the target's load on each.
+**A peak that fills the lines still fails.** Two single runs at a handover offered just what the honest lines can carry, 2.5 times the target's load on each.
 With `MACHINES=400`, 18,131 of 20,000 had no verdict after 30 s. With `http_mbit = 2`, 6,299 of 8,000 had none, although the nodes sent 257 MB, about enough for all.
-The machine's load passed 900 in both, and clients began up to 20 and 8 s late, so CPU played a part that we could not separate. Our guess at the rest: a crowded node
+The machine's load passed 900 in both, and clients began up to 20 and 8 s late, so CPU played a part and we did not find what used it.
+A third run, with `MACHINES=2000` and `http_mbit = 1`, had CPU to spare: 698 of 4,000 had none, the median wait was 11.7 s, and the nodes sent 167 MB where 122 would do.
+Our guess at that waste: a crowded node
 admits an update and makes it wait 300 ms, which with a round trip outlasts the hedge, so the lines carry copies. Untried: let a client that has met a 503, or has one
 source's first file, hedge more slowly.
 
