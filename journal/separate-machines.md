@@ -228,7 +228,7 @@ Another try needs about 25 minutes and 400 core-hours.
 
 ## The same 250 again
 
-These runs are of 1848b70, whose commits [no longer read](slow-disks.md#commits-that-read). The rule and the close had changed too. The sites, sizes and options were as above, but
+These runs are of 9f1d1bb with the store of 95e1ba8, whose commits [no longer read](slow-disks.md#commits-that-read). The rule and the close had changed too. The sites, sizes and options were as above, but
 with `--warm-up-seconds 40` and the lab's own calibration. The three ran once each, in turn, on the same machines. The last had ten idle machines in its network, and the others none.
 All passed the lab's checks, verifying 96.8 to 97.0% and accepting 0.5 to 0.9%. With the trials on eight machines they cost 121 core-hours.
 
