@@ -102,3 +102,16 @@ seat used 3.6 to 4.0 s in a real hour. In an epoch of 400 s they used 2.7 to 2.8
 
 The other 53 minutes add 1.1 s, mostly for one tick a second. That tick is how a node notices a step of its clock, so we
 left it, and changed nothing in the node.
+
+## Against the release
+
+`bench/node/volunteer.sh`, once for each commit, on a busy machine. The first and last ran side by side with epochs of 240 s, and the middle two with 130 s.
+
+| Commit | CPU without a seat | With one | Peak memory | Received on links |
+|---|---|---|---|---|
+| 5063d5a, the release | 2.0 to 2.1 s | 3.5, 3.6 s | 51 to 55 MB | 3.9 to 4.2 MB |
+| f081211 | 1.7 to 1.9 s | 3.3, 3.4 s | 58 to 60 MB | |
+| 9f1d1bb, which judges on several threads | 1.7 to 1.8 s | 3.3, 3.4 s | 66 to 70 MB | |
+| 9f69b95, after the [probes' second round](probe-batches.md#a-second-round-what-is-left-beside-the-packets) | 1.8 to 2.0 s | 3.5, 3.5 s | 65 to 69 MB | 4.1 MB |
+
+CPU and traffic have held, and **memory has not**. We suspect the allocator's arena for each judging thread for the second step, and have not tested that.

@@ -88,6 +88,72 @@ is about one more wake-up for each of those samples.
 | A question riding on an answer | A quarter fewer packets, but the partner would choose when it is asked. |
 | A second socket for answers, steered by `SO_REUSEPORT` and read late | It saves the wake-up above. A small flood would fill a socket that nobody watches. |
 
+## A second round: what is left beside the packets
+
+Batches left the figure at 30.4 to 33.0 ms. [The result](#after-the-second-round) is below. The guest has no hardware counters, so profiles are by `perf record -e cpu-clock`.
+
+| Part of a node, afterwards | Share | ms for each relay | The least with these packets and batches |
+|---|---|---|---|
+| The kernel, mostly sending and reading 1,830 packets | 42% | 12 | 11 to 12 |
+| Sleeping and waking, three times a batch | 19% | 5.4 | The same, since larger batches cost accuracy |
+| Keys, signatures and hashes | 15% | 4.3 | About 4 |
+| The product's own code and libc, with the verdict | 16% | 4.5 | Perhaps 2 |
+| The lab's own functions: the wire and the world | 5% | 1.3 | |
+
+So this design's roofline on this virtual machine is about 23 ms without the lab. The floor of 15 ms leaves out the sleeps and the rest of the node, and the goal of 18 is out of reach.
+The lab costs more than its own functions: on two machines of `driftway-lab probes`, which has a slower look-up of paths, `--no-wire` gave 27 s for 31 to 33.
+
+### What each change gains by itself
+
+Most gains are smaller than the 5% by which two runs differ, so they are read from profiles: a function's samples before and after, as a share of the node's.
+"Side by side" is the CPU of `driftway-lab probes --relays 1000 --machines 2 --mbit 500 --one-address --jitter-ms 0 --window-seconds 85`, at loads of 20 to 40.
+There the changes that follow the first two were each added alone to 32.9, 31.8 and 32.4 s.
+
+| Change | Whose | By the profile, ms for each relay | Side by side, s |
+|---|---|---|---|
+| libdecaf converts a partner's key, with no second test of its order, and no cache | Product | 0.7. A key with a new partner takes 45 µs for 95, and with a known one 45 for 39. | |
+| An encoding starts with room for 64 bytes | Product | Not measured alone. It saves five of a packet's six allocations. | With the keys, which gain nothing among 1,000 relays: 34.2, 31.3, 32.1 before |
+| A batch's turns queue in one list, not in a heap of all turns | Product | 0.5 | 32.6, 32.8, 31.6 |
+| No timer for a lost answer | Product | None that we could see | 33.4, 31.8, 31.5 |
+| Pairs are sorted by their partner's address | Product | 0.3 | 33.6, 32.3, 31.6 |
+| Those three | Product | | 33.0, 31.3, 31.1 |
+| Packets that came together have their records prefetched | Product | About 0.8 | With a window of 60 s, 30.1 for 31.4, as means of six. One more pair, under `perf`, gave 32.4 for 31.5. |
+| A path is drawn once for each answer, not three times | Lab | 0.3 | Not used there |
+
+So the three middle changes cannot be told from noise by a clock. We kept them because the profile shows two of them, and the third, which makes the wait
+a test of the answer's stamp, no longer depends on when the thread runs. All variants had the same excess in each round, to 0.005 ms at the median and 0.01 ms at 99%.
+
+### What lost
+
+| Option | Result |
+|---|---|
+| A nap once answers begin to trickle in (`probe-batches/nap-between-answers.patch`) | We guessed that an asker woke for nearly every answer. It sleeps 71,000 times for 23,000 batches, which is already the least: to ask, to answer and to read. Naps of 80 and 200 µs left 64,000 and 63,000, and the median node used 15.7 and 14.9 s for 14.8. |
+| Huge pages, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 31.6 s for 31.2 without prefetching, and 29.6 for 30.7 with it, as means of three, whose ranges overlap. |
+| Small entries in the wire's heaps (`probe-batches/small-heap-entries.patch`) | The heap lost 0.5% of the node, and the allocator gained as much. |
+| OpenSSL's X25519 | 42 µs by `openssl speed`, against libsodium's 39. |
+
+### What could reach the goal
+
+Only fewer packets or fewer sleeps can, and we built neither. A question could name, under its tag, a port of the asker's own address for its answer. A node's answers would then come
+to one socket that nobody sleeps on, and a batch's could leave in one segmented send. That removes a third of the sleeps and perhaps a third of the kernel's work. But it
+changes the packet, needs a port that is open behind a NAT, leaves a socket for a small flood to fill, and helps only relays that share an address, as the lab's do.
+
+### After the second round
+
+5063d5a and 9f69b95 took turns at `run --relays 9000 --nodes 18 --seats 32 --epochs 1 --epoch-seconds 60 --warm-up-seconds 12`, on 24 of 32 quiet cores, with `perf` on one node.
+
+| | The release | Now |
+|---|---|---|
+| CPU for each relay and epoch on the median node, with the lab's delays | 58.8, 59.8, 58.4 ms | 28.2, 29.6, 27.8 ms |
+| Of which in the lab's own functions | 2.6, 2.8, 2.6 ms | 1.3, 1.3, 1.3 ms |
+| On the worst node | 61.8, 63.8, 61.0 ms | 33.6, 35.6, 34.0 ms |
+| Excess, median | 0.19, 0.19, 0.19 ms | 0.19, 0.19, 0.19 ms |
+| Excess at 99% | 0.52, 0.52, 0.52 ms | 0.58, 0.58, 0.58 ms |
+| Peak memory | 73, 74, 72 MB | 84, 83, 84 MB |
+
+The median node meets 30 ms, narrowly, and the worst does not. One run of f081211, just before this round, gave 34.0 ms, and the next, with four of the product's changes and the lab's, 29.6.
+At loads of 70 to 2,000 the new commit gave 26.4, 27.8 and 33.2 ms, and the first of those epochs was incomplete, as was one of the release's.
+
 ## Figures with batches
 
 These are from `driftway-lab probes` with the options shown, on real packets over loopback. The host is a virtual machine with 32 AMD EPYC
