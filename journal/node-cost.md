@@ -109,9 +109,9 @@ left it, and changed nothing in the node.
 
 | Commit | CPU without a seat | With one | Peak memory | Received on links |
 |---|---|---|---|---|
-| 5063d5a, the release | 2.0 to 2.1 s | 3.5, 3.6 s | 51 to 55 MB | 3.9 to 4.2 MB |
-| f081211 | 1.7 to 1.9 s | 3.3, 3.4 s | 58 to 60 MB | |
-| 9f1d1bb, which judges on several threads | 1.7 to 1.8 s | 3.3, 3.4 s | 66 to 70 MB | |
-| 9f69b95, after the [probes' second round](probe-batches.md#a-second-round-what-is-left-beside-the-packets) | 1.8 to 2.0 s | 3.5, 3.5 s | 65 to 69 MB | 4.1 MB |
+| 5063d5a, the release | 2.0 to 2.1 s | 3.5, 3.6 s | 52 to 56 MB | 3.9 to 4.2 MB |
+| f081211 | 1.7 to 1.9 s | 3.3, 3.4 s | 59 to 62 MB | |
+| 9f1d1bb, which judges on several threads | 1.7 to 1.8 s | 3.3, 3.4 s | 67 to 72 MB | |
+| 9f69b95, after the [probes' second round](probe-batches.md#a-second-round-what-is-left-beside-the-packets) | 1.8 to 2.0 s | 3.5, 3.5 s | 67 to 71 MB | 4.1 MB |
 
 CPU and traffic have held, and **memory has not**. We suspect the allocator's arena for each judging thread for the second step, and have not tested that.
