@@ -381,3 +381,39 @@ spares the outvoted. No test of the rule fails if strays take no room, and none 
 | A remote relay's least time can be 30 ms over the fastest curve if a flood is silent toward it. It is then absent, and cannot dissent. 1,350 liars flood each of 109 remote towns of 3 to 20. | 23 floods get in, of towns of at most 5. | 38, and of towns of 6 and 9. With every founded relay present, 23. |
 
 All three are [mended](outages.md#an-attack-on-the-mend).
+
+# The eleventh review
+
+A language model that wrote none of them read three sets of changes for speed. It found no wrong answer, lost data, crash, leak or lost bound, and changed no code.
+
+**The HTTP server on epoll** (a7cc158, 7392a47, 12e4f17). The http, api and net tests pass under ASan with UBSan, and under TSan. Under both, the server with a small handler of
+the review's own also met bad clients on loopback, with and without a rate.
+
+| Clients | Result |
+|---|---|
+| Long folded headers and trailers, lengths of 2^64 - 1, two kinds of length at once | 431, 413 and 400 |
+| A byte every 50 ms, with a deadline of 1 s | Closed after 1.1 s |
+| 20 that pipeline without end | Another client waited 6 to 8 ms, and 19 at worst |
+| 5 s of damaged requests, resets, half-closes and stalls; then a stop in the midst of more | No report, and no descriptor left open |
+| 12 at once, with five descriptors to spare | All served, in at most 10 ms of CPU |
+| One download at 5 to 1,000 Mbit/s (no sanitizer) | Within 0.6% of the rate, although timers now count milliseconds |
+
+No header's value holds a request's text, and a throw from `HttpHeaders::set` in a route becomes a 500. With a line break planted in `Cache-Control`, the fuzzer's seeds fail.
+
+**The store** (c88c329, 95e1ba8). At each sync of 70 random commits, some under a reader's snapshot, we lost 1%, half or all of the unsynced 4 KiB blocks. All 558 such stores, with
+pages of 4 or 64 KiB, were sound and held the commit whole or not at all. Disks of 3, 9 and 20 MB filled up and kept every confirmed commit. The zeros go only past the file's end, through
+SQLite's own descriptor, so they meet no frame and drop no lock. Format 1's tests pass.
+
+Large pages cost most where little is kept but seals. This is the growth of a model like [page_order.py](slow-disks/page_order.py), without the journal, at its sizes:
+
+| Epochs kept whole | GB a year with 4 KiB | With 64 KiB |
+|---|---|---|
+| All | 30.8 | 31.1 |
+| One in 9 | 3.86 | 3.95 |
+| One in 300 | 0.32 | 0.37 |
+
+With blocks a ninth or a thirtieth as large, it is up to 22% more, but at most 0.14 GB a year. A store of format 2 that was made with small pages keeps them, and counts the log's bound in pages:
+a commit compacts first from 8 MB, not 128. No release made one.
+
+**The probes** (7f902f1, 0fb1a71, 7636450, 7fdea0e, d13393b, 062e7f8). A pair is asked whatever its key is, and the tests of evasion pass. An answer stamped after the wait gives no sample.
+By reading alone: a step of the clock now counts as voided those questions whose wait ended since the last wake-up. They used to count as unanswered. No report depends on either counter.
