@@ -114,4 +114,6 @@ left it, and changed nothing in the node.
 | 9f1d1bb, which judges on several threads | 1.7 to 1.8 s | 3.3, 3.4 s | 67 to 72 MB | |
 | 9f69b95, after the [probes' second round](probe-batches.md#a-second-round-what-is-left-beside-the-packets) | 1.8 to 2.0 s | 3.5, 3.5 s | 67 to 71 MB | 4.1 MB |
 
-CPU and traffic have held, and **memory has not**. We suspect the allocator's arena for each judging thread for the second step, and have not tested that.
+CPU and traffic have held, and **memory has not**. The second step came from giving each relay's timings a vector of their own: 8 MB of small blocks, which stay in the arena of each thread that judged.
+Side by side, once each, those took 65 to 72 MB, and one block for all takes 59 to 61 MB. With `MALLOC_ARENA_MAX=2` as well it was 53 to 61 MB, which we left, since a large node's probe thread would then share a lock with the verdict.
+We have not traced the first step of about 6 MB.

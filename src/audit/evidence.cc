@@ -64,6 +64,7 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
     ++index.value;
   }
   const std::vector<bool> excused = find_excused(relays, schedule, measurements, heard);
+  room_.resize(schedule.partners.size());
   timings_.resize(size());
   for_each_index(size(), [&](std::uint32_t relay) {
     if (relays[relay].up) add_timings(relay, schedule, measurements, heard, excused[relay]);
@@ -83,7 +84,8 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
 void Evidence::add_timings(std::uint32_t relay, const Schedule& schedule, const Measurements& told,
                            const Measurements& heard, bool excused) {
   const Point& claim = towns.claimed[relay];
-  timings_[relay].reserve(schedule.partners_of({relay}).size());
+  const std::span<Timing> room = std::span(room_).subspan(schedule.first[relay]);
+  std::size_t count = 0;
   for (std::uint32_t entry = schedule.first[relay]; entry < schedule.first[relay + 1]; ++entry) {
     const std::uint32_t witness = schedule.partners[entry].value;
     if (!relays[witness].testifies) continue;
@@ -97,18 +99,18 @@ void Evidence::add_timings(std::uint32_t relay, const Schedule& schedule, const 
     if (!is_heard && (apart >= kNextTown || time < slowest_line_)) continue;
     if (time < curves.light && !is_told) time = Timing::kSilence;  // One witness's word neither proves nor condemns.
     const bool impossible = time < curves.light;
-    timings_[relay].push_back(
-        {.witness = witness,
-         .time = static_cast<std::uint16_t>(time),
-         .km = static_cast<std::uint16_t>(apart.value),
-         .offset = apart < kRegion ? Offset::between(claim, towns.claimed[witness], apart) : Offset{},
-         .late = impossible || time > kLateFactor * curves.typical + late_extra_,
-         .impossible = impossible,
-         .heard = is_heard,
-         .told = is_told,
-         .asked = heard[entry].asked()});
+    room[count++] = {.witness = witness,
+                     .time = static_cast<std::uint16_t>(time),
+                     .km = static_cast<std::uint16_t>(apart.value),
+                     .offset = apart < kRegion ? Offset::between(claim, towns.claimed[witness], apart) : Offset{},
+                     .late = impossible || time > kLateFactor * curves.typical + late_extra_,
+                     .impossible = impossible,
+                     .heard = is_heard,
+                     .told = is_told,
+                     .asked = heard[entry].asked()};
     if (!impossible) relays[relay].line = std::min(relays[relay].line, std::max(time - curves.fastest, 0));
   }
+  timings_[relay] = room.first(count);
 }
 
 // From the tenth of the witnesses' pairs, around kFalse apart, that come closest to the fastest curve.

@@ -48,6 +48,8 @@ class Evidence {
 
   Evidence(const LatencyModel& model, std::span<const Subject> roster, const Schedule& schedule,
            const Measurements& measurements);
+  Evidence(const Evidence&) = delete;
+  Evidence& operator=(const Evidence&) = delete;
 
   std::span<const Subject> subjects;
   Towns towns;
@@ -87,8 +89,9 @@ class Evidence {
 
   Ticks slowest_line_ = ticks_of(kSlowestLine);
   Ticks late_extra_ = ticks_of(kLateExtra);
-  std::vector<Curves> curves_;                // By km.
-  std::vector<std::vector<Timing>> timings_;  // By relay.
+  std::vector<Curves> curves_;              // By km.
+  std::vector<Timing> room_;                // For a timing of every partner. One block goes back to the system whole.
+  std::vector<std::span<Timing>> timings_;  // By relay.
   std::int64_t strict_factor_ = 0;
   std::int64_t lenient_factor_ = 0;
 };
