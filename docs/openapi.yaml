@@ -399,11 +399,12 @@ components:
             members: *whole
             members_in_town: *whole
             dissenters: {type: array, items: {type: string}, description: Witnesses of its town who are slow with the group.}
+            absent: {type: array, items: {type: string}, description: "Its town's witnesses who have just gone absent, if they outnumber it there."}
             late: {type: [number, "null"], description: The share of its pairs with other towns that are far too slow.}
             proof: {type: [number, "null"], description: The share of other towns' vote that proves its place.}
             anchor: {type: boolean, description: It is too large to be colluders. Both shares are then null.}
             refused: {type: boolean}
-          minProperties: 7
+          minProperties: 8
         history:
           description: Its findings in the 48 epochs up to this one, as far as the node keeps them.
           type: array
@@ -429,7 +430,7 @@ components:
         own_rtt_ms: {type: [number, "null"], description: What the explained relay measured.}
         voice: {type: number, description: "1 if it is believed, and 0 if not."}
         weight: {type: number, description: Its share of the vote on the first rival.}
-        vote: {enum: [for, against, cannot tell, not believed, no report]}
+        vote: {enum: [for, against, cannot tell, not believed, not asked, no report]}
         distance_km: *whole
         fastest_ms: {type: number, description: The model's 2nd percentile at that distance.}
         typical_ms: {type: number, description: Its median.}

@@ -23,7 +23,7 @@ Json json_of(const LatencyModel::Knot& knot) {
 
 // On the first rival. A partner that is too far away to tell abstains.
 std::string_view vote_of(const Testimony& testimony) {
-  if (!testimony.heard.asked()) return "no report";
+  if (!testimony.heard.asked()) return testimony.reported ? "not asked" : "no report";
   if (!testimony.believed) return "not believed";
   if (testimony.weight == 0) return "cannot tell";
   return testimony.supports ? "for" : "against";
@@ -60,6 +60,7 @@ Json group_of(const Account& account) {
   return {{"members", account.group->members},
           {"members_in_town", account.group->members_in_town},
           {"dissenters", account.dissenters},
+          {"absent", account.absent},
           {"late", share(account.group->late_percent)},
           {"proof", share(account.group->proof_percent)},
           {"anchor", account.group->anchor},

@@ -64,6 +64,7 @@ class Record {
     const std::uint32_t side = hearing_.cohorts.side_of[relay];
     Explanation::Group group{.members = static_cast<std::uint32_t>(hearing_.cohorts.all[cohort].size()),
                              .members_in_town = static_cast<std::uint32_t>(hearing_.cohorts.sides[side].size),
+                             .disputed = hearing_.charges.of[cohort].dissent > 0,
                              .late_percent = percent_of(hearing_.charges.of[cohort].late_share),
                              .proof_percent = percent_of(hearing_.charges.of[cohort].proof_share),
                              .refused = !hearing_.charges.accepted[cohort],
@@ -71,6 +72,13 @@ class Record {
     for (const std::uint32_t dissenter : hearing_.dissent.dissenters(side)) {
       group.dissenters.push_back(indices_[dissenter]);
     }
+    for (const std::uint32_t other : hearing_.evidence.towns.relays[hearing_.cohorts.sides[side].town]) {
+      const Standing& standing = sorted_.subjects[other].standing;
+      if (standing.has_voice() && standing.verified_since && !hearing_.cohorts.present[other]) {
+        group.absent.push_back(indices_[other]);
+      }
+    }
+    if (group.absent.size() <= group.members_in_town) group.absent.clear();
     return group;
   }
 

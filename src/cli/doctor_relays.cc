@@ -110,9 +110,14 @@ class RelayChecks {
       ++asked;
       answered += witness.at("rtt_ms").is_null() ? 0 : 1;
     }
-    const std::string seen = fmt::format(
-        "In epoch {}, {} of the {} partners on other nodes that probed it got an answer", epoch, answered, asked);
-    if (asked == 0 || answered != 0) return fmt::format("{}. `driftway-audit explain {:?}` says more", seen, id);
+    const std::string seen =
+        asked == 0 ? fmt::format("In epoch {}, no partner on another node probed it", epoch)
+                   : fmt::format("In epoch {}, {} of the {} partners on other nodes that probed it got an answer",
+                                 epoch, answered, asked);
+    if (asked == 0 || answered != 0) {
+      return fmt::format("{}.\n      {}\n      `driftway-audit explain {:?}` says more", seen,
+                         explanation.at("summary").at(0).get<std::string>(), id);
+    }
     if (explanation.at("reported") != true) {
       return seen + ", and it filed no report, so the node was down or cut off. Wait for the next verdict";
     }

@@ -13,8 +13,9 @@ struct Testimony {
   Audited partner;
   Kilometres distance;  // Between the two claims.
   LatencyModel::Knot expected;
-  RoundTrip heard;  // What the partner reports about the relay.
-  RoundTrip told;   // What the relay reports about the partner.
+  RoundTrip heard;        // What the partner reports about the relay.
+  RoundTrip told;         // What the relay reports about the partner.
+  bool reported = false;  // The block has the partner's report.
   bool believed = false;
   double weight = 0;  // Its share of the vote on the first rival.
   bool supports = false;
@@ -38,10 +39,12 @@ struct Account {
   Addresses withheld;    // Those that it lists, and that the verdict does not vouch for.
   bool witness = false;  // After the epoch.
   bool reported = false;
+  bool shares_family = false;          // With some witness, so that the two could be partners.
   std::vector<Testimony> testimonies;  // The nearest first.
   std::vector<Rival> rivals;           // The least ruled out first. Empty if the claim was not put to the vote.
   std::optional<Explanation::Group> group;
   std::vector<std::string> dissenters;  // The ids of the group's.
+  std::vector<std::string> absent;      // Likewise.
   std::vector<PastFinding> history;     // Oldest first, ending with this epoch.
 };
 

@@ -73,6 +73,7 @@ std::vector<Testimony> EpochAccounts::testimonies_on(RelayIndex relay,
                            .expected = context_.genesis().audit.model.at(away),
                            .heard = measurements_[entry_of(schedule, partner, relay).value()],
                            .told = measurements_[schedule.first[relay.value] + index],
+                           .reported = reported_.has(partner.value),
                            .believed = ballot.believed,
                            .weight = ballot.weight == 0 ? 0 : ballot.weight / all_weight,
                            .supports = ballot.supports});
@@ -87,11 +88,16 @@ std::optional<Account> EpochAccounts::account_of(std::string_view id) const {
   const Explanation seen = explainer_(*relay);
   const Audited& audited = verdict_.relays[relay->value];
   const Addresses& listed = context_.state.roster[relay->value].entry.description.addresses;
+  const Subject& subject = subjects_[relay->value];
+  const auto could_witness = [&](const Subject& other) {
+    return &other != &subject && other.standing.witness && (other.families & subject.families) != 0;
+  };
   Account account{.relay = audited,
                   .finding = verdict_.findings[relay->value],
                   .withheld = listed.only(listed.families() ^ audited.addresses.families()),
                   .witness = seen.standing.witness,
                   .reported = reported_.has(relay->value),
+                  .shares_family = std::ranges::any_of(subjects_, could_witness),
                   .testimonies = testimonies_on(*relay, seen.ballots),
                   .group = seen.group,
                   .history = histories_[relay->value]};
@@ -100,6 +106,7 @@ std::optional<Account> EpochAccounts::account_of(std::string_view id) const {
   }
   if (seen.group) {
     for (const RelayIndex each : seen.group->dissenters) account.dissenters.push_back(verdict_.relays[each.value].id);
+    for (const RelayIndex each : seen.group->absent) account.absent.push_back(verdict_.relays[each.value].id);
   }
   return account;
 }

@@ -34,6 +34,11 @@ std::string some_of(std::vector<std::string> names) {
   return names.empty() ? last : fmt::format("{} and {}", fmt::join(names, ", "), last);
 }
 
+std::string some_ids(std::vector<std::string> ids) {
+  for (std::string& id : ids) id = fmt::format("{:?}", id);
+  return some_of(std::move(ids));
+}
+
 // Those with a town nearest to the position come first.
 std::vector<Country> likeliest_first(std::vector<Country> countries, Position position) {
   const Point point = point_at(position);
@@ -49,6 +54,7 @@ std::vector<Country> likeliest_first(std::vector<Country> countries, Position po
 
 // Only these say what they measured. Others with weight count against the claim, whatever their times.
 bool votes(const Testimony& each) { return each.weight > 0 && each.believed && each.heard.asked(); }
+bool objects(const Testimony& each) { return votes(each) && !each.supports; }
 
 class Narrator {
  public:
@@ -89,6 +95,20 @@ class Narrator {
     return count([](const Testimony& each) { return each.heard.asked(); });
   }
 
+  std::ptrdiff_t answered() const {
+    return count([](const Testimony& each) { return each.heard.answered(); });
+  }
+
+  // Most of its partners did not ask it, or those who did not weigh more than those who object.
+  bool was_passed_over() const {
+    double lead = 0;
+    for (const Testimony& each : account_.testimonies) {
+      if (!each.heard.asked()) lead += each.weight;
+      if (objects(each)) lead -= each.weight;
+    }
+    return 2 * asked() < std::ssize(account_.testimonies) || lead > 0;
+  }
+
   bool group_stands() const { return account_.group && !account_.group->refused; }
   bool is_vetoed() const { return finding_.reason == Reason::kContested && group_stands(); }
 
@@ -106,16 +126,16 @@ class Narrator {
         say("Verified on its record: witnesses proved its claim, {}, for many epochs, but not in this one. That is "
             "forgiven once.",
             claim);
-        advise("Its line was probably congested. If the next epoch is as slow, it will not be verified.");
+        advise("{}. If the next epoch is the same, it will not be verified.",
+               was_passed_over() ? "Too few of its partners asked it" : "Its line was probably congested");
         break;
       case Reason::kContradicted:
         say("Rejected: the witnesses who can tell agree that it answers too slowly to be at its claim, {}.", claim);
         advise_on_slowness();
         break;
       case Reason::kInconclusive:
-        say("Unverified: its answers were not fast enough to tell its claim, {}, from every far place.", claim);
-        advise_on_slowness();
-        advise("Witnesses are drawn afresh in each epoch, so a near miss may pass next time.");
+      case Reason::kTooFewWitnesses:
+        answer_unproved(claim);
         break;
       case Reason::kOutsideCountry:
         say("Rejected: its claimed point, {}, is not in {} or at its border. The nearest town is in {}.",
@@ -126,25 +146,13 @@ class Narrator {
             kNewClaimCost);
         break;
       case Reason::kOffline:
-        say("Unverified: {}. It claims {}.",
-            count([](const Testimony& each) { return each.heard.answered(); }) == 0
-                ? "it answered none of the partners that asked it"
-                : "most witnesses in other towns have no answer from it to show",
-            claim);
-        advise(
-            "Check that the node runs, and that its UDP `probe_port` is open to everyone at {}. Behind a NAT, "
-            "forward the port and set `probe_listen`.",
-            to_string(account_.relay.addresses));
+        answer_offline(claim);
         break;
       case Reason::kUnlisted:
         say("Unverified: the witnesses support its claim, {}, but Driftway's directory no longer lists it with this "
             "key and address.",
             claim);
         advise("Have the directory corrected. The relay keeps its standing meanwhile.");
-        break;
-      case Reason::kTooFewWitnesses:
-        say("Unverified: too few believed witnesses are placed to tell its claim, {}, from far places.", claim);
-        advise_on_loneliness();
         break;
       case Reason::kContested:
         say("Unverified: its claim, {}, is contested. {}", claim,
@@ -159,6 +167,66 @@ class Narrator {
     }
   }
 
+  void answer_unproved(const std::string& claim) {
+    if (finding_.reason == Reason::kTooFewWitnesses && account_.testimonies.empty()) {
+      answer_unpaired(claim);
+    } else if (was_passed_over()) {
+      answer_passed_over(claim);
+    } else if (finding_.reason == Reason::kInconclusive) {
+      say("Unverified: its answers were not fast enough to tell its claim, {}, from every far place.", claim);
+      advise_on_slowness();
+      advise("Witnesses are drawn afresh in each epoch, so a near miss may pass next time.");
+    } else {
+      say("Unverified: too few believed witnesses are placed to tell its claim, {}, from far places.", claim);
+      advise_on_loneliness();
+    }
+  }
+
+  void answer_unpaired(const std::string& claim) {
+    if (!account_.shares_family) {
+      say("Unverified: it had no partners, since no witness shares an address family with it. It claims {}.", claim);
+      advise("Give it both an IPv4 and an IPv6 address if you can.");
+      return;
+    }
+    say("Unverified: it had no partners, since the witnesses nearest to its claim, {}, had no room. Each takes at most "
+        "{}.",
+        claim, kMostPartners);
+    advise("Keep it running. Newcomers are paired afresh in each epoch, and room grows as they become witnesses.");
+  }
+
+  void answer_passed_over(const std::string& claim) {
+    const auto skipped = count([](const Testimony& each) { return each.reported && !each.heard.asked(); });
+    const auto mute = std::ssize(account_.testimonies) - asked() - skipped;
+    say("Unverified: too few of its {} partners asked it to prove its claim, {}. {} say that they ran out of time or "
+        "were cut off, and {} filed no report.",
+        account_.testimonies.size(), claim, skipped, mute);
+    advise(
+        "Keep it running: no setting here makes a partner ask. Witnesses run out of time when a few of them serve "
+        "many newcomers in a short epoch, and that eases as newcomers become witnesses.");
+    if (count(objects) > 0) advise_on_slowness();
+  }
+
+  // A pair is silent if either end has no answer, so a relay that answers everybody can be offline.
+  void answer_offline(const std::string& claim) {
+    if (answered() == 0) {
+      say("Unverified: it answered none of the partners that asked it. It claims {}.", claim);
+      advise(
+          "Check that the node runs, and that its UDP `probe_port` is open to everyone at {}. Behind a NAT, "
+          "forward the port and set `probe_listen`.",
+          to_string(account_.relay.addresses));
+      return;
+    }
+    say("Unverified: it was cut off from most witnesses of other towns, one way or both. Of the {} partners that asked "
+        "it, {} got an answer, and it reports no answer from {}. It claims {}.",
+        asked(), answered(),
+        count([](const Testimony& each) { return each.heard.asked() && each.told.asked() && !each.told.answered(); }),
+        claim);
+    advise(
+        "Some probes do reach it. Look for an outage between its network and the rest, or a firewall that lets only "
+        "some UDP in or out. Each of its addresses must work: {}. Being offline costs no standing.",
+        to_string(account_.relay.addresses));
+  }
+
   void advise_on_claim() {
     advise("Check `lat` and `lon` in node.toml against where the machine really is. {}", kNewClaimCost);
   }
@@ -171,16 +239,6 @@ class Narrator {
   }
 
   void advise_on_loneliness() {
-    if (account_.testimonies.empty()) {
-      advise(
-          "It had no partners. Only relays that share an address family are paired, so give it both an "
-          "IPv4 and an IPv6 address if you can.");
-      return;
-    }
-    if (asked() == 0) {
-      advise("No partner finished measuring it, which is not held against it. If that lasts, check its UDP port.");
-      return;
-    }
     const auto nearest = std::ranges::find_if(
         account_.testimonies, [](const Testimony& each) { return each.believed && each.heard.asked(); });
     if (nearest != account_.testimonies.end()) say("The nearest one was {} km away.", nearest->distance.value);
@@ -215,13 +273,7 @@ class Narrator {
         group.refused ? "The group is refused."
         : is_vetoed() ? "The group stands, but does not speak for this relay."
                       : "The group stands.");
-    if (!account_.dissenters.empty()) {
-      std::vector<std::string> ids;
-      ids.reserve(account_.dissenters.size());
-      for (const std::string& id : account_.dissenters) ids.push_back(fmt::format("{:?}", id));
-      say("Witnesses who claim the same town, but are too slow with the group for both to be there: {}.",
-          some_of(std::move(ids)));
-    }
+    name_dissenters(group);
     if (group.anchor) {
       say("The group is larger than the colluders can be, so it needs no proof from other towns.");
       return;
@@ -231,22 +283,41 @@ class Narrator {
         group.proof_percent, group.late_percent);
   }
 
+  void name_dissenters(const Explanation::Group& group) {
+    if (!account_.dissenters.empty()) {
+      say("Witnesses who claim the same town, but are too slow with the group for both to be there: {}.",
+          some_ids(account_.dissenters));
+    }
+    if (!group.refused) return;
+    if (!account_.absent.empty()) {
+      say("Witnesses of its town who were verified last time, and are absent now: {}. They count against a smaller "
+          "side "
+          "that was not verified, so that an outage does not hand it their town.",
+          some_ids(account_.absent));
+    } else if (account_.dissenters.empty()) {
+      say("No witness of its own town dissents. {}",
+          group.disputed ? "The group is disputed in another of its towns or from one nearby, or some of it is quicker "
+                           "than its claims allow."
+                         : "The group is refused on its round trips with other towns, and on its record.");
+    }
+  }
+
   void count_witnesses() {
-    say("Of its {} partners, {} reported on it, {} got an answer, and {} counted as witnesses. A partner cannot vouch "
-        "for it while it is new or its own claim is in doubt.",
-        account_.testimonies.size(), asked(), count([](const Testimony& each) { return each.heard.answered(); }),
+    if (account_.testimonies.empty()) return;
+    say("Of its {} partners, {} asked it, {} got an answer, and {} counted as witnesses. A partner cannot vouch for it "
+        "while it is new, cut off, or in doubt itself.",
+        account_.testimonies.size(), asked(), answered(),
         count([](const Testimony& each) { return each.heard.asked() && each.believed; }));
     if (const auto mute = count([](const Testimony& each) { return each.weight > 0 && !votes(each); }); mute > 0) {
-      say("Partners that are in doubt or did not report on it, and so weigh against it whatever they measured: {}.",
-          mute);
+      say("Partners that are in doubt or did not ask it, and so weigh against it whatever they measured: {}.", mute);
     }
   }
 
   void name_objectors() {
-    if (finding_.status == Status::kVerified) return;
+    if (finding_.status == Status::kVerified || finding_.reason == Reason::kOffline) return;
     std::map<Country, int> objectors;
     for (const Testimony& each : account_.testimonies) {
-      if (votes(each) && !each.supports) ++objectors[each.partner.claim.country];
+      if (objects(each)) ++objectors[each.partner.claim.country];
     }
     if (objectors.empty()) return;
     std::vector<std::pair<Country, int>> most_first(objectors.begin(), objectors.end());

@@ -212,6 +212,27 @@ TEST(Outage, OfAWholeTownDoesNotHandItToThoseWhomItKeptOut) {
   EXPECT_EQ(network.verified(run_without(network, is_down), kReykjavik, true), 0);
 }
 
+TEST(Outage, OfAWholeTownIsExplainedByName) {
+  Network network(kRelays);
+  const std::uint32_t liar = network.add(kReykjavik, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.verified(network.run_with_imitation(), kReykjavik, false), 50);
+  const Schedule schedule = network.schedule();
+  Measurements measurements = network.measure(schedule);
+  const auto is_down = [&](std::uint32_t relay) { return network.sites[relay] == kReykjavik.position; };
+  for (std::uint32_t relay = 0; relay < network.sites.size(); ++relay) {
+    for (std::uint32_t entry = schedule.first[relay]; entry < schedule.first[relay + 1]; ++entry) {
+      const std::uint32_t partner = schedule.partners[entry].value;
+      network.imitate(relay, partner, measurements[entry]);
+      if (is_down(relay) || is_down(partner)) measurements[entry] = {RoundTrip::kNoAnswer};
+    }
+  }
+  const Explanation seen = explain(network.parameters, network.subjects, schedule, measurements, network.epoch)({liar});
+  ASSERT_TRUE(seen.group);
+  EXPECT_TRUE(seen.group->refused && seen.group->disputed && seen.group->dissenters.empty());
+  EXPECT_EQ(seen.group->absent.size(), 50);
+  EXPECT_TRUE(std::ranges::all_of(seen.group->absent, is_down, &RelayIndex::value));
+}
+
 TEST(Outage, ThatLiftsARefusalDoesSoOnlyWhileItLasts) {
   Network network(kRelays);
   const Claim auckland{{'N', 'Z'}, {-369, 1748}};

@@ -49,6 +49,7 @@ class ExplainTest : public ::testing::Test {
       const Kilometres away = distance(true_position(relay), true_position(partner.value));
       trips.push_back(partner.value == kOffline ? RoundTrip{RoundTrip::kNoAnswer}
                                                 : RoundTrip::of(LatencyModel::built_in().at(away).typical));
+      if (partner.value == passed_over) trips.back() = {};
     }
     return chain.sign(testing::key_of(relay), Purpose::kReport, relay,
                       Report{chain.context->epoch(), {relay}, {1}, trips});
@@ -74,6 +75,7 @@ class ExplainTest : public ::testing::Test {
   Json explain(Special relay) { return explain(testing::description_of(relay).id); }
 
   testing::Chain chain{made_up_genesis()};
+  std::uint32_t passed_over = kRelays;  // Nobody asks it.
   SetClock clock;
   NodeView view;
   ApiSources sources{chain.network, chain.archive, clock, [this] { return std::make_shared<const NodeView>(view); }};
@@ -108,6 +110,15 @@ TEST_F(ExplainTest, AVerifiedRelayHasItsWitnessesAndNothingToDo) {
       EXPECT_EQ(witness["vote"], "no report");
     }
   }
+}
+
+TEST_F(ExplainTest, PartnersThatReportedWithoutAskingAreNamedAsTheCause) {
+  passed_over = kHostile;
+  close();
+  const Json explanation = explain(kHostileId);
+  EXPECT_EQ(explanation["finding"]["status"], "unverified");
+  EXPECT_THAT(explanation["summary"][0].dump(), ::testing::ContainsRegex("ran out of time.* 1 filed no report"));
+  EXPECT_EQ(explanation["witnesses"][0]["vote"], "not asked");
 }
 
 TEST_F(ExplainTest, ALiarIsToldWhoContradictsItAndWhichPlacesRemain) {
@@ -189,6 +200,53 @@ TEST(AccountWords, ADisputeNamesBothSides) {
   const Words words = words_for(account);
   EXPECT_THAT(words.summary, Contains(HasSubstr("31 in its town. The group is refused")));
   EXPECT_THAT(words.summary, Contains(HasSubstr(R"(both to be there: "ada" and "ben")")));
+}
+
+TEST(AccountWords, ARefusalWithNoDissenterSaysWhatCountsAgainstTheGroup) {
+  Account account = unverified_in_frankfurt(Reason::kContested);
+  account.group = {.members = 2, .members_in_town = 1, .refused = true};
+  EXPECT_THAT(words_for(account).summary, Contains(HasSubstr("refused on its round trips with other towns")));
+  account.group->disputed = true;
+  EXPECT_THAT(words_for(account).summary, Contains(HasSubstr("disputed in another of its towns")));
+  account.absent = {"ada", "ben"};
+  EXPECT_THAT(words_for(account).summary, Contains(HasSubstr(R"(absent now: "ada" and "ben")")));
+  EXPECT_THAT(words_for(account).summary, Not(Contains(HasSubstr("disputed in another"))));
+}
+
+TEST(AccountWords, ARelayThatFewPartnersAskedIsNotCalledSlow) {
+  for (const Reason reason : {Reason::kInconclusive, Reason::kTooFewWitnesses}) {
+    Account account = unverified_in_frankfurt(reason);
+    account.testimonies.resize(3, {.reported = true, .believed = true});
+    account.testimonies.emplace_back();
+    const Words words = words_for(account);
+    EXPECT_THAT(words.summary.at(0), ::testing::ContainsRegex("its 4 partners.* 2 say that they ran out.* 1 filed no"));
+    EXPECT_THAT(words.advice, ::testing::ElementsAre(HasSubstr("Keep it running")));
+  }
+}
+
+TEST(AccountWords, ARelayThatIsSlowerThanItIsPassedOverIsCalledSlow) {
+  Account account = unverified_in_frankfurt(Reason::kInconclusive);
+  account.testimonies.front().weight = 0.6;
+  account.testimonies.push_back({.reported = true, .believed = true, .weight = 0.4});
+  EXPECT_THAT(words_for(account).summary.at(0), HasSubstr("not fast enough"));
+}
+
+TEST(AccountWords, ARelayWithNoPartnersIsToldWhy) {
+  Account account = unverified_in_frankfurt(Reason::kTooFewWitnesses);
+  account.testimonies.clear();
+  EXPECT_THAT(words_for(account).summary.at(0), HasSubstr("no witness shares an address family"));
+  account.shares_family = true;
+  EXPECT_THAT(words_for(account).summary.at(0), HasSubstr("had no room"));
+}
+
+TEST(AccountWords, ARelayThatAnswersButHearsNothingIsNotCalledSilentOrSlow) {
+  Account account = unverified_in_frankfurt(Reason::kOffline);
+  account.testimonies.front().told = {RoundTrip::kNoAnswer};
+  account.testimonies.front().weight = 1;
+  const Words words = words_for(account);
+  EXPECT_THAT(words.summary.at(0), HasSubstr("1 got an answer, and it reports no answer from 1"));
+  EXPECT_THAT(words.summary, Not(Contains(HasSubstr("too slow"))));
+  EXPECT_THAT(words.advice.at(0), HasSubstr("outage"));
 }
 
 TEST(AccountWords, AVetoedRelayIsNotSaidToFallWithItsGroup) {

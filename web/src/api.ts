@@ -76,7 +76,7 @@ export interface Witness extends Place, Expected {
   asked: boolean;
   rtt_ms: number | null;
   weight: number;
-  vote: "for" | "against" | "cannot tell" | "not believed" | "no report";
+  vote: "for" | "against" | "cannot tell" | "not believed" | "not asked" | "no report";
 }
 
 export interface Rival {
@@ -90,6 +90,7 @@ export interface Rival {
 export interface Group {
   members_in_town: number;
   dissenters: string[];
+  absent: string[];
   late: number | null;
   refused: boolean;
   anchor: boolean;

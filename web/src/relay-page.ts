@@ -80,8 +80,16 @@ function dispute(explanation: Explanation): HTMLElement[] {
         "too slow with the group for both sides to be there:",
       group.dissenters,
     ),
+    ...side(
+      "These witnesses of its town were verified last time, and are absent now. They count against a smaller side " +
+        "that was not verified:",
+      group.refused ? group.absent : [],
+    ),
     ...side(`Of its own partners, ${whole(against.length)} voted against its claim:`, against),
   ];
+  if (sides.length === 0) {
+    sides.push(html("p", {}, "No witness of its town dissents. “The evidence” says what counts against it."));
+  }
   if (group.refused && group.late) {
     sides.push(html("p", {}, `From other towns, ${percent(group.late)} of the group's round trips are far too slow.`));
   }

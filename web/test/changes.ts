@@ -83,7 +83,24 @@ async function marks(page: Page): Promise<void> {
   await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
+async function disputes(page: Page): Promise<void> {
+  const group = { members_in_town: 1, dissenters: [], absent: [] as string[], late: null, refused: true };
+  await page.route("**/explanation?*", async (route) => {
+    const real = (await (await route.fetch()).json()) as { finding: object };
+    const finding = { ...real.finding, status: "unverified", reason: "contested" };
+    await route.fulfill({ json: { ...real, finding, group, witnesses: [] } });
+  });
+  await page.goto(`${PAGE}#/?relay=ada`);
+  await page.getByText("No witness of its town dissents").waitFor();
+  group.absent = ["ben", "cy"];
+  await page.reload();
+  await page.getByText("are absent now").waitFor();
+  assert.deepEqual(await page.locator(".dissenters a").allInnerTexts(), group.absent);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
 export async function testChanges(): Promise<void> {
+  await test("a dispute names the absent, or says that nobody dissents", () => visit({}, disputes));
   await test("a code or a status finds just that, above the fold", () => visit({}, searches));
   await test("a mark lists its own relays", () => visit({}, marks));
   await test("time passes", { concurrency: true }, async (parent) => {
