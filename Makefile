@@ -23,12 +23,12 @@ everything:
 	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=ON $(CMAKE_FLAGS)
 	cmake --build $(BUILD)
 
-# What two cores can probe. So few relays leave more of them without a witness nearby, hence the wider bounds.
-# Its liars are anywhere. Those who rent the best host for their claim are harder to catch, and to place.
+# The usual attack, on what two cores can probe. Not every world meets the promise, so the run fails only beyond wider
+# bounds, and says whether it met it. journal/way-in.md has other seeds.
 demo: programs
 	rm -rf $(OUT)/demo
-	$(BUILD)/driftway-lab run --relays 1000 --nodes 7 --seats 32 --epochs 2 --epoch-seconds 60 --warm-up-seconds 5 \
-	  --family spread --set hosts=any --least-verified 0.85 --most-accepted 0.05 --out $(OUT)/demo
+	$(BUILD)/driftway-lab run --relays 2500 --nodes 7 --seats 32 --epochs 1 --epoch-seconds 120 --warm-up-seconds 10 \
+	  --family spread --least-verified 0.85 --most-accepted 0.05 --out $(OUT)/demo
 	@echo "To see the page, and try fetch and explain: $(BUILD)/driftway-lab resume $(OUT)/demo"
 
 test: everything

@@ -154,7 +154,8 @@ void conclude(const Plan& plan, const Summary& summary, const std::filesystem::p
               std::string_view findings = "") {
   const std::filesystem::path file = folder / "summary.json";
   write_summary(file, summary);
-  write_output(fmt::format("{}{}{}", closing_text(summary), findings, outcome_text(plan, summary)));
+  write_output(
+      fmt::format("{}{}{}{}", closing_text(summary), findings, attack_text(plan), outcome_text(plan, summary)));
   if (!summary.broken.empty()) throw Error("the run failed: see {}", file.string());
 }
 

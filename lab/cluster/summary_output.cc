@@ -17,7 +17,6 @@ namespace {
 constexpr std::size_t kHashDigitsShown = 16;
 constexpr std::size_t kMostFailuresShown = 20;
 constexpr std::size_t kFewRelays = 5;
-constexpr std::size_t kSmallNetwork = 2500;
 
 std::string text_of(const Proportion& part) {
   return fmt::format("{:.2f}% ({} of {})", 100 * part.share(), part.some, part.of);
@@ -100,27 +99,38 @@ std::string closing_text(const Summary& summary) {
                             summary.kills, summary.leader_kills);
 }
 
+std::string attack_text(const Plan& plan) {
+  return fmt::format("The attack is {:?}, by an operator with {:.0f}% of the relays: \"{}\". Seed {} draws {}.\n",
+                     plan.family, 100 * plan.colluders,
+                     std::ranges::find(families(), plan.family, &Family::name)->meaning, plan.seed,
+                     plan.settings.empty() ? "the details" : "all but " + to_string(plan.settings));
+}
+
 std::string outcome_text(const Plan& plan, const Summary& summary) {
   std::string text;
   for (const std::string& cause :
        std::span(summary.broken).first(std::min(summary.broken.size(), kMostFailuresShown))) {
     text += fmt::format("BROKEN {}\n", cause);
   }
-  const auto falls_short = [](const EpochSummary& epoch) { return epoch.complete && !epoch.accuracy.holds(); };
-  const bool fell_short = std::ranges::any_of(summary.epochs, falls_short);
   if (summary.broken.empty()) {
     const bool is_lowered = plan.least_verified < kLeastHonestVerified || plan.most_accepted > kMostFalseAccepted;
     text += fmt::format("{}: one verdict an epoch, in time, with at least {:g}% verified and at most {:g}% accepted.\n",
                         is_lowered ? "Passed a LOWER BAR than the promise" : "Passed", 100 * plan.least_verified,
                         100 * plan.most_accepted);
-    if (is_lowered) {
-      text += fmt::format("The promise is {:g}% and {:g}%, which this run {}.\n", 100 * kLeastHonestVerified,
-                          100 * kMostFalseAccepted, fell_short ? "MISSED" : "met too");
-    }
   }
-  if (plan.relays < kSmallNetwork && fell_short) {
+  Accuracy worst{.honest_verified = {1, 1}};
+  for (const EpochSummary& epoch : summary.epochs) {
+    if (!epoch.complete) continue;
+    worst.honest_verified =
+        std::ranges::min(epoch.accuracy.honest_verified, worst.honest_verified, {}, &Proportion::share);
+    worst.false_accepted =
+        std::ranges::max(epoch.accuracy.false_accepted, worst.false_accepted, {}, &Proportion::share);
+  }
+  if (std::ranges::any_of(summary.epochs, &EpochSummary::complete)) {
     text +=
-        fmt::format("Under about {} relays, many have no witness nearby. The promise is for 9,000.\n", kSmallNetwork);
+        fmt::format("The promise of accuracy, {:g}% and {:g}%, was {}: at worst {} were verified, and {} accepted.\n",
+                    100 * kLeastHonestVerified, 100 * kMostFalseAccepted, worst.holds() ? "MET" : "MISSED",
+                    text_of(worst.honest_verified), text_of(worst.false_accepted));
   }
   return text;
 }

@@ -35,10 +35,15 @@ TEST_F(Records, HoldAtTheVeryBounds) { EXPECT_THAT(broken(), IsEmpty()); }
 TEST_F(Records, APassSaysWhenItsBarWasBelowThePromise) {
   Summary summary = summarize(layout, records);
   Plan plan = layout.plan();
-  EXPECT_THAT(outcome_text(plan, summary), testing::StartsWith("Passed: "));
+  EXPECT_THAT(outcome_text(plan, summary), testing::ContainsRegex("^Passed: .* was MET"));
   plan.least_verified = 0.85;
   summary.epochs[0].accuracy.honest_verified = {93, 100};
-  EXPECT_THAT(outcome_text(plan, summary), testing::ContainsRegex("^Passed a LOWER BAR.*95% and 1%.* MISSED"));
+  EXPECT_THAT(outcome_text(plan, summary), testing::ContainsRegex("^Passed a LOWER BAR.*95% and 1%.* MISSED.* 93.00%"));
+}
+
+TEST(Attack, IsNamedWithWhatWasSet) {
+  EXPECT_THAT(attack_text({.colluders = 0.15, .family = "flood", .settings = {{"hosts", "any"}}}),
+              testing::ContainsRegex("\"flood\".* 15% .*small countries.* hosts=any"));
 }
 
 TEST_F(Records, NothingExcusesAnotherVerdict) {
