@@ -114,7 +114,7 @@ void print(std::string_view label, std::vector<double> sample) {
 void measure(const Options& options) {
   sim::Simulation simulation(shape_of(options), options.seed);
   sim::TrickMix mix;
-  if (options.faults) mix.tricks.push_back(sim::Trick::kKeepSilent);
+  if (options.faults) mix.tricks.push_back(sim::Trick::kStall);
   if (options.two_reports) mix.tricks.push_back(sim::Trick::kTwoReports);
   const sim::Adversary adversary(simulation, mix);
   equip(simulation);

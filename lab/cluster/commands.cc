@@ -63,7 +63,7 @@ void add_machine_options(CLI::App& command, Plan& plan) {
   command.add_option("--faults-from", plan.faults.from_epoch, "The epoch in which --kill-at and --stall begin");
   command.add_flag("--stall", plan.faults.stall, "The colluders' seats do nothing");
   command.add_flag("--two-reports", plan.faults.two_reports, "Colluders give half their links another signed report");
-  command.add_flag("--silent-third", plan.faults.silent_third, "Nodes with f seats of the first committee stall")
+  command.add_flag("--stalling-third", plan.faults.stalling_third, "Nodes with f seats of the first committee stall")
       ->excludes("--stall");
   command.add_option("--wrong-clocks", plan.faults.wrong_clocks, "The share of nodes that is 90 s fast or slow")
       ->check(share);

@@ -13,14 +13,14 @@ enum class Evasion : std::uint8_t {
   kUnsendableAddress,  // Likewise, with an address that the system refuses to send to.
   kDamagedPackets,     // It sends its partners damaged packets and junk, answers none of them, and files no report.
   kSilence,            // It answers nobody, and reports.
-  kNoReport,           // It answers, and files no report.
+  kMute,               // It answers, and files no report.
   kSecondAddress,      // Its claim is true, and it also lists an address at which nothing answers.
   kNone
 };
 
 Evasion evasion_of(const Layout& layout, std::uint32_t relay);
 inline bool answers(Evasion evasion) { return evasion != Evasion::kDamagedPackets && evasion != Evasion::kSilence; }
-inline bool reports(Evasion evasion) { return evasion != Evasion::kDamagedPackets && evasion != Evasion::kNoReport; }
+inline bool reports(Evasion evasion) { return evasion != Evasion::kDamagedPackets && evasion != Evasion::kMute; }
 
 // What a relay enrols, and what its node runs with. The node's own files are those of an honest one, since it would
 // refuse some of this.

@@ -106,7 +106,7 @@ using Tampering = std::function<void(Epoch, std::vector<Send>&)>;
 
 Tampering tampering_of(const Layout& layout, NodeIndex node, const Network& founded) {
   const FaultPlan& faults = layout.plan().faults;
-  const bool stalls = (faults.stall && layout.machine(node).colludes) || is_in_silent_third(layout, founded, node);
+  const bool stalls = (faults.stall && layout.machine(node).colludes) || is_in_stalling_third(layout, founded, node);
   return [&layout, &faults, node, stalls, network = founded.id](Epoch epoch, std::vector<Send>& sends) {
     if (stalls && epoch.value >= faults.from_epoch) std::erase_if(sends, is_withheld_by_staller);
     if (!layout.machine(node).colludes) return;

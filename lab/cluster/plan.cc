@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MeshFiles, hosts, rtts)
 namespace driftway::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultPlan, kill_at, kill_share, down_seconds, from_epoch, stall, two_reports, evade,
-                                   silent_third, wrong_clocks)
+                                   stalling_third, wrong_clocks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settings, mesh, least_verified, most_accepted,
                                    epochs, epoch_seconds, deadline_seconds, seats, term_epochs, most_changes,

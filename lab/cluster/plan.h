@@ -22,7 +22,7 @@ struct FaultPlan {
   bool stall = false;            // Colluders report, but their seats do nothing.
   bool two_reports = false;      // Colluders sign two, so that no node can judge before the block is decided.
   bool evade = false;            // Colluders attack the probes themselves (evasion.h).
-  bool silent_third = false;     // Nodes with f seats of the first committee stall.
+  bool stalling_third = false;   // Nodes with f seats of the first committee stall.
   double wrong_clocks = 0;       // The share of nodes that is 90 s fast or slow.
 };
 
@@ -42,7 +42,7 @@ struct Plan {
   Settings settings;
   MeshFiles mesh;
 
-  // The promise is made for the full network. In a small one, more relays have no witness nearby.
+  // The promise, which not every world meets.
   double least_verified = kLeastHonestVerified;
   double most_accepted = kMostFalseAccepted;
 

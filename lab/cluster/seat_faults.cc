@@ -10,9 +10,9 @@ constexpr Seconds kClocksStepBeforeClose{3};
 
 }  // namespace
 
-bool is_in_silent_third(const Layout& layout, const Network& network, NodeIndex node) {
+bool is_in_stalling_third(const Layout& layout, const Network& network, NodeIndex node) {
   const Plan& plan = layout.plan();
-  if (!plan.faults.silent_third) return false;
+  if (!plan.faults.stalling_third) return false;
   const State state = first_state(network.genesis);
   Bitmap seated;
   for (const Entry& member : state.committee) seated.add(find_relay(state.roster, member.description.id).value().value);

@@ -7,7 +7,7 @@
 namespace driftway::lab {
 
 // Whether the node is among those that together hold f seats of the first committee, or as near as whole nodes come.
-bool is_in_silent_third(const Layout& layout, const Network& network, NodeIndex node);
+bool is_in_stalling_third(const Layout& layout, const Network& network, NodeIndex node);
 
 // What the plan adds to the node's wall clock at `time`. It begins after the probing, which a short epoch has no slack
 // for.

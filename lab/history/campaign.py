@@ -25,7 +25,7 @@ from results import Results
 SMALL = "--family spread --set share=1 --deadline-seconds 20 --least-verified 0.3"
 SHAPES = {
     "liars": Shape(12, 240, 8, 16, f"{SMALL} --most-accepted 0.3"),
-    # Every relay has a seat, and f is 40: 32 colluders who stall, and the clients' 8, who sign twins and never vote.
+    # Every relay has a seat, and f is 40: 32 colluders who stall, and the clients' 8, who never vote.
     "third": Shape(12, 121, 8, 16, f"{SMALL} --most-accepted 1 --colluders {32 / 121} --stall"),
     # The size that accuracy is promised for, with every means that colluders have. 150 stay truthful, and vouch.
     "full": Shape(

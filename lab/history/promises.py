@@ -74,9 +74,9 @@ class Promises(Conditions):
                 self.results.expect("Refused: a report sent after the stated cutoff", fate == "refused", story)
         timely = [each for each in accepted if each.sent <= close - margin + WAKE_UP_S]
         if any(each.node in self.working(epoch, each.sent, close + margin) - self.colluders for each in timely):
-            if first.role.startswith("twins"):
+            if first.role.startswith("two reports"):
                 relay = relay_of(bytes.fromhex(first.report))
-                self.results.expect("Saved: one of two timely twins", not block or relay in block.reports, story)
+                self.results.expect("Saved: one of two timely reports", not block or relay in block.reports, story)
             else:
                 self.results.expect("Saved: a report sent 30 s (scaled) before the cutoff", fate == "saved", story)
 

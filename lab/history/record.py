@@ -53,8 +53,8 @@ def script(epoch: int, client: int, nodes: int, length_s: float) -> list[Submiss
         [Submission("cutoff", one, near)],
         [Submission("late", one, margin), Submission("late", other, margin)],
         [Submission("next epoch", one, length_s / 2)],
-        [Submission("twins", one, early), Submission("twins", other, early, twin=1)],
-        [Submission("twins at cutoff", one, near), Submission("twins at cutoff", other, near, twin=1)],
+        [Submission("two reports", one, early), Submission("two reports", other, early, twin=1)],
+        [Submission("two reports at cutoff", one, near), Submission("two reports at cutoff", other, near, twin=1)],
     ][(epoch + client) % 8]
 
 

@@ -6,25 +6,10 @@ namespace driftway::sim {
 namespace {
 
 constexpr std::size_t kEpochsRemembered = 3;
-constexpr std::array kNames{"keep-silent",
-                            "echo-votes",
-                            "false-lists",
-                            "equivocate",
-                            "drop-country",
-                            "slip-in-late",
-                            "hide-block",
-                            "false-dealings",
-                            "false-openings",
-                            "two-reports",
-                            "fill-queue",
-                            "false-nonces",
-                            "lie-about-progress",
-                            "never-deliver",
-                            "reconnect",
-                            "garbage",
-                            "replay",
-                            "flood",
-                            "guests"};
+constexpr std::array kNames{"stall",        "echo-votes",   "false-lists",        "equivocate",     "drop-country",
+                            "slip-in-late", "hide-block",   "false-dealings",     "false-openings", "two-reports",
+                            "fill-queue",   "false-nonces", "lie-about-progress", "never-deliver",  "reconnect",
+                            "garbage",      "replay",       "request-flood",      "guests"};
 static_assert(kNames.size() == static_cast<std::size_t>(Trick::kLast) + 1);
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace driftway::sim {
 
 enum class Trick : std::uint8_t {
   // With their relays' and seats' keys.
-  kKeepSilent,   // No list, proposal, vote, dealing, opening or endorsement.
+  kStall,        // No list, proposal, vote, dealing, opening or endorsement.
   kEchoVotes,    // Every member is sent the list and the votes that it signed itself, and a vote to finalize.
   kFalseLists,   // A different false list for every member.
   kEquivocate,   // As leader: two valid blocks, whatever earlier views notarized.
@@ -28,7 +28,7 @@ enum class Trick : std::uint8_t {
   kReconnect,     // They offer everything, and start a new link when asked for it.
   kGarbage,
   kReplay,
-  kFlood,   // Requests.
+  kRequestFlood,
   kGuests,  // Links without a key, which offer everything and never deliver.
   kLast = kGuests
 };

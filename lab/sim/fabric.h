@@ -35,7 +35,7 @@ class Fabric {
 
   // Two hosts may share an address, as a colluder's twins do.
   void attach(Host host, const Addresses& addresses, const Line& line);
-  void detach(Host host, bool closes_links);  // After a power loss, peers learn nothing until the host is back.
+  void detach(Host host, bool closes_links);  // After a power cut, peers learn nothing until the host is back.
   void set_line(Host host, const Line& line) { ports_[host].line = line; }
 
   void dial(Host from, const Endpoint& endpoint);

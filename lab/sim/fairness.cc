@@ -83,7 +83,7 @@ Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs) {
                          .most_changes = kColluders,
                          .real_audit = true},
                         seed);
-  const Adversary adversary(simulation, {{Trick::kKeepSilent, Trick::kFalseDealings, Trick::kFalseOpenings}, 0.5});
+  const Adversary adversary(simulation, {{Trick::kStall, Trick::kFalseDealings, Trick::kFalseOpenings}, 0.5});
   Dice dice{seed, 'f'};
 
   Fairness fairness;

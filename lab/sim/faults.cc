@@ -93,15 +93,15 @@ void Faults::fill_disk(Machine& machine, Time duration) {
 }
 
 void Faults::cut_all_power(Time duration) {
-  ++timeline_.counts["fault: power loss everywhere"];
+  ++timeline_.counts["fault: power cut everywhere"];
   for (Machine* machine : simulation_.honest_machines()) {
     machine->lose_power();
-    down_for("power loss", *machine, timeline_.draw(duration / 2, duration));
+    down_for("power cut", *machine, timeline_.draw(duration / 2, duration));
   }
 }
 
 void Faults::lose_disk(Machine& machine, Loss loss, const Disk& backup) {
-  constexpr std::array kNames{"emptied disk", "restored disk", "rolled-back disk"};
+  constexpr std::array kNames{"emptied store", "restored store", "rolled-back store"};
   const char* name = kNames.at(static_cast<std::size_t>(loss));
   machine.lose_power();
   timeline_.note("node {}: {}", machine.host, name);
@@ -192,7 +192,7 @@ void Faults::step_clock(Machine& machine, Milliseconds step, Time duration) {
   simulation_.reference.on_clock_error(machine.clock_error);
   // The epoch in which it is put right, and the next one's close, may still go by it.
   simulation_.disturb(duration + std::min<Time>(std::chrono::abs(step), 2 * simulation_.shape.epoch_length));
-  undo_after("clock step", duration, [this, &machine, step] {
+  undo_after("wrong clock", duration, [this, &machine, step] {
     timeline_.note("node {}'s clock steps back", machine.host);
     machine.clock_error -= step;
     simulation_.reference.on_clock_error(machine.clock_error);

@@ -189,8 +189,8 @@ bool KeyAttacker::withholds(const Items& items, const Part& part) {
   }
   const std::uint32_t seat = kind == Kind::kProposal ? context->leader({part.slot}).value : part.slot;
   if (!adversary_.simulation.population.colludes(context->keys[seat])) return false;
-  if (plays(Trick::kKeepSilent, epoch)) {
-    adversary_.count(Trick::kKeepSilent);
+  if (plays(Trick::kStall, epoch)) {
+    adversary_.count(Trick::kStall);
     return true;
   }
   if (kind == Kind::kProposal) return leaders_trick(epoch, {part.slot}).has_value();

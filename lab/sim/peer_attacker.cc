@@ -134,7 +134,7 @@ bool PeerAttacker::on_incoming(LinkId link, const Message& message) {
   }
   if (progress != nullptr && (plays_now(Trick::kNeverDeliver, 1) || plays(Trick::kReconnect)))
     offer_everything(link, *progress);
-  if (progress != nullptr && plays_now(Trick::kFlood, 0.1)) flood(link, progress->epoch);
+  if (progress != nullptr && plays_now(Trick::kRequestFlood, 0.1)) flood(link, progress->epoch);
   if (!plays(Trick::kReplay)) return true;
   if (heard_.size() < kMessagesRemembered) heard_.push_back(message);
   if (dice_.chance(0.1)) heard_[dice_.below(heard_.size())] = message;

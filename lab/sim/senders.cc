@@ -43,7 +43,7 @@ void Senders::take_over(Epoch epoch, const RelayResults& results) {
   Time when = record.closes_at() - kInTimeBy;
   if (timing == Timing::kAtTheCutoff) when = record.closes_at() + timeline_.draw(Seconds{-1}, Time{200});
   if (timing == Timing::kLate) when = record.closes_at() + timeline_.draw(Time{200}, Seconds{5});
-  for (int copy = 0; copy < (timing == Timing::kSignedTwice ? 2 : 1); ++copy) {
+  for (int copy = 0; copy < (timing == Timing::kTwoReports ? 2 : 1); ++copy) {
     const Submission& submission = submissions_[epoch].emplace_back(
         results.relay, encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report)), timing);
     timeline_.at(when, [this, epoch, &submission] { hand_in(epoch, submission, kTries); });

@@ -13,7 +13,7 @@ enum class Timing : std::uint8_t {
   kInTime,       // 30 s before the cutoff.
   kAtTheCutoff,  // Within a second of it, so that few nodes hold it, or only one.
   kLate,         // Once the members have listed, and before the epoch is final if it can.
-  kSignedTwice,  // Two reports, to two nodes.
+  kTwoReports,   // Two reports, to two nodes.
 };
 
 struct Submission {
@@ -33,7 +33,7 @@ class Senders {
   const std::map<Epoch, std::deque<Submission>>& submissions() const { return submissions_; }
 
   double share = 0.2;  // Of the honest reports, which they hand in themselves. The nodes send the rest.
-  std::vector<Timing> timings{Timing::kInTime, Timing::kAtTheCutoff, Timing::kLate, Timing::kSignedTwice};
+  std::vector<Timing> timings{Timing::kInTime, Timing::kAtTheCutoff, Timing::kLate, Timing::kTwoReports};
   std::function<void()> at_next_saved;  // Called once.
 
  private:

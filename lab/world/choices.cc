@@ -66,8 +66,8 @@ constexpr Choice kVocabulary[] = {
 
     {"victims", "The share of the honest near its towns whom it slanders", "0 0.12 0.4 1", 0, 1},
     {"reach", "Only colluders within so many km of a victim do", "300 1500 20100", 0, 20100},
-    {"slander", "They stall the victim, ignore it, or time it as if it were elsewhere", "slow silent decoy"},
-    {"delay", "How long they stall, in ms", "5 15 40 200", 0, 1000},
+    {"slander", "They delay the victim, ignore it, or time it as if it were elsewhere", "slow silent decoy"},
+    {"delay", "How long they delay it, in ms", "5 15 40 200", 0, 1000},
 };
 
 void check(const Choice& choice, const std::string& value) {

@@ -132,7 +132,7 @@ TEST(DivergentInputs, JudgingFromOwnInboxesWouldDisagreeAndTheLogDoesNot) {
                .real_audit = true},
               {.tricks = {Trick::kTwoReports}, .chance = 0.5});
   scene.senders.share = 0.02;
-  scene.senders.timings = {Timing::kAtTheCutoff, Timing::kSignedTwice};
+  scene.senders.timings = {Timing::kAtTheCutoff, Timing::kTwoReports};
   scene.run_epochs(5);
 
   std::size_t epochs_in_dispute = 0;

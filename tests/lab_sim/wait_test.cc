@@ -10,7 +10,7 @@ WallTime sealed_at(const Machine& node, Epoch epoch) {
 }
 
 TEST(Wait, AMemberJudgesASpoiledBlockOnceAndBeforeItIsDecided) {
-  Scene scene(five_and_two_colluders(), {{Trick::kTwoReports, Trick::kKeepSilent}});  // So every honest vote is needed.
+  Scene scene(five_and_two_colluders(), {{Trick::kTwoReports, Trick::kStall}});  // So every honest vote is needed.
   scene.run_epochs(1);
   scene.run_to_close();
   std::set<Host> judged_early;
