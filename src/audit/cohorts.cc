@@ -140,6 +140,7 @@ void form_sides(const Evidence& evidence, Cohorts& cohorts) {
       }
       ++cohorts.sides[side].size;
       cohorts.sides[side].outrunners += cohorts.outruns[relay] ? 1 : 0;
+      cohorts.sides[side].verified += evidence.subjects[relay].standing.streak > 0 ? 1 : 0;
       cohorts.sides[side].families |= evidence.subjects[relay].families;
       cohorts.side_of[relay] = side;
     }

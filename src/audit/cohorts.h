@@ -30,7 +30,8 @@ struct Side {
   std::uint32_t town = 0;
   std::int64_t size = 0;
   std::int64_t outrunners = 0;
-  Families families = 0;  // Those that any of it has.
+  std::int64_t verified = 0;  // Last time.
+  Families families = 0;      // Those that any of it has.
 };
 
 struct Cohorts {

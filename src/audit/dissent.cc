@@ -45,23 +45,17 @@ std::vector<Lag> lags_by_side(const Evidence& evidence, const Cohorts& cohorts, 
   return lags;
 }
 
-// An outage must not hand a town to those whom its witnesses had kept out. So by side: those who were verified last
-// time and are absent now, if they outnumber it and most of it was not. The long absent would keep out the honest too.
-std::vector<std::int64_t> count_absent(const Evidence& evidence, const Cohorts& cohorts) {
-  std::vector<std::int64_t> by_town(evidence.towns.relays.size());
-  std::vector<std::int64_t> verified(cohorts.sides.size());
+// By town: the witnesses who were verified last time, and are absent now. The long absent would keep out the honest
+// too.
+std::vector<std::vector<std::uint32_t>> find_missed(const Evidence& evidence, const Cohorts& cohorts) {
+  std::vector<std::vector<std::uint32_t>> missed(evidence.towns.relays.size());
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const Standing& standing = evidence.subjects[relay].standing;
-    const bool is_missed = standing.has_voice() && standing.verified_since && !cohorts.present[relay];
-    by_town[evidence.towns.town_of[relay]] += is_missed ? 1 : 0;
-    verified[cohorts.side_of[relay]] += standing.streak > 0 ? 1 : 0;
+    if (standing.has_voice() && standing.verified_since && !cohorts.present[relay]) {
+      missed[evidence.towns.town_of[relay]].push_back(relay);
+    }
   }
-  std::vector<std::int64_t> absent(cohorts.sides.size());
-  for (std::size_t number = 0; const Side& side : cohorts.sides) {
-    const bool counts = by_town[side.town] > side.size && 2 * verified[number] <= side.size;
-    absent[number++] = counts ? by_town[side.town] : 0;
-  }
-  return absent;
+  return missed;
 }
 
 // The mean over a cohort's members, given the sum for each side.
@@ -77,7 +71,7 @@ Dissent::Dissent(const Evidence& evidence, const Cohorts& cohorts)
     : evidence_(&evidence),
       cohorts_(&cohorts),
       scattered_(scattered_share(evidence, cohorts)),
-      absent_(count_absent(evidence, cohorts)),
+      missed_(find_missed(evidence, cohorts)),
       dissenters_(cohorts.sides.size()),
       neighbours_(cohorts.sides.size()) {
   std::vector<std::uint32_t> content_until(cohorts.all.size());
@@ -144,12 +138,19 @@ void Dissent::dismiss_laggards(const std::vector<bool>& proven) {
   }
 }
 
+// An outage must not hand a town to those whom its witnesses had kept out.
+std::span<const std::uint32_t> Dissent::absent(std::uint32_t side) const {
+  const Side& left = cohorts_->sides[side];
+  const std::span<const std::uint32_t> missed = missed_[left.town];
+  return std::ssize(missed) > left.size && 2 * left.verified <= left.size ? missed : missed.first(0);
+}
+
 std::int64_t Dissent::charge(const Cohort& cohort) const {
   return mean_over(cohort, *cohorts_, [this](std::uint32_t number, const Side& side) {
     const auto chance = static_cast<std::int64_t>(square_root(square(kDissentRoot) * side.size));
     const std::int64_t bar = std::min(kDissentBase + chance + scattered_ * side.size, kWhole * side.size);
-    const std::int64_t voices =
-        kWhole * (std::ssize(dissenters_[number]) + absent_[number]) + kNextTownVoice * std::ssize(neighbours_[number]);
+    const std::int64_t voices = kWhole * (std::ssize(dissenters_[number]) + std::ssize(absent(number))) +
+                                kNextTownVoice * std::ssize(neighbours_[number]);
     return side.outrunners * kMostDissent +
            (side.size - side.outrunners) * std::min(kWhole * voices / bar, kMostDissent);
   });

@@ -21,6 +21,10 @@ class Dissent {
   // Witnesses within kTown of the side that are quick with none of its cohort, and cannot blame their own line.
   const std::vector<std::uint32_t>& dissenters(std::uint32_t side) const { return dissenters_[side]; }
 
+  // Its town's witnesses who have just gone absent, if they outnumber it and most of it was not verified last time.
+  // They count as dissenters, but outvote nobody.
+  std::span<const std::uint32_t> absent(std::uint32_t side) const;
+
   // The mean over its members of their side's dissenters over its bar.
   std::int64_t charge(const Cohort& cohort) const;
 
@@ -35,7 +39,7 @@ class Dissent {
   const Evidence* evidence_;
   const Cohorts* cohorts_;
   std::int64_t scattered_;                              // The share of a town that may dissent from anybody.
-  std::vector<std::int64_t> absent_;                    // By side: those who count as dissenters, but outvote nobody.
+  std::vector<std::vector<std::uint32_t>> missed_;      // By town.
   std::vector<std::vector<std::uint32_t>> dissenters_;  // By side.
   std::vector<std::vector<std::uint32_t>> neighbours_;  // Likewise: the same from other towns within kNextTown.
 };

@@ -72,13 +72,7 @@ class Record {
     for (const std::uint32_t dissenter : hearing_.dissent.dissenters(side)) {
       group.dissenters.push_back(indices_[dissenter]);
     }
-    for (const std::uint32_t other : hearing_.evidence.towns.relays[hearing_.cohorts.sides[side].town]) {
-      const Standing& standing = sorted_.subjects[other].standing;
-      if (standing.has_voice() && standing.verified_since && !hearing_.cohorts.present[other]) {
-        group.absent.push_back(indices_[other]);
-      }
-    }
-    if (group.absent.size() <= group.members_in_town) group.absent.clear();
+    for (const std::uint32_t witness : hearing_.dissent.absent(side)) group.absent.push_back(indices_[witness]);
     return group;
   }
 

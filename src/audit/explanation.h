@@ -29,10 +29,10 @@ struct Explanation {
     std::uint32_t members = 0;
     std::uint32_t members_in_town = 0;   // Those in the relay's town.
     std::vector<RelayIndex> dissenters;  // Witnesses of that town who are slow with all of them.
-    std::vector<RelayIndex> absent;  // Those who were verified last time and are absent, if they outnumber it there.
-    bool disputed = false;           // Some dissent counts against it, in whichever town.
-    std::uint8_t late_percent = 0;   // Of its pairs with other towns, those that are far too slow for the claims.
-    std::uint8_t proof_percent = 0;  // Of other towns' weight, the share that rules out its worst rival.
+    std::vector<RelayIndex> absent;      // Those who have just gone absent, if that counts against it.
+    bool disputed = false;               // Some dissent counts against it, in whichever town.
+    std::uint8_t late_percent = 0;       // Of its pairs with other towns, those that are far too slow for the claims.
+    std::uint8_t proof_percent = 0;      // Of other towns' weight, the share that rules out its worst rival.
     bool refused = false;
     bool anchor = false;  // It is larger than the colluders can be, so it needs no proof and has neither percentage.
   };
