@@ -56,6 +56,13 @@ std::vector<Country> likeliest_first(std::vector<Country> countries, Position po
 bool votes(const Testimony& each) { return each.weight > 0 && each.believed && each.heard.asked(); }
 bool objects(const Testimony& each) { return votes(each) && !each.supports; }
 
+// A millisecond is left for the rounding of the claims.
+bool beats_light(const Testimony& each) {
+  return each.heard.answered() && each.heard.time() + Milliseconds{1} < fibre_time(each.distance);
+}
+bool finds_too_fast(const Testimony& each) { return objects(each) && beats_light(each); }
+bool finds_too_slow(const Testimony& each) { return objects(each) && !beats_light(each); }
+
 class Narrator {
  public:
   explicit Narrator(const Account& account)
@@ -66,7 +73,8 @@ class Narrator {
     describe_proof();
     describe_group();
     count_witnesses();
-    name_objectors();
+    name_objectors("fast", finds_too_fast);
+    name_objectors("slow", finds_too_slow);
     quote_chief_witness();
     list_rivals();
     give_estimate();
@@ -109,6 +117,7 @@ class Narrator {
     return 2 * asked() < std::ssize(account_.testimonies) || lead > 0;
   }
 
+  bool is_too_fast() const { return count(finds_too_fast) > count(finds_too_slow); }
   bool group_stands() const { return account_.group && !account_.group->refused; }
   bool is_vetoed() const { return finding_.reason == Reason::kContested && group_stands(); }
 
@@ -130,6 +139,7 @@ class Narrator {
                was_passed_over() ? "Too few of its partners asked it" : "Its line was probably congested");
         break;
       case Reason::kContradicted:
+        if (is_too_fast()) return answer_too_fast("Rejected", claim);
         say("Rejected: the witnesses who can tell agree that it answers too slowly to be at its claim, {}.", claim);
         advise_on_slowness();
         break;
@@ -170,6 +180,8 @@ class Narrator {
   void answer_unproved(const std::string& claim) {
     if (finding_.reason == Reason::kTooFewWitnesses && account_.testimonies.empty()) {
       answer_unpaired(claim);
+    } else if (is_too_fast()) {
+      answer_too_fast("Unverified", claim);
     } else if (was_passed_over()) {
       answer_passed_over(claim);
     } else if (finding_.reason == Reason::kInconclusive) {
@@ -180,6 +192,13 @@ class Narrator {
       say("Unverified: too few believed witnesses are placed to tell its claim, {}, from far places.", claim);
       advise_on_loneliness();
     }
+  }
+
+  void answer_too_fast(std::string_view status, const std::string& claim) {
+    say("{}: it answers {} of its witnesses faster than light could travel between their claims and its own, {}.",
+        status, count(finds_too_fast), claim);
+    advise_on_claim();
+    advise("If they are right, check that its address leads to that machine alone, and not to a proxy or by anycast.");
   }
 
   void answer_unpaired(const std::string& claim) {
@@ -313,11 +332,11 @@ class Narrator {
     }
   }
 
-  void name_objectors() {
+  void name_objectors(std::string_view speed, bool (*finds)(const Testimony&)) {
     if (finding_.status == Status::kVerified || finding_.reason == Reason::kOffline) return;
     std::map<Country, int> objectors;
     for (const Testimony& each : account_.testimonies) {
-      if (objects(each)) ++objectors[each.partner.claim.country];
+      if (finds(each)) ++objectors[each.partner.claim.country];
     }
     if (objectors.empty()) return;
     std::vector<std::pair<Country, int>> most_first(objectors.begin(), objectors.end());
@@ -325,7 +344,7 @@ class Narrator {
     std::vector<std::string> names;
     names.reserve(most_first.size());
     for (const auto& [country, number] : most_first) names.push_back(fmt::format("{} in {}", number, name_of(country)));
-    say("Witnesses who find it too slow for its claim: {}. Witnesses for it: {}.", some_of(std::move(names)),
+    say("Witnesses who find it too {} for its claim: {}. Witnesses for it: {}.", speed, some_of(std::move(names)),
         count([](const Testimony& each) { return votes(each) && each.supports; }));
   }
 
@@ -339,11 +358,16 @@ class Narrator {
     if (chief == account_.testimonies.end() || force(*chief) <= 0 || account_.rivals.empty()) return;
     say("The weightiest witness {} it, {:?}, is {} km from the claim, where {:.1f} to {:.1f} ms is usual. It {}.",
         verified ? "for" : "against", chief->partner.id, chief->distance.value, in_ms(chief->expected.fastest),
-        in_ms(chief->expected.slow),
-        chief->heard.answered() ? fmt::format("measured {:.1f} ms, which {} {}", in_ms(chief->heard.time()),
-                                              verified ? "is too fast to have come from" : "does not rule out",
-                                              place_of(account_.rivals.front()))
-                                : "got no answer, which counts as slow");
+        in_ms(chief->expected.slow), measurement_of(*chief));
+  }
+
+  std::string measurement_of(const Testimony& witness) const {
+    if (!witness.heard.answered()) return "got no answer, which counts as slow";
+    const double time_ms = in_ms(witness.heard.time());
+    if (beats_light(witness)) return fmt::format("measured {:.1f} ms, which is faster than light", time_ms);
+    return fmt::format("measured {:.1f} ms, which {} {}", time_ms,
+                       witness.supports ? "is too fast to have come from" : "does not rule out",
+                       place_of(account_.rivals.front()));
   }
 
   void list_rivals() {

@@ -175,6 +175,30 @@ TEST(AccountWords, AClaimThatIsPlacedFarOffIsToBeChecked) {
   }
 }
 
+TEST(AccountWords, ARelayThatBeatsLightIsNotCalledSlow) {
+  for (const Reason reason : {Reason::kContradicted, Reason::kInconclusive}) {
+    Account account = unverified_in_frankfurt(reason);
+    account.rivals.emplace_back();
+    account.testimonies = {{.partner = {.claim = {{{'I', 'S'}}, {641, -219}}},
+                            .distance = {2400},
+                            .heard = RoundTrip::of(Microseconds{100}),
+                            .believed = true,
+                            .weight = 1}};
+    const Words fast = words_for(account);
+    EXPECT_THAT(fast.summary.at(0), HasSubstr("1 of its witnesses faster than light"));
+    EXPECT_THAT(fast.summary, Contains(HasSubstr("too fast for its claim: 1 in Iceland")));
+    EXPECT_THAT(fast.summary, Contains(HasSubstr("0.1 ms, which is faster than light")));
+    EXPECT_THAT(fast.summary, Not(Contains(HasSubstr("slow"))));
+    EXPECT_THAT(fast.advice.at(0), HasSubstr("Check `lat` and `lon`"));
+    EXPECT_THAT(fast.advice, Not(Contains(HasSubstr("delays"))));
+
+    account.testimonies[0].heard = RoundTrip::of(Milliseconds{200});
+    const Words slow = words_for(account);
+    EXPECT_THAT(slow.summary, Contains(HasSubstr("too slow for its claim: 1 in Iceland")));
+    EXPECT_THAT(slow.advice, Contains(HasSubstr("delays")));
+  }
+}
+
 TEST(AccountWords, AWideEstimateIsNotSaidToBeNearTheClaim) {
   Account account = unverified_in_frankfurt(Reason::kContradicted);
   account.finding.estimate = {{524, 49}, 9762};
