@@ -245,8 +245,10 @@ components:
         enrolled_relays: *whole
         reports_held: *whole
         peers: *whole
+        waiting_changes: *whole
+        probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
-      minProperties: 25
+      minProperties: 27
     HostedRelays:
       type: object
       required: [relays]

@@ -48,6 +48,8 @@ HttpResponse status(const Call& call) {
       {"enrolled_relays", view.enrolled_relays},
       {"reports_held", view.reports_held},
       {"peers", view.peers},
+      {"waiting_changes", view.waiting_changes},
+      {"probe_warning", view.probe_warning},
       {"counters", view.counters},
   });
 }

@@ -39,6 +39,7 @@ class Doctor {
     if (!config_.local_http.empty() && !running_) check("ports", [&] { return free_ports(); });
     if (running_) check("ports", [&] { return open_ports(); });
     if (running_ && !config_.relays.empty()) check("probes", [&] { return probes(); });
+    if (running_ && network_) check("queue", [&] { return queue(); });
     if (network_) check("peers", [&] { return peers(); });
     return failures_ + check_relays({config_, directory_, roster_, running_});
   }
@@ -150,6 +151,9 @@ class Doctor {
   }
 
   std::string probes() const {
+    if (const std::string warning = running_->status.value("probe_warning", ""); !warning.empty()) {
+      throw Doubt("{}", warning);
+    }
     const auto count = [&](const char* name) { return running_->status.at("counters").value(name, std::uint64_t{}); };
     const std::uint64_t sent = count("probe_questions_sent");
     const std::uint64_t skipped = count("probe_bursts_skipped");
@@ -161,6 +165,16 @@ class Doctor {
     const std::uint64_t answered = count("probe_questions_answered");
     if (sent != 0 && answered == 0) throw Doubt("since its start the node sent {}, and no answer came in", sent);
     return fmt::format("since its start the node sent {}, and got {} answers", sent, answered);
+  }
+
+  std::string queue() const {
+    const std::size_t waiting = running_->status.value("waiting_changes", std::size_t{});
+    if (waiting == 0) return "the last block left no join or other change waiting";
+    const std::uint32_t most = network_->genesis.most_changes;
+    throw Doubt(
+        "{} joins or other changes are waiting, and the network takes at most {} an epoch, the oldest first. Keep the "
+        "node running: `status` fails for a relay until its turn comes",
+        waiting, most);
   }
 
   std::string peers() const {

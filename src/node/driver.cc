@@ -55,7 +55,11 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
     hosts.push_back({settings.relays[index].key, config.probe_sockets(config.relays[index])});
   }
   probes_.emplace(
-      std::move(hosts), environment.datagrams, [this](ProbeResults results) { post(std::move(results)); },
+      std::move(hosts), environment.datagrams,
+      [this](ProbeResults results) {
+        post(std::move(results));
+        inbox_.send([this] { log_probe_warning(); });
+      },
       Pacing{.machine_questions_per_second = config.probes_per_second});
   protocol_ = environment.protocol(
       {environment.network, std::move(settings), directory_.directory(), commits_, system_entropy()});
@@ -147,6 +151,13 @@ void Driver::work(const std::stop_token& stop) {
   }
 }
 
+// A short window is measured again, so an epoch may have several results.
+void Driver::log_probe_warning() {
+  const std::string warning = probes_->warning();
+  const Epoch epoch = protocol_->view().epoch;
+  if (!warning.empty() && std::exchange(probes_warned_in_, epoch) != epoch) spdlog::warn("{}", warning);
+}
+
 void Driver::check_directory() {
   try {
     if (!directory_.poll()) return;
@@ -160,6 +171,7 @@ void Driver::check_directory() {
 
 Driver::Snapshot Driver::take_snapshot() const {
   auto view = std::make_shared<NodeView>(protocol_->view());
+  view->probe_warning = probes_->warning();
   for (const auto& source : counter_sources_) {
     for (const auto& [name, value] : source()) view->counters[name] += value;
   }

@@ -48,6 +48,7 @@ class Driver final : private LinkHandler {
   std::optional<Admission> step(Event event);
   void advance_commits();
   void end_commit();
+  void log_probe_warning();
   void check_directory();
   Snapshot take_snapshot() const;
   void publish_view();
@@ -74,6 +75,7 @@ class Driver final : private LinkHandler {
 
   // Last, so that their threads end before anything that they use.
   Committer committer_;
+  std::optional<Epoch> probes_warned_in_;
   std::optional<ProbeService> probes_;
   std::vector<std::jthread> workers_;
 };

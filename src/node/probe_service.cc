@@ -1,5 +1,6 @@
 #include "node/probe_service.h"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <mutex>
@@ -42,6 +43,11 @@ class ProbeService::Loop {
 
   const ProbeCounts& counts() const { return counts_; }
 
+  std::string warning() const {
+    const std::scoped_lock lock(warning_mutex_);
+    return warning_;
+  }
+
  private:
   using SocketByFamily = std::array<std::optional<std::size_t>, kFamilies>;
 
@@ -78,8 +84,18 @@ class ProbeService::Loop {
       for (const Arrival& arrival : arrivals.list) prober_->expect(arrival.datagram.payload());
       for (const Arrival& arrival : arrivals.list) take(arrival);
       ask();
-      if (auto results = prober_->asker().take_results(fine_now())) deliver_(std::move(*results));
+      if (auto results = prober_->asker().take_results(fine_now())) finish(std::move(*results));
     }
+  }
+
+  void finish(ProbeResults results) {
+    std::string warning = prober_->asker().shortfall().warning();
+    if (!warning.empty()) warning = fmt::format("in epoch {} {}", results.epoch.value, warning);
+    {
+      const std::scoped_lock lock(warning_mutex_);
+      warning_ = std::move(warning);
+    }
+    deliver_(std::move(results));
   }
 
   void take(const Arrival& arrival) {
@@ -113,6 +129,8 @@ class ProbeService::Loop {
   std::vector<Endpoint> endpoints_;  // By socket.
   std::unique_ptr<DatagramSockets> sockets_;
   ProbeCounts counts_;
+  mutable std::mutex warning_mutex_;
+  std::string warning_;
 
   // Until the first plan, one with no partners.
   std::unique_ptr<Prober> prober_ =
@@ -134,5 +152,7 @@ ProbeService::~ProbeService() = default;
 void ProbeService::start(ProbePlan plan) { loop_->start(std::move(plan)); }
 
 std::map<std::string, std::uint64_t> ProbeService::counters() const { return loop_->counts().named(); }
+
+std::string ProbeService::warning() const { return loop_->warning(); }
 
 }  // namespace driftway

@@ -37,6 +37,9 @@ class ProbeService {
   // Since the start, named as metrics are. Like `start`, for any thread.
   std::map<std::string, std::uint64_t> counters() const;
 
+  // What the last asking that ended fell short of, or nothing. For any thread.
+  std::string warning() const;
+
  private:
   class Loop;
   std::unique_ptr<Loop> loop_;

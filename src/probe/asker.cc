@@ -39,6 +39,11 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
       last_ran_(now) {
   for (std::size_t pair = 0; pair < pairs.size(); ++pair) records_[pair].samples.resize(pairs[pair].endpoints.size());
   if (plan.ends <= plan.starts) return;
+  const Timetable::Window window = window_for_questions(plan, now);
+  shortfall_ = {.pairs = pairs.size(),
+                .window = window.ends - window.starts,
+                .allowed = pacing,
+                .needed = Timetable::pacing_for(pairs, window)};
   results_ = {plan.epoch, {}};
   for (const ProbeTask& task : plan.tasks) {
     results_->relays.push_back({task.relay, std::vector<RoundTrip>(task.partners.size())});
@@ -63,6 +68,7 @@ std::optional<Asker::Question> Asker::next_question(FineTime now) {
               .serial = static_cast<std::uint32_t>(first_serial_ + sent_.size())};
   nonces_.fill(probe.nonce.bytes);
   sent_.push_back({now, probe.nonce, turn_, endpoint});
+  ++shortfall_.sent;
   counts_.add(ProbeEvent::kQuestionSent);
   return Question{turn_, pair.endpoints[endpoint], probe};
 }
@@ -83,6 +89,7 @@ void Asker::answered(std::uint32_t pair, const Probe& answer, FineTime at) {
   PairRecord::Samples& samples = records_[pair].samples[sent.endpoint];
   ++samples.answered;
   samples.least = std::min(samples.least, at - sent.at);
+  ++shortfall_.answered;
   counts_.add(ProbeEvent::kQuestionAnswered);
 }
 
@@ -140,6 +147,7 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const std::uint32_t task = pairs_[pair].task;
     results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(records_[pair], connected[task]);
+    if (records_[pair].asked < kLeastSamples) ++shortfall_.left_out;
   }
   return std::exchange(results_, std::nullopt);
 }

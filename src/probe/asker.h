@@ -10,6 +10,7 @@
 
 #include <deque>
 
+#include "probe/shortfall.h"
 #include "probe/timetable.h"
 
 namespace driftway {
@@ -41,7 +42,8 @@ class Asker {
 
   void void_open_questions();  // Their answers will be ignored.
 
-  std::optional<ProbeResults> take_results(FineTime now);  // Once, when the asking has ended.
+  std::optional<ProbeResults> take_results(FineTime now);    // Once, when the asking has ended.
+  const Shortfall& shortfall() const { return shortfall_; }  // Once the results are taken.
   FineTime wake_at() const;
 
  private:
@@ -63,6 +65,7 @@ class Asker {
   FineTime ends_;
   FineTime overtime_ends_;
   std::optional<ProbeResults> results_;  // All "not asked" until the end.
+  Shortfall shortfall_;
   Timetable timetable_;
   Random nonces_;
   std::vector<PairRecord> records_;  // By pair.

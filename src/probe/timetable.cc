@@ -10,12 +10,31 @@ Nanoseconds time_for(std::int64_t questions, std::uint32_t per_second) {
   return questions * Nanoseconds{Seconds{1}} * 100 / (std::int64_t{kBookedPercent} * per_second);
 }
 
+Nanoseconds usual_round_of(const Timetable::Window& window) {
+  return (window.ends - window.starts) / (kLeastSamples + kRoundsInHand);
+}
+
 }  // namespace
+
+Pacing Timetable::pacing_for(std::span<const ProbePair> pairs, const Window& window) {
+  const auto rate_for = [round = std::max(usual_round_of(window), Nanoseconds{1})](std::int64_t questions) {
+    const std::int64_t rate = time_for(questions + kFamilies, 1) / round + 1;
+    return static_cast<std::uint32_t>(std::min<std::int64_t>(rate, std::numeric_limits<std::uint32_t>::max()));
+  };
+  std::map<std::uint32_t, std::int64_t> by_task;
+  std::int64_t most = 0;
+  std::int64_t all = 0;
+  for (const ProbePair& pair : pairs) {
+    most = std::max(most, by_task[pair.task] += std::ssize(pair.endpoints));
+    all += std::ssize(pair.endpoints);
+  }
+  return {rate_for(most), rate_for(all)};
+}
 
 Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, const Pacing& pacing,
                      const Digest& entropy, ProbeCounts& counts)
     : window_(window),
-      usual_round_((window.ends - window.starts) / (kLeastSamples + kRoundsInHand)),
+      usual_round_(usual_round_of(window)),
       random_(entropy, "probe-times"),
       counts_(counts),
       machine_limit_(pacing.machine_questions_per_second, kMachineClump) {

@@ -55,6 +55,9 @@ class Timetable {
   Timetable(std::span<const ProbePair> pairs, const Window& window, const Pacing& pacing, const Digest& entropy,
             ProbeCounts& counts);
 
+  // The least with which every pair is due.
+  static Pacing pacing_for(std::span<const ProbePair> pairs, const Window& window);
+
   // A pair whose turn it is now, if any. `records` are by pair.
   std::optional<std::uint32_t> take(FineTime now, std::span<const PairRecord> records);
   FineTime next_due() const;

@@ -166,6 +166,7 @@ NodeView Node::view() const {
                 .upgrade = state.upgrade,
                 .roster_size = state.roster.size(),
                 .peers = peers_.all().size(),
+                .waiting_changes = local_.waiting_changes.size(),
                 .counters = outbox_.counters};
   if (open_) open_->describe(view);
   return view;

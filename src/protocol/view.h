@@ -28,6 +28,8 @@ struct NodeView {
   std::size_t enrolled_relays = 0;  // Of those hosted here.
   std::size_t reports_held = 0;
   std::size_t peers = 0;
+  std::size_t waiting_changes = 0;                // Joins, departures and new claims that the last block left over.
+  std::string probe_warning;                      // From the driver.
   std::map<std::string, std::uint64_t> counters;  // Since the start, named as metrics are.
 };
 

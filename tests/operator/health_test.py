@@ -1,5 +1,6 @@
 """An operator learns that a relay is not verified, and why."""
 
+import re
 import shutil
 import unittest
 from typing import Any
@@ -32,6 +33,7 @@ class Health(OperatorTest):
         self.assertRegex(report, rf"FAIL +binding .*`probe_listen` binds {eve.address}:{PEER_PORT + 9}")
         self.assertRegex(report, r"FAIL +claim .* 0 of the \d partners")
         self.assertNotIn("firewall and", report)
+        self.assertRegex(report, r"warn +probes: .* answers to only 0 of")
 
         eve.edit(stale, "probe_listen = []")
         self.assertIn("Restart it", doctor(eve))
@@ -59,6 +61,27 @@ class Health(OperatorTest):
         self.assertIn("the last epoch measured too little", failure("status", "--config", ada.config))
         self.assertIn("the network has no verdict", doctor(ada))
         self.assertIn(b"\ndriftway_last_epoch_incomplete 1\n", ada.request("/metrics")[1])
+
+    def test_a_node_whose_limit_leaves_partners_unasked(self) -> None:
+        *_, dee = self.found("ada", "ben", "cy", "dee")
+        dee.config.write_text(
+            "probes_per_second = 1\n" + re.sub("(?m)^probes_per_second.*", "", dee.config.read_text())
+        )
+        for each in self.operators:
+            each.start("--new")
+        dee.wait_for("/v1/status", lambda status: status["probe_warning"] and status["epoch"] >= 3)
+        self.assertRegex(doctor(dee), r"warn +probes: .*partners unasked.*`probes_per_second = \d+`")
+        epochs = re.findall(r"warning: in epoch (\d+) the node left", dee.log.read_text())
+        self.assertTrue(epochs)
+        self.assertEqual(len(epochs), len(set(epochs)))
+
+    def test_joins_that_wait_their_turn(self) -> None:
+        self.found("ada", "ben", "cy", "dee", most_changes=1)
+        joiners = [self.enlist(f"joiner{number}") for number in range(5)]
+        for each in self.operators:
+            each.start("--new")
+        joiners[0].wait_for("/v1/status", lambda status: status["waiting_changes"] >= 2)
+        self.assertRegex(doctor(joiners[0]), r"warn +queue: \d joins .* at most 1 an epoch")
 
     def test_doctor_names_a_binding_on_loopback_before_the_node_runs(self) -> None:
         ada = self.enlist("ada")

@@ -112,12 +112,13 @@ class OperatorTest(unittest.TestCase):
             shutil.copy(self.genesis, operator.folder)
         return operator
 
-    def found(self, *names: str, valid_epochs: int = 6) -> list[Operator]:
+    def found(self, *names: str, valid_epochs: int = 6, most_changes: int = 128) -> list[Operator]:
         founders = [self.enlist(name, "--network", "trial") for name in names]
         requests = [founder.folder / "request.csv" for founder in founders]
         timing = ["--epoch-seconds", 4, "--term-epochs", 2, "--valid-epochs", valid_epochs]
         timing += ["--first-close", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
-        run("genesis", *requests, "--network", "trial", "--seed", SEED, "--out", self.genesis, *timing)
+        options = ["--most-changes", most_changes, *timing]
+        run("genesis", *requests, "--network", "trial", "--seed", SEED, "--out", self.genesis, *options)
         for founder in founders:
             shutil.copy(self.genesis, founder.folder)
         return founders

@@ -1,0 +1,46 @@
+#include "probe/shortfall.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <vector>
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kPairsPerLeftOut = 20;  // A claim is proved by many partners, so a few less do no harm.
+constexpr std::size_t kSentPerLost = 3;       // Some partners are always down, and those get spare turns too.
+
+std::string cause_of_leaving_out(const Pacing& allowed, const Pacing& needed) {
+  std::vector<std::string> causes;
+  if (const std::uint64_t rate = needed.machine_questions_per_second; rate > allowed.machine_questions_per_second) {
+    // A quarter more, since windows and schedules vary between epochs.
+    causes.push_back(fmt::format("Its limit is {} a second: set `probes_per_second = {}` and restart",
+                                 allowed.machine_questions_per_second, rate + rate / 4));
+  }
+  if (needed.relay_questions_per_second > allowed.relay_questions_per_second) {
+    causes.push_back(fmt::format("One relay asks at most {} a second, so it takes longer epochs to ask them all",
+                                 allowed.relay_questions_per_second));
+  }
+  if (causes.empty()) return "Its limits allow them all, so the machine is short of CPU, or pauses";
+  return fmt::format("{}. If it only started late in the epoch, nothing needs doing", fmt::join(causes, ". "));
+}
+
+}  // namespace
+
+std::string Shortfall::warning() const {
+  std::vector<std::string> parts;
+  if (left_out * kPairsPerLeftOut > pairs) {
+    parts.push_back(fmt::format(
+        "left {} of its relays' {} partners unasked in the {:.1f} s that it had, which can leave them unverified. {}",
+        left_out, pairs, window.count(), cause_of_leaving_out(allowed, needed)));
+  }
+  if ((sent - answered) * kSentPerLost > sent) {
+    parts.push_back(
+        fmt::format("got answers to only {} of {} probes. Its UDP is blocked or lost, or many of its partners are down",
+                    answered, sent));
+  }
+  return parts.empty() ? "" : fmt::format("the node {}", fmt::join(parts, ". It also "));
+}
+
+}  // namespace driftway
