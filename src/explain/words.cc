@@ -60,7 +60,8 @@ bool objects(const Testimony& each) { return votes(each) && !each.supports; }
 bool beats_light(const Testimony& each) {
   return each.heard.answered() && each.heard.time() + Milliseconds{1} < fibre_time(each.distance);
 }
-bool finds_too_fast(const Testimony& each) { return objects(each) && beats_light(each); }
+// Whatever its weight: that is only on one rival, which it may be unable to tell from the claim.
+bool finds_too_fast(const Testimony& each) { return each.believed && beats_light(each); }
 bool finds_too_slow(const Testimony& each) { return objects(each) && !beats_light(each); }
 
 class Narrator {
@@ -117,7 +118,6 @@ class Narrator {
     return 2 * asked() < std::ssize(account_.testimonies) || lead > 0;
   }
 
-  bool is_too_fast() const { return count(finds_too_fast) > count(finds_too_slow); }
   bool group_stands() const { return account_.group && !account_.group->refused; }
   bool is_vetoed() const { return finding_.reason == Reason::kContested && group_stands(); }
 
@@ -139,7 +139,7 @@ class Narrator {
                was_passed_over() ? "Too few of its partners asked it" : "Its line was probably congested");
         break;
       case Reason::kContradicted:
-        if (is_too_fast()) return answer_too_fast("Rejected", claim);
+        if (count(finds_too_fast) > count(finds_too_slow)) return answer_too_fast("Rejected", claim);
         say("Rejected: the witnesses who can tell agree that it answers too slowly to be at its claim, {}.", claim);
         advise_on_slowness();
         break;
@@ -180,7 +180,7 @@ class Narrator {
   void answer_unproved(const std::string& claim) {
     if (finding_.reason == Reason::kTooFewWitnesses && account_.testimonies.empty()) {
       answer_unpaired(claim);
-    } else if (is_too_fast()) {
+    } else if (2 * count(finds_too_fast) > answered()) {
       answer_too_fast("Unverified", claim);
     } else if (was_passed_over()) {
       answer_passed_over(claim);

@@ -192,6 +192,10 @@ TEST(AccountWords, ARelayThatBeatsLightIsNotCalledSlow) {
     EXPECT_THAT(fast.advice.at(0), HasSubstr("Check `lat` and `lon`"));
     EXPECT_THAT(fast.advice, Not(Contains(HasSubstr("delays"))));
 
+    account.testimonies[0].weight = 0;
+    EXPECT_EQ(words_for(account).summary.at(0), fast.summary.at(0));
+
+    account.testimonies[0].weight = 1;
     account.testimonies[0].heard = RoundTrip::of(Milliseconds{200});
     const Words slow = words_for(account);
     EXPECT_THAT(slow.summary, Contains(HasSubstr("too slow for its claim: 1 in Iceland")));

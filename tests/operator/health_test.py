@@ -75,6 +75,18 @@ class Health(OperatorTest):
         self.assertTrue(epochs)
         self.assertEqual(len(epochs), len(set(epochs)))
 
+    def test_a_claim_that_the_answers_are_too_fast_for(self) -> None:
+        self.found("ada", "ben", "cy", "dee", "eve", "fay")
+        ice = self.enlist("ice")
+        for old, new in (('"DE"', '"IS"'), ("lat = 50.1", "lat = 64.1"), ("lon = 8.7", "lon = -21.9")):
+            ice.edit(old, new)
+        for each in self.operators:
+            each.start("--new")
+        wait_for_health(ice, "not-verified")
+        words = " ".join(run("explain", "ice", "--config", ice.config).decode().split())
+        self.assertRegex(words, "faster than light.*Check `lat` and `lon`")
+        self.assertNotRegex(words, "too slow|delays")
+
     def test_joins_that_wait_their_turn(self) -> None:
         self.found("ada", "ben", "cy", "dee", most_changes=1)
         joiners = [self.enlist(f"joiner{number}") for number in range(5)]
