@@ -270,3 +270,53 @@ Beyond 256 machines, the tunnels delay the first packet to a peer after 30 s of 
 Ten idle machines turned the delay on: their first connections took 19 to 47 ms, and their second 2 to 5. **The wait did not change.** That does not clear the tunnels at 937, where each machine
 probes fewer of the others, and so leaves more paths quiet. But 250 machines of one core take 5 s without that delay, in four sites and with a spoiled verdict. So a wait of that
 size needs no such cause. The growth itself is still not profiled.
+
+## The 60 again
+
+These runs are of 7651400, where the verdict runs on `worker_threads`. As before there were 60 machines of six cores in one site, with fast disks, and the same options.
+They differ in `--warm-up-seconds 30 --calibration-seconds 15`: the lab measured the real paths itself. The three ran in turn on the same machines, and cost 121 core-hours.
+The run of 8bbaa75 had other machines, in a network of 310, so it is no strict control. With 60 nodes, 99% means the worst.
+
+| | 8bbaa75 | 1, default | 2, default | 3, `--worker-threads 6` |
+|---|---|---|---|---|
+| Close to served: median, 99%, s | 8.86, 11.27 | 6.91, 8.59 | 6.16, 7.33 | 6.52, 7.68 |
+| Verified, % | 97.12 | 96.99 | 97.13 | 97.11 |
+| False claims accepted, of 13,648 | 84, 0.62% | **149, 1.09%** | **156, 1.14%** | 83, 0.61% |
+| Minimum less injected: median, 99%, ms | 0.40, 3.1 | -0.10, 1.3 | -0.16, 1.1 | -0.14, 1.1 |
+| Peak memory of a median node, MB | 543 | 578 | 575 | 607 |
+| Its CPU, s, and traffic, MB | 83, 473 | 74, 475 | 74, 474 | 75, 477 |
+
+**The target of 10 s is met, and the goal of 4 s is missed. Runs 1 and 2 failed the lab's check**, by accepting over 1%.
+In every run all reports were saved, view 0 decided, and all nodes had one verdict. The largest peak of memory was 662 MB.
+
+| Seconds after the close, median of nodes with a seat | 8bbaa75 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Has the lists | 0.08 | 0.07 | 0.07 | 0.08 |
+| Has the proposal | 0.37 | 0.51 | 0.33 | 0.54 |
+| Has the block | 2.18 | 2.34 | 1.61 | 2.91 |
+| Notarized | 3.25 | 3.31 | 2.61 | 3.98 |
+| Decided | 3.34 | 3.47 | 2.68 | 4.10 |
+| Judged | 8.01 | 5.95 | 5.29 | 5.87 |
+| Sealed | 8.57 | 6.63 | 5.82 | 6.25 |
+| Served | 8.85 | 6.91 | 6.16 | 6.51 |
+
+From decided to judged fell from 4.7 s to 2.5 and 2.6 with two threads, and to 1.8 with six. Run 3 lost that gain in fetching the block, which took 2.4 s
+against 1.8 and 1.3. One run cannot say whether the threads caused that. A median machine's cores were 21 to 23% busy during the wait.
+
+### Why 1.1% were accepted
+
+`driftway-lab replay` gave the sealed verdict for both failed epochs. We then judged each one's schedule again with the world's own times, and no packets.
+
+| Accepted | Run 1 | Run 2 |
+|---|---|---|
+| With the live times | 149 | 156 |
+| With the world's times | 149 | 83 |
+| With the live times, none below the world's | 149 | 83 |
+| Of the live ones, those that claim Spain | 66 | 73 |
+
+The excess is colluders who claim Spain from 1,000 to 1,600 km away, and are verified on the basis `own-town`. They pass or fail nearly as one.
+Our first guess was the calibration, which took slightly too much off the probes. That fits run 2. **In run 1 the beacon was enough.**
+
+So we drew 60 more beacons for this world, in process ([beacons.patch](separate-machines/beacons.patch), which takes `FROM` and `COUNT` from the environment). They accepted 61 to 150 false claims: 0.60% at the median,
+and 0.66% on average. Over 50 of the claims to Spain passed under 11 of them, and **4 of the 60 went over 1%**. The rule of 79ed0cc gives the same counts.
+This is one world and a first epoch. We have not tried other seeds or later epochs, nor changed the rule.
