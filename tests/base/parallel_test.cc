@@ -1,0 +1,42 @@
+#include "base/parallel.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <numeric>
+
+namespace driftway::test {
+namespace {
+
+TEST(Parallel, MapsEveryIndexOnceOnAnyNumberOfThreads) {
+  for (const std::size_t threads : {0, 1, 2, 7}) {
+    for (const std::size_t count : {0, 1, 255, 256, 257, 3000}) {
+      std::vector<std::uint32_t> expected(count);
+      std::iota(expected.begin(), expected.end(), 0);
+      std::atomic<std::size_t> calls = 0;
+      loop_threads = threads;
+      const auto values = map_indices(count, [&](std::uint32_t index) {
+        ++calls;
+        return index;
+      });
+      loop_threads = 1;
+      EXPECT_EQ(values, expected) << count << " on " << threads;
+      EXPECT_EQ(calls, count);
+    }
+  }
+}
+
+TEST(Parallel, PassesOnWhatAnyThreadThrows) {
+  const std::thread::id caller = std::this_thread::get_id();
+  for (const bool in_caller : {false, true}) {
+    std::latch both(2);
+    const auto work = [&](std::size_t /*index*/) {
+      both.arrive_and_wait();
+      if ((std::this_thread::get_id() == caller) == in_caller) throw std::bad_alloc();
+    };
+    EXPECT_THROW(in_parallel(2, 2, work), std::bad_alloc);
+  }
+}
+
+}  // namespace
+}  // namespace driftway::test
