@@ -91,6 +91,54 @@ The release verified 97.76 to 98.01% and accepted none, under its own older atta
 | `flood`, seed 1 | 95.58%, 0 | 95.69%, 0 |
 | `flood`, seed 2 | 98.61%, 0 | 99.04%, 0 |
 
+## Against the release, again
+
+The release and 7651400 took turns in the same way, with a deadline of 60 s and no warm-up run. These are all the runs that were made.
+Figures are seconds from close to served, median and 99%. All twelve passed the lab's checks.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No faults, the release | 1.25, 2.21 | 1.26, 2.39 | 1.54, 2.81 |
+| No faults, 7651400 | 1.25, 1.30 | 1.31, 1.37 | 1.23, 1.28 |
+| `--two-reports --stall`, the leader and 5% killed for 8 s, the release | 4.29, 11.21 | 8.95, 15.90 | 5.15, 13.09 |
+| The same, 7651400 | 3.12, 4.36 | 3.58, 3.64 | 3.26, 4.28 |
+| The view that decided: the release, 7651400 | 1, 1 | 2, 2 | 1, 1 |
+| The slowest killed node: the release, 7651400 | 15.04, 11.04 | 16.45, 10.62 | 16.49, 10.40 |
+| Verified and accepted by 7651400 without faults, % | 96.95, 0.96 | 97.03, 0.96 | 97.05, 0.59 |
+| The same with faults | 96.91, 0.51 | 96.97, 0.66 | 96.82, 0.88 |
+| Seconds that our cores waited for the host: the release, 7651400 | 20, 10 | 4, 1 | 7, 3 |
+
+Every run of 7651400 meets 1.5 and 5 s, and none the goals of 0.8 and 2.5 s. Without faults the median is no better than the release's: the gain is
+in the slowest nodes. There the median member has the seal at 0.8 to 0.9 s and serves it 0.41 to 0.44 s later, a third of the wait, which is still not profiled.
+With faults the slowest node has no seat, and in runs 1 and 3 such nodes had the block after up to 3.6 s.
+The release verified 97.71 to 97.95% and accepted none, under its own older attack.
+
+### A third gone, and slow disks
+
+These are of 7651400 alone, in which `--stalling-third` was called `--silent-third`. The limits at 99% are 20 s and 15 s, and every epoch meets them.
+The slow disks ran four epochs of 48 s without colluders, since [the old stall](slow-disks.md#commits-that-read) began in the second.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| f seats stall, and a fifth of the clocks are wrong | 3.05, 3.99, in view 1 | 1.81, 3.06 | 1.84, 2.37 |
+| Verified and accepted, % | 96.95, 0.96 | 96.92, 0.88 | 96.36, 0.88 |
+| `--disk-iops 20`, epoch 1 | 5.00, 5.32 | 4.16, 4.80 | 4.11, 4.76 |
+| Epoch 2 | 4.71, 5.02 | 4.17, 4.33 | 4.11, 4.32 |
+| Epoch 3 | 4.58, 4.78 | 4.66, 4.88 | 4.83, 5.05 |
+| Epoch 4 | 4.25, 4.50 | 4.71, 4.93 | 4.19, 4.35 |
+| Verified in epoch 1, % | 98.17 | **89.82** | 98.15 |
+| Verified in epochs 2 to 4, % | 98.13 to 98.28 | 98.11 to 98.26 | 98.05 to 98.12 |
+| The slowest answer for `latest` | 0.087 | 0.096 | 0.120 |
+| Seconds that our cores waited for the host | 83 | 10 | 4 |
+
+All six passed the lab's checks, but those on slow disks ran with `--least-verified 0`, and **run 2 missed the promised 95% in its first epoch**.
+It saved all 9,000 reports, in view 0, and verified about 750 fewer honest relays than the other epochs. We do not know why, and its logs were not kept.
+One guess is that a large node lost probes while it started on a slow disk: the first node alone hosts 1,061 relays. No epoch on slow disks accepted any of its 22 false claims.
+
+A client asked that node, which was always seated, for `/v1/epochs/latest` ten times a second, about 2,000 times a run. The median answer took 1 to 2 ms,
+and the slowest far less than one sync of 0.45 s. It got 503 only in the first half second after all nodes were up, 4 to 6 times a run,
+as a node answers until it has caught up. Then it got 404 until epoch 1 was complete, and 200 from then on.
+
 ## Options not built
 
 | Option | Why not |
