@@ -383,10 +383,10 @@ was incomplete. It now takes a sixth, and under `--evade` the checker counts onl
 | The checker finds a report's signer by trying the known keys in roster order | Parsing the state or replaying the changes, which would repeat the node's logic |
 | 28 clusters run 18 at a time, as many as before | All at once. One `third` cluster averages 1.35 cores. |
 
-## The last check
+## The check of df79178
 
 A language model that wrote none of the code ran each part once, on df79178, with seed 1. No limit, scenario or seed was changed. **It did not pass.**
-No record shows a fork, a second verdict or a lost `saved`. [The simulator's sweep](simulator.md#the-last-sweep) ran beside it.
+No record shows a fork, a second verdict or a lost `saved`. [The simulator's sweep](simulator.md#the-sweep-of-df79178) ran beside it.
 
 ### What failed
 
@@ -455,12 +455,12 @@ No scenario's faults, delays, limits or seed changed. The node is that of 87e7a2
 It is now a C program with real-time priority. A write to the tun device also runs the receiver's half of TCP, so the line does that work for all twelve nodes,
 and had one node's share of the cores to do it in. We changed the language and the priority together, and do not know what each gains alone.
 
-`liars-wide_area` ran once, beside three controls on seven cores, as in the last check. It ran its kills and its partition, with no violation. The line was never
+`liars-wide_area` ran once, beside three controls on seven cores, as in that check. It ran its kills and its partition, with no violation. The line was never
 20 ms late, where it had been 2.1 s. The slowest verdict with a quorum took 1.8 s.
 
 ### K: false claims in every complete epoch
 
-The plan's bound now holds in each. On the last check's record of 50 machines it flags epoch 8, at 39.16%, and epochs 7 and 11, at 1.03%. Complete epochs with a fault had
+The plan's bound now holds in each. On that check's record of 50 machines it flags epoch 8, at 39.16%, and epochs 7 and 11, at 1.03%. Complete epochs with a fault had
 at most 16.7% in `wide_area`, against a bound of 30% and the controls' 13.9%. Plans with colluders in f seats still have no bound, and only their whole epochs are compared.
 
 Five clusters on cores that were shared with other work, at a load of up to 500, had incomplete and late epochs, and show nothing about the faults. But whole epochs of `liars` then accepted up to 28%.
@@ -470,7 +470,7 @@ In process, leaving 10% of the pairs unasked gives up to 22%. So in so small a n
 
 In three real `liars` controls, the same ten relays were `contested` in 6 epochs of 81, in two stretches. In process that happens in under 1% of epochs, and we did not find out why.
 So [chance.py](history-check/chance.py) adds such stretches at about the real rate. Its runs have times too long by 1 ms, and 2% of pairs unasked. The old comparison then fails 28% of clusters,
-where the last check had 2 of 13, so the model is on the harsh side.
+where the check of df79178 had 2 of 13, so the model is on the harsh side.
 
 `liars` now has the excuse that `third` had, but only against the controls: a decline from its own start is judged as before. It also has the average, and seven controls.
 Both clusters fail if a whole epoch has over five errors that no control had.
@@ -503,10 +503,67 @@ of chance. The last row is the price: a fault that costs just those ten relays o
 
 All but the fourth were measured in an earlier model, in which another group returned while the ten were away, and the old comparison failed 16 to 17%.
 
-**`third`'s false alarms are not mended.** Under the present rule they are 1.4 to 5% of clusters in process, mostly from a group of five that no control happened to lose. The last check had none in nine.
+**`third`'s false alarms are not mended.** Under the present rule they are 1.4 to 5% of clusters in process, mostly from a group of five that no control happened to lose. The check of df79178 had none in nine.
 Seven controls about halve them, but then three liars more for good are caught in 56% of trials and not 71%. So by these models a quarter to over a half of whole campaigns still fail by chance.
 
 ### Colluders in f seats on separate machines
 
 The steps were rehearsed once on 12 machines with f colluding seats of 256, and on 12 with 15% colluders: 19 epochs of 30 s, a power loss at the first `saved`, and even, lopsided, one-way and flapping partitions.
 The only violation was that the first had no controls. It verified 90.1 to 92.4% and accepted 28.6% in every whole epoch, before the faults and after.
+
+## The last check
+
+A language model that wrote none of the code ran each part once, on c3776e1, with seed 1. No limit, scenario or seed was changed. **It did not pass.**
+The campaign had two violations, of which one is the rule's fault and one the test's. No record shows a fork, a second verdict or a lost `saved`.
+The runs on separate machines and [the simulator's sweep](simulator.md#the-last-sweep) had none. The simulator [missed one planted bug](simulator.md#planted-bugs).
+
+### The two violations
+
+**P. An outage left a penalty** (`liars-catching_up`; the rule's fault, and not mended). Epoch 6, the first whole one after four nodes of twelve came back, verified 172 of 196 honest relays:
+87.8%, against a least of 88.4%. Four relays of one town were `contested`, and again in epoch 21, after the third outage. The seven controls verified them in all of their 189 epochs.
+
+All four were on the nodes that went down. In the epoch in which they did, the four were `too-few-witnesses`, and not yet `offline`. `record` in `judge.cc` counts that as a refusal.
+The `offline` epochs that follow change no count, so the town came back with 0.35 added to its charge, where it had had 0.35 taken off.
+[rejudge.cc](history-check/rejudge.cc) replays the record, gets all 22 sealed verdicts, and then changes only those four standings:
+
+| Their standing | Of the four, and all relays verified, in epoch 6 | In epoch 21 |
+|---|---|---|
+| As sealed: one refusal | **0**, 177 | **0**, 186 |
+| No refusal | 4, 183 | 4, 191 |
+| Verified last time | 4, 183 | 4, 191 |
+
+After the second outage they were verified at once, in spite of three refusals. So the penalty decides only close cases. Each `contested` epoch is a refusal too, so it may renew
+itself for up to twelve epochs; the next fault, or the run's end, came too soon to tell. Chance made it visible: [the ten of O](#o-groups-that-controls-lose-too) were lost in epoch 6 as well,
+and epoch 21 passed with the same penalty. Three of the campaign's 98 `liars` controls also had an epoch of 172.
+
+Not counting `too-few-witnesses` as a refusal suggests itself. It was not tried, and liars may be able to use it.
+
+**Q. A node saw its disk fail** (`third-power_cuts`; the test's fault, and not mended). Node 7 answered 500 for the block of epoch 24, which it had sealed. The scenario sends SIGSTOP, so that no node
+sees its disk go, and shuts the file systems down without waiting until the processes have stopped. The node answered three requests at least 3, 10 and 17 ms after the signal, and the last one's read failed.
+Started again without `--recover`, it served the same block as all others, 2.7 s later. The scenario should wait for the stop. We did not find out what delayed it.
+The node's log called the store damaged and advised `--recover`, though the file was sound.
+
+### The runs
+
+Each of 24 scenarios, the campaign's 22 and both `floods`, had a virtual machine, with its own controls, four clusters at a time on seven cores. The other 22 passed, as did all 128 controls.
+
+On separate machines, 9,000 relays had the plan and the faults of [the check before](#how-it-ran). Two small networks had 12 machines each, three controls each, and epochs of 30 s. They had the same
+faults, and then four flapping partitions in 41 s. All nodes were dead within 50 ms of each other at the first `saved`, and running again after a power cut within 2 s.
+The partitions' times are known only to within 0.9 to 1.6 s, which is mostly more than the checker's slack of 1 s.
+
+| | The campaign, with controls | 9,000 relays | 240 relays, 15% colluders | 256 relays, colluders in f seats |
+|---|---|---|---|---|
+| Epochs, each with one statement, block and verdict | 4,034 | 13 | 28 | 26 |
+| Clients' reports that were saved, and refused | 20,484 and 18,336 | 125 and 115 | 130 and 140 | 115 and 135 |
+| Reports that the 30 s promise covered | 9,234 | 33 | 43 | 26 |
+| Slowest verdict with a quorum | 6.1 s | 1.5 s | 1.3 s | 2.2 s |
+| Healings, and the slowest agreement | 150, 15 s | 4, 6.1 s | 7, 7.5 s | 7, 19 s |
+| Verified in the first whole epoch after healing | `liars` 87.8 to 96.4%, `third` 80.0 to 92.5% | 96.6 to 96.9% | 96.4 to 96.9% | 91.2 to 92.4% |
+| False claims accepted in it | `liars` 0 to 19%, `third` 15 to 30% | 0.51 to 0.59% | 8 to 14% | 25 to 29% |
+| The most accepted in a complete epoch with a fault | `liars` 25%, `third` 45% | 0.59% | 19% | 31% |
+| Violations | **2** | 0 | 0 | 0 |
+
+K, L, M and N did not come back. Only the 9,000 relays are held to 95% and 1%; the small networks are held to wider bounds and to their controls. With f seats, nothing bounds the false claims of an epoch with a fault.
+
+Not run: flapping at 9,000 relays, `third-wide_area`, and, with colluders in f seats, ground keys and a full queue of changes. Real colluding processes stall, and only the simulator's lie as leaders, dealers or openers.
+The model check, the fuzzers, the sanitizers and `make test` were no part of this check.

@@ -151,7 +151,7 @@ On a shared 32-core AMD EPYC. A seed of 4 seats takes 0.5 s of one core, and one
 | `--seats 4 --seeds 3001..4200` | 1,200 | 16,399 | 0 |
 | `--seats 64 --epochs 6 --seeds 5001..5006` | 6 | 48 | 0 |
 
-### The last sweep
+### The sweep of df79178
 
 It ran once, on df79178, with new seeds and `--keep-going --jobs 8`, on machines of eight cores. **Two seeds failed, and their cause was [mended afterwards](wrong-clocks.md#a-close-is-kept-or-given-up-at-once).**
 
@@ -173,6 +173,18 @@ close than its own. The close after that is then announced, which is further awa
 
 Nothing wrong was sealed, and the second epoch was complete. Two mends suggest themselves, and neither was tried: let a close stand that is up to two lengths away,
 or tell senders the time at which the node will really close.
+
+### The last sweep
+
+It ran once, on c3776e1, with the same seeds and options, on machines of eight cores. No seed failed. That 104250 and 104791 pass proves little, since any change sends a seed down another path.
+
+| Options | Seeds | Epochs | Failed | Seconds on a machine |
+|---|---|---|---|---|
+| `--seeds 100001..106000` (4 to 13 seats) | 6,000 | 84,439 | 0 | 1,193 |
+| `--seats 4 --seeds 110001..113000` | 3,000 | 42,061 | 0 | 311 |
+| `--seats 64 --epochs 6 --seeds 120001..120080` | 80 | 631 | 0 | 348 |
+| `--seats 256 --epochs 6 --seeds 130001..130016` | 16 | 165 | 0 | 1,428 |
+| All | 9,096 | 127,296 | 0 | |
 
 ### Divergent inputs
 
@@ -198,31 +210,34 @@ relay its standing, and a new key its place in the committee's pool.
 ### Planted bugs
 
 `lab/sim/plant_bugs.py /tmp/planted` copies the source, plants one bug at a time, and runs seeds until one fails.
-It has caught each. The seeds move whenever the protocol or the lab's world changes.
+The seeds move whenever the protocol or the lab's world changes. On c3776e1 **it caught 23 of 24**, and so the script fails.
+
+Seed 137 once caught `f-lists-are-enough`. The check that did fires only when a block holds a report that no honest member listed.
+Further seeds, from 1001, found nothing in under four minutes on eight cores. So we do not know whether the case has become rare or out of reach.
 
 | Bug | First seed | Check |
 |---|---|---|
 | `vote-before-sync` | 1 | Sync |
 | `sends-wait-for-no-sync` | 1 | Sync |
-| `sends-wait-for-earlier-sync` | 2 | Sync |
+| `sends-wait-for-earlier-sync` | 3 | Sync |
 | `votes-are-no-promise` | 1 | Sync |
 | `beacon-before-finality` | 1 | Beacon |
 | `votes-forgotten-at-restart` | 1 | Abstention |
-| `certificates-not-stored` | 1 | Sync |
-| `finalize-after-nullify` | 3 | Equivocation |
-| `notarized-block-ignored` | 209 | No fork |
+| `certificates-not-stored` | 2 | Sync |
+| `finalize-after-nullify` | 2 | Equivocation |
+| `notarized-block-ignored` | 10 | No fork |
 | `block-not-stored` | 1 | Sync |
 | `listed-reports-not-stored` | 1 | Sync |
 | `quarantine-ends-without-nonce` | 2 | Abstention |
-| `quarantine-follows-any-seat` | 3 | Abstention |
-| `wild-close-is-awaited` | 9 | Timely |
-| `leader-may-drop-reports` | 83 | Saved |
+| `quarantine-follows-any-seat` | 2 | Abstention |
+| `wild-close-is-awaited` | 21 | Timely |
+| `leader-may-drop-reports` | 113 | Saved |
 | `leader-may-add-reports` | 12 | Refused |
-| `leader-may-drop-nonces` | 9 | Abstention |
-| `dealings-unchecked` | 9 | Beacon |
-| `f-lists-are-enough` | 137 | Refused |
+| `leader-may-drop-nonces` | 25 | Abstention |
+| `dealings-unchecked` | 1 | Beacon |
+| `f-lists-are-enough` | **None of 1,000** | |
 | `either-of-two-reports-saved` | 1 | Saved |
-| `one-peer-asked-only` | 5 | Recovery |
-| `openings-unchecked` | 4 | A node stops |
+| `one-peer-asked-only` | 1 | Recovery |
+| `openings-unchecked` | 5 | A node stops |
 | `speculation-on-other-bytes` | 1 | A node stops |
-| `quorum-one-too-small` | 10 | Timely |
+| `quorum-one-too-small` | 6 | Timely |
