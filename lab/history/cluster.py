@@ -104,6 +104,12 @@ class Cluster:
         for node in nodes:
             self.processes[node].send_signal(number)
 
+    def freeze(self, nodes: list[int]) -> None:
+        """Returns once every thread of each has stopped, which can be well after the signal."""
+        self.signal(nodes, signal.SIGSTOP)
+        for node in nodes:
+            os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
     def kill(self, nodes: list[int]) -> None:
         self.signal(nodes, signal.SIGKILL)
         for node in nodes:

@@ -3,7 +3,6 @@
 import errno
 import os
 import shutil
-import signal
 import time
 from functools import partial
 from pathlib import Path
@@ -62,7 +61,7 @@ def power_cuts(cluster: Cluster, _: Namespace) -> Steps:
     """SIGKILL leaves unsynced writes in the kernel's cache. These faults drop them."""
 
     def cut_power(note: str, nodes: list[int], for_s: float) -> None:
-        cluster.signal(nodes, signal.SIGSTOP)  # So that all stop at one moment, and none sees its disk fail.
+        cluster.freeze(nodes)  # So that all stop at one moment, and none sees its disk fail.
         with cluster.fault("down", f"power cut {note}", nodes=nodes):
             for node in nodes:
                 disks[node].cut_power()
