@@ -51,7 +51,8 @@ void increment(std::uint8_t& count) {
   if (count < std::numeric_limits<std::uint8_t>::max()) ++count;
 }
 
-// Being offline costs nothing but `since`. Only a long run of contradictions costs a witness its standing.
+// An epoch without evidence costs nothing but `since`, whether the relay was down or its witnesses were. Only a long
+// run of contradictions costs a witness its standing.
 void record(const AuditParameters& parameters, const Finding& finding, Epoch epoch, Standing& standing) {
   if (finding.status == Status::kVerified) {
     if (finding.reason == Reason::kCarriedOver) standing.streak = 0;
@@ -63,7 +64,7 @@ void record(const AuditParameters& parameters, const Finding& finding, Epoch epo
     return;
   }
   standing.verified_since.reset();
-  if (finding.reason == Reason::kOffline) return;
+  if (finding.reason == Reason::kOffline || finding.reason == Reason::kTooFewWitnesses) return;
   standing.streak = 0;
   increment(standing.refusals);
   if (finding.status == Status::kRejected || finding.reason == Reason::kInconclusive)

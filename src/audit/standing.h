@@ -12,7 +12,7 @@ struct Standing {
   bool witness = false;
   std::optional<Epoch> verified_since;
   std::uint8_t streak = 0;          // Epochs verified in a row, but for one that ended a refusal.
-  std::uint8_t refusals = 0;        // Epochs not verified. Being offline changes neither count.
+  std::uint8_t refusals = 0;        // Epochs not verified. One without evidence changes neither count.
   std::uint8_t contradictions = 0;  // Those of them in which its witnesses found it too slow.
   bool moved = false;               // Its address changed, and it has not been verified at the new one.
 

@@ -52,6 +52,18 @@ TEST(NotAsked, ByOtherTownsDoesNotMakeARelayOffline) {
   EXPECT_NE(judgement.findings[newcomer].reason, Reason::kOffline);
 }
 
+TEST(NotAsked, ByAnybodyCostsNoStanding) {
+  Network network(kRelays);
+  network.run();
+  Standing expected = network.subjects[0].standing;
+  expected.verified_since.reset();
+  const Judgement judgement = network.run([](std::uint32_t /*from*/, std::uint32_t to, RoundTrip& time) {
+    if (to == 0) time = {};
+  });
+  ASSERT_EQ(judgement.findings[0].reason, Reason::kTooFewWitnesses);
+  EXPECT_EQ(judgement.standings[0], expected);
+}
+
 TEST(Country, ThatTheTimesRuleOutIsNotVerified) {
   Network network(0);
   network.add_many(6, kFrankfurt, kFrankfurt.position, kFounder);
