@@ -15,7 +15,7 @@ enum class Trick : std::uint8_t {
   kFalseLists,   // A different false list for every member.
   kEquivocate,   // As leader: two valid blocks, whatever earlier views notarized.
   kDropCountry,  // As leader: a block without one country's reports, or any nonce.
-  kSlipInLate,   // As leader: a block with a report that was signed after the cutoff.
+  kSlipInLate,   // As leader: a block with a report that was signed after the cutoff, and own lists that name it.
   kHideBlock,    // As leader: a proposal whose block only some can get.
   kFalseDealings,
   kFalseOpenings,  // And false endorsements.

@@ -8,6 +8,19 @@ namespace {
 // Stated apart from Thresholds, so that a mistake there cannot hide here.
 bool is_quorum(std::size_t some, std::size_t seats) { return 2 * some > seats + (seats - 1) / 3; }
 
+// Likewise apart from inclusion_of and Bitmap::shared_by, with which a node both builds a block and checks it.
+Bitmap named_by_more_than_f(const std::vector<Part>& lists, Bitmap List::* field, std::size_t seats) {
+  std::map<std::uint32_t, std::size_t> times_named;
+  Bitmap named;
+  for (const Part& part : lists) {
+    const auto list = body_of<List>(part.bytes);
+    for (const std::uint32_t relay : (list.*field).members()) {
+      if (++times_named[relay] > (seats - 1) / 3) named.add(relay);
+    }
+  }
+  return named;
+}
+
 std::string name_of(Topic topic) {
   if (topic.kind == Kind::kList) return "list";
   if (topic.kind == Kind::kProposal) return "proposal";
@@ -187,6 +200,13 @@ void Checker::check_final_block(Epoch epoch) {
          "Refused: the block of epoch {} holds a report that no honest member had at the cutoff", epoch.value);
   demand((signatures.nonces_in_every_list.value_or(Bitmap{}) - slots_of(body[Section::kNonces])).empty(),
          "Abstention: the block of epoch {} lacks a nonce that every honest member had at the cutoff", epoch.value);
+  const auto named = [&](Bitmap List::* field) {
+    return named_by_more_than_f(body[Section::kLists], field, record.context->keys.size());
+  };
+  demand(slots_of(body[Section::kReports]) == named(&List::reports),
+         "Inclusion: the reports in the block of epoch {} are not those that f+1 of its lists name", epoch.value);
+  demand(slots_of(body[Section::kNonces]) == named(&List::nonces),
+         "Inclusion: the nonces in the block of epoch {} are not those that f+1 of its lists name", epoch.value);
   for (const Part& dealing : body[Section::kDealings]) {
     demand(dealing_is_valid(*record.context, dealing), "Beacon: the block of epoch {} holds a false dealing",
            epoch.value);

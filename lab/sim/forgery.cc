@@ -89,11 +89,12 @@ List Forger::falsified(List list) {
   return list;
 }
 
-std::optional<Body> Forger::valid_body(const Pool& honest_items, std::uint32_t variant) {
+std::optional<Body> Forger::valid_body(const Pool& honest_items, std::uint32_t variant, const Bitmap& also_listed) {
   const Topic lists{Kind::kList};
   if (honest_items.held(lists).empty()) return std::nullopt;
   auto list = body_of<List>(honest_items.find(lists, honest_items.held(lists).bound() - 1)->bytes);
   list.time += Milliseconds(variant);
+  list.reports |= also_listed;
   auto quorum =
       topped_up(from_every_seat(lists, Purpose::kList, list).parts, honest_items, lists, context_.thresholds.quorum());
   if (!quorum) return std::nullopt;
@@ -115,7 +116,8 @@ std::optional<Body> Forger::valid_body(const Pool& honest_items, std::uint32_t v
 }
 
 std::optional<Block> Forger::block(const Pool& honest_items, Trick trick, std::uint32_t variant) {
-  std::optional<Body> body = valid_body(honest_items, variant);
+  const Bitmap late = trick == Trick::kSlipInLate ? slots_of(reports(true).parts) : Bitmap{};
+  std::optional<Body> body = valid_body(honest_items, variant, late);
   if (!body) return std::nullopt;
   std::vector<Part>& held = (*body)[Section::kReports];
   if (trick == Trick::kDropCountry) {

@@ -37,7 +37,8 @@ class Forger {
 
  private:
   Bitmap in_some_country(const Bitmap& relays);
-  std::optional<Body> valid_body(const Pool& honest_items, std::uint32_t variant);
+  // The colluders' own lists name the reports of `also_listed`, whether or not an honest list does.
+  std::optional<Body> valid_body(const Pool& honest_items, std::uint32_t variant, const Bitmap& also_listed);
 
   const Context& context_;
   Dice& dice_;

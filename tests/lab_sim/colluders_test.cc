@@ -18,6 +18,28 @@ TEST_P(InFSeats, EveryEpochIsOnTimeAndSavesEveryHonestReport) {
 
 INSTANTIATE_TEST_SUITE_P(Colluders, InFSeats, testing::ValuesIn(all_tricks()));
 
+// One node holds both of the colluders' seats, so as leader it can sign f lists.
+TEST(Colluders, FListsThatNameALateReportDoNotGetItSaved) {
+  Shape shape = five_and_two_colluders();
+  shape.colluding_nodes = 1;
+  Scene scene(shape, {{Trick::kSlipInLate}});
+  scene.run_epochs(1);
+  std::size_t late_reports = 0;
+  for (int round = 0; round < 12; ++round) {
+    scene.run_epochs(1);
+    const Bitmap saved = slots_of(scene.last_sealed().block->body[Section::kReports]);
+    EXPECT_EQ(saved.count(), shape.honest_relays);
+    for (const auto& [hash, forged] : scene.adversary.knowledge(scene.open_epoch() - 1).forged) {
+      for (const std::uint32_t late : (slots_of(forged.body[Section::kReports]) - saved).members()) {
+        const auto names_it = [late](const Part& list) { return body_of<List>(list.bytes).reports.has(late); };
+        EXPECT_EQ(std::ranges::count_if(forged.body[Section::kLists], names_it), shape.colluding_relays);
+        ++late_reports;
+      }
+    }
+  }
+  EXPECT_GT(late_reports, 0);
+}
+
 Shape three_and_a_colluder() {
   return {.honest_nodes = 3, .honest_relays = 3, .colluding_nodes = 1, .colluding_relays = 1, .real_audit = true};
 }
