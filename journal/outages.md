@@ -70,3 +70,8 @@ The schedule now pairs the four farthest picks first, and the test counts answer
 | A flood is silent toward a remote town, whose least time is then a far one | 38 of 109 floods got in, against 23 before | Congestion needs an anchor's timing from within 1,000 km | 23 |
 
 The first two mends leave a town open from the second epoch of its outage on, as an empty town is. The third leaves congestion outside an anchor's region to count as slow lines.
+
+## A penalty after healing
+
+The history check then found a smaller fault. Four relays of one town went down with their witnesses, and were `too-few-witnesses` in that epoch. That counted as a refusal, so they came back `contested`.
+It now costs no standing, like `offline`, which any liar could already choose. The 140 cases of seeds 20000 to 20009 kept their means. The table at the top is from just before this change.

@@ -61,3 +61,14 @@ Not tried: a browser, nginx, a working SOCKS proxy, a checkpoint over 30 days ol
 | `fetch` through a dead proxy printed relays and exited with 0. They came from its saved verdict, which was still valid. | The manual's | clients.md says so. |
 
 The rehearsal also did not say how to add a relay or how to stop, nor clients.md that `fetch` prints addresses and claims. Both do now.
+
+## Four more walks
+
+Each was by a language model that had seen nothing of the project, from a fresh clone, and each found what the one before had not. The docs or the program were mended in between.
+
+| Walk | Roles | Wrong turns |
+|---|---|---|
+| 1 | All | With 200 relays, a node ran out of probes in silence, and others went unverified. The maintainer could not run one folder's tests, or find the wait for a leader. |
+| 2 | All | None for the launcher, the client's developer, either operator or the auditor. The maintainer was not told which tests go with which part, or what a changed constant takes. |
+| 3 | Maintainer, really making three changes | The waits for a leader were not tied to names in the code, and no test noticed that they had doubled. |
+| 4 | The same | The docs said to time a changed wait, but no benchmark has a leader that lists and then stays silent. They now say so. |
