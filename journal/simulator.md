@@ -210,10 +210,8 @@ relay its standing, and a new key its place in the committee's pool.
 ### Planted bugs
 
 `lab/sim/plant_bugs.py /tmp/planted` copies the source, plants one bug at a time, and runs seeds until one fails.
-The seeds move whenever the protocol or the lab's world changes. On c3776e1 **it caught 23 of 24**, and so the script fails.
-
-Seed 137 once caught `f-lists-are-enough`. The check that did fires only when a block holds a report that no honest member listed.
-Further seeds, from 1001, found nothing in under four minutes on eight cores. So we do not know whether the case has become rare or out of reach.
+The seeds move whenever the protocol or the lab's world changes. On c3776e1 **it caught 23 of 24**, and missed `f-lists-are-enough`.
+On a328728, after the mend below, it caught all 24.
 
 | Bug | First seed | Check |
 |---|---|---|
@@ -231,13 +229,38 @@ Further seeds, from 1001, found nothing in under four minutes on eight cores. So
 | `quarantine-ends-without-nonce` | 2 | Abstention |
 | `quarantine-follows-any-seat` | 2 | Abstention |
 | `wild-close-is-awaited` | 21 | Timely |
-| `leader-may-drop-reports` | 113 | Saved |
+| `leader-may-drop-reports` | 11 | Inclusion |
 | `leader-may-add-reports` | 12 | Refused |
 | `leader-may-drop-nonces` | 25 | Abstention |
 | `dealings-unchecked` | 1 | Beacon |
-| `f-lists-are-enough` | **None of 1,000** | |
+| `f-lists-are-enough` | 6 | Inclusion |
 | `either-of-two-reports-saved` | 1 | Saved |
 | `one-peer-asked-only` | 1 | Recovery |
 | `openings-unchecked` | 5 | A node stops |
 | `speculation-on-other-bytes` | 1 | A node stops |
 | `quorum-one-too-small` | 6 | Timely |
+
+#### Why f lists passed for enough
+
+Earlier runs caught `f-lists-are-enough` at seeds 5, 1 and 137. We suspected the changes to the cutoff and the referee (9c23d1a, 47af89b, 65d5062)
+and the renaming of the tricks (b8022ad). But just before them it was already down to one seed in 1,000, and none of them touches the check or the forged blocks.
+We did not measure the share of seeds at the earlier runs, so we do not know when it fell.
+
+The catch was luck, for two reasons:
+
+- The referee never counted lists. It objected only to a report that no honest member had listed, and a report that one honest member alone had listed passed.
+- No trick aimed at the threshold. `slip-in-late` put a late report into the block but not into the colluders' lists, so even the faulty node refused that block.
+
+Now the referee counts each final block's lists by itself, for reports and nonces, and `slip-in-late` names its reports in the leader's lists.
+
+| With the bug planted | Seeds | Caught by | First seed |
+|---|---|---|---|
+| The parent of 9c23d1a | 1 to 1,000 | 1 | 32 |
+| c3776e1 | 1 to 1,000 | 0 | |
+| The trick alone | 1 to 200 | 6 | 12 |
+| The count alone | 1 to 200 | 37 | 6 |
+| Both | 1 to 200 | 43 | 6 |
+
+The count needs only lists that differ. The trick shows the harm, a late report that is saved, and
+`Colluders.FListsThatNameALateReportDoNotGetItSaved` plays it with no luck of a seed. Without the bug, seeds 1 to 400 pass.
+The referee does not count the lists for enrolments, evictions or lateness.
