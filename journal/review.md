@@ -417,3 +417,8 @@ a commit compacts first from 8 MB, not 128. No release made one.
 
 **The probes** (7f902f1, 0fb1a71, 7636450, 7fdea0e, d13393b, 062e7f8). A pair is asked whatever its key is, and the tests of evasion pass. An answer stamped after the wait gives no sample.
 By reading alone: a step of the clock now counts as voided those questions whose wait ended since the last wake-up. They used to count as unanswered. No report depends on either counter.
+
+## The recount of the lists
+
+a328728 only adds to the simulator. The recount shares no counting code with the node, and works out f for itself. `slip-in-late` now has f lists behind its late report, where it had none.
+A node that accepts the old block accepts the new one too, so the trick is as strict. This review was by reading alone.

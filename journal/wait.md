@@ -134,6 +134,8 @@ The slow disks ran four epochs of 48 s without colluders, since [the old stall](
 All six passed the lab's checks, but those on slow disks ran with `--least-verified 0`, and **run 2 missed the promised 95% in its first epoch**.
 It saved all 9,000 reports, in view 0, and verified about 750 fewer honest relays than the other epochs. We do not know why, and its logs were not kept.
 One guess is that a large node lost probes while it started on a slow disk: the first node alone hosts 1,061 relays. No epoch on slow disks accepted any of its 22 false claims.
+Four more first epochs, on a busy machine, verified 98.2 to 98.6%. In each, large nodes warned that they had left up to 72% of their partners unasked, since a 48 s epoch is too short for them.
+So this row runs close to starvation, but we did not see the miss again.
 
 A client asked that node, which was always seated, for `/v1/epochs/latest` ten times a second, about 2,000 times a run. The median answer took 1 to 2 ms,
 and the slowest far less than one sync of 0.45 s. It got 503 only in the first half second after all nodes were up, 4 to 6 times a run,
