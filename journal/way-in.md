@@ -62,9 +62,9 @@ Not tried: a browser, nginx, a working SOCKS proxy, a checkpoint over 30 days ol
 
 The rehearsal also did not say how to add a relay or how to stop, nor clients.md that `fetch` prints addresses and claims. Both do now.
 
-## Four more walks
+## Five more walks
 
-Each was by a language model that had seen nothing of the project, from a fresh clone, and each found what the one before had not. The docs or the program were mended in between.
+Each was by a language model that had seen nothing of the project, from a fresh clone, and all but the last found something new. The docs or the program were mended in between.
 
 | Walk | Roles | Wrong turns |
 |---|---|---|
@@ -72,3 +72,4 @@ Each was by a language model that had seen nothing of the project, from a fresh 
 | 2 | All | None for the launcher, the client's developer, either operator or the auditor. The maintainer was not told which tests go with which part, or what a changed constant takes. |
 | 3 | Maintainer, really making three changes | The waits for a leader were not tied to names in the code, and no test noticed that they had doubled. |
 | 4 | The same | The docs said to time a changed wait, but no benchmark has a leader that lists and then stays silent. They now say so. |
+| 5 | The same | None. |
