@@ -567,3 +567,26 @@ K, L, M and N did not come back. Only the 9,000 relays are held to 95% and 1%; t
 
 Not run: flapping at 9,000 relays, `third-wide_area`, and, with colluders in f seats, ground keys and a full queue of changes. Real colluding processes stall, and only the simulator's lie as leaders, dealers or openers.
 The model check, the fuzzers, the sanitizers and `make test` were no part of this check.
+
+## The last check, repeated
+
+A language model that wrote none of the code ran each part once more, on 4aae634, which mends P and Q. No limit, scenario or seed was changed. **It did not pass.**
+Four runs had six violations, all of accuracy, and none is mended. No record shows a fork, a second verdict or a lost `saved`.
+
+| Run | The checker's message | What the record shows |
+|---|---|---|
+| 9,000 relays | A fault lets no liars into a complete epoch: "epoch 7: 1.10% accepted (most 1.00%)" | The other complete epochs accepted 0.88 to 0.96%. On c3776e1 none accepted over 0.59%. |
+| `third-power_cuts` | As in the controls: "epoch 27: 82.5% verified (least 87.5%), 30.3% accepted (most 31.2%); no control did the same to [63, 79, 99], or had an epoch as bad" | Three false claims were `contradicted` in epoch 26, and `supported` in 27. They had done the same in 22 and 23. |
+| `liars-membership` | As before the faults, and as in the controls: "epoch 14: 93.4% verified (least 88.4%), 25.0% accepted (most 23.9%)". No control did the same to [83, 129, 191]. | Three false claims were `supported` in epochs 11 to 14. Relay 129 had been `too-few-witnesses` in 9 and 10, and was still `supported` in 16. |
+| `liars-slow_disks` | As in the controls: "epoch 11: 87.8% verified (least 90.9%)". No control did the same to [72, 93, 108, 134, 154, 156, 164]. On average: "epoch 18: 91.8% verified (least 91.9%)" | Honest relay 72 was `offline` in epochs 8 to 10. The other six turned `contested` in 10, and all seven were from 11 to at least 14. |
+
+We did not find the causes. The mend of P is the only change to the rule since c3776e1, where none of these six violations occurred. It spares a liar like relay 129 its refusals, so it is a suspect.
+But runs of one plan also differ by chance, and no record was judged again under the rule before it.
+
+The campaign's other 21 scenarios passed, `liars-catching_up` among them, as did all 128 controls: 4,037 epochs in all. Q did not come back. Both small networks on separate machines passed, with their six controls,
+and so did [the sweep](simulator.md#the-last-sweep). The 9,000 relays verified 96.6 to 96.9% in the first whole epoch after each healing, and agreed within 6 s.
+The partitions' times are known only to within 0.8 to 1.8 s, mostly more than the checker's slack of 1 s. What the check before did not run, this one did not either.
+
+**Review of the mend of Q.** `Cluster.freeze` is correct, by reading. It signals all nodes before it waits for any. `waitid` reports a stop only once every thread has stopped, and `WNOWAIT` leaves the child for `kill` to reap.
+A node that has died does not make it hang. No bound, seed or planned time changed, and unsynced writes are still dropped, as the canary checks.
+One case is narrower: a sync that is under way at the signal now ends before the cut, where the two used to race. The node still cannot act on that sync, and a cut between a write and its sync remains.

@@ -186,6 +186,8 @@ It ran once, on c3776e1, with the same seeds and options, on machines of eight c
 | `--seats 256 --epochs 6 --seeds 130001..130016` | 16 | 165 | 0 | 1,428 |
 | All | 9,096 | 127,296 | 0 | |
 
+Repeated once on 4aae634, all 9,096 seeds passed again, with 127,299 epochs. That was before the referee [counted lists](#why-f-lists-passed-for-enough), and no full sweep has run since.
+
 ### Divergent inputs
 
 `build/tests/lab_sim_test --gtest_filter='Divergent*'` has 200 relays and the real audit. 2% of the honest reports come at
