@@ -590,3 +590,7 @@ The partitions' times are known only to within 0.8 to 1.8 s, mostly more than th
 **Review of the mend of Q.** `Cluster.freeze` is correct, by reading. It signals all nodes before it waits for any. `waitid` reports a stop only once every thread has stopped, and `WNOWAIT` leaves the child for `kill` to reap.
 A node that has died does not make it hang. No bound, seed or planned time changed, and unsynced writes are still dropped, as the canary checks.
 One case is narrower: a sync that is under way at the signal now ends before the cut, where the two used to race. The node still cannot act on that sync, and a cut between a write and its sync remains.
+
+We then read the reasons that the relays in question had in the epochs before, without judging again. In `third-power_cuts` and `liars-slow_disks`, none had been `too-few-witnesses` in the six before,
+so the last change to the rule is an unlikely cause there. In `liars-membership` it may be the cause: liar 129 had that reason for ten epochs, and so had no refusal on its record when it got in.
+Three other liars got in with it in epoch 11, and all four were still accepted in epoch 14. So **what a disturbance lets in can stay in**, in spite of the epoch without credit.
