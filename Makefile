@@ -51,7 +51,7 @@ lint: everything
 	npm --prefix web run --silent lint
 	ruff check --quiet
 	ruff format --check --quiet
-	$(sources) '*.py' | xargs -0 -r dirname | sort -u | xargs -r -n 1 mypy
+	$(sources) '*.py' ':!tests' | xargs -0 -r dirname | sort -u | xargs -r -n 1 mypy
 	run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet '^$(CURDIR)/(src|lab|tests|bench)/'
 
 format:

@@ -1,0 +1,15 @@
+# Real programs under faults. Each test has namespaces of its own, so they run side by side and leave nothing behind.
+set(isolated unshare --map-root-user --net --pid --mount-proc --kill-child)
+file(GLOB suites CONFIGURE_DEPENDS *_test.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${suites})
+foreach(suite ${suites})
+  cmake_path(GET suite STEM stem)
+  string(REGEX REPLACE "_test$" "" stem ${stem})
+  file(STRINGS ${suite} cases REGEX "^    def test_")
+  list(TRANSFORM cases REPLACE "^    def test_([a-z0-9_]+).*" "\\1")
+  foreach(case ${cases})
+    # Debian's own Python, which has its python3-nacl and python3-zstandard.
+    add_test(NAME faults.${stem}.${case} COMMAND ${isolated} /usr/bin/python3 -B ${suite} -k *.test_${case})
+    set_tests_properties(faults.${stem}.${case} PROPERTIES ENVIRONMENT PROGRAMS=${PROJECT_BINARY_DIR} TIMEOUT 600)
+  endforeach()
+endforeach()
