@@ -39,7 +39,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit src/roster src/probe src/log
+  src/geo src/beacon src/audit src/roster src/rule1 src/probe src/log
   src/client src/capi
   src/protocol src/format1 src/store
   src/files src/study src/config src/explain web src/api

@@ -36,14 +36,15 @@ Microseconds work_so_far() {
 }
 
 RuleBook remembering_rules() {
-  return {{{[](const AuditParameters& parameters, std::span<const Subject> subjects, const Digest& beacon) {
-              return remembered(beacon, [&] { return draw_schedule(parameters, subjects, beacon); });
-            },
-            [](const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
-               const Measurements& measurements, Epoch epoch) {
-              return remembered(hash_of("measured", epoch, measurements),
-                                [&] { return judge(parameters, subjects, schedule, measurements, epoch); });
-            }}}};
+  const Rules rules{[](const AuditParameters& parameters, std::span<const Subject> subjects, const Digest& beacon) {
+                      return remembered(beacon, [&] { return draw_schedule(parameters, subjects, beacon); });
+                    },
+                    [](const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
+                       const Measurements& measurements, Epoch epoch) {
+                      return remembered(hash_of("measured", epoch, measurements),
+                                        [&] { return judge(parameters, subjects, schedule, measurements, epoch); });
+                    }};
+  return {std::vector(kNewestRules.value, rules)};
 }
 
 decltype(dealing_is_valid) real_check asm("__real_" CHECK_SYMBOL);

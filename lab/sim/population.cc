@@ -36,7 +36,8 @@ Population::Population(const Shape& shape, std::uint64_t seed)
   for (std::uint32_t node = 0; node < shape.honest_nodes + shape.colluding_nodes + shape.followers; ++node) {
     founders_.push_back(empty_node(shape.families[node % shape.families.size()]));
   }
-  Genesis genesis{.name = "simulation",
+  Genesis genesis{.format = genesis_format(shape.real_audit ? kNewestRules : RuleVersion{1}),
+                  .name = "simulation",
                   .first_close = kBeginning + shape.epoch_length,
                   .epoch_length = shape.epoch_length,
                   .deadline = shape.deadline,

@@ -73,6 +73,11 @@ void run_judge(const StudyOptions& options) {
   AuditParameters parameters = parameters_of(options);
   const StudyRoster roster = read_study_roster(options.roster, note);
   StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
+  if (state.is_of_older_rule()) {
+    note(fmt::format(
+        "an older rule judged this study's epochs so far. Epoch {} has today's, and relays keep their standing",
+        state.next_epoch().value));
+  }
   const std::vector<Subject> subjects = state.subjects_of(roster);
   std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
   check_physics(roster, samples);

@@ -424,7 +424,7 @@ Words words_for_stranger(Epoch epoch, bool admitted) {
   }
   return {{fmt::format("Not enrolled: the roster of epoch {} has no relay with this id.", epoch.value)},
           {"Check the id, in which letter case matters.",
-           "A relay joins by itself while its node runs, once a third of the committee finds its id, key and address "
+           "A relay joins by itself while its node runs, once two thirds of the committee find its id, key and address "
            "in their copies of Driftway's directory. `driftway-audit doctor` checks your side of that."}};
 }
 

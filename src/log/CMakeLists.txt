@@ -1,1 +1,1 @@
-driftway_library(log driftway_roster)
+driftway_library(log driftway_rule1)

@@ -26,7 +26,7 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
     schedule_failure =
         rule_failure_of([&] { schedule = rules->draw_schedule(genesis().audit, subjects(), state.beacon); });
   }
-  if (!takes_reports()) schedule.first.resize(state.roster.size() + 1);
+  if (!takes_reports() || schedule_failure) schedule.first.resize(state.roster.size() + 1);
 }
 
 std::vector<Subject> Context::subjects() const {

@@ -28,7 +28,7 @@ struct Context {
   const Genesis& genesis() const { return network->genesis; }
   Scope scope(Purpose purpose) const { return {network->id, purpose, state.epoch}; }
   Seat leader(View view) const { return {leader_order[view.value % leader_order.size()]}; }
-  bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr && !schedule_failure; }
+  bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
   std::vector<Subject> subjects() const;
   std::optional<RelayIndex> relay_with(const PublicKey& key) const;
 
@@ -36,7 +36,7 @@ struct Context {
   State state;
   Digest state_hash;
   const Rules* rules;                           // Null if this program is too old for the epoch.
-  Schedule schedule;                            // Has no pairs unless the epoch takes reports.
+  Schedule schedule;                            // Has no pairs if the epoch takes no reports, or if it failed.
   std::optional<std::string> schedule_failure;  // See rule_failure_of.
   CommitteeKeys keys;
   Thresholds thresholds;

@@ -7,9 +7,6 @@
 namespace driftway {
 namespace {
 
-// The honest can reach this share of the saved reports alone, even while a fifth of them are down.
-constexpr std::size_t kUpgradePercent = 80;
-
 Verdict make_verdict(const Context& context, const Header& header, Judgement& judgement) {
   Verdict verdict{.network = header.network,
                   .epoch = header.epoch,
@@ -54,16 +51,26 @@ void advance_roster(State& next, const Context& context, const Body& body, const
   }
   std::vector<Change> changes;
   for (const Part& change : body[Section::kChanges]) changes.push_back(body_of<Change>(change.bytes));
-  change_roster(roster, next.former, unlisted, changes, context.genesis().most_changes);
+  change_roster(roster, next.former, unlisted, changes, context.genesis().most_changes, context.rules->remember);
+  context.rules->expire_stated(roster, context.state.roster, next.epoch);
 }
 
-// Only a complete epoch can start the notice, or a partition would leave the colluders to vote among themselves.
-std::optional<Upgrade> signalled_upgrade(const Context& context, const Body& body) {
-  const std::vector<Part>& reports = body[Section::kReports];
-  const auto ready = static_cast<std::size_t>(std::ranges::count_if(
-      reports, [&](const Part& report) { return body_of<Report>(report.bytes).newest_rules > context.state.rules; }));
-  if (ready == 0 || 100 * ready < kUpgradePercent * reports.size()) return std::nullopt;
-  return Upgrade{context.state.rules + 1, context.epoch() + 1 + context.genesis().upgrade_notice_epochs};
+Signals signals_of(const Context& context, const Body& body, const Committee& next_committee, bool complete) {
+  std::set<PublicKey> ready;
+  for (const Part& report : body[Section::kReports]) {
+    if (body_of<Report>(report.bytes).newest_rules > context.state.rules) {
+      ready.insert(context.state.roster[report.slot].entry.key);
+    }
+  }
+  const auto seats = std::ranges::count_if(next_committee, [&](const Entry& seat) { return ready.contains(seat.key); });
+  const Epoch next_epoch = context.epoch() + 1;
+  return {.next_epoch = next_epoch,
+          .proposed = {context.state.rules + 1, next_epoch + context.genesis().upgrade_notice_epochs},
+          .complete = complete,
+          .enrolled = context.state.roster.size(),
+          .reports = body[Section::kReports].size(),
+          .ready = ready.size(),
+          .quorum_is_ready = std::cmp_greater_equal(seats, Thresholds{next_committee.size()}.quorum())};
 }
 
 EncryptedShares sum_of(std::span<const Part> parts) {
@@ -84,7 +91,7 @@ Measurements measurements_of(const Context& context, const Body& body) {
 }
 
 Judged judgement_of(const Context& context, const Measurements& measurements) {
-  if (!context.takes_reports()) return {.failure = context.schedule_failure};
+  if (!context.takes_reports() || context.schedule_failure) return {.failure = context.schedule_failure};
   Judged judged;
   judged.failure = rule_failure_of([&] {
     judged.judgement = context.rules->judge(context.genesis().audit, context.subjects(), context.schedule, measurements,
@@ -103,7 +110,6 @@ Ruling rule_on(const Context& context, const Block& block, Judgement judgement) 
              .previous_block = block.header.hash(),
              .closes_at = block.header.next_close,
              .rules = state.rules,
-             .upgrade = state.upgrade,
              .committee = next_committee_of(context.genesis(), state),
              .roster = state.roster,
              .former = state.former};
@@ -115,7 +121,8 @@ Ruling rule_on(const Context& context, const Block& block, Judgement judgement) 
   const Digest table_hash = verdict_hash(encode(table));
   remember_table(next.roster, std::move(table));
   advance_roster(next, context, block.body, judgement, unlisted);
-  if (!next.upgrade && judgement.complete) next.upgrade = signalled_upgrade(context, block.body);
+  next.upgrade =
+      context.rules->upgrade_after(state.upgrade, signals_of(context, block.body, next.committee, judgement.complete));
   if (next.upgrade && next.upgrade->starts == next.epoch) next.rules = std::exchange(next.upgrade, {})->version;
   return {judgement.complete, std::move(verdict_bytes), std::move(next), table_hash};
 }

@@ -4,23 +4,28 @@
 #include <vector>
 
 #include "audit/explanation.h"
+#include "log/table.h"
+#include "roster/former.h"
+#include "roster/upgrade.h"
 
 namespace driftway {
 
-using RuleVersion = Number<struct RuleVersionTag, std::uint16_t>;
-
-// One version of the schedule and the verdict. A released version never changes, so old epochs always recompute.
+// One version of the rules. A released version never changes, so old epochs always recompute. Whatever else goes into
+// a seal (outcome.cc) is the same in every version: to change a part of it, make that a member here.
 struct Rules {
   std::function<decltype(driftway::draw_schedule)> draw_schedule;
   std::function<decltype(driftway::judge)> judge;
   std::function<decltype(driftway::explain)> explain;  // May be empty: no verdict depends on it.
+  decltype(&driftway::remember) remember = driftway::remember;
+  decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
+  decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;
 };
 
 // The versions that a program knows, from 1 up.
 struct RuleBook {
   std::vector<Rules> versions;
 
-  static RuleBook released() { return {{{draw_schedule, judge, explain}}}; }
+  static RuleBook released();
   RuleVersion newest() const { return {static_cast<std::uint16_t>(versions.size())}; }
   const Rules* find(RuleVersion version) const {
     return version <= newest() ? &versions.at(version.value - 1) : nullptr;

@@ -5,11 +5,6 @@
 
 namespace driftway {
 
-struct Upgrade {
-  RuleVersion version;
-  Epoch starts;
-};
-
 // All that the log carries into an epoch. With genesis, it is enough to follow the log from there.
 struct State {
   Epoch epoch;
@@ -29,6 +24,7 @@ struct State {
 inline State first_state(const Genesis& genesis) {
   return {.beacon = genesis.committee_seed,
           .closes_at = genesis.first_close,
+          .rules = genesis.first_rules(),
           .committee = draw_committee(genesis.founders, {}, genesis.seats, genesis.committee_seed),
           .roster = genesis.founders,
           .former = genesis.former};

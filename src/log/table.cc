@@ -5,6 +5,10 @@
 namespace driftway {
 namespace {
 
+bool starts_afresh(const Relay& relay, Epoch epoch) {
+  return (epoch.value + relay.entry.key.bytes[0]) % kEpochsBetweenFreshStarts == 0;
+}
+
 void steady(Finding& finding, const Stated& earlier) {
   finding.margin = std::min(finding.margin, earlier.margin);
   if (finding.countries.empty()) return;  // It rules out no country already.
@@ -25,7 +29,7 @@ Verdict table_of(Verdict verdict, const Roster& roster) {
     finding.estimate.reset();
     if (finding.status != Status::kVerified) {
       finding.countries.clear();
-    } else if (relay.stated && (verdict.epoch.value + relay.entry.key.bytes[0]) % kEpochsBetweenFreshStarts != 0) {
+    } else if (relay.stated && !starts_afresh(relay, verdict.epoch)) {
       steady(finding, *relay.stated);
     }
   }
@@ -36,6 +40,15 @@ void remember_table(Roster& roster, Verdict table) {
   for (std::size_t row = 0; row < table.findings.size(); ++row) {
     Finding& finding = table.findings[row];
     if (finding.status == Status::kVerified) roster[row].stated = Stated{finding.margin, std::move(finding.countries)};
+  }
+}
+
+void expire_stated(Roster& roster, const Roster& before, Epoch epoch) {
+  for (Relay& relay : roster) {
+    if (!relay.stated) continue;
+    const Entry& was = before[find_relay(before, relay.id()).value().value].entry;
+    const bool is_same = was.key == relay.entry.key && was.description.claim == relay.entry.description.claim;
+    if (!is_same || starts_afresh(relay, epoch)) relay.stated.reset();
   }
 }
 

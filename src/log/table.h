@@ -20,4 +20,8 @@ Verdict table_of(Verdict verdict, const Roster& roster);
 // Keeps in the roster what the next epoch's table is steadied against.
 void remember_table(Roster& roster, Verdict table);
 
+// Forgets what must not steady the table of `epoch`, whose roster this is: all of a relay that starts afresh in it,
+// whatever then becomes of that epoch, and all that was stated of another key or claim. `before` is the last roster.
+void expire_stated(Roster& roster, const Roster& before, Epoch epoch);
+
 }  // namespace driftway

@@ -104,6 +104,7 @@ std::map<std::string, std::string> remove_unfit(Salvage& salvaged, const Directo
 }
 
 Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee_seed, WallTime first_close) {
+  old.format = genesis_format(kNewestRules);
   old.predecessor = salvaged.last_block;
   old.committee_seed = committee_seed;
   old.first_close = first_close;

@@ -3,10 +3,10 @@
 namespace driftway {
 namespace {
 
-void remove(Roster& roster, FormerRelays& former, std::string_view id) {
+void remove(Roster& roster, FormerRelays& former, std::string_view id, decltype(&remember) keep) {
   const std::optional<RelayIndex> relay = find_relay(roster, id);
   if (!relay || roster.size() == 1) return;
-  remember(former, roster[relay->value]);
+  keep(former, roster[relay->value]);
   roster.erase(roster.begin() + relay->value);
 }
 
@@ -15,7 +15,8 @@ Digest listing_of(const Entry& entry) {
 }
 
 // An entry that is replaced becomes a former relay, so that one rule says who gets its standing, now or later.
-void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::optional<Succession>& succession) {
+void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::optional<Succession>& succession,
+           decltype(&remember) keep) {
   const std::string& id = entry.description.id;
   const auto shares_key = [&](const Relay& other) { return other.entry.key == entry.key && other.id() != id; };
   if (std::ranges::any_of(roster, shares_key)) return;
@@ -25,7 +26,7 @@ void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::
     relay = roster.insert(relay, Relay{entry});
   }
   if (listing_of(relay->entry) != listing_of(entry)) relay->unlisted_epochs = 0;
-  remember(former, *relay);
+  keep(former, *relay);
   const std::optional<Standing> own = reclaim(former, entry.description, entry.key);
   const std::optional<Standing> given =
       succession ? reclaim(former, entry.description, succession->old_key) : std::nullopt;
@@ -66,7 +67,7 @@ const PublicKey& signer_of(const Change& change, const Roster& roster) {
 }
 
 void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted, std::span<const Change> changes,
-                   std::uint32_t most_evicted) {
+                   std::uint32_t most_evicted, decltype(&remember) keep) {
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     std::uint8_t& epochs = roster[relay].unlisted_epochs;
     epochs = unlisted.has(relay) ? std::min<std::uint8_t>(epochs + 1, kUnlistedEpochsUntilEviction) : 0;
@@ -75,9 +76,9 @@ void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted,
   }
   for (const Change& change : changes) {
     if (const auto* enrolment = std::get_if<Enrolment>(&change.request)) {
-      enrol(roster, former, enrolment->entry, change.succession);
+      enrol(roster, former, enrolment->entry, change.succession, keep);
     } else if (std::holds_alternative<Departure>(change.request)) {
-      remove(roster, former, change.id());
+      remove(roster, former, change.id(), keep);
     }
   }
   std::vector<std::string> evicted;
@@ -86,7 +87,7 @@ void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted,
       evicted.push_back(relay.id());
     }
   }
-  for (const std::string& id : evicted) remove(roster, former, id);
+  for (const std::string& id : evicted) remove(roster, former, id, keep);
   age(former);
 }
 

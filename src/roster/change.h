@@ -44,7 +44,8 @@ const PublicKey& signer_of(const Change& change, const Roster& roster);
 
 // What a block does to the roster: it counts the epoch against the relays at `unlisted`, applies the checked changes in
 // order, and evicts at most `most_evicted` of those that have been unlisted too long. The last relay is never removed.
+// `keep` is the `remember` of the epoch's rules.
 void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted, std::span<const Change> changes,
-                   std::uint32_t most_evicted);
+                   std::uint32_t most_evicted, decltype(&remember) keep = remember);
 
 }  // namespace driftway

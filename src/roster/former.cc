@@ -1,5 +1,7 @@
 #include "roster/former.h"
 
+#include <map>
+
 namespace driftway {
 namespace {
 
@@ -9,14 +11,25 @@ auto find_former(const FormerRelays& former, const Description& relay, const Pub
   });
 }
 
+// A witness's standing goes last, since in a remote place it cannot be earned again.
+void trim_each_id(FormerRelays& former) {
+  std::map<std::string, std::size_t> kept;
+  for (const FormerRelay& each : former) ++kept[each.id];
+  for (const bool witness : {false, true}) {
+    std::erase_if(former, [&](const FormerRelay& each) {
+      std::size_t& count = kept.at(each.id);
+      if (count <= kMostFormerRelaysOfAnId || each.standing.witness != witness) return false;
+      --count;
+      return true;
+    });
+  }
+}
+
 }  // namespace
 
 void remember(FormerRelays& former, const Relay& relay) {
   if (relay.standing == Standing{}) return;
   const Description& description = relay.entry.description;
-  if (std::cmp_greater_equal(std::ranges::count(former, relay.id(), &FormerRelay::id), kMostFormerRelaysOfAnId)) {
-    former.erase(std::ranges::find(former, relay.id(), &FormerRelay::id));
-  }
   former.push_back({relay.id(), relay.entry.key, description.addresses, description.claim, relay.standing});
 }
 
@@ -38,6 +51,7 @@ void age(FormerRelays& former) {
     each.standing.verified_since.reset();
   }
   std::erase_if(former, [](const FormerRelay& each) { return each.epochs_away > kEpochsStandingIsKept; });
+  trim_each_id(former);
   if (former.size() > kMostFormerRelays) former.erase(former.begin(), former.end() - kMostFormerRelays);
 }
 

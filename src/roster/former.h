@@ -28,7 +28,7 @@ bool remembers(const FormerRelays& former, const Description& relay, const Publi
 // Takes out the standing that `key` earned for this id and claim, as it counts at the relay's addresses.
 std::optional<Standing> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key);
 
-// One epoch passes. Forgets what is too old, and the oldest of too many.
+// One epoch passes. Forgets what is too old, and the oldest of too many, for one id or in all.
 void age(FormerRelays& former);
 
 }  // namespace driftway

@@ -14,7 +14,10 @@ void check_range(std::string_view field, std::int64_t value, std::int64_t least,
 }  // namespace
 
 void Genesis::check() const {
-  if (format != kFormatVersion) throw Invalid("the format is {}, and this program reads {}", format, kFormatVersion);
+  if (format < kFormatVersion || first_rules() > kNewestRules) {
+    throw Invalid("the format is {}, and this program reads {} to {}", format, kFormatVersion,
+                  genesis_format(kNewestRules));
+  }
   check_range("the first close, in Unix milliseconds,", first_close.time_since_epoch().count(), 0, kLatestFirstCloseMs);
   check_range("the epoch length, in seconds,", epoch_length.count(), 2, 86'400);
   check_range("the deadline, in seconds,", deadline.count(), 1, 86'400);

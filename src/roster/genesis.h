@@ -5,12 +5,16 @@
 #include "audit/parameters.h"
 #include "roster/committee.h"
 #include "roster/former.h"
+#include "roster/upgrade.h"
 
 namespace driftway {
 
+// A genesis names its network's first rules by its format, so that a program which lacks them refuses it.
+constexpr std::uint8_t genesis_format(RuleVersion first_rules) { return kFormatVersion + first_rules.value - 1; }
+
 // Everything that a network fixes at its launch. The genesis file is this struct's encoding.
 struct Genesis {
-  std::uint8_t format = kFormatVersion;
+  std::uint8_t format = genesis_format(kNewestRules);
   std::string name;
   WallTime first_close;  // Of epoch 0. Every close is a whole number of epoch lengths after it.
   Seconds epoch_length{3600};
@@ -28,6 +32,7 @@ struct Genesis {
 
   void check() const;  // Throws Invalid, naming the field.
   NetworkId network() const { return hash_of("genesis", *this); }
+  RuleVersion first_rules() const { return {static_cast<std::uint16_t>(format - kFormatVersion + 1)}; }
   bool ends_term(Epoch epoch) const { return (epoch.value + 1) % term_epochs == 0; }
   Epoch term_start(Epoch epoch) const { return epoch - epoch.value % term_epochs; }
 };

@@ -8,12 +8,16 @@
 namespace driftway {
 namespace {
 
-// The file is this line, the digest of the rest, and the encoding of Saved. Raise the number when Standing changes.
-constexpr std::string_view kVersionLine = "driftway study state 2\n";
+// The file is this line, the digest of the rest, and the encoding of Saved. Raise the number when Standing or the rule
+// changes.
+constexpr std::string_view kVersionLine = "driftway study state 3\n";
+constexpr std::string_view kRule1Line = "driftway study state 2\n";
 constexpr std::string_view kFormat1Line = "driftway study state 1\n";
 constexpr std::string_view kFileName = "state";
 
-Digest checksum(ByteView body) { return hash_bytes("study state", body); }
+Digest checksum(ByteView body, bool is_of_older_rule = false) {
+  return hash_bytes(is_of_older_rule ? "study state" : kVersionLine, body);
+}
 
 template <typename AnyStanding>
 struct Saved {
@@ -37,11 +41,12 @@ StudyState StudyState::load(const std::filesystem::path& folder) {
   const std::string content = read_file(path);
   try {
     const bool is_format1 = content.starts_with(kFormat1Line);
-    require(is_format1 || content.starts_with(kVersionLine), "it is not a state file of this version");
+    state.is_of_older_rule_ = is_format1 || content.starts_with(kRule1Line);
+    require(state.is_of_older_rule_ || content.starts_with(kVersionLine), "it is not a state file of this version");
     Reader reader(bytes_of(content).subspan(kVersionLine.size()));
     const auto expected = reader.get<Digest>();
     const ByteView body = bytes_of(content).subspan(kVersionLine.size() + expected.bytes.size());
-    require(checksum(body) == expected, "it is damaged");
+    require(checksum(body, state.is_of_older_rule_) == expected, "it is damaged");
     state.last_epoch_ = Reader(body).get<Epoch>();
     if (is_format1) {
       for (const auto& [id, claim, standing] : decode<Saved<format1::Standing>>(body).entries) {
@@ -82,6 +87,7 @@ std::vector<Subject> StudyState::subjects_of(const StudyRoster& roster) const {
 
 void StudyState::record(const StudyRoster& roster, const std::vector<Standing>& standings) {
   last_epoch_ = next_epoch();
+  is_of_older_rule_ = false;
   entries_.clear();
   for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
     entries_.push_back({roster.ids[relay], roster.claims[relay], standings[relay]});

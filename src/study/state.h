@@ -17,6 +17,7 @@ class StudyState {
   void save(const std::filesystem::path& folder) const;
 
   Epoch next_epoch() const { return last_epoch_ + 1; }
+  bool is_of_older_rule() const { return is_of_older_rule_; }  // Such a rule judged the last epoch.
 
   // In the first epoch all are founders. Later, a new id or a changed claim is a newcomer.
   std::vector<Subject> subjects_of(const StudyRoster& roster) const;
@@ -31,6 +32,7 @@ class StudyState {
     Standing standing;
   };
 
+  bool is_of_older_rule_ = false;
   Epoch last_epoch_;
   std::vector<Entry> entries_;  // Sorted by id.
 };

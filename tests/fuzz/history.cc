@@ -140,8 +140,9 @@ class Recorder {
 History record() {
   Genesis genesis = testing::small_genesis(kFounders, 4);
   genesis.epoch_length = kEpochLength;
-  History history{
-      std::make_shared<const Network>(genesis, RuleBook{{{remembering(draw_schedule), remembering(judge), explain}}})};
+  RuleBook rules = RuleBook::released();
+  rules.versions.back() = {remembering(draw_schedule), remembering(judge), explain};
+  History history{std::make_shared<const Network>(genesis, std::move(rules))};
   Directory directory;
   for (std::uint32_t relay = 0; relay < kNodes; ++relay) {
     const SecretKey key = testing::key_of(relay);

@@ -88,24 +88,6 @@ TEST(Outcome, TheCommitteeChangesOnlyAtTheEndOfATerm) {
   EXPECT_THROW(handover.check(chain.network->id, first), Invalid);
 }
 
-TEST(Outcome, NewRulesStartAfterNoticeOnceFourFifthsOfTheReportsKnowThem) {
-  Chain chain(small_genesis(20, 4));
-  const auto close_with_ready = [&](std::uint32_t ready) {
-    Body body = chain.body();
-    for (std::uint32_t relay = 0; relay < ready; ++relay) {
-      body[Section::kReports][relay] = chain.report(relay, Microseconds{900}, {2});
-    }
-    return chain.close(body).next;
-  };
-  chain.close();
-  EXPECT_FALSE(close_with_ready(15).upgrade);
-  const State noticed = close_with_ready(16);
-  EXPECT_EQ(noticed.upgrade.value().starts, Epoch{4});
-  EXPECT_EQ(noticed.rules, RuleVersion{1});
-  EXPECT_EQ(close_with_ready(0).rules, RuleVersion{2});
-  EXPECT_EQ(chain.context->rules, nullptr);
-}
-
 TEST(Certificate, NeedsAQuorumOfRightSignatures) {
   const Chain chain(small_genesis(7, 7));
   const Scope scope = chain.context->scope(Purpose::kVote);
@@ -189,7 +171,7 @@ TEST_F(RecomputeTest, NoticesAnAlteredStartingState) {
 template <typename Failure, typename Function>
 Chain chain_that_throws(Function Rules::* which, const Failure& failure) {
   RuleBook rules = RuleBook::released();
-  Function& function = rules.versions.at(0).*which;
+  Function& function = rules.versions.back().*which;
   function = [sound = function, failure, calls = std::make_shared<int>()](const auto&... arguments) {
     if (++*calls == 2) throw Failure(failure);
     return sound(arguments...);

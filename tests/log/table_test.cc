@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "tests/log/chain.h"
 
 namespace driftway {
 namespace {
@@ -62,6 +63,41 @@ TEST_F(TableTest, NeverStatesMoreThanItsEpochsVerdict) {
                 (!found.countries.empty() && std::ranges::includes(stated.countries, found.countries)));
     EXPECT_EQ(stated, (Finding{found.status, found.reason, 0, std::nullopt, stated.countries, found.since,
                                stated.margin, found.within_km, found.basis}));
+  }
+}
+
+// Relays whose state says that they once had a margin of 0.
+testing::Chain chain_with_a_past() {
+  Genesis genesis = testing::small_genesis(20, 4);
+  for (Relay& founder : genesis.founders) founder.stated = Stated{};
+  return testing::Chain(genesis);
+}
+
+TEST(Table, ForgetsAfterTwelveEpochsThoughTheyAreIncomplete) {
+  testing::Chain chain = chain_with_a_past();
+  for (std::uint32_t epoch = 0; epoch < kEpochsBetweenFreshStarts; ++epoch) {
+    Body body = chain.body([](std::uint32_t, List& list) { list.reports = {}; });
+    body[Section::kReports].clear();
+    ASSERT_FALSE(chain.close(body).statement.complete);
+  }
+  for (const Relay& relay : chain.context->state.roster) EXPECT_FALSE(relay.stated) << relay.id();
+}
+
+TEST(Table, ForgetsWhatItStatedOfAnotherClaim) {
+  testing::Chain chain = chain_with_a_past();
+  const Roster before = chain.context->state.roster;
+  const auto is_steadied = [](const Relay& relay) {
+    return (1 + relay.entry.key.bytes[0]) % kEpochsBetweenFreshStarts != 0;
+  };
+  const auto mover = static_cast<std::uint32_t>(std::ranges::find_if(before, is_steadied) - before.begin());
+  Description moved = before[mover].entry.description;
+  ++moved.claim.position.latitude_tenths;
+  const SecretKey key = testing::key_of(mover);
+  Body body = chain.body();
+  body[Section::kChanges].push_back(chain.change(key, {Enrolment::of(key, moved)}));
+  const Roster after = chain.close(body).next.roster;
+  for (std::uint32_t relay = 0; relay < after.size(); ++relay) {
+    EXPECT_EQ(after[relay].stated.has_value(), relay != mover && is_steadied(after[relay])) << relay;
   }
 }
 

@@ -115,6 +115,24 @@ TEST_F(Changes, ARelayThatKeepsChangingItsClaimDisplacesOnlyItsOwnRecords) {
   EXPECT_EQ(enrol(2, description_of(2)), earned);
 }
 
+TEST_F(Changes, AWitnessThatTriesOtherClaimsGetsItsStandingBack) {
+  for (const std::int16_t tries : std::array<std::int16_t, 2>{3, 10}) {
+    for (std::int16_t tenths = 1; tenths <= tries; ++tenths) {
+      enrol(1, with_other_claim(relay, tenths));
+      roster[1].standing.refusals = 1;
+    }
+    EXPECT_EQ(enrol(1, relay), earned) << tries;
+  }
+}
+
+TEST_F(Changes, TheOldestOfThreeRecordsCanBeReclaimed) {
+  for (std::int16_t tenths = 1; tenths <= 3; ++tenths) {
+    enrol(1, with_other_claim(relay, tenths));
+    roster[1].standing = earned;
+  }
+  EXPECT_EQ(enrol(1, relay), earned);
+}
+
 TEST_F(Changes, OneKeyCannotHoldTwoIds) {
   apply({Enrolment::of(key_of(1), description_of(8))});
   EXPECT_EQ(roster.size(), 3U);

@@ -1,8 +1,8 @@
-// Usage: audit_vectors THREADS
+// Usage: audit_vectors [THREADS [RULE_VERSION]]
 // Prints the digests of made-up networks' inputs, schedules and verdicts, which must equal expected.txt on every
 // machine. The nth thread computes all of them with loops on n threads, beside the others, and they must agree.
 //
-// A change to expected.txt is a change to the rule: once a network runs, it needs a new rule version.
+// A change to expected.txt is a change to the rule. version1.txt is what its release printed, and never changes.
 #include <fmt/format.h>
 
 #include <future>
@@ -11,6 +11,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "geo/places.h"
+#include "rule1/rule1.h"
 
 namespace driftway {
 namespace {
@@ -41,7 +42,7 @@ constexpr std::size_t kMostPrintedWhole = 12;
 // Each statement draws at most once, since compilers differ on the order of a call's arguments.
 class Play {
  public:
-  explicit Play(const Case& played) : case_(played), random_({}, played.name) {
+  Play(const Case& played, decltype(&judge) rule) : judge_(rule), case_(played), random_({}, played.name) {
     for (const Place& place : places(Spacing::k120Km)) {
       const bool european = distance(place.position, Position{500, 100}).value < 2500;
       if (place.population > (european ? 100'000 : 5'000'000)) towns_.push_back({place.country, place.position});
@@ -56,7 +57,7 @@ class Play {
     const Schedule schedule = draw_schedule(parameters_, subjects_, random_.digest());
     const Measurements measurements = measure(schedule, epoch.value == kIncompleteEpoch ? 70 : 2);
     const Digest inputs = hash_of("vector", subjects_, measurements);
-    const Judgement judgement = judge(parameters_, subjects_, schedule, measurements, epoch);
+    const Judgement judgement = judge_(parameters_, subjects_, schedule, measurements, epoch);
     for (std::size_t relay = 0; relay < subjects_.size(); ++relay)
       subjects_[relay].standing = judgement.standings[relay];
 
@@ -123,6 +124,7 @@ class Play {
   }
 
   const AuditParameters parameters_ = AuditParameters::built_in();
+  decltype(&judge) judge_;
   Case case_;
   Random random_;
   std::vector<Claim> towns_;
@@ -130,11 +132,11 @@ class Play {
   std::vector<Machine> machines_;
 };
 
-std::string all_vectors() {
+std::string all_vectors(decltype(&judge) rule) {
   AuditParameters::built_in().check();
   std::string text = fmt::format("parameters {}\n", to_hex(hash_of("vector", AuditParameters::built_in())));
   for (const Case& played : kCases) {
-    Play play(played);
+    Play play(played, rule);
     const std::uint32_t epochs = played.relays > 1 ? kEpochs : 1;
     for (Epoch epoch{1}; epoch.value <= epochs; ++epoch.value) text += play.run_epoch(epoch);
   }
@@ -146,10 +148,11 @@ std::string all_vectors() {
 
 int main(int argc, char** argv) {
   std::vector<std::future<std::string>> threads(argc > 1 ? std::stoul(argv[1]) : 1);
+  const auto rule = argc > 2 && std::stoul(argv[2]) == 1 ? driftway::scoring::rule1::judge : driftway::judge;
   for (std::size_t number = 0; auto& thread : threads) {
-    thread = std::async(std::launch::async, [loop_threads = ++number] {
+    thread = std::async(std::launch::async, [rule, loop_threads = ++number] {
       driftway::loop_threads = loop_threads;
-      return driftway::all_vectors();
+      return driftway::all_vectors(rule);
     });
   }
   std::string agreed;

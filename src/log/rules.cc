@@ -1,0 +1,15 @@
+#include "log/rules.h"
+
+#include "rule1/rule1.h"
+
+namespace driftway {
+
+RuleBook RuleBook::released() {
+  namespace rule1 = scoring::rule1;
+  const std::array<Rules, kNewestRules.value> versions{
+      Rules{draw_schedule, rule1::judge, rule1::explain, rule1::remember, rule1::expire_stated, rule1::upgrade_after},
+      Rules{draw_schedule, judge, explain}};
+  return {{versions.begin(), versions.end()}};
+}
+
+}  // namespace driftway

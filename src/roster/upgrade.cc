@@ -1,0 +1,23 @@
+#include "roster/upgrade.h"
+
+namespace driftway {
+namespace {
+
+// Of the roster. With fewer reports a partition could leave the colluders to vote among themselves. The epoch need not
+// be complete, since a defect in the rules may be the reason for the upgrade.
+constexpr std::size_t kTurnoutPercent = 60;
+// Of the reports. The honest can reach it alone, even while a fifth of them are down.
+constexpr std::size_t kBackingPercent = 80;
+
+}  // namespace
+
+std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, const Signals& signals) {
+  const bool counts = 100 * signals.reports >= kTurnoutPercent * signals.enrolled;
+  const bool backed = counts && 100 * signals.ready >= kBackingPercent * signals.reports;
+  if (!pending) return backed ? std::optional(signals.proposed) : std::nullopt;
+  if (counts && 2 * signals.ready < signals.reports) return std::nullopt;  // The release was withdrawn.
+  if (pending->starts != signals.next_epoch || (backed && signals.quorum_is_ready)) return pending;
+  return Upgrade{pending->version, pending->starts + 1};
+}
+
+}  // namespace driftway

@@ -1,0 +1,32 @@
+// When a network moves to the next version of the rules (docs/protocol.md#rule-versions).
+#pragma once
+
+#include <optional>
+
+#include "base/numbers.h"
+
+namespace driftway {
+
+using RuleVersion = Number<struct RuleVersionTag, std::uint16_t>;
+inline constexpr RuleVersion kNewestRules{2};
+
+struct Upgrade {
+  RuleVersion version;
+  Epoch starts;
+};
+
+// What one block says of the next version.
+struct Signals {
+  Epoch next_epoch;
+  Upgrade proposed;  // If the notice were to begin with this block.
+  bool complete = false;
+  std::size_t enrolled = 0;
+  std::size_t reports = 0;
+  std::size_t ready = 0;         // The reports whose nodes know the next version.
+  bool quorum_is_ready = false;  // Those reports' relays hold a quorum of the next epoch's seats.
+};
+
+// The upgrade that is pending after the block. It takes effect if it starts with the next epoch.
+std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, const Signals& signals);
+
+}  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_library(rule1 driftway_roster)

@@ -1,0 +1,19 @@
+#include "rule1/rule1.h"
+
+namespace driftway::scoring::rule1 {
+
+void remember(FormerRelays& former, const Relay& relay) {
+  if (relay.standing == Standing{}) return;
+  if (std::ranges::count(former, relay.id(), &FormerRelay::id) >= 3) {
+    former.erase(std::ranges::find(former, relay.id(), &FormerRelay::id));
+  }
+  driftway::remember(former, relay);
+}
+
+std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, const Signals& signals) {
+  if (pending) return pending;
+  const bool backed = signals.complete && signals.ready > 0 && 100 * signals.ready >= 80 * signals.reports;
+  return backed ? std::optional(signals.proposed) : std::nullopt;
+}
+
+}  // namespace driftway::scoring::rule1

@@ -1,0 +1,123 @@
+#include <gtest/gtest.h>
+
+#include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::testing {
+namespace {
+
+constexpr RuleVersion kFirst{1};
+constexpr std::uint32_t kRelays = 20;
+
+// A network of 20 relays in epoch 1, whose notice lasts two epochs.
+class Upgrading {
+ public:
+  explicit Upgrading(RuleVersion first, std::uint32_t seats = 4, RuleBook rules = RuleBook::released())
+      : chain(genesis_of(first, seats), std::move(rules)) {
+    chain.close();
+  }
+
+  // The reports of the relays that `is_ready` signal the next version.
+  State close_with(const std::function<bool(std::uint32_t)>& is_ready, std::uint32_t reporting = kRelays) {
+    Body body = chain.body([&](std::uint32_t, List& list) { list.reports = first_slots(reporting); });
+    body[Section::kReports].resize(reporting);
+    for (std::uint32_t relay = 0; relay < reporting; ++relay) {
+      const RuleVersion current = chain.context->state.rules;
+      body[Section::kReports][relay] = chain.report(relay, Microseconds{900}, is_ready(relay) ? current + 1 : current);
+    }
+    return chain.close(body).next;
+  }
+  State close(std::uint32_t ready, std::uint32_t reporting = kRelays) {
+    return close_with([ready](std::uint32_t relay) { return relay < ready; }, reporting);
+  }
+
+  Chain chain;
+
+ private:
+  static Genesis genesis_of(RuleVersion first, std::uint32_t seats) {
+    Genesis genesis = small_genesis(kRelays, seats);
+    genesis.format = genesis_format(first);
+    genesis.term_epochs = 100;
+    genesis.upgrade_notice_epochs = 2;
+    return genesis;
+  }
+};
+
+TEST(Upgrade, ANewNetworkStartsOnTheNewestRulesAndNoGenesisOnLaterOnes) {
+  Genesis genesis = small_genesis(4, 4);
+  EXPECT_EQ(first_state(genesis).rules, RuleBook::released().newest());
+  ++genesis.format;
+  EXPECT_THROW(genesis.check(), Invalid);
+}
+
+TEST(Upgrade, StartsAfterNoticeOnceFourFifthsOfTheReportsKnowIt) {
+  for (const RuleVersion from : {kFirst, kNewestRules}) {
+    Upgrading network(from);
+    EXPECT_FALSE(network.close(15).upgrade);
+    EXPECT_EQ(network.close(16).upgrade.value().starts, Epoch{5});
+    EXPECT_EQ(network.close(20).rules, from);
+    EXPECT_EQ(network.close(20).rules, from + 1);
+    EXPECT_EQ(network.chain.context->rules == nullptr, from == kNewestRules);
+  }
+}
+
+TEST(Upgrade, FromVersion1CannotBeTakenBack) {
+  Upgrading network(kFirst);
+  network.close(16);
+  network.close(0);
+  EXPECT_EQ(network.close(0).rules, kFirst + 1);
+}
+
+TEST(Upgrade, IsDroppedWhenItsReleaseIsWithdrawn) {
+  Upgrading network(kNewestRules);
+  network.close(16);
+  EXPECT_TRUE(network.close(10).upgrade);
+  const State after = network.close(9);
+  EXPECT_FALSE(after.upgrade);
+  EXPECT_EQ(after.rules, kNewestRules);
+}
+
+TEST(Upgrade, WaitsForAQuorumOfTheSeats) {
+  Upgrading network(kNewestRules);
+  const Context& context = *network.chain.context;
+  const std::set stragglers{context.relay_with(context.keys[0])->value, context.relay_with(context.keys[1])->value};
+  for (int epoch = 0; epoch < 5; ++epoch) {
+    const State next = network.close_with([&](std::uint32_t relay) { return !stragglers.contains(relay); });
+    ASSERT_TRUE(next.upgrade);
+    ASSERT_EQ(next.rules, kNewestRules);
+  }
+  EXPECT_EQ(network.close(20).rules, kNewestRules + 1);
+}
+
+TEST(Upgrade, IsNotDecidedByTheFewWhoReportInAPartition) {
+  Upgrading network(kNewestRules);
+  EXPECT_FALSE(network.close(11, 11).upgrade);
+  ASSERT_TRUE(network.close(12, 12).upgrade);
+  EXPECT_TRUE(network.close(0, 11).upgrade);
+}
+
+TEST(Upgrade, LeadsOutOfRulesThatAlwaysFail) {
+  RuleBook judge_fails = RuleBook::released();
+  judge_fails.versions.back().judge = [](auto&&...) -> Judgement { throw std::out_of_range("a defect"); };
+  RuleBook schedule_fails = RuleBook::released();
+  schedule_fails.versions.back().draw_schedule = [](auto&&...) -> Schedule { throw std::out_of_range("a defect"); };
+  for (RuleBook book : {judge_fails, schedule_fails}) {
+    book.versions.push_back(RuleBook::released().versions.back());
+    Upgrading network(kNewestRules, 4, book);
+    ASSERT_FALSE(network.chain.close().statement.complete);
+    for (int epoch = 0; epoch < 3; ++epoch) network.close(20);
+    EXPECT_TRUE(network.chain.close().statement.complete);
+  }
+}
+
+// Of 20 relays that all hold seats, 13 have upgraded and three colluders only say so.
+TEST(Upgrade, IsNotStartedWithoutAQuorumByFalseSignals) {
+  constexpr std::uint32_t kUpgraded = 13;
+  Upgrading network(kNewestRules, kRelays);
+  ASSERT_LT(kUpgraded, network.chain.context->thresholds.quorum());
+  for (int epoch = 0; epoch < 3; ++epoch) network.close(kUpgraded + 3);
+  KNOWN_BUG("false-upgrade-signals", network.chain.context->state.rules == kNewestRules);
+}
+
+}  // namespace
+}  // namespace driftway::testing
