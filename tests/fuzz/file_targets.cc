@@ -96,7 +96,9 @@ std::string sample_state() {
 void run_study_state(ByteView input) {
   Bytes content(input.begin(), input.end());
   if (const std::size_t body = preamble_bytes(text_of(input)); body <= input.size()) {
-    std::ranges::copy(hash_bytes("study state", input.subspan(body)).bytes, content.data() + body - sizeof(Digest));
+    const std::string_view line = text_of(input.first(body - sizeof(Digest)));
+    std::ranges::copy(hash_bytes(line.ends_with("3\n") ? line : "study state", input.subspan(body)).bytes,
+                      content.data() + body - sizeof(Digest));
   }
   study(sample_roster(), StudyState::load(scratch_file(content, "state").parent_path()), {}, {});
 }
