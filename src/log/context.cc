@@ -14,6 +14,7 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
       state(std::move(its_state)),
       state_hash(state.hash()),
       rules(network->rules.find(state.rules)),
+      suspended(rules != nullptr ? rules->suspended_relays(state.roster) : Bitmap{}),
       keys(keys_of(state.committee)),
       thresholds{keys.size()},
       sharing{network->id, state.epoch, {}, static_cast<std::uint32_t>(thresholds.one_honest())},
@@ -32,9 +33,10 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
 std::vector<Subject> Context::subjects() const {
   std::vector<Subject> all;
   all.reserve(state.roster.size());
-  for (const Relay& relay : state.roster) {
+  for (std::uint32_t index = 0; index < state.roster.size(); ++index) {
+    const Relay& relay = state.roster[index];
     const Description& listed = relay.entry.description;
-    all.push_back({listed.claim, listed.addresses.families(), relay.is_suspended() ? Standing{} : relay.standing});
+    all.push_back({listed.claim, listed.addresses.families(), suspended.has(index) ? Standing{} : relay.standing});
   }
   return all;
 }

@@ -36,6 +36,7 @@ struct Context {
   State state;
   Digest state_hash;
   const Rules* rules;                           // Null if this program is too old for the epoch.
+  Bitmap suspended;                             // By the rules, if it knows them.
   Schedule schedule;                            // Has no pairs if the epoch takes no reports, or if it failed.
   std::optional<std::string> schedule_failure;  // See rule_failure_of.
   CommitteeKeys keys;

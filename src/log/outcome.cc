@@ -41,8 +41,8 @@ void withhold_unlisted(Judgement& judgement, const Roster& roster, const Bitmap&
 void advance_roster(State& next, const Context& context, const Body& body, const Judgement& judgement,
                     const Bitmap& unlisted) {
   Roster& roster = next.roster;
-  for (std::size_t relay = 0; judgement.complete && relay < roster.size(); ++relay) {
-    if (!roster[relay].is_suspended()) roster[relay].standing = judgement.standings[relay];
+  for (std::uint32_t relay = 0; judgement.complete && relay < roster.size(); ++relay) {
+    if (!context.suspended.has(relay)) roster[relay].standing = judgement.standings[relay];
     roster[relay].standing.verified_since = judgement.standings[relay].verified_since;
   }
   // A relay in arrears drops out of the committee's pool, or an operator that swaps its ids would have every set in it.

@@ -16,6 +16,7 @@ struct Rules {
   std::function<decltype(driftway::draw_schedule)> draw_schedule;
   std::function<decltype(driftway::judge)> judge;
   std::function<decltype(driftway::explain)> explain;  // May be empty: no verdict depends on it.
+  decltype(&driftway::suspended_relays) suspended_relays = driftway::suspended_relays;
   decltype(&driftway::remember) remember = driftway::remember;
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
   decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;

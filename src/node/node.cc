@@ -33,8 +33,11 @@ void give_large_buffers_back() {
 }
 
 // Later keys come with a proof. Clients are spared this check, which would double the cost of a refresh.
-void check_sharing_keys(const Genesis& genesis, const std::filesystem::path& file) {
+void check_founders_keys(const Genesis& genesis, const std::filesystem::path& file) {
   for (const Relay& founder : genesis.founders) {
+    if (!has_prime_order(founder.entry.key)) {
+      throw Error("{}: founder {:?} has a key that Ed25519 does not make", file.string(), founder.id());
+    }
     if (is_well_formed(founder.entry.sharing_key)) continue;
     throw Error("{}: founder {:?} has a sharing key that nobody can deal to", file.string(), founder.id());
   }
@@ -50,7 +53,7 @@ TcpOptions tcp_options(const NodeConfig& config) { return {.listen = config.peer
 
 Environment system_environment(const NodeConfig& config, std::optional<Origin> origin) {
   std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
-  check_sharing_keys(network->genesis, config.genesis);
+  check_founders_keys(network->genesis, config.genesis);
   std::unique_ptr<Store> store = open_data_folder(config.data, *network, origin);
   return {std::move(network), std::move(store), std::make_shared<SystemClock>(), make_tcp_links(tcp_options(config))};
 }

@@ -69,15 +69,16 @@ struct Relay {
   std::optional<Stated> stated;
 
   const std::string& id() const { return entry.description.id; }
-  // The rules take it for a newcomer, and leave its standing alone, until it is listed again. Otherwise an operator
-  // that swaps its ids would have both sets as witnesses. One close is let pass if it had no arrears, since a
-  // directory can be wrong for a moment.
-  bool is_suspended() const { return unlisted_epochs > 0 && arrears > kArrearsOfAnEpoch; }
 };
 
 // Sorted by id. No id or key appears twice.
 using Roster = std::vector<Relay>;
 
 std::optional<RelayIndex> find_relay(const Roster& roster, std::string_view id);
+
+// The rules take these for newcomers, and leave their standing alone, until they are listed again. Otherwise an
+// operator that swaps its ids would have both sets as witnesses. A relay without arrears is let pass for one close,
+// since a directory can be wrong for a moment, unless the roster looks like such a swap.
+Bitmap suspended_relays(const Roster& roster);
 
 }  // namespace driftway

@@ -2,6 +2,14 @@
 
 namespace driftway::scoring::rule1 {
 
+Bitmap suspended_relays(const Roster& roster) {
+  Bitmap suspended;
+  for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
+    if (roster[relay].unlisted_epochs > 0 && roster[relay].arrears > kArrearsOfAnEpoch) suspended.add(relay);
+  }
+  return suspended;
+}
+
 void remember(FormerRelays& former, const Relay& relay) {
   if (relay.standing == Standing{}) return;
   if (std::ranges::count(former, relay.id(), &FormerRelay::id) >= 3) {

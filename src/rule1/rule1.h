@@ -15,6 +15,8 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
 Explainer explain(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
                   const Measurements& measurements, Epoch epoch);
 
+Bitmap suspended_relays(const Roster& roster);
+
 void remember(FormerRelays& former, const Relay& relay);
 
 inline void expire_stated(Roster& /*roster*/, const Roster& /*before*/, Epoch /*epoch*/) {}

@@ -58,7 +58,9 @@ TEST(Outcome, AnOperatorThatListsSetsOfIdsInTurnKeepsNoMoreThanOneSet) {
     for (std::uint32_t epoch = 0; epoch < 3 * kUnlistedEpochsUntilEviction; ++epoch) {
       const Roster roster = chain.context->state.roster;
       const auto set_of = [&](const Relay& relay) { return find_relay(founders, relay.id())->value / kSet; };
-      const auto counts = [&](const Relay& relay) { return set_of(relay) < sets && !relay.is_suspended(); };
+      const auto counts = [&](const Relay& relay) {
+        return set_of(relay) < sets && !chain.context->suspended.has(find_relay(roster, relay.id())->value);
+      };
       if (epoch > sets) {
         ASSERT_LE(std::ranges::count_if(roster, counts), kSet);
       }

@@ -50,6 +50,13 @@ TEST(RealNode, RefusesAGenesisWithASharingKeyThatIsNoGroupElement) {
   EXPECT_FALSE(store_exists(small.config.data));
 }
 
+TEST(RealNode, RefusesAGenesisWithAKeyOfSmallOrder) {
+  SmallNetwork small(4);
+  small.genesis.founders[2].entry.key.bytes = {1};
+  small.scratch.write("genesis.bin", text_of(encode(small.genesis)));
+  EXPECT_THAT(failure_of([&] { system_environment(small.config, Origin::kNew); }), testing::HasSubstr("\"relay-2\""));
+}
+
 TEST(RealNode, SealsEpochsThatAStrangerCanCheckAndProvesTheFateOfReports) {
   SmallNetwork small(4);
   const std::shared_ptr<const Network> network = read_genesis_file(small.config.genesis);

@@ -3,6 +3,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "tests/probe/exchange.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -75,6 +76,23 @@ TEST(NotAsked, IsNotWonBySilenceOnOneFamilyEvenByAllWhoHaveIt) {
   };
   exchange.run();
   EXPECT_EQ(exchange.results->relays[0].round_trips, (std::vector{kTrue, kSilent, kTrue, kSilent}));
+}
+
+TEST(BrokenIpv6, LeavesARelayItsTimesOverIpv4) {
+  Exchange exchange = dual_stack_exchange(40);
+  exchange.round_trip = [&](const Probe&) {
+    return exchange.asked.back().family == kIpv4 ? std::optional(Milliseconds{30}) : std::nullopt;
+  };
+  exchange.run();
+  ASSERT_GE(exchange.count(kTrue), 20);
+  KNOWN_BUG("broken-ipv6-spoils-ipv4", exchange.count(kSilent) == 0);
+}
+
+TEST(LateStart, LeavesEveryPartnerATime) {
+  Exchange exchange(1, 160, kStart + Seconds{57});
+  exchange.run();
+  ASSERT_GT(exchange.count(kTrue), 0);
+  KNOWN_BUG("starved-probes-cost-verdicts", exchange.count(kNotAsked) == 0);
 }
 
 TEST(NotAsked, IsNotWonByASecondAddressWhenTimeIsShort) {

@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::testing {
+namespace {
+
+void close_without(Chain& chain, const std::function<bool(std::uint32_t)>& is_unlisted) {
+  chain.close(chain.body([&](std::uint32_t /*seat*/, List& list) {
+    for (std::uint32_t relay = 0; relay < chain.context->state.roster.size(); ++relay) {
+      if (is_unlisted(relay)) list.listed.remove(relay);
+    }
+  }));
+}
+
+std::ptrdiff_t witnesses_among_first(const Chain& chain, std::size_t relays) {
+  const std::vector<Subject> subjects = chain.context->subjects();
+  return std::ranges::count_if(std::span(subjects).first(relays),
+                               [](const Subject& each) { return each.standing.witness; });
+}
+
+TEST(Unlisted, AnOperatorThatLeavesOutEachIdAtOneCloseInFiveHasNoMoreWitnessesThanListings) {
+  Chain chain(small_genesis(28, 4));
+  for (std::uint32_t epoch = 0; epoch < 12; ++epoch) {
+    close_without(chain, [epoch](std::uint32_t relay) { return relay == epoch % 5; });
+    if (epoch > 0) {
+      EXPECT_EQ(witnesses_among_first(chain, 5), 4) << epoch;
+    }
+  }
+}
+
+TEST(Unlisted, AnOperatorThatSwapsTwoSetsNeverHasBothAsWitnesses) {
+  Chain chain(small_genesis(23, 4));
+  for (int epoch = 0; epoch < 6; ++epoch) close_without(chain, [](std::uint32_t relay) { return relay < 3; });
+  close_without(chain, [](std::uint32_t relay) { return relay >= 3 && relay < 6; });
+  EXPECT_EQ(witnesses_among_first(chain, 6), 3);
+}
+
+TEST(Unlisted, DirectoriesThatAreCutShortForOneCloseCostNoWitnessThoughOthersHaveJustComeBack) {
+  Chain chain(small_genesis(20, 4));
+  close_without(chain, [](std::uint32_t relay) { return relay < 2; });
+  close_without(chain, [](std::uint32_t relay) { return relay >= 10; });
+  EXPECT_EQ(witnesses_among_first(chain, 20), 20);
+}
+
+// The lists are those of a network that has banned these relays, which must then lose their verification.
+TEST(Unlisted, DirectoriesThatAreCutShortForTwoClosesCostNoVerification) {
+  Chain chain(small_genesis(20, 4));
+  chain.close();
+  for (int epoch = 0; epoch < 2; ++epoch) close_without(chain, [](std::uint32_t relay) { return relay >= 10; });
+  const auto verdict = chain.archive.load_required<Verdict>(Table::kVerdict, {2}, "verdict");
+  ASSERT_EQ(verdict.findings.at(0).status, Status::kVerified);
+  KNOWN_BUG("short-directory-unverifies", verdict.findings.at(19).status == Status::kVerified);
+}
+
+TEST(Unlisted, AnIdThatWasSwappedOutIsNotDrawnForACommittee) {
+  Chain chain(small_genesis(23, 4));
+  for (int epoch = 0; epoch < 2; ++epoch) close_without(chain, [](std::uint32_t) { return false; });
+  Roster roster = chain.context->state.roster;
+  FormerRelays former;
+  change_roster(roster, former, first_slots(3), {}, 2);
+  ASSERT_EQ(roster[0].unlisted_epochs, 1);
+  bool is_drawn = false;
+  for (std::uint32_t beacon = 0; beacon < 100; ++beacon) {
+    is_drawn |= std::ranges::count(draw_committee(roster, {3}, 4, hash_of("beacon", beacon)), roster[0].entry) > 0;
+  }
+  KNOWN_BUG("swapped-ids-stay-in-the-pool", !is_drawn);
+}
+
+}  // namespace
+}  // namespace driftway::testing
