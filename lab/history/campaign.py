@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import membership
 import scenarios
+import upgrade
 from actions import PRELOADED, Steps, preload
 from check import check
 from cluster import Cluster, Shape, Stuck
@@ -46,6 +47,7 @@ class Run(NamedTuple):
     scenario: Callable[[Cluster, Namespace], Steps]
     committee: str = ""  # In place of the shape's.
     preloaded: bool = False
+    starts_released: bool = False
 
 
 def both(*scenarios: Callable[[Cluster, Namespace], Steps]) -> list[Run]:
@@ -70,6 +72,7 @@ ON_REQUEST = [
     *both(scenarios.floods),
     Run("third", scenarios.wide_area),
     Run("liars", membership.everything, "--term-epochs 3 --seats 64 --most-changes 8", preloaded=True),
+    Run("liars", upgrade.upgrade, starts_released=True),
     Run("full", membership.everything, preloaded=True),
 ]
 
@@ -83,7 +86,10 @@ def play(name: str, run: Run, options: argparse.Namespace) -> tuple[list[int], s
     os.setsid()  # Or all scenarios would share what the scheduler gives one node.
     shape, namespace = SHAPES[run.shape], Namespace(options.out / "programs")
     shape = replace(shape, options=f"{shape.options} {run.committee or COMMITTEES[run.shape]}")
-    cluster = Cluster(shape, options.out / "programs", options.out / name, options.seed)
+    founding = options.released if run.starts_released else None
+    cluster = Cluster(shape, options.out / "programs", options.out / name, options.seed, founding)
+    if founding:
+        upgrade.shorten_notice(cluster)
     if run.preloaded:
         preload(cluster)
     try:
@@ -113,12 +119,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--programs", type=Path, required=True, help="the build folder")
     parser.add_argument("--out", type=lambda text: Path(text).resolve(), required=True, help="a new folder")
+    parser.add_argument("--released", type=lambda text: Path(text).resolve(), help="the last release's build folder")
     parser.add_argument("--seed", type=int, default=1, help="decides the world and the faults")
     parser.add_argument("--at-once", type=int, default=18, help="clusters; 18 fill 32 cores while they probe")
     parser.add_argument("--only", nargs="+", default=by_name(CAMPAIGN), choices=known)
     options = parser.parse_args()
     if options.out.exists():
         parser.error(f"{options.out} already exists")
+    if not options.released and any(known[name].starts_released for name in options.only):
+        parser.error("an upgrade needs --released")
     (options.out / "programs").mkdir(parents=True)
     # A rebuild must not change them in the middle of a run.
     for program in ("driftway-audit", "driftway-lab", DELAY_LINE, *PRELOADED):

@@ -54,7 +54,9 @@ def spawn(command: list[object], **options: Any) -> subprocess.Popen[bytes]:
 
 
 class Cluster:
-    def __init__(self, shape: Shape, programs: Path, folder: Path, seed: int) -> None:
+    def __init__(self, shape: Shape, programs: Path, folder: Path, seed: int, founding: Path | None = None) -> None:
+        """The programs in `founding`, if given, make the genesis and run the nodes at first."""
+        founding = founding or programs
         self.programs, self.folder, self.length = programs, folder, shape.epoch_seconds
         self.records, self.nodes, self.dice = folder / "records", list(range(shape.nodes)), random.Random(seed)
         self.records.mkdir(parents=True)
@@ -70,12 +72,13 @@ class Cluster:
         plan += f" --spare-addresses {','.join(self.spare_addresses)}"
         prepare = f"prepare --plan plan.json --data . --records records --unhosted {shape.unhosted} --index"
         for arguments in (plan.split(), prepare.split() + list(map(str, self.nodes))):
-            subprocess.run([programs / "driftway-lab", *arguments], cwd=folder, check=True)
+            subprocess.run([founding / "driftway-lab", *arguments], cwd=folder, check=True)
         self.plan, cast = (json.loads((folder / name).read_text()) for name in ("plan.json", "node-0/cast.json"))
         self.cast, self.seats = cast["nodes"], len(cast["committee"])
         self.colluders = [node for node in self.nodes if self.cast[node]["colludes"]]
         self.honest = [node for node in self.nodes if node not in self.colluders]
         self.stalls = "--stall" in shape.options
+        self.builds = dict.fromkeys(self.nodes, founding)
         self.environments: dict[int, dict[str, str]] = {node: {} for node in self.nodes}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.recorders: list[subprocess.Popen[bytes]] = []
@@ -93,7 +96,7 @@ class Cluster:
 
     def start(self, nodes: list[int], *options: str) -> None:
         for node in nodes:
-            command = [self.programs / "driftway-lab", "node", "--data", self.folder, "--records", self.records]
+            command = [self.builds[node] / "driftway-lab", "node", "--data", self.folder, "--records", self.records]
             with (self.records / f"node-{node}.log").open("ab") as log:
                 environment = os.environ | self.environments[node]
                 self.processes[node] = spawn(

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -40,6 +41,11 @@ TEST_F(TableTest, WorsensAtOnceAndImprovesAtTheFreshStart) {
   const Finding fresh = row(kEpochsBetweenFreshStarts, verified(7, {kGermany}));
   EXPECT_EQ(fresh.margin, 7);
   EXPECT_THAT(fresh.countries, ElementsAre(kGermany));
+}
+
+TEST_F(TableTest, RecoversWithItsVerdict) {
+  ASSERT_EQ(row(1, verified(1, {kGermany, kFrance})).margin, 1);
+  KNOWN_BUG("table-ranks-honest-below-newcomer", row(2, verified(6, {kGermany})).margin == 6);
 }
 
 TEST_F(TableTest, RulesOutNoCountryWhereTheVerdictDoesNotOrTheRelayIsNotVerified) {

@@ -1,0 +1,89 @@
+"""What the release with rule version 1 stored opens whole. tests/released/make_fixtures.py says how it was made."""
+
+import contextlib
+import json
+import os
+import re
+import struct
+import subprocess
+import time
+import unittest
+import urllib.request
+
+from known_bugs import promise
+from network import PROGRAM, PROGRAMS, ROOT, NetworkTest, attempt, need, run, until
+
+
+class ReleasedTest(NetworkTest):
+    def setUp(self):
+        super().setUp()
+        run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released/rule1.tar.xz")
+        self.homes = sorted(self.folder.glob("node-*"))
+        for home in self.homes:
+            settings = home / "node.toml"
+            settings.write_text(re.sub(r'"/tmp/[^"]*/node-\d/', '"', settings.read_text()))
+        self.genesis = self.homes[0] / "genesis"
+        self.urls = [
+            "http://" + re.search(r'local_http = \["(.*)"', (home / "node.toml").read_text())[1] for home in self.homes
+        ]
+        ended = json.loads((self.folder / "ended.txt").read_text())
+        self.last = ended["epoch"]
+        # The programs' clocks go on from the moment at which the network was stopped.
+        shift = self.folder / "clock"
+        shift.write_bytes(struct.pack("q", round((ended["time"] - time.time()) * 1e9)))
+        preloaded = {"LD_PRELOAD": str(PROGRAMS / "libdriftway_clock_shift.so"), "CLOCK_SHIFT_FILE": str(shift)}
+        self.back_then = os.environ | preloaded
+
+    def recompute(self, home, *options):
+        return run(PROGRAM, "recompute", "--genesis", self.genesis, "--data", home / "data", *options)
+
+    def get(self, url):
+        with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=30) as response:
+            return json.load(response)
+        return {}
+
+    def test_every_epoch_recomputes_to_what_the_release_gave(self):
+        expected = (self.folder / "summaries.txt").read_text()
+        epochs = range(self.last + 1)
+        summaries = [self.recompute(self.homes[1], "--epoch", epoch, "--format", "summary") for epoch in epochs]
+        self.assertEqual("".join(summaries), expected)
+        verdict = self.recompute(self.homes[2], "--epoch", self.last, "--format", "csv")
+        self.assertEqual(verdict, (self.folder / "verdict.csv").read_text())
+        self.assertIn("contested", verdict)
+        exported = ["--genesis", self.genesis, "--file", self.folder / "exported.epoch", "--format", "summary"]
+        self.assertEqual(run(PROGRAM, "recompute", *exported), summaries[self.last - 3])
+
+    def test_the_network_goes_on_and_moves_to_version_2_with_its_clients(self):
+        for home in self.homes:
+            node = subprocess.Popen([PROGRAM, "node", "--config", home / "node.toml"], env=self.back_then)
+            self.addCleanup(node.wait)
+            self.addCleanup(node.kill)
+        url = self.urls[0]
+        starts = need(lambda: self.get(f"{url}/v1/status").get("upgrade"), "the notice", 240)["starts"]
+        latest = [f"{each}/v1/epochs/latest" for each in self.urls]
+        promise(until(lambda: all(self.get(each).get("epoch", 0) >= starts for each in latest), 240), "no new verdict")
+        self.assertEqual(self.get(f"{url}/v1/status")["rules"], 2)
+
+        for epoch in (self.last, starts):
+            self.assertEqual(len({self.get(f"{each}/v1/epochs/{epoch}")["verdict"] for each in self.urls}), 1)
+        explained = self.get(f"{url}/v1/epochs/{self.last}/explanation?relay=relay-00000")
+        self.assertEqual(explained["finding"]["reason"], "supported")
+        self.recompute(self.homes[0], "--epoch", starts, "--format", "summary")
+        for trust in ([self.genesis, "--state", self.folder / "client-state"], [self.folder / "checkpoint"]):
+            fetched = run(
+                PROGRAM, "fetch", "--checkpoint", *trust, "--from", url, "--format", "json", env=self.back_then
+            )
+            self.assertGreaterEqual(json.loads(fetched)["epoch"], starts)
+
+    def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):
+        files = ROOT / "tests/format1/fixtures/study"
+        command = [PROGRAM, "judge", "--roster", files / "roster.csv", "--any-pairs", "--rtts", files / "rtts.csv"]
+        first, second = (attempt(*command, "--state", self.folder / "study") for _ in range(2))
+        self.assertIn("an older rule judged", first.stderr)
+        self.assertNotIn("an older rule judged", second.stderr)
+        header, *rows = (line.split(",") for line in second.stdout.splitlines())
+        self.assertIn("1", {row[header.index("since")] for row in rows})
+
+
+if __name__ == "__main__":
+    unittest.main()

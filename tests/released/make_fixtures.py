@@ -1,0 +1,85 @@
+"""Makes rule1.tar.xz, by running the release that had format 2 and rule version 1.
+
+    PYTHONPATH=../../lab/history unshare --map-root-user --net python3 make_fixtures.py ITS_BUILD_FOLDER
+
+Four nodes host 80 relays, of which 15% collude and lie. Relays join, leave, and change their claims, keys and
+addresses. One keeps changing its claim. Then all nodes are killed. A client and a study leave their states too.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from cluster import Cluster, Shape
+from membership import change_claims, change_keys_and_addresses
+from operators import Operators
+from upgrade import shorten_notice
+
+RELEASE = Path(sys.argv[1]).resolve()
+SHAPE = Shape(4, 80, 0, 12, "--family spread --set share=1 --deadline-seconds 20 --term-epochs 3 --seats 16")
+
+
+def run(*arguments):
+    return subprocess.check_output([RELEASE / "driftway-audit", *map(str, arguments)], text=True)
+
+
+def play(cluster):
+    cluster.start(cluster.nodes, "--new")
+    cluster.await_epoch(3, 120)
+    operators = Operators(cluster)
+    restless = operators.founders(cluster.honest[0])[-1]
+    first_claim = restless["lon"]
+    joined = operators.join(4)
+    change_claims(cluster, operators)
+    for step, longitude in enumerate([first_claim + 0.1, first_claim + 0.2, first_claim + 0.3, first_claim]):
+        operators.edit(cluster.honest[0], restless, lon=round(longitude, 1))
+        if step == 1:
+            change_keys_and_addresses(cluster, operators, most_on_a_node=2)
+        if step == 2:
+            operators.edit(*joined[0], leaving=True)
+        with operators.changing("changes"):
+            pass
+    cluster.await_epoch(cluster.open_epoch().number + 2, 120)
+    url, genesis = f"http://{cluster.cast[0]['http']}", cluster.home(0) / "genesis"
+    run("checkpoint", "--genesis", genesis, "--node", url, "--out", cluster.folder / "checkpoint")
+    run("fetch", "--checkpoint", genesis, "--from", url, "--state", cluster.folder / "client-state")
+    ended = time.time()
+    last = cluster.status(0)["last_complete"]
+    cluster.kill(cluster.nodes)
+    (cluster.folder / "ended.json").write_text(json.dumps({"time": ended, "epoch": last}))
+    return last
+
+
+def record(folder, last):
+    copy = folder.parent / "copy"
+    shutil.copytree(folder / "node-0", copy)
+    log = ("--genesis", copy / "genesis", "--data", copy / "data")
+    summaries = [run("recompute", *log, "--epoch", epoch, "--format", "summary") for epoch in range(last + 1)]
+    (folder / "summaries.txt").write_text("".join(summaries))
+    (folder / "verdict.csv").write_text(run("recompute", *log, "--epoch", last, "--format", "csv"))
+    run("export", *log, "--epoch", last - 3, "--out", folder / "exported.epoch")
+
+
+def study(folder):
+    """The study of tests/format1, judged twice."""
+    old = Path(__file__).resolve().parents[1] / "format1/fixtures/study"
+    for _ in range(2):
+        run("judge", "--roster", old / "roster.csv", "--any-pairs", "--rtts", old / "rtts.csv", "--state", folder)
+
+
+if __name__ == "__main__":
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(scratch) / "rule1"
+        cluster = Cluster(SHAPE, RELEASE, folder, seed=1)
+        shorten_notice(cluster, 2)
+        record(folder, play(cluster))
+        study(folder / "study")
+        leave_out = [f"--exclude={name}" for name in ("records", "*-shm", "*.json", "addresses")]
+        archive = Path(__file__).resolve().parent / "rule1.tar.xz"
+        (folder / "ended.json").rename(folder / "ended.txt")
+        subprocess.run(["tar", "-C", folder, *leave_out, "--sort=name", "-caf", archive, "."], check=True)
