@@ -233,6 +233,7 @@ components:
         last_complete: &maybeInteger {type: [integer, "null"]}
         verdict_age_ms: *maybeInteger
         verdict_expired: {type: boolean}
+        troubles: {type: array, items: {type: string}, description: What the operator must see to.}
         last_epoch_incomplete: {type: boolean}
         seats: {type: array, items: *whole}
         leader: *whole
@@ -248,7 +249,7 @@ components:
         waiting_changes: *whole
         probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
-      minProperties: 27
+      minProperties: 28
     HostedRelays:
       type: object
       required: [relays]
@@ -262,13 +263,15 @@ components:
               id: {type: string}
               settings: {type: string, description: A hash of the settings that the node was started with.}
               health: {enum: [pending, verified, not-verified, not-enrolled, leaving]}
+              assessed: {type: boolean, description: The node has looked it up since it last caught up.}
+              refused: {type: boolean, description: Blocks with room for its request have left it out.}
               failing: {type: boolean, description: It is not-verified or not-enrolled.}
               summary: {type: string}
               epoch: *maybeInteger
               since: *maybeInteger
               margin: *maybeInteger
               withheld: {type: string, description: "The address, if any, that is not verified although the other is."}
-            minProperties: 9
+            minProperties: 11
     Epoch:
       type: object
       additionalProperties: false

@@ -106,6 +106,12 @@ const EpochAccounts& accounts_of(const Call& call, Epoch epoch) {
   AccountsSlot& slot = is_latest ? call.caches.latest_accounts : call.caches.other_accounts;
   if (!slot.is_awaited && (!slot.made.valid() || slot.epoch != epoch)) begin_accounts(call, epoch, slot);
   if (slot.made.wait_for(Seconds{}) != std::future_status::ready) throw NotReady();
+  try {
+    slot.made.get();
+  } catch (const std::exception&) {  // It may pass, so the next request tries again.
+    slot = {};
+    throw;
+  }
   // The latest is made once an epoch, and outside the ration, which it would use up for everyone.
   if (std::exchange(slot.is_awaited, false) && !is_latest) call.caches.responses.charge(slot.made.get().work);
   if (slot.epoch != epoch) throw NotReady();  // Whoever asked for that one has a turn before it is replaced.

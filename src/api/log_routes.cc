@@ -49,7 +49,7 @@ HttpResponse last_handover(const Call& call) {
 HttpResponse stored_table(const Call& call, const ServedTable& served) {
   const auto render = [&](Epoch epoch) { return binary_response(call.stored(served.table, epoch, served.name)); };
   // Whoever submits a report needs the open epoch's state, to draw the schedule. The last seal has its hash.
-  if (served.table == Table::kState && call.epoch() == call.view.epoch) {
+  if (served.table == Table::kState && call.epoch() == call.view.epoch && call.view.stage != Stage::kSealed) {
     const Epoch open = call.view.epoch;
     return call.brief(call.cached(fmt::format("open state {}", open.value), false, [&] { return render(open); }));
   }

@@ -46,8 +46,17 @@ HttpResponse RenderCache::old(const std::string& name, bool rationed, const Rend
   if (rationed && (rested_at_ > started + kMostRestOwed || old_bytes_ > kCapacityBytes)) {
     throw HttpError(HttpStatus::kTooManyRequests, "epoch", "this node is busy with other old epochs or explanations");
   }
-  HttpResponse response = prepared(render());
-  rested_at_ = std::max(rested_at_, started) + kTimePerWork * (clock_.now().steady - started);
+  const auto charge_work = [&] {
+    rested_at_ = std::max(rested_at_, started) + kTimePerWork * (clock_.now().steady - started);
+  };
+  HttpResponse response;
+  try {
+    response = prepared(render());
+  } catch (const HttpError&) {  // Finding that a part of an epoch is not kept can take as long as answering.
+    charge_work();
+    throw;
+  }
+  charge_work();
 
   old_bytes_ += cost(response);
   old_by_name_[name] = old_.insert(old_.end(), {name, response});

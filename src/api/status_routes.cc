@@ -6,6 +6,7 @@ namespace driftway {
 namespace {
 
 constexpr std::array kStageNames{"open", "closed", "decided", "sealed"};
+constexpr int kMostEpochsOverdue = 3;  // For a network whose epochs are far shorter than its deadline.
 
 std::optional<Milliseconds> verdict_age(const Call& call) {
   if (!call.view.last_complete) return std::nullopt;
@@ -13,11 +14,47 @@ std::optional<Milliseconds> verdict_age(const Call& call) {
   return seal ? std::optional(call.sources.clock.now().wall - seal->statement.closed_at) : std::nullopt;
 }
 
+// With no verdict, since the close of the epoch before the first that can have one.
+Milliseconds time_without_new_verdict(const Call& call) {
+  return verdict_age(call).value_or(call.sources.clock.now().wall - call.genesis().first_close);
+}
+
+bool verdict_expired(const Call& call) {
+  return verdict_age(call) > call.genesis().valid_epochs * call.genesis().epoch_length;
+}
+
 // Epoch 0 measures nothing, so it does not count.
 bool last_epoch_incomplete(const Call& call) {
   if (call.view.epoch <= Epoch{1} || call.view.last_complete >= call.view.epoch - 1) return false;
   const auto seal = call.sources.archive.load<Seal>(Table::kSeal, call.view.epoch - 1);
   return seal && !seal->statement.complete;
+}
+
+// What its operator must see to. `status`, `doctor` and the alert all go by this list.
+std::vector<std::string> troubles(const Call& call) {
+  const NodeView& view = call.view;
+  const Genesis& genesis = call.genesis();
+  std::vector<std::string> found;
+  const RuleVersion needed = view.upgrade ? view.upgrade->version : view.rules;
+  if (needed > call.sources.network->rules.newest()) {
+    found.push_back(
+        fmt::format("from epoch {} the network has version {} of the rules, which this program lacks: upgrade it",
+                    (view.upgrade ? view.upgrade->starts : view.epoch).value, needed.value));
+  }
+  const auto overdue = std::chrono::floor<Seconds>(call.sources.clock.now().wall - view.closes_at);
+  if (view.stage != Stage::kSealed && overdue > std::min(genesis.deadline, kMostEpochsOverdue * genesis.epoch_length)) {
+    found.push_back(fmt::format(
+        "epoch {} was due {} s ago, and is not sealed here. {}", view.epoch.value, overdue.count(),
+        view.peers == 0                                     ? "The node has no peers: check its line and firewall"
+        : !view.caught_up && view.newest_heard > view.epoch ? "The node is behind its peers"
+                                                            : "Either too few of the committee are up and voting, or "
+                                                              "this node is cut off from them, or its clock is fast"));
+  }
+  if (verdict_expired(call)) found.emplace_back("the network's last verdict is too old for clients to use");
+  if (!view.last_complete && last_epoch_incomplete(call)) {
+    found.emplace_back("the network has no verdict, since too few of its relays have measured each other");
+  }
+  return found;
 }
 
 HttpResponse status(const Call& call) {
@@ -35,7 +72,8 @@ HttpResponse status(const Call& call) {
       {"newest_heard", view.newest_heard},
       {"last_complete", or_null(view.last_complete)},
       {"verdict_age_ms", age ? Json(age->count()) : Json()},
-      {"verdict_expired", age && *age > call.genesis().valid_epochs * call.genesis().epoch_length},
+      {"verdict_expired", verdict_expired(call)},
+      {"troubles", troubles(call)},
       {"last_epoch_incomplete", last_epoch_incomplete(call)},
       {"seats", view.seats},
       {"leader", view.leader},
@@ -61,6 +99,8 @@ HttpResponse relays(const Call& call) {
     list.push_back({{"id", relay.description.id},
                     {"settings", settings_hash(relay)},
                     {"health", to_string(relay.health)},
+                    {"assessed", relay.is_assessed},
+                    {"refused", relay.is_refused()},
                     {"failing", relay.is_failing()},
                     {"summary", relay.summary()},
                     {"epoch", finding ? Json(relay.judged_in) : Json()},
@@ -101,9 +141,9 @@ HttpResponse metrics(const Call& call) {
   gauge("enrolled_relays", "Relays of this node that are in the roster.", view.enrolled_relays);
   gauge("reports_held", "Reports held for this epoch.", view.reports_held);
   gauge("last_epoch_incomplete", "1 if too little was measured for a verdict.", int{last_epoch_incomplete(call)});
-  if (const std::optional<Milliseconds> age = verdict_age(call)) {
-    gauge("verdict_age_seconds", "Since the last complete epoch closed.", std::chrono::floor<Seconds>(*age).count());
-  }
+  gauge("verdict_age_seconds", "Since the last complete epoch closed, or epoch 0 if there is none.",
+        std::chrono::floor<Seconds>(time_without_new_verdict(call)).count());
+  gauge("troubles", "What `status` would tell the operator to see to, apart from relays.", troubles(call).size());
   const std::vector<RelayHealth> hosted = call.sources.hosted();
   gauge("relays_failing", "Relays of this node that are not enrolled, or were judged and not verified.",
         std::ranges::count_if(hosted, &RelayHealth::is_failing));

@@ -111,8 +111,11 @@ class Doctor {
     }
     const Json& status = running_->status;
     if (network_ && status.at("network") != to_hex(network_->id)) throw Error("it is running with another genesis");
+    running_->require_no_trouble();
     if (status.at("caught_up") != true) throw Doubt("it is running, and has not caught up with its peers");
-    running_->require_verdict();
+    if (!status.at("seats").empty() && status.at("voting") != true) {
+      throw Doubt("its seats do not vote: {}", status.at("abstains_because").get<std::string>());
+    }
     return fmt::format("running and caught up, with {} peers", status.at("peers").get<int>());
   }
 
@@ -170,6 +173,10 @@ class Doctor {
   std::string queue() const {
     const std::size_t waiting = running_->status.value("waiting_changes", std::size_t{});
     if (waiting == 0) return "the last block left no join or other change waiting";
+    const Json& relays = running_->relays;
+    if (std::any_of(relays.begin(), relays.end(), [](const Json& relay) { return relay.value("refused", false); })) {
+      return "recent blocks had room for more changes";
+    }
     const std::uint32_t most = network_->genesis.most_changes;
     throw Doubt(
         "{} joins or other changes are waiting, and the network takes at most {} an epoch, the oldest first. Keep the "

@@ -73,6 +73,9 @@ class RelayChecks {
       return {Mark::kFail, summary,
               [this, &relay, hosted, summary] { return summary + ". " + view_from_outside(relay, *hosted); }};
     }
+    if (hosted->value("refused", false)) {
+      return result(Mark::kFail, "{}. Have its row put in Driftway's directory, and get the current copy", summary);
+    }
     if (const auto withheld = hosted->at("withheld").get<std::string>(); !withheld.empty()) {
       return result(Mark::kWarn, "{}: too few partners timed it at {}. Check that UDP port {} is open there", summary,
                     withheld, relay.description.probe_port);

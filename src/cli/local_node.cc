@@ -1,8 +1,23 @@
 #include "cli/local_node.h"
 
+#include <thread>
+
 #include "http/client/client.h"
 
 namespace driftway {
+namespace {
+
+// A node looks its relays up about a second after it has caught up.
+constexpr int kMostTries = 50;
+constexpr Milliseconds kBetweenTries{200};
+
+bool awaits_assessment(const LocalNode& node) {
+  return node.status.at("caught_up") == true &&
+         std::any_of(node.relays.begin(), node.relays.end(),
+                     [](const Json& relay) { return !relay.value("assessed", true); });
+}
+
+}  // namespace
 
 LocalNode LocalNode::at(const std::string& url) {
   const auto get = [&](const char* path, const char* field) {
@@ -11,16 +26,18 @@ LocalNode LocalNode::at(const std::string& url) {
     return answer;
   };
   LocalNode node{url};
-  node.status = get("/v1/status", "last_complete");
-  node.relays = get("/v1/relays", "relays").at("relays");
-  return node;
+  for (int tries = 1;; ++tries) {
+    node.status = get("/v1/status", "last_complete");
+    node.relays = get("/v1/relays", "relays").at("relays");
+    if (!awaits_assessment(node) || tries == kMostTries) return node;
+    std::this_thread::sleep_for(kBetweenTries);
+  }
 }
 
-void LocalNode::require_verdict() const {
-  if (status.at("verdict_expired") == true) throw Error("the network's last verdict is too old for clients to use");
-  if (status.at("last_epoch_incomplete") == true && status.at("last_complete").is_null()) {
-    throw Error("the network has no verdict, since too few of its relays have measured each other");
-  }
+void LocalNode::require_no_trouble() const {
+  const auto troubles = status.value("troubles", std::vector<std::string>{});
+  if (!troubles.empty()) throw Error("{}", fmt::join(troubles, "; "));
+  if (awaits_assessment(*this)) throw Error("the node cannot tell whether its relays are verified: see its log");
 }
 
 std::string local_url(const NodeConfig& config) {

@@ -12,7 +12,7 @@ struct LocalNode {
   Json relays;  // The list in that of /v1/relays.
 
   static LocalNode at(const std::string& url);  // Throws Error if no node answers there.
-  void require_verdict() const;                 // Throws Error if clients have none, although one was due.
+  void require_no_trouble() const;  // Throws Error with what its operator must see to, apart from failing relays.
 };
 
 std::string local_url(const NodeConfig& config);  // Throws Error if it has no local_http.

@@ -16,6 +16,13 @@ int main(int argc, char** argv) {
   driftway::add_checkpoint_command(program);
   driftway::add_study_commands(program);
 
+  // An unset shell variable must not pass for an option that was left out.
+  const CLI::Validator has_text([](const std::string& text) { return text.empty() ? "it is empty" : std::string(); },
+                                "");
+  for (CLI::App* command : program.get_subcommands({})) {
+    for (CLI::Option* option : command->get_options()) option->check(has_text);
+  }
+
   driftway::loop_threads = std::thread::hardware_concurrency();
   try {
     program.parse(argc, argv);

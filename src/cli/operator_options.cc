@@ -10,6 +10,12 @@ constexpr const char* kOperators = "Operators";
 constexpr const char* kMaintainers = "Maintainers";
 constexpr const char* kAuditors = "Auditors";
 
+// CLI11 takes a leading zero for octal.
+std::string in_decimal(std::string digits) {
+  while (digits.size() > 1 && digits.front() == '0') digits.erase(0, 1);
+  return digits;
+}
+
 template <typename Options>
 struct Command {
   Command(CLI::App& program, const char* group, const char* name, const char* summary, void (*run)(const Options&))
@@ -26,7 +32,7 @@ struct Command {
   }
   template <std::integral Integer>
   CLI::Option* number(const char* name, Integer& value, const char* help) const {
-    return app->add_option(name, value, help)->type_name("N")->capture_default_str();
+    return app->add_option(name, value, help)->type_name("N")->capture_default_str()->transform(in_decimal);
   }
   CLI::Option* config(std::filesystem::path& path) const {
     return option("--config", path, "FILE", "The node's TOML file");

@@ -61,8 +61,8 @@ std::string relay_lines(const Json& relays) {
 void run_status(const HealthOptions& options) {
   const LocalNode node = LocalNode::at(options.node.empty() ? local_url(read_config(options.config)) : options.node);
   write_output(options.json ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
+  node.require_no_trouble();
   if (node.status.at("caught_up") != true) throw Error("the node has not caught up with its peers");
-  node.require_verdict();
   const auto failing = std::count_if(node.relays.begin(), node.relays.end(),
                                      [](const Json& relay) { return relay.at("failing") == true; });
   if (failing != 0) {

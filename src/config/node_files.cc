@@ -47,6 +47,7 @@ void write_key_file(const fs::path& file, const SecretKey& key) {
   if (descriptor >= 0) close(descriptor);
   if (descriptor >= 0 && !written) fs::remove(file);
   if (!written) throw Error("cannot write the key file {}: {}", file.string(), cause);
+  sync_folder_of(file);
 }
 
 std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {

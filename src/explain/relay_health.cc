@@ -38,6 +38,22 @@ void read_enrolment(std::span<RelayHealth> relays, const Roster& roster) {
   }
 }
 
+void count_times_passed_over(std::span<RelayHealth> relays, const Archive& archive, Epoch open,
+                             std::uint32_t most_changes) {
+  const bool any_waits = open != Epoch{0} && std::ranges::count(relays, Health::kNotEnrolled, &RelayHealth::health) > 0;
+  const std::optional<Block> last = any_waits ? archive.load<Block>(Table::kBlock, open - 1) : std::nullopt;
+  const bool had_room = last && last->body[Section::kChanges].size() < most_changes;
+  for (RelayHealth& relay : relays) {
+    if (relay.health != Health::kNotEnrolled) {
+      relay.times_passed_over = 0;
+    } else if (had_room && relay.is_assessed && relay.assessed_in != open) {
+      ++relay.times_passed_over;
+    }
+    relay.is_assessed = true;
+    relay.assessed_in = open;
+  }
+}
+
 }  // namespace
 
 std::string_view to_string(Health health) {
@@ -47,6 +63,7 @@ std::string_view to_string(Health health) {
 }
 
 std::string RelayHealth::summary() const {
+  if (is_refused()) return "not enrolled, since too few of the committee's directories list this id, key and address";
   if (health == Health::kNotEnrolled) return "not enrolled with this key, address and claim";
   if (health == Health::kLeaving) return "leaving";
   if (!finding) return "no verdict yet";
@@ -60,9 +77,11 @@ Digest settings_hash(const RelayHealth& relay) {
   return hash_bytes("relay settings", bytes_of(text));
 }
 
-void assess(std::span<RelayHealth> relays, const Archive& archive, Epoch open, std::optional<Epoch> last_complete) {
+void assess(std::span<RelayHealth> relays, const Archive& archive, Epoch open, std::optional<Epoch> last_complete,
+            std::uint32_t most_changes) {
   read_enrolment(relays, archive.load_required<State>(Table::kState, open, "state").roster);
   if (last_complete) read_findings(relays, archive, *last_complete);
+  count_times_passed_over(relays, archive, open, most_changes);
 }
 
 std::string short_list(std::span<const std::string> ids) {

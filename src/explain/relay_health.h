@@ -24,7 +24,12 @@ struct RelayHealth {
   Epoch judged_in;
   std::optional<Finding> finding;  // If it is kVerified or kNotVerified.
   Addresses withheld;              // Those of a verified relay that clients are not offered.
+  bool is_assessed = false;
+  Epoch assessed_in;
+  int times_passed_over = 0;  // While not enrolled: the blocks that had room for another change.
 
+  // The first such block may have closed before it asked, and the next leader's directory may lag.
+  bool is_refused() const { return times_passed_over >= 4; }
   bool is_failing() const { return health == Health::kNotVerified || health == Health::kNotEnrolled; }
   std::string summary() const;  // The same for all relays that are in the same condition.
 };
@@ -33,7 +38,8 @@ struct RelayHealth {
 Digest settings_hash(const RelayHealth& relay);
 
 // Fills in the health of those that are not leaving. `archive` must hold the state of `open`.
-void assess(std::span<RelayHealth> relays, const Archive& archive, Epoch open, std::optional<Epoch> last_complete);
+void assess(std::span<RelayHealth> relays, const Archive& archive, Epoch open, std::optional<Epoch> last_complete,
+            std::uint32_t most_changes);
 
 // The first few in quotes, and how many more there are.
 std::string short_list(std::span<const std::string> ids);

@@ -52,6 +52,10 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
     std::remove(draft.c_str());
     throw;
   }
+  sync_folder_of(path);
+}
+
+void sync_folder_of(const std::filesystem::path& path) {
   const File folder(std::fopen(std::filesystem::absolute(path).parent_path().c_str(), "re"));
   expect(folder && fsync(fileno(folder.get())) == 0, "sync the folder of", path);
 }

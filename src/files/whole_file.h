@@ -14,4 +14,6 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 
 void write_output(std::string_view content);  // To standard output, flushed.
 
+void sync_folder_of(const std::filesystem::path& path);  // So that a new file survives a power cut.
+
 }  // namespace driftway

@@ -28,8 +28,8 @@ void log_changes(std::span<const RelayHealth> before, std::span<const RelayHealt
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(const NodeConfig& config, const Archive& archive, ViewSource view)
-    : archive_(archive), view_(std::move(view)) {
+HealthMonitor::HealthMonitor(const NodeConfig& config, const Genesis& genesis, const Archive& archive, ViewSource view)
+    : most_changes_(genesis.most_changes), archive_(archive), view_(std::move(view)) {
   for (const RelayConfig& relay : config.relays) {
     relays_.push_back({relay.description, read_key_file(relay.key_file).public_key(), config.probe_sockets(relay),
                        relay.leaving ? Health::kLeaving : Health::kPending});
@@ -49,25 +49,38 @@ void HealthMonitor::run(const std::stop_token& stop) {
   std::condition_variable_any sleep;
   while (!stop.stop_requested()) {
     const std::shared_ptr<const NodeView> view = view_();
-    if (const std::pair position(view->epoch, view->last_complete); view->caught_up && position != assessed) {
+    const std::pair position(view->epoch, view->last_complete);
+    if (view->caught_up && (position == assessed || update(*view))) {
       assessed = position;
-      update(*view);
+    } else {
+      assessed.reset();
+      mark_unassessed();
     }
     sleep.wait_for(sleep_lock, stop, kPollInterval, [] { return false; });
   }
 }
 
-void HealthMonitor::update(const NodeView& view) {
+void HealthMonitor::mark_unassessed() {
+  const std::scoped_lock lock(mutex_);
+  for (RelayHealth& relay : relays_) relay.is_assessed = false;
+}
+
+bool HealthMonitor::update(const NodeView& view) {
   const std::vector<RelayHealth> before = relays();
   std::vector<RelayHealth> after = before;
   try {
-    assess(after, archive_, view.epoch, view.last_complete);
+    assess(after, archive_, view.epoch, view.last_complete, most_changes_);
   } catch (const std::exception& cause) {
-    return spdlog::warn("cannot tell whether this node's relays are verified: {}", cause.what());
+    if (std::exchange(failure_, cause.what()) != cause.what()) {
+      spdlog::warn("cannot tell whether this node's relays are verified: {}", failure_);
+    }
+    return false;
   }
   log_changes(before, after);
   const std::scoped_lock lock(mutex_);
   relays_ = std::move(after);
+  failure_.clear();
+  return true;
 }
 
 }  // namespace driftway

@@ -16,16 +16,19 @@ class HealthMonitor {
  public:
   using ViewSource = std::function<std::shared_ptr<const NodeView>()>;
 
-  HealthMonitor(const NodeConfig& config, const Archive& archive, ViewSource view);
+  HealthMonitor(const NodeConfig& config, const Genesis& genesis, const Archive& archive, ViewSource view);
 
   std::vector<RelayHealth> relays() const;  // For any thread. It lags behind the view by up to a second.
 
  private:
   void run(const std::stop_token& stop);
-  void update(const NodeView& view);
+  bool update(const NodeView& view);  // False if the store could not be read.
+  void mark_unassessed();
 
+  std::uint32_t most_changes_;
   const Archive& archive_;
   ViewSource view_;
+  std::string failure_;  // The last that was logged.
   mutable std::mutex mutex_;
   std::vector<RelayHealth> relays_;
   std::jthread thread_;

@@ -61,7 +61,7 @@ Environment system_environment(const NodeConfig& config, std::optional<Origin> o
 void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop) {
   Driver driver(config, environment);
   const auto view = [&driver] { return driver.view(); };
-  const HealthMonitor monitor(config, *environment.store, view);
+  const HealthMonitor monitor(config, environment.network->genesis, *environment.store, view);
   const ApiSources sources{environment.network,
                            *environment.store,
                            *environment.clock,

@@ -45,6 +45,31 @@ TEST_F(RoutesTest, AnEpochPassesThroughItsStates) {
   EXPECT_EQ(json("/v1/epochs/1")["scheduled_by"], sealed["beacon"]);
 }
 
+TEST_F(RoutesTest, TheLatestStateIsDatedBeforeTheNextEpochOpens) {
+  log.seal();
+  log.view.epoch = {0};
+  log.view.stage = Stage::kSealed;
+  EXPECT_THAT(get("/v1/epochs/latest/state").headers.lines(), HasSubstr("Driftway-Epoch: 0"));
+}
+
+TEST_F(RoutesTest, StatusNamesRulesThatThisProgramLacks) {
+  log.view.rules = kNewestRules;
+  EXPECT_EQ(json("/v1/status")["troubles"], Json::array());
+  log.view.upgrade = {kNewestRules + 1, {9}};
+  EXPECT_THAT(json("/v1/status")["troubles"].dump(), HasSubstr("from epoch 9"));
+  log.view.rules = std::exchange(log.view.upgrade, {})->version;
+  EXPECT_THAT(json("/v1/status")["troubles"].dump(), HasSubstr("upgrade it"));
+  EXPECT_THAT(*get("/metrics").body, HasSubstr("\ndriftway_troubles 1\n"));
+}
+
+TEST_F(RoutesTest, WorkThatEndsInARefusalIsRationedToo) {
+  log.clock.step = Seconds{1};
+  HttpStatus status = kNotFound;
+  for (int tries = 0; tries < 100 && status == kNotFound; ++tries)
+    status = open.answer({.target = "/v1/epochs/7/block"}).status;
+  EXPECT_EQ(status, kTooManyRequests);
+}
+
 TEST_F(RoutesTest, AnOverdueEpochIsIncompleteUntilItsVerdictComesAndIsThenLate) {
   log.clock.time.wall = log.view.closes_at + Seconds{599};
   EXPECT_EQ(json("/v1/epochs/0")["state"], "open");

@@ -368,6 +368,19 @@ TEST_F(ExplainTest, AnEpochIsJudgedOnceAndStrangersAreRationed) {
   EXPECT_EQ(opened.answer({.target = path("first")}).status, kOk);
 }
 
+TEST_F(ExplainTest, AFailureThatPassesIsNotRemembered) {
+  RuleBook book = RuleBook::released();
+  book.versions.back().explain = [sound = book.versions.back().explain,
+                                  calls = std::make_shared<int>()](auto&&... arguments) {
+    if (++*calls == 1) throw Error("a read failed");
+    return sound(arguments...);
+  };
+  Api api({std::make_shared<const Network>(chain.network->genesis, book), chain.archive, clock, sources.view},
+          Audience::kLocal);
+  EXPECT_NE(api.answer({.target = path(kHostileId)}).status, kOk);
+  EXPECT_EQ(api.answer({.target = path(kHostileId)}).status, kOk);
+}
+
 TEST_F(ExplainTest, OtherRoutesAreAnsweredWhileAnEpochIsJudgedAgain) {
   std::promise<void> release;
   RuleBook book = RuleBook::released();

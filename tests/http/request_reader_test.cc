@@ -43,6 +43,19 @@ TEST(RequestReaderTest, FindsTheSameHoweverTheBytesArrive) {
   }
 }
 
+TEST(RequestReaderTest, BoundsTrailersAndChunkExtensions) {
+  const std::string chunked = "POST /c HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  std::string extended = chunked;
+  std::string trailed = chunked + "0\r\n";
+  for (int line = 0; line < 20; ++line) {
+    extended += "1;a=" + std::string(40, 'x') + "\r\nh\r\n";
+    trailed += "X: y\r\n";
+  }
+  for (const std::string& stream : {extended + "0\r\n\r\n", trailed + "\r\n"}) {
+    for (const std::size_t piece_bytes : {1, 30, 4096}) EXPECT_EQ(read_in_pieces(stream, piece_bytes), "431");
+  }
+}
+
 TEST(RequestReaderTest, BoundsHeadersOfManyShortLines) {
   std::string stream = "GET /a HTTP/1.1\r\n";
   while (stream.size() < 300) stream += "X: y\r\n";

@@ -6,6 +6,7 @@
 #include "http/server/server.h"
 #include "net/acceptor.h"
 #include "tests/support/fixtures.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -181,6 +182,29 @@ TEST(HttpServerTest, TheConnectionsOfOneSourceDoNotMakeACrowd) {
   ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > 50'000; }));
   EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 5000\r\n\r\n" + std::string(5'000, 'x')),
               StartsWith("HTTP/1.0 200 "));
+}
+
+TEST(SendTurns, LeaveRoomForAnUpdateBesideFortyAddressesThatNeverStop) {
+  SendTurns turns(5'000'000 / 8);
+  const SendTurns::Instant now = std::chrono::steady_clock::now();
+  ASSERT_FALSE(turns.is_crowded(now, 13'000));
+  for (int source = 0; source < 40; ++source) turns.book(now, turns.piece_bytes());
+  KNOWN_BUG("few-sources-crowd-a-mirror", !turns.is_crowded(now, 13'000));
+}
+
+TEST(HttpServerTest, AsksForABodyThatIsHeldBack) {
+  const EchoServer echoing;
+  asio::io_context context;
+  asio::ip::tcp::socket client(context);
+  client.connect(to_asio(echoing.endpoint));
+  client.send(asio::buffer(std::string_view("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")));
+  std::string reply(1000, '\0');
+  ErrorCode failure;
+  client.receive(asio::buffer(reply), 0, failure);
+  EXPECT_THAT(reply, StartsWith("HTTP/1.1 100 Continue\r\n\r\n"));
+  client.send(asio::buffer("hi", 2), 0, failure);
+  client.receive(asio::buffer(reply), 0, failure);
+  EXPECT_THAT(reply, AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("<POST / hi>")));
 }
 
 TEST(HttpServerTest, DoesNotLimitAClientOnLoopback) {

@@ -28,6 +28,18 @@ class Options(OperatorTest):
         again = run("request", "--config", operator.config, "--network", "trial")
         self.assertEqual(again, (operator.folder / "request.csv").read_bytes())
 
+    def test_keygen_syncs_the_folder_of_its_key(self) -> None:
+        traced = ["strace", "-y", "-e", "fsync", PROGRAM, "keygen", self.folder / "my.key"]
+        self.assertIn(f"<{self.folder}>)", subprocess.run(traced, capture_output=True, text=True, check=True).stderr)
+
+    def test_genesis_reads_numbers_in_decimal_and_refuses_an_empty_option(self) -> None:
+        ada = self.enlist("ada", "--network", "trial")
+        command = ["genesis", ada.folder / "request.csv", "--network", "trial", "--seed", SEED, "--force"]
+        command += ["--first-close", "2030-01-01T00:00:00Z"]
+        self.assertIn("--directory: it is empty", failure(*command, "--out", self.genesis, "--directory", ""))
+        made = [run(*command, "--out", self.folder / seats, "--seats", seats) for seats in ("0256", "256")]
+        self.assertEqual(made[0], made[1])
+
     def test_fetch_refuses_a_filter_that_would_pass_more_than_was_meant(self) -> None:
         lists = ["", ",", "IS,", " ", "[]", "{}", "[,]", "UK", "EU", "Iceland"]
         odd = [(option, text) for option in ("--country", "--not-in") for text in lists]

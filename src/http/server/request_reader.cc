@@ -22,17 +22,19 @@ std::optional<HttpRequest> RequestReader::next(bool stream_has_ended) {
   if (!parser_) {
     if (unread_.empty()) return std::nullopt;
     parser_.emplace();
-    header_bytes_ = 0;
+    request_bytes_ = 0;
+    has_sent_continue_ = false;
     parser_->header_limit(limits_.header_bytes);
     parser_->body_limit(limits_.body_bytes);
   }
   error_code failure;
   while (!failure && !parser_->is_done() && !unread_.empty()) {
-    const bool is_in_header = !parser_->is_header_done();
     const std::size_t taken = parser_->put(boost::asio::buffer(unread_), failure);
     unread_.erase(0, taken);
-    if (is_in_header) header_bytes_ += taken;
-    if (header_bytes_ > limits_.header_bytes) failure = http::error::header_limit;
+    request_bytes_ += taken;
+    // Trailers and the lines between chunks count as headers.
+    const std::size_t framing = request_bytes_ - parser_->get().body().size();
+    if (framing > limits_.header_bytes) failure = http::error::header_limit;
   }
   if (!parser_->is_done() && (!failure || failure == http::error::need_more)) {
     const bool is_full = unread_.size() >= limits_.header_bytes + limits_.body_bytes;
@@ -48,6 +50,12 @@ std::optional<HttpRequest> RequestReader::next(bool stream_has_ended) {
                       std::string(parsed[http::field::host])};
   parser_.reset();
   return request;
+}
+
+bool RequestReader::take_continue() {
+  if (!parser_ || !parser_->is_header_done() || parser_->get().version() == 10) return false;
+  return boost::beast::iequals(parser_->get()[http::field::expect], "100-continue") &&
+         !std::exchange(has_sent_continue_, true);
 }
 
 }  // namespace driftway

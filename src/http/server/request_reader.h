@@ -26,13 +26,16 @@ class RequestReader {
   // the stream. Nothing can be read after that.
   std::optional<HttpRequest> next(bool stream_has_ended);
 
+  bool take_continue();  // True once if the client waits for "100 Continue" before it sends its body.
+
   Style style() const { return style_; }  // Of the last request, also if it was refused.
 
  private:
   const HttpLimits& limits_;
   std::string unread_;
   std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
-  std::size_t header_bytes_ = 0;  // That it has taken. Its own limit is on each piece that it is given.
+  std::size_t request_bytes_ = 0;  // That it has taken. Its own limit is on each piece that it is given.
+  bool has_sent_continue_ = false;
   Style style_;
 };
 

@@ -1,6 +1,8 @@
 #include "http/server/session.h"
 
 #include <fmt/chrono.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
@@ -59,6 +61,9 @@ Session::Session(Sessions& shared, Descriptor socket, const IpAddress& remote, C
       reader_(shared.limits) {
   if (shared.limits.bytes_per_second != 0 && !shared.limits.connections.exempts(remote)) {
     limited_source_ = source_of(remote);
+    // Pieces that piled up in the kernel while a client did not read would all leave at once.
+    constexpr int kMostUnsentBytes = 1;
+    setsockopt(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
   }
 }
 
@@ -84,6 +89,10 @@ void Session::parse() {
   } catch (const HttpError& refusal) {
     ++shared_.malformed;
     return respond(response_of(refusal));
+  }
+  if (!request_ && reader_.take_continue()) {
+    constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+    if (send_both(descriptor(), kContinue, {}, 0) != std::ssize(kContinue)) return close();
   }
   if (!request_) return stream_has_ended_ ? close() : then(&Session::receive, Readiness::kReadable);
   ++shared_.requests;

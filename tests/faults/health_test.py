@@ -1,0 +1,59 @@
+"""`status`, `doctor` and the alerts fail when an operator must act, and name the cause."""
+
+import re
+import unittest
+
+from known_bugs import promise
+from network import NetworkTest, need, until
+
+
+def gauge(node, name):
+    found = re.search(rf"(?m)^driftway_{name} (-?\d+)$", node.request("/metrics")[1].decode())
+    return found and int(found[1])
+
+
+def fails_with(node, command, words):
+    done = node.tool(command)
+    return done.returncode == 1 and words in done.stdout + done.stderr
+
+
+class HealthTest(NetworkTest):
+    def test_a_network_that_stalls_before_its_first_verdict(self):
+        nodes = [self.machine() for _ in range(4)]
+        self.make_genesis("--valid-epochs", 1000, epoch_seconds=3)
+        for node in nodes[:2]:
+            node.start("--new")
+        for command in ("status", "doctor"):
+            promise(until(lambda c=command: fails_with(nodes[0], c, "not sealed here"), 60), f"{command} is content")
+        promise(gauge(nodes[0], "verdict_age_seconds") >= 9, "the age is not counted")
+        promise(gauge(nodes[0], "troubles") == 1, "the alert does not fire")
+
+    def test_a_node_that_is_cut_off(self):
+        *_, victim = self.launch(5, "--valid-epochs", 1000, epoch_seconds=4)
+        need(lambda: victim.tool("status").returncode == 0, "good health")
+        victim.move_to_side(1)
+        promise(until(lambda: fails_with(victim, "status", "not sealed here"), 60), "status is content")
+        victim.move_to_side(0)
+        promise(until(lambda: victim.tool("status").returncode == 0), "status did not recover")
+
+    def test_a_joiner_that_only_its_own_directory_lists(self):
+        members = self.launch(4, epoch_seconds=3)
+        joiner = self.machine(founder=False)
+        listed = (members[0].folder / "directory.csv").read_text() + joiner.directory_rows[0] + "\n"
+        (joiner.folder / "directory.csv").write_text(listed)
+        joiner.start("--new")
+        promise(until(lambda: fails_with(joiner, "doctor", "committee's directories"), 90), "doctor is content")
+        promise("until its turn comes" not in joiner.tool("doctor").stdout, "doctor blames the queue")
+
+        for _ in range(3):
+            joiner.stop()
+            joiner.start()
+            need(lambda: joiner.status().get("caught_up"), "the restart")
+            promise(joiner.tool("status").returncode == 1, "status is content just after a restart")
+
+        self.publish_directory()
+        promise(until(lambda: joiner.tool("doctor").returncode == 0), "doctor did not recover")
+
+
+if __name__ == "__main__":
+    unittest.main()
