@@ -50,6 +50,7 @@ std::vector<std::string> troubles(const Call& call) {
                                                             : "Either too few of the committee are up and voting, or "
                                                               "this node is cut off from them, or its clock is fast"));
   }
+  if (!view.directory_problem.empty()) found.push_back("it keeps the last good directory: " + view.directory_problem);
   if (verdict_expired(call)) found.emplace_back("the network's last verdict is too old for clients to use");
   if (!view.last_complete && last_epoch_incomplete(call)) {
     found.emplace_back("the network has no verdict, since too few of its relays have measured each other");

@@ -1,5 +1,6 @@
 // Each check returns what it found, or throws an Error that says what to do. One that fails does not stop the others.
 #include <sys/timex.h>
+#include <unistd.h>
 
 #include "base/clock.h"
 #include "base/random.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Seconds kLargestClockError{3};
 constexpr std::uintmax_t kLeastFreeBytes = 1'000'000'000;
+constexpr std::uintmax_t kFullBytes = 10'000'000;  // Too little for an epoch of a large network.
 constexpr std::uintmax_t kSlowStoreBytes = 100'000'000;
 constexpr std::size_t kPeersToTry = 8;
 constexpr std::uint64_t kSentPerSkipped = 20;  // Each pair is timed a dozen times, so a few losses do no harm.
@@ -25,6 +27,12 @@ constexpr std::uint64_t kSentPerSkipped = 20;  // Each pair is timed a dozen tim
 struct Doubt : Error {
   using Error::Error;
 };
+
+void require_writable(const std::filesystem::path& path) {
+  if (access(path.c_str(), W_OK) == 0) return;
+  throw Error("this user cannot write {}: {}. Run `doctor` as the node's user, who must own the folder and its files",
+              path.string(), std::generic_category().message(errno));
+}
 
 class Doctor {
  public:
@@ -70,6 +78,8 @@ class Doctor {
 
   std::string store() {
     if (!store_exists(config_.data)) throw Doubt("there is none yet: start the node once with --new or --recover");
+    require_writable(config_.data);
+    for (const auto& file : std::filesystem::directory_iterator(config_.data)) require_writable(file);
     const std::unique_ptr<Archive> archive = open_archive(config_.data);
     check_network_of(*archive, config_.data, *network_);
     std::uintmax_t size = 0;
@@ -81,6 +91,7 @@ class Doctor {
     const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;
     if (auto state = archive->load<State>(Table::kState, epoch)) roster_ = std::move(state->roster);
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;
+    if (free_bytes < kFullBytes) throw Error("its disk is full");
     if (free_bytes < kLeastFreeBytes) throw Doubt("only {} MB are free on its disk", free_bytes / 1'000'000);
     return fmt::format("intact, and at epoch {}", epoch.value);
   }
@@ -110,7 +121,7 @@ class Doctor {
       throw Doubt("it does not seem to be running: {}", cause.what());
     }
     const Json& status = running_->status;
-    if (network_ && status.at("network") != to_hex(network_->id)) throw Error("it is running with another genesis");
+    if (network_) running_->require_network(network_->id);
     running_->require_no_trouble();
     if (status.at("caught_up") != true) throw Doubt("it is running, and has not caught up with its peers");
     if (!status.at("seats").empty() && status.at("voting") != true) {

@@ -86,13 +86,7 @@ class RelayChecks {
  private:
   // Null unless the running node has the relay as the file does.
   const Json* as_running(const RelayConfig& relay) const {
-    if (!facts_.running) return nullptr;
-    const Digest settings = settings_hash(
-        {relay.description, read_key_file(relay.key_file).public_key(), facts_.config.probe_sockets(relay)});
-    const Json& relays = facts_.running->relays;
-    const auto found = std::find_if(relays.begin(), relays.end(),
-                                    [&](const Json& each) { return each.at("settings") == to_hex(settings); });
-    return found == relays.end() ? nullptr : &*found;
+    return facts_.running ? facts_.running->find(facts_.config, relay) : nullptr;
   }
 
   bool hosts(const Json& id) const {

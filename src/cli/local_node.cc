@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "config/node_files.h"
+#include "explain/relay_health.h"
 #include "http/client/client.h"
 
 namespace driftway {
@@ -32,6 +34,18 @@ LocalNode LocalNode::at(const std::string& url) {
     if (!awaits_assessment(node) || tries == kMostTries) return node;
     std::this_thread::sleep_for(kBetweenTries);
   }
+}
+
+const Json* LocalNode::find(const NodeConfig& config, const RelayConfig& relay) const {
+  const Digest settings =
+      settings_hash({relay.description, read_key_file(relay.key_file).public_key(), config.probe_sockets(relay)});
+  const auto found = std::find_if(relays.begin(), relays.end(),
+                                  [&](const Json& each) { return each.at("settings") == to_hex(settings); });
+  return found == relays.end() ? nullptr : &*found;
+}
+
+void LocalNode::require_network(const NetworkId& network) const {
+  if (status.at("network") != to_hex(network)) throw Error("the node at {} is running with another genesis", url);
 }
 
 void LocalNode::require_no_trouble() const {

@@ -12,6 +12,9 @@ struct LocalNode {
   Json relays;  // The list in that of /v1/relays.
 
   static LocalNode at(const std::string& url);  // Throws Error if no node answers there.
+  const Json* find(const NodeConfig& config,
+                   const RelayConfig& relay) const;      // Null unless it runs with these settings.
+  void require_network(const NetworkId& network) const;  // Throws Error if it is of another.
   void require_no_trouble() const;  // Throws Error with what its operator must see to, apart from failing relays.
 };
 

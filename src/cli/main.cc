@@ -16,11 +16,17 @@ int main(int argc, char** argv) {
   driftway::add_checkpoint_command(program);
   driftway::add_study_commands(program);
 
-  // An unset shell variable must not pass for an option that was left out.
-  const CLI::Validator has_text([](const std::string& text) { return text.empty() ? "it is empty" : std::string(); },
-                                "");
+  // An unset shell variable must neither pass for an option that was left out, nor swallow the next one.
+  const CLI::Validator has_text(
+      [](const std::string& text) -> std::string {
+        if (text.starts_with("--")) return "it has no value before " + text;
+        return text.empty() ? "it is empty" : "";
+      },
+      "");
   for (CLI::App* command : program.get_subcommands({})) {
-    for (CLI::Option* option : command->get_options()) option->check(has_text);
+    for (CLI::Option* option : command->get_options()) {
+      if (option->nonpositional()) option->check(has_text);
+    }
   }
 
   driftway::loop_threads = std::thread::hardware_concurrency();

@@ -1,5 +1,8 @@
+#include <unistd.h>
+
 #include "cli/local_node.h"
 #include "cli/operator_commands.h"
+#include "config/node_files.h"
 #include "explain/relay_health.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
@@ -56,11 +59,29 @@ std::string relay_lines(const Json& relays) {
   return text;
 }
 
+// Another node may have the port. For a user who may not read the keys, the ids must do.
+void require_settings(const LocalNode& node, const NodeConfig& config) {
+  node.require_network(read_genesis_file(config.genesis)->id);
+  for (const RelayConfig& relay : config.relays) {
+    const bool is_hosted = access(relay.key_file.c_str(), R_OK) == 0
+                               ? node.find(config, relay) != nullptr
+                               : std::any_of(node.relays.begin(), node.relays.end(),
+                                             [&](const Json& each) { return each.at("id") == relay.description.id; });
+    if (!is_hosted) {
+      throw Error(
+          "the node at {} lacks relay {:?}, or has other settings for it. Restart it, or see which node has that port",
+          node.url, relay.description.id);
+    }
+  }
+}
+
 }  // namespace
 
 void run_status(const HealthOptions& options) {
-  const LocalNode node = LocalNode::at(options.node.empty() ? local_url(read_config(options.config)) : options.node);
+  const auto config = options.node.empty() ? std::optional(read_config(options.config)) : std::nullopt;
+  const LocalNode node = LocalNode::at(config ? local_url(*config) : options.node);
   write_output(options.json ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
+  if (config) require_settings(node, *config);
   node.require_no_trouble();
   if (node.status.at("caught_up") != true) throw Error("the node has not caught up with its peers");
   const auto failing = std::count_if(node.relays.begin(), node.relays.end(),

@@ -87,6 +87,7 @@ void run_judge(const StudyOptions& options) {
   if (options.any_pairs) {
     schedule = schedule_sampled(subjects.size(), samples);
     measurements = measurements_of(schedule, samples, Missing::kNotAsked, note);
+    fill_in_missing_directions(schedule, measurements, note);
     parameters.least_asked_percent = parameters.least_answered_percent = 0;
   } else {
     schedule = draw_schedule(parameters, subjects, parse_beacon(options.beacon));
@@ -102,13 +103,14 @@ void run_judge(const StudyOptions& options) {
   }
   // The verdict goes first: if it cannot be written, the same command can be run again.
   write_output(verdict_csv(roster, judgement));
-  state.record(roster, judgement.standings);
+  judgement.complete ? state.record(roster, judgement.standings) : state.record_incomplete(roster);
   if (!options.state.empty()) state.save(options.state);
 }
 
 void run_fit(const StudyOptions& options) {
   const StudyRoster hosts = read_study_roster(options.roster, note);
   std::vector<LatencySample> samples = read_round_trips(options.rtts, hosts, note);
+  keep_least_of_repeats(samples, note);
   std::erase_if(samples, [&](const LatencySample& sample) {
     return !in_country(hosts.claims[sample.from]) || !in_country(hosts.claims[sample.to]);
   });

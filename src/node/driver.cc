@@ -13,9 +13,10 @@ namespace driftway {
 namespace {
 
 constexpr Milliseconds kLongestViewLag{100};
-constexpr Milliseconds kDirectoryPoll{1'000};  // The protocol asks for a tick at least this often.
+constexpr Milliseconds kDirectoryPoll{250};  // The protocol asks for a tick at least once a second.
 constexpr Seconds kViewLife{8};
 constexpr Seconds kLongestSubmissionWait{5};
+constexpr Milliseconds kBetweenLooksForStop{50};
 constexpr std::size_t kMostWaitingSubmissions = 16;
 constexpr Key kHead{Table::kHead};
 
@@ -41,7 +42,8 @@ NodeSettings settings_of(const NodeConfig& config) {
 
 Driver::Driver(const NodeConfig& config, Environment& environment)
     : environment_(environment),
-      directory_(config.directory),
+      directory_thread_({config.directory, config.data / "last-good-directory.csv"}),
+      directory_{directory_thread_.latest().directory},
       commits_(*environment.store),
       committer_(*environment.store, [this](const std::exception_ptr& failure) {
         inbox_.send([failure] {
@@ -62,7 +64,7 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
       },
       Pacing{.machine_questions_per_second = config.probes_per_second});
   protocol_ = environment.protocol(
-      {environment.network, std::move(settings), directory_.directory(), commits_, system_entropy()});
+      {environment.network, std::move(settings), directory_.directory, commits_, system_entropy()});
   published_.view = std::make_shared<const NodeView>(protocol_->view());
 
   add_counters([this] { return counters_; });
@@ -83,7 +85,9 @@ void Driver::add_counters(std::function<std::map<std::string, std::uint64_t>()> 
 }
 
 void Driver::run(const std::stop_token& stop) {
+  const std::shared_ptr<void> mark_stopped(nullptr, [this](void*) { has_stopped_ = true; });
   environment_.links->start(*this);
+  environment_.on_ready();
   step(Tick{});
   for (SteadyTime poll_at; !stop.stop_requested();) {
     // At most one tick between two events, so that neither kind can starve the other.
@@ -159,19 +163,20 @@ void Driver::log_probe_warning() {
 }
 
 void Driver::check_directory() {
-  try {
-    if (!directory_.poll()) return;
-  } catch (const Error& error) {
+  const DirectoryThread::Reading before = std::exchange(directory_, directory_thread_.latest());
+  if (directory_.problem != before.problem && !directory_.problem.empty()) {
     ++counters_["directory_errors"];
-    return spdlog::warn("keeping the last good directory: {}", error.what());
+    spdlog::warn("keeping the last good directory: {}", directory_.problem);
   }
-  spdlog::info("the directory now lists {} relays", directory_.directory()->by_id.size());
-  step(DirectoryChanged{directory_.directory()});
+  if (directory_.directory == before.directory) return;
+  spdlog::info("the directory now lists {} relays", directory_.directory->by_id.size());
+  step(DirectoryChanged{directory_.directory});
 }
 
 Driver::Snapshot Driver::take_snapshot() const {
   auto view = std::make_shared<NodeView>(protocol_->view());
   view->probe_warning = probes_->warning();
+  view->directory_problem = directory_.problem;
   for (const auto& source : counter_sources_) {
     for (const auto& [name, value] : source()) view->counters[name] += value;
   }
@@ -200,7 +205,7 @@ std::shared_ptr<const NodeView> Driver::view() const {
 }
 
 std::optional<Admission> Driver::submit(Bytes report) {
-  if (waiting_submissions_ >= kMostWaitingSubmissions) return std::nullopt;
+  if (has_stopped_ || waiting_submissions_ >= kMostWaitingSubmissions) return std::nullopt;
   ++waiting_submissions_;
   const auto answer = std::make_shared<std::promise<std::optional<Admission>>>();
   auto answered = answer->get_future();
@@ -213,7 +218,10 @@ std::optional<Admission> Driver::submit(Bytes report) {
     }
     answer->set_value(std::move(admission));
   });
-  return answered.wait_for(kLongestSubmissionWait) == std::future_status::ready ? answered.get() : std::nullopt;
+  for (Milliseconds waited{}; waited < kLongestSubmissionWait && !has_stopped_; waited += kBetweenLooksForStop) {
+    if (answered.wait_for(kBetweenLooksForStop) == std::future_status::ready) return answered.get();
+  }
+  return std::nullopt;
 }
 
 void Driver::post(Event event) {

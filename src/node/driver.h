@@ -8,9 +8,9 @@
 #include <future>
 #include <thread>
 
-#include "config/directory_watch.h"
 #include "node/channel.h"
 #include "node/committer.h"
+#include "node/directory_thread.h"
 #include "node/node.h"
 #include "node/probe_service.h"
 #include "protocol/commit_queue.h"
@@ -54,7 +54,8 @@ class Driver final : private LinkHandler {
   void publish_view();
 
   Environment& environment_;
-  DirectoryWatch directory_;
+  DirectoryThread directory_thread_;
+  DirectoryThread::Reading directory_;  // As the protocol and the log were last told.
   CommitQueue commits_;
   std::future<void> commit_;  // The one under way.
   std::unique_ptr<Protocol> protocol_;
@@ -64,6 +65,7 @@ class Driver final : private LinkHandler {
   Channel<Task> inbox_;
   Channel<Job> jobs_;
   std::atomic<std::size_t> waiting_submissions_ = 0;
+  std::atomic<bool> has_stopped_ = false;
 
   std::map<std::string, std::uint64_t> counters_;
   std::vector<std::function<std::map<std::string, std::uint64_t>()>> counter_sources_;

@@ -87,7 +87,6 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                to_hex(environment.network->id), config.relays.size());
   serve(config.public_http, config.public_page ? Audience::kPage : Audience::kPublic);
   serve(config.local_http, Audience::kLocal);
-  environment.on_ready();
   driver.run(stop);
   spdlog::info("stopping");
 }

@@ -85,6 +85,10 @@ class SampleReader {
   std::size_t first_stranger_line_ = 0;
 };
 
+void tell_of_repeats(std::size_t rows, const Notice& notice) {
+  if (rows > 0) notice(fmt::format("rows that repeat an earlier from and to: {}; the least time is used", rows));
+}
+
 }  // namespace
 
 std::vector<Position> StudyRoster::positions() const {
@@ -147,20 +151,19 @@ Measurements measurements_of(const Schedule& schedule, std::span<const LatencySa
   std::size_t unscheduled = 0;
   std::size_t repeated = 0;
   for (const LatencySample& sample : samples) {
-    reported[sample.from] = true;
     if (sample.from == sample.to) continue;
     const std::optional<std::uint32_t> entry = entry_of(schedule, {sample.from}, {sample.to});
     if (!entry) {
       ++unscheduled;
       continue;
     }
+    reported[sample.from] = true;
     RoundTrip& least = measurements[*entry];
     repeated += least.asked() ? 1 : 0;
     least.units = std::min(least.units, RoundTrip::of(sample.time).units);
   }
   if (unscheduled > 0) notice(fmt::format("unscheduled rows ignored: {}", unscheduled));
-  if (repeated > 0)
-    notice(fmt::format("rows that repeat an earlier from and to: {}; the least time is used", repeated));
+  tell_of_repeats(repeated, notice);
 
   for (std::size_t relay = 0; relay < reported.size(); ++relay) {
     if (!reported[relay] || missing == Missing::kNotAsked) continue;
@@ -168,6 +171,33 @@ Measurements measurements_of(const Schedule& schedule, std::span<const LatencySa
                  RoundTrip{RoundTrip::kNotAsked}, RoundTrip{RoundTrip::kNoAnswer});
   }
   return measurements;
+}
+
+void fill_in_missing_directions(const Schedule& schedule, Measurements& measurements, const Notice& notice) {
+  const Measurements given = measurements;
+  const Measurements heard = incoming(schedule, given);
+  std::size_t filled = 0;
+  for (RelayIndex host; host.value + 1 < schedule.first.size(); ++host.value) {
+    if (std::ranges::none_of(schedule.part_of(heard, host), &RoundTrip::asked)) continue;
+    for (std::uint32_t entry = schedule.first[host.value]; entry < schedule.first[host.value + 1]; ++entry) {
+      if (heard[entry].asked()) continue;
+      measurements[entry_of(schedule, schedule.partners[entry], host).value()] = given[entry];
+      ++filled;
+    }
+  }
+  if (filled > 0) notice(fmt::format("pairs that have a row one way only: {}; it counts for both", filled));
+}
+
+void keep_least_of_repeats(std::vector<LatencySample>& samples, const Notice& notice) {
+  boost::unordered_flat_map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> places;
+  std::size_t kept = 0;
+  for (const LatencySample& sample : samples) {
+    const auto [place, is_first] = places.try_emplace({sample.from, sample.to}, kept);
+    if (is_first) samples[kept++] = sample;
+    samples[place->second].time = std::min(samples[place->second].time, sample.time);
+  }
+  tell_of_repeats(samples.size() - kept, notice);
+  samples.resize(kept);
 }
 
 Schedule schedule_sampled(std::size_t relays, std::span<const LatencySample> samples) {

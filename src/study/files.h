@@ -27,7 +27,7 @@ struct StudyRoster {
 StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice);
 
 // Rows that name an id outside the roster are left out, with a notice. One in which a host times itself has a notice
-// too, and gives a sample with no time: it shows only that the host reported.
+// too, and gives a sample with no time.
 std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,
                                             const Notice& notice);
 
@@ -40,6 +40,9 @@ enum class Missing : std::uint8_t { kNoAnswer, kNotAsked };
 // Unscheduled samples are ignored, and of repeated ones the least is taken. A notice counts each kind.
 Measurements measurements_of(const Schedule& schedule, std::span<const LatencySample> samples, Missing missing,
                              const Notice& notice);
+// Many meshes give each pair once. A host that nobody timed still gets no time on its own word.
+void fill_in_missing_directions(const Schedule& schedule, Measurements& measurements, const Notice& notice);
+void keep_least_of_repeats(std::vector<LatencySample>& samples, const Notice& notice);
 Schedule schedule_sampled(std::size_t relays, std::span<const LatencySample> samples);  // Every pair that was timed.
 
 std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule);

@@ -94,4 +94,10 @@ void StudyState::record(const StudyRoster& roster, const std::vector<Standing>& 
   }
 }
 
+void StudyState::record_incomplete(const StudyRoster& roster) {
+  if (last_epoch_ == Epoch{0}) return record(roster, std::vector(roster.ids.size(), Standing::of_founder()));
+  last_epoch_ = next_epoch();
+  is_of_older_rule_ = false;
+}
+
 }  // namespace driftway

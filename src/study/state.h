@@ -24,6 +24,7 @@ class StudyState {
 
   // Ends next_epoch(). Relays that have left the roster are forgotten.
   void record(const StudyRoster& roster, const std::vector<Standing>& standings);
+  void record_incomplete(const StudyRoster& roster);  // Forgets nobody: the roster may be what was wrong.
 
  private:
   struct Entry {

@@ -192,7 +192,7 @@ TEST(DirectoryFile, NamesTheRowAndColumnOfAMistake) {
 
 TEST(DirectoryWatchTest, TakesASettledChangeAndKeepsTheLastGoodCopy) {
   SmallNetwork network(3);
-  DirectoryWatch watch(network.config.directory);
+  DirectoryWatch watch(network.config.directory, network.scratch / "spare.csv");
   EXPECT_FALSE(watch.poll());
 
   network.directory.by_id.erase("relay-0");
@@ -203,9 +203,14 @@ TEST(DirectoryWatchTest, TakesASettledChangeAndKeepsTheLastGoodCopy) {
 
   fs::remove(network.config.directory);
   EXPECT_FALSE(watch.poll());
-  EXPECT_THROW(watch.poll(), Error);
   EXPECT_FALSE(watch.poll());
+  EXPECT_THAT(watch.problem(), testing::HasSubstr("No such file"));
   EXPECT_EQ(watch.directory()->by_id.size(), 2);
+
+  const DirectoryWatch restarted(network.config.directory, network.scratch / "spare.csv");
+  EXPECT_EQ(restarted.directory()->by_id, watch.directory()->by_id);
+  EXPECT_EQ(restarted.problem(), watch.problem());
+  EXPECT_THROW(DirectoryWatch(network.config.directory, network.scratch / "none.csv"), Error);
 }
 
 class FoundingTest : public testing::Test {

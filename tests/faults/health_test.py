@@ -1,10 +1,13 @@
 """`status`, `doctor` and the alerts fail when an operator must act, and name the cause."""
 
 import re
+import select
+import shutil
+import socket
 import unittest
 
 from known_bugs import promise
-from network import NetworkTest, need, until
+from network import PATIENCE_S, PEER_PORT, NetworkTest, need, run, until
 
 
 def gauge(node, name):
@@ -53,6 +56,39 @@ class HealthTest(NetworkTest):
 
         self.publish_directory()
         promise(until(lambda: joiner.tool("doctor").returncode == 0), "doctor did not recover")
+
+    def test_settings_of_a_node_that_is_not_the_one_that_answers(self):
+        (node,) = self.launch(1)
+        need(lambda: node.tool("status").returncode == 0, "good health")
+        node.edit("lat = 50.1", "lat = 50.2")
+        promise(fails_with(node, "status", "other settings"), "status answers for another relay")
+        node.edit("lat = 50.2", "lat = 50.1")
+        self.genesis.unlink()
+        self.make_genesis("--seats", 7)
+        shutil.copy(self.genesis, node.folder)
+        promise(fails_with(node, "status", "another genesis"), "status answers for another network")
+
+    def test_a_store_that_the_node_cannot_write(self):
+        (node,) = self.launch(1)
+        node.stop()
+        run("mount", "--bind", "-o", "ro", node.data, node.data)
+        self.addCleanup(run, "umount", node.data)
+        promise(fails_with(node, "doctor", "cannot write"), "doctor is content")
+
+    def test_readiness_is_not_announced_without_the_peer_port(self):
+        node = self.machine()
+        self.make_genesis()
+        systemd = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        systemd.bind(str(self.folder / "notify"))
+        with node.inside():
+            taken = socket.create_server(("0.0.0.0", PEER_PORT))
+        node.start("--new", NOTIFY_SOCKET=str(self.folder / "notify"))
+        self.assertEqual(node.process.wait(PATIENCE_S), 1)
+        promise(not select.select([systemd], [], [], 0)[0], "it said that it was ready")
+        taken.close()
+        node.start(NOTIFY_SOCKET=str(self.folder / "notify"))
+        systemd.settimeout(PATIENCE_S)
+        self.assertEqual(systemd.recv(100), b"READY=1")
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ class PartitionTest(NetworkTest):
         nodes = self.launch(4)
         for node in nodes[2:]:
             node.move_to_side(1)
-        need(lambda: all(node.status()["stage"] != "open" for node in nodes), "the close")
+        need(lambda: all(node.status()["stage"] == "closed" for node in nodes), "the close")
         stalled = max(node.epoch() for node in nodes)
         promise(not until(lambda: max(node.epoch() for node in nodes) > stalled, 15), "half of the seats sealed")
 

@@ -249,6 +249,15 @@ TEST_F(DriverTest, AViewThatIsNotRefreshedStopsClaimingToBeCurrent) {
   EXPECT_FALSE(driver->view()->caught_up);
 }
 
+TEST_F(DriverTest, NoSubmissionWaitsOnceItHasStopped) {
+  start([](Now, const Event&, Effects&) {});
+  ASSERT_TRUE(eventually([&] { return driver->view()->caught_up; }));
+  thread = {};
+  const auto began = std::chrono::steady_clock::now();
+  for (int sender = 0; sender < 16; ++sender) EXPECT_FALSE(driver->submit({}));
+  EXPECT_LT(std::chrono::steady_clock::now() - began, Seconds{40});  // Each would wait for five.
+}
+
 TEST_F(DriverTest, RefusesTwoRelaysWithOneKey) {
   network.config.relays[1].key_file = network.config.relays[0].key_file;
   EXPECT_THAT(failure_of([&] { prepare({}); }), testing::HasSubstr("two relays have the key"));

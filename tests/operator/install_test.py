@@ -1,6 +1,8 @@
 """What `cmake --install --prefix` gives an operator: the unit, the man page and completion."""
 
 import os
+import re
+import shutil
 import subprocess
 import tempfile
 import unittest
@@ -23,6 +25,19 @@ class Install(unittest.TestCase):
         )
         completion = prefix / "share/bash-completion/completions/driftway-audit"
         self.assertEqual(subprocess.check_output(["bash", "-c", script, "-", completion, program]), b"--not-in\n")
+
+    def test_the_package_starts_no_node_that_was_stopped(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        debian = shutil.copytree(Path(__file__).resolve().parents[2] / "packaging/debian", folder / "debian")
+        (debian / "control").write_text((debian / "control").read_text().replace("@PACKAGES@", "g++"))
+        (debian / "changelog").write_text(
+            "driftway-audit (1) bookworm; urgency=low\n\n  * A test.\n\n"
+            " -- A <a@b.invalid>  Fri, 01 Jan 2027 00:00:00 +0000\n"
+        )
+        (debian / "driftway-audit.service").write_text("[Service]\n[Install]\nWantedBy=multi-user.target\n")
+        subprocess.run(["make", "-f", "debian/rules", "override_dh_installsystemd"], cwd=folder, check=True)
+        script = "".join(part.read_text() for part in debian.rglob("*postinst*"))
+        self.assertEqual(re.findall(r"deb-systemd-invoke (\S+)", script), ["try-restart"])
 
 
 if __name__ == "__main__":

@@ -40,6 +40,13 @@ class Options(OperatorTest):
         made = [run(*command, "--out", self.folder / seats, "--seats", seats) for seats in ("0256", "256")]
         self.assertEqual(made[0], made[1])
 
+    def test_an_option_without_its_value_does_not_swallow_the_next(self) -> None:
+        for slip in (["--from", "--not-in", "DE"], ["--state=", "--not-in=DE"], ["--state", "--proxy=socks5h://x:9"]):
+            with self.subTest(slip):
+                done = attempt("fetch", "--checkpoint", self.genesis, *slip)
+                self.assertGreaterEqual(done.returncode, 100)
+                self.assertIn(b"no value before --", done.stderr)
+
     def test_fetch_refuses_a_filter_that_would_pass_more_than_was_meant(self) -> None:
         lists = ["", ",", "IS,", " ", "[]", "{}", "[,]", "UK", "EU", "Iceland"]
         odd = [(option, text) for option in ("--country", "--not-in") for text in lists]

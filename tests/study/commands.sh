@@ -67,3 +67,18 @@ refuses "in seconds" judge --any-pairs --roster roster.csv --rtts <(scaled 0.001
 refuses "in microseconds" judge --roster roster.csv --beacon "$beacon" --state unit --rtts <(scaled 1000)
 refuses "in microseconds" fit --hosts roster.csv --rtts <(scaled 1000)
 [[ ! -e unit ]]
+
+# A mesh that gives each pair once has the same verdict, but for the host that nobody timed.
+"$audit" judge --any-pairs --roster roster.csv --rtts rtts.csv >both.csv
+LC_ALL=C awk -F, 'NR == 1 || $1 < $2' rtts.csv >once.csv
+"$audit" judge --any-pairs --roster roster.csv --rtts once.csv >one-way.csv
+(($(grep -c ,verified, one-way.csv) >= $(grep -c ,verified, both.csv) - 1))
+
+# Slower repeats of each row make no difference to a model.
+"$audit" fit --hosts roster.csv --rtts <(cat rtts.csv && scaled 3 | tail -n +2) | cmp - model.csv
+
+# An epoch that is incomplete because its roster was cut short forgets nobody.
+"$audit" judge --roster <(head -n 60 roster.csv) --beacon "$beacon" --state state --rtts <(head -n 5 rtts.csv) >/dev/null
+"$audit" schedule --roster roster.csv --beacon "$beacon" --state state | measure >fifth.csv
+"$audit" judge --roster roster.csv --beacon "$beacon" --state state --rtts fifth.csv >verdict.csv
+grep -qE '^SG-1,verified,.*,1,[0-9]+,[0-9]+,[a-z-]+$' verdict.csv

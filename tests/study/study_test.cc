@@ -59,7 +59,7 @@ TEST_F(Study, RefusesDuplicateIdsAndImpossibleRoundTrips) {
 TEST_F(Study, IgnoresAndCountsTheDiagonalOfAMesh) {
   const Schedule schedule = schedule_of(3, std::array<Pair, 1>{{{0, 1}}});
   EXPECT_THAT(measurements_of(schedule, samples("a,a,0.0\na,b,2\nb,b,\nc,c,NaN\n"), Missing::kNoAnswer, notice),
-              ElementsAre(RoundTrip::of(Milliseconds{2}), RoundTrip{RoundTrip::kNoAnswer}));
+              ElementsAre(RoundTrip::of(Milliseconds{2}), RoundTrip{}));
   EXPECT_THAT(notices, ElementsAre(HasSubstr("a host times itself: 3")));
 }
 
@@ -80,7 +80,7 @@ TEST_F(Study, AMissingRowMeansNoAnswerOnlyFromARelayThatReported) {
   constexpr RoundTrip kSilent{RoundTrip::kNoAnswer};
   const RoundTrip least = RoundTrip::of(Milliseconds{1});
   EXPECT_THAT(measurements_of(schedule, rows, Missing::kNoAnswer, notice),
-              ElementsAre(least, kSilent, kSilent, RoundTrip{}));
+              ElementsAre(least, kSilent, RoundTrip{}, RoundTrip{}));
   EXPECT_THAT(notices, ElementsAre(HasSubstr("line 5: unknown id \"z\""), HasSubstr("unscheduled rows ignored: 1"),
                                    HasSubstr("repeat")));
   EXPECT_THAT(measurements_of(schedule, rows, Missing::kNotAsked, notice),

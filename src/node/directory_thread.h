@@ -1,0 +1,35 @@
+// Polls the directory file on a thread of its own, so that a mount that hangs stops nothing else.
+#pragma once
+
+#include <future>
+#include <thread>
+
+#include "config/directory_watch.h"
+
+namespace driftway {
+
+class DirectoryThread {
+ public:
+  struct Reading {
+    std::shared_ptr<const Directory> directory;  // The same pointer until it changes.
+    std::string problem;                         // As DirectoryWatch's.
+  };
+
+  explicit DirectoryThread(DirectoryWatch watch);
+  DirectoryThread(const DirectoryThread&) = delete;
+  ~DirectoryThread();  // Leaves a thread behind that is stuck in a read.
+
+  Reading latest() const;
+
+ private:
+  struct Shared {
+    std::mutex mutex;
+    Reading reading;
+  };
+
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+  std::shared_future<void> ended_;
+  std::jthread thread_;
+};
+
+}  // namespace driftway

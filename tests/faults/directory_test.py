@@ -1,0 +1,52 @@
+"""A directory file that is bad, unreadable for a while, or on a mount that hangs."""
+
+import os
+import resource
+import signal
+import unittest
+
+from known_bugs import promise
+from network import NetworkTest, need, until
+
+
+class DirectoryTest(NetworkTest):
+    def test_a_node_restarts_beside_a_file_that_it_was_ignoring(self):
+        (node,) = self.launch(1, epoch_seconds=3)
+        with (node.folder / "directory.csv").open("a") as file:
+            file.write(f"stranger,{'ab' * 32},\n")
+        need(lambda: "last good directory" in node.log.read_text(), "the warning")
+        node.stop(signal.SIGKILL)
+        node.start()
+        promise(
+            until(lambda: node.status().get("caught_up") or not node.is_running()) and node.is_running(), "it is down"
+        )
+        promise(until(lambda: "address is empty" in node.tool("status").stderr), "status does not name the row")
+        epoch = node.epoch()
+        promise(until(lambda: node.latest() > epoch + 1), "the log stalls")
+        promise(node.get("/v1/epochs/latest/verdict.json")["directory_size"] == 1, "it unlisted its own relay")
+
+    def test_a_change_is_read_once_descriptors_are_to_be_had_again(self):
+        node = self.machine()
+        self.make_genesis(epoch_seconds=3600, first_close_in=3600)
+        node.start("--new")
+        need(lambda: node.status().get("caught_up"), "the start")
+        soft, hard = resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (3, hard))
+        with (node.folder / "directory.csv").open("a") as file:
+            file.write(f"stranger,{'ab' * 32},10.9.9.9\n")
+        need(lambda: "Too many open files" in node.log.read_text(), "the failed read")
+        resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (soft, hard))
+        promise(until(lambda: "now lists 2 relays" in node.log.read_text(), 30), "the change was lost")
+
+    def test_a_read_that_hangs_stops_neither_the_log_nor_sigterm(self):
+        (node,) = self.launch(1, epoch_seconds=3)
+        os.mkfifo(node.folder / "hung")
+        (node.folder / "hung").rename(node.folder / "directory.csv")
+        epoch = node.epoch()
+        promise(until(lambda: node.epoch() > epoch + 3, 60), "the node froze")
+        node.process.terminate()
+        promise(until(lambda: not node.is_running(), 60) and node.process.returncode == 0, "it did not stop")
+
+
+if __name__ == "__main__":
+    unittest.main()
