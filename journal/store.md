@@ -32,8 +32,8 @@ neither wait for the writer nor see a commit before that sync. A test reads from
 | A copied folder cannot be read on read-only media without `-wal` and `-shm`. | Keep those files at close. |
 | `sqlite3_system_errno` is 0 after a failure in COMMIT. The test with a file size limit got "disk I/O error". | Read `errno`. |
 
-One gap remains: SQLite takes damage in the write-ahead log for its end, and drops the commits after it. That is a
-rollback that nobody notices, and such a seat counts against f. Old values are checked only when they are read, or by
+SQLite also takes damage in the write-ahead log for its end, and drops the commits after it.
+[A mark outside it](bugs/damaged-write-ahead-log-rolls-back.md) now shows that, for a second sync. Old values are checked only when they are read, or by
 `doctor` and `--recover`, since reading gigabytes at each start would delay a return after a crash.
 
 [slow-disks.md](slow-disks.md) says when commits and checkpoints are made, and how a commit avoids reading the disk.

@@ -16,6 +16,8 @@ void set_aside_if_damaged(const std::filesystem::path& folder) {
     if (!open_archive(folder)->get({Table::kHead})) throw Damaged("the store has no head");
   } catch (const Damaged&) {
     spdlog::warn("the store is damaged, and is now in {}", set_store_aside(folder).string());
+  } catch (const Unreadable&) {
+    spdlog::warn("the store cannot be read, and is now in {}", set_store_aside(folder).string());
   }
 }
 

@@ -21,7 +21,16 @@ class Connection {
   [[noreturn]] void damaged(std::string_view cause) const;
   sqlite3* handle() const { return handle_.get(); }
 
+  bool has_writable_header() const;  // SQLite reads a file whose header forbids writing without complaint.
+
+  // Copies to the main file as much of the write-ahead log as readers allow, waiting for none, and syncs it.
+  void checkpoint();
+  void checkpoint_on_close(bool wanted);
+  void rebuild_log_index();  // From the log itself, as after a crash. The next checkpoint then copies every page.
+
  private:
+  sqlite3_file& main_file() const;
+
   std::filesystem::path file_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_{nullptr, sqlite3_close};
 };

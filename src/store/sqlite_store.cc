@@ -9,8 +9,10 @@
 #include <mutex>
 
 #include "format1/structures.h"
+#include "store/commit_mark.h"
 #include "store/sqlite.h"
 #include "store/stored_value.h"
+#include "store/system_call.h"
 #include "store/whole_page_vfs.h"
 
 namespace driftway {
@@ -23,7 +25,11 @@ using sqlite::Query;
 constexpr std::string_view kApplicationId = "1146243412";  // "DRIT"
 constexpr const char* kFile = "log.sqlite";
 constexpr const char* kLogFile = "log.sqlite-wal";
-constexpr std::array kFiles{kFile, kLogFile, "log.sqlite-shm"};
+constexpr const char* kIndexFile = "log.sqlite-shm";
+constexpr const char* kMarkFile = "log.sqlite-synced";
+constexpr std::array kFiles{kFile, kLogFile, kIndexFile, kMarkFile};
+// Holds the number of commits. It sorts just before the journal, on pages that a commit writes anyway.
+constexpr Key kCommits{Table::kHead, {UINT32_MAX}};
 constexpr std::size_t kRewrittenBytes = 1 << 20;
 // The largest there is. SQLite reuses freed pages in any order, so a value may take one disk operation for each.
 constexpr int kPageBytes = 64 << 10;
@@ -31,10 +37,6 @@ constexpr int kPageBytes = 64 << 10;
 // first.
 constexpr int kPagesWorthCompaction = (4 << 20) / kPageBytes;
 constexpr int kMostLogPages = (128 << 20) / kPageBytes;
-
-void expect(bool succeeded, std::string_view action, const fs::path& path) {
-  if (!succeeded) throw Error("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno));
-}
 
 class Folder {
  public:
@@ -95,8 +97,12 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
   }
   const char* vfs = flags == SQLITE_OPEN_READWRITE ? sqlite::whole_page_vfs() : nullptr;
   auto connection = std::make_unique<Connection>(file, flags, vfs);
-  // Closing would otherwise rewrite a store that is refused.
-  connection->check(sqlite3_db_config(connection->handle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
+  connection->checkpoint_on_close(false);  // That would rewrite a store that is refused.
+  // The folder may be a stranger's, and none of its SQL may run.
+  for (const int feature : {SQLITE_DBCONFIG_ENABLE_VIEW, SQLITE_DBCONFIG_ENABLE_TRIGGER}) {
+    connection->check(sqlite3_db_config(connection->handle(), feature, 0, nullptr));
+  }
+  if (!connection->has_writable_header()) connection->damaged("its header is not a store's");
   if (connection->ask("PRAGMA application_id") != kApplicationId) connection->damaged("it is not a node's store");
   if (const std::string found = connection->ask("PRAGMA user_version"); found != std::to_string(format)) {
     if (found == std::to_string(format1::kFormat)) {
@@ -105,9 +111,12 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
           "For a node of the relaunched network, move the folder aside and start once with --new",
           folder.string());
     }
-    throw Error("{} has format {}, and not format {}", file.string(), found, format);
+    if (found == std::to_string(kFormatVersion)) {
+      throw Error("{} has format {}, and not format {}", file.string(), found, format);
+    }
+    throw Damaged("unless a later release wrote this store, it needs --recover: {} has format {}, and not format {}",
+                  file.string(), found, format);
   }
-  connection->check(sqlite3_db_config(connection->handle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr));
   connection->execute("PRAGMA cache_size = 8");  // Pages. Values are read whole and once; the kernel caches them.
   return connection;
 }
@@ -135,13 +144,16 @@ constexpr const char* kGet =
     "SELECT value FROM entries WHERE (kind, epoch, slot) = (?1, ?2, ?3)"
     " AND NOT EXISTS (SELECT 1 FROM entries WHERE (kind, epoch, slot) = (~?1, ?2, ?3))";
 constexpr const char* kDeleteMarked =
-    "BEGIN IMMEDIATE;"
     "DELETE FROM entries WHERE (kind, epoch, slot) IN (SELECT ~kind, epoch, slot FROM entries WHERE kind < 0);"
-    "DELETE FROM entries WHERE kind < 0;"
-    "COMMIT";
+    "DELETE FROM entries WHERE kind < 0";
+
+std::optional<Bytes> value_of(Connection& connection, const Key& key, std::uint8_t format = kFormatVersion) {
+  Query find(connection, kGet);
+  if (!bind_key(find, key).next_row()) return std::nullopt;
+  return checked_value(connection, key, find.bytes(0), format);
+}
 
 void write_all(Connection& connection, std::span<const Write> writes) {
-  connection.execute("BEGIN IMMEDIATE");
   for (const auto& [key, value] : writes) {
     if (value) {
       const Bytes stored = pack_value(key, *value);
@@ -154,7 +166,22 @@ void write_all(Connection& connection, std::span<const Write> writes) {
       bind_key(mark, key).next_row();
     }
   }
-  connection.execute("COMMIT");
+}
+
+// Returns the number of commits, and throws Damaged if more were confirmed. A store has neither count nor mark until a
+// release that keeps them has opened it.
+std::uint64_t checked_commits(Connection& connection, const fs::path& folder) {
+  // In this order a running node can only put the store further ahead.
+  const std::optional<std::uint64_t> confirmed = read_commit_mark(folder / kMarkFile);
+  const std::optional<Bytes> counted = value_of(connection, kCommits);
+  if (counted && !confirmed && !read_commit_mark(folder / kMarkFile)) {
+    connection.damaged(fmt::format("{} is missing or holds no count, so lost writes would not show", kMarkFile));
+  }
+  const std::uint64_t commits = counted ? decode<std::uint64_t>(*counted) : 0;
+  if (commits < confirmed.value_or(0)) {
+    connection.damaged(fmt::format("it has lost the last {} of the commits that it synced", *confirmed - commits));
+  }
+  return commits;
 }
 
 // Keeps as many connections as threads have read at once.
@@ -166,10 +193,7 @@ class SqliteArchive : public Archive {
 
   std::optional<Bytes> get(const Key& key) const override {
     std::unique_ptr<Connection> connection = borrow();
-    std::optional<Bytes> value;
-    if (Query find(*connection, kGet); bind_key(find, key).next_row()) {
-      value = checked_value(*connection, key, find.bytes(0), format_);
-    }
+    std::optional<Bytes> value = value_of(*connection, key, format_);
     const std::lock_guard lock(mutex_);
     idle_.push_back(std::move(connection));
     return value;
@@ -209,6 +233,11 @@ class SqliteStore final : public Store {
     writer_->execute(
         "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 33554432;"
         "PRAGMA secure_delete = OFF");
+    // A reader may have kept the last process's index of the log alive, which can count pages as copied to the main
+    // file that a failed sync has lost there.
+    writer_->rebuild_log_index();
+    commits_ = checked_commits(*writer_, folder);
+    mark_.emplace(folder / kMarkFile).set(commits_);
     // This also ends SQLite's own checkpoints, which it makes inside whichever commit fills the log.
     sqlite3_wal_hook(
         writer_->handle(),
@@ -222,31 +251,48 @@ class SqliteStore final : public Store {
     writer_->check(sqlite3_file_control(writer_->handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &keep));
     folder_.sync();
     readers_.emplace(folder, kFormatVersion);
+    writer_->checkpoint_on_close(true);
   }
 
   std::optional<Bytes> get(const Key& key) const override { return readers_->get(key); }
 
   void commit(std::span<const Write> writes) override {
     if (log_pages_ >= kMostLogPages) compact();
-    write([&] { write_all(*writer_, writes); });
+    transact([&] { write_all(*writer_, writes); });
   }
 
   void compact() override {
-    write([&] { writer_->execute(kDeleteMarked); });
-    // A passive one waits for no reader, and leaves in the log what a reader's snapshot needs.
-    if (log_pages_ >= kPagesWorthCompaction) write([&] { writer_->execute("PRAGMA wal_checkpoint(PASSIVE)"); });
+    transact([&] { writer_->execute(kDeleteMarked); });
+    if (log_pages_ >= kPagesWorthCompaction) write([&] { writer_->checkpoint(); });
   }
 
  private:
   void write(const std::function<void()>& action) {
     if (std::exchange(failed_, true)) throw Error("the store takes no more writes after one has failed");
+    // After a failure the log may hold the only good copy of a page, and closing must not empty it.
+    writer_->checkpoint_on_close(false);
     action();
+    writer_->checkpoint_on_close(true);
     failed_ = false;
+  }
+
+  void transact(const std::function<void()>& change) {
+    write([&] {
+      const std::int64_t changes_before = sqlite3_total_changes64(writer_->handle());
+      writer_->execute("BEGIN IMMEDIATE");
+      change();
+      if (sqlite3_total_changes64(writer_->handle()) == changes_before) return writer_->execute("COMMIT");
+      write_all(*writer_, std::array{Write{kCommits, encode(++commits_)}});
+      writer_->execute("COMMIT");
+      mark_->set(commits_);
+    });
   }
 
   Folder folder_;
   std::unique_ptr<Connection> writer_;
+  std::optional<CommitMark> mark_;
   std::optional<SqliteArchive> readers_;
+  std::uint64_t commits_ = 0;
   int log_pages_ = 0;
   bool failed_ = false;
 };
@@ -274,7 +320,9 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
                                    "                      PRIMARY KEY (kind, epoch, slot))",
                                    kPageBytes, kApplicationId, kFormatVersion)
                            .c_str());
+    connection.execute("BEGIN IMMEDIATE");
     write_all(connection, first);
+    connection.execute("COMMIT");
   }
   fs::rename(draft, folder / kFile);
   held.sync();
@@ -290,7 +338,12 @@ std::unique_ptr<Archive> open_stopped_archive(const fs::path& folder, std::uint8
   return std::make_unique<StoppedArchive>(folder, format);
 }
 
+void check_commits(const fs::path& folder, std::uint8_t format) {
+  checked_commits(*connect(folder, SQLITE_OPEN_READONLY, format), folder);
+}
+
 void check_store(const fs::path& folder) {
+  check_commits(folder);
   const std::unique_ptr<Connection> connection = connect(folder, SQLITE_OPEN_READONLY);
   if (connection->ask("PRAGMA integrity_check(1)") != "ok") connection->damaged("its pages are inconsistent");
   for (Query all(*connection, "SELECT kind, epoch, slot, value FROM entries WHERE kind >= 0"); all.next_row();) {

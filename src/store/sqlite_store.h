@@ -1,4 +1,4 @@
-// A node's data folder: one SQLite file, and a lock.
+// A node's data folder: one SQLite file, a mark of what it has synced, and a lock.
 #pragma once
 
 #include <filesystem>
@@ -10,6 +10,12 @@ namespace driftway {
 
 // What is on the disk is not what was written.
 class Damaged : public Error {
+ public:
+  using Error::Error;
+};
+
+// The disk failed a read. The store may be sound, or have a bad sector.
+class Unreadable : public Error {
  public:
   using Error::Error;
 };
@@ -30,7 +36,10 @@ std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder, std::
 // Likewise, but throws Error if a node has the folder, and keeps nodes out of it.
 std::unique_ptr<Archive> open_stopped_archive(const std::filesystem::path& folder, std::uint8_t format);
 
-// Reads every value, and throws Damaged if one is.
+// Throws Damaged if the store has lost commits that it had synced, as open_store does.
+void check_commits(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);
+
+// Also reads every value, and throws Damaged if one is.
 void check_store(const std::filesystem::path& folder);
 
 // Moves the store into a new subfolder, which it returns. Nothing is deleted.

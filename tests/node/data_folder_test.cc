@@ -36,5 +36,19 @@ TEST(DataFolder, IsMadeOnlyOnRequestAndRecoversWithAFreshNonce) {
               HasSubstr("the log of network"));
 }
 
+TEST(DataFolder, RecoversFromDamageToTheHeader) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const fs::path& folder = small.config.data;
+  open_data_folder(folder, network, Origin::kNew);
+  for (const std::streamoff byte : {18, 60, 61, 62, 63}) {  // Who may write, and the format.
+    std::fstream(folder / "log.sqlite", std::ios::in | std::ios::out | std::ios::binary).seekp(byte) << '\x12';
+    EXPECT_THROW(check_store(folder), Damaged);
+    EXPECT_THAT(failure_of([&] { open_data_folder(folder, network, {}); }), HasSubstr("--recover"));
+    EXPECT_TRUE(open_data_folder(folder, network, Origin::kRecovered)->load<Head>(Table::kHead)->quarantine);
+  }
+  EXPECT_TRUE(fs::exists(folder / "damaged-5"));
+}
+
 }  // namespace
 }  // namespace driftway::test

@@ -5,7 +5,9 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <sstream>
 
+#include "store/commit_mark.h"
 #include "store/sqlite.h"
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"
@@ -64,6 +66,14 @@ class StoreTest : public testing::Test {
   }
   void overwrite(std::streamoff offset, std::string_view bytes) const {
     std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(offset) << bytes;
+  }
+
+  // The files as they are now, without the index in shared memory, which a crash makes void.
+  fs::path crashed_copy() const {
+    fs::remove_all(scratch / "crashed");
+    fs::copy(folder, scratch / "crashed");
+    fs::remove(scratch / "crashed/log.sqlite-shm");
+    return scratch / "crashed";
   }
 
   Scratch scratch;
@@ -137,7 +147,7 @@ TEST_F(StoreTest, ShowsACommitOnlyAfterItsSync) {
   on_sync = nullptr;
 }
 
-TEST_F(StoreTest, ACommitTakesOneSyncAndLeavesTheCompactionForLater) {
+TEST_F(StoreTest, ACommitSyncsTheLogAndThenItsMarkAndLeavesTheCompactionForLater) {
   const auto store = open_store(folder);
   put(*store, kFirst, Bytes{1});
   std::vector<std::string> synced;
@@ -148,7 +158,7 @@ TEST_F(StoreTest, ACommitTakesOneSyncAndLeavesTheCompactionForLater) {
   };
   store->compact();
   put(*store, kSecond, noise(6'000'000));
-  EXPECT_THAT(synced, testing::ElementsAre("log.sqlite-wal"));
+  EXPECT_THAT(synced, testing::ElementsAre("log.sqlite-wal", "log.sqlite-synced"));
   store->compact();
   EXPECT_EQ(synced.back(), "log.sqlite");
   on_sync = nullptr;
@@ -246,6 +256,111 @@ TEST_F(StoreTest, AFailedCompactionEndsAllWritingAndLosesNothing) {
   store.reset();
   on_sync = nullptr;
   EXPECT_EQ(open_store(folder)->get(kSecond), noise(6'000'000));
+}
+
+// As on Linux: the sync fails once, and what was written since the last good one is gone.
+class FailedSyncTest : public StoreTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WhetherTheReaderStays, FailedSyncTest, testing::Bool());
+
+TEST_P(FailedSyncTest, LosesNothingThatACompactionCopiedBesideAReader) {
+  auto store = open_store(folder);
+  const std::string synced = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+  put(*store, kSecond, noise(6'000'000));
+  auto reader = std::make_unique<sqlite::Connection>(file, SQLITE_OPEN_READONLY);
+  reader->execute("BEGIN; SELECT count(*) FROM entries");
+  put(*store, kFirst, Bytes{1});
+
+  bool has_failed = false;
+  on_sync = [&](const std::string& path) { return !path.ends_with("log.sqlite") || std::exchange(has_failed, true); };
+  try {
+    store->compact();
+    reader->execute("COMMIT");
+    store->compact();
+  } catch (const Error&) {
+    // Through SQLite's descriptor, since closing another would release its locks.
+    sqlite::Connection disk(file, SQLITE_OPEN_READWRITE);
+    sqlite3_file* main = nullptr;
+    sqlite3_file_control(disk.handle(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main));
+    const std::string zeros(1 << 16, '\0');
+    for (std::size_t at = 0; at < fs::file_size(file); at += zeros.size()) {
+      const char* before = at < synced.size() ? &synced[at] : zeros.data();
+      main->pMethods->xWrite(main, before, static_cast<int>(zeros.size()), static_cast<sqlite3_int64>(at));
+    }
+  }
+  ASSERT_TRUE(has_failed);
+  if (!GetParam()) reader.reset();
+  store.reset();
+  store = open_store(folder);
+  EXPECT_EQ(store->get(kSecond), noise(6'000'000));
+  reader.reset();
+  put(*store, kFirst, Bytes{2});
+  store->compact();
+  EXPECT_EQ(store->get(kSecond), noise(6'000'000));
+}
+
+TEST_F(StoreTest, DamageToAnyFrameOfTheLogIsNoticedAndNeverARollback) {
+  constexpr std::streamoff kFrameBytes = 24 + (64 << 10);
+  const auto store = open_store(folder);
+  for (std::uint8_t vote = 1; vote <= 3; ++vote) put(*store, kSecond, Bytes{vote});
+  int noticed = 0;
+  for (std::streamoff at = 16; std::cmp_less(at, fs::file_size(folder / "log.sqlite-wal")); at += kFrameBytes) {
+    const fs::path copy = crashed_copy();
+    std::fstream(copy / "log.sqlite-wal", std::ios::in | std::ios::out | std::ios::binary).seekp(at) << "flipped";
+    try {
+      EXPECT_EQ(open_store(copy)->get(kSecond), Bytes{3});  // The damage was beyond the last commit.
+    } catch (const Damaged&) {
+      ++noticed;
+      EXPECT_THROW(open_store(copy), Damaged);
+      EXPECT_THROW(check_store(copy), Damaged);
+    }
+  }
+  EXPECT_GE(noticed, 3);
+}
+
+TEST_F(StoreTest, ACopyWithoutTheLogOrTheMarkIsDamaged) {
+  put(*open_store(folder), kSecond, Bytes{1});
+  const auto store = open_store(folder);
+  put(*store, kSecond, Bytes{2});
+  for (const char* name : {"log.sqlite-wal", "log.sqlite-synced"}) {
+    const fs::path copy = crashed_copy();
+    fs::remove(copy / name);
+    EXPECT_THROW(open_store(copy), Damaged);
+  }
+}
+
+TEST_F(StoreTest, APowerCutAtAnySyncIsNoDamageEvenIfItTearsTheMark) {
+  std::vector<fs::path> copies;
+  const auto cut = [&] { fs::rename(crashed_copy(), copies.emplace_back(scratch / std::to_string(copies.size()))); };
+  on_sync = [&](const std::string& path) {
+    cut();
+    if (!path.ends_with("-synced")) return true;
+    cut();
+    const auto page = static_cast<std::streamoff>(read_commit_mark(path).value() % 2 * 4096);
+    std::fstream(copies.back() / "log.sqlite-synced", std::ios::in | std::ios::out).seekp(page) << "torn";
+    return true;
+  };
+  const auto store = open_store(folder);
+  for (std::uint8_t vote = 1; vote <= 3; ++vote) put(*store, kSecond, Bytes{vote});
+  on_sync = nullptr;
+  EXPECT_GE(copies.size(), 12);
+  for (const fs::path& copy : copies) EXPECT_NO_THROW(put(*open_store(copy), kSecond, Bytes{9})) << copy;
+}
+
+TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {
+  const auto archive = open_archive(folder);
+  replace_call(
+      "pread64", +[](int, void*, size_t, off64_t) -> ssize_t {
+        errno = EIO;
+        return -1;
+      });
+  EXPECT_THAT(failure_of([&] { archive->get(kFirst); }),
+              testing::AllOf(HasSubstr("cannot read"), Not(HasSubstr("damaged")), Not(HasSubstr("--recover"))));
+}
+
+TEST_F(StoreTest, RunsNoViewOfAStrangersStore) {
+  sqlite::Connection(file, SQLITE_OPEN_READWRITE)
+      .execute("ALTER TABLE entries RENAME TO hidden; CREATE VIEW entries AS SELECT * FROM hidden");
+  EXPECT_THROW(open_archive(folder)->get(kFirst), Damaged);
 }
 
 TEST_F(StoreTest, SyncsWhatACrashLeftInTheLogBeforeUsingIt) {

@@ -1,0 +1,57 @@
+#include "store/commit_mark.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "store/sqlite_store.h"
+#include "store/system_call.h"
+
+namespace driftway {
+namespace {
+
+// Counts go to two pages in turn, so a write that is cut short leaves the one before. Each is written whole, so that
+// the kernel need not read it first.
+constexpr std::size_t kPageBytes = 4096;
+
+Bytes page_of(std::uint64_t commits) {
+  Writer writer;
+  writer.put(commits);
+  writer.put(hash_of("commits", commits));
+  Bytes page = writer.take();
+  page.resize(kPageBytes);
+  return page;
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> read_commit_mark(const std::filesystem::path& file) {
+  if (!std::filesystem::exists(file)) return std::nullopt;
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(std::fopen(file.c_str(), "re"), std::fclose);
+  expect(stream != nullptr, "open", file);
+  std::optional<std::uint64_t> highest;
+  for (const std::size_t offset : {std::size_t{0}, kPageBytes}) {
+    Bytes page(kPageBytes);
+    if (pread(fileno(stream.get()), page.data(), page.size(), static_cast<off_t>(offset)) < 0) {
+      throw Unreadable("cannot read {}: {}", file.string(), std::generic_category().message(errno));
+    }
+    const auto commits = Reader(page).get<std::uint64_t>();
+    if (page == page_of(commits)) highest = std::max(highest.value_or(0), commits);
+  }
+  return highest;
+}
+
+CommitMark::CommitMark(std::filesystem::path file)
+    : file_(std::move(file)), descriptor_(open(file_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)) {
+  expect(descriptor_ >= 0, "open", file_);
+}
+
+CommitMark::~CommitMark() { close(descriptor_); }
+
+void CommitMark::set(std::uint64_t commits) const {
+  const Bytes page = page_of(commits);
+  const auto offset = static_cast<off_t>(commits % 2 * kPageBytes);
+  expect(pwrite(descriptor_, page.data(), page.size(), offset) == std::ssize(page), "write", file_);
+  expect(fdatasync(descriptor_) == 0, "sync", file_);
+}
+
+}  // namespace driftway
