@@ -1,5 +1,7 @@
 #include "protocol/relaunch.h"
 
+#include <list>
+
 #include "cli/commands.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
@@ -9,6 +11,7 @@
 #include "format1/salvage.h"
 #include "format1/upgrade.h"
 #include "node/data_folder.h"
+#include "node/node.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
@@ -21,34 +24,75 @@ struct RelaunchOptions {
   std::string seed;
   std::string first_close;
   std::filesystem::path out;
+  std::optional<std::uint32_t> accept_loss_from;
   bool force = false;
 };
 
+// Puts damage in other words, since no node may start on these folders again, with --recover or without.
+class OldStore final : public Archive {
+ public:
+  OldStore(const std::string& folder, std::uint8_t format) try
+      : folder_(folder), store_(open_stopped_archive(folder, format)) {
+  } catch (const Damaged&) {
+    throw Error("{} is too damaged to be read: leave it out", folder);
+  }
+
+  std::optional<Bytes> get(const Key& key) const override try { return store_->get(key); } catch (const Damaged&) {
+    throw Error("table {}, epoch {} of {} is damaged", static_cast<int>(key.table), key.epoch.value, folder_);
+  }
+
+ private:
+  std::string folder_;
+  std::unique_ptr<Archive> store_;
+};
+
+bool has_lost_commits(const std::string& folder, std::uint8_t format) try {
+  check_commits(folder, format);
+  return false;
+} catch (const Damaged&) {
+  return true;
+}
+
 // The old network's settings as a genesis of today's format, and what its stores hold.
-std::pair<Genesis, Salvage> salvage_folders(const RelaunchOptions& options) {
+std::pair<Genesis, Salvage> salvage_folders(const RelaunchOptions& options, const Directory& directory) {
   const std::optional<format1::Network> old = read_format1_genesis_file(options.genesis);
   const std::shared_ptr<const Network> network = old ? nullptr : read_genesis_file(options.genesis);
-  std::vector<std::unique_ptr<Archive>> owners;
-  std::vector<const Archive*> stores;
+  const std::uint8_t format = old ? format1::kFormat : kFormatVersion;
+  allow_many_descriptors();
+  std::list<OldStore> stores;
+  std::vector<OldFolder> folders;
   for (const std::string& folder : options.data) {
-    stores.push_back(owners.emplace_back(open_stopped_archive(folder, old ? format1::kFormat : kFormatVersion)).get());
-    check_network_of(*stores.back(), folder, old ? old->id : network->id);
+    check_network_of(stores.emplace_back(folder, format), folder, old ? old->id : network->id);
+    folders.push_back({folder, &stores.back(), has_lost_commits(folder, format)});
   }
-  if (old) return {format1::upgraded(old->genesis), format1::salvage(*old, stores)};
-  return {network->genesis, salvage(network, stores)};
+  SalvageOptions terms{.directory = &directory, .tell = [](const std::string& line) { tell("{}", line); }};
+  if (options.accept_loss_from) terms.accept_loss_from = Epoch{*options.accept_loss_from};
+  if (old) return {format1::upgraded(old->genesis), format1::salvage(*old, folders, terms)};
+  return {network->genesis, salvage(network, folders, terms)};
+}
+
+std::string last_block_text(const Salvage& found) {
+  if (!found.last_block) return "none";
+  const char* origin = found.epoch == Epoch{0} ? "of the network before: this one has none" : "of the epoch before";
+  return fmt::format("{} ({})", to_hex(*found.last_block),
+                     found.kept ? "of that epoch: it may have been finalized" : origin);
 }
 
 void run_relaunch(const RelaunchOptions& options) {
   if (std::filesystem::exists(options.out)) throw Error("{} exists already", options.out.string());
   const Directory directory = read_directory_file(options.directory);
-  auto [settings, found] = salvage_folders(options);
+  auto [settings, found] = salvage_folders(options, directory);
   const std::map<std::string, std::string> left_out = remove_unfit(found, directory);
   for (const auto& [id, cause] : left_out) tell("leaving out {:?}: {}", id, cause);
+  const auto witnesses =
+      std::ranges::count_if(found.roster, [](const Relay& each) { return each.standing.has_voice(); });
   std::string summary = fmt::format(
-      "stopped in   epoch {}, with {} seats heard from\nlast block   {} ({})\nfounders     {}, leaving out {}\n",
-      found.epoch.value, found.seats_heard, to_hex(found.last_block),
-      found.kept ? "of that epoch: it may have been finalized" : "of the epoch before", found.roster.size(),
-      left_out.size());
+      "stopped in   epoch {}, with {} seats heard from\ndue to close {}\nlast block   {}\nfounders     {}, leaving out "
+      "{}\nwitnesses    {}\n",
+      found.epoch.value, found.seats_heard, utc_text(found.closes_at), last_block_text(found), found.roster.size(),
+      left_out.size(), witnesses);
+  if (found.lost_from)
+    summary += fmt::format("may be lost  whatever was sealed from epoch {} on\n", found.lost_from->value);
   if (!options.out.empty()) {
     const Genesis genesis =
         relaunched(settings, found, parse_option("--seed", [&] { return from_hex<Digest>(options.seed); }),
@@ -82,6 +126,10 @@ void add_relaunch_command(CLI::App& program) {
                  ->type_name("HEX64"));
   out->needs(command.add_option("--first-close", options->first_close, "When the new epoch 0 closes, in UTC")
                  ->type_name("TIME"));
+  command
+      .add_option("--accept-loss-from", options->accept_loss_from,
+                  "With too few folders: give up whatever may have been sealed from this epoch on")
+      ->type_name("EPOCH");
   command.add_flag("--force", options->force, kForceHelp);
   command.callback([options] { run_relaunch(*options); });
 }

@@ -6,8 +6,6 @@
 namespace driftway::format1 {
 namespace {
 
-using Stores = std::span<const Archive* const>;
-
 constexpr std::uint8_t kNotarizations = 8;
 
 struct Items {
@@ -60,8 +58,6 @@ struct Journals {
   }
 };
 
-Head head_of(const Archive* store) { return store->load_required<Head>(Table::kHead, {}, "head"); }
-
 CommitteeKeys keys_of(const std::vector<Entry>& committee) {
   CommitteeKeys keys(committee.size());
   std::ranges::transform(committee, keys.begin(), &Entry::key);
@@ -69,37 +65,48 @@ CommitteeKeys keys_of(const std::vector<Entry>& committee) {
 }
 
 // A node that has just skipped to the open epoch has nothing of the one before.
-State sealed_state(const Network& network, Stores stores, Epoch open) {
-  if (open == Epoch{0}) return {.roster = network.genesis.founders};
-  for (const Archive* store : stores) {
-    if (head_of(store).epoch != open || !store->get({Table::kDecision, open - 1})) continue;
-    const Digest sealed = check_export(network, export_of(network, *store, open - 1)).stored.seal.statement.next_state;
-    auto state = store->load_required<State>(Table::kState, open, "state");
-    require(state.hash() == sealed, "the newest state is not the sealed one");
-    return state;
+State newest_state(const Network& network, Survivors& survivors) {
+  State state{.closes_at = network.genesis.first_close, .roster = network.genesis.founders};
+  for (const Epoch open : survivors.epochs_to_try()) {
+    const auto holds_it = [&](const Survivor& survivor) {
+      const Archive& store = *survivor.store;
+      if (!store.get({Table::kDecision, open - 1}) || !store.get({Table::kState, open})) return false;
+      const Statement sealed = check_export(network, export_of(network, store, open - 1)).stored.seal.statement;
+      state = store.load_required<State>(Table::kState, open, "state");
+      require(state.hash() == sealed.next_state, "the newest state is not the sealed one");
+      return true;
+    };
+    if (open != Epoch{0} && survivors.any(holds_it)) break;
   }
-  throw Error("no store holds the seal of epoch {}: add the folder of a node that sealed it", open.value - 1);
+  return state;
 }
 
-std::optional<Block> decided_block(const Network& network, const CommitteeKeys& committee, Epoch epoch, Stores stores) {
-  for (const Archive* store : stores) {
-    if (const auto decision = store->load<Decision>(Table::kDecision, epoch)) {
-      network.check(committee, *decision);
-      return Block{decision->header, store->load_required<Block>(Table::kBlock, epoch, "block").body};
-    }
-  }
-  return std::nullopt;
+std::optional<Block> decided_block(const Network& network, const CommitteeKeys& committee, Epoch epoch,
+                                   Survivors& survivors) {
+  std::optional<Decision> decided;
+  std::optional<Block> block;
+  survivors.any([&](const Survivor& survivor) {
+    const auto decision = survivor.store->load<Decision>(Table::kDecision, epoch);
+    if (!decision) return false;
+    network.check(committee, *decision);
+    decided = decision;
+    block = Block{decision->header, survivor.store->load_required<Block>(Table::kBlock, epoch, "block").body};
+    return true;
+  });
+  if (decided && !block)
+    survivors.doubt(fmt::format("epoch {} was decided, but no folder holds its block", epoch.value));
+  return block;
 }
 
 std::optional<Block> highest_notarized_block(const Network& network, const CommitteeKeys& committee, Epoch epoch,
-                                             Stores stores) {
+                                             Survivors& survivors) {
   Journals journals;
-  for (const Archive* store : stores) {
-    journals.read(*store, epoch, [&](const Notarization& found) {
+  survivors.each([&](const Survivor& survivor) {
+    journals.read(*survivor.store, epoch, [&](const Notarization& found) {
       require(found.vote.kind == VoteKind::kNotarize, "a journal has another vote in the place of a notarization");
       found.certificate.check(committee, {network.id, Purpose::kVote, epoch}, encode(found.vote));
     });
-  }
+  });
   if (journals.notarizations.empty()) return std::nullopt;
   const auto block = journals.blocks.find(journals.notarizations.rbegin()->second.vote.block);
   return block == journals.blocks.end() ? std::nullopt : std::optional(block->second);
@@ -107,19 +114,29 @@ std::optional<Block> highest_notarized_block(const Network& network, const Commi
 
 }  // namespace
 
-Salvage salvage(const Network& network, Stores stores) {
-  Epoch open;
-  for (const Archive* store : stores) open = std::max(open, head_of(store).epoch);
-  const std::set<PublicKey> heard = keys_heard<Head>(stores);
-  const State state = sealed_state(network, stores, open);
+Salvage salvage(const Network& network, std::span<const OldFolder> folders, const SalvageOptions& options) {
+  auto survivors = Survivors::of<Head>(folders, options);
+  const State state = newest_state(network, survivors);
+  const Epoch open = state.epoch;
   const CommitteeKeys committee = open == Epoch{0} ? network.first_committee() : keys_of(state.committee);
-  Salvage found{open, require_heard(committee, open, heard), {}, state.previous_block, upgraded(state.roster)};
+  std::optional<Block> kept = decided_block(network, committee, open, survivors);
+  const Epoch first_in_doubt = open + (kept ? 1 : 0);
+  if (!kept) kept = highest_notarized_block(network, committee, open, survivors);
 
-  std::optional<Block> kept = decided_block(network, committee, open, stores);
-  if (kept && (open.value + 1) % network.genesis.term_epochs == 0) {
-    require_heard(network.next_committee(state), open + 1, heard);
+  survivors.note_roster(upgraded(state.roster));
+  for (const Relay& relay : state.roster) {
+    if (relay.last_report) survivors.note_signature(relay.entry.key, *relay.last_report);
   }
-  if (!kept) kept = highest_notarized_block(network, committee, open, stores);
+  survivors.check_none_is_past(open, network.genesis.term_epochs);
+  Salvage found{.epoch = open,
+                .closes_at = state.closes_at,
+                .seats_heard = survivors.check_heard(committee, open),
+                .last_block = open == Epoch{0} ? network.genesis.predecessor : state.previous_block,
+                .roster = upgraded(state.roster)};
+  if (kept && (open.value + 1) % network.genesis.term_epochs == 0) {
+    survivors.check_heard(network.next_committee(state), open + 1);
+  }
+  if (survivors.settle(first_in_doubt)) found.lost_from = first_in_doubt;
   if (kept) {
     require(kept->header.epoch == open && kept->header.previous_block == state.previous_block,
             "the last block does not follow the one before");

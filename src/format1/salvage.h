@@ -7,6 +7,6 @@ namespace driftway::format1 {
 
 // As driftway::salvage, and by the same argument. A kept block cannot be judged, so its joins and departures count, but
 // standing is as the last sealed epoch left it.
-Salvage salvage(const Network& network, std::span<const Archive* const> stores);
+Salvage salvage(const Network& network, std::span<const OldFolder> folders, const SalvageOptions& options = {});
 
 }  // namespace driftway::format1

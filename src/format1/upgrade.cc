@@ -3,7 +3,12 @@
 namespace driftway::format1 {
 
 driftway::Standing upgraded(const Standing& old) {
-  return {.witness = old.witness, .verified_since = old.verified_since, .streak = old.streak};
+  // Format 1 counted no other refusals, and let a streak outlast them.
+  return {.witness = old.witness,
+          .verified_since = old.verified_since,
+          .streak = old.contradictions == 0 ? old.streak : std::uint8_t{0},
+          .refusals = old.contradictions,
+          .contradictions = old.contradictions};
 }
 
 driftway::Roster upgraded(const Roster& old) {

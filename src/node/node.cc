@@ -18,14 +18,6 @@ namespace {
 
 constexpr std::uint64_t kBytesPerMegabit = 125'000;
 
-// A node with hundreds of relays and full listeners needs more than the usual 1,024.
-void allow_many_descriptors() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 // glibc would raise this threshold after the first freed block, and then keep each thread's megabytes for good.
 void give_large_buffers_back() {
   constexpr int kLargeBufferBytes = 256 << 10;
@@ -47,6 +39,13 @@ void check_founders_keys(const Genesis& genesis, const std::filesystem::path& fi
 
 std::unique_ptr<Protocol> standard_protocol(const ProtocolInputs& inputs) {
   return make_protocol(inputs.network, inputs.settings, inputs.directory, inputs.archive, inputs.entropy);
+}
+
+void allow_many_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 TcpOptions tcp_options(const NodeConfig& config) { return {.listen = config.peer_listen}; }

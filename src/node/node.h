@@ -34,6 +34,9 @@ struct Environment {
   std::function<void()> on_ready = [] {};  // Once every port is open.
 };
 
+// A node with hundreds of relays and full listeners needs more than the usual 1,024, and so do hundreds of stores.
+void allow_many_descriptors();
+
 TcpOptions tcp_options(const NodeConfig& config);
 
 // The real thing, whose parts a caller may then wrap or replace. `origin` is as in open_data_folder.

@@ -3,81 +3,109 @@
 #include "log/replay.h"
 #include "protocol/common/items.h"
 #include "protocol/epoch/journal.h"
+#include "protocol/moved_keys.h"
 
 namespace driftway {
 namespace {
 
-using Stores = std::span<const Archive* const>;
-
-Head head_of(const Archive* store) { return store->load<Head>(Table::kHead).value(); }
-
-State newest_state(const std::shared_ptr<const Network>& network, Stores stores) {
-  const Archive* furthest =
-      *std::ranges::max_element(stores, {}, [](const Archive* store) { return head_of(store).epoch; });
-  const Epoch open = head_of(furthest).epoch;
-  return open == Epoch{0} ? first_state(network->genesis) : recompute(network, *furthest, open - 1).next;
-}
-
-std::optional<Block> decided_block(const Context& context, Stores stores) {
-  for (const Archive* store : stores) {
-    const auto decision = store->load<Decision>(Table::kDecision, context.epoch());
-    if (!decision) continue;
-    decision->check(context.network->id, context.keys);
-    return Block{decision->header, store->load<Block>(Table::kBlock, context.epoch()).value().body};
+std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& store, Epoch epoch) {
+  const std::vector<Handover> handovers = load_handovers(network.genesis, store, {}, epoch);
+  if (handovers.size() != epoch.value / network.genesis.term_epochs) return std::nullopt;
+  CommitteeKeys committee = keys_of(first_state(network.genesis).committee);
+  for (const Handover& handover : handovers) {
+    handover.check(network.id, committee);
+    committee = handover.successor;
   }
-  return std::nullopt;
+  return committee;
 }
+
+// A node that has skipped to an epoch has no seal of the one before, and at first nothing to show for its state.
+std::optional<State> proven_state(const Network& network, const Archive& store, Epoch epoch) {
+  auto state = store.load<State>(Table::kState, epoch);
+  const auto seal = store.load<Seal>(Table::kSeal, epoch - 1);
+  const auto decision = seal ? std::nullopt : store.load<Decision>(Table::kDecision, epoch);
+  if (!state || (!seal && !decision)) return std::nullopt;
+  const std::optional<CommitteeKeys> committee = proven_committee(network, store, seal ? epoch - 1 : epoch);
+  if (!committee) return std::nullopt;
+  if (seal) seal->check(network.id, *committee);
+  if (decision) decision->check(network.id, *committee);
+  require(state->epoch == epoch && state->hash() == (seal ? seal->statement.next_state : decision->header.state),
+          "the newest state is not the sealed one");
+  return state;
+}
+
+State newest_state(const Network& network, Survivors& survivors) {
+  std::optional<State> state;
+  for (const Epoch epoch : survivors.epochs_to_try()) {
+    const auto holds_it = [&](const Survivor& survivor) {
+      return (state = proven_state(network, *survivor.store, epoch)).has_value();
+    };
+    if (epoch != Epoch{0} && survivors.any(holds_it)) return std::move(*state);
+  }
+  return first_state(network.genesis);
+}
+
+struct LastBlock {
+  std::optional<Block> block;
+  bool is_decided = false;
+};
 
 // A notarized block that no store holds cannot have been finalized, since its finalizers would include one of them.
-std::optional<Block> highest_notarized_block(const Context& context, Stores stores) {
+LastBlock last_block_of(const Context& context, Survivors& survivors) {
+  std::optional<Digest> decided;
   std::map<View, Digest> notarized;
   std::map<Digest, Block> blocks;
-  for (const Archive* store : stores) {
-    JournalContents journal = read_journal(*store, context.epoch());
-    for (Block& block : journal.blocks) {
-      const Digest hash = block.header.hash();
-      if (block.body_matches_header()) blocks.try_emplace(hash, std::move(block));
+  const auto keep = [&](Block block) {
+    const Digest hash = block.header.hash();
+    if (block.body_matches_header()) blocks.try_emplace(hash, std::move(block));
+  };
+  survivors.each([&](const Survivor& survivor) {
+    if (const auto decision = survivor.store->load<Decision>(Table::kDecision, context.epoch())) {
+      decision->check(context.network->id, context.keys);
+      decided = decision->header.hash();
     }
+    if (auto block = survivor.store->load<Block>(Table::kBlock, context.epoch())) keep(std::move(*block));
+  });
+  survivors.each([&](const Survivor& survivor) {
+    JournalContents journal = read_journal(*survivor.store, context.epoch());
+    for (Block& block : journal.blocks) keep(std::move(block));
     const Topic topic{Kind::kNotarization};
     for (const Part& item : journal.items.copy(topic, journal.items.held(topic))) {
       check_item(context, topic, item);
       notarized.emplace(View{item.slot}, decode<CertifiedVote>(item.bytes).vote.block);
     }
-  }
-  if (notarized.empty() || !blocks.contains(notarized.rbegin()->second)) return std::nullopt;
-  return blocks.at(notarized.rbegin()->second);
+  });
+  if (!decided && notarized.empty()) return {};
+  const auto found = blocks.find(decided ? *decided : notarized.rbegin()->second);
+  if (found != blocks.end()) return {std::move(found->second), decided.has_value()};
+  if (decided)
+    survivors.doubt(fmt::format("epoch {} was decided, but no folder holds its block", context.epoch().value));
+  return {};
 }
 
 }  // namespace
 
-std::size_t require_heard(const CommitteeKeys& committee, Epoch epoch, const std::set<PublicKey>& heard) {
-  const auto seats = static_cast<std::size_t>(
-      std::ranges::count_if(committee, [&](const PublicKey& key) { return heard.contains(key); }));
-  const std::size_t needed = committee.size() - Thresholds{committee.size()}.quorum() + 1;
-  if (seats < needed) {
-    throw Error(
-        "these stores hold {} seats of the committee of epoch {}, and it takes {} to rule out a block that they have "
-        "not seen",
-        seats, epoch.value, needed);
+Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const OldFolder> folders,
+                const SalvageOptions& options) {
+  auto survivors = Survivors::of<Head>(folders, options);
+  const Context context(network, newest_state(*network, survivors));
+  const State& state = context.state;
+  const auto [kept, is_decided] = last_block_of(context, survivors);
+  note_keys_that_moved(survivors, state);
+  survivors.check_none_is_past(state.epoch, network->genesis.term_epochs);
+  Salvage found{.epoch = state.epoch,
+                .closes_at = state.closes_at,
+                .seats_heard = survivors.check_heard(context.keys, state.epoch),
+                .last_block = state.epoch == Epoch{0} ? network->genesis.predecessor : state.previous_block,
+                .roster = state.roster,
+                .former = state.former};
+  // Others may have sealed the block, and a new committee may have gone on from it without these nodes.
+  if (kept && network->genesis.ends_term(state.epoch)) {
+    survivors.check_heard(keys_of(next_committee_of(network->genesis, state)), state.epoch + 1);
   }
-  return seats;
-}
-
-Salvage salvage(const std::shared_ptr<const Network>& network, Stores stores) {
-  const Context context(network, newest_state(network, stores));
-  if (context.rules == nullptr) throw Error("epoch {} needs newer rules: upgrade this program", context.epoch().value);
-  const std::set<PublicKey> heard = keys_heard<Head>(stores);
-  Salvage found{context.epoch(),
-                require_heard(context.keys, context.epoch(), heard),
-                {},
-                context.state.previous_block,
-                context.state.roster,
-                context.state.former};
-  std::optional<Block> kept = decided_block(context, stores);
-  // Others may have sealed a decided block, and a new committee may have gone on from it without these nodes.
-  if (kept) require_heard(keys_of(next_committee_of(network->genesis, context.state)), found.epoch + 1, heard);
-  if (!kept) kept = highest_notarized_block(context, stores);
+  if (const Epoch first = state.epoch + (is_decided ? 1 : 0); survivors.settle(first)) found.lost_from = first;
   if (kept) {
+    if (context.rules == nullptr) throw Error("epoch {} needs newer rules: upgrade this program", state.epoch.value);
     check_block(context, *kept);
     found.kept = encode(*kept);
     found.last_block = kept->header.hash();
@@ -114,9 +142,12 @@ Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee
   for (Relay& founder : old.founders) {  // Epochs count from 0 again.
     founder.last_report.reset();
     founder.unlisted_epochs = founder.arrears = 0;
-    founder.standing.verified_since.reset();
+    if (founder.standing.verified_since) founder.standing.verified_since = Epoch{0};
   }
   old.check();
+  if (std::ranges::none_of(old.founders, [](const Relay& founder) { return founder.standing.has_voice(); })) {
+    throw Error("no founder would be a witness, so no relay could ever be verified. Launch anew, with `genesis`");
+  }
   return old;
 }
 

@@ -5,38 +5,24 @@
 // argument in consensus.h it is the one of their highest notarization.
 #pragma once
 
-#include <set>
-
-#include "log/archive.h"
-#include "roster/directory.h"
+#include "protocol/survivors.h"
 
 namespace driftway {
 
 struct Salvage {
-  Epoch epoch;                  // The one in which the network stalled.
-  std::size_t seats_heard = 0;  // Of its committee.
-  std::optional<Bytes> kept;    // The encoding of that epoch's block, if one may have been finalized.
-  Digest last_block;            // The kept one, or else the last sealed one.
-  Roster roster;                // As that block leaves it.
-  FormerRelays former;          // Likewise.
+  Epoch epoch;                       // The one in which the network stalled.
+  WallTime closes_at;                // Of that epoch.
+  std::size_t seats_heard = 0;       // Of its committee.
+  std::optional<Bytes> kept;         // The encoding of that epoch's block, if one may have been finalized.
+  std::optional<Digest> last_block;  // The kept one, or else the last sealed one, or else the genesis's predecessor.
+  Roster roster;                     // As that block leaves it.
+  FormerRelays former;               // Likewise.
+  std::optional<Epoch> lost_from;    // If a loss was accepted: sealed epochs may be missing from this one on.
 };
 
-// `stores` are those of stopped nodes. Throws Error if they are too few to rule out a later final block.
-Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const Archive* const> stores);
-
-// How many seats of `committee` have a key among `heard`. Throws Error unless every quorum includes one of them.
-std::size_t require_heard(const CommitteeKeys& committee, Epoch epoch, const std::set<PublicKey>& heard);
-
-// A store in quarantine may have lost its votes, so it speaks for no seat.
-template <typename Head>
-std::set<PublicKey> keys_heard(std::span<const Archive* const> stores) {
-  std::set<PublicKey> heard;
-  for (const Archive* store : stores) {
-    const auto head = store->load_required<Head>(Table::kHead, {}, "head");
-    if (head.hosted && !head.quarantine) heard.insert(head.hosted->begin(), head.hosted->end());
-  }
-  return heard;
-}
+// Throws Error if the folders do not rule out a later final block, unless `options` accept its loss.
+Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const OldFolder> folders,
+                const SalvageOptions& options = {});
 
 // Removes the relays that cannot be founders, and returns the cause for each id. An older release may have enrolled
 // entries that this one refuses.

@@ -21,7 +21,7 @@ std::vector<std::string> ids_of(const driftway::Roster& roster) {
 
 class Format1Relaunch : public ::testing::Test {
  protected:
-  Salvage salvaged() const { return salvage(network, std::array<const Archive*, 2>{&ben, &ada}); }
+  Salvage salvaged() const { return salvage(network, std::array{OldFolder{"ben", &ben}, OldFolder{"ada", &ada}}); }
 
   const Network network{fixture("genesis.bin")};
   MemoryArchive ada = store_of("ada");
@@ -63,7 +63,7 @@ TEST_F(Format1Relaunch, TheLastBlockIsKeptFromItsNotarizationOn) {
 }
 
 TEST_F(Format1Relaunch, RefusesTooFewSeats) {
-  EXPECT_THAT([&] { salvage(network, std::array<const Archive*, 2>{&ada, &ada}); },
+  EXPECT_THAT([&] { salvage(network, std::array{OldFolder{"ada", &ada}, OldFolder{"ada", &ada}}); },
               ThrowsMessage<Error>(HasSubstr("it takes 2")));
 }
 
@@ -72,6 +72,11 @@ TEST_F(Format1Relaunch, RefusesStandingThatWasNotSealed) {
   ++state.roster.back().standing.seniority;
   ben.values[{Table::kState, last + 1}] = encode(state);
   EXPECT_THAT([&] { salvaged(); }, ThrowsMessage<Invalid>(HasSubstr("not the sealed one")));
+}
+
+TEST(Format1Standing, ARejectedWitnessKeepsItsRecord) {
+  EXPECT_EQ(upgraded(Standing{.witness = true, .streak = 9, .contradictions = 18}),
+            (driftway::Standing{.witness = true, .refusals = 18, .contradictions = 18}));
 }
 
 TEST(Format1Study, TheStateKeepsItsEpochAndStanding) {

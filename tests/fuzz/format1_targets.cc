@@ -48,7 +48,7 @@ void run_table(ByteView input) {
   MemoryArchive altered = store();
   const auto key = take_head<Key>(input);
   altered.values[key].assign(input.begin(), input.end());
-  format1::salvage(network(), std::array<const Archive*, 2>{&altered, &other});
+  format1::salvage(network(), std::array{OldFolder{"altered", &altered}, OldFolder{"other", &other}});
 }
 
 std::vector<Bytes> table_seeds() {

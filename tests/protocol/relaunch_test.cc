@@ -19,10 +19,7 @@ class RelaunchTest : public ::testing::Test {
   void SetUp() override {
     chain.close();
     sealed = chain.close().statement.block;
-    for (std::uint32_t seat = 0; seat < stores.size(); ++seat) {
-      stores[seat].values = chain.archive.values;
-      edit_head(seat, [&](Head& head) { head.hosted = {{chain.context->keys[seat]}}; });
-    }
+    for (std::uint32_t seat = 0; seat < stores.size(); ++seat) stop_here(seat, seat);
   }
 
   void edit_head(std::size_t store, const std::function<void(Head&)>& edit) {
@@ -38,15 +35,52 @@ class RelaunchTest : public ::testing::Test {
   void journal_notarized(std::size_t store, const Block& block, View view) {
     const Vote vote{VoteKind::kNotarize, view, block.header.hash()};
     const Part item{view.value, encode(CertifiedVote{vote, chain.certify(Purpose::kVote, vote)})};
-    stores[store].values[{Table::kJournal, {2}, 0}] = encode(JournalRecord{block});
-    stores[store].values[{Table::kJournal, {2}, 1}] = encode(JournalRecord{Items{{2}, {Kind::kNotarization}, {item}}});
+    const Epoch epoch = block.header.epoch;
+    stores[store].values[{Table::kJournal, epoch, 0}] = encode(JournalRecord{block});
+    stores[store].values[{Table::kJournal, epoch, 1}] =
+        encode(JournalRecord{Items{epoch, {Kind::kNotarization}, {item}}});
   }
 
-  Salvage salvaged() const {
-    return salvage(chain.network, std::array<const Archive*, 3>{&stores[0], &stores[1], &stores[2]});
+  // The chain's lists and certificates are those of the first seats, so their stores must have them too.
+  void journal_own_promises(const std::vector<Vote>& votes) {
+    for (MemoryArchive& store : stores) {
+      const Head head = store.load<Head>(Table::kHead).value();
+      const CommitteeKeys keys = keys_of(store.load<State>(Table::kState, head.epoch).value().committee);
+      const auto seat = static_cast<std::uint32_t>(std::ranges::find(keys, head.hosted->front()) - keys.begin());
+      std::vector topics{Topic{Kind::kList}};
+      for (const Vote& vote : votes) topics.push_back(Topic::of(vote));
+      for (const Topic topic : topics) {
+        store.values[{Table::kJournal, head.epoch, read_journal(store, head.epoch).records}] =
+            encode(JournalRecord{Items{head.epoch, topic, {{seat}}}});
+      }
+    }
   }
 
-  Chain chain{small_genesis(20, 7)};
+  Salvage salvaged(const SalvageOptions& options = {}) const {
+    return salvage(chain.network, std::array<OldFolder, 3>{{{"a", &stores[0]}, {"b", &stores[1]}, {"c", &stores[2]}}},
+                   options);
+  }
+
+  std::string refusal() const try {
+    salvaged();
+    return "none";
+  } catch (const Error& error) {
+    return error.what();
+  }
+
+  // The store stops where the chain is now, as that seat's.
+  void stop_here(std::size_t store, std::uint32_t seat) {
+    stores[store].values = chain.archive.values;
+    edit_head(store, [&](Head& head) { head.hosted = {{chain.context->keys[seat]}}; });
+  }
+
+  static Genesis short_terms() {
+    Genesis genesis = small_genesis(20, 7);
+    genesis.term_epochs = 5;
+    return genesis;
+  }
+
+  Chain chain{short_terms()};
   Digest sealed;
   std::array<MemoryArchive, 3> stores;
 };
@@ -64,6 +98,7 @@ TEST_F(RelaunchTest, KeepsTheHighestNotarizedBlockThoughOnlyOneStoreSawIt) {
   const Block later = block_at(Seconds{2});
   journal_notarized(0, block_at(Seconds{1}), {0});
   journal_notarized(2, later, {3});
+  journal_own_promises({{VoteKind::kNotarize, {0}}, {VoteKind::kNotarize, {3}}});
   const Salvage found = salvaged();
   EXPECT_EQ(found.last_block, later.header.hash());
   EXPECT_EQ(decode<Block>(found.kept.value()).body[Section::kReports].size(), 20U);
@@ -73,6 +108,7 @@ TEST_F(RelaunchTest, KeepsABlockThatOneStoreSawDecided) {
   const Digest decided = chain.close().statement.block;
   for (const Table table : {Table::kDecision, Table::kBlock})
     stores[1].values[{table, {2}}] = chain.archive.values.at({table, {2}});
+  journal_own_promises({{VoteKind::kFinalize, {0}}});
   EXPECT_EQ(salvaged().last_block, decided);
 }
 
@@ -99,6 +135,106 @@ TEST_F(RelaunchTest, NamesTheRelaysThatCannotBeFoundersAndKeepsTheirStanding) {
 TEST_F(RelaunchTest, RefusesStoresThatCouldAllHaveMissedAFinalBlock) {
   edit_head(1, [](Head& head) { head.quarantine = Quarantine{}; });
   EXPECT_THAT([&] { salvaged(); }, ThrowsMessage<Error>(HasSubstr("hold 2 seats")));
+}
+
+TEST_F(RelaunchTest, GoesOnWithTooFewSeatsOnlyIfTheLossIsNamed) {
+  for (std::size_t store = 0; store < stores.size(); ++store) {
+    edit_head(store, [](Head& head) { head.quarantine = Quarantine{}; });
+  }
+  EXPECT_THAT(refusal(), HasSubstr("--accept-loss-from 2 "));
+  EXPECT_THROW(salvaged({.accept_loss_from = Epoch{1}}), Error);
+  const Salvage found = salvaged({.accept_loss_from = Epoch{2}});
+  EXPECT_EQ(found.lost_from, Epoch{2});
+  EXPECT_EQ(found.last_block, sealed);
+}
+
+TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatSignedInALaterEpoch) {
+  chain.close();
+  chain.close();
+  for (const std::uint32_t seat : {1U, 2U}) stop_here(seat, seat);
+  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+}
+
+TEST_F(RelaunchTest, AStoreThatStoppedLongAgoSpeaksForAKeyThatHasBeenSilentSince) {
+  stop_here(0, 6);
+  const std::uint32_t relay = chain.context->relay_with(chain.context->keys[6]).value().value;
+  for (int epoch = 0; epoch < 2; ++epoch) {
+    Body body = chain.body([&](std::uint32_t, List& list) {
+      Bitmap silent;
+      silent.add(relay);
+      list.reports = list.reports - silent;
+    });
+    std::erase_if(body[Section::kReports], [&](const Part& report) { return report.slot == relay; });
+    chain.close(body);
+  }
+  for (const std::uint32_t seat : {1U, 2U}) stop_here(seat, seat);
+  EXPECT_EQ(salvaged().seats_heard, 3U);
+}
+
+TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyWhoseVoteItLacks) {
+  journal_notarized(2, block_at(Seconds{1}), {0});
+  const MemoryArchive rolled_back = stores[0];
+  journal_own_promises({{VoteKind::kNotarize, {0}}});
+  EXPECT_EQ(salvaged().seats_heard, 3U);
+  stores[0] = rolled_back;
+  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+}
+
+TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatTheDirectoryHasElsewhere) {
+  const Entry& entry = chain.context->state.committee[0];
+  const Directory directory{{{entry.description.id, {entry.key, parse_addresses("192.0.2.99")}}}};
+  EXPECT_THAT([&] { salvaged({.directory = &directory}); }, ThrowsMessage<Error>(HasSubstr("hold 2 seats")));
+}
+
+TEST_F(RelaunchTest, RefusesToDropATermWhoseSealAStoreFetchedAhead) {
+  while (chain.context->epoch() < Epoch{5}) chain.close();
+  stores[1].values[{Table::kSeal, {4}}] = chain.archive.values.at({Table::kSeal, {4}});
+  EXPECT_THAT(refusal(), HasSubstr("b shows that epoch 4 was sealed"));
+}
+
+TEST_F(RelaunchTest, ANotarizedBlockAtATermsEndNeedsTheNextCommitteeToo) {
+  while (chain.context->epoch() < Epoch{4}) chain.close();
+  const CommitteeKeys next = keys_of(next_committee_of(chain.network->genesis, chain.context->state));
+  std::vector<std::uint32_t> seats = first_slots(next.size()).members();
+  std::ranges::stable_partition(
+      seats, [&](std::uint32_t seat) { return std::ranges::count(next, chain.context->keys[seat]) == 0; });
+  for (std::size_t store = 0; store < stores.size(); ++store) stop_here(store, seats[store]);
+  EXPECT_EQ(salvaged().epoch, Epoch{4});
+  journal_notarized(0, block_at(Seconds{1}), {0});
+  journal_own_promises({{VoteKind::kNotarize, {0}}});
+  EXPECT_THAT(refusal(), HasSubstr("seats of the committee of epoch 5"));
+}
+
+TEST_F(RelaunchTest, ReadsNoOldBlock) {
+  for (MemoryArchive& store : stores) store.values.at({Table::kBlock, {1}}).assign(3, 0);
+  EXPECT_EQ(salvaged().last_block, sealed);
+}
+
+TEST_F(RelaunchTest, RefusesStandingThatWasNotSealedAndNamesTheFolder) {
+  State state = chain.context->state;
+  ++state.roster.back().standing.streak;
+  stores[0].values[{Table::kState, {2}}] = encode(state);
+  EXPECT_EQ(refusal(), "a: the newest state is not the sealed one");
+}
+
+TEST_F(RelaunchTest, ASecondRelaunchKeepsThePredecessorOfANetworkWithNoBlock) {
+  const Chain second(relaunched(chain.network->genesis, salvaged(), {}, chain.context->state.closes_at));
+  MemoryArchive store = second.archive;
+  store.values[{Table::kHead}] = encode(Head{.network = second.network->id, .hosted = second.context->keys});
+  EXPECT_EQ(salvage(second.network, std::array{OldFolder{"all", &store}}).last_block, sealed);
+}
+
+TEST_F(RelaunchTest, ThoseThatWereVerifiedStillAreAndSomebodyMustBeAWitness) {
+  Salvage found = salvaged();
+  found.roster[0].standing.verified_since = Epoch{1};
+  found.roster[1].standing.verified_since.reset();
+  const Genesis genesis = relaunched(chain.network->genesis, found, {}, chain.context->state.closes_at);
+  EXPECT_EQ(genesis.founders[0].standing.verified_since, Epoch{0});
+  EXPECT_FALSE(genesis.founders[1].standing.verified_since);
+
+  for (Relay& relay : found.roster) relay.standing.witness = false;
+  EXPECT_THAT([&] { relaunched(chain.network->genesis, found, {}, chain.context->state.closes_at); },
+              ThrowsMessage<Error>(HasSubstr("no founder would be a witness")));
 }
 
 }  // namespace

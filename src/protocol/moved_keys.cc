@@ -1,0 +1,100 @@
+#include "protocol/moved_keys.h"
+
+#include "protocol/common/items.h"
+#include "protocol/epoch/journal.h"
+
+namespace driftway {
+namespace {
+
+// How far back blocks are searched for signs that a key has moved. The roster's last reports cover the time before.
+constexpr std::uint32_t kEpochsSearched = 48;
+
+// Who signed which promises in one epoch. A node has each of its own on disk before it sends it.
+class Signers {
+ public:
+  void add(const Block& block) {
+    for (const Section section : {Section::kReports, Section::kLists, Section::kNonces}) {
+      slots_[Topic::of(section)] |= slots_of(block.body[section]);
+    }
+  }
+  void add(const Vote& vote, const Certificate& certificate) { slots_[Topic::of(vote)] |= certificate.seats; }
+  void add(const Decision& decision) {
+    add({VoteKind::kFinalize, decision.view, decision.header.hash()}, decision.certificate);
+  }
+  void add(const JournalContents& journal) {
+    for (const Block& block : journal.blocks) add(block);
+    for (const auto& [topic, items] : journal.items.topics()) {
+      if (is_by_relays(topic) || topic.kind == Kind::kList || topic.holds_votes()) slots_[topic] |= items.held;
+      if (topic.kind != Kind::kNotarization && topic.kind != Kind::kNullification) continue;
+      for (const auto& [view, item] : items.parts) {
+        const auto certified = decode<CertifiedVote>(item.bytes);
+        add(certified.vote, certified.certificate);
+      }
+    }
+  }
+
+  // `journals` has what each folder that stopped in the epoch holds of it.
+  void tell(Survivors& survivors, const State& state, const std::map<const Archive*, Signers>& journals) const {
+    for (const auto& signed_in : slots_) {
+      const Topic topic = signed_in.first;
+      for (const std::uint32_t slot : signed_in.second.members()) {
+        if (slot >= (is_by_relays(topic) ? state.roster.size() : state.committee.size())) continue;
+        const PublicKey& key = is_by_relays(topic) ? state.roster[slot].entry.key : state.committee[slot].key;
+        survivors.note_signature(key, state.epoch, [&](const Survivor& survivor) {
+          // A report can be made outside the node, and handed in.
+          return topic.kind != Kind::kReport && journals.contains(survivor.store) &&
+                 !journals.at(survivor.store).has(topic, slot);
+        });
+      }
+    }
+  }
+
+  static Signers of_items(const Pool& items) {
+    Signers signers;
+    for (const auto& [topic, slots] : items.topics()) signers.slots_[topic] = slots.held;
+    return signers;
+  }
+
+ private:
+  static bool is_by_relays(Topic topic) { return topic.kind == Kind::kReport || topic.kind == Kind::kNonce; }
+  bool has(Topic topic, std::uint32_t slot) const { return slots_.contains(topic) && slots_.at(topic).has(slot); }
+
+  std::map<Topic, Bitmap> slots_;
+};
+
+void note_signers(Survivors& survivors, const State& state) {
+  Signers signers;
+  std::map<const Archive*, Signers> journals;
+  bool has_block = false;
+  survivors.each([&](const Survivor& survivor) {
+    if (const auto decision = survivor.store->load<Decision>(Table::kDecision, state.epoch)) signers.add(*decision);
+    if (survivor.epoch != state.epoch) return;
+    const JournalContents journal = read_journal(*survivor.store, state.epoch);
+    signers.add(journal);
+    journals.emplace(survivor.store, Signers::of_items(journal.items));
+  });
+  survivors.each([&](const Survivor& survivor) {
+    const auto block = has_block ? std::nullopt : survivor.store->load<Block>(Table::kBlock, state.epoch);
+    if (block) signers.add(*block);
+    has_block |= block.has_value();
+  });
+  signers.tell(survivors, state, journals);
+}
+
+}  // namespace
+
+void note_keys_that_moved(Survivors& survivors, const State& newest) {
+  survivors.note_roster(newest.roster);
+  note_signers(survivors, newest);
+  for (std::uint32_t age = 1; age <= std::min(newest.epoch.value, kEpochsSearched); ++age) {
+    const Epoch epoch = newest.epoch - age;
+    const auto is_in_question = [&](const Survivor& each) { return each.epoch <= epoch && !each.keys.empty(); };
+    if (std::ranges::none_of(survivors.all(), is_in_question)) return;
+    std::optional<State> state;
+    survivors.any(
+        [&](const Survivor& each) { return (state = each.store->load<State>(Table::kState, epoch)).has_value(); });
+    if (state) note_signers(survivors, *state);
+  }
+}
+
+}  // namespace driftway

@@ -1,0 +1,123 @@
+#include "protocol/survivors.h"
+
+#include <fmt/ranges.h>
+
+namespace driftway {
+
+Survivors::Survivors(std::vector<Survivor> all, SalvageOptions options)
+    : all_(std::move(all)), options_(std::move(options)) {
+  for (const Survivor& other : std::vector(all_)) {
+    for (const PublicKey& key : other.keys) {
+      for (Survivor& survivor : all_) {
+        if (survivor.in_quarantine || (!other.in_quarantine && other.epoch <= survivor.epoch)) continue;
+        take(survivor, key, fmt::format("has also run in {}", other.name));
+      }
+    }
+  }
+  for (Survivor& survivor : all_) {
+    if (survivor.in_quarantine) silence(survivor, "it is in quarantine, so it may have lost votes");
+    if (survivor.has_lost_commits) silence(survivor, "it may have lost its last writes");
+  }
+}
+
+void Survivors::silence(Survivor& survivor, std::string_view cause) const {
+  survivor.keys.clear();
+  options_.tell(fmt::format("{} speaks for no seat: {}", survivor.name, cause));
+}
+
+void Survivors::take(Survivor& survivor, const PublicKey& key, std::string_view cause) const {
+  if (survivor.keys.erase(key) == 0) return;
+  options_.tell(fmt::format("{} stops in epoch {}, and does not speak for key {}, which {}", survivor.name,
+                            survivor.epoch.value, to_hex(key), cause));
+}
+
+std::vector<Epoch> Survivors::epochs_to_try() const {
+  std::set<Epoch> epochs{Epoch{0}};
+  for (const Survivor& survivor : all_) {
+    if (survivor.epoch != Epoch{0}) epochs.insert({survivor.epoch, survivor.epoch - 1});
+  }
+  return {epochs.rbegin(), epochs.rend()};
+}
+
+bool Survivors::any(const std::function<bool(const Survivor&)>& read) {
+  for (Survivor& survivor : all_) {
+    try {
+      if (read(survivor)) return true;
+    } catch (const Invalid& cause) {
+      throw Invalid("{}: {}", survivor.name, cause.what());
+    } catch (const Error& cause) {
+      silence(survivor, cause.what());
+    }
+  }
+  return false;
+}
+
+void Survivors::each(const std::function<void(const Survivor&)>& read) {
+  any([&](const Survivor& survivor) {
+    read(survivor);
+    return false;
+  });
+}
+
+void Survivors::note_signature(const PublicKey& key, Epoch epoch,
+                               const std::function<bool(const Survivor&)>& lacks_it) {
+  for (Survivor& survivor : all_) {
+    if (survivor.epoch > epoch || !survivor.keys.contains(key)) continue;
+    if (survivor.epoch == epoch && !(lacks_it && lacks_it(survivor))) continue;
+    take(survivor, key, fmt::format("signed something in epoch {} that this folder has no record of", epoch.value));
+  }
+}
+
+void Survivors::note_roster(const Roster& roster) {
+  for (const Relay& relay : roster) {
+    if (relay.last_report) note_signature(relay.entry.key, *relay.last_report);
+    if (options_.directory == nullptr || options_.directory->lists(relay.entry)) continue;
+    const auto listed = options_.directory->by_id.find(relay.id());
+    if (listed == options_.directory->by_id.end() || listed->second.key != relay.entry.key) continue;
+    for (Survivor& survivor : all_) take(survivor, relay.entry.key, "the directory lists at another address");
+  }
+}
+
+std::size_t Survivors::check_heard(const CommitteeKeys& committee, Epoch epoch) {
+  const auto is_heard = [&](const PublicKey& key) {
+    return std::ranges::any_of(all_, [&](const Survivor& survivor) { return survivor.keys.contains(key); });
+  };
+  const auto seats = static_cast<std::size_t>(std::ranges::count_if(committee, is_heard));
+  const std::size_t needed = committee.size() - Thresholds{committee.size()}.quorum() + 1;
+  if (seats < needed) {
+    doubt(fmt::format(
+        "these stores hold {} seats of the committee of epoch {}, and it takes {} to rule out a block that they have "
+        "not seen",
+        seats, epoch.value, needed));
+  }
+  return seats;
+}
+
+// A node that is catching up stores each term's last seal before its head moves.
+void Survivors::check_none_is_past(Epoch stalled, std::uint32_t term_epochs) {
+  each([&](const Survivor& survivor) {
+    Epoch unsealed = survivor.epoch;
+    const Epoch from = std::max(unsealed, stalled);
+    for (Epoch last = from + (term_epochs - 1 - from.value % term_epochs); survivor.store->get({Table::kSeal, last});
+         last = last + term_epochs) {
+      unsealed = last + 1;
+    }
+    if (unsealed <= stalled) return;
+    doubt(fmt::format("{} shows that epoch {} was sealed, but no folder holds the state that followed", survivor.name,
+                      unsealed.value - 1));
+  });
+}
+
+bool Survivors::settle(Epoch first_in_doubt) const {
+  if (doubts_.empty()) return false;
+  if (options_.accept_loss_from != first_in_doubt) {
+    throw Error(
+        "{0}. Add more folders. If there are no more, --accept-loss-from {1} goes on without whatever was sealed from "
+        "epoch {1} on: its saved reports, roster changes and standing",
+        fmt::join(doubts_, "; "), first_in_doubt.value);
+  }
+  for (const std::string& cause : doubts_) options_.tell(cause);
+  return true;
+}
+
+}  // namespace driftway

@@ -1,0 +1,77 @@
+// The folders that a relaunch is made from, and which seats each can speak for.
+//
+// A folder speaks for a key only if it holds every vote that the key has cast. That cannot be proven from a folder, so
+// anything that shows otherwise takes the key away from it: a quarantine, damage, or a sign that the key went on
+// elsewhere. Such signs need no checking, since a false one can only make the relaunch refuse.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "log/archive.h"
+#include "roster/directory.h"
+
+namespace driftway {
+
+struct OldFolder {  // Of a stopped node.
+  std::string name;
+  const Archive* store = nullptr;
+  bool has_lost_commits = false;
+};
+
+struct SalvageOptions {
+  const Directory* directory = nullptr;   // Today's.
+  std::optional<Epoch> accept_loss_from;  // Goes on in spite of doubts, if they begin with this epoch.
+  std::function<void(const std::string&)> tell = [](const std::string& /*about_a_folder*/) {};
+};
+
+struct Survivor : OldFolder {
+  Epoch epoch;  // The first that it has not sealed.
+  bool in_quarantine = false;
+  std::set<PublicKey> keys;  // That it speaks for.
+};
+
+class Survivors {
+ public:
+  template <typename Head>
+  static Survivors of(std::span<const OldFolder> folders, const SalvageOptions& options) {
+    std::vector<Survivor> all;
+    for (const OldFolder& folder : folders) {
+      const auto head = folder.store->load_required<Head>(Table::kHead, {}, "head");
+      all.push_back({folder, head.epoch, head.quarantine.has_value()});
+      if (head.hosted) all.back().keys.insert(head.hosted->begin(), head.hosted->end());
+    }
+    return {std::move(all), options};
+  }
+
+  const std::vector<Survivor>& all() const { return all_; }
+  std::vector<Epoch> epochs_to_try() const;  // Newest first: those whose state a folder should hold, and 0.
+
+  // Reads folders until `read` returns true. One that turns out to be damaged is passed over, and speaks for nobody.
+  // What is not genuine still throws Invalid, with the folder's name.
+  bool any(const std::function<bool(const Survivor&)>& read);
+  void each(const std::function<void(const Survivor&)>& read);
+
+  // Takes `key` from the folders that did not see `epoch` open, and from those in that epoch that `lacks_it`.
+  void note_signature(const PublicKey& key, Epoch epoch, const std::function<bool(const Survivor&)>& lacks_it = {});
+  void note_roster(const Roster& roster);  // The newest: its last reports, and whom the directory has elsewhere.
+
+  // Each records a doubt if a final block may be missing.
+  std::size_t check_heard(const CommitteeKeys& committee, Epoch epoch);  // Returns the number of seats heard from.
+  void check_none_is_past(Epoch stalled, std::uint32_t term_epochs);
+  void doubt(std::string cause) { doubts_.push_back(std::move(cause)); }
+
+  // Whether there is a doubt. Throws Error if so, unless the loss of the epochs from `first_in_doubt` is accepted.
+  bool settle(Epoch first_in_doubt) const;
+
+ private:
+  Survivors(std::vector<Survivor> all, SalvageOptions options);
+  void silence(Survivor& survivor, std::string_view cause) const;
+  void take(Survivor& survivor, const PublicKey& key, std::string_view cause) const;
+
+  std::vector<Survivor> all_;
+  SalvageOptions options_;
+  std::vector<std::string> doubts_;
+};
+
+}  // namespace driftway

@@ -1,0 +1,76 @@
+import re
+import resource
+import shutil
+import signal
+import unittest
+
+from known_bugs import promise
+from network import PROGRAM, NetworkTest, attempt, need, until, utc
+
+
+class RelaunchTest(NetworkTest):
+    def relaunch(self, folders, *options, **how):
+        files = ["--genesis", self.genesis, "--directory", self.machines[0].folder / "directory.csv"]
+        return attempt(PROGRAM, "relaunch", *files, *options, "--data", *folders, **how)
+
+    def test_a_folder_does_not_count_for_a_key_that_went_on_without_it(self):
+        moved, behind, *_ = nodes = self.launch(4, epoch_seconds=3)
+        moved.stop()
+        left_behind = shutil.copytree(moved.data, self.folder / "left-behind")
+        moved.start()
+        copied_in = need(lambda: max(behind.epoch(), 0), "an answer")
+        need(lambda: moved.status().get("voting"), "the node to vote again")
+        voting_from = max(copied_in, moved.epoch())
+        last = "/v1/epochs/latest"
+        need(lambda: behind.latest() > voting_from + 1 and behind.get(last).get("reports") == 4, "the key's report")
+        behind.stop()
+        stopped_in = moved.epoch()
+        need(lambda: moved.epoch() > stopped_in + 1, "epochs that neither folder has")
+        for node in nodes:
+            node.stop(signal.SIGKILL)
+
+        done = self.relaunch([left_behind, behind.data])
+        promise(done.returncode != 0, f"sealed epochs are dropped: {done.stdout}")
+        promise("left-behind stops in epoch" in done.stderr, done.stderr)
+        promise(self.relaunch([left_behind, behind.data, moved.data]).returncode == 0, "the right folder is refused")
+
+    def test_a_network_with_a_quorum_in_quarantine_goes_on_once_the_loss_is_named(self):
+        survivor, *lost = nodes = self.launch(4, epoch_seconds=3)
+        for node in nodes:
+            node.stop(signal.SIGKILL)
+        for node in lost:
+            shutil.rmtree(node.data)
+            promise(node.tool("node", "--recover", "--prepare-only").returncode == 0, "no store was made")
+        folders = [node.data for node in nodes]
+        refused = self.relaunch(folders)
+        named = re.search(r"--accept-loss-from (\d+)", refused.stderr)
+        promise(refused.returncode != 0 and named, f"no way out is offered: {refused.stderr}")
+
+        successor = self.folder / "successor.bin"
+        new = ["--seed", "7" * 64, "--first-close", utc(3), "--out", successor]
+        done = self.relaunch(folders, "--accept-loss-from", named[1], *new)
+        promise(f"whatever was sealed from epoch {named[1]} on" in done.stdout, done.stdout + done.stderr)
+        for node in nodes:
+            shutil.copy(successor, node.folder / "genesis.bin")
+            node.data.rename(node.folder / "old-data")
+            node.start("--new")
+        promise(until(lambda: survivor.latest() >= 1), "the new network has no verdict")
+
+    def test_many_folders_of_which_the_first_is_damaged(self):
+        nodes = self.launch(4, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+        copies = [shutil.copytree(nodes[n % 4].data, self.folder / f"copy{n}") for n in range(40)]
+        with (copies[0] / "log.sqlite").open("r+b") as store:
+            store.seek(1 << 16)
+            store.write(bytes(1 << 16))
+        hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        few = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard))}
+        done = self.relaunch(copies, **few)
+        promise("copy0" in done.stderr and "--recover" not in done.stderr, done.stderr)
+        done = self.relaunch(copies[1:], **few)
+        promise(done.returncode == 0, done.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
