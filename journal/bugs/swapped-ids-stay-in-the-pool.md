@@ -1,8 +1,9 @@
-# Ids that were swapped out can still be drawn for a committee
+# Ids that were swapped out could still be drawn for a committee
 
-Status: open
-Known issue: A 15% operator has about 20% of the committee's pool | It keeps swapping its ids in the directory | `Unlisted.AnIdThatWasSwappedOutIsNotDrawnForACommittee`
+Status: fixed
 
-- **Known from** the project's own records, and by arithmetic. The pool is whoever reported in the last three blocks, so it holds several sets of ids.
-- **Considered, not built.** Leaving suspended relays out of the pool. It is topped up to three quarters of the roster, and ids that await eviction can be a quarter, so the top-up could then let in all of them: 37%.
-  A mend must take them out of that floor too, without letting a short directory hand the committee to the few that it lists.
+- **Known from** the project's own records, by arithmetic: an operator with 15% of the directory had about 20% of the pool.
+- **Cause.** The pool was whoever reported in the last three blocks, and so held several sets of ids.
+- **Fix.** Under version 2 an unlisted relay only tops the pool up, after every listed one. The floor of three quarters stays, so a short directory cannot hand the committee to the few that it lists.
+- **Not covered.** In a network so small that one operator's stale ids are well over a quarter of the roster, some of them fill that floor.
+- **Test.** `Committee.LeavesOutIdsThatWereSwappedOutButNotThoseOfAShortDirectory`.

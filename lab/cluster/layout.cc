@@ -43,7 +43,7 @@ std::vector<std::uint32_t> take_lone_relays(const Plan& plan, std::vector<std::u
   Roster roster(plan.relays);
   for (std::uint32_t relay = 0; relay < plan.relays; ++relay) roster[relay].entry.description.id = id_of(relay);
   std::set<std::string> seated;
-  for (const Entry& member : draw_committee(roster, {}, plan.seats, plan.committee_seed())) {
+  for (const Entry& member : first_committee(roster, plan.seats, plan.committee_seed())) {
     seated.insert(member.description.id);
   }
   std::uint32_t with_seat = plan.lone_seats;

@@ -19,7 +19,7 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
       thresholds{keys.size()},
       sharing{network->id, state.epoch, {}, static_cast<std::uint32_t>(thresholds.one_honest())},
       leader_order(Random(state.beacon, "leaders").permutation(keys.size())),
-      next_committee(committee_hash(keys_of(next_committee_of(genesis(), state)))) {
+      next_committee(committee_hash(keys_of(next_committee_of(*network, state)))) {
   for (const Entry& member : state.committee) sharing.recipients.push_back(member.sharing_key);
   for (std::uint32_t relay = 0; relay < state.roster.size(); ++relay) by_key.push_back({relay});
   std::ranges::sort(by_key, {}, [this](RelayIndex relay) -> auto& { return state.roster[relay.value].entry.key; });
@@ -47,9 +47,10 @@ std::optional<RelayIndex> Context::relay_with(const PublicKey& key) const {
   return found != by_key.end() && key_of(*found) == key ? std::optional(*found) : std::nullopt;
 }
 
-Committee next_committee_of(const Genesis& genesis, const State& state) {
-  if (!genesis.ends_term(state.epoch)) return state.committee;
-  return draw_committee(state.roster, state.epoch, genesis.seats, state.beacon);
+Committee next_committee_of(const Network& network, const State& state) {
+  const Rules* rules = network.rules.find(state.rules);
+  if (rules == nullptr || !network.genesis.ends_term(state.epoch)) return state.committee;
+  return rules->draw_committee(state.roster, state.epoch, network.genesis.seats, state.beacon);
 }
 
 }  // namespace driftway

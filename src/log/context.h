@@ -47,7 +47,7 @@ struct Context {
   std::vector<RelayIndex> by_key;
 };
 
-// The next epoch's committee: this one, unless the epoch ends a term.
-Committee next_committee_of(const Genesis& genesis, const State& state);
+// The next epoch's committee: this one, unless the epoch ends a term. Meaningless if the rules are not known.
+Committee next_committee_of(const Network& network, const State& state);
 
 }  // namespace driftway

@@ -110,7 +110,7 @@ Ruling rule_on(const Context& context, const Block& block, Judgement judgement) 
              .previous_block = block.header.hash(),
              .closes_at = block.header.next_close,
              .rules = state.rules,
-             .committee = next_committee_of(context.genesis(), state),
+             .committee = next_committee_of(*context.network, state),
              .roster = state.roster,
              .former = state.former};
   const Bitmap unlisted = inclusion_of(context, block.body[Section::kLists]).unlisted;

@@ -5,6 +5,7 @@
 
 #include "audit/explanation.h"
 #include "log/table.h"
+#include "roster/committee.h"
 #include "roster/former.h"
 #include "roster/upgrade.h"
 
@@ -16,6 +17,7 @@ struct Rules {
   std::function<decltype(driftway::draw_schedule)> draw_schedule;
   std::function<decltype(driftway::judge)> judge;
   std::function<decltype(driftway::explain)> explain;  // May be empty: no verdict depends on it.
+  decltype(&driftway::draw_committee) draw_committee = driftway::draw_committee;
   decltype(&driftway::suspended_relays) suspended_relays = driftway::suspended_relays;
   decltype(&driftway::remember) remember = driftway::remember;
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;

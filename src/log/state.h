@@ -25,7 +25,7 @@ inline State first_state(const Genesis& genesis) {
   return {.beacon = genesis.committee_seed,
           .closes_at = genesis.first_close,
           .rules = genesis.first_rules(),
-          .committee = draw_committee(genesis.founders, {}, genesis.seats, genesis.committee_seed),
+          .committee = first_committee(genesis.founders, genesis.seats, genesis.committee_seed),
           .roster = genesis.founders,
           .former = genesis.former};
 }

@@ -101,7 +101,7 @@ Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const O
                 .former = state.former};
   // Others may have sealed the block, and a new committee may have gone on from it without these nodes.
   if (kept && network->genesis.ends_term(state.epoch)) {
-    survivors.check_heard(keys_of(next_committee_of(network->genesis, state)), state.epoch + 1);
+    survivors.check_heard(keys_of(next_committee_of(*network, state)), state.epoch + 1);
   }
   if (const Epoch first = state.epoch + (is_decided ? 1 : 0); survivors.settle(first)) found.lost_from = first;
   if (kept) {

@@ -7,6 +7,12 @@ namespace {
 
 constexpr std::uint32_t kRecentBlocks = 3;
 
+std::vector<const Relay*> all_of(const Roster& roster) {
+  std::vector<const Relay*> all(roster.size());
+  std::ranges::transform(roster, all.begin(), [](const Relay& relay) { return &relay; });
+  return all;
+}
+
 }  // namespace
 
 CommitteeKeys keys_of(const Committee& committee) {
@@ -17,24 +23,28 @@ CommitteeKeys keys_of(const Committee& committee) {
 
 Digest committee_hash(const CommitteeKeys& keys) { return hash_of("committee", keys); }
 
-Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
-  const std::size_t drawn = std::min<std::size_t>(seats, roster.size());
-  const std::size_t least_pool = std::max(drawn, (3 * roster.size() + 3) / 4);
-  std::vector<std::optional<Epoch>> latest(roster.size());
-  std::ranges::transform(roster, latest.begin(), &Relay::last_report);
-  std::ranges::sort(latest, std::greater{});
-  // Relays that tie at the bar are all in: breaking ties by id would reward grinding one.
-  const std::optional<Epoch> recent = epoch - std::min(epoch.value, kRecentBlocks);
-  const std::optional<Epoch> bar = std::min(recent, latest[least_pool - 1]);
-
-  std::vector<const Relay*> pool;
-  for (const Relay& relay : roster) {
-    if (relay.last_report >= bar) pool.push_back(&relay);
-  }
+Committee seat_from(std::vector<const Relay*> pool, std::uint32_t seats, const Digest& beacon) {
   Random(beacon, "committee").shuffle(pool);
-  Committee committee(drawn);
-  for (std::size_t seat = 0; seat < drawn; ++seat) committee[seat] = pool[seat]->entry;
+  Committee committee(std::min<std::size_t>(seats, pool.size()));
+  for (std::size_t seat = 0; seat < committee.size(); ++seat) committee[seat] = pool[seat]->entry;
   return committee;
+}
+
+Committee first_committee(const Roster& founders, std::uint32_t seats, const Digest& seed) {
+  return seat_from(all_of(founders), seats, seed);
+}
+
+Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
+  const std::size_t least_pool = std::max(std::min<std::size_t>(seats, roster.size()), (3 * roster.size() + 3) / 4);
+  const std::optional<Epoch> recent = epoch - std::min(epoch.value, kRecentBlocks);
+  const auto rank = [](const Relay* relay) { return std::pair(relay->unlisted_epochs == 0, relay->last_report); };
+  std::vector<const Relay*> pool = all_of(roster);
+  Random(beacon, "pool").shuffle(pool);  // It breaks the ties, since an id can be ground.
+  std::ranges::stable_sort(pool, std::greater{}, rank);
+  const auto fit =
+      std::ranges::count_if(pool, [&](const Relay* relay) { return rank(relay) >= std::pair(true, recent); });
+  pool.resize(std::max(static_cast<std::size_t>(fit), least_pool));
+  return seat_from(std::move(pool), seats, beacon);
 }
 
 }  // namespace driftway

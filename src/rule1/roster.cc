@@ -2,6 +2,22 @@
 
 namespace driftway::scoring::rule1 {
 
+Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
+  const std::size_t drawn = std::min<std::size_t>(seats, roster.size());
+  const std::size_t least_pool = std::max(drawn, (3 * roster.size() + 3) / 4);
+  std::vector<std::optional<Epoch>> latest(roster.size());
+  std::ranges::transform(roster, latest.begin(), &Relay::last_report);
+  std::ranges::sort(latest, std::greater{});
+  const std::optional<Epoch> recent = epoch - std::min(epoch.value, 3U);
+  const std::optional<Epoch> bar = std::min(recent, latest[least_pool - 1]);
+
+  std::vector<const Relay*> pool;
+  for (const Relay& relay : roster) {
+    if (relay.last_report >= bar) pool.push_back(&relay);
+  }
+  return seat_from(std::move(pool), seats, beacon);
+}
+
 Bitmap suspended_relays(const Roster& roster) {
   Bitmap suspended;
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {

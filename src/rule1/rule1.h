@@ -4,6 +4,7 @@
 #pragma once
 
 #include "audit/explanation.h"
+#include "roster/committee.h"
 #include "roster/former.h"
 #include "roster/upgrade.h"
 
@@ -14,6 +15,8 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
 
 Explainer explain(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
                   const Measurements& measurements, Epoch epoch);
+
+Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon);
 
 Bitmap suspended_relays(const Roster& roster);
 

@@ -54,19 +54,5 @@ TEST(Unlisted, DirectoriesThatAreCutShortForTwoClosesCostNoVerification) {
   KNOWN_BUG("short-directory-unverifies", verdict.findings.at(19).status == Status::kVerified);
 }
 
-TEST(Unlisted, AnIdThatWasSwappedOutIsNotDrawnForACommittee) {
-  Chain chain(small_genesis(23, 4));
-  for (int epoch = 0; epoch < 2; ++epoch) close_without(chain, [](std::uint32_t) { return false; });
-  Roster roster = chain.context->state.roster;
-  FormerRelays former;
-  change_roster(roster, former, first_slots(3), {}, 2);
-  ASSERT_EQ(roster[0].unlisted_epochs, 1);
-  bool is_drawn = false;
-  for (std::uint32_t beacon = 0; beacon < 100; ++beacon) {
-    is_drawn |= std::ranges::count(draw_committee(roster, {3}, 4, hash_of("beacon", beacon)), roster[0].entry) > 0;
-  }
-  KNOWN_BUG("swapped-ids-stay-in-the-pool", !is_drawn);
-}
-
 }  // namespace
 }  // namespace driftway::testing

@@ -194,7 +194,7 @@ TEST_F(RelaunchTest, RefusesToDropATermWhoseSealAStoreFetchedAhead) {
 
 TEST_F(RelaunchTest, ANotarizedBlockAtATermsEndNeedsTheNextCommitteeToo) {
   while (chain.context->epoch() < Epoch{4}) chain.close();
-  const CommitteeKeys next = keys_of(next_committee_of(chain.network->genesis, chain.context->state));
+  const CommitteeKeys next = keys_of(next_committee_of(*chain.network, chain.context->state));
   std::vector<std::uint32_t> seats = first_slots(next.size()).members();
   std::ranges::stable_partition(
       seats, [&](std::uint32_t seat) { return std::ranges::count(next, chain.context->keys[seat]) == 0; });

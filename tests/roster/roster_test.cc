@@ -52,6 +52,26 @@ TEST(Committee, AnOutageAmongTheHonestDoesNotShrinkThePoolToTheColluders) {
   EXPECT_FALSE(seated.contains(roster[30].id()));
 }
 
+TEST(Committee, RelaysThatDiedTogetherOnlyTopThePoolUp) {
+  Roster roster = founders(100);
+  for (std::uint32_t relay = 0; relay < 100; ++relay) roster[relay].last_report = Epoch{relay < 68 ? 49U : 10U};
+  for (int draw = 0; draw < 200; ++draw) {
+    const Committee committee = draw_committee(roster, {50}, 31, hash_of("beacon", draw));
+    ASSERT_LE(
+        std::ranges::count_if(committee, [&](const Entry& seat) { return seat.description.id >= roster[68].id(); }), 7);
+  }
+  EXPECT_EQ(ever_seated(roster).size(), 100U);
+}
+
+TEST(Committee, LeavesOutIdsThatWereSwappedOutButNotThoseOfAShortDirectory) {
+  Roster roster = founders(40);
+  for (std::uint32_t relay = 0; relay < 40; ++relay) roster[relay].last_report = Epoch{49};
+  for (std::uint32_t relay = 0; relay < 6; ++relay) roster[relay].unlisted_epochs = 1;
+  EXPECT_EQ(ever_seated(roster).size(), 34U);
+  for (std::uint32_t relay = 0; relay < 34; ++relay) roster[relay].unlisted_epochs = 1;
+  EXPECT_EQ(ever_seated(roster).size(), 40U);
+}
+
 TEST(Directory, ListsAnEntryOnlyWithItsKeyAndAddress) {
   const Roster roster = founders(2);
   Entry entry = roster[0].entry;
