@@ -8,9 +8,10 @@ constexpr Time kRetransmission{300};
 
 }  // namespace
 
-void Fabric::attach(Host host, const Addresses& addresses, const Line& line) {
+void Fabric::attach(Host host, std::vector<Addresses> addresses, const Line& line, bool accepts_links) {
   Port& port = ports_[host];
-  port.addresses = addresses;
+  port.addresses = std::move(addresses);
+  port.accepts_links = accepts_links;
   port.line = line;
 }
 
@@ -19,7 +20,7 @@ void Fabric::detach(Host host, bool closes_links) {
     if (closes_links) close({id});
     ends_[id].open = false;
   }
-  ports_[host].addresses.reset();
+  ports_[host].addresses.clear();
   ++ports_[host].boots;
 }
 
@@ -29,12 +30,11 @@ bool Fabric::passes(Host from, Host to) const {
 
 std::optional<Host> Fabric::reach(Host from, const IpAddress& ip) const {
   const Families family = std::holds_alternative<Ipv4>(ip) ? kIpv4 : kIpv6;
-  const std::optional<Addresses>& own = ports_.at(from).addresses;
-  if (!own || (own->families() & family) == 0) return std::nullopt;
+  const std::vector<Addresses>& own = ports_.at(from).addresses;
+  if (own.empty() || (own.front().families() & family) == 0) return std::nullopt;
+  const auto is_it = [&](const Addresses& addresses) { return addresses.reachable_from(family) == ip; };
   for (const auto& [host, port] : ports_) {
-    if (port.addresses && port.addresses->reachable_from(family) == ip && passes(from, host) && passes(host, from)) {
-      return host;
-    }
+    if (std::ranges::any_of(port.addresses, is_it) && passes(from, host) && passes(host, from)) return host;
   }
   return std::nullopt;
 }
@@ -52,7 +52,7 @@ void Fabric::dial(Host from, const Endpoint& endpoint) {
 void Fabric::connect(Host from, const Endpoint& endpoint, std::uint64_t boot) {
   if (ports_.at(from).boots != boot) return;
   const std::optional<Host> to = reach(from, endpoint.ip);
-  if (!to) {
+  if (!to || !ports_.at(*to).accepts_links) {
     return timeline_.after(timeline_.dice.chance(0.5) ? kDialTimeout : Time{}, [this, from, endpoint, boot] {
       if (ports_.at(from).boots == boot) deliver_(from, DialFailed{endpoint});
     });
@@ -103,7 +103,7 @@ void Fabric::drain(std::uint64_t id) {
     const std::shared_ptr<const Bytes> message = std::move(end.arrived.front());
     end.arrived.pop_front();
     if (!end.open) {
-      if (message && ports_.at(end.host).addresses) transmit(id ^ 1, nullptr);  // A reset.
+      if (message && !ports_.at(end.host).addresses.empty()) transmit(id ^ 1, nullptr);  // A reset.
     } else if (message) {
       deliver_(end.host, Received{{id}, *message});
     } else {

@@ -34,7 +34,7 @@ class Fabric {
   Fabric(Timeline& timeline, Deliver deliver) : timeline_(timeline), deliver_(std::move(deliver)) {}
 
   // Two hosts may share an address, as a colluder's twins do.
-  void attach(Host host, const Addresses& addresses, const Line& line);
+  void attach(Host host, std::vector<Addresses> addresses, const Line& line, bool accepts_links);
   void detach(Host host, bool closes_links);  // After a power cut, peers learn nothing until the host is back.
   void set_line(Host host, const Line& line) { ports_[host].line = line; }
 
@@ -50,7 +50,8 @@ class Fabric {
 
  private:
   struct Port {
-    std::optional<Addresses> addresses;  // Empty while the host is down.
+    std::vector<Addresses> addresses;  // Empty while the host is down. All have the same families.
+    bool accepts_links = true;
     Line line;
     Time busy_until{};
     std::uint64_t boots = 0;

@@ -30,7 +30,9 @@ void Machine::start() {
   protocol_ = make_protocol(installation.network, installation.settings, installation.directory, commits_.emplace(disk),
                             draw_digest(timeline_.dice));
   if (installation.colludes) protocol_ = surroundings_.corrupt(*this, std::move(protocol_));
-  fabric_.attach(host, installation.addresses, installation.line);
+  std::vector<Addresses> addresses{installation.addresses};
+  for (const HostedRelay& relay : installation.settings.relays) addresses.push_back(relay.description.addresses);
+  fabric_.attach(host, std::move(addresses), installation.line, installation.accepts_links);
   step(Tick{});
 }
 

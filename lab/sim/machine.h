@@ -14,9 +14,10 @@ struct Installation {
   std::shared_ptr<const Network> network;
   NodeSettings settings;
   std::shared_ptr<const Directory> directory;
-  Addresses addresses;
+  Addresses addresses;  // Besides those of its relays.
   Line line;
   bool colludes = false;
+  bool accepts_links = true;  // Or else a firewall lets in only probes.
 };
 
 // What lies outside a machine, apart from the network.

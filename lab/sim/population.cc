@@ -26,9 +26,10 @@ Listing listing_of(const HostedRelay& relay) { return {relay.key.public_key(), r
 std::string Shape::describe() const {
   return fmt::format(
       "{} honest relays on {} nodes, {} colluders on {}, {} followers; {} seats for {} epochs of {} s; {} recent; {} "
-      "audit",
+      "audit; {} closed; {} kinds of address{}",
       honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, seats, term_epochs,
-      epoch_length.count(), recent_epochs, real_audit ? "real" : "quick");
+      epoch_length.count(), recent_epochs, real_audit ? "real" : "quick", closed_nodes, families.size(),
+      address_for_each_relay ? ", one for each relay" : "");
 }
 
 Population::Population(const Shape& shape, std::uint64_t seed)
@@ -52,7 +53,10 @@ Population::Population(const Shape& shape, std::uint64_t seed)
     Installation& node =
         founders_[honest ? index % shape.honest_nodes : shape.honest_nodes + index % shape.colluding_nodes];
     node.colludes = !honest;
-    const HostedRelay& relay = node.settings.relays.emplace_back(new_relay(node.addresses));
+    node.accepts_links = !honest || index % shape.honest_nodes + shape.closed_nodes < shape.honest_nodes;
+    const bool has_own = shape.address_for_each_relay && !node.settings.relays.empty();
+    const HostedRelay& relay =
+        node.settings.relays.emplace_back(new_relay(has_own ? new_addresses(node.settings.families) : node.addresses));
     genesis.founders.push_back(
         {{relay.description, relay.key.public_key(), sharing_key_of(relay.key)}, Standing::of_founder()});
     directory.by_id[relay.description.id] = listing_of(relay);
@@ -66,16 +70,20 @@ Population::Population(const Shape& shape, std::uint64_t seed)
 }
 
 // The addresses exist only in the fabric.
-Installation Population::empty_node(Families families) {
+Addresses Population::new_addresses(Families families) {
   const std::uint32_t number = ++addresses_used_;
   Addresses addresses;
   if ((families & kIpv4) != 0)
     addresses.ipv4 = std::get<Ipv4>(parse_ip(fmt::format("127.1.{}.{}", number / 256, number % 256)));
   if ((families & kIpv6) != 0) addresses.ipv6 = std::get<Ipv6>(parse_ip(fmt::format("2001:db8::{:x}", number)));
+  return addresses;
+}
+
+Installation Population::empty_node(Families families) {
   return {.network = network_,
           .settings = {.families = families, .recent_epochs = shape_.recent_epochs},
           .directory = directory_,
-          .addresses = addresses,
+          .addresses = new_addresses(families),
           .line = {.delay = Time(2 + dice_.below(70))}};
 }
 

@@ -15,6 +15,8 @@ struct Shape {
   std::uint32_t followers = 0;  // They host no relay.
   std::uint32_t seats = 4;
   std::vector<Families> families{kIpv4};  // The nodes take these in turn.
+  bool address_for_each_relay = false;
+  std::uint32_t closed_nodes = 0;  // The last so many honest hosts accept no links.
 
   Seconds epoch_length{120};
   Seconds deadline{120};
@@ -34,6 +36,7 @@ class Population {
   const std::vector<Installation>& founders() const { return founders_; }
   const Scenario& truth() const { return truth_; }
 
+  Addresses new_addresses(Families families);
   Installation empty_node(Families families = kIpv4);  // At an address of its own.
   HostedRelay new_relay(const Addresses& addresses);   // Honest, and not in any directory yet.
   SecretKey new_key(const std::string& id);            // For a relay that exists.

@@ -100,6 +100,13 @@ void forge(Message& message) {
   } else if (auto* reply = std::get_if<Handovers>(&message)) {
     for (Handover& handover : reply->handovers) forge(handover);
     if (reply->recent) forge(*reply->recent);
+  } else if (auto* answer = std::get_if<SeatAnswer>(&message)) {
+    objection_to([&] {
+      const Context& context = History::get().context(answer->epoch);
+      require(answer->seat.value < context.keys.size(), "there is no such seat");
+      answer->presence = Signed<Presence>::by(secret_of(context.keys[answer->seat.value]),
+                                              context.scope(Purpose::kLink), answer->presence.body);
+    });
   } else if (auto* identify = std::get_if<Identify>(&message)) {
     objection_to([&] {
       const Scope scope{History::get().network->id, Purpose::kLink, identify->epoch};

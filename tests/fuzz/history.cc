@@ -113,7 +113,9 @@ class Recorder {
 
   void dial(std::uint32_t from, const Endpoint& endpoint) {
     const std::uint32_t to = std::get<Ipv4>(endpoint.ip).bytes.back() - 1;
-    if (!nodes_[to].host) return void(travelling_.emplace_back(from, DialFailed{endpoint}));
+    // Nodes 0 and 1 cannot link, nor 2 and 3, so they call each other through the others.
+    const bool are_apart = (from ^ to) == 1 && to < 4;
+    if (!nodes_[to].host || are_apart) return void(travelling_.emplace_back(from, DialFailed{endpoint}));
     travelling_.emplace_back(from, LinkOpened{{owners_.size()}, endpoint});
     travelling_.emplace_back(to, LinkOpened{{owners_.size() + 1}});
     owners_.insert(owners_.end(), {from, to});

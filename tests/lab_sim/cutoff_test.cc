@@ -131,19 +131,37 @@ TEST(Cutoff, ColludersAndTwoSlowClocksCannotGiveUpAClose) {
   EXPECT_GE(scene.last_sealed().sealed_at, scene.last_sealed().closes_at());
 }
 
-// Only node 6 has both families, so no other hears a quorum.
-TEST(Cutoff, MembersWhoCannotHearAQuorumGiveUpAFarCloseAfterThePlannedLength) {
+// Only node 6 has both families, so no other has links to a quorum.
+Shape two_families() {
   Shape shape = seven_nodes();
   shape.families = {kIpv4, kIpv4, kIpv4, kIpv6, kIpv6, kIpv6, kIpv4 | kIpv6};
-  Scene scene(shape);
+  return shape;
+}
+
+// The clocks are put right ten seconds after it returns.
+const EpochRecord& log_a_far_close(Scene& scene) {
   scene.run_epochs(2);
   scene.run_to_close(Seconds{-1});
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{30});
-  scene.simulation.run_for(Seconds{60});
-  const EpochRecord& record = scene.simulation.reference.open();
+  scene.simulation.run_for(Seconds{20});
+  return scene.simulation.reference.open();
+}
+
+TEST(Cutoff, MembersWhoHearAQuorumOnlyThroughOthersGiveUpAFarCloseAtOnce) {
+  Scene scene(two_families());
+  const EpochRecord& record = log_a_far_close(scene);
   ASSERT_GT(record.closes_at(), kYear);
   scene.run_epochs(1);
-  EXPECT_LE(record.sealed_at, record.opened_at + 3 * shape.epoch_length / 2);
+  EXPECT_LE(record.sealed_at, record.opened_at + Seconds{60});
+}
+
+TEST(Cutoff, MembersWhoCannotHearAQuorumGiveUpAFarCloseAfterThePlannedLength) {
+  Scene scene(two_families());
+  const EpochRecord& record = log_a_far_close(scene);
+  ASSERT_GT(record.closes_at(), kYear);
+  scene.faults.partition({{{6, 1}}}, kUntilHealed);
+  scene.simulation.run_for(record.opened_at + 3 * two_families().epoch_length / 2 - scene.simulation.timeline.now());
+  for (const Machine& node : scene.simulation.machines) EXPECT_EQ(node.view().stage, Stage::kClosed);
 }
 
 // With f empty lists beside it, an early one would let a colluding leader make an empty block.

@@ -18,6 +18,10 @@ struct Hello {
   Digest challenge;
   std::uint64_t session = 0;          // Drawn when the node starts.
   std::optional<PublicKey> identity;  // The key that the sender proves when it dials.
+
+  // A challenge begins with this if its sender takes ProveKeys, CallSeats and SeatAnswer. Older releases close a link
+  // that brings them a message or a field that they do not know.
+  static constexpr std::array<std::uint8_t, 8> kProvesKeys{'k', 'e', 'y', 's', ' ', 'v', '1', 0};
 };
 
 // Names the endpoint that was dialled, so that whoever answers there cannot pass the proof on to a third node.
@@ -31,6 +35,41 @@ struct Identify {
   PublicKey key;
   Epoch epoch;
   Signed<LinkProof> proof;
+};
+
+// Says which end signs, so that whoever was dialled cannot answer a third node with the dialler's proof.
+struct KeyStatement {
+  LinkProof link;
+  bool by_dialler = false;
+};
+struct KeyProof {
+  PublicKey key;
+  Signature signature;  // Of the KeyStatement.
+};
+
+// The keys of the sender's seats, or else its identity. The dialler sends it first, and both do whenever they change.
+struct ProveKeys {
+  Epoch epoch;
+  Endpoint dialled;
+  std::vector<KeyProof> proofs;
+};
+
+// See peers/roll_call.h.
+struct CallSeats {
+  Epoch epoch;
+  Digest nonce;
+  Bitmap wanted;
+  std::uint8_t steps_left = 0;
+};
+struct Presence {  // A LinkProof and a KeyStatement share its purpose, and no two of the three have one length.
+  Digest nonce;
+  Stage stage{};
+  bool close_is_out_of_reach = false;
+};
+struct SeatAnswer {
+  Epoch epoch;
+  Seat seat;
+  Signed<Presence> presence;
 };
 
 inline constexpr std::size_t kMostBlocksNamed = 64;
@@ -187,7 +226,7 @@ struct Unavailable {
 
 using Message = std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline,
                              GetParts, Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage,
-                             Unavailable, GetHoldings, Holdings, Subscribe>;
+                             Unavailable, GetHoldings, Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer>;
 
 // Salted with the block's hash, so that nobody can prepare two parts with one tag.
 inline std::uint64_t part_tag(const Digest& block, const Part& part) {

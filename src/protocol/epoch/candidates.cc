@@ -20,7 +20,7 @@ void Candidates::pursue(const std::vector<Digest>& wanted, Seat leader) {
   std::erase_if(fetches_, [&](const auto& fetch) { return std::ranges::count(wanted, fetch.first) == 0; });
   for (const Digest& hash : wanted) {
     if (!is_lacking(hash) || invalid_.contains(hash)) continue;
-    fetch(hash, peers_.overlay().endpoint_of(context_->keys[leader.value]));
+    fetch(hash, peers_.link_to(leader));
   }
 }
 
@@ -31,7 +31,7 @@ void Candidates::pursue_final(const Digest& hash) {
   if (is_lacking(hash)) fetch(hash, {});
 }
 
-void Candidates::fetch(const Digest& hash, const std::optional<Endpoint>& proposer) {
+void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
   const auto [found, is_new] = fetches_.try_emplace(hash, outbox_, peers_, pool_, context_->epoch(), hash);
   BlockFetch& fetch = found->second;
   for (const auto& [link, pushed] : pushed_) {

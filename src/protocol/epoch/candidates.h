@@ -34,7 +34,7 @@ class Candidates {
 
  private:
   bool is_lacking(const Digest& hash) const { return !held_.contains(hash) && !checking_.contains(hash); }
-  void fetch(const Digest& hash, const std::optional<Endpoint>& proposer);
+  void fetch(const Digest& hash, std::optional<LinkId> proposer);
   void on_fetched(Block block);
   void check(Block block);
   void remember(std::shared_ptr<const Block> block);

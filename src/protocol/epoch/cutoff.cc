@@ -56,15 +56,7 @@ bool Cutoff::quorum_would_close() const {
   const auto would_close = [epoch](const Progress& theirs) {
     return theirs.has_reached(epoch, Stage::kClosed) || (theirs.epoch == epoch && theirs.close_is_out_of_reach);
   };
-  std::set<Endpoint> closed;
-  for (const LinkId link : peers_.where(would_close)) {
-    if (const std::optional<Endpoint>& endpoint = peers_.all().at(link).endpoint) closed.insert(*endpoint);
-  }
-  std::size_t seats = roles_.seats.size();
-  for (const auto& [endpoint, held] : peers_.overlay().seats_by_endpoint()) {
-    seats += closed.contains(endpoint) ? held : 0;
-  }
-  return seats >= context_.thresholds.quorum();
+  return peers_.quorum_says(would_close);
 }
 
 }  // namespace driftway

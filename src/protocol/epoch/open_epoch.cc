@@ -92,20 +92,15 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
   }
 }
 
-bool OpenEpoch::is_link_to(LinkId link, Seat seat) const {
-  const std::optional<Endpoint>& endpoint = peers_.all().at(link).endpoint;
-  return endpoint && endpoint == peers_.overlay().endpoint_of(context_->keys[seat.value]);
-}
-
 bool OpenEpoch::may_push_blocks(LinkId link) const {
-  const auto leads = [&](View view) { return is_link_to(link, context_->leader(view)); };
+  const auto leads = [&](View view) { return peers_.all().at(link).seats.has(context_->leader(view).value); };
   return subscriptions_.is_source(link) || leads(voter_.view()) || leads(voter_.view() + 1);
 }
 
 // A list's signer claims to hold what it names, so no announcement is waited for. A peer that only passes the list on
 // claims nothing, and must not be blamed for reports that a colluder made up.
 void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
-  if (!is_link_to(link, {list.slot})) return;
+  if (!peers_.all().at(link).seats.has(list.slot)) return;
   const Bitmap lacking = body_of<List>(list.bytes).reports - pool_.held({Kind::kReport});
   if (!lacking.empty()) gossip_.on_have(link, {context_->epoch(), {{{Kind::kReport}, lacking}}}, progress());
 }

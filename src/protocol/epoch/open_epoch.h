@@ -31,7 +31,6 @@ class OpenEpoch {
  private:
   void on_items(LinkId link, const Items& items);
   void offer_listed_reports(LinkId link, const Part& list);
-  bool is_link_to(LinkId link, Seat seat) const;
   bool may_push_blocks(LinkId link) const;
   void dispatch_arrivals();
   void advance_until_decided();

@@ -38,16 +38,9 @@ SteadyTime ViewTimer::proposal_deadline(View view) const {
   if (!pool_.held(kLists).has(leader.value) && !roles_.seats.contains(leader)) {
     return *quorum_at_ + timeouts.hedge + lag;
   }
-  if (!has_link_to(leader)) return *view_began_ + whole_view / 8;
+  // One that never had a link to this node may be well, and its proposal takes longer to come by way of others.
+  if (!roles_.seats.contains(leader) && peers_.has_lost(leader)) return *view_began_ + whole_view / 8;
   return *view_began_ + std::min(whole_view, whole_view / 2 + timeouts.hedge + lag);
-}
-
-bool ViewTimer::has_link_to(Seat seat) const {
-  const Overlay& overlay = peers_.overlay();
-  const std::optional<Endpoint> endpoint = overlay.endpoint_of(context_.keys[seat.value]);
-  return roles_.seats.contains(seat) || std::ranges::any_of(peers_.all(), [&](const auto& link) {
-           return link.second.progress && link.second.endpoint == endpoint;
-         });
 }
 
 }  // namespace driftway

@@ -17,7 +17,6 @@ class ViewTimer {
 
  private:
   SteadyTime proposal_deadline(View view) const;
-  bool has_link_to(Seat seat) const;
 
   const Context& context_;
   const Roles& roles_;

@@ -20,7 +20,7 @@ std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
 
 }  // namespace
 
-void BlockFetch::advance(bool is_final, const std::optional<Endpoint>& proposer) {
+void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
   const std::vector<LinkId> holders = peers_.where([&](const Progress& theirs) {
     return (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
            (theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
@@ -127,7 +127,7 @@ std::optional<Block> BlockFetch::ask_for_the_rest(Attempt& attempt) {
   require(!attempt.tagged, "the parts are not those of the block");
   outbox_.count("blocks_fetched_by_tags");
   needs_tags_since_ = outbox_.now.steady;
-  turn_ = outbox_.random.below(peers_.overlay().seats_by_endpoint().size() + 1);
+  turn_ = outbox_.random.below(peers_.where([](const Progress& theirs) { return theirs.member; }).size() + 1);
   fetched_without_tags_ = std::move(attempt.fetched);
   attempts_.restart();
   return std::nullopt;

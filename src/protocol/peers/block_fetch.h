@@ -18,7 +18,7 @@ class BlockFetch {
   BlockFetch(Outbox& outbox, Peers& peers, const Pool& pool, Epoch epoch, const Digest& hash)
       : outbox_(outbox), peers_(peers), pool_(pool), attempts_(outbox, peers), epoch_(epoch), hash_(hash) {}
 
-  void advance(bool is_final, const std::optional<Endpoint>& proposer = {});
+  void advance(bool is_final, std::optional<LinkId> proposer = {});
 
   // Each returns the block once it is whole and has the wanted hash.
   std::optional<Block> on_message(LinkId link, const Message& message);     // Throws Invalid if the peer has lied.

@@ -16,7 +16,7 @@ class Hedged {
 
   // Calls `ask` with each request that has just chosen a peer. The other arguments are those of PeerRequest::choose.
   template <typename Ask>
-  void advance(const std::vector<LinkId>& candidates, const std::optional<Endpoint>& favourite, Ask ask) {
+  void advance(const std::vector<LinkId>& candidates, std::optional<LinkId> favourite, Ask ask) {
     for (std::size_t turn = 0; turn < kMostAtOnce; ++turn) {
       if (turn == requests_.size()) {
         if (candidates.empty() || !std::ranges::all_of(requests_, &Request::is_overdue)) return;

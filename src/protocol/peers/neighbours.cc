@@ -9,8 +9,13 @@ constexpr int kRequestsToProveALead = 4;
 
 }  // namespace
 
-bool Peers::is_ahead(const Peer& peer) const {
-  return peer.progress->has_reached(overlay_.context().epoch(), Stage::kSealed);
+bool Peers::is_ahead(const Progress& progress) const {
+  return progress.has_reached(overlay_.context().epoch(), Stage::kSealed);
+}
+
+Peers::PeerNode Peers::node_at(const Endpoint& endpoint) const {
+  const auto found = answers_.find(endpoint);
+  return found == answers_.end() ? PeerNode(endpoint) : found->second.session;
 }
 
 // The seeds, and the draws until enough of them count. One that does not count gets a substitute but is still dialled.
@@ -18,26 +23,27 @@ bool Peers::is_ahead(const Peer& peer) const {
 std::map<Endpoint, Peers::Neighbour> Peers::neighbours() const {
   std::map<Endpoint, LinkId> working;  // The link that this node dialled, if there are two.
   for (const auto& [link, peer] : peers_) {
-    if (peer.overlay && peer.progress && (peer.dialled || !working.contains(*peer.endpoint))) {
-      working[*peer.endpoint] = link;
+    if (!peer.overlay || !peer.progress) continue;
+    for (const Endpoint& endpoint : peer.endpoints) {
+      if (peer.dialled || !working.contains(endpoint)) working[endpoint] = link;
     }
   }
   std::map<Endpoint, Neighbour> chosen;
-  std::size_t counting = 0;
+  std::set<PeerNode> counting;
   const auto choose = [&](const Endpoint& endpoint) {
     Neighbour& neighbour = chosen[endpoint];
     if (neighbour.weight++ > 0) return;
     if (const auto found = working.find(endpoint); found != working.end()) {
       const Peer& peer = peers_.at(found->second);
       neighbour.link = found->second;
-      neighbour.counts = !peer.progress->catching_up || is_ahead(peer);
+      neighbour.counts = !peer.progress->catching_up || is_ahead(*peer.progress);
     } else {
       neighbour.counts = !dialler_.is_failing(endpoint);
     }
-    counting += neighbour.counts ? 1 : 0;
+    if (neighbour.counts) counting.insert(node_at(endpoint));
   };
   for (const Endpoint& endpoint : overlay_.neighbours()) {
-    if (counting < kNeighbours) choose(endpoint);
+    if (counting.size() < kNeighbours) choose(endpoint);
   }
   std::ranges::for_each(settings_.seeds, choose);
   return chosen;
@@ -58,14 +64,7 @@ bool Peers::most_neighbours(const std::function<bool(LinkId)>& holds) const {
 // cannot hold a node back while a quorum can talk.
 bool Peers::quorum_confirms(SteadyTime since) const {
   const Context& context = overlay_.context();
-  std::set<Endpoint> not_ahead;
-  for (const auto& [link, peer] : peers_) {
-    if (peer.endpoint && peer.progress && peer.progress_at >= since && !is_ahead(peer))
-      not_ahead.insert(*peer.endpoint);
-  }
-  std::size_t seats = overlay_.roles().seats.size();
-  for (const auto& [endpoint, held] : overlay_.seats_by_endpoint()) seats += not_ahead.contains(endpoint) ? held : 0;
-  return seats >= context.thresholds.quorum() &&
+  return quorum_says([this](const Progress& theirs) { return !is_ahead(theirs); }, since) &&
          (newest_heard() <= context.epoch() ||
           outbox_.due(std::max(since, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request));
 }
@@ -74,21 +73,22 @@ bool Peers::quorum_confirms(SteadyTime since) const {
 // yet to answer counts as ahead.
 bool Peers::neighbours_confirm(SteadyTime since) const {
   const std::map<Endpoint, Neighbour> all = neighbours();
-  std::size_t level_nodes = 0;
+  std::set<PeerNode> level_nodes;
   std::size_t level = 0;
   std::size_t ahead = 0;
   for (const auto& [endpoint, neighbour] : all) {
     if (!neighbour.counts) continue;
     const Peer* peer = neighbour.link ? &peers_.at(*neighbour.link) : nullptr;
-    if (peer == nullptr || peer->progress_at < since || is_ahead(*peer)) {
+    if (peer == nullptr || peer->progress_at < since || is_ahead(*peer->progress)) {
       ahead += neighbour.weight;
     } else if (peer->progress->epoch == overlay_.context().epoch()) {
       level += neighbour.weight;
-      ++level_nodes;
+      level_nodes.insert(node_at(endpoint));
     }
   }
-  const std::set<Endpoint> drawn(overlay_.neighbours().begin(), overlay_.neighbours().end());
-  return level_nodes >= std::min(kConfirmingPeers, drawn.size()) && level > ahead &&
+  std::set<PeerNode> drawn;
+  for (const Endpoint& endpoint : overlay_.neighbours()) drawn.insert(node_at(endpoint));
+  return level_nodes.size() >= std::min(kConfirmingPeers, drawn.size()) && level > ahead &&
          outbox_.due(since + outbox_.timeouts.request);
 }
 

@@ -21,26 +21,36 @@ Overlay::Overlay(std::shared_ptr<const Context> context, const NodeSettings& set
   }
   for (std::uint32_t seat = 0; seat < context_->keys.size(); ++seat) {
     const std::optional<Endpoint> endpoint = endpoint_of(context_->keys[seat]);
-    if (endpoint && !is_own(*endpoint) && !roles_.seats.contains({seat})) ++seats_by_endpoint_[*endpoint];
+    if (endpoint && !is_own(*endpoint) && !roles_.seats.contains({seat})) seat_endpoints_[{seat}] = *endpoint;
   }
 }
 
 std::optional<std::size_t> Overlay::place_here(const PublicKey& key) const {
-  if (has_seat(key) && roles_.is_member()) return 0;
-  if (!endpoint_of(key)) return std::nullopt;
+  if (!knows(key)) return std::nullopt;
   const std::vector<RelayIndex> drawn = draws(key);
   const auto here = std::ranges::find_if(drawn, [this](RelayIndex relay) { return roles_.relays.contains(relay); });
   return here == drawn.end() ? std::nullopt : std::optional<std::size_t>(1 + (here - drawn.begin()));
 }
 
 // The roster comes first: a member may have moved since it was drawn.
-std::optional<Endpoint> Overlay::endpoint_of(const PublicKey& key) const {
+const Description* Overlay::description_of(const PublicKey& key) const {
   const State& state = context_->state;
   if (const std::optional<RelayIndex> relay = context_->relay_with(key)) {
-    return state.roster[relay->value].entry.description.peer_endpoint(families_);
+    return &state.roster[relay->value].entry.description;
   }
   const auto member = std::ranges::find(state.committee, key, &Entry::key);
-  return member == state.committee.end() ? std::nullopt : member->description.peer_endpoint(families_);
+  return member == state.committee.end() ? nullptr : &member->description;
+}
+
+std::optional<Endpoint> Overlay::endpoint_of(const PublicKey& key) const {
+  const Description* description = description_of(key);
+  return description == nullptr ? std::nullopt : description->peer_endpoint(families_);
+}
+
+bool Overlay::lists(const PublicKey& key, const Endpoint& endpoint) const {
+  const Description* description = description_of(key);
+  return description != nullptr &&
+         (description->peer_endpoint(kIpv4) == endpoint || description->peer_endpoint(kIpv6) == endpoint);
 }
 
 std::vector<RelayIndex> Overlay::draws(const PublicKey& key) const {

@@ -17,17 +17,19 @@ class Overlay {
   const Roles& roles() const { return roles_; }
   // The nodes of the relays drawn, in order of preference. A node is named once for each draw.
   const std::vector<Endpoint>& neighbours() const { return neighbours_; }
-  const std::map<Endpoint, std::size_t>& seats_by_endpoint() const { return seats_by_endpoint_; }  // Of other nodes.
+  // Where to dial the seats of other nodes. Which of them a link leads to is for Peers to say.
+  const std::map<Seat, Endpoint>& seat_endpoints() const { return seat_endpoints_; }
 
   bool is_own(const Endpoint& endpoint) const { return own_.contains(endpoint); }
   bool has_seat(const PublicKey& key) const { return std::ranges::count(context_->keys, key) != 0; }
   bool knows(const PublicKey& key) const { return context_->relay_with(key) || has_seat(key); }
-  // Empty for a guest, and 0 between members. Otherwise the number, from 1, of the key's first draw that names this
-  // node.
+  // The number, from 1, of the key's first draw that names this node.
   std::optional<std::size_t> place_here(const PublicKey& key) const;
   std::optional<Endpoint> endpoint_of(const PublicKey& key) const;
+  bool lists(const PublicKey& key, const Endpoint& endpoint) const;
 
  private:
+  const Description* description_of(const PublicKey& key) const;
   std::vector<RelayIndex> draws(const PublicKey& key) const;
 
   std::shared_ptr<const Context> context_;
@@ -35,7 +37,7 @@ class Overlay {
   Roles roles_;
   std::set<Endpoint> own_;
   std::vector<Endpoint> neighbours_;
-  std::map<Endpoint, std::size_t> seats_by_endpoint_;
+  std::map<Seat, Endpoint> seat_endpoints_;
 };
 
 }  // namespace driftway

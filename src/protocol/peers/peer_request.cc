@@ -46,16 +46,16 @@ int PeerRequest::tries_of(const Peer& peer) const {
   return !account || peers_.has_let_us_down(peer) ? std::max(tries, most_tries_ - 1) : tries;
 }
 
-int PeerRequest::rank(LinkId link, const std::optional<Endpoint>& favourite) const {
+int PeerRequest::rank(LinkId link, std::optional<LinkId> favourite) const {
   const Peer& peer = peers_.all().at(link);
   const int failures = (peers_.has_let_us_down(peer) ? 1 : 0) + tries_of(peer);
   int place = peer.overlay ? kNeighbourRank : kPlacedRank;
   if (!account_of(peer)) place = kGuestRank;
-  if (favourite && peer.endpoint == favourite) place = kFavouriteRank;
+  if (link == favourite) place = kFavouriteRank;
   return place + kRanksLostByFailing * failures;
 }
 
-bool PeerRequest::choose(const std::vector<LinkId>& candidates, const std::optional<Endpoint>& favourite) {
+bool PeerRequest::choose(const std::vector<LinkId>& candidates, std::optional<LinkId> favourite) {
   if (link_ && (!peers_.all().contains(*link_) || outbox_.due(until_))) {
     peers_.on_let_down(name_);
     give_up_on(*link_);

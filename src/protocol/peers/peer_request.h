@@ -15,7 +15,7 @@ class PeerRequest {
 
   // Whether there is a peer to ask now, out of those that claim to have the answer. `favourite` is known to have it, if
   // honest.
-  bool choose(const std::vector<LinkId>& candidates, const std::optional<Endpoint>& favourite = {});
+  bool choose(const std::vector<LinkId>& candidates, std::optional<LinkId> favourite = {});
 
   // Sends it to the chosen peer.
   template <typename Request>
@@ -42,7 +42,7 @@ class PeerRequest {
   static constexpr std::size_t kSlowLineBytesPerMillisecond = 1250;
 
   int tries_of(const Peer& peer) const;
-  int rank(LinkId link, const std::optional<Endpoint>& favourite) const;  // Lower is better.
+  int rank(LinkId link, std::optional<LinkId> favourite) const;  // Lower is better.
 
   Outbox& outbox_;
   Peers& peers_;

@@ -13,6 +13,10 @@ constexpr Seconds kHandshakeLimit{10};
 
 PublicKey random_key(Random& random) { return {random.digest().bytes}; }
 
+bool has_any(const std::set<Endpoint>& some, const std::set<Endpoint>& of) {
+  return std::ranges::any_of(some, [&](const Endpoint& endpoint) { return of.contains(endpoint); });
+}
+
 // Honest nodes dial their first few draws, with one key. Colluders may use all the draws of all their keys.
 bool has_late_place(const Peer& peer) { return peer.place > Peers::kNeighbours; }
 
@@ -31,10 +35,15 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   overlay_ = Overlay(std::move(context), settings_, random_key(outbox_.random));
   member_shortcuts_.clear();
   let_us_down_.clear();
+  ever_linked_ = {};
+  roll_call_.forget();
   for (auto& [link, peer] : peers_) {
-    peer.place = peer.key ? overlay_.place_here(*peer.key) : std::nullopt;
-    judge_claims(peer);
+    peer.drawn_place = peer.key ? overlay_.place_here(*peer.key) : std::nullopt;
+    if (!check_keys(peer)) peer.proof->proofs.clear();
+    recognise(peer);
+    prove_keys(link, peer);
   }
+  assign_places();
   maintain_at_ = {};
 }
 
@@ -46,9 +55,7 @@ void Peers::seek(std::vector<Endpoint> endpoints) {
 
 void Peers::link_to_members() {
   member_shortcuts_.clear();
-  for (const auto& [endpoint, seats] : overlay_.seats_by_endpoint()) {
-    member_shortcuts_.insert(member_shortcuts_.end(), seats, endpoint);
-  }
+  std::ranges::copy(std::views::values(overlay_.seat_endpoints()), std::back_inserter(member_shortcuts_));
   outbox_.random.shuffle(member_shortcuts_);
   member_shortcuts_.resize(std::min(member_shortcuts_.size(), kNeighbours));
   maintain_at_ = {};
@@ -56,25 +63,22 @@ void Peers::link_to_members() {
 
 void Peers::on_opened(const LinkOpened& opened) {
   const SteadyTime now = outbox_.now.steady;
-  const Digest challenge = outbox_.random.digest();
-  peers_[opened.link] = {.dialled = opened.dialled.has_value(),
-                         .endpoint = opened.dialled,
-                         .overlay = opened.dialled && overlay_endpoints_.contains(*opened.dialled),
-                         .challenge = challenge,
-                         .heard_at = now,
-                         .wanted_at = now};
-  Hello hello{.network = overlay_.context().network->id, .challenge = challenge, .session = session_};
-  if (const SecretKey* key = overlay_.roles().identity()) hello.identity = key->public_key();
-  outbox_.send(opened.link, hello);
+  Peer& peer = peers_[opened.link] = {.dialled = opened.dialled.has_value(),
+                                      .overlay = opened.dialled && overlay_endpoints_.contains(*opened.dialled),
+                                      .via = opened.dialled,
+                                      .heard_at = now,
+                                      .wanted_at = now};
+  if (opened.dialled) peer.endpoints = {*opened.dialled};
+  greet(opened.link, peer);
   if (opened.dialled) return dialler_.on_opened(*opened.dialled);
-  if (!everyone_.available(now)) peers_.at(opened.link).allowance.exhaust(now);  // Or reconnecting would renew it.
-  const std::vector<LinkId> handshakes = inbound_where([](const Peer& peer) { return !peer.progress; });
+  if (!everyone_.available(now)) peer.allowance.exhaust(now);  // Or reconnecting would renew it.
+  const std::vector<LinkId> handshakes = inbound_where([](const Peer& other) { return !other.progress; });
   if (handshakes.size() > kMostHandshakes) close(handshakes.front());
 }
 
 void Peers::on_closed(LinkId link) {
   const auto gone = peers_.extract(link);
-  if (gone && gone.mapped().dialled) dialler_.on_lost(*gone.mapped().endpoint);
+  if (gone && gone.mapped().dialled) dialler_.on_lost(*gone.mapped().via);
 }
 
 void Peers::close(LinkId link) {
@@ -90,12 +94,15 @@ bool Peers::on_message(LinkId link, const Message& message) {
   if (const auto* hello = std::get_if<Hello>(&message)) {
     on_hello(link, peer, *hello);
   } else if (const auto* identify = std::get_if<Identify>(&message)) {
-    on_identify(link, peer, *identify);
+    on_identify(peer, *identify);
+  } else if (const auto* keys = std::get_if<ProveKeys>(&message)) {
+    on_keys(link, peer, *keys);
   } else if (const auto* progress = std::get_if<Progress>(&message)) {
     on_progress(link, peer, *progress);
   } else {
     require(peer.progress.has_value(), "the handshake is not over");
     peer.heard_at = outbox_.now.steady;
+    roll_call_.on_message(link, message);
   }
   return peers_.contains(link);
 }
@@ -103,19 +110,32 @@ bool Peers::on_message(LinkId link, const Message& message) {
 void Peers::on_progress(LinkId link, Peer& peer, const Progress& progress) {
   require(progress.blocks.size() <= kMostBlocksNamed, "too many blocks are named");
   const bool is_new = !peer.progress;
-  if (is_new && peer.dialled) dialler_.on_working(*peer.endpoint);
+  if (is_new && peer.dialled) dialler_.on_working(*peer.via);
   peer.progress = progress;
   if (progress.has_reached(furthest_.epoch, furthest_.stage)) furthest_ = {progress.epoch, progress.stage};
   peer.says_member = progress.member;
   peer.progress_at = peer.heard_at = outbox_.now.steady;
-  judge_claims(peer);
+  peer.progress->member = progress.member && !peer.seats.empty();
   tell(link, peer);
   if (is_new && !peer.dialled) make_room();
+}
+
+// A key or a seat gives a place to one link, the newest, however many it is proven on.
+void Peers::assign_places() {
+  std::set<PublicKey> keys;
+  Bitmap seats;
+  for (auto& [link, peer] : std::views::reverse(peers_)) {
+    if (peer.dialled) continue;
+    peer.place = peer.key && keys.insert(*peer.key).second ? peer.drawn_place : std::nullopt;
+    if (overlay_.roles().is_member() && !(peer.seats - seats).empty()) peer.place = 0;
+    seats |= peer.seats;
+  }
 }
 
 // Of places, the latest draw goes. Guests go at random, so that nobody can arrange to be the one who stays. A new epoch
 // turns most places into guests, and for a while they may keep their room, since they may still need the last seal.
 void Peers::make_room() {
+  assign_places();
   std::vector<LinkId> placed = inbound_where([](const Peer& peer) { return peer.progress && peer.place; });
   std::ranges::sort(placed, {}, [this](LinkId link) { return std::pair(*peers_.at(link).place, link); });
   for (; placed.size() > kMostPlaces; placed.pop_back()) {
@@ -132,15 +152,10 @@ void Peers::make_room() {
   }
 }
 
-void Peers::judge_claims(Peer& peer) const {
-  if (!peer.progress) return;
-  peer.progress->member =
-      peer.says_member && ((peer.key && overlay_.has_seat(*peer.key)) ||
-                           (peer.endpoint && overlay_.seats_by_endpoint().contains(*peer.endpoint)));
-}
-
 void Peers::advance(const Progress& own) {
   const bool changed = std::exchange(own_, own) != own;
+  if (own.member && (own.stage == Stage::kClosed || own.close_is_out_of_reach)) call_roll();
+  roll_call_.advance(own);
   const bool maintaining = outbox_.due(maintain_at_);
   if (maintaining) maintain();
   if (!changed && !maintaining) return;
@@ -153,45 +168,75 @@ void Peers::maintain() {
   outbox_.due(maintain_at_);
 
   make_room();
-  const std::map<Endpoint, LinkId> linked = close_duplicates();
+  close_duplicates();
+  std::set<std::optional<std::uint64_t>> sessions;
+  for (const auto& [link, peer] : peers_) sessions.insert(peer.session);
+  std::erase_if(answers_, [&](const auto& answer) { return !sessions.contains(answer.second.session); });
+
   overlay_endpoints_ = {member_shortcuts_.begin(), member_shortcuts_.end()};
   for (const auto& [endpoint, neighbour] : neighbours()) overlay_endpoints_.insert(endpoint);
   std::set<Endpoint> wanted = overlay_endpoints_;
   wanted.insert(sought_.begin(), sought_.end());
-  if (overlay_.roles().is_member()) {
-    for (const auto& [endpoint, seats] : overlay_.seats_by_endpoint()) wanted.insert(endpoint);
+  const bool is_member = overlay_.roles().is_member();
+  Bitmap linked;
+  for (const auto& [link, peer] : peers_) {
+    if (peer.progress && knows_us(peer)) linked |= peer.seats;
+  }
+  for (const auto& [seat, endpoint] : overlay_.seat_endpoints()) {
+    if (is_member && !linked.has(seat.value)) wanted.insert(endpoint);
+  }
+  dial(wanted);
+
+  const bool lingering = now < entered_at_ + outbox_.timeouts.linger;
+  std::vector<LinkId> finished;
+  for (auto& [link, peer] : peers_) {
+    peer.overlay = has_any(peer.endpoints, overlay_endpoints_);
+    if (!peer.dialled || has_any(peer.endpoints, wanted) || (is_member && !peer.seats.empty()) ||
+        (peer.progress && peer.progress->overlay)) {
+      peer.wanted_at = now;
+    }
+    // Only a new link can tell such a peer that this node has come to hold a seat.
+    const bool is_outdated = peer.dialled && peer.progress && !peer.proves_keys && !knows_us(peer) && !lingering;
+    const Milliseconds patience = peer.progress ? outbox_.timeouts.silence : kHandshakeLimit;
+    if (is_outdated || now - peer.heard_at > patience || now - peer.wanted_at > outbox_.timeouts.linger) {
+      finished.push_back(link);
+    }
+  }
+  for (const LinkId link : finished) close(link);
+}
+
+void Peers::dial(const std::set<Endpoint>& wanted) {
+  std::set<Endpoint> linked;
+  for (const auto& [link, peer] : peers_) {
+    if (peer.dialled) linked.insert(*peer.via);
+    if (peer.progress && knows_us(peer)) linked.insert(peer.endpoints.begin(), peer.endpoints.end());
   }
   dialler_.forget_all_but(wanted);
   for (const Endpoint& endpoint : wanted) {
     if (!linked.contains(endpoint)) dialler_.reach(endpoint);
   }
-
-  std::vector<LinkId> finished;
-  for (auto& [link, peer] : peers_) {
-    peer.overlay = peer.endpoint && overlay_endpoints_.contains(*peer.endpoint);
-    if (!peer.dialled || wanted.contains(*peer.endpoint) || (peer.progress && peer.progress->overlay))
-      peer.wanted_at = now;
-    const Milliseconds patience = peer.progress ? outbox_.timeouts.silence : kHandshakeLimit;
-    if (now - peer.heard_at > patience || now - peer.wanted_at > outbox_.timeouts.linger) finished.push_back(link);
-  }
-  for (const LinkId link : finished) close(link);
 }
 
-// When two nodes dial each other, the one with the higher session gives up its link.
-std::map<Endpoint, LinkId> Peers::close_duplicates() {
-  std::map<Endpoint, LinkId> linked;
+// A node gives up a link that it dialled if another tells both ends as much. Of two that it dialled it keeps the older,
+// and when two nodes dial each other, the one with the higher session gives way.
+void Peers::close_duplicates() {
+  std::multimap<Endpoint, LinkId> sound;
   for (const auto& [link, peer] : peers_) {
-    if (!peer.dialled && peer.endpoint && peer.progress) linked.emplace(*peer.endpoint, link);
+    if (!peer.progress || !knows_us(peer) || (!peer.dialled && peer.session > session_)) continue;
+    for (const Endpoint& endpoint : peer.endpoints) sound.emplace(endpoint, link);
   }
   std::vector<LinkId> duplicates;
   for (const auto& [link, peer] : peers_) {
     if (!peer.dialled) continue;
-    const auto [other, is_first] = linked.emplace(*peer.endpoint, link);
-    if (!is_first && peer.session == peers_.at(other->second).session && peer.session < session_)
-      duplicates.push_back(link);
+    const auto replaces = [&](const auto& entry) {
+      const Peer& other = peers_.at(entry.second);
+      const bool is_as_good = other.dialled && peer.progress && knows_us(peer) && peer.endpoints.contains(*other.via);
+      return entry.second != link && other.session == peer.session && (!is_as_good || entry.second < link);
+    };
+    const auto [first, last] = sound.equal_range(*peer.via);
+    if (std::any_of(first, last, replaces)) duplicates.push_back(link);
   }
   for (const LinkId link : duplicates) close(link);
-  return linked;
 }
 
 std::vector<LinkId> Peers::inbound_where(bool (*holds)(const Peer&)) const {

@@ -3,6 +3,7 @@
 #include "protocol/peers/allowance.h"
 #include "protocol/peers/dialler.h"
 #include "protocol/peers/overlay.h"
+#include "protocol/peers/roll_call.h"
 
 namespace driftway {
 
@@ -11,21 +12,29 @@ using PeerName = std::variant<Endpoint, PublicKey>;
 
 struct Peer {
   bool dialled = false;
-  // Where it listens. Any relay can list any endpoint, so a link that dialled in has one only once the node that
-  // answers there has named the link's key as its own.
-  std::optional<Endpoint> endpoint;
-  std::optional<PublicKey> key;      // Proven, by a link that dialled in.
-  std::optional<PublicKey> named;    // The identity in its greeting.
-  std::optional<std::size_t> place;  // See Overlay. Without one, a link that it dialled is a guest's.
+  // Who is at the far end. Only handshake.cc decides these two.
+  Bitmap seats;
+  std::set<Endpoint> endpoints;  // At which it is known to listen.
+
+  std::optional<std::size_t> place;  // 0 between members, or as Overlay draws. Without one, it dialled as a guest.
   bool overlay = false;              // This node wants reports to flow over the link.
   std::optional<Progress> progress;  // Empty until the handshake ends. `member` is set only if it has a seat.
   bool says_member = false;
 
   bool is_guest() const { return !dialled && !place; }
-  std::optional<PeerName> name() const { return endpoint ? std::optional<PeerName>(endpoint) : key; }
+  std::optional<PeerName> name() const { return endpoints.empty() ? key : std::optional<PeerName>(*endpoints.begin()); }
 
+  std::optional<Endpoint> via;  // What was dialled: by this node, or by the peer once it has said so.
   Digest challenge;
+  Digest their_challenge;
   std::optional<std::uint64_t> session;
+  bool proves_keys = false;      // See Hello::kProvesKeys.
+  std::optional<PublicKey> key;  // By which it claims a place, on a link that it dialled.
+  std::optional<std::size_t> drawn_place;
+  std::optional<ProveKeys> proof;          // Its last.
+  std::set<PublicKey> keys;                // All that have been checked.
+  std::optional<PublicKey> identified_as;  // This node, on a link that it dialled.
+  std::optional<std::vector<const SecretKey*>> told_keys;
   SteadyTime heard_at;
   SteadyTime progress_at;
   SteadyTime wanted_at;
@@ -80,6 +89,13 @@ class Peers {
     return where([&](const Progress& progress) { return progress.has_reached(epoch, stage); });
   }
 
+  std::optional<LinkId> link_to(Seat seat) const;  // The newest that is past its handshake.
+  bool has_lost(Seat seat) const { return ever_linked_.has(seat.value) && !link_to(seat); }  // In this epoch.
+
+  // Whether it holds for what a quorum has said since `since`. The caller answers for this node's own seats.
+  bool quorum_says(const std::function<bool(const Progress&)>& holds, SteadyTime since = {}) const;
+  void call_roll() { roll_call_.call(); }  // In every step in which the node waits for a quorum's word.
+
   // Each link may be served so much a second, and much less while all of them together take too much.
   bool may_serve(LinkId link) const { return peers_.at(link).allowance.available(outbox_.now.steady); }
   void charge(LinkId link, std::size_t bytes);
@@ -92,24 +108,42 @@ class Peers {
   Epoch newest_heard() const;
 
  private:
+  // For counting nodes: the session that answered at an endpoint, or else the endpoint. A liar can only make fewer of
+  // the honest ones.
+  using PeerNode = std::variant<Endpoint, std::uint64_t>;
   struct Neighbour {
     std::size_t weight = 0;
     std::optional<LinkId> link;  // Past its handshake.
     bool counts = false;         // Unless it cannot be reached, or knows no better than this node where the network is.
   };
 
+  struct Answer {  // The greeting of whoever answered at an endpoint.
+    std::uint64_t session = 0;
+    std::optional<PublicKey> identity;
+  };
+
+  void greet(LinkId link, Peer& peer);
   void on_hello(LinkId link, Peer& peer, const Hello& hello);
-  void on_identify(LinkId link, Peer& peer, const Identify& identify);
+  void identify(LinkId link, Peer& peer);
+  void prove_keys(LinkId link, Peer& peer);
+  void on_identify(Peer& peer, const Identify& identify);
+  void on_keys(LinkId link, Peer& peer, const ProveKeys& message);
+  bool check_keys(Peer& peer) const;
+  bool speaks_for(const Peer& peer, const Endpoint& endpoint) const;
+  void recognise(Peer& peer);
+  bool knows_us(const Peer& peer) const;
+
   void on_progress(LinkId link, Peer& peer, const Progress& progress);
-  void confirm_endpoint(const PublicKey& key);
+  void assign_places();
   void make_room();
-  void judge_claims(Peer& peer) const;
   void maintain();
+  void dial(const std::set<Endpoint>& wanted);
+  PeerNode node_at(const Endpoint& endpoint) const;
   std::map<Endpoint, Neighbour> neighbours() const;
-  bool is_ahead(const Peer& peer) const;
+  bool is_ahead(const Progress& progress) const;
   bool quorum_confirms(SteadyTime since) const;
   bool neighbours_confirm(SteadyTime since) const;
-  std::map<Endpoint, LinkId> close_duplicates();
+  void close_duplicates();
   std::vector<LinkId> inbound_where(bool (*holds)(const Peer&)) const;
   void tell(LinkId link, Peer& peer);
 
@@ -119,6 +153,9 @@ class Peers {
   Overlay overlay_;
   Dialler dialler_;
   std::map<LinkId, Peer> peers_;
+  std::map<Endpoint, Answer> answers_;  // While some link has that session.
+  Bitmap ever_linked_;                  // Seats, in this epoch.
+  RollCall roll_call_{outbox_, *this};
   std::set<Endpoint> overlay_endpoints_;  // As last chosen.
   std::set<PeerName> let_us_down_;
   std::vector<Endpoint> sought_;

@@ -9,7 +9,7 @@ constexpr int kAttemptsBeforeDoingWithout = 200;
 }  // namespace
 
 Backfill::Backfill(Outbox& outbox, Peers& peers, const Archive& archive, Epoch epoch, bool whole,
-                   const std::optional<Endpoint>& holder)
+                   std::optional<LinkId> holder)
     : outbox_(outbox),
       peers_(peers),
       request_(outbox, peers),
@@ -24,7 +24,7 @@ void Backfill::on_message(LinkId link, const Message& message) {
   if (fetch_ && !block_) {
     if (std::optional<Block> block = fetch_->on_message(link, message)) {
       block_ = std::make_shared<const Block>(std::move(*block));
-      holder_ = peers_.all().at(link).endpoint;
+      holder_ = link;
     }
   }
   request_.on_message(link, message);

@@ -11,7 +11,7 @@ class Backfill {
  public:
   // `archive` has the epoch's committee. `holder` is asked first.
   Backfill(Outbox& outbox, Peers& peers, const Archive& archive, Epoch epoch, bool whole,
-           const std::optional<Endpoint>& holder = {});
+           std::optional<LinkId> holder = {});
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
@@ -34,7 +34,7 @@ class Backfill {
   Epoch epoch_;
   CommitteeKeys committee_;
   bool whole_;
-  std::optional<Endpoint> holder_;
+  std::optional<LinkId> holder_;
   int attempts_at_search_ = 0;
   std::optional<Decision> decision_;
   Pool no_parts_;

@@ -24,11 +24,10 @@ void CatchUp::on_message(LinkId link, const Message& message) {
 }
 
 void CatchUp::confirm(const Context& context) {
-  if (!local_.caught_up_at && local_.head.epoch == context.epoch() && has_passed_checkpoint(local_) &&
-      peers_.confirm_epoch(awake_since_)) {
-    local_.caught_up_at = outbox_.now.steady;
-    outbox_.notice(fmt::format("caught up with the network at epoch {}", context.epoch().value));
-  }
+  if (local_.caught_up_at || local_.head.epoch != context.epoch() || !has_passed_checkpoint(local_)) return;
+  if (!peers_.confirm_epoch(awake_since_)) return peers_.call_roll();
+  local_.caught_up_at = outbox_.now.steady;
+  outbox_.notice(fmt::format("caught up with the network at epoch {}", context.epoch().value));
 }
 
 std::uint32_t CatchUp::epochs_worth_replaying(const Context& context) const {

@@ -35,7 +35,7 @@ void Retention::on_message(LinkId link, const Message& message) {
   const auto* theirs = std::get_if<Holdings>(&message);
   if (theirs == nullptr) return;
   for (const auto& [endpoint, asked] : asked_) {
-    if (asked != link || !offered_.emplace(endpoint, theirs->held).second) continue;
+    if (asked != link || !offered_.emplace(link, theirs->held).second) continue;
     if (const Share* share = keepers_->share_at(endpoint)) custody_.hear(*share, *theirs);
   }
 }
@@ -69,7 +69,9 @@ void Retention::ask_neighbours() {
   const Epoch open = peers_.overlay().context().epoch();
   for (const LinkId link : peers_.that_reached(open, Stage::kOpen)) {
     const Peer& peer = peers_.all().at(link);
-    if (peer.overlay && peer.endpoint && asked_.emplace(*peer.endpoint, link).second) {
+    const auto is_asked = [this](const Endpoint& endpoint) { return asked_.contains(endpoint); };
+    if (peer.overlay && std::ranges::none_of(peer.endpoints, is_asked)) {
+      asked_.emplace(*peer.endpoints.begin(), link);
       outbox_.send(link, GetHoldings{open});
     }
   }
@@ -77,10 +79,10 @@ void Retention::ask_neighbours() {
 
 // Each neighbour has an equal chance, so one that claims everything gets no more turns for it.
 void Retention::start_repair() {
-  std::vector<std::pair<Endpoint, Epoch>> offers;
-  for (const auto& [endpoint, held] : offered_) {
+  std::vector<std::pair<LinkId, Epoch>> offers;
+  for (const auto& [link, held] : offered_) {
     const std::vector<Epoch> useful = holdings().lacking.shared_with(held);
-    if (!useful.empty()) offers.emplace_back(endpoint, useful[outbox_.random.below(useful.size())]);
+    if (!useful.empty()) offers.emplace_back(link, useful[outbox_.random.below(useful.size())]);
   }
   if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];

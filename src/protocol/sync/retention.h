@@ -37,8 +37,8 @@ class Retention {
   Peers& peers_;
   Custody custody_;
   std::optional<Keepers> keepers_;
-  std::map<Endpoint, LinkId> asked_;      // In this epoch.
-  std::map<Endpoint, EpochSet> offered_;  // By those that answered.
+  std::map<Endpoint, LinkId> asked_;    // In this epoch.
+  std::map<LinkId, EpochSet> offered_;  // By those that answered.
   std::optional<Backfill> repair_;
   SteadyTime next_turn_at_;
 };

@@ -47,7 +47,7 @@ class PeersTest : public ::testing::Test {
     for (const Endpoint& endpoint : outbox.end().dials) {
       const LinkId link{++links_used};
       peers.on_opened({link, endpoint});
-      peers.on_message(link, Hello{.network = context->network->id});
+      peers.on_message(link, Hello{.network = context->network->id, .session = link.value});
       peers.on_message(link, Progress{claim(endpoint)});
     }
   }
@@ -182,10 +182,10 @@ TEST_F(PeersTest, OfAllTheKeysThatListAnEndpointOnlyTheOneThatItsNodeNamesSpeaks
     peers.on_message(link, Hello{.network = context->network->id, .identity = key_of(kOwner).public_key()});
   };
   answer({0}, description_of(kHosted).peer_endpoint(kIpv4).value());
-  EXPECT_FALSE(peers.all().at({kOwner}).endpoint);
+  EXPECT_FALSE(peers.all().at({kOwner}).endpoints.contains(endpoint));
   answer({1}, endpoint);
   for (const auto& [link, peer] : peers.all()) {
-    EXPECT_EQ(peer.endpoint == endpoint, link == LinkId{1} || link == LinkId{kOwner});
+    EXPECT_EQ(peer.endpoints.contains(endpoint), link == LinkId{1} || link == LinkId{kOwner});
   }
 }
 

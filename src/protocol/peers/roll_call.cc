@@ -1,0 +1,143 @@
+#include "protocol/peers/roll_call.h"
+
+#include <ranges>
+
+#include "protocol/peers/peers.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kLinksCalled = 3;
+constexpr std::uint8_t kMostSteps = 3;
+constexpr int kRequestsToExpiry = 8;
+// In the time of one request. However many call, this bounds what a node signs, sends and remembers for them.
+constexpr int kCallsServed = 16;
+
+}  // namespace
+
+void RollCall::forget() {
+  waiting_.clear();
+  routes_.clear();
+  heard_.clear();
+  call_at_.reset();
+}
+
+bool RollCall::is_fresh(SteadyTime made_at) const {
+  return outbox_.now.steady < made_at + kRequestsToExpiry * outbox_.timeouts.request;
+}
+
+Bitmap RollCall::seats_that(const std::function<bool(const Progress&)>& holds, SteadyTime since) const {
+  Bitmap seats;
+  for (const auto& [seat, word] : heard_) {
+    if (word.asked_at >= since && is_fresh(word.asked_at) && holds(word.progress)) seats.add(seat.value);
+  }
+  return seats;
+}
+
+// In random order, with members first.
+std::vector<LinkId> RollCall::onward_links() const {
+  std::vector<LinkId> links;
+  for (const auto& [link, peer] : peers_.all()) {
+    if (!peer.proves_keys || !peer.progress || peer.progress->epoch != peers_.overlay().context().epoch()) continue;
+    if (peer.progress->member || peer.overlay || !peer.is_guest()) links.push_back(link);
+  }
+  outbox_.random.shuffle(links);
+  std::ranges::stable_partition(links, [this](LinkId link) { return peers_.all().at(link).progress->member; });
+  return links;
+}
+
+void RollCall::call() {
+  is_needed_ = true;
+  const SteadyTime now = outbox_.now.steady;
+  const bool is_due = call_at_ && outbox_.due(*call_at_);
+  if (call_at_ && !is_due) return;
+  call_at_ = now + outbox_.timeouts.request;
+  outbox_.due(*call_at_);
+  if (!is_due) return;
+
+  const Context& context = peers_.overlay().context();
+  Bitmap wanted;
+  for (std::uint32_t seat = 0; seat < context.keys.size(); ++seat) {
+    if (!peers_.overlay().roles().seats.contains({seat}) && !peers_.link_to({seat})) wanted.add(seat);
+  }
+  if (wanted.empty()) return;
+  const std::vector<LinkId> links = onward_links();
+  for (const LinkId link : links | std::views::take(kLinksCalled)) {
+    const Digest nonce = outbox_.random.digest();
+    routes_[nonce] = {std::nullopt, wanted, now};
+    outbox_.send(link, CallSeats{context.epoch(), nonce, wanted, kMostSteps});
+  }
+}
+
+void RollCall::on_message(LinkId link, const Message& message) {
+  const Context& context = peers_.overlay().context();
+  if (const auto* call = std::get_if<CallSeats>(&message); call != nullptr && call->epoch == context.epoch()) {
+    require(call->wanted.bound() <= context.keys.size() && call->steps_left <= kMostSteps, "the call is too wide");
+    waiting_[link] = *call;
+  } else if (const auto* answer = std::get_if<SeatAnswer>(&message)) {
+    on_answer(*answer);
+  }
+}
+
+void RollCall::on_answer(const SeatAnswer& answer) {
+  const Context& context = peers_.overlay().context();
+  const Presence& presence = answer.presence.body;
+  const auto found = routes_.find(presence.nonce);
+  if (found == routes_.end() || !found->second.awaited.has(answer.seat.value) || answer.epoch != context.epoch())
+    return;
+  require(answer.presence.is_by(context.keys[answer.seat.value], context.scope(Purpose::kLink)),
+          "the answer is not the seat's");
+  Route& route = found->second;
+  route.awaited.remove(answer.seat.value);
+  if (route.back) return outbox_.send(*route.back, answer);
+  heard_[answer.seat] = {
+      {.epoch = answer.epoch, .stage = presence.stage, .close_is_out_of_reach = presence.close_is_out_of_reach},
+      route.made_at};
+}
+
+// Members' calls come first, and each link has an equal chance however often it calls.
+void RollCall::advance(const Progress& own) {
+  if (!std::exchange(is_needed_, false)) call_at_.reset();
+  std::erase_if(routes_, [this](const auto& route) { return !is_fresh(route.second.made_at); });
+  if (waiting_.empty() || !outbox_.due(serve_at_)) return;
+  serve_at_ = outbox_.now.steady + outbox_.timeouts.request / kCallsServed;
+  outbox_.due(serve_at_);
+  std::erase_if(waiting_, [this](const auto& call) { return !peers_.all().contains(call.first); });
+  std::vector<LinkId> callers;
+  std::ranges::copy(std::views::keys(waiting_), std::back_inserter(callers));
+  if (callers.empty()) return;
+  outbox_.random.shuffle(callers);
+  const LinkId next =
+      std::ranges::max(callers, {}, [this](LinkId link) { return peers_.all().at(link).progress->member; });
+  serve(next, std::move(waiting_.extract(next).mapped()), own);
+}
+
+void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {
+  const Context& context = peers_.overlay().context();
+  const Presence presence{call.nonce, own.stage, own.close_is_out_of_reach};
+  for (const auto& [seat, key] : peers_.overlay().roles().seats) {
+    if (!call.wanted.has(seat.value)) continue;
+    call.wanted.remove(seat.value);
+    outbox_.send(link,
+                 SeatAnswer{call.epoch, seat, Signed<Presence>::by(*key, context.scope(Purpose::kLink), presence)});
+  }
+  if (call.steps_left == 0 || call.wanted.empty()) return;
+  if (!routes_.emplace(call.nonce, Route{link, call.wanted, outbox_.now.steady}).second) return;
+
+  std::vector<LinkId> links = onward_links();
+  std::erase(links, link);
+  std::map<LinkId, CallSeats> onward;
+  for (const LinkId holder : links) {
+    const Bitmap held = call.wanted & peers_.all().at(holder).seats;
+    call.wanted = call.wanted - held;
+    if (!held.empty()) onward[holder] = {call.epoch, call.nonce, held, 0};
+  }
+  if (call.steps_left > 1 && !call.wanted.empty() && !links.empty()) {
+    --call.steps_left;
+    call.wanted |= onward[links.front()].wanted;
+    onward[links.front()] = call;
+  }
+  for (const auto& [next, passed] : onward) outbox_.send(next, passed);
+}
+
+}  // namespace driftway

@@ -1,0 +1,57 @@
+// The word of seats to which this node has no link, as when they share no address family or neither accepts
+// connections. Votes reach such seats through other nodes, so a quorum that can vote must also be able to answer.
+//
+// A call walks over a few links. Each node on the way answers for its own seats and passes it to the wanted seats that
+// it has links to. Answers come back the same way, signed over the caller's nonce, so none can be forged or replayed.
+#pragma once
+
+#include <map>
+
+#include "protocol/common/outbox.h"
+
+namespace driftway {
+
+class Peers;
+
+class RollCall {
+ public:
+  RollCall(Outbox& outbox, const Peers& peers) : outbox_(outbox), peers_(peers) {}
+
+  void forget();  // A new epoch.
+
+  // In every step in which the node waits for a quorum's word. Nothing is sent unless the wait lasts.
+  void call();
+
+  void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
+  void advance(const Progress& own);
+
+  // Those that have answered a call which was made since `since`, and not long ago.
+  Bitmap seats_that(const std::function<bool(const Progress&)>& holds, SteadyTime since) const;
+
+ private:
+  struct Route {
+    std::optional<LinkId> back;  // Empty for this node's own call.
+    Bitmap awaited;
+    SteadyTime made_at;
+  };
+  struct Word {
+    Progress progress;
+    SteadyTime asked_at;
+  };
+
+  bool is_fresh(SteadyTime made_at) const;
+  std::vector<LinkId> onward_links() const;
+  void serve(LinkId link, CallSeats call, const Progress& own);
+  void on_answer(const SeatAnswer& answer);
+
+  Outbox& outbox_;
+  const Peers& peers_;
+  std::map<LinkId, CallSeats> waiting_;  // The last call over each link.
+  std::map<Digest, Route> routes_;       // By nonce.
+  std::map<Seat, Word> heard_;
+  bool is_needed_ = false;  // In this step.
+  std::optional<SteadyTime> call_at_;
+  SteadyTime serve_at_;
+};
+
+}  // namespace driftway

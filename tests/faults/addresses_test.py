@@ -1,0 +1,60 @@
+"""A quorum that is up and can talk seals, however its nodes are addressed."""
+
+import time
+import unittest
+
+from known_bugs import promise
+from network import NetworkTest, need, run, until
+
+EPOCH_S = 6
+
+
+class AddressesTest(NetworkTest):
+    def begin(self):
+        self.make_genesis(epoch_seconds=EPOCH_S)
+        for node in self.machines:
+            node.start("--new")
+        promise(until(lambda: all(node.epoch() >= 2 for node in self.machines), 60), "the network never started")
+
+    def stop_all_over_a_close(self):
+        for node in self.machines:
+            node.stop()
+        time.sleep(2 * EPOCH_S)
+
+    def expect_to_resume(self):
+        for node in self.machines:
+            node.start()
+        need(lambda: all(node.epoch() >= 0 for node in self.machines), "the restart")
+        stalled = max(node.epoch() for node in self.machines)
+        resumed = until(lambda: all(node.epoch() > stalled + 1 for node in self.machines), 60)
+        promise(resumed, "every node is up, and the log stays stalled")
+
+    def test_nodes_with_more_addresses_than_one_source_may_have_links(self):
+        for _ in range(3):
+            self.machine(24, [f"10.0.{{k}}.{host}" for host in range(1, 25)])
+        self.begin()
+        self.stop_all_over_a_close()
+        self.expect_to_resume()
+
+    def test_two_families_with_one_node_that_has_both(self):
+        for address in 3 * ["10.0.{k}.1"] + 3 * ["fd00:{k}::1"] + ["10.0.{k}.1 fd00:{k}::1"]:
+            self.machine(1, [address])
+        self.begin()
+        self.stop_all_over_a_close()
+        self.expect_to_resume()
+
+    def test_the_largest_node_comes_back_at_another_address(self):
+        mover, *_ = [self.machine(relays) for relays in (3, 1, 1, 1)]
+        self.begin()
+        self.stop_all_over_a_close()
+        mover.edit("10.0.1.1", "10.0.1.2")
+        with mover.inside():
+            run("ip", "address", "del", "10.0.1.1/16", "dev", "eth0")
+        mover.add_address("10.0.1.2")
+        mover.directory_rows = [row.replace("10.0.1.1", "10.0.1.2") for row in mover.directory_rows]
+        self.publish_directory()
+        self.expect_to_resume()
+
+
+if __name__ == "__main__":
+    unittest.main()

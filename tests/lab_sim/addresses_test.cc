@@ -1,0 +1,88 @@
+// A quorum that is up and can talk seals, however its nodes are addressed.
+#include "tests/lab_sim/scene.h"
+
+namespace driftway::sim {
+namespace {
+
+void stop_all_over_a_close(Scene& scene) {
+  for (Machine& machine : scene.simulation.machines) machine.kill();
+  scene.run_to_close(Seconds{10});
+  for (Machine& machine : scene.simulation.machines) machine.start();
+}
+
+void expect_a_seal_soon(Scene& scene) {
+  const Epoch stalled = scene.open_epoch();
+  scene.simulation.run_for(Seconds{40});
+  for (const Machine& machine : scene.simulation.machines) {
+    EXPECT_GT(machine.view().epoch, stalled) << "node " << machine.host;
+    EXPECT_TRUE(machine.view().caught_up) << "node " << machine.host;
+  }
+}
+
+void move(Scene& scene, Host host) {
+  Installation& moved = scene.node(host).installation;
+  moved.addresses = scene.simulation.population.new_addresses(kIpv4);
+  for (HostedRelay& relay : moved.settings.relays) {
+    relay.description.addresses = moved.addresses;
+    scene.list(relay);
+  }
+}
+
+class Outage : public testing::TestWithParam<std::pair<std::string, Shape>> {};
+
+TEST_P(Outage, IsOverWhenAllAreBack) {
+  Scene scene(GetParam().second);
+  scene.run_epochs(1);
+  stop_all_over_a_close(scene);
+  expect_a_seal_soon(scene);
+}
+
+Shape seven_nodes_with(std::vector<Families> families, std::uint32_t closed) {
+  Shape shape = seven_nodes();
+  shape.families = std::move(families);
+  shape.closed_nodes = closed;
+  return shape;
+}
+
+const Shape kManyAddresses{
+    .honest_nodes = 4, .honest_relays = 24, .seats = 24, .address_for_each_relay = true, .epoch_length = Seconds{240}};
+
+INSTANTIATE_TEST_SUITE_P(
+    Addresses, Outage,
+    testing::Values(std::pair("ManyForEachNode", kManyAddresses),
+                    std::pair("TwoFamiliesAndOneBridge",
+                              seven_nodes_with({kIpv4 | kIpv6, kIpv4, kIpv6, kIpv4, kIpv6, kIpv4, kIpv6}, 0)),
+                    std::pair("AllPortsButOneClosed", seven_nodes_with({kIpv4}, 6)),
+                    std::pair("TheBridgeIsClosed",
+                              seven_nodes_with({kIpv4, kIpv6, kIpv4, kIpv6, kIpv4, kIpv6, kIpv4 | kIpv6}, 1))),
+    [](const auto& each) { return each.param.first; });
+
+TEST(Addresses, TwoNodesKeepOneLinkHoweverManyTheyHave) {
+  Scene scene(kManyAddresses);
+  scene.run_epochs(1);
+  const std::uint64_t opened = scene.count("links opened");
+  scene.run_epochs(1);
+  EXPECT_LE(scene.count("links opened") - opened, 24);
+  scene.simulation.run_for(Seconds{20});
+  for (const Machine& machine : scene.simulation.machines) EXPECT_EQ(machine.view().peers, 3);
+}
+
+TEST(Addresses, ANodeThatTheQuorumNeedsMovesWhileAllAreDown) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 9, .seats = 9, .epoch_length = Seconds{240}});
+  scene.run_epochs(1);
+  move(scene, 0);
+  move(scene, 1);
+  stop_all_over_a_close(scene);
+  expect_a_seal_soon(scene);
+}
+
+TEST(Addresses, ARestartedNodeWithOneLinkLearnsThatItIsLevel) {
+  Scene scene(seven_nodes_with({kIpv4}, 6));
+  scene.run_epochs(1);
+  scene.node(6).restart();
+  scene.simulation.run_for(Seconds{20});
+  EXPECT_TRUE(scene.node(6).view().caught_up);
+}
+
+}  // namespace
+}  // namespace driftway::sim
