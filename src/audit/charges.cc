@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "audit/record.h"
 #include "base/parallel.h"
 
 namespace driftway::scoring {
@@ -32,7 +33,7 @@ std::vector<Case> open_cases(const Evidence& evidence, const Cohorts& cohorts) {
     for (const std::uint32_t relay : cohorts.all[cohort].relays) {
       for (const Timing& timing : evidence.timings_of(relay)) {
         const std::uint32_t other = cohorts.cohort_of[timing.witness];
-        if (other == cohort || !timing.votes()) continue;
+        if (other == cohort || !timing.votes() || !evidence.relays[timing.witness].vouches) continue;
         ballots.push_back({&timing, other});
         ++pairs[cohorts.side_of[timing.witness]];
       }
@@ -53,8 +54,8 @@ std::int64_t memory_of(const Evidence& evidence, const Cohort& cohort) {
   std::int64_t sum = 0;
   for (const std::uint32_t relay : cohort.relays) {
     const Standing& standing = evidence.subjects[relay].standing;
-    if (standing.streak > 0) sum -= kMemory;
-    if (standing.was_refused_within(kMemoryEpochs)) sum += kMemory;
+    if (has_credit(standing)) sum -= kMemory;
+    if (has_fresh_debt(standing)) sum += kMemory;
   }
   return sum / cohort.size();
 }
@@ -95,14 +96,23 @@ std::int64_t refusal_bar(const Cohorts& cohorts, const std::vector<Case>& cases,
   return kWhole - std::clamp<std::int64_t>(kWhole * surplus / (kSurplusRange * roster + 1), 0, kWhole);
 }
 
+bool is_in_debt(const Cohorts& cohorts, const Cohort& cohort) {
+  std::int64_t in_debt = 0;
+  for (const std::uint32_t side : cohort.sides) in_debt += cohorts.sides[side].in_debt;
+  return 2 * in_debt > cohort.size();
+}
+
 // The refused cannot be many more than the colluders, and the strays who are present have used up some of that
 // room. The outvoted go first, and then the most charged. Both parties to a dispute may be refused though only one
 // lies, so the larger takes less room by its opponents, down to half.
 void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Case>& cases, Charges& charges) {
-  std::int64_t room = kCeiling * std::ssize(cohorts.cohort_of) / kWhole;
+  const std::int64_t roster = std::ssize(cohorts.cohort_of);
+  std::int64_t room = kCeiling * roster / kWhole;
   for (const Cohort& cohort : cohorts.all) {
     if (cohort.kind == Cohort::Kind::kStray && cohorts.present[cohort.relays.front()]) --room;
   }
+  // Or a wide fault would leave no room for a flood.
+  room += std::max<std::int64_t>(std::ranges::count(cohorts.lapsed, true) - kMostCarried * roster / kWhole, 0);
   const std::int64_t bar = refusal_bar(cohorts, cases, charges);
   std::vector<std::uint32_t> list;
   for (const Case& exposed : cases) {
@@ -116,8 +126,10 @@ void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Ca
     const Cohort& refused = cohorts.all[cohort];
     const std::int64_t opponents = charges.of[cohort].outvoted ? 0 : dissent.opponents(refused);
     const std::int64_t needed = refused.size() - std::min(opponents, refused.size() / 2);
-    // The ceiling protects those whom a few can dispute, and not those whom their own towns outnumber.
-    if (needed > room && !charges.of[cohort].outvoted) continue;
+    // The ceiling protects those whom a few can dispute, and not those whom their own towns outnumber. Nor does want
+    // of room lift a refusal.
+    const bool stays = is_in_debt(cohorts, refused) && charges.of[cohort].total() >= kWhole;
+    if (needed > room && !charges.of[cohort].outvoted && !stays) continue;
     room -= needed;
     charges.accepted[cohort] = charges.proven[cohort] = false;
   }

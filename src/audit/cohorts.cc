@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "audit/record.h"
 #include "base/parallel.h"
 
 namespace driftway::scoring {
@@ -104,8 +105,15 @@ void find_anchors(const Evidence& evidence, Cohorts& cohorts) {
       cohort.kind = Cohort::Kind::kAnchor;
     }
   }
+  // Either end of such a pair may be misplaced. It is not the anchor's, if most of its neighbours are nearer to it than
+  // light could make them from the other claim.
   const auto beats_light = [&](const Timing& timing) {
-    return timing.impossible && cohorts.kind_of(timing.witness) == Cohort::Kind::kAnchor;
+    if (!timing.impossible || cohorts.kind_of(timing.witness) != Cohort::Kind::kAnchor) return false;
+    std::int64_t lead = 0;
+    for (const Timing& own : evidence.timings_of(timing.witness)) {
+      if (own.within(kNextTown)) lead += own.time < evidence.light(timing) ? 1 : -1;
+    }
+    return lead > 0;
   };
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     cohorts.outruns.push_back(cohorts.kind_of(relay) != Cohort::Kind::kAnchor &&
@@ -124,6 +132,8 @@ void find_present(const Evidence& evidence, Cohorts& cohorts) {
                            evidence.relays[relay].line > ticks_of(kCongested) &&
                            std::ranges::any_of(evidence.timings_of(relay), by_near_anchor);
     cohorts.present.push_back(evidence.relays[relay].founded && !congested);
+    cohorts.lapsed.push_back(cohorts.present.back() && cohorts.kind_of(relay) == Cohort::Kind::kStray &&
+                             has_credit(evidence.subjects[relay].standing));
   }
 }
 
@@ -140,8 +150,9 @@ void form_sides(const Evidence& evidence, Cohorts& cohorts) {
       }
       ++cohorts.sides[side].size;
       cohorts.sides[side].outrunners += cohorts.outruns[relay] ? 1 : 0;
-      cohorts.sides[side].verified += evidence.subjects[relay].standing.streak > 0 ? 1 : 0;
-      cohorts.sides[side].families |= evidence.subjects[relay].families;
+      cohorts.sides[side].in_credit += has_credit(evidence.subjects[relay].standing) ? 1 : 0;
+      cohorts.sides[side].in_debt += has_debt(evidence.subjects[relay].standing) ? 1 : 0;
+      cohorts.sides[side].contested += was_contested(evidence.subjects[relay].standing) ? 1 : 0;
       cohorts.side_of[relay] = side;
     }
   }

@@ -30,8 +30,9 @@ struct Side {
   std::uint32_t town = 0;
   std::int64_t size = 0;
   std::int64_t outrunners = 0;
-  std::int64_t verified = 0;  // Last time.
-  Families families = 0;      // Those that any of it has.
+  std::int64_t in_credit = 0;
+  std::int64_t in_debt = 0;
+  std::int64_t contested = 0;  // In debt, though nobody has found them too slow.
 };
 
 struct Cohorts {
@@ -45,6 +46,7 @@ struct Cohorts {
   std::vector<std::uint32_t> side_of;
   std::vector<bool> outruns;  // It is in no anchor, and beats light toward one.
   std::vector<bool> present;  // It is founded, and is no stray that congestion makes slow with everybody.
+  std::vector<bool> lapsed;   // It is a present stray in credit. A wide fault makes many.
 
   Cohort::Kind kind_of(std::uint32_t relay) const { return all[cohort_of[relay]].kind; }
 };

@@ -27,17 +27,18 @@ class Record {
   Explanation explain(RelayIndex index) const {
     const std::uint32_t relay = sorted_.numbers[index.value];
     Explanation seen{.finding = judgement_.findings[relay], .standing = judgement_.standings[relay]};
-    const auto [vote, near] = hearing_.vote_on(relay);
+    const Vote both = hearing_.vote_on(relay);
+    const Tally& vote = both.all;
+    const auto [deciding, bar] = both.best(hearing_.bar_for(relay));
     auto rivals = kFarRivals;
     std::ranges::sort(rivals, {},
                       [&](Tally::Rival rival) { return std::tuple(vote.share(rival), rival.circle, rival.direction); });
     const bool was_voted_on = hearing_.evidence.relays[relay].up && hearing_.evidence.relays[relay].in_country;
     for (const Tally::Rival rival : std::span(rivals).first(was_voted_on ? rivals.size() : 0)) {
-      seen.rivals.push_back(
-          {.distance = {kCirclesKm.at(rival.circle)},
-           .bearing_tenths = static_cast<std::uint16_t>(rival.direction * 3600 / kDirections),
-           .score_percent = percent_of(vote.share(rival)),
-           .ruled_out = vote.share(rival) >= hearing_.bar_for(relay) || (near && near->share(rival) >= kHighBar)});
+      seen.rivals.push_back({.distance = {kCirclesKm.at(rival.circle)},
+                             .bearing_tenths = static_cast<std::uint16_t>(rival.direction * 3600 / kDirections),
+                             .score_percent = percent_of(vote.share(rival)),
+                             .ruled_out = deciding.share(rival) >= bar});
     }
     for (const RelayIndex partner : schedule_->partners_of(index)) {
       const std::uint32_t witness = sorted_.numbers[partner.value];

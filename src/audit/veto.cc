@@ -1,5 +1,6 @@
 #include "audit/veto.h"
 
+#include "audit/record.h"
 #include "base/parallel.h"
 
 namespace driftway::scoring {
@@ -35,7 +36,7 @@ bool is_suspect(std::uint32_t relay, const Evidence& evidence, const std::vector
     ++objectors;
     their_lag += lags[timing.witness];
   }
-  if (evidence.subjects[relay].standing.was_refused_within(kMemoryEpochs) && lags[relay] > kLagBar) return true;
+  if (was_lately_refused(evidence.subjects[relay].standing) && lags[relay] > kLagBar) return true;
   return objectors > 0 && 2 * quick > near && lags[relay] - their_lag / objectors > kLagBar;
 }
 

@@ -1,0 +1,27 @@
+// A relay's record: what the rule reads in its standing, and how a verdict changes that.
+//
+// Verified epochs earn credit and refusals run up debt, and each must wear the other down first. So a short fault
+// leaves no penalty on a relay that was verified, and no favour on one that was refused.
+#pragma once
+
+#include "audit/finding.h"
+#include "audit/parameters.h"
+#include "audit/standing.h"
+
+namespace driftway::scoring {
+
+inline bool has_credit(const Standing& standing) { return standing.streak > 0; }
+inline bool has_debt(const Standing& standing) { return standing.refusals > 0; }
+bool has_fresh_debt(const Standing& standing);          // Of at most kMemoryEpochs.
+bool is_spotless(const Standing& standing);             // It has no debt, and was not too slow when it was last timed.
+bool was_lately_refused(const Standing& standing);      // It has fresh debt, or a gap in its credit.
+bool was_contested(const Standing& standing);           // It has debt, but was not too slow.
+bool is_steady(const Standing& standing, Epoch epoch);  // It was `supported` in the kSteadyEpochs before this one.
+
+// Whether it dissented from some side when it was last heard.
+bool was_dissenting(const Standing& standing);
+void set_dissenting(Standing& standing, bool dissenting);
+
+void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing);
+
+}  // namespace driftway::scoring
