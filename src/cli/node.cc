@@ -1,6 +1,5 @@
 #include "node/node.h"
 
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
@@ -9,6 +8,8 @@
 #include "cli/bindings.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
+#include "node/descriptors.h"
+#include "node/logging.h"
 
 namespace driftway {
 namespace {
@@ -30,8 +31,7 @@ void tell_systemd_ready() {
 }  // namespace
 
 void run_node_command(const NodeOptions& options) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("node"));
-  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
+  log_to_standard_error();
 
   const NodeConfig config = read_config(options.config);
   // A slip in a key file would otherwise show only after --new has been used up.
@@ -45,6 +45,7 @@ void run_node_command(const NodeOptions& options) {
   if (options.is_new) origin = Origin::kNew;
   if (options.recover) origin = Origin::kRecovered;
   if (options.prepare_only) {
+    allow_many_descriptors();
     system_environment(config, origin);
     return spdlog::info("the store in {} is ready", config.data.string());
   }

@@ -11,7 +11,7 @@
 #include "format1/salvage.h"
 #include "format1/upgrade.h"
 #include "node/data_folder.h"
-#include "node/node.h"
+#include "node/descriptors.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {

@@ -145,6 +145,7 @@ Salvage salvage(const Network& network, std::span<const OldFolder> folders, cons
     found.last_block = kept->header.hash();
     found.roster = upgraded(network.roster_after(state.roster, kept->body, committee.size()));
   }
+  name_mirrors(found.roster);
   return found;
 }
 

@@ -1,5 +1,7 @@
 #include "format1/upgrade.h"
 
+#include <set>
+
 namespace driftway::format1 {
 
 driftway::Standing upgraded(const Standing& old) {
@@ -24,6 +26,15 @@ driftway::Roster upgraded(const Roster& old) {
                       .standing = upgraded(relay.standing)});
   }
   return roster;
+}
+
+void name_mirrors(driftway::Roster& roster) {
+  constexpr std::uint16_t kUsualPublicPort = 7401;
+  std::set<std::optional<Endpoint>> nodes;
+  for (driftway::Relay& relay : roster) {
+    Description& description = relay.entry.description;
+    if (nodes.insert(description.peer_endpoint(kIpv4 | kIpv6)).second) description.mirror_port = kUsualPublicPort;
+  }
 }
 
 driftway::Genesis upgraded(const Genesis& old) {

@@ -4,16 +4,24 @@
 
 #include "base/random.h"
 #include "log/memory_archive.h"
+#include "protocol/resumption.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
 namespace {
 
-void set_aside_if_damaged(const std::filesystem::path& folder) {
+void check_resumption_of(const Archive& archive, const std::filesystem::path& folder, const Network& network) try {
+  check_network_of(archive, folder, network);
+  check_resumption(network, archive);
+} catch (const Invalid& cause) {
+  throw Damaged("the store in {} is damaged: {}. Start the node once with --recover", folder.string(), cause.what());
+}
+
+void set_aside_if_damaged(const std::filesystem::path& folder, const Network& network) {
   try {
     spdlog::info("checking every value in {}", folder.string());
     check_store(folder);
-    if (!open_archive(folder)->get({Table::kHead})) throw Damaged("the store has no head");
+    check_resumption_of(*open_archive(folder), folder, network);
   } catch (const Damaged&) {
     spdlog::warn("the store is damaged, and is now in {}", set_store_aside(folder).string());
   } catch (const Unreadable&) {
@@ -38,11 +46,12 @@ void check_network_of(const Archive& archive, const std::filesystem::path& folde
 
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin) {
-  if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder);
+  if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
   const bool existed = store_exists(folder);
   if (!existed && !origin) {
     throw Error(
-        "{} holds no store. If this node's keys have never been in a running node, start it once with --new. "
+        "{} holds no store. If this node's keys have never run on this genesis, as after a relaunch, start it once "
+        "with --new. "
         "If they have, or you are not sure, use --recover: the node then catches up before it votes again",
         folder.string());
   }
@@ -53,7 +62,7 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy()));
 
   std::unique_ptr<Store> store = open_store(folder);
-  check_network_of(*store, folder, network);
+  check_resumption_of(*store, folder, network);
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
   return store;
 }

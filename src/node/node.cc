@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
@@ -10,6 +9,7 @@
 #include "config/node_files.h"
 #include "http/server/server.h"
 #include "node/data_folder.h"
+#include "node/descriptors.h"
 #include "node/driver.h"
 #include "node/health_monitor.h"
 
@@ -24,7 +24,12 @@ void give_large_buffers_back() {
   mallopt(M_MMAP_THRESHOLD, kLargeBufferBytes);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet.
 }
 
-// Later keys come with a proof. Clients are spared this check, which would double the cost of a refresh.
+}  // namespace
+
+std::unique_ptr<Protocol> standard_protocol(const ProtocolInputs& inputs) {
+  return make_protocol(inputs.network, inputs.settings, inputs.directory, inputs.archive, inputs.entropy);
+}
+
 void check_founders_keys(const Genesis& genesis, const std::filesystem::path& file) {
   for (const Relay& founder : genesis.founders) {
     if (!has_prime_order(founder.entry.key)) {
@@ -35,26 +40,20 @@ void check_founders_keys(const Genesis& genesis, const std::filesystem::path& fi
   }
 }
 
-}  // namespace
-
-std::unique_ptr<Protocol> standard_protocol(const ProtocolInputs& inputs) {
-  return make_protocol(inputs.network, inputs.settings, inputs.directory, inputs.archive, inputs.entropy);
+TcpOptions tcp_options(const NodeConfig& config) {
+  TcpOptions options{.listen = config.peer_listen};
+  const std::size_t percent = connections_percent(config);
+  options.accepted.most = options.accepted.most * percent / 100;
+  options.most_dialled = options.most_dialled * percent / 100;
+  return options;
 }
-
-void allow_many_descriptors() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-TcpOptions tcp_options(const NodeConfig& config) { return {.listen = config.peer_listen}; }
 
 Environment system_environment(const NodeConfig& config, std::optional<Origin> origin) {
   std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
   check_founders_keys(network->genesis, config.genesis);
+  std::unique_ptr<Links> links = make_tcp_links(tcp_options(config));  // It may refuse, before --new is used up.
   std::unique_ptr<Store> store = open_data_folder(config.data, *network, origin);
-  return {std::move(network), std::move(store), std::make_shared<SystemClock>(), make_tcp_links(tcp_options(config))};
+  return {std::move(network), std::move(store), std::make_shared<SystemClock>(), std::move(links)};
 }
 
 void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop) {
@@ -68,6 +67,12 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            [&driver](Bytes report) { return driver.submit(std::move(report)); },
                            [&monitor] { return monitor.relays(); }};
 
+  HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};
+  if (const std::size_t percent = connections_percent(config); percent < 100) {
+    limits.connections.most = limits.connections.most * percent / 100;
+    spdlog::warn("the limit on open files allows only {}% of the usual connections: raise it", percent);
+  }
+
   // A thread each, so that a crowd of clients cannot keep the operator out.
   std::list<HttpServer> servers;
   const auto serve = [&](const std::vector<Endpoint>& listen, Audience audience) {
@@ -77,7 +82,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
         [api = std::make_shared<Api>(sources, audience)](const HttpRequest& request) {
           return api->try_answer(request);
         },
-        HttpLimits{.bytes_per_second = config.http_mbit * kBytesPerMegabit});
+        limits);
     driver.add_counters([&server] { return server.counters(); });
     spdlog::info("serving {} routes{} at http://{}", audience == Audience::kLocal ? "all" : "the public",
                  audience == Audience::kPublic ? "" : " and the page", to_string(listen.front()));

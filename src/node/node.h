@@ -34,8 +34,9 @@ struct Environment {
   std::function<void()> on_ready = [] {};  // Once every port is open.
 };
 
-// A node with hundreds of relays and full listeners needs more than the usual 1,024, and so do hundreds of stores.
-void allow_many_descriptors();
+// Throws Error, naming `file`. Later keys come with a proof. Clients are spared this check, which would double the cost
+// of a refresh.
+void check_founders_keys(const Genesis& genesis, const std::filesystem::path& file);
 
 TcpOptions tcp_options(const NodeConfig& config);
 

@@ -10,6 +10,8 @@
 
 namespace driftway::sqlite {
 
+inline constexpr const char* kVfsWithoutLocks = "unix-none";
+
 // For one thread at a time. Every method throws Damaged or Error, naming the file.
 class Connection {
  public:

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 
@@ -85,7 +86,12 @@ void make_synced_folder(const fs::path& folder) {
   make_synced_folder(parent);
   std::error_code failure;
   fs::create_directory(folder, failure);
-  if (failure) throw Error("cannot make the folder {}: {}", folder.string(), failure.message());
+  if (failure) {
+    throw Error(
+        "cannot make the folder {}: {}. Make it for the node's user. With the package, root does that by "
+        "`systemd-tmpfiles --create driftway-audit.conf`",
+        folder.string(), failure.message());
+  }
   Folder(parent).sync();
 }
 
@@ -96,8 +102,11 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
     throw Damaged("{} is missing or empty. Start the node once with --recover", file.string());
   }
   const char* vfs = flags == SQLITE_OPEN_READWRITE ? sqlite::whole_page_vfs() : nullptr;
-  auto connection = std::make_unique<Connection>(file, flags, vfs);
-  connection->checkpoint_on_close(false);  // That would rewrite a store that is refused.
+  // A running node has the log's index in a file. Where there is none and none can be made, this is a copy.
+  const bool is_frozen = vfs == nullptr && !fs::exists(folder / kIndexFile) && access(folder.c_str(), W_OK) != 0;
+  auto connection = std::make_unique<Connection>(file, flags, is_frozen ? sqlite::kVfsWithoutLocks : vfs);
+  if (is_frozen) connection->execute("PRAGMA locking_mode = EXCLUSIVE");  // The index is then kept in memory.
+  connection->checkpoint_on_close(false);                                 // That would rewrite a store that is refused.
   // The folder may be a stranger's, and none of its SQL may run.
   for (const int feature : {SQLITE_DBCONFIG_ENABLE_VIEW, SQLITE_DBCONFIG_ENABLE_TRIGGER}) {
     connection->check(sqlite3_db_config(connection->handle(), feature, 0, nullptr));
@@ -184,25 +193,31 @@ std::uint64_t checked_commits(Connection& connection, const fs::path& folder) {
   return commits;
 }
 
-// Keeps as many connections as threads have read at once.
+// Keeps as many connections as threads have read at once. A thread that cannot open one more waits for another's.
 class SqliteArchive : public Archive {
  public:
   SqliteArchive(fs::path folder, std::uint8_t format) : folder_(std::move(folder)), format_(format) {
-    idle_.push_back(borrow());
+    idle_.push_back(connect(folder_, SQLITE_OPEN_READONLY, format_));
   }
 
   std::optional<Bytes> get(const Key& key) const override {
-    std::unique_ptr<Connection> connection = borrow();
-    std::optional<Bytes> value = value_of(*connection, key, format_);
-    const std::lock_guard lock(mutex_);
-    idle_.push_back(std::move(connection));
-    return value;
+    const auto give_back = [this](Connection* connection) {
+      const std::lock_guard lock(mutex_);
+      idle_.emplace_back(connection);
+      returned_.notify_one();
+    };
+    const std::unique_ptr<Connection, decltype(give_back)> connection(borrow().release(), give_back);
+    return value_of(*connection, key, format_);
   }
 
  private:
   std::unique_ptr<Connection> borrow() const {
-    const std::lock_guard lock(mutex_);
-    if (idle_.empty()) return connect(folder_, SQLITE_OPEN_READONLY, format_);
+    std::unique_lock lock(mutex_);
+    try {
+      if (idle_.empty()) return connect(folder_, SQLITE_OPEN_READONLY, format_);
+    } catch (const Error&) {  // Out of descriptors, say. If the store is at fault, the read will show it.
+      returned_.wait(lock, [this] { return !idle_.empty(); });
+    }
     std::unique_ptr<Connection> connection = std::move(idle_.back());
     idle_.pop_back();
     return connection;
@@ -211,6 +226,7 @@ class SqliteArchive : public Archive {
   fs::path folder_;
   std::uint8_t format_;
   mutable std::mutex mutex_;
+  mutable std::condition_variable returned_;
   mutable std::vector<std::unique_ptr<Connection>> idle_;
 };
 

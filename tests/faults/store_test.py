@@ -2,7 +2,7 @@ import signal
 import unittest
 
 from known_bugs import promise
-from network import NetworkTest, need, until
+from network import PROGRAM, NetworkTest, attempt, need, run, until
 
 
 class StoreTest(NetworkTest):
@@ -34,6 +34,16 @@ class StoreTest(NetworkTest):
             "the nodes do not vote again",
         )
         promise("abstain" not in crashed.log.read_text(), "a plain crash began a quarantine")
+
+    def test_a_copy_is_read_where_nothing_can_be_written(self):
+        (node,) = self.launch(1, epoch_seconds=3)
+        sealed = node.latest()
+        node.stop(signal.SIGKILL)
+        (node.data / "log.sqlite-shm").unlink()
+        run("mount", "--bind", "-o", "ro", node.data, node.data)
+        self.addCleanup(run, "umount", node.data)
+        done = attempt(PROGRAM, "recompute", "--genesis", self.genesis, "--data", node.data, "--epoch", sealed)
+        promise(done.returncode == 0, done.stderr)
 
 
 if __name__ == "__main__":

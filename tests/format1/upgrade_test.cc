@@ -43,6 +43,7 @@ TEST_F(Format1Relaunch, AStoppedNetworkKeepsItsRosterStandingAndSettings) {
     EXPECT_EQ(genesis.founders[relay].standing.streak, old[relay].standing.streak);
   }
   EXPECT_GT(genesis.founders.front().standing.streak, 0);
+  EXPECT_EQ(genesis.founders.front().entry.description.mirror_port, 7401);
 }
 
 // Ben's power fails early in the last epoch, and Ada's after each page that she writes in it.

@@ -5,6 +5,8 @@
 #include "client/table_delta.h"
 #include "log/receipt.h"
 #include "node/epoch_export.h"
+#include "node/node.h"
+#include "protocol/resumption.h"
 #include "tests/fuzz/forger.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/mutator.h"
@@ -55,12 +57,10 @@ std::vector<Bytes> block_seeds() {
   return seeds;
 }
 
-// A node takes its own head and journal on their checksums. If they make no sense it may stop by any exception.
-void start_node(const Life& life) try {
+void start_node(const Life& life) {
+  check_resumption(*History::get().network, life.store);
   Host host(History::get(), life);
   for (std::size_t event = 0; event < kEventsAfterStart; ++event) host.step(life.events.at(event));
-} catch (const std::exception& stop) {
-  throw Error("{}", stop.what());
 }
 
 // One value of a store is replaced, as if its checksum had been mended or the store were a stranger's.
@@ -71,6 +71,7 @@ void run_table(ByteView input) {
   require(life.store.values.contains(key), "the store has no such value");
   life.store.values[key].assign(input.begin(), input.end());
   if (key.table == Table::kHead || key.table == Table::kJournal) return start_node(life);
+  if (key.table == Table::kState && key.epoch == life.store.load<Head>(Table::kHead)->epoch) return start_node(life);
   if (key.table == Table::kVerdict) canonical<Verdict>(input);
   if (key.table == Table::kSealedAt) canonical<WallTime>(input);
   if (key.epoch != Epoch{0}) life.store.values.erase({Table::kOpenings, key.epoch - 1});  // Starts from its state.
@@ -116,7 +117,12 @@ void run_genesis(ByteView input) {
   const auto network = std::make_shared<const Network>(canonical<Genesis>(input));
   const Context first(network, first_state(network->genesis));
   Random random(first.state_hash, "dealing");
-  deal(first.sharing, {}, random);
+  check_founders_keys(network->genesis, "genesis");
+  try {
+    deal(first.sharing, {}, random);
+  } catch (const Error&) {
+    expect(false, "a node starts on a genesis that nobody can deal for");
+  }
   const std::vector<Subject> subjects = first.subjects();
   const Schedule schedule = draw_schedule(network->genesis.audit, subjects, first.state_hash);
   judge(network->genesis.audit, subjects, schedule,

@@ -36,6 +36,21 @@ TEST(DataFolder, IsMadeOnlyOnRequestAndRecoversWithAFreshNonce) {
               HasSubstr("the log of network"));
 }
 
+TEST(DataFolder, AStoreThatContradictsItselfIsDamaged) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const fs::path& folder = small.config.data;
+  State other = first_state(small.genesis);
+  other.roster.clear();
+  for (const Write& write :
+       {Write{{Table::kState}}, write_of(Table::kState, {}, other), write_of(Table::kDecision, {}, Decision{}),
+        Write{{Table::kJournal, {}, 1}, Bytes{}},
+        write_of(Table::kHead, {}, Head{.network = network.id, .skipped = EpochRange{{1}, {5}}})}) {
+    open_data_folder(folder, network, Origin::kRecovered)->commit(std::array{write});
+    EXPECT_THROW(open_data_folder(folder, network, {}), Damaged);
+  }
+}
+
 TEST(DataFolder, RecoversFromDamageToTheHeader) {
   const SmallNetwork small(1);
   const Network network(small.genesis);

@@ -357,6 +357,21 @@ TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {
               testing::AllOf(HasSubstr("cannot read"), Not(HasSubstr("damaged")), Not(HasSubstr("--recover"))));
 }
 
+TEST_F(StoreTest, AThreadThatCannotOpenAReaderWaitsForOne) {
+  static std::atomic<int> refused;
+  const auto archive = open_archive(folder);
+  replace_call(
+      "open", +[](const char*, int, int) {
+        ++refused;
+        errno = EMFILE;
+        return -1;
+      });
+  const auto read = [&] {
+    while (refused == 0) ASSERT_NO_THROW(archive->get(kFirst));
+  };
+  const std::array readers{std::jthread(read), std::jthread(read)};
+}
+
 TEST_F(StoreTest, RunsNoViewOfAStrangersStore) {
   sqlite::Connection(file, SQLITE_OPEN_READWRITE)
       .execute("ALTER TABLE entries RENAME TO hidden; CREATE VIEW entries AS SELECT * FROM hidden");

@@ -19,6 +19,19 @@ TEST(Fuzz, EveryTargetAcceptsItsSeeds) {
   }
 }
 
+TEST(Fuzz, ANodeRefusesAnAlteredStoreOrRunsOnIt) {
+  const Target& target = *std::ranges::find(all_targets(), "table", &Target::name);
+  const std::vector<Bytes> seeds = target.seeds();
+  Random random({}, "stores");
+  for (int round = 0; round < 300; ++round) {
+    try {
+      target.run(target.mutate(seeds[random.below(seeds.size())], random));
+    } catch (const std::exception& stop) {
+      EXPECT_NE(dynamic_cast<const Error*>(&stop), nullptr) << stop.what();
+    }
+  }
+}
+
 // Signatures are deterministic, so forging a genuine message must give it back.
 TEST(Fuzz, TheHistoryHasEveryKindOfMessageAndTheForgerSignsAsTheNodesDo) {
   std::set<std::size_t> messages{Message{Unavailable{}}.index(), Message{GetHoldings{}}.index(),

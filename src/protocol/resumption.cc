@@ -1,0 +1,29 @@
+#include "protocol/resumption.h"
+
+#include "protocol/epoch/journal.h"
+
+namespace driftway {
+
+void check_resumption(const Network& network, const Archive& archive) {
+  const std::optional<Head> head = archive.load<Head>(Table::kHead);
+  require(head.has_value(), "it has no head");
+  const Epoch open = head->epoch;
+  const std::optional<State> state = archive.load<State>(Table::kState, open);
+  require(state && state->epoch == open, "it lacks the state of its open epoch");
+  if (open == Epoch{0}) {
+    require(state->hash() == first_state(network.genesis).hash(), "its first state is not that of the genesis");
+  } else if (const auto seal = archive.load<Seal>(Table::kSeal, open - 1)) {  // A node that has just skipped has none.
+    require(state->hash() == seal->statement.next_state, "its state is not the sealed one");
+  }
+  require(!head->last_complete || *head->last_complete < open, "its head names a verdict that is yet to come");
+  if (const std::optional<EpochRange>& skipped = head->skipped) {
+    require(skipped->first < skipped->end && skipped->end <= open, "its head has skipped epochs that are yet to come");
+    require(archive.get({Table::kCommittee, network.genesis.term_start(skipped->end - 1)}).has_value(),
+            "it lacks the committee of the epochs that it skipped");
+  }
+  require(!archive.get({Table::kDecision, open}) || archive.get({Table::kBlock, open}),
+          "it lacks the block that it has decided");
+  require(!archive.get({Table::kJournal, open, read_journal(archive, open).records + 1}), "its journal has a gap");
+}
+
+}  // namespace driftway
