@@ -240,6 +240,7 @@ components:
         is_leader: {type: boolean}
         voting: {type: boolean}
         abstains_because: {type: string}
+        waits_because: {type: string, description: "What keeps a closed epoch from being decided, if the node can tell."}
         rules: *whole
         upgrade: {type: [object, "null"], properties: {rules: *whole, starts: *whole}}
         roster_size: *whole
@@ -249,7 +250,7 @@ components:
         waiting_changes: *whole
         probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
-      minProperties: 28
+      minProperties: 29
     HostedRelays:
       type: object
       required: [relays]
@@ -266,12 +267,13 @@ components:
               assessed: {type: boolean, description: The node has looked it up since it last caught up.}
               refused: {type: boolean, description: Blocks with room for its request have left it out.}
               failing: {type: boolean, description: It is not-verified or not-enrolled.}
+              removable: {type: boolean, description: "It is leaving, and the network no longer needs it."}
               summary: {type: string}
               epoch: *maybeInteger
               since: *maybeInteger
               margin: *maybeInteger
               withheld: {type: string, description: "The address, if any, that is not verified although the other is."}
-            minProperties: 11
+            minProperties: 12
     Epoch:
       type: object
       additionalProperties: false

@@ -54,20 +54,17 @@ byte losses;
 #define SITS (DISK.epoch == WATCHED && (DISK.committee >> _pid & 1))
 #define MAY_VOTE (SITS && !DISK.voted && DISK.nonce == 0)
 
-/* quarantine_permits, whichever nonces the node has seen, and whether or not it is needed. The faulty seat obliges. */
+/* VoteGuard::vote_to_copy, whichever nonces the node has seen, and whether or not it is needed. The faulty seat obliges.
+   The census, which only forbids more, is left to census.pml. */
 #define MISSING(block) (DISK.committee & ~backers[block] | 1 << _pid)
-#ifdef QUORUM_MAY_FORGET
+#if defined(QUORUM_MAY_FORGET)
 #define FEW(block) true
-#else
+#elif defined(COLLUDERS_NOT_COUNTED)
 #define FEW(block) (SIZE(MISSING(block)) < QUORUM)
-#endif
-/* With a faulty seat, safety assumes that it and the seats in quarantine are no quorum together. */
-#ifdef BEYOND_ASSUMPTION
-#define ASSUMED true
 #else
-#define ASSUMED (FAULTY == 0 || FAULTY + SIZE(declared) < QUORUM)
+#define FEW(block) (SIZE(MISSING(block)) + FAULTY < QUORUM)
 #endif
-#define MAY_FOLLOW(block) (SITS && DISK.nonce != 0 && (MISSING(block) & ~declared) == 0 && FEW(block) && ASSUMED)
+#define MAY_FOLLOW(block) (SITS && DISK.nonce != 0 && (MISSING(block) & ~declared) == 0 && FEW(block))
 #define CAN_SEAL(block) (DISK.epoch < EPOCHS && IS_FINAL(DISK.epoch, block, DISK.committee))
 #define HAS_DECISION(epoch) (IS_FINAL(epoch, 0, COMMITTEE_OF(epoch)) || IS_FINAL(epoch, 1, COMMITTEE_OF(epoch)))
 

@@ -32,13 +32,27 @@ std::string name_of(Topic topic) {
 
 }  // namespace
 
-void Checker::on_recovery(const Machine& machine) {
-  Amnesia& amnesia = amnesia_[machine.host];
-  amnesia.has_forgotten = true;
-  amnesia.nonce = machine.head().quarantine->nonce;
+bool are_too_many_in_quarantine(std::size_t seats, const Context& context) {
+  std::set<PublicKey> relays(context.keys.begin(), context.keys.end());
+  for (const Relay& relay : context.state.roster) relays.insert(relay.entry.key);
+  const std::size_t all = context.keys.size();
+  return is_quorum(seats + std::min((all - 1) / 3, relays.size() * 15 / 100), all);
 }
 
-void Checker::on_rollback(const Machine& machine) { amnesia_[machine.host] = {true, {}, reference_.open_epoch() + 1}; }
+void Checker::on_recovery(const Machine& machine) {
+  for (const HostedRelay& relay : machine.installation.settings.relays) on_move(relay.key.public_key());
+}
+
+void Checker::on_move(const PublicKey& key) {
+  amnesia_[key] = {
+      .has_forgotten = true, .lost_in = reference_.open_epoch(), .excused_through = amnesia_[key].excused_through};
+}
+
+void Checker::on_rollback(const Machine& machine) {
+  for (const HostedRelay& relay : machine.installation.settings.relays) {
+    amnesia_[relay.key.public_key()] = {.has_forgotten = true, .excused_through = reference_.open_epoch() + 1};
+  }
+}
 
 std::vector<Part> Checker::inbox(Host member, Epoch epoch) const {
   const Signatures& signatures = epochs_.at(epoch);
@@ -48,8 +62,12 @@ std::vector<Part> Checker::inbox(Host member, Epoch epoch) const {
 bool Checker::is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const {
   const Kind kind = items.topic.kind;
   if (kind != Kind::kList && kind != Kind::kProposal && !items.topic.holds_votes()) return false;
+  return machine.hosts(signer_of(items, slot));
+}
+
+const PublicKey& Checker::signer_of(const Items& items, std::uint32_t slot) const {
   const Context& context = *reference_[items.epoch].context;
-  return machine.hosts(context.keys.at(kind == Kind::kProposal ? context.leader({slot}).value : slot));
+  return context.keys.at(items.topic.kind == Kind::kProposal ? context.leader({slot}).value : slot);
 }
 
 void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
@@ -78,12 +96,22 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
       if (is_own_promise(honest, items, part.slot)) on_signed(honest, items, part);
     }
   }
-  for (const Write& write : writes) {
-    if (write.key.table == Table::kHead) {
-      demand(!honest.head().quarantine || amnesia_[honest.host].has_forgotten,
-             "Abstention: node {} has lost nothing, and yet believes that it has", honest.host);
-    }
+  const auto is_about_keys = [](const Write& write) {
+    return write.key.table == Table::kHead || write.key.table == Table::kQuarantine;
+  };
+  if (std::ranges::any_of(writes, is_about_keys)) check_keys(honest);
+}
+
+void Checker::check_keys(const Machine& machine) {
+  const bool has_forgotten = std::ranges::any_of(machine.installation.settings.relays, [&](const HostedRelay& relay) {
+    return amnesia_[relay.key.public_key()].has_forgotten;
+  });
+  for (const PublicKey& key : std::exchange(free_keys_[machine.host], machine.head().hosted.value())) {
+    demand(has_forgotten || !machine.holds_back(key),
+           "Abstention: node {} has lost nothing, and yet believes that it has", machine.host);
   }
+  const auto stored = machine.disk.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
+  for (const PublicKey& key : stored.keys) amnesia_[key].nonces.insert(stored.nonce);
 }
 
 void Checker::on_outcome(const Machine& honest, std::span<const Write> writes, const std::deque<Machine>& everyone) {
@@ -97,8 +125,9 @@ void Checker::on_signed(const Machine& machine, const Items& items, const Part& 
   const Host node = machine.host;
   const std::uint32_t epoch = items.epoch.value;
   Signatures& signatures = epochs_[items.epoch];
-  const bool in_quarantine = is_in_quarantine(machine, items.epoch);
-  const bool excused = in_quarantine || items.epoch <= amnesia_[node].excused_through;
+  const PublicKey& key = signer_of(items, part.slot);
+  const bool in_quarantine = is_in_quarantine(key, items.epoch);
+  const bool excused = in_quarantine || items.epoch <= amnesia_[key].excused_through;
   const auto [first, is_new] = signatures.synced.try_emplace({items.topic, part.slot}, part.bytes);
   demand(first->second == part.bytes || excused, "Equivocation: node {} signed a second {} in epoch {}", node,
          name_of(items.topic), epoch);
@@ -115,8 +144,8 @@ void Checker::on_signed(const Machine& machine, const Items& items, const Part& 
   }
   if (!items.topic.holds_votes()) return;
   const auto vote = body_of<Vote>(part.bytes);
-  signatures.voters[vote].add(part.slot);
   if (in_quarantine) check_echo(machine, items.epoch, vote);
+  signatures.voters[vote].add(part.slot);
   if (is_new && part.slot == items.parts.front().slot) {
     timeline_.note("node {} casts its {} of epoch {} {}", node, name_of(items.topic), epoch,
                    vote.kind == VoteKind::kNullify ? "" : to_hex(vote.block).substr(0, 6));
@@ -152,27 +181,43 @@ void Checker::check_lock(const Machine& machine, Epoch epoch, const Vote& vote) 
 }
 
 // By the log, and not by what the node believes.
-bool Checker::is_in_quarantine(const Machine& machine, Epoch epoch) {
-  std::optional<Digest>& nonce = amnesia_[machine.host].nonce;
-  const auto is_own = [&](const Part& part) { return body_of<Digest>(part.bytes) == nonce; };
-  for (Epoch earlier; nonce && earlier < epoch; earlier = earlier + 1) {
-    if (!std::ranges::any_of(reference_[earlier].block->body[Section::kNonces], is_own)) continue;
-    nonce.reset();
-    ++timeline_.counts["check: abstentions served"];
+bool Checker::is_in_quarantine(const PublicKey& key, Epoch epoch) {
+  Amnesia& amnesia = amnesia_[key];
+  const auto is_its_nonce = [&](const Part& part) { return amnesia.nonces.contains(body_of<Digest>(part.bytes)); };
+  const auto is_its_enrolment = [&](const Part& part) {
+    const auto change = body_of<Change>(part.bytes);
+    const auto* enrolment = std::get_if<Enrolment>(&change.request);
+    return enrolment != nullptr && enrolment->entry.key == key;
+  };
+  for (Epoch earlier = amnesia.lost_in.value_or(epoch); earlier < epoch; earlier = earlier + 1) {
+    const Body& body = reference_[earlier].block->body;
+    if (std::ranges::any_of(body[Section::kNonces], is_its_nonce) ||
+        (!reference_[earlier].context->relay_with(key) &&
+         std::ranges::any_of(body[Section::kChanges], is_its_enrolment))) {
+      if (!std::exchange(amnesia.is_served, true)) ++timeline_.counts["check: abstentions served"];
+      return false;
+    }
   }
-  return nonce.has_value();
+  return amnesia.lost_in.has_value();
 }
 
 void Checker::check_echo(const Machine& machine, Epoch epoch, const Vote& vote) {
   Signatures& signatures = epochs_[epoch];
-  const CommitteeKeys& keys = reference_[epoch].context->keys;
+  const Context& context = *reference_[epoch].context;
+  const CommitteeKeys& keys = context.keys;
+  std::size_t passed_over = 0;
   for (std::uint32_t seat = 0; seat < keys.size(); ++seat) {
     const PublicKey& key = keys[seat];
-    demand(signatures.voters[vote].has(seat) || machine.hosts(key) || signatures.in_quarantine.contains(key) ||
-               population_.colludes(key),
+    if (signatures.voters[vote].has(seat) || population_.colludes(key)) continue;
+    ++passed_over;
+    demand(signatures.in_quarantine.contains(key) || machine.holds_back(key) ||
+               (amnesia_[key].has_forgotten && !context.relay_with(key)),
            "Abstention: node {} is in quarantine, and casts a vote in epoch {} that seat {} has not", machine.host,
            epoch.value, seat);
   }
+  demand(!are_too_many_in_quarantine(passed_over, context),
+         "Abstention: node {} copies a vote in epoch {}, though colluders and seats in quarantine may be a quorum",
+         machine.host, epoch.value);
   ++timeline_.counts["check: votes in quarantine"];
 }
 

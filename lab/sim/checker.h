@@ -10,6 +10,9 @@
 
 namespace driftway::sim {
 
+// Whether they and 15% of the relays can be a quorum, so that the log must pause.
+bool are_too_many_in_quarantine(std::size_t seats, const Context& context);
+
 class Checker {
  public:
   Checker(Timeline& timeline, const Fabric& fabric, const Population& population, const ReferenceLog& reference)
@@ -19,7 +22,8 @@ class Checker {
   void on_commit(const Machine& honest, std::span<const Write> writes);
   void on_send(const Machine& honest, const Bytes& message);
 
-  void on_recovery(const Machine& machine);  // It is in quarantine from now on.
+  void on_recovery(const Machine& machine);  // Its keys are in quarantine from now on.
+  void on_move(const PublicKey& key);        // Likewise, on the node that takes it in.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
   std::vector<Part> inbox(Host member, Epoch epoch) const;  // The reports that it held at its cutoff.
@@ -39,14 +43,18 @@ class Checker {
   };
   struct Amnesia {
     bool has_forgotten = false;
-    std::optional<Digest> nonce;
+    bool is_served = false;
+    std::optional<Epoch> lost_in;
+    std::set<Digest> nonces;  // That its node has drawn since.
     std::optional<Epoch> excused_through;
   };
 
   bool is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const;
   void on_signed(const Machine& machine, const Items& items, const Part& part);
   void check_lock(const Machine& machine, Epoch epoch, const Vote& vote);
-  bool is_in_quarantine(const Machine& machine, Epoch epoch);
+  const PublicKey& signer_of(const Items& items, std::uint32_t slot) const;
+  void check_keys(const Machine& machine);
+  bool is_in_quarantine(const PublicKey& key, Epoch epoch);
   void check_echo(const Machine& machine, Epoch epoch, const Vote& vote);
   void check_side(const Machine& machine, Epoch epoch, const std::deque<Machine>& everyone);
   void check_final_block(Epoch epoch);
@@ -56,7 +64,8 @@ class Checker {
   const Population& population_;
   const ReferenceLog& reference_;
   std::map<Epoch, Signatures> epochs_;
-  std::map<Host, Amnesia> amnesia_;
+  std::map<PublicKey, Amnesia> amnesia_;
+  std::map<Host, std::vector<PublicKey>> free_keys_;
 };
 
 }  // namespace driftway::sim

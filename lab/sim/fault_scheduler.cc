@@ -121,7 +121,7 @@ void FaultScheduler::step_many_clocks() {
 }
 
 bool FaultScheduler::is_recovering(const Machine& machine) const {
-  return forgetful_.contains(machine.host) || machine.head().quarantine || machine.head().skipped;
+  return forgetful_.contains(machine.host) || machine.has_quarantine() || machine.head().skipped;
 }
 
 // Whatever committee is drawn, no quorum of it has forgotten, or else the log itself could be gone.

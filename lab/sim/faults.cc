@@ -11,12 +11,12 @@ constexpr std::uint32_t kMostEpochsToSettle = 30;
 bool is_settled(const Machine& machine, const ReferenceLog& reference) {
   const Head head = machine.head();
   const Context& context = *reference.open().context;
-  const bool may_vote = !machine.installation.settings.relays.empty();
-  return !(head.quarantine && may_vote) && !head.skipped &&
+  return !head.skipped && machine.view().abstains_because.empty() &&
          std::ranges::all_of(machine.installation.settings.relays, [&](const HostedRelay& relay) {
            const std::optional<RelayIndex> index = context.relay_with(relay.key.public_key());
            return relay.leaving ? !index
-                                : index && context.state.roster[index->value].entry.description == relay.description;
+                                : index && context.state.roster[index->value].entry.description == relay.description &&
+                                      !machine.holds_back(relay.key.public_key());
          });
 }
 
@@ -29,7 +29,8 @@ Time demand_agreement(Simulation& simulation) {
     return machine->is_running() && machine->head().epoch == reference.open_epoch() && machine->view().caught_up;
   };
   const auto all_agree = [&] { return reference.open().closes_at() > began && std::ranges::all_of(honest, agrees); };
-  demand(simulation.run_until(all_agree, kTimeToHeal), "Recovery: the nodes do not agree two minutes after healing");
+  demand(simulation.progresses_until(all_agree, kTimeToHeal),
+         "Recovery: the nodes do not agree two minutes after healing");
   simulation.timeline.note("all agree");
   return simulation.timeline.now() - began;
 }
@@ -113,6 +114,21 @@ void Faults::lose_disk(Machine& machine, Loss loss, const Disk& backup) {
     simulation_.checker.on_recovery(machine);
   }
   down_for(name, machine, timeline_.draw({}, Seconds{3}));
+}
+
+void Faults::take_in(Machine& old_node, std::size_t index, Machine& taker, Time old_node_is_down_for) {
+  std::vector<HostedRelay>& old_relays = old_node.installation.settings.relays;
+  kill(old_node, old_node_is_down_for);
+  taker.kill();
+  HostedRelay& relay = taker.installation.settings.relays.emplace_back(old_relays.at(index));
+  old_relays.erase(old_relays.begin() + static_cast<std::ptrdiff_t>(index));
+  timeline_.note("node {} takes in {} from node {}", taker.host, relay.description.id, old_node.host);
+  relay.description.addresses = taker.installation.addresses;
+  for (Machine& machine : simulation_.machines) {
+    machine.set_directory(with_listing(*machine.installation.directory, relay));
+  }
+  simulation_.checker.on_move(relay.key.public_key());
+  down_for("relay taken in", taker, timeline_.draw({}, Seconds{3}));
 }
 
 Cut Faults::draw_cut(double share, bool three_sides) {

@@ -21,7 +21,9 @@ Machine::Machine(Host its_host, Installation its_installation, Timeline& timelin
       surroundings_(surroundings) {}
 
 void Machine::prepare(Origin origin) {
-  disk.commit(prepare_store(*installation.network, disk, origin, draw_digest(timeline_.dice)));
+  std::set<PublicKey> keys;
+  for (const HostedRelay& relay : installation.settings.relays) keys.insert(relay.key.public_key());
+  disk.commit(prepare_store(*installation.network, disk, origin, draw_digest(timeline_.dice), keys));
 }
 
 void Machine::start() {
@@ -87,6 +89,16 @@ void Machine::set_directory(std::shared_ptr<const Directory> directory) {
 bool Machine::hosts(const PublicKey& key) const {
   return std::ranges::any_of(installation.settings.relays,
                              [&](const HostedRelay& relay) { return relay.key.public_key() == key; });
+}
+
+bool Machine::holds_back(const PublicKey& key) const {
+  const Head stored = head();
+  return hosts(key) && (stored.quarantine || (stored.hosted && !std::ranges::binary_search(*stored.hosted, key)));
+}
+
+bool Machine::has_quarantine() const {
+  return std::ranges::any_of(installation.settings.relays,
+                             [&](const HostedRelay& relay) { return holds_back(relay.key.public_key()); });
 }
 
 void Machine::deliver(Event event) {

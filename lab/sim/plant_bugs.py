@@ -63,9 +63,17 @@ BUGS = [
         "(void)(0,",
     ),
     Bug(
-        "quarantine-ends-without-nonce", "protocol/epoch/quarantine.cc", "std::ranges::any_of(", "std::ranges::none_of("
+        "quarantine-ends-without-nonce",
+        "protocol/epoch/quarantine.cc",
+        "return std::ranges::any_of(",
+        "return std::ranges::none_of(",
     ),
-    Bug("quarantine-follows-any-seat", "protocol/epoch/quarantine.cc", "std::ranges::all_of(", "std::ranges::any_of("),
+    Bug(
+        "quarantine-follows-any-seat",
+        "protocol/epoch/vote_guard.cc",
+        "if (sources.count() + in_quarantine_.count() != context_.keys.size())",
+        "if (sources.empty())",
+    ),
     Bug("wild-close-is-awaited", "protocol/epoch/cutoff.cc", "context_.epoch() != Epoch{0} &&", "false &&"),
     Bug(
         "leader-may-drop-reports",

@@ -50,6 +50,22 @@ bool Simulation::run_until(const std::function<bool()>& holds, Time at_most) {
   return true;
 }
 
+bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_most) {
+  if (run_until(holds, at_most)) return true;
+  const Context& context = *reference.open().context;
+  const std::vector<Machine*> honest = honest_machines();
+  const std::size_t seats = std::ranges::count_if(context.keys, [&](const PublicKey& key) {
+    return std::ranges::any_of(honest, [&](const Machine* machine) { return machine->holds_back(key); });
+  });
+  if (!are_too_many_in_quarantine(seats, context)) return false;
+  for (const Machine* machine : honest) {
+    demand(
+        !machine->is_running() || machine->view().seats.empty() || machine->view().waits_because.contains("relaunch"),
+        "Pause: node {} does not say that only a relaunch can go on", machine->host);
+  }
+  throw Paused();
+}
+
 bool Simulation::all_sealed(Epoch epoch) {
   return reference.open_epoch() > epoch && std::ranges::all_of(machines, [&](const Machine& machine) {
            return !machine.is_honest() || !machine.is_running() || machine.head().epoch > epoch;
@@ -63,7 +79,7 @@ Time Simulation::time_to_close() const {
 void Simulation::run_epochs(std::uint32_t count) {
   for (; count > 0; --count) {
     const Epoch epoch = reference.open_epoch();
-    demand(run_until([&] { return all_sealed(epoch); }, time_to_close() + shape.deadline),
+    demand(progresses_until([&] { return all_sealed(epoch); }, time_to_close() + shape.deadline),
            "Timely: not every node has sealed epoch {} by the deadline", epoch.value);
   }
 }
@@ -77,7 +93,9 @@ bool Simulation::has_working_quorum() {
   for (const Machine* machine : honest_machines()) {
     if (!machine->is_running()) continue;
     const NodeView view = machine->view();
-    if (view.voting && !machine->head().quarantine && view.epoch == reference.open_epoch()) seats += view.seats.size();
+    if (!view.voting || view.epoch != reference.open_epoch()) continue;
+    seats += std::ranges::count_if(
+        view.seats, [&](Seat seat) { return !machine->holds_back(reference.open().context->keys[seat.value]); });
   }
   return seats >= reference.open().context->thresholds.quorum();
 }

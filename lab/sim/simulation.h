@@ -10,6 +10,9 @@ namespace driftway::sim {
 
 inline constexpr Seconds kTimeToHeal{120};
 
+// So many seats are in quarantine that only a relaunch may go on, and every node says so.
+struct Paused : std::exception {};
+
 class Simulation final : private Surroundings {
  public:
   Simulation(const Shape& its_shape, std::uint64_t seed);  // Every node is started.
@@ -19,6 +22,9 @@ class Simulation final : private Surroundings {
 
   void run_for(Time duration);
   bool run_until(const std::function<bool()>& holds, Time at_most);  // Asks a few times a second.
+
+  // Like `run_until`, for what is owed unless the log must pause. Throws Paused if it must.
+  bool progresses_until(const std::function<bool()>& holds, Time at_most);
 
   // Whatever close wrong clocks have put into the log, the open epoch may not take more than two lengths from now.
   Time time_to_close() const;

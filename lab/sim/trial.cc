@@ -88,6 +88,8 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
     senders.ask_again();
     const std::vector<Machine*> honest = simulation.honest_machines();
     simulation.reference.check_recompute(*honest[dice.below(honest.size())]);
+  } catch (const Paused&) {
+    ++simulation.timeline.counts["seeds: paused, with too many seats in quarantine"];
   } catch (const Violation& violation) {
     result.violation = violation.what();
     note_every_node(simulation);

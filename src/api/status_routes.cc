@@ -45,7 +45,8 @@ std::vector<std::string> troubles(const Call& call) {
   if (view.stage != Stage::kSealed && overdue > std::min(genesis.deadline, kMostEpochsOverdue * genesis.epoch_length)) {
     found.push_back(fmt::format(
         "epoch {} was due {} s ago, and is not sealed here. {}", view.epoch.value, overdue.count(),
-        view.peers == 0                                     ? "The node has no peers: check its line and firewall"
+        !view.waits_because.empty() && view.peers != 0      ? "It waits because " + view.waits_because
+        : view.peers == 0                                   ? "The node has no peers: check its line and firewall"
         : !view.caught_up && view.newest_heard > view.epoch ? "The node is behind its peers"
                                                             : "Either too few of the committee are up and voting, or "
                                                               "this node is cut off from them, or its clock is fast"));
@@ -81,6 +82,7 @@ HttpResponse status(const Call& call) {
       {"is_leader", std::ranges::count(view.seats, view.leader) != 0},
       {"voting", view.voting},
       {"abstains_because", view.abstains_because},
+      {"waits_because", view.waits_because},
       {"rules", view.rules},
       {"upgrade", view.upgrade ? Json{{"rules", view.upgrade->version}, {"starts", view.upgrade->starts}} : Json()},
       {"roster_size", view.roster_size},
@@ -97,13 +99,19 @@ HttpResponse relays(const Call& call) {
   Json list = Json::array();
   for (const RelayHealth& relay : call.sources.hosted()) {
     const std::optional<Finding>& finding = relay.finding;
+    const auto leaving = call.view.leaving.find(relay.key);
+    const bool is_removable = leaving != call.view.leaving.end() && leaving->second.empty();
+    const std::string summary = leaving == call.view.leaving.end() ? relay.summary()
+                                : is_removable                     ? "left, and safe to remove"
+                                                                   : "leaving, but keep it running: " + leaving->second;
     list.push_back({{"id", relay.description.id},
                     {"settings", settings_hash(relay)},
                     {"health", to_string(relay.health)},
                     {"assessed", relay.is_assessed},
                     {"refused", relay.is_refused()},
                     {"failing", relay.is_failing()},
-                    {"summary", relay.summary()},
+                    {"removable", is_removable},
+                    {"summary", summary},
                     {"epoch", finding ? Json(relay.judged_in) : Json()},
                     {"since", finding ? or_null(finding->since) : Json()},
                     {"margin", finding ? Json(finding->margin) : Json()},

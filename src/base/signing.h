@@ -29,7 +29,8 @@ enum class Purpose : std::uint8_t {
   kStatement,
   kSuccession,
   kNonce,
-  kLast = kNonce
+  kCensus,
+  kLast = kCensus
 };
 
 // Every signature covers one of these, so none can be replayed on another network, for another use or in another epoch.

@@ -12,8 +12,9 @@ Scalar challenge_for(const Digest& binding, const Element& on_generator, const E
 
 }  // namespace
 
-KeyProof prove(const KeyStatement& statement, const Scalar& secret) {
-  Random secret_random(hash_of("beacon-nonce", secret.encode(), statement.binding), "scalar");
+KeyProof prove(const KeyStatement& statement, const Scalar& secret, const std::optional<Digest>& salt) {
+  const Digest seed = hash_of("beacon-nonce", secret.encode(), statement.binding);
+  Random secret_random(salt ? hash_of("beacon-salted-nonce", seed, *salt) : seed, "scalar");
   const Scalar nonce = Scalar::draw(secret_random);
   const Element base = weighted_sum(statement.weights, statement.bases);
   const Scalar challenge = challenge_for(statement.binding, Element::generator_times(nonce), base * nonce);

@@ -20,8 +20,8 @@ struct KeyStatement {
   std::vector<Element> images;
 };
 
-// The nonce is a hash of the secret and the binding, so a proof that is made again is the same proof.
-KeyProof prove(const KeyStatement& statement, const Scalar& secret);
+// The nonce is a hash of the secret and the binding, and of any salt, so a proof that is made again is the same proof.
+KeyProof prove(const KeyStatement& statement, const Scalar& secret, const std::optional<Digest>& salt = {});
 
 // Throws Invalid if the proof holds a scalar that is not canonical.
 bool proves(const KeyProof& proof, const KeyStatement& statement);

@@ -30,8 +30,8 @@ bool is_well_formed(const SharingKey& sharing_key) try {
   return false;
 }
 
-PossessionProof prove_possession(const SecretKey& key) {
-  return {ristretto::prove(possession_of(key.public_key(), sharing_key_of(key)), sharing_secret_of(key))};
+PossessionProof prove_possession(const SecretKey& key, const std::optional<Digest>& salt) {
+  return {ristretto::prove(possession_of(key.public_key(), sharing_key_of(key)), sharing_secret_of(key), salt)};
 }
 
 bool verify_possession(const PublicKey& holder, const SharingKey& sharing_key, const PossessionProof& proof) try {

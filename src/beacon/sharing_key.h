@@ -12,8 +12,8 @@ SharingKey sharing_key_of(const SecretKey& key);
 bool is_well_formed(const SharingKey& sharing_key);
 
 // Shows that the holder of an audit key knows the sharing key's secret, so that nobody can enrol a copy or a function
-// of another member's key. It belongs in a message that the audit key signs. The same key always gives the same proof.
-PossessionProof prove_possession(const SecretKey& key);
+// of another member's key. It belongs in a message that the audit key signs. The same key and salt give the same proof.
+PossessionProof prove_possession(const SecretKey& key, const std::optional<Digest>& salt = {});
 bool verify_possession(const PublicKey& holder, const SharingKey& sharing_key, const PossessionProof& proof);
 
 }  // namespace driftway

@@ -26,8 +26,12 @@ std::string summary_of(const LocalNode& node) {
                                 ? "caught up"
                                 : fmt::format("catching up, to epoch {} or later", number("newest_heard"))));
   const std::size_t seats = node.status.at("seats").size();
-  const std::string conduct = node.status.at("voting") == true ? "voting" : "not voting: " + words("abstains_because");
+  const std::string abstains = words("abstains_because");
+  const std::string conduct = node.status.at("voting") != true ? "not voting: " + abstains
+                              : abstains.empty()               ? "voting"
+                                                               : "voting, but " + abstains;
   line("seats", seats == 0 ? "none" : fmt::format("{}; {}", seats, conduct));
+  if (const std::string waits = node.status.value("waits_because", ""); !waits.empty()) line("waiting", waits);
   line("roster", fmt::format("{} relays, {} of them on this node; {} reports so far", number("roster_size"),
                              number("enrolled_relays"), number("reports_held")));
   if (const Json& upgrade = node.status.at("upgrade"); !upgrade.is_null()) {

@@ -8,18 +8,19 @@
 namespace driftway {
 
 enum class Table : std::uint8_t {
-  kHead,       // Head, under epoch 0.
-  kJournal,    // What the node signed, and what it signed on, in the open epoch; by slot, counting from 0.
-  kState,      // State at the epoch's start. Kept as long as the block.
-  kCommittee,  // CommitteeKeys, under a term's first epoch.
-  kDecision,   // Decision.
-  kBlock,      // Block. Recent epochs, and a share of the older ones.
-  kOpenings,   // Openings. Kept as long as the block.
-  kSeal,       // Seal. An epoch is final for clients once it is here.
-  kVerdict,    // The canonical bytes of a Verdict.
-  kSealedAt,   // WallTime: when this node sealed the epoch.
-  kCustody,    // Custody, under epoch 0: which epochs are here whole.
-  kLast = kCustody
+  kHead,        // Head, under epoch 0.
+  kJournal,     // What the node signed, and what it signed on, in the open epoch; by slot, counting from 0.
+  kState,       // State at the epoch's start. Kept as long as the block.
+  kCommittee,   // CommitteeKeys, under a term's first epoch.
+  kDecision,    // Decision.
+  kBlock,       // Block. Recent epochs, and a share of the older ones.
+  kOpenings,    // Openings. Kept as long as the block.
+  kSeal,        // Seal. An epoch is final for clients once it is here.
+  kVerdict,     // The canonical bytes of a Verdict.
+  kSealedAt,    // WallTime: when this node sealed the epoch.
+  kCustody,     // Custody, under epoch 0: which epochs are here whole.
+  kQuarantine,  // QuarantinedKeys, under epoch 0.
+  kLast = kQuarantine
 };
 
 struct Key {
@@ -35,9 +36,15 @@ struct Write {
   std::optional<Bytes> value;  // Empty: erase.
 };
 
-// A node that may have forgotten its votes is held back until a block holds this. See protocol/epoch/quarantine.h.
+// Marks a store that may have lost votes. At its next start the node takes all its keys out of Head::hosted.
 struct Quarantine {
   Digest nonce;
+};
+
+// See protocol/epoch/quarantine.h.
+struct QuarantinedKeys {
+  Digest nonce;                 // Drawn after the last of them came in.
+  std::vector<PublicKey> keys;  // Sorted.
 };
 
 // Epochs from `first` up to, but not including, `end`.
@@ -51,7 +58,7 @@ struct Head {
   Epoch epoch;  // The first that is not sealed.
   std::optional<Epoch> last_complete;
   std::optional<Quarantine> quarantine;
-  std::optional<std::vector<PublicKey>> hosted;  // Sorted: the keys of the last start, if there was one.
+  std::optional<std::vector<PublicKey>> hosted;  // Sorted: the keys of the last start whose votes are all here.
   std::optional<EpochRange> skipped;             // Still to be fetched, newest first.
 };
 

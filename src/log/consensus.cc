@@ -17,13 +17,12 @@ void Consensus::on_block_held(const Digest& block) { held_.insert(block); }
 
 void Consensus::remember(const Vote& own_vote) { cast_.emplace(own_vote.kind, own_vote.view); }
 
-std::vector<Vote> Consensus::cast_votes(const std::function<bool(const Vote&)>& may_cast) {
+std::vector<Vote> Consensus::cast_votes() {
   std::vector<Vote> votes = permitted_block_votes();
   std::erase_if(votes, [this](const Vote& vote) { return !held_.contains(vote.block); });
   if (timed_out_ == view_ && !has_cast(VoteKind::kNullify, view_) && !has_cast(VoteKind::kFinalize, view_)) {
     votes.push_back({VoteKind::kNullify, view_, {}});
   }
-  std::erase_if(votes, std::not_fn(may_cast));
   for (const Vote& vote : votes) remember(vote);
   return votes;
 }

@@ -14,7 +14,6 @@
 // restart.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 
@@ -49,8 +48,8 @@ class Consensus {
   View view() const { return view_; }
   bool has_cast(VoteKind kind, View view) const { return cast_.contains({kind, view}); }
 
-  // Votes to cast now. Each is returned once. Those that `may_cast` holds back are offered to it again.
-  std::vector<Vote> cast_votes(const std::function<bool(const Vote&)>& may_cast = [](const Vote&) { return true; });
+  // Votes to cast now. Each is returned once.
+  std::vector<Vote> cast_votes();
 
   // The blocks that this seat could vote for if it held them.
   std::vector<Digest> wanted_blocks() const;

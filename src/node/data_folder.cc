@@ -45,7 +45,7 @@ void check_network_of(const Archive& archive, const std::filesystem::path& folde
 }
 
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
-                                        std::optional<Origin> origin) {
+                                        std::optional<Origin> origin, const std::set<PublicKey>& keys) {
   if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
   const bool existed = store_exists(folder);
   if (!existed && !origin) {
@@ -59,7 +59,7 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
     open_archive(folder);  // A store of another format needs other advice.
     throw Error("{} already holds a store: start the node without --new", folder.string());
   }
-  if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy()));
+  if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy(), keys));
 
   std::unique_ptr<Store> store = open_store(folder);
   check_resumption_of(*store, folder, network);

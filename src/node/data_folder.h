@@ -7,10 +7,10 @@
 namespace driftway {
 
 // Opens a node's store. With no `origin` it must be there already: a node that made one over a lost one would forget
-// its votes. kNew makes one, and refuses if there is one. kRecovered makes one or takes what is there, setting a
-// damaged one aside, and the node then abstains until its lost votes cannot matter.
+// its votes. kNew makes one for `keys`, and refuses if there is one. kRecovered makes one or takes what is there,
+// setting a damaged one aside, and the node then abstains until its lost votes cannot matter.
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
-                                        std::optional<Origin> origin);
+                                        std::optional<Origin> origin, const std::set<PublicKey>& keys = {});
 
 // Throws Error unless the store in `folder` is of this network.
 void check_network_of(const Archive& archive, const std::filesystem::path& folder, const Network& network);

@@ -43,7 +43,7 @@ class Node final : public Protocol {
     if (!open_ || now.steady - outbox_.now.steady > outbox_.timeouts.silence) catch_up_.on_wake(now.steady);
     outbox_.begin(now);
     if (!open_) {
-      record_hosted_keys(local_, outbox_, peers_.overlay());
+      quarantine_new_keys(local_, outbox_, *context_);
       enter(context_);
     }
     std::visit([this](auto& held) { this->handle(held); }, event);
@@ -125,6 +125,7 @@ void Node::enter(std::shared_ptr<const Context> context) {
   open_.reset();
   context_ = std::move(context);
   hold_to_checkpoint(local_, *context_, outbox_);
+  quarantine_keys_that_reported_elsewhere(local_, outbox_, *context_);
   peers_.enter(context_);
   retention_.enter(*context_);
   open_.emplace(local_, outbox_, peers_, context_);
@@ -174,7 +175,8 @@ NodeView Node::view() const {
 
 }  // namespace
 
-std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy) {
+std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy,
+                                 const std::optional<std::set<PublicKey>>& keys) {
   std::vector<Write> writes;
   Head head{network.id};
   if (archive.get({Table::kHead})) {
@@ -184,6 +186,14 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
     const State state = first_state(network.genesis);
     writes.push_back(write_of(Table::kState, {}, state));
     writes.push_back(write_of(Table::kCommittee, {}, keys_of(state.committee)));
+  }
+  if (origin == Origin::kNew && keys) {
+    // Any other key is freed by its enrolment.
+    head.hosted.emplace();
+    for (const Relay& founder : network.genesis.founders) {
+      if (keys->contains(founder.entry.key)) head.hosted->push_back(founder.entry.key);
+    }
+    std::ranges::sort(*head.hosted);
   }
   if (origin == Origin::kRecovered) head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
   writes.push_back(write_of(Table::kHead, {}, head));

@@ -2,6 +2,8 @@
 // same code runs on sockets and in the simulator. It may read the store, which it is the only one to write.
 #pragma once
 
+#include <set>
+
 #include "protocol/events.h"
 #include "protocol/settings.h"
 #include "protocol/view.h"
@@ -22,7 +24,10 @@ enum class Origin : std::uint8_t {
 };
 
 // What to commit to an empty store, or with kRecovered to one that was restored from a backup.
-std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy);
+// kNew is the operator's word for `keys`, and for no key that is added later. Without them it is for those of the first
+// start.
+std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy,
+                                 const std::optional<std::set<PublicKey>>& keys = {});
 
 // `archive` is a prepared store that outlives the node. `entropy` is secret, and fresh at each start.
 std::unique_ptr<Protocol> make_protocol(const std::shared_ptr<const Network>& network, NodeSettings settings,

@@ -20,8 +20,10 @@ struct NodeView {
   Epoch newest_heard;                  // What peers claim to have reached.
   std::vector<Seat> seats;
   Seat leader;
-  bool voting = false;
-  std::string abstains_because;
+  bool voting = false;                       // With at least one seat.
+  std::string abstains_because;              // With at least one seat.
+  std::string waits_because;                 // What keeps a closed epoch from being decided, if the node can tell.
+  std::map<PublicKey, std::string> leaving;  // Why each leaving relay is still needed. Empty once it is not.
   RuleVersion rules;
   std::optional<Upgrade> upgrade;
   std::size_t roster_size = 0;

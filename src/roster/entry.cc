@@ -38,8 +38,8 @@ void Entry::check() const {
   require(has_prime_order(key), "the key is not one that Ed25519 makes");
 }
 
-Enrolment Enrolment::of(const SecretKey& key, Description description) {
-  return {{std::move(description), key.public_key(), sharing_key_of(key)}, prove_possession(key)};
+Enrolment Enrolment::of(const SecretKey& key, Description description, const std::optional<Digest>& salt) {
+  return {{std::move(description), key.public_key(), sharing_key_of(key)}, prove_possession(key, salt)};
 }
 
 void Enrolment::check() const {

@@ -47,7 +47,7 @@ struct Enrolment {
   Entry entry;
   PossessionProof possession;
 
-  static Enrolment of(const SecretKey& key, Description description);
+  static Enrolment of(const SecretKey& key, Description description, const std::optional<Digest>& salt = {});
   void check() const;  // Throws Invalid.
 };
 

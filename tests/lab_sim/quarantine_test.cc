@@ -48,7 +48,7 @@ TEST(Quarantine, NeitherAFullQueueNorAColludingLeaderKeepsANonceOut) {
     empty_disk(scene, 0);
     scene.run_to_close(Seconds{-1});
     scene.run_epochs(1);
-    EXPECT_FALSE(scene.node(0).head().quarantine) << "seed " << seed;
+    EXPECT_FALSE(scene.node(0).has_quarantine()) << "seed " << seed;
   }
 }
 
@@ -68,13 +68,14 @@ TEST(Quarantine, ANodeWithMoreThanFSeatsMayLoseItsDiskAtAnyMomentOfTheVoting) {
 // Their false nonces make the seats in quarantine think that they are needed. The epoch may wait, but must not fork.
 TEST(Quarantine, FColludersWhoClaimToBeInItGetNoForkFromFLostDisks) {
   std::uint64_t followed = 0;
-  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
     Scene scene(five_and_two_colluders(), {{Trick::kFalseNonces, Trick::kEchoVotes, Trick::kEquivocate}}, seed);
     scene.run_epochs(1);
     scene.run_to_close(Time(50 * (seed % 8)));
     scene.faults.partition({{{0, 1}, {1, 1}, {2, 1}}}, Seconds{10});
     scene.simulation.run_for(Time(100 * (seed % 5)));
-    for (const Host host : {0, seed % 2 == 0 ? 1 : 3}) empty_disk(scene, host);
+    empty_disk(scene, 0);
+    if (seed <= 16) empty_disk(scene, seed % 2 == 0 ? 1 : 3);  // With the colluders', too many to copy votes.
     scene.simulation.run_for(Seconds{60});
     followed += scene.count("check: votes in quarantine");
   }
@@ -97,6 +98,37 @@ TEST(Quarantine, AQuorumThatHasForgottenDecidesNothing) {
   for (Host host = 0; host < 5; ++host) empty_disk(scene, host);
   scene.run_to_close(Seconds{300});
   EXPECT_FALSE(scene.record({2}).decided);
+}
+
+// With one colluder they would be a quorum.
+TEST(Quarantine, FourOfSevenSeatsInItPauseTheLogAndSaySo) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  for (Host host = 0; host < 4; ++host) empty_disk(scene, host);
+  EXPECT_THROW(scene.run_epochs(1), Paused);
+  EXPECT_FALSE(scene.record({2}).decided);
+  EXPECT_EQ(scene.count("check: votes in quarantine"), 0);
+}
+
+TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
+  Scene scene({.term_epochs = 8});
+  scene.run_epochs(1);
+  for (const Host host : {0, 1}) {
+    scene.node(host).installation.settings.relays.front().leaving = true;
+    scene.node(host).restart();
+  }
+  scene.run_epochs(2);
+  ASSERT_EQ(scene.state().roster.size(), 2);
+  for (const Host host : {0, 1}) empty_disk(scene, host);
+  scene.run_epochs(6);
+}
+
+TEST(Quarantine, AFollowerHasNothingToForget) {
+  Scene scene({.followers = 1});
+  scene.run_epochs(1);
+  empty_disk(scene, 4);
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.node(4).view().abstains_because, "");
 }
 
 }  // namespace

@@ -19,6 +19,8 @@ struct LocalState {
   Head head;
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
+  QuarantinedKeys quarantine;
+  Epoch last_measured;  // No later report by a key outside quarantine was made on this node.
 };
 
 }  // namespace driftway

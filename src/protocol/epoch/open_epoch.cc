@@ -23,14 +23,15 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       subscriptions_(outbox, peers, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
-      guard_(*context_, roles_, local, outbox, pool_, publisher_),
+      census_(*context_, roles_, outbox, pool_, gossip_, publisher_),
+      guard_(*context_, roles_, local, outbox, pool_, publisher_, census_),
       changes_(*context_, local, outbox, pool_, publisher_),
       reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
       dealer_(context_, roles_, local, outbox, pool_, publisher_, cutoff_),
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_),
       proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, candidates_, dealer_.valid()),
-      voter_(*context_, roles_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),
+      voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
       sealer_(context_, roles_, outbox, peers, publisher_, subscriptions_),
       decision_requests_(outbox, peers) {
@@ -61,8 +62,19 @@ void OpenEpoch::describe(NodeView& view) const {
   for (const auto& [seat, key] : roles_.seats) view.seats.push_back(seat);
   view.voting = guard_.votes();
   view.abstains_because = guard_.reason_to_abstain();
+  view.waits_because = reason_to_wait();
+  view.leaving = changes_.describe_leaving();
   view.enrolled_relays = roles_.relays.size();
   view.reports_held = pool_.held({Kind::kReport}).count();
+}
+
+std::string OpenEpoch::reason_to_wait() const {
+  if (stage_ != Stage::kClosed || !local_.caught_up_at) return {};
+  const std::string quarantines = guard_.reason_to_pause();
+  const std::size_t listed = pool_.held({Kind::kList}).count();
+  if (!quarantines.empty() || !roles_.is_member() || listed >= context_->thresholds.quorum()) return quarantines;
+  return fmt::format("this node has heard from {} of the {} seats, and it takes {}", listed, context_->keys.size(),
+                     context_->thresholds.quorum());
 }
 
 void OpenEpoch::on_message(LinkId link, const Message& message) {
@@ -107,6 +119,7 @@ void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {
   const Topic topic = items.topic;
+  if (topic == Census::kAnswers && roles_.is_member()) return census_.on_answers(items.parts);
   if (!takes_topic(progress(), topic)) return;
   for (const Part& item : items.parts) {
     if (pool_.held(topic).has(item.slot)) continue;
@@ -167,30 +180,31 @@ void OpenEpoch::advance_until_decided() {
   decision_requests_.advance(peers_.that_reached(epoch, Stage::kDecided), {},
                              [&](PeerRequest& request) { request.ask(GetDecision{epoch}); });
 
-  if (local_.caught_up_at) guard_.publish_nonce();
+  guard_.advance();
   if (local_.caught_up_at && !std::exchange(changes_requested_, true)) changes_.publish_requests();
 
   if (stage_ == Stage::kOpen && cutoff_.has_closed()) stage_ = Stage::kClosed;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
   if (stage_ == Stage::kClosed && !roles_.is_member()) subscriptions_.subscribe();
   reporter_.advance();
+  if (reporter_.has_planned()) local_.last_measured = epoch;
   dealer_.advance(stage_ == Stage::kClosed);
-  if (stage_ == Stage::kClosed && !listed_ && guard_.votes() && cutoff_.is_confirmed() &&
+  const Bitmap unlisted = guard_.acting_seats() - pool_.held({Kind::kList});
+  if (stage_ == Stage::kClosed && !unlisted.empty() && cutoff_.is_confirmed() &&
       outbox_.due(std::max(cutoff_.opened_at(), *local_.caught_up_at) + outbox_.timeouts.settle)) {
-    publish_lists();
+    publish_lists(unlisted);
     outbox_.note_step("listed");
-    listed_ = true;
   }
   if (roles_.is_member()) voter_.advance();
   if (!candidates_.held().empty()) speculation_.on_valid_proposal(candidates_.find(candidates_.held().back()));
   speculation_.advance();
 }
 
-void OpenEpoch::publish_lists() {
+void OpenEpoch::publish_lists(const Bitmap& seats) {
   const List list = make_list(*context_, local_, pool_, changes_.listings_to_name(), outbox_.now.wall);
   journal_.keep_pooled(Section::kReports, list.reports);
   journal_.keep_pooled(Section::kNonces, list.nonces);
-  publisher_.publish_from_seats({Kind::kList}, Purpose::kList, list);
+  publisher_.publish_from(seats, {Kind::kList}, Purpose::kList, list);
 }
 
 void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<const Block>& block) {
@@ -198,9 +212,9 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
   if (block->header.state != context_->state_hash) {
     throw Error("epoch {}: the finalized block follows from another state than this node's", epoch.value);
   }
-  guard_.check_certificate(finalization, voter_.consensus());
   const BySection<Bitmap> pooled = pool_.slots_shared_with(block->body);
-  guard_.check_final_lists(slots_of(block->body[Section::kLists]) - pooled[Section::kLists]);
+  guard_.check_final_parts(block->body, pooled);
+  guard_.check_certificate(finalization, voter_.consensus());
   const Decision decision{block->header, finalization.vote.view, finalization.certificate};
   outbox_.note_step("decided");
   subscriptions_.publish(decision, *block);
@@ -222,7 +236,7 @@ void OpenEpoch::commit_seal() {
   const Epoch epoch = statement.epoch;
   head.epoch = epoch + 1;
   if (statement.complete) head.last_complete = epoch;
-  end_quarantine_if_served(head, *final_block_);
+  end_quarantine_if_served(local_, outbox_, *context_, *final_block_);
 
   outbox_.store(write_of(Table::kSeal, epoch, sealer_.seal()));
   outbox_.store(write_of(Table::kOpenings, epoch, sealer_.openings()));

@@ -34,7 +34,8 @@ class OpenEpoch {
   bool may_push_blocks(LinkId link) const;
   void dispatch_arrivals();
   void advance_until_decided();
-  void publish_lists();
+  void publish_lists(const Bitmap& seats);
+  std::string reason_to_wait() const;
   void decide(const CertifiedVote& finalization, const std::shared_ptr<const Block>& block);
   void commit_seal();
 
@@ -51,6 +52,7 @@ class OpenEpoch {
   Subscriptions subscriptions_;
   Publisher publisher_;
   Cutoff cutoff_;
+  Census census_;
   VoteGuard guard_;
   RosterChanges changes_;
   Reporter reporter_;
@@ -65,7 +67,6 @@ class OpenEpoch {
 
   Stage stage_ = Stage::kOpen;
   bool changes_requested_ = false;
-  bool listed_ = false;
   std::optional<SteadyTime> next_epoch_at_;
   std::optional<CertifiedVote> finalization_;
   std::shared_ptr<const Block> final_block_;

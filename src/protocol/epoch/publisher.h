@@ -14,12 +14,12 @@ class Publisher {
   // Stores the node's own items, and then spreads them.
   void publish(Topic topic, std::vector<Part> parts);
 
-  // Publishes `body` under each of the node's seats that has nothing on the topic yet.
+  // Publishes `body` under each of these seats of the node that has nothing on the topic yet.
   template <typename Body>
-  void publish_from_seats(Topic topic, Purpose purpose, const Body& body) {
+  void publish_from(const Bitmap& seats, Topic topic, Purpose purpose, const Body& body) {
     std::vector<Part> parts;
-    for (const auto& [seat, key] : roles_.seats) {
-      if (!pool_.held(topic).has(seat.value)) parts.push_back(sign(*key, purpose, seat.value, body));
+    for (const std::uint32_t seat : (seats - pool_.held(topic)).members()) {
+      parts.push_back(sign(*roles_.seats.at({seat}), purpose, seat, body));
     }
     publish(topic, std::move(parts));
   }

@@ -1,112 +1,97 @@
 #include "protocol/epoch/quarantine.h"
 
-#include <ranges>
-
 namespace driftway {
 namespace {
 
-constexpr Topic kNonces{Kind::kNonce};
+std::vector<PublicKey> keys_in_quarantine(const LocalState& local) {
+  std::vector<PublicKey> keys;
+  for (const HostedRelay& relay : local.settings.relays) {
+    if (is_in_quarantine(local, relay.key.public_key())) keys.push_back(relay.key.public_key());
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
+void store_quarantine(LocalState& local, Outbox& outbox, const Digest& nonce) {
+  local.quarantine = {nonce, keys_in_quarantine(local)};
+  outbox.store(write_of(Table::kQuarantine, {}, local.quarantine));
+}
+
+bool is_freed_by(const LocalState& local, const Context& context, const Body& body, const HostedRelay& relay) {
+  const PublicKey& key = relay.key.public_key();
+  const std::optional<RelayIndex> index = context.relay_with(key);
+  const auto is_own_nonce = [&](const Part& nonce) {
+    return (!index || nonce.slot == index->value) && body_of<Digest>(nonce.bytes) == local.quarantine.nonce;
+  };
+  const auto is_own_enrolment = [&](const Part& part) {
+    const auto change = body_of<Change>(part.bytes);
+    const auto* enrolment = std::get_if<Enrolment>(&change.request);
+    return enrolment != nullptr && enrolment->entry.key == key &&
+           enrolment->possession == salted_enrolment(local, relay).possession;
+  };
+  return std::ranges::any_of(body[Section::kNonces], is_own_nonce) ||
+         (!index && std::ranges::any_of(body[Section::kChanges], is_own_enrolment));
+}
 
 }  // namespace
 
-void record_hosted_keys(LocalState& local, Outbox& outbox, const Overlay& overlay) {
+bool is_in_quarantine(const LocalState& local, const PublicKey& key) {
+  return !std::ranges::binary_search(local.head.hosted.value(), key);
+}
+
+void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicKey> keys) {
+  const auto is_named = [&](const PublicKey& key) { return std::ranges::count(keys, key) != 0; };
+  if (std::erase_if(local.head.hosted.value(), is_named) == 0) return;
+  outbox.store(write_of(Table::kHead, {}, local.head));
+  store_quarantine(local, outbox, outbox.random.digest());
+  outbox.commit(Urgency::kBeforeSends);
+}
+
+void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& context) {
   Head& head = local.head;
-  std::vector<PublicKey> keys;
+  const bool has_lost_votes = std::exchange(head.quarantine, {}).has_value();
+  std::vector<PublicKey> free;
   for (const HostedRelay& relay : local.settings.relays) {
     const PublicKey& key = relay.key.public_key();
-    keys.push_back(key);
-    if (!head.hosted || std::ranges::binary_search(*head.hosted, key) || !overlay.knows(key)) continue;
-    head.quarantine = Quarantine{outbox.random.digest()};
-    outbox.warn(fmt::format("relay {:?} may have voted on another node, so this one abstains for an epoch",
-                            relay.description.id));
+    // A store that names no keys is new, and only a founder can have a seat before a block could free its key.
+    const bool is_free = head.hosted ? !is_in_quarantine(local, key) : context.relay_with(key).has_value();
+    if (is_free && !has_lost_votes) free.push_back(key);
   }
-  std::ranges::sort(keys);
-  if (std::exchange(head.hosted, keys) != keys) outbox.store(write_of(Table::kHead, {}, head));
-}
+  std::ranges::sort(free);
+  if (std::exchange(head.hosted, free) != free || has_lost_votes) outbox.store(write_of(Table::kHead, {}, head));
 
-std::string_view VoteGuard::reason_to_abstain() const {
-  if (context_.rules == nullptr) return "the network has moved to rules that this program does not know: upgrade it";
-  if (local_.head.quarantine && !is_needed()) {
-    return "it may have lost votes, and waits until a block holds its nonce";
-  }
-  if (!local_.caught_up_at) return "it has not yet caught up with its peers";
-  return {};
-}
-
-void VoteGuard::on_forgotten_signature(std::string_view what) {
-  if (local_.head.quarantine) return;
-  local_.head.quarantine = Quarantine{outbox_.random.digest()};
-  outbox_.store(write_of(Table::kHead, {}, local_.head));
-  outbox_.count("forgotten_signatures");
-  outbox_.warn(
-      fmt::format("epoch {}: one of this node's keys signed {} that the node has no record of. Its disk was rolled "
-                  "back, or the key is in use elsewhere. It has stopped voting.",
-                  context_.epoch().value, what));
-}
-
-// Whether signing the item twice, differently, could count against safety.
-bool VoteGuard::is_own_promise(Topic topic, std::uint32_t slot) const {
-  if (topic.kind == Kind::kProposal) return roles_.seats.contains(context_.leader({slot}));
-  return (topic.holds_votes() || topic.kind == Kind::kList) && roles_.seats.contains({slot});
-}
-
-void VoteGuard::check_new_item(Topic topic, std::uint32_t slot) {
-  if (is_own_promise(topic, slot)) on_forgotten_signature("a list, proposal or vote");
-}
-
-void VoteGuard::check_certificate(const CertifiedVote& certified, const Consensus& own) {
-  if (roles_.holds_any(certified.certificate.seats) && !own.has_cast(certified.vote.kind, certified.vote.view)) {
-    on_forgotten_signature("a vote");
+  local.last_measured = head.epoch;
+  local.quarantine = local.archive.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
+  if (has_lost_votes || local.quarantine.keys != keys_in_quarantine(local)) {
+    store_quarantine(local, outbox, outbox.random.digest());
   }
 }
 
-void VoteGuard::check_final_lists(const Bitmap& not_in_pool) {
-  if (roles_.holds_any(not_in_pool)) on_forgotten_signature("a list");
-}
-
-// One relay's signature is enough for the release. Those of the seats tell other members whose votes not to wait for.
-void VoteGuard::publish_nonce() {
-  const std::optional<Quarantine>& quarantine = local_.head.quarantine;
-  if (!quarantine) return;
-  std::vector<Part> parts;
-  for (const auto& [relay, key] : roles_.relays) {
-    const bool has_seat = std::ranges::count(roles_.seats | std::views::values, key) != 0;
-    if ((has_seat || relay == roles_.relays.begin()->first) && !pool_.held(kNonces).has(relay.value)) {
-      parts.push_back(publisher_.sign(*key, Purpose::kNonce, relay.value, quarantine->nonce));
-    }
+void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context) {
+  std::vector<PublicKey> keys;
+  for (const PublicKey& key : local.head.hosted.value()) {
+    const std::optional<RelayIndex> index = context.relay_with(key);
+    if (index && context.state.roster[index->value].last_report > local.last_measured) keys.push_back(key);
   }
-  publisher_.publish(kNonces, std::move(parts));
+  begin_quarantine(local, outbox, keys);
 }
 
-// Those of other nodes that have signed no nonce in this epoch.
-std::vector<std::uint32_t> VoteGuard::seats_that_remember() const {
-  std::vector<std::uint32_t> seats;
-  for (std::uint32_t seat = 0; seat < context_.keys.size(); ++seat) {
-    const std::optional<RelayIndex> relay = context_.relay_with(context_.keys[seat]);
-    if (!roles_.seats.contains({seat}) && !(relay && pool_.held(kNonces).has(relay->value))) {
-      seats.push_back(seat);
-    }
+void end_quarantine_if_served(LocalState& local, Outbox& outbox, const Context& context, const Block& final_block) {
+  std::vector<PublicKey> freed;
+  for (const HostedRelay& relay : local.settings.relays) {
+    const PublicKey& key = relay.key.public_key();
+    if (is_in_quarantine(local, key) && is_freed_by(local, context, final_block.body, relay)) freed.push_back(key);
   }
-  return seats;
+  if (freed.empty()) return;
+  std::vector<PublicKey>& hosted = local.head.hosted.value();
+  hosted.insert(hosted.end(), freed.begin(), freed.end());
+  std::ranges::sort(hosted);
+  local.last_measured = std::max(local.last_measured, context.epoch());  // The old disk may have reported in it.
+  store_quarantine(local, outbox, local.quarantine.nonce);
 }
 
-// If a quorum has forgotten, it may have sealed epochs of which no trace is left.
-bool VoteGuard::is_needed() const {
-  const Thresholds& thresholds = context_.thresholds;
-  const std::size_t remembering = seats_that_remember().size();
-  return remembering < thresholds.quorum() && thresholds.seats - remembering < thresholds.quorum();
-}
-
-bool VoteGuard::permits(const Vote& vote) const {
-  return !local_.head.quarantine || std::ranges::all_of(seats_that_remember(), [&](std::uint32_t seat) {
-    const Part* theirs = pool_.find(Topic::of(vote), seat);
-    return theirs != nullptr && body_of<Vote>(theirs->bytes) == vote;
-  });
-}
-
-void end_quarantine_if_served(Head& head, const Block& final_block) {
-  const auto is_own = [&](const Part& nonce) { return body_of<Digest>(nonce.bytes) == head.quarantine->nonce; };
-  if (head.quarantine && std::ranges::any_of(final_block.body[Section::kNonces], is_own)) head.quarantine.reset();
+Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay) {
+  return Enrolment::of(relay.key, relay.description, local.quarantine.nonce);
 }
 
 }  // namespace driftway

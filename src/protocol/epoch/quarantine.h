@@ -1,59 +1,36 @@
-// What a node may do while it may have forgotten votes that it cast.
+// Which of a node's keys may have cast votes that its store lacks.
 //
-// It signs a fresh nonce, and is free from the epoch after the block that holds it: that block was made after the loss,
-// so the old disk never saw the next epoch open.
+// Head::hosted has the keys whose votes are all in the store. Every other key of the node is in quarantine: one that
+// was added to the settings, whether or not the log knows it, one that has signed elsewhere, and all of them after a
+// lost disk. The node draws a nonce after the last of them came in. A final block that holds the nonce was made later
+// still, so the old disk never saw the next epoch open, and the key is free from that epoch on. An enrolment is salted
+// with the nonce and frees its key likewise, so a new key is free before it can have a seat.
 //
-// Until then it abstains, unless so many seats have signed nonces in this epoch that the others are no quorum. Then it
-// lists and proposes, which is safe to do twice, and casts only votes that every one of the others has cast. A
-// certificate with such a vote has all the honest seats that remember, and any other certificate has at least one, as
-// long as the faulty seats and those in quarantine are not a quorum together. So any two certificates still share an
-// honest seat that remembers, which is all that the argument in log/consensus.h needs. A faulty seat that signs a
-// nonce, or withholds one, changes none of this.
+// The nonce must be in the key's own slot if it has one, and another node's nonce there puts the key back into
+// quarantine. So once two nodes with one key have noticed each other, only one of them is free in any epoch.
+//
+// vote_guard.h says what a seat may do meanwhile.
 #pragma once
 
-#include "log/consensus.h"
 #include "protocol/common/local_state.h"
-#include "protocol/epoch/publisher.h"
+#include "protocol/common/outbox.h"
 
 namespace driftway {
 
-// At each start. A key that has come from another node has left its votes there, so it begins a quarantine.
-void record_hosted_keys(LocalState& local, Outbox& outbox, const Overlay& overlay);
+bool is_in_quarantine(const LocalState& local, const PublicKey& key);
 
-// Says whether the node may vote in the open epoch, and how.
-class VoteGuard {
- public:
-  VoteGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Pool& pool,
-            Publisher& publisher)
-      : context_(context), roles_(roles), local_(local), outbox_(outbox), pool_(pool), publisher_(publisher) {}
+// Does nothing to those that are in it already. Holds back the step's messages until it is on the disk.
+void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicKey> keys);
 
-  // Empty if the node may sign lists, proposals and votes.
-  std::string_view reason_to_abstain() const;
-  bool votes() const { return roles_.is_member() && reason_to_abstain().empty(); }
-  bool permits(const Vote& vote) const;  // Always true outside a quarantine.
+// At each start, with the state that the store ends in.
+void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& context);
 
-  // Each begins a quarantine if it shows this node's signature on something that the node has no record of.
-  void check_new_item(Topic topic, std::uint32_t slot);  // From a peer, checked, and not in the pool.
-  void check_certificate(const CertifiedVote& certified, const Consensus& own);
-  void check_final_lists(const Bitmap& not_in_pool);
+// As the node enters an epoch, which it may have skipped to. Finds the keys that reported while it measured nothing.
+void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context);
 
-  void publish_nonce();  // Does nothing outside a quarantine, or if the nonce is already out.
+// As the node leaves the block's epoch. The caller stores the head.
+void end_quarantine_if_served(LocalState& local, Outbox& outbox, const Context& context, const Block& final_block);
 
- private:
-  void on_forgotten_signature(std::string_view what);
-  bool is_own_promise(Topic topic, std::uint32_t slot) const;
-  std::vector<std::uint32_t> seats_that_remember() const;
-  bool is_needed() const;  // Whether the committee can decide with the help of seats in quarantine, and not without.
-
-  const Context& context_;
-  const Roles& roles_;
-  LocalState& local_;
-  Outbox& outbox_;
-  const Pool& pool_;
-  Publisher& publisher_;
-};
-
-// As the node leaves the block's epoch.
-void end_quarantine_if_served(Head& head, const Block& final_block);
+Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay);
 
 }  // namespace driftway

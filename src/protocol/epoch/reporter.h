@@ -23,6 +23,7 @@ class Reporter {
   void on_results(const ProbeResults& results);
   void watch(RelayIndex relay);  // Its report has just entered the pool here.
   void advance();
+  bool has_planned() const { return planned_.has_value(); }
 
   void report_fates(const Body& final_body);  // To the operator.
 

@@ -1,5 +1,7 @@
 #include "protocol/epoch/roster_changes.h"
 
+#include "protocol/epoch/quarantine.h"
+
 namespace driftway {
 namespace {
 
@@ -8,6 +10,15 @@ constexpr Topic kChanges{Kind::kChange};
 std::string id_of(const Part& change) { return body_of<Change>(change.bytes).id(); }
 
 }  // namespace
+
+RosterChanges::RosterChanges(const Context& context, LocalState& local, Outbox& outbox, const Pool& pool,
+                             Publisher& publisher)
+    : context_(context), local_(local), outbox_(outbox), pool_(pool), publisher_(publisher) {
+  const Epoch epoch = context.epoch();
+  if (epoch == Epoch{0} || !context.genesis().ends_term(epoch - 1)) return;
+  outgoing_ = local.archive.load<CommitteeKeys>(Table::kCommittee, context.genesis().term_start(epoch - 1))
+                  .value_or(CommitteeKeys{});
+}
 
 Epoch RosterChanges::waiting_since(const std::string& id) const {
   const auto found = local_.waiting_changes.find(id);
@@ -56,7 +67,7 @@ void RosterChanges::publish_requests() {
     if (index && context_.state.roster[index->value].entry.description == relay.description && old_key == nullptr) {
       continue;
     }
-    const Enrolment enrolment = Enrolment::of(relay.key, relay.description);
+    const Enrolment enrolment = salted_enrolment(local_, relay);
     if (local_.directory->lists(enrolment.entry)) {
       const Scope scope = context_.scope(Purpose::kSuccession);
       request(relay.key, enrolment,
@@ -78,6 +89,39 @@ void RosterChanges::publish_requests() {
   parts.reserve(by_slot.size());
   for (auto& [slot, part] : by_slot) parts.push_back(std::move(part));
   publisher_.publish(kChanges, std::move(parts));
+}
+
+// The next committee is drawn from the roster, so a key that is in neither gets no further seat. Until the new
+// committee has sealed an epoch, this node may have the only copy of the handover.
+std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
+  const PublicKey& key = leaving.key.public_key();
+  const Genesis& genesis = context_.genesis();
+  if (!local_.caught_up_at) return "the node has not caught up";
+  if (context_.relay_with(key)) return "it is still enrolled";
+  if (std::ranges::count(context_.keys, key) != 0) {
+    return fmt::format("it has a seat, and is needed until epoch {} is sealed",
+                       genesis.term_start(context_.epoch()).value + genesis.term_epochs);
+  }
+  if (std::ranges::count(outgoing_, key) != 0) return "the new committee has yet to seal an epoch";
+  if (const Part* part = pool_.find(kChanges, change_slot(context_, leaving.description.id))) {
+    const auto change = body_of<Change>(part->bytes);
+    const auto* enrolment = std::get_if<Enrolment>(&change.request);
+    if (enrolment != nullptr && enrolment->entry.key == key) return "its enrolment is on its way";
+  }
+  const auto awaits_standing = [&](const HostedRelay& relay) {
+    return !relay.leaving && relay.description.id == leaving.description.id &&
+           predecessor_of(relay.description) == &leaving.key;
+  };
+  return std::ranges::any_of(local_.settings.relays, awaits_standing) ? "its standing has yet to pass to the new key"
+                                                                      : "";
+}
+
+std::map<PublicKey, std::string> RosterChanges::describe_leaving() const {
+  std::map<PublicKey, std::string> reasons;
+  for (const HostedRelay& relay : local_.settings.relays) {
+    if (relay.leaving) reasons[relay.key.public_key()] = reason_to_keep(relay);
+  }
+  return reasons;
 }
 
 bool RosterChanges::backs(const Part& change) const {

@@ -8,8 +8,7 @@ namespace driftway {
 // A node asks, epoch after epoch, for whatever would make the roster match its settings, and queues what others ask.
 class RosterChanges {
  public:
-  RosterChanges(const Context& context, LocalState& local, Outbox& outbox, const Pool& pool, Publisher& publisher)
-      : context_(context), local_(local), outbox_(outbox), pool_(pool), publisher_(publisher) {}
+  RosterChanges(const Context& context, LocalState& local, Outbox& outbox, const Pool& pool, Publisher& publisher);
 
   void publish_requests();  // Those that are not in the pool yet.
 
@@ -19,10 +18,13 @@ class RosterChanges {
   std::vector<const Part*> queued() const;       // The pool's changes, those that have waited longest first.
   std::vector<Digest> listings_to_name() const;  // For this member's list.
 
+  std::map<PublicKey, std::string> describe_leaving() const;  // See NodeView::leaving.
+
   // Carries the places of those that the final block left waiting into the next epoch.
   void carry_over(const Body& final_body);
 
  private:
+  std::string reason_to_keep(const HostedRelay& leaving) const;
   Epoch waiting_since(const std::string& id) const;
   const SecretKey* predecessor_of(const Description& relay) const;
   bool has_successor(const HostedRelay& old) const;
@@ -32,6 +34,7 @@ class RosterChanges {
   Outbox& outbox_;
   const Pool& pool_;
   Publisher& publisher_;
+  CommitteeKeys outgoing_;  // In a term's first epoch, those of the last term.
 };
 
 }  // namespace driftway

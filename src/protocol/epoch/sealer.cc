@@ -113,7 +113,9 @@ void Sealer::verify_openings() {
 // A seat in quarantine signs too: the statement follows from a final block, so it cannot contradict a lost one.
 void Sealer::endorse() {
   outcome_ = conclude(*context_, block_->header, std::move(*ruling_), *verified_.beacon);
-  publisher_.publish_from_seats({Kind::kEndorsement}, Purpose::kStatement, outcome_->statement.hash());
+  Bitmap seats;
+  for (const auto& [seat, key] : roles_.seats) seats.add(seat.value);
+  publisher_.publish_from(seats, {Kind::kEndorsement}, Purpose::kStatement, outcome_->statement.hash());
 }
 
 void Sealer::prepare_next_epoch() {

@@ -22,7 +22,7 @@ void Voter::on_item(Topic topic, const Part& item) {
 
 void Voter::on_vote(Seat seat, const Signed<Vote>& signed_vote) {
   const Vote& vote = signed_vote.body;
-  if (roles_.seats.contains(seat)) consensus_.remember(vote);
+  if (guard_.free_seats().has(seat.value)) consensus_.remember(vote);
   Collector<Vote>& collector = collectors_[vote.view];
   collector.add(seat, signed_vote);
   std::optional<Certificate> certificate = collector.certificate(vote, context_.thresholds);
@@ -45,14 +45,34 @@ void Voter::advance() {
   }
   if (!guard_.votes()) return;
   if (timer_.has_run_out(view())) consensus_.on_timeout();
-  if (timer_.view_began()) proposer_.propose(consensus_, *timer_.view_began());
+  if (timer_.view_began() && guard_.acting_seats().has(context_.leader(view()).value))
+    proposer_.propose(consensus_, *timer_.view_began());
   for (const Digest& block : candidates_.held()) consensus_.on_block_held(block);
-  for (const Vote& vote : consensus_.cast_votes(std::bind_front(&VoteGuard::permits, &guard_))) {
+  for (const Vote& vote : consensus_.cast_votes()) {
     if (vote.kind == VoteKind::kNullify) outbox_.count("views_timed_out");
     if (vote.kind == VoteKind::kNotarize) outbox_.note_step("voted");
-    publisher_.publish_from_seats(Topic::of(vote), Purpose::kVote, vote);
+    publisher_.publish_from(guard_.free_seats(), Topic::of(vote), Purpose::kVote, vote);
   }
+  copy_votes();
   candidates_.pursue(consensus_.wanted_blocks(), context_.leader(view()));
+}
+
+// Like any vote, a copy waits until its block and the certificate that it rests on are here, for a relaunch to find.
+void Voter::copy_votes() {
+  const Bitmap seats = guard_.copying_seats();
+  if (seats.empty()) return;
+  const Bitmap& notarized = pool_.held({Kind::kNotarization});
+  for (View past = oldest_view_kept(view()); past <= view(); past = past + 1) {
+    const bool has_begun =
+        past == View{0} || notarized.has(past.value - 1) || pool_.held({Kind::kNullification}).has(past.value - 1);
+    for (const VoteKind kind : {VoteKind::kNotarize, VoteKind::kNullify, VoteKind::kFinalize}) {
+      const Topic topic = Topic::of(Vote{kind, past});
+      if (!(kind == VoteKind::kFinalize ? notarized.has(past.value) : has_begun)) continue;
+      const std::optional<Vote> vote = guard_.vote_to_copy(topic);
+      if (!vote || (kind != VoteKind::kNullify && !candidates_.find(vote->block))) continue;
+      publisher_.publish_from(seats, topic, Purpose::kVote, *vote);
+    }
+  }
 }
 
 }  // namespace driftway

@@ -1,18 +1,17 @@
 #pragma once
 
 #include "protocol/epoch/proposer.h"
-#include "protocol/epoch/quarantine.h"
 #include "protocol/epoch/view_timer.h"
+#include "protocol/epoch/vote_guard.h"
 
 namespace driftway {
 
-// Gives Consensus its signatures, blocks and timer. All of a node's seats vote alike.
+// Gives Consensus its signatures, blocks and timer. All of a node's free seats vote alike.
 class Voter {
  public:
-  Voter(const Context& context, const Roles& roles, Outbox& outbox, Pool& pool, Journal& journal, Publisher& publisher,
-        VoteGuard& guard, Candidates& candidates, ViewTimer& timer, Proposer& proposer)
+  Voter(const Context& context, Outbox& outbox, Pool& pool, Journal& journal, Publisher& publisher, VoteGuard& guard,
+        Candidates& candidates, ViewTimer& timer, Proposer& proposer)
       : context_(context),
-        roles_(roles),
         outbox_(outbox),
         pool_(pool),
         journal_(journal),
@@ -31,9 +30,9 @@ class Voter {
 
  private:
   void on_vote(Seat seat, const Signed<Vote>& vote);
+  void copy_votes();
 
   const Context& context_;
-  const Roles& roles_;
   Outbox& outbox_;
   Pool& pool_;
   Journal& journal_;

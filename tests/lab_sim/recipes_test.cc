@@ -1,0 +1,174 @@
+// The recipes of docs/operating.md, followed by what a node says of itself.
+#include "tests/lab_sim/scene.h"
+
+namespace driftway::sim {
+namespace {
+
+std::vector<HostedRelay>& relays_of(Machine& machine) { return machine.installation.settings.relays; }
+
+bool is_removable(const Machine& machine, const PublicKey& key) { return machine.view().leaving.at(key).empty(); }
+
+TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
+  Scene scene({.followers = 1, .seats = 5});
+  scene.run_epochs(1);
+  scene.faults.kill(scene.node(4), kUntilHealed);
+  scene.list(scene.start_newcomer());
+  ASSERT_TRUE(scene.simulation.run_until([&] { return !scene.node(5).view().seats.empty(); }, Seconds{1000}));
+  scene.faults.take_in(scene.node(5), 0, scene.node(4), {});
+  scene.run_to_close(Seconds{-1});
+  ASSERT_EQ(scene.node(4).view().seats.size(), 1);
+  EXPECT_FALSE(scene.node(4).view().voting);
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(scene.node(4).view().voting);
+}
+
+TEST(TakeIn, AStoreThatWasPreparedAndNeverRanAbstainsWithAFoundersKey) {
+  Scene scene({});
+  Machine& spare = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  scene.simulation.run_for(Seconds{10});
+  scene.faults.take_in(scene.node(0), 0, spare, kUntilHealed);
+  scene.run_to_close(Seconds{-1});
+  ASSERT_TRUE(spare.view().caught_up);
+  EXPECT_FALSE(spare.view().voting);
+  scene.run_epochs(2);
+  EXPECT_FALSE(spare.has_quarantine());
+}
+
+TEST(TakeIn, TheTakersOwnSeatsGoOnVoting) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7});
+  scene.run_epochs(2);
+  scene.faults.take_in(scene.node(1), 0, scene.node(0), {});
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.count("check: votes in quarantine"), 0);
+}
+
+TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVoting) {
+  for (Time offset{-50}; offset < Time{700}; offset += Time{75}) {
+    Scene scene({.honest_nodes = 4, .honest_relays = 5, .seats = 5});
+    scene.run_epochs(1);
+    scene.run_to_close(offset);
+    scene.node(0).kill();
+    scene.simulation.run_for(Seconds{20});
+    while (!relays_of(scene.node(0)).empty()) scene.faults.take_in(scene.node(0), 0, scene.node(1), kUntilHealed);
+    scene.run_epochs(2);
+  }
+}
+
+// Its first node is started again with the store and the settings that it had. It replays, or else skips.
+TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
+  for (const std::uint32_t recent_epochs : {48, 2}) {
+    Scene scene({.followers = 1, .term_epochs = 6, .recent_epochs = recent_epochs});
+    scene.run_epochs(1);
+    scene.faults.take_in(scene.node(0), 0, scene.node(4), kUntilHealed);
+    scene.run_epochs(5);
+    scene.faults.take_in(scene.node(4), 0, scene.node(0), kUntilHealed);
+    scene.run_to_close(Seconds{-1});
+    ASSERT_TRUE(scene.node(0).view().caught_up);
+    EXPECT_FALSE(scene.node(0).view().voting);
+    scene.run_epochs(2);
+    EXPECT_FALSE(scene.node(0).has_quarantine());
+  }
+}
+
+TEST(TakeIn, ANewStoreForAKeyThatHasRunAbstains) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(3);
+  Machine& node = scene.node(0);
+  node.kill();
+  node.disk = {};
+  node.prepare(Origin::kNew);
+  scene.simulation.checker.on_recovery(node);
+  node.start();
+  scene.run_to_close(Seconds{-1});
+  ASSERT_TRUE(node.view().caught_up);
+  EXPECT_FALSE(node.view().voting);
+}
+
+TEST(TakeIn, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
+  Scene scene({.followers = 1, .term_epochs = 10});
+  scene.run_epochs(1);
+  const PublicKey key = relays_of(scene.node(4)).emplace_back(relays_of(scene.node(0)).front()).key.public_key();
+  scene.simulation.checker.on_rollback(scene.node(0));
+  scene.node(4).restart();
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    scene.run_epochs(1);
+    EXPECT_TRUE(scene.node(0).holds_back(key) || scene.node(4).holds_back(key));
+  }
+}
+
+TEST(AddARelay, ItVotesFromTheFirstEpochOfItsSeat) {
+  Scene scene({.seats = 9});
+  scene.run_epochs(1);
+  for (int added = 0; added < 3; ++added) {
+    scene.list(relays_of(scene.node(0))
+                   .emplace_back(scene.simulation.population.new_relay(scene.node(0).installation.addresses)));
+  }
+  scene.node(0).restart();
+  scene.run_epochs(1);
+  ASSERT_EQ(scene.state().roster.size(), 7);
+  EXPECT_FALSE(scene.node(0).has_quarantine());
+}
+
+// Three joiners on one node, which would be too many dead seats. They leave in each epoch of a term in turn.
+TEST(Leave, TheLogGoesOnIfTheNodeStopsAsSoonAsItSaysThatItMay) {
+  for (std::uint32_t wait = 0; wait < 5; ++wait) {
+    Scene scene({.followers = 1, .seats = 9, .term_epochs = 4});
+    Machine& node = scene.node(4);
+    scene.run_epochs(1);
+    for (int added = 0; added < 3; ++added) {
+      scene.list(relays_of(node).emplace_back(scene.simulation.population.new_relay(node.installation.addresses)));
+    }
+    node.restart();
+    scene.simulation.run_for(Seconds{20});
+    scene.run_epochs(wait);
+    for (HostedRelay& relay : relays_of(node)) relay.leaving = true;
+    node.restart();
+    const auto has_left = [&](const HostedRelay& relay) { return is_removable(node, relay.key.public_key()); };
+    ASSERT_TRUE(scene.simulation.run_until([&] { return std::ranges::all_of(relays_of(node), has_left); },
+                                           10 * scene.simulation.shape.epoch_length));
+    node.kill();
+    scene.run_epochs(5);
+    EXPECT_EQ(scene.state().roster.size(), 4);
+    EXPECT_EQ(scene.state().committee.size(), 4);
+  }
+}
+
+TEST(Leave, ALeaverThatSealsTheHandoverAloneWaitsUntilTheOthersHaveIt) {
+  Scene scene({.honest_nodes = 2, .honest_relays = 4, .seats = 4});
+  Machine& leaver = scene.node(0);
+  scene.faults.take_in(scene.node(1), 0, leaver, {});
+  scene.run_epochs(3);
+  for (HostedRelay& relay : relays_of(leaver)) relay.leaving = true;
+  leaver.restart();
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});
+  scene.faults.partition({{{0, 1}}}, kUntilHealed);
+  scene.simulation.run_for(Seconds{60});
+  const PublicKey key = relays_of(leaver).front().key.public_key();
+  ASSERT_EQ(leaver.view().epoch, Epoch{6});
+  ASSERT_TRUE(leaver.view().seats.empty());
+  EXPECT_FALSE(is_removable(leaver, key));
+  scene.faults.heal();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return is_removable(leaver, key); }, Seconds{400}));
+}
+
+TEST(ChangeAKey, TheOldOneBecomesRemovableThoughTheNodeAlwaysHasASeat) {
+  Scene scene({});
+  scene.run_epochs(1);
+  std::vector<HostedRelay>& relays = relays_of(scene.node(3));
+  const HostedRelay old = relays.front();
+  relays.front().leaving = true;
+  scene.list(relays.emplace_back(scene.simulation.population.new_key(old.description.id), old.description));
+  scene.node(3).restart();
+  ASSERT_TRUE(scene.simulation.run_until([&] { return is_removable(scene.node(3), old.key.public_key()); },
+                                         5 * scene.simulation.shape.epoch_length));
+  relays.erase(relays.begin());
+  scene.node(3).restart();
+  scene.node(0).kill();  // A dead seat would now stop the log.
+  scene.run_epochs(2);
+  EXPECT_NE(scene.enrolled(old.description.id)->standing, Standing{});
+}
+
+}  // namespace
+}  // namespace driftway::sim
