@@ -4,9 +4,14 @@
  *   cc verified_relays.c $(pkg-config --cflags --libs driftway-audit) -o verified_relays
  *   ./verified_relays checkpoint.bin IS
  */
+#define _POSIX_C_SOURCE 200809L
 #include <driftway_audit.h>
+#include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
+#include <string.h>
 #include <time.h>
+#include <unistd.h>
 
 /* No bytes if the file cannot be read. They last until the next call. */
 static driftway_bytes read_file(const char* path) {
@@ -19,10 +24,13 @@ static driftway_bytes read_file(const char* path) {
   return bytes;
 }
 
-static void write_file(const char* path, driftway_bytes bytes) {
-  FILE* file = fopen(path, "wb");
-  const int written = file != NULL && fwrite(bytes.data, 1, bytes.size, file) == bytes.size;
-  if (file == NULL || fclose(file) != 0 || !written) perror(path);
+/* Through a draft, so that a full disk or a crash leaves the old file whole. */
+static int replace_file(const char* path, const char* draft, driftway_bytes bytes) {
+  FILE* file = fopen(draft, "wb");
+  if (file == NULL) return 1;
+  const int written = fwrite(bytes.data, 1, bytes.size, file) == bytes.size && !fflush(file) && !fsync(fileno(file));
+  if (fclose(file) == 0 && written) return rename(draft, path);
+  return 1;
 }
 
 static void print_relay(void* user, const driftway_relay* relay) {
@@ -31,20 +39,40 @@ static void print_relay(void* user, const driftway_relay* relay) {
          relay->possible_countries);
 }
 
-static int run(driftway_client* client, driftway_bytes trusted, const char* state_path, const char* country,
-               const char* const* urls, size_t url_count) {
-  const int64_t now = time(NULL);
-  if (driftway_load(client, trusted)) return 1;
-  driftway_bytes state = read_file(state_path);
-  if (state.size > 0 && driftway_resume(client, state, now)) {
-    fprintf(stderr, "ignoring %s: %s\n", state_path, driftway_error(client));
+static int report(const char* what, const char* cause) {
+  fprintf(stderr, "%s: %s\n", what, cause);
+  return 1;
+}
+
+static int run(driftway_client* client, const char* checkpoint, const char* country, const char* const* urls,
+               size_t url_count) {
+  char state_path[FILENAME_MAX], draft_path[FILENAME_MAX], lock_path[FILENAME_MAX];
+  snprintf(state_path, sizeof state_path, "%s.state", checkpoint);
+  snprintf(draft_path, sizeof draft_path, "%s.draft", checkpoint);
+  snprintf(lock_path, sizeof lock_path, "%s.lock", checkpoint);
+
+  const driftway_bytes trusted = read_file(checkpoint);
+  if (trusted.size == 0) return report(checkpoint, "it is missing, unreadable or empty");
+  if (driftway_load(client, trusted)) return report(checkpoint, driftway_error(client));
+
+  /* Held until the program ends, or a slower run could overwrite a later state. */
+  const int lock = open(lock_path, O_WRONLY | O_CREAT, 0666);
+  const struct flock whole = {.l_type = F_WRLCK};
+  if (lock < 0 || fcntl(lock, F_SETLKW, &whole)) return report(lock_path, strerror(errno));
+  if (access(state_path, F_OK) == 0 && driftway_resume(client, read_file(state_path), time(NULL))) {
+    report(state_path, driftway_error(client));
+    return report(state_path, "remove it to start again from the checkpoint");
   }
-  const int failed = url_count == 0 ? driftway_refresh_from_mirrors(client, NULL, NULL, now)
-                                    : driftway_refresh(client, urls, url_count, NULL, NULL, now);
-  if (failed || driftway_save(client, &state)) return 1;
-  write_file(state_path, state);
+
+  /* The clock is read for each call, since a download or a sleep may come between any two. */
+  const int failed = url_count == 0 ? driftway_refresh_from_mirrors(client, NULL, NULL, time(NULL))
+                                    : driftway_refresh(client, urls, url_count, NULL, NULL, time(NULL));
+  driftway_bytes state;
+  if (failed || driftway_save(client, &state)) return report("no verdict", driftway_error(client));
+  if (replace_file(state_path, draft_path, state)) return report(state_path, strerror(errno));
   const driftway_filter filter = {.countries = country};
-  return driftway_select(client, &filter, now, print_relay, NULL);
+  if (driftway_select(client, &filter, time(NULL), print_relay, NULL)) return report(country, driftway_error(client));
+  return fflush(stdout) ? report("standard output", strerror(errno)) : 0;
 }
 
 int main(int argc, char** argv) {
@@ -52,18 +80,9 @@ int main(int argc, char** argv) {
     fprintf(stderr, "usage: %s CHECKPOINT COUNTRY [URL...]\n", argv[0]);
     return 2;
   }
-  const driftway_bytes trusted = read_file(argv[1]);
-  if (trusted.size == 0) {
-    fprintf(stderr, "%s is missing, unreadable or empty\n", argv[1]);
-    return 1;
-  }
-  char state_path[FILENAME_MAX + sizeof ".state"];
-  snprintf(state_path, sizeof state_path, "%s.state", argv[1]);
-
   driftway_client* client = driftway_new();
   if (client == NULL) return 1;
-  const int failed = run(client, trusted, state_path, argv[2], (const char* const*)argv + 3, argc - 3);
-  if (failed) fprintf(stderr, "%s\n", driftway_error(client));
+  const int failed = run(client, argv[1], argv[2], (const char* const*)argv + 3, argc - 3);
   driftway_free(client);
   return failed;
 }

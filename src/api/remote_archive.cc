@@ -1,6 +1,7 @@
 #include "api/remote_archive.h"
 
 #include "api/log_tables.h"
+#include "client/served_files.h"
 
 namespace driftway {
 namespace {
@@ -17,9 +18,12 @@ Value decoded(const std::string& body, std::string_view url, std::string_view wh
 }  // namespace
 
 void RemoteArchive::fetch_handovers(Epoch from) const {
-  const Download page = node_.get(fmt::format("/v1/handovers?from={}", from.value));
+  const client::Source node = [&](const std::string& path) {
+    const Download page = node_.get(path);
+    return Bytes(page.required().begin(), page.required().end());
+  };
   page_.values.clear();
-  for (const Handover& handover : decoded<std::vector<Handover>>(page.required(), url_, "page of handovers")) {
+  for (const Handover& handover : client::handovers_at(node, fmt::format("/v1/handovers?from={}", from.value))) {
     from = from + term_epochs_;
     page_.values[{Table::kSeal, from - 1}] = encode(handover.seal);
     page_.values[{Table::kCommittee, from}] = encode(handover.successor);

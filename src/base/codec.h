@@ -140,11 +140,20 @@ class Reader {
 
   template <typename Sequence>
   void fill_sequence(Sequence& value) {
+    using Element = Sequence::value_type;
     if constexpr (!codec::kIsArray<Sequence>) {
       const std::uint64_t size = count();
       require(size <= rest_.size(), "the bytes end too early");
-      charge(size * sizeof(typename Sequence::value_type));
-      value.resize(size);
+      charge(size * sizeof(Element));
+      if constexpr (codec::OfBytes<Sequence>) {
+        value.resize(size);
+      } else {
+        // It grows as elements really come, so that a false count claims little.
+        value.clear();
+        value.reserve(std::min<std::size_t>(size, 2 * rest_.size() / sizeof(Element) + 1));
+        while (value.size() < size) fill(value.emplace_back());
+        return value.shrink_to_fit();
+      }
     }
     if constexpr (codec::OfBytes<Sequence>) {
       std::ranges::copy(raw(value.size()), reinterpret_cast<std::uint8_t*>(value.data()));

@@ -66,10 +66,11 @@ int refresh_client(driftway_client* handle, From from, driftway_download downloa
   return guarded(handle, [&] {
     handle->diagnostics.reset();
     auto sources = from();
-    const auto problems =
-        client::refresh(loaded(handle), sources, *transport_of(*handle, download, user), time_of(now));
+    const auto transport = transport_of(*handle, download, user);
+    const SteadyTime began_at = transport->now();
+    const auto problems = client::refresh(loaded(handle), sources, *transport, time_of(now));
     try {
-      loaded(handle).verdict(time_of(now));
+      loaded(handle).verdict(time_of(now) + (transport->now() - began_at));
     } catch (const Error& failure) {
       std::string text = failure.what();
       for (const auto& [source, cause] : problems) text += fmt::format("; {}: {}", source, cause);
@@ -137,7 +138,9 @@ int driftway_load(driftway_client* client, driftway_bytes trusted) {
 int driftway_resume(driftway_client* client, driftway_bytes state, int64_t now) {
   return guarded(client, [&] {
     loaded(client).resume(client::Client::open({state.data, state.size}), time_of(now));
-    client->diagnostics.reset();
+    const Statement* held = loaded(client).statement();
+    if (client->diagnostics && (held == nullptr || held->epoch != client->diagnostics->epoch))
+      client->diagnostics.reset();
   });
 }
 

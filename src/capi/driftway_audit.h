@@ -68,11 +68,12 @@ const char* driftway_error(const driftway_client* client); /* Lasts until the ne
 /* Starts from a checkpoint, from a genesis file under 30 days old, or from what driftway_save gave. */
 int driftway_load(driftway_client* client, driftway_bytes trusted);
 
-/* After driftway_load, goes on from what driftway_save gave in an earlier run. If what was loaded is newer, as when the
- * client was away for months and has been given a fresh checkpoint, it succeeds and changes nothing. */
+/* After driftway_load, goes on from what driftway_save gave in an earlier run. It keeps the later committee and the
+ * later verdict of the two, so it never goes back, and may be called at any time. It fails if the state is damaged. */
 int driftway_resume(driftway_client* client, driftway_bytes state, int64_t now);
 
 /* Keep this between runs: it is what refuses a rollback, and what keeps the checkpoint young.
+ * Write it to a draft, sync that and rename it. Runs that share a file must hold a lock from their last resume to then.
  * `state` lasts until the next call with this client. */
 int driftway_save(driftway_client* client, driftway_bytes* state);
 
@@ -95,7 +96,8 @@ int driftway_add_diagnostics(driftway_client* client, const char* const* sources
 int driftway_next_refresh(driftway_client* client, int64_t now, int64_t* when);
 
 /* Sends all of the library's HTTP through a proxy, such as "socks5h://127.0.0.1:9050", and never around it.
- * With NULL, as at first, the environment's http_proxy, https_proxy, all_proxy and no_proxy apply. */
+ * With NULL, as at first, the environment's http_proxy, https_proxy, all_proxy and no_proxy apply, except to a source
+ * on loopback, which then may not redirect. */
 int driftway_set_proxy(driftway_client* client, const char* proxy);
 
 /* These fail if the verdict has expired. `filter` may be NULL. */

@@ -20,7 +20,7 @@ void run_checkpoint(const CheckpointOptions& options) {
   const client::Checkpoint start = read_client_file(options.genesis).checkpoint();
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
   const client::Checkpoint fresh =
-      client::renewed(start, options.nodes, *options.http.transport(), !options.http.proxy.empty(), now);
+      client::renewed(start, options.nodes, *options.http.transport(), options.http.proxy, now);
   write_file_atomically(options.out, text_of(client::Client(fresh).saved()));
   if (start.is_too_old(now)) {
     tell("{} is too old to prove anything, so this rests on the word of {}", options.genesis.string(),
@@ -43,7 +43,8 @@ void add_checkpoint_command(CLI::App& program) {
       ->type_name("FILE");
   command
       .add_option("--node", options->nodes,
-                  "All must agree. If FILE is over 30 days old: your own on loopback, or three at https or .onion")
+                  "All must agree. If FILE is over 30 days old: your own on loopback, or three at https, or at .onion "
+                  "through Tor")
       ->required()
       ->type_name("URL");
   command.add_option("--out", options->out, "The file to write")->required()->type_name("FILE");

@@ -20,17 +20,33 @@ fs::path path_in(const char* variable) {
 fs::path default_state(const client::Checkpoint& trusted) {
   fs::path folder = path_in("XDG_STATE_HOME");
   if (!folder.is_absolute()) folder = path_in("HOME") / ".local/state";
-  if (!folder.is_absolute()) throw Error("HOME is not set");
-  const Digest name = hash_of("client state", trusted.network, trusted.term_epochs, trusted.epoch_length,
-                              trusted.term_start, trusted.committee);
-  return folder / "driftway-audit" / (to_hex(name).substr(0, kNameDigits) + ".state");
+  if (!folder.is_absolute()) return {};
+  return folder / "driftway-audit" / (to_hex(trusted.committee_id()).substr(0, kNameDigits) + ".state");
 }
 
-void remove_expired_states(const fs::path& folder) {
-  const auto oldest = fs::file_time_type::clock::now() - client::kLongestTrust;
-  for (const fs::directory_entry& file : fs::directory_iterator(folder)) {
-    if (file.path().extension() == ".state" && file.last_write_time() < oldest) fs::remove(file);
+std::vector<fs::path> default_states_beside(const fs::path& state) {
+  std::vector<fs::path> others;
+  std::error_code no_folder;
+  for (const fs::path& file : fs::directory_iterator(state.parent_path(), no_folder)) {
+    const std::string stem = file.stem();
+    const bool is_default = stem.size() == kNameDigits && stem.find_first_not_of("0123456789abcdef") == stem.npos;
+    if (is_default && file.extension() == ".state" && file != state) others.push_back(file);
   }
+  return others;
+}
+
+void remove_expired_states(const fs::path& beside) {
+  const auto oldest = fs::file_time_type::clock::now() - client::kLongestTrust;
+  std::error_code ignored;
+  for (const fs::path& file : default_states_beside(beside)) {
+    if (fs::last_write_time(file, ignored) < oldest) fs::remove(file, ignored);
+  }
+}
+
+void require_current(const client::Client& client, WallTime now, std::string_view doubt) {
+  if (client.is_current(now)) return;
+  throw Error("epoch {} is not the current one, and may be a rollback: {}. --no-state takes any valid verdict",
+              client.statement()->epoch.value, doubt);
 }
 
 }  // namespace
@@ -51,25 +67,59 @@ client::Client ClientFiles::open(WallTime now) {
     return read_client_file(state_);
   }
   client::Client client = read_client_file(checkpoint_);
-  try {
-    if (is_default_) state_ = default_state(client.checkpoint());
-    if (fs::exists(state_)) client.resume(read_client_file(state_), now);
-  } catch (const std::runtime_error& cause) {
-    if (!is_default_) throw;
-    tell("this run cannot refuse a rollback: {}", cause.what());
-  }
+  start_ = client.checkpoint();
+  if (is_default_) state_ = default_state(*start_);
+  resume(client, now);
+  if (!doubt_.empty()) tell("{}", doubt_);
   return client;
 }
 
-void ClientFiles::save(const client::Client& client) const {
-  if (state_.empty()) return;
+// The states of other checkpoints count too. One that has passed through this checkpoint's committee, or has come to
+// the client's, is as good as its own. Any other may stem from a forgery, so it can only cast doubt.
+void ClientFiles::resume(client::Client& client, WallTime now) {
+  doubt_.clear();
   try {
-    fs::create_directories(fs::absolute(state_).parent_path());
-    write_file_atomically(state_, text_of(client.saved()));
-    if (is_default_) remove_expired_states(state_.parent_path());
+    if (fs::exists(state_)) client.resume(read_client_file(state_), now);
   } catch (const std::runtime_error& cause) {
     if (!is_default_) throw;
-    tell("the next run may be unable to refuse a rollback: {}", cause.what());
+    doubt_ = cause.what();
+  }
+  if (!is_default_) return;
+  for (const fs::path& path : default_states_beside(state_)) {
+    try {
+      client::Client other = read_client_file(path);
+      if (other.descends_from(start_.value()) || other.descends_from(client.checkpoint())) {
+        client.resume(std::move(other), now);
+      } else if (other.checkpoint().network == client.checkpoint().network && other.is_valid(now) &&
+                 client.statement() != nullptr && other.statement()->epoch > client.statement()->epoch) {
+        doubt_ = fmt::format("{} holds epoch {}", path.string(), other.statement()->epoch.value);
+      }
+    } catch (const Error&) {
+      continue;  // It is for the runs of its own checkpoint to mend.
+    }
+  }
+}
+
+void ClientFiles::save(client::Client& client, WallTime now) {
+  if (state_.empty() && !is_default_) return;
+  const auto update = [&] {
+    if (state_.empty()) throw Error("HOME is not set");
+    fs::create_directories(fs::absolute(state_).parent_path());
+    const UpdateLock lock(state_);
+    resume(client, now);
+    if (client.statement() == nullptr) return;
+    if (!doubt_.empty()) require_current(client, now, doubt_);
+    write_file_atomically(state_, text_of(client.saved()));
+    if (is_default_) remove_expired_states(state_);
+  };
+  try {
+    update();
+  } catch (const std::runtime_error& cause) {
+    // With no state at all, as under a read-only home, the next run will be as strict as this one.
+    std::error_code unseen;
+    if (!is_default_ || fs::exists(state_, unseen)) throw;
+    if (client.statement() != nullptr) require_current(client, now, doubt_.empty() ? cause.what() : doubt_);
+    tell("no state is kept: {}", cause.what());
   }
 }
 

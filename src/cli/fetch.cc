@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "api/verdict_text.h"
+#include "base/clock.h"
 #include "base/quoted_text.h"
 #include "cli/client_files.h"
 #include "cli/client_options.h"
@@ -91,8 +92,11 @@ void tell_evidence(const Verdict& whole, const Verdict& chosen, const client::Fi
   }
 }
 
-void refresh_and_tell(client::Client& client, const FetchOptions& options, WallTime now) {
-  Random random(system_entropy(), "fetch");
+// Read afresh at each step, since a download or a sleep may come between any two.
+WallTime wall_time() { return SystemClock().now().wall; }
+
+void refresh_and_tell(client::Client& client, const FetchOptions& options, Random& random) {
+  const WallTime now = wall_time();
   const auto transport = options.http.transport();
   const std::vector<client::Problem> problems = options.sources.empty()
                                                     ? client::refresh(client, random, *transport, now)
@@ -100,21 +104,31 @@ void refresh_and_tell(client::Client& client, const FetchOptions& options, WallT
   const std::size_t told = std::min(problems.size(), std::max(options.sources.size(), kMostProblemsTold));
   for (const auto& [source, cause] : std::span(problems).first(told)) tell("passed over {}: {}", source, cause);
   if (told < problems.size()) tell("passed over {} more", problems.size() - told);
-  tell("refresh next at {}", utc_text(std::chrono::ceil<Seconds>(client::next_refresh(client, now, random))));
 }
 
 void run_fetch(const FetchOptions& options) {
   client::Filter filter = options.filter;
   if (options.any_evidence) filter.breadth = client::Breadth::kAllVerified;
   if (options.all) filter.breadth = client::Breadth::kAll;
-  const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
   ClientFiles files(options.checkpoint, options.state, !options.no_state);
-  client::Client client = files.open(now);
-  refresh_and_tell(client, options, now);
-  Verdict whole = client.verdict(now);
-  files.save(client);
+  client::Client client = files.open(wall_time());
+  Random random(system_entropy(), "fetch");
+  const WallTime began_at = wall_time();
+  refresh_and_tell(client, options, random);
+  // The sources' answers may be from before a sleep of this machine.
+  if (wall_time() - began_at > client.checkpoint().epoch_length / 2 && !client.is_current(wall_time())) {
+    refresh_and_tell(client, options, random);
+  }
+  files.save(client, wall_time());
+  tell("refresh next at {}", utc_text(std::chrono::ceil<Seconds>(client::next_refresh(client, wall_time(), random))));
+  Verdict whole = client.verdict(wall_time());
   if (options.diagnostics) {
     whole = client::download_diagnostics(client, options.sources, *options.http.transport());
+    client.verdict(wall_time());
+  }
+  if (!client.is_current(wall_time())) {
+    tell("no source gave the current verdict, which was due at {}. This one is older",
+         utc_text(client.successor_due()));
   }
   const Verdict chosen = client::filtered(whole, filter);
   tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", chosen.epoch.value,

@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "cli/commands.h"
+#include "files/whole_file.h"
 
 int main(int argc, char** argv) {
   CLI::App program("Checks where Driftway's relays are, from the round trips that they measure to each other.",
@@ -38,7 +39,7 @@ int main(int argc, char** argv) {
     std::fputs("driftway-audit: out of memory. Free some, or raise this process's limit\n", stderr);
     return 1;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "driftway-audit: {}\n", error.what());
+    driftway::write_notice(fmt::format("driftway-audit: {}\n", error.what()));
     return 1;
   }
   return 0;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "files/whole_file.h"
 #include "roster/genesis.h"
 
 namespace driftway {
@@ -104,7 +105,7 @@ auto parse_option(std::string_view name, Parse parse) {
 
 template <typename... Arguments>
 void tell(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  fmt::print(stderr, "driftway-audit: {}\n", fmt::format(format, std::forward<Arguments>(arguments)...));
+  write_notice(fmt::format("driftway-audit: {}\n", fmt::format(format, std::forward<Arguments>(arguments)...)));
 }
 
 }  // namespace driftway

@@ -92,7 +92,7 @@ void write_result(const LogOptions& options, const std::string& summary, const s
       (options.format == "bytes" && isatty(STDOUT_FILENO) != 0)) {
     return write_output(summary);
   }
-  fmt::print(stderr, "{}", summary);
+  write_notice(summary);
   write_output(verdict());
 }
 

@@ -30,7 +30,7 @@ struct StudyOptions {
   bool any_pairs = false;
 };
 
-void note(std::string_view message) { fmt::print(stderr, "driftway-audit: {}\n", message); }
+void note(std::string_view message) { write_notice(fmt::format("driftway-audit: {}\n", message)); }
 
 // Each step of a study frees large arrays just before the next needs others, and reads some in no order. So the heap
 // keeps what is freed, and asks for huge pages. Whatever is refused costs only time.
@@ -72,6 +72,9 @@ void run_judge(const StudyOptions& options) {
   }
   AuditParameters parameters = parameters_of(options);
   const StudyRoster roster = read_study_roster(options.roster, note);
+  std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
+  check_physics(roster, samples);
+  const std::unique_ptr<UpdateLock> lock = options.state.empty() ? nullptr : StudyState::lock(options.state);
   StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
   if (state.is_of_older_rule()) {
     note(fmt::format(
@@ -79,8 +82,6 @@ void run_judge(const StudyOptions& options) {
         state.next_epoch().value));
   }
   const std::vector<Subject> subjects = state.subjects_of(roster);
-  std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
-  check_physics(roster, samples);
 
   Schedule schedule;
   Measurements measurements;

@@ -11,8 +11,7 @@ namespace driftway::client {
 namespace {
 
 constexpr int kLevel = 9;
-constexpr int kUpdateLevel = 19;                      // A small input, that every client downloads.
-constexpr std::size_t kLargestDeltaBytes = 64 << 20;  // Above what kMostRelays allows.
+constexpr int kUpdateLevel = 19;  // A small input, that every client downloads.
 
 // One frame, with a block for each section, and so a code that suits it.
 Bytes compressed(const std::vector<Bytes>& sections, int level) {

@@ -12,6 +12,10 @@ Checkpoint Checkpoint::of(const Network& network) {
           .mirrors = mirrors_of(genesis.founders)};
 }
 
+Digest Checkpoint::committee_id() const {
+  return hash_of("client state", network, term_epochs, epoch_length, term_start, committee);
+}
+
 void Checkpoint::check() const {
   require(format == kFormatVersion, "its format is not one that this program reads");
   require(term_epochs > 0 && term_start.value % term_epochs == 0 && !committee.empty(), "it names no committee");
@@ -31,18 +35,19 @@ void Checkpoint::learn_mirrors(const Verdict& checked) {
   if (std::vector<MirrorAddress> named = mirrors_of(checked); !named.empty()) mirrors = std::move(named);
 }
 
-bool Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked) {
-  const Epoch before = term_start;
+std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked) {
+  std::vector<Digest> passed;
   for (const Handover& handover : handovers) {
     const Statement& statement = handover.seal.statement;
     if (statement.epoch >= epoch || statement.epoch + 1 != term_start + term_epochs) continue;
     const bool known =
         checked != nullptr && statement == *checked && committee_hash(handover.successor) == statement.next_committee;
     if (!known) handover.check(network, committee);
+    passed.push_back(committee_id());
     term_start = statement.epoch + 1;
     committee = handover.successor;
   }
-  return term_start != before;
+  return passed;
 }
 
 void Checkpoint::renew(const AggregateSeal& seal, WallTime now) {

@@ -23,6 +23,8 @@ struct Checkpoint {
 
   static Checkpoint of(const Network& network);  // The first committee.
 
+  Digest committee_id() const;  // Names this committee in this term of this network.
+
   void check() const;  // Throws Invalid unless well formed.
   bool is_too_old(WallTime now) const { return in_office_at < now - kLongestTrust; }
   void check_age(WallTime now) const;  // Throws Error, which says what to do, if it is too old.
@@ -31,9 +33,9 @@ struct Checkpoint {
   void learn_mirrors(const Verdict& checked);
 
   // Moves on through the handovers, but not past the committee of `epoch`. Those already passed are ignored.
-  // Returns whether it moved. Throws Invalid at one that is not genuine.
+  // Returns the ids of the committees that it left behind. Throws Invalid at one that is not genuine.
   // `checked` is a statement whose certificate this committee is already known to have made, if there is one.
-  bool follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked = nullptr);
+  std::vector<Digest> follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked = nullptr);
 
   // Takes the date from a seal of this committee, and throws Invalid if it is not one. A handover's date is never used:
   // wrong clocks may have set it, and it would stand for a whole term.

@@ -1,45 +1,58 @@
 #include "client/client.h"
 
+#include <set>
+
 namespace driftway::client {
 namespace {
 
 constexpr std::chrono::minutes kClockSlack{10};
+constexpr std::size_t kMostRemembered = 2048;  // Over five years of committees, by default.
 
 // Rounds first, so that no time in a damaged file can overflow.
 std::int64_t minutes_between(WallTime earlier, WallTime later) {
   return later.time_since_epoch() / std::chrono::minutes{1} - earlier.time_since_epoch() / std::chrono::minutes{1};
 }
 
-void check_is_current(const Statement& statement, WallTime now) {
+void check_is_valid(const Statement& statement, WallTime now) {
   if (now > statement.valid_until) {
     throw Error("the verdict of epoch {} expired {} minutes ago", statement.epoch.value,
                 minutes_between(statement.valid_until, now));
   }
-  // A clock that is far behind would take any old verdict for a current one.
-  if (now + kClockSlack < statement.closed_at) {
-    throw Error("epoch {} closed {} minutes after the time on this clock, which must be wrong", statement.epoch.value,
-                minutes_between(now, statement.closed_at));
+  check_clock(statement, now);
+}
+
+// Appends those of `more` that are in neither list, while there is room.
+template <typename Value>
+void add_new(std::vector<Value>& list, const std::vector<Value>& more, const std::vector<Value>& other = {}) {
+  std::set<Value> known(list.begin(), list.end());
+  known.insert(other.begin(), other.end());
+  for (const Value& each : more) {
+    if (list.size() < kMostRemembered && known.insert(each).second) list.push_back(each);
   }
 }
+
+Digest checksum(ByteView state) { return hash_bytes("saved state", state); }
 
 // Asks only for files that every client names alike: the last handover, and failing that the latest page of them.
 // Whoever took a whole bundle asks for the first even if it has it, or its source could tell in which term it last
 // came.
-void catch_up(Checkpoint& checkpoint, const Bundle& bundle, const Source& source, const Statement* held) {
-  const Epoch epoch = bundle.seal.statement.epoch;
-  if (!bundle.base || !checkpoint.serves(epoch)) {
+std::vector<Digest> catch_up(Checkpoint& checkpoint, Epoch epoch, bool is_whole, const Source& source,
+                             const Statement* held) {
+  std::vector<Digest> passed;
+  if (is_whole || !checkpoint.serves(epoch)) {
     std::vector<Handover> last;
     try {
-      last = decode<std::vector<Handover>>(source("/v1/epochs/latest/handover"));
+      last = handovers_at(source, "/v1/epochs/latest/handover");
     } catch (const Error&) {
       last.clear();  // A static mirror may lack it.
     }
-    checkpoint.follow(last, epoch, held);  // Its seal is the one that an hourly refresh checked last time.
+    passed = checkpoint.follow(last, epoch, held);  // Its seal is the one that an hourly refresh checked last time.
   }
   const auto epochs_trusted = kLongestTrust / checkpoint.epoch_length;
   const bool page_outlasts_trust = epochs_trusted / checkpoint.term_epochs < kHandoversAPage;
-  follow_to(checkpoint, epoch,
-            [&](const std::string& path) { return source(page_outlasts_trust ? "/v1/handovers" : path); });
+  const Source pages = [&](const std::string& path) { return source(page_outlasts_trust ? "/v1/handovers" : path); };
+  std::ranges::copy(follow_to(checkpoint, epoch, pages), std::back_inserter(passed));
+  return passed;
 }
 
 }  // namespace
@@ -53,75 +66,152 @@ Client Client::open(ByteView bytes) {
           "it is of format 1, whose networks have moved by a relaunch. Remove it, and start again from a checkpoint of "
           "the new network");
   if (is_genesis) return Client(Checkpoint::of(Network(decode<Genesis>(bytes))));
-  auto memory = decode<Memory>(bytes);
-  require(!memory.held || verdict_hash(memory.held->table) == memory.held->statement.table, "its verdict is damaged");
+  Reader reader(bytes);
+  auto memory = reader.get<Memory>();
   Client client(std::move(memory.checkpoint));
   client.memory_.held = std::move(memory.held);
+  // A checkpoint file ends here, and so does a state that is older than checksums.
+  if (encode(client.memory_).size() != bytes.size()) {
+    client.past_ = reader.get<Past>();
+    const auto sum = reader.get<Digest>();
+    reader.finish();
+    require(sum == checksum(bytes.first(bytes.size() - sum.bytes.size())), "it is damaged");
+    for (const MirrorAddress& mirror : client.past_.mirrors) require(mirror.addresses.families() != 0, "it is damaged");
+  }
+  if (const std::optional<Held>& held = client.memory_.held) {
+    const Checkpoint& checkpoint = client.checkpoint();
+    const Epoch epoch = held->statement.epoch;
+    require(verdict_hash(held->table) == held->statement.table && checkpoint.serves(epoch), "its verdict is damaged");
+    require(!checkpoint.serves(epoch + 1) || held->statement.next_committee == committee_hash(checkpoint.committee),
+            "its committee is damaged");
+  }
   return client;
 }
 
-Bytes Client::saved() const { return encode(memory_); }
+Bytes Client::saved() const {
+  if (!memory_.held) return encode(memory_);
+  Bytes state = encode(memory_, past_);
+  std::ranges::copy(checksum(state).bytes, std::back_inserter(state));
+  return state;
+}
+
+bool Client::descends_from(const Checkpoint& start) const {
+  const Digest id = start.committee_id();
+  return id == checkpoint().committee_id() || std::ranges::find(past_.committees, id) != past_.committees.end();
+}
+
+void Client::remember(const Past& more) {
+  add_new(past_.mirrors, more.mirrors, checkpoint().mirrors);
+  add_new(past_.committees, more.committees);
+}
 
 void Client::resume(Client saved, WallTime now) {
   const Checkpoint& theirs = saved.checkpoint();
   if (theirs.network != checkpoint().network) throw Error("the state and the checkpoint are from different networks");
-  if (theirs.term_start >= checkpoint().term_start && !theirs.is_too_old(now)) *this = std::move(saved);
-}
-
-Bundle Client::download_bundle(const Source& source) const {
-  if (const Statement* held = statement()) {
-    auto update = decode<Bundle>(source("/v1/epochs/latest/update"));
-    if (!update.base || update.base == held->table || update.seal.statement.epoch <= held->epoch) return update;
+  const bool is_same_term = theirs.term_start == checkpoint().term_start;
+  if (is_same_term && theirs.committee_id() != checkpoint().committee_id()) {
+    throw Error("the state and the checkpoint name different committees for epoch {}", theirs.term_start.value);
   }
-  return decode<Bundle>(source("/v1/epochs/latest/bundle"));
+  const auto rank = [&](const Client& client) {
+    const Statement* held = client.statement();
+    return std::tuple(is_same_term || !client.checkpoint().is_too_old(now), client.checkpoint().term_start,
+                      held != nullptr, held != nullptr ? held->epoch : Epoch{}, client.checkpoint().in_office_at);
+  };
+  if (rank(saved) > rank(*this)) std::swap(*this, saved);
+  remember({.mirrors = saved.checkpoint().mirrors});
+  if (!is_same_term) return;
+  memory_.checkpoint.in_office_at = std::max(checkpoint().in_office_at, saved.checkpoint().in_office_at);
+  remember(saved.past_);
 }
 
-void Client::refresh(const Source& source, WallTime now) {
+void Client::refresh(const Source& source, WallTime now, const std::function<void(Epoch)>& proven) {
   memory_.checkpoint.check_age(now);
-  const Bundle bundle = download_bundle(source);
-  const Statement& offered = bundle.seal.statement;
-  require(bundle.format == kFormatVersion, "the bundle's format is not one that this program reads");
-  require(offered.network == memory_.checkpoint.network, "the verdict is from another network");
-  if (const Statement* held = statement()) {
-    if (offered == *held) return check_is_current(offered, now);
-    if (offered.epoch <= held->epoch) {
+  const Statement* held = statement();
+  // On a copy: a liar must not lead the client past the committee of the true latest verdict.
+  Checkpoint checkpoint = memory_.checkpoint;
+  std::vector<Digest> passed;
+  const auto check = [&](const Bundle& bundle, bool is_whole) {
+    const Statement& offered = bundle.seal.statement;
+    require(bundle.format == kFormatVersion, "the bundle's format is not one that this program reads");
+    require(offered.network == checkpoint.network, "the verdict is from another network");
+    if (held != nullptr && offered.epoch <= held->epoch) {
       throw Error("it offers epoch {} in place of epoch {}, which is already held", offered.epoch.value,
                   held->epoch.value);
     }
+    std::ranges::copy(catch_up(checkpoint, offered.epoch, is_whole, source, held), std::back_inserter(passed));
+    checkpoint.renew(bundle.seal, now);
+    require(offered.complete, "the epoch is incomplete, and has no verdict");
+    check_is_valid(offered, now);
+  };
+
+  Bundle bundle = bundle_at(source, held != nullptr ? "/v1/epochs/latest/update" : "/v1/epochs/latest/bundle");
+  if (held != nullptr && bundle.seal.statement == *held) return check_is_valid(*held, now);
+  const bool lacks_base = held != nullptr && bundle.base && bundle.base != held->table;
+  check(bundle, !bundle.base || lacks_base);
+  if (lacks_base) {
+    const Statement announced = bundle.seal.statement;
+    proven(announced.epoch);
+    bundle = bundle_at(source, "/v1/epochs/latest/bundle");
+    if (bundle.seal.statement != announced) check(bundle, false);
   }
-  // On a copy: a liar must not lead the client past the committee of the true latest verdict.
-  Checkpoint checkpoint = memory_.checkpoint;
-  catch_up(checkpoint, bundle, source, statement());
-  checkpoint.renew(bundle.seal, now);
-  require(offered.complete, "the epoch is incomplete, and has no verdict");
-  check_is_current(offered, now);
   Bytes table = bundle.unpack(memory_.held ? memory_.held->table : ByteView{});
   checkpoint.learn_mirrors(decode<Verdict>(table));
-  memory_.held = Held{offered, std::move(table)};
-  memory_.checkpoint = std::move(checkpoint);
+
+  const Past just_now{std::exchange(memory_.checkpoint, std::move(checkpoint)).mirrors,
+                      {passed.rbegin(), passed.rend()}};
+  memory_.held = Held{bundle.seal.statement, std::move(table)};
+  const Past earlier = std::exchange(past_, {});
+  remember(just_now);
+  remember(earlier);
 }
+
+// No time in a damaged file can make this overflow.
+WallTime Client::successor_due() const {
+  return std::min(statement()->closed_at, WallTime::max() - 2 * kLongestTrust) + checkpoint().epoch_length;
+}
+
+bool Client::is_valid(WallTime now) const {
+  const Statement* held = statement();
+  return held != nullptr && now <= held->valid_until && now + kClockSlack >= held->closed_at;
+}
+
+bool Client::is_current(WallTime now) const { return is_valid(now) && now < successor_due(); }
 
 Verdict Client::verdict(WallTime now) const {
   if (!memory_.held) throw Error("no source has given a verdict that passes the checks");
-  check_is_current(memory_.held->statement, now);
+  check_is_valid(memory_.held->statement, now);
   return decode<Verdict>(memory_.held->table);
 }
 
+// A static mirror has only `latest`. A cache may keep that a moment longer or shorter than it keeps the table.
 Verdict Client::full_verdict(const Source& source) const {
   if (!memory_.held) throw Error("no source has given a verdict that passes the checks");
-  const Bytes bytes = source("/v1/epochs/latest/verdict");
-  require(verdict_hash(bytes) == memory_.held->statement.verdict, "its full verdict is not that of the table held");
+  const Statement& held = memory_.held->statement;
+  Bytes bytes = source("/v1/epochs/latest/verdict");
+  if (verdict_hash(bytes) != held.verdict) bytes = source(fmt::format("/v1/epochs/{}/verdict", held.epoch.value));
+  require(verdict_hash(bytes) == held.verdict, "its full verdict is not that of the table held");
   return decode<Verdict>(bytes);
 }
 
-void follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source) {
+// Only the last page is short, though a cache may have an earlier last one. More would let a source draw this out.
+std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source) {
   if (epoch < checkpoint.term_start) throw Error("epoch {} is older than the checkpoint", epoch.value);
-  while (!checkpoint.serves(epoch)) {
-    const Bytes page = source(fmt::format("/v1/handovers?from={}", checkpoint.term_start.value));
-    if (!checkpoint.follow(decode<std::vector<Handover>>(page), epoch)) {
+  std::vector<Digest> passed;
+  for (int short_pages = 0; !checkpoint.serves(epoch);) {
+    const std::vector<Digest> more = checkpoint.follow(
+        handovers_at(source, fmt::format("/v1/handovers?from={}", checkpoint.term_start.value)), epoch);
+    if (more.empty() || (more.size() < kHandoversAPage && !checkpoint.serves(epoch) && ++short_pages > 1)) {
       throw Error("it does not show who succeeded the committee of epoch {}", checkpoint.term_start.value);
     }
+    std::ranges::copy(more, std::back_inserter(passed));
   }
+  return passed;
+}
+
+void check_clock(const Statement& statement, WallTime now) {
+  if (now + kClockSlack >= statement.closed_at) return;
+  throw Error("epoch {} closed {} minutes after the time on this clock, which must be wrong", statement.epoch.value,
+              minutes_between(now, statement.closed_at));
 }
 
 }  // namespace driftway::client

@@ -1,16 +1,11 @@
 // What a client believes, and the checks by which it comes to. It does no I/O, and trusts no source.
 #pragma once
 
-#include <functional>
-
-#include "client/bundle.h"
 #include "client/checkpoint.h"
+#include "client/served_files.h"
 #include "log/verdict.h"
 
 namespace driftway::client {
-
-// Returns the file at a path such as "/v1/epochs/latest/bundle". Throws Error if it cannot.
-using Source = std::function<Bytes(const std::string& path)>;
 
 class Client {
  public:
@@ -21,14 +16,23 @@ class Client {
   Bytes saved() const;  // Without a verdict, this is a checkpoint file.
   const Checkpoint& checkpoint() const { return memory_.checkpoint; }
 
-  // Goes on from an earlier run, unless this client's committee is the later one, or the other's is too old to trust.
-  // Throws Error if they are of different networks.
+  const std::vector<MirrorAddress>& former_mirrors() const { return past_.mirrors; }
+  bool descends_from(const Checkpoint& start) const;  // Its committee is that one, or followed it by handovers.
+
+  // Keeps the later of what this client and an earlier run know, so it never goes back. A committee that is too old to
+  // trust never replaces one that is not. Throws Error if they are of different networks or rival committees.
   void resume(Client saved, WallTime now);
 
   // Takes the source's latest verdict. Throws Error, and changes nothing, if the source fails, or offers a verdict that
   // is altered, expired or older than the one held, or if the checkpoint is too old to trust. Whatever else than
   // Error the source throws is passed on, and changes nothing either.
-  void refresh(const Source& source, WallTime now);
+  // If it needs the whole bundle, it first checks the seal, and tells `proven` that this epoch exists.
+  void refresh(const Source& source, WallTime now, const std::function<void(Epoch)>& proven = [](Epoch) {});
+
+  WallTime successor_due() const;  // Of the verdict held, which there must be.
+  // Whether it holds a valid verdict whose successor is not due, so that no source can have a later one.
+  bool is_current(WallTime now) const;
+  bool is_valid(WallTime now) const;
 
   // The table (log/table.h). Throws Error if there is none, or if it has expired.
   Verdict verdict(WallTime now) const;
@@ -47,12 +51,24 @@ class Client {
     std::optional<Held> held;
   };
 
-  Bundle download_bundle(const Source& source) const;
+  // What a state has beyond a checkpoint file. Each list has the latest first, and is cut to a bound.
+  struct Past {
+    std::vector<MirrorAddress> mirrors;  // No longer named. They are the way back if all that are named go.
+    std::vector<Digest> committees;      // Checkpoint::committee_id of those before the present one.
+  };
+
+  void remember(const Past& more);
 
   Memory memory_;
+  Past past_;
 };
 
-// Asks `source` for handovers until `checkpoint` is the committee of `epoch`. Throws Error if it cannot get there.
-void follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source);
+// Asks `source` for handovers until `checkpoint` is the committee of `epoch`, and returns as Checkpoint::follow does.
+// Throws Error if it cannot get there.
+std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source);
+
+// Throws Error if the epoch closed well after `now`. A clock that is far behind would take old verdicts and old
+// committees for current ones.
+void check_clock(const Statement& statement, WallTime now);
 
 }  // namespace driftway::client

@@ -1,21 +1,26 @@
 #include "client/diagnostics.h"
 
+#include "client/hedging.h"
+
 namespace driftway::client {
+namespace {
+
+constexpr int kWaitsForFullVerdict = 10;
+
+}  // namespace
 
 Verdict download_diagnostics(const Client& client, std::vector<std::string> sources, Transport& transport) {
   if (sources.empty()) {
     Random random(system_entropy(), "diagnostics");
-    sources = draw_mirrors(client.checkpoint().mirrors, random);
+    sources = draw_mirrors(client.checkpoint().mirrors, random, client.former_mirrors());
   }
-  std::string last_cause = "there is none";
-  for (const std::string& source : sources) {
-    try {
-      return client.full_verdict([&](const std::string& path) { return transport.get(source, path).required(); });
-    } catch (const Error& cause) {
-      last_cause = fmt::format("{}: {}", source, cause.what());
-    }
-  }
-  throw Error("no source gave the diagnostics; {}", last_cause);
+  std::optional<Verdict> verdict;
+  const std::vector<Problem> problems = ask_in_turn(
+      sources, transport,
+      {.run = [&](const Source& source) { verdict = client.full_verdict(source); }, .waits = kWaitsForFullVerdict});
+  if (verdict) return std::move(*verdict);
+  if (problems.empty()) throw Error("no source gave the diagnostics; there is none");
+  throw Error("no source gave the diagnostics; {}: {}", problems.back().source, problems.back().cause);
 }
 
 }  // namespace driftway::client

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "client/served_files.h"
 #include "http/client/transfer.h"
 #include "http/message.h"
 
@@ -12,25 +13,17 @@ namespace {
 constexpr Milliseconds kUsualDirectWait{400};  // Two round trips to another continent.
 constexpr Milliseconds kUsualProxyWait{2000};
 constexpr Milliseconds kLongestPoll{1000};
-constexpr std::size_t kSniffedBytes = 32;
-
-// No file of the log starts with so much text.
-bool is_web_page(std::string_view body) {
-  const std::string_view start = body.substr(0, kSniffedBytes);
-  return start.contains('<') && std::ranges::all_of(start, [](unsigned char c) { return c >= ' ' || std::isspace(c); });
-}
 
 client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) {
   try {
     if (transfer.status(result) != std::to_underlying(HttpStatus::kOk)) {
       return {.id = id, .failure = transfer.cause(), .retry_after = transfer.retry_after()};
     }
-    if (is_web_page(transfer.body())) {
-      throw Error("{} is a web page: this is no mirror, or the network wants a login", transfer.url());
-    }
     return {.id = id, .file = Bytes(transfer.body().begin(), transfer.body().end())};
   } catch (const Error& cause) {
     return {.id = id, .failure = cause.what()};
+  } catch (const std::bad_alloc&) {
+    return {.id = id, .failure = client::kTooLargeForMemory};
   }
 }
 
@@ -41,7 +34,7 @@ class HttpTransport : public client::Transport {
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     HttpTransfer& transfer = transfers_.try_emplace(id, patience_, proxy_).first->second;
     const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
-    curl_multi_add_handle(multi_.get(), transfer.prepare(source, path, deadline));
+    curl_multi_add_handle(multi_.get(), transfer.prepare(source, path, deadline, client::largest_bytes_of(path)));
   }
 
   void cancel(std::size_t id) override {

@@ -7,6 +7,7 @@ namespace driftway::client {
 namespace {
 
 constexpr std::size_t kMostDrawn = 48;  // Were three in four useless, one client in a million would draw no other.
+constexpr std::size_t kMostFormerDrawn = 16;
 constexpr std::size_t kIpv4BlockBytes = 3;
 constexpr std::size_t kIpv6BlockBytes = 6;
 
@@ -20,6 +21,31 @@ std::vector<MirrorAddress> named_among(std::vector<MirrorAddress> all) {
   std::erase_if(all, [](const MirrorAddress& each) { return each.port == 0 || each.addresses.families() == 0; });
   const std::set distinct(all.begin(), all.end());
   return {distinct.begin(), distinct.end()};
+}
+
+std::vector<std::string> draw(std::span<const MirrorAddress> mirrors, std::size_t most, Random& random) {
+  std::map<Bytes, std::vector<MirrorAddress>> by_block;
+  for (const MirrorAddress& mirror : mirrors) by_block[block_of(mirror.addresses)].push_back(mirror);
+  std::vector<std::vector<MirrorAddress>> blocks;
+  for (auto& [block, members] : by_block) {
+    random.shuffle(members);
+    blocks.push_back(std::move(members));
+  }
+  random.shuffle(blocks);
+
+  std::vector<std::string> drawn;
+  std::vector<std::string> second_addresses;
+  for (std::size_t turn = 0; drawn.size() < std::min(mirrors.size(), most); ++turn) {
+    std::vector<MirrorAddress>& left = blocks[turn % blocks.size()];
+    if (left.empty()) continue;
+    std::vector<IpAddress> ips = left.back().addresses.all();
+    random.shuffle(ips);  // This machine may lack either family.
+    drawn.push_back(to_string(Endpoint{ips.front(), left.back().port}));
+    if (ips.size() > 1) second_addresses.push_back(to_string(Endpoint{ips.back(), left.back().port}));
+    left.pop_back();
+  }
+  std::ranges::move(second_addresses, std::back_inserter(drawn));
+  return drawn;
 }
 
 }  // namespace
@@ -41,25 +67,10 @@ std::vector<MirrorAddress> mirrors_of(const Roster& founders) {
   return named_among(std::move(all));
 }
 
-std::vector<std::string> draw_mirrors(std::span<const MirrorAddress> mirrors, Random& random) {
-  std::map<Bytes, std::vector<MirrorAddress>> by_block;
-  for (const MirrorAddress& mirror : mirrors) by_block[block_of(mirror.addresses)].push_back(mirror);
-  std::vector<std::vector<MirrorAddress>> blocks;
-  for (auto& [block, members] : by_block) {
-    random.shuffle(members);
-    blocks.push_back(std::move(members));
-  }
-  random.shuffle(blocks);
-
-  std::vector<std::string> drawn;
-  for (std::size_t turn = 0; drawn.size() < std::min(mirrors.size(), kMostDrawn); ++turn) {
-    std::vector<MirrorAddress>& left = blocks[turn % blocks.size()];
-    if (left.empty()) continue;
-    // Either family: one that this machine lacks fails at once, and costs only a place in the list.
-    const std::vector<IpAddress> ips = left.back().addresses.all();
-    drawn.push_back(to_string(Endpoint{ips[random.below(ips.size())], left.back().port}));
-    left.pop_back();
-  }
+std::vector<std::string> draw_mirrors(std::span<const MirrorAddress> mirrors, Random& random,
+                                      std::span<const MirrorAddress> former) {
+  std::vector<std::string> drawn = draw(mirrors, kMostDrawn, random);
+  std::ranges::move(draw(former, kMostFormerDrawn, random), std::back_inserter(drawn));
   return drawn;
 }
 

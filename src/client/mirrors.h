@@ -20,7 +20,8 @@ std::vector<MirrorAddress> mirrors_of(const Roster& founders);
 
 // As many ADDRESS:PORT as one refresh may need. Each address block (IPv4 /24, IPv6 /48) is equally likely to come
 // first, and none comes twice before all have come once, so more keys, ports or neighbouring addresses win no more
-// clients.
-std::vector<std::string> draw_mirrors(std::span<const MirrorAddress> mirrors, Random& random);
+// clients. A mirror's second address, if it has one, follows all the first ones. A few of the `former` come last.
+std::vector<std::string> draw_mirrors(std::span<const MirrorAddress> mirrors, Random& random,
+                                      std::span<const MirrorAddress> former = {});
 
 }  // namespace driftway::client

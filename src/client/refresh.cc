@@ -1,190 +1,37 @@
 #include "client/refresh.h"
 
-#include <map>
-
 namespace driftway::client {
 namespace {
 
-constexpr std::size_t kMostAtOnce = 6;
-constexpr std::size_t kHedgesBeforeSlowing = 12;  // By then the client's own line is the likely cause.
-constexpr std::size_t kMostSlowings = 6;
-constexpr int kLateWakeDivisor = 4;
-constexpr int kWakesADownload = 3;
-constexpr int kMostWaitsExcused = 8;
 constexpr int kWaitsForWholeBundle = 4;
-constexpr std::size_t kLaggingSourcesBelieved =
-    6;                             // If 15% replay the last verdict, 1 client in 90,000 meets no other.
-constexpr Seconds kLastRetry{30};  // After the start, for a source that was busy or cut short.
-constexpr int kBusyRepliesBeforePausing = 2;
-constexpr Milliseconds kPauseStep{100};
 constexpr int kPausesAnEpoch = 60;
 constexpr int kPausesAfterLag = 5;
-
-// Not an Error, so that it passes through Client::refresh.
-struct FileNeeded : std::exception {
-  explicit FileNeeded(std::string needed) : path(std::move(needed)) {}
-  std::string path;
-};
-
-// No time in a damaged file can make this overflow.
-WallTime successor_due(const Client& client) {
-  return std::min(client.statement()->closed_at, WallTime::max() - 2 * kLongestTrust) +
-         client.checkpoint().epoch_length;
-}
-
-// The client's checks block on their source. To follow several sources on one thread, they are run again over the files
-// that a source has sent so far, until they ask for no other.
-class Refresh {
- public:
-  Refresh(Client& client, std::span<const std::string> sources, Transport& transport, WallTime now)
-      : client_(client), sources_(sources), transport_(transport), now_(now), usual_wait_(transport.usual_wait()) {
-    for (std::size_t source = 0; source < sources.size(); ++source) queue_.emplace(began_at_, source);
-    // By the client's own clock, so that no source can buy itself time.
-    const bool needs_bundle =
-        client.statement() == nullptr || now > successor_due(client) + client.checkpoint().epoch_length;
-    if (needs_bundle) usual_wait_ *= kWaitsForWholeBundle;
-  }
-
-  std::vector<Problem> run() {
-    while (!is_done_ && !(queue_.empty() && attempts_.empty())) {
-      const SteadyTime next_start = queue_.empty() ? SteadyTime::max() : std::max(queue_.begin()->first, hedge_at_);
-      // Also when that time has passed, since an answer may have come while this machine was busy.
-      if (std::optional<Reply> reply = transport_.wait(next_start)) {
-        take(std::move(*reply));
-      } else if (!excuse_sources(transport_.now() - next_start)) {
-        start_next();
-      }
-    }
-    for (const auto& [source, attempt] : attempts_) {
-      transport_.cancel(source);
-      if (attempt.started_at + usual_wait_ <= transport_.now()) problems_.push_back({sources_[source], "it is slow"});
-    }
-    return std::move(problems_);
-  }
-
- private:
-  struct Attempt {
-    SteadyTime started_at;
-    std::map<std::string, Reply> replies;  // By path.
-    std::size_t bytes = 0;                 // In those.
-    std::string awaited;
-  };
-
-  void start_next() {
-    const std::size_t source = queue_.extract(queue_.begin()).mapped();
-    if (!attempts_.empty()) ++hedges_;
-    if (attempts_.size() == kMostAtOnce) drop_slowest();
-    const SteadyTime now = transport_.now();
-    hedge_at_ = now + back_off_ + usual_wait_ * (1 << std::min(hedges_ / kHedgesBeforeSlowing, kMostSlowings));
-    has_excused_ = false;
-    attempts_[source] = {.started_at = now};
-    advance(source);
-  }
-
-  void drop_slowest() {
-    const auto progress = [&](const auto& each) {
-      return std::pair(each.second.bytes + transport_.bytes_received(each.first), each.second.started_at);
-    };
-    const std::size_t source = std::ranges::min_element(attempts_, {}, progress)->first;
-    transport_.cancel(source);
-    pass_over(source, "it is slow", Milliseconds{});
-  }
-
-  void take(Reply reply) {
-    const std::size_t source = reply.id;
-    if (reply.retry_after) {
-      pass_over(source, reply.failure, reply.retry_after);
-      return back_off();
-    }
-    Attempt& attempt = attempts_.at(source);
-    const bool is_first_file = reply.file && attempt.replies.empty();
-    if (reply.file) attempt.bytes += reply.file->size();
-    attempt.replies[attempt.awaited] = std::move(reply);
-    advance(source);
-    // A change of committee takes a second file. Only the first counts, so a staller can buy no more than one wait.
-    if (is_first_file && attempts_.contains(source)) postpone_hedge(usual_wait_);
-  }
-
-  // A machine that wakes late is starved, and more downloads would only add to its load. But only once for each source
-  // that it asks, or it would never leave a staller.
-  bool excuse_sources(Milliseconds lateness) {
-    if (attempts_.empty() || lateness <= usual_wait_ / kLateWakeDivisor) return false;
-    if (std::exchange(has_excused_, true)) return false;
-    postpone_hedge(std::min(usual_wait_ + kWakesADownload * lateness, kMostWaitsExcused * usual_wait_));
-    return true;
-  }
-
-  void postpone_hedge(Milliseconds wait) { hedge_at_ = std::max(hedge_at_, transport_.now() + wait); }
-
-  // When all are busy, clients that go straight from one to the next fill every line with refusals.
-  void back_off() {
-    if (++busy_replies_ <= kBusyRepliesBeforePausing) return;
-    back_off_ += kPauseStep;
-    hedge_at_ += back_off_;
-    if (hedge_at_ > began_at_ + kLastRetry) queue_.clear();
-  }
-
-  void advance(std::size_t source) {
-    Attempt& attempt = attempts_.at(source);
-    const auto downloaded = [&](const std::string& path) {
-      const auto found = attempt.replies.find(path);
-      if (found == attempt.replies.end()) throw FileNeeded(path);
-      const Reply& reply = found->second;
-      if (!reply.file) throw Error("{}", reply.failure);
-      return *reply.file;
-    };
-    try {
-      client_.refresh(downloaded, now_);
-    } catch (const FileNeeded& needed) {
-      attempt.awaited = needed.path;
-      return transport_.start(source, sources_[source], needed.path);
-    } catch (const Error& cause) {
-      return pass_over(source, cause.what());
-    }
-    if (now_ < successor_due(client_)) {
-      attempts_.erase(source);
-      is_done_ = true;
-    } else {
-      pass_over(source, fmt::format("it has nothing newer than epoch {}", client_.statement()->epoch.value));
-      is_done_ = ++lagging_ == kLaggingSourcesBelieved;
-    }
-  }
-
-  void pass_over(std::size_t source, std::string cause, std::optional<Milliseconds> retry_after = {}) {
-    attempts_.erase(source);
-    problems_.push_back({sources_[source], std::move(cause)});
-    const SteadyTime now = transport_.now();
-    hedge_at_ = now;
-    if (retry_after && now + *retry_after <= began_at_ + kLastRetry) queue_.emplace(now + *retry_after, source);
-  }
-
-  Client& client_;
-  std::span<const std::string> sources_;
-  Transport& transport_;
-  WallTime now_;
-  Milliseconds usual_wait_;
-  SteadyTime began_at_ = transport_.now();
-  SteadyTime hedge_at_ = began_at_;
-  std::multimap<SteadyTime, std::size_t> queue_;  // Sources, by when they may be asked.
-  std::map<std::size_t, Attempt> attempts_;       // By source. Each awaits one download.
-  std::size_t hedges_ = 0;
-  std::size_t lagging_ = 0;
-  int busy_replies_ = 0;
-  Milliseconds back_off_{};
-  bool has_excused_ = false;
-  bool is_done_ = false;
-  std::vector<Problem> problems_;
-};
 
 }  // namespace
 
 std::vector<Problem> refresh(Client& client, std::span<const std::string> sources, Transport& transport, WallTime now) {
   client.checkpoint().check_age(now);  // No source is to blame for that.
-  return Refresh(client, sources, transport, now).run();
+  const SteadyTime began_at = transport.now();
+  bool has_answer = false;
+  Epoch latest_proven;
+  const auto take_verdict = [&](const Source& source) {
+    const WallTime later = now + (transport.now() - began_at);
+    client.refresh(source, later, [&](Epoch epoch) { latest_proven = std::max(latest_proven, epoch); });
+    has_answer = true;
+    if (client.is_current(later) && client.statement()->epoch >= latest_proven) return;
+    throw Error("it has nothing newer than epoch {}", client.statement()->epoch.value);
+  };
+  // By the client's own clock, so that no source can buy itself time.
+  const bool needs_bundle =
+      client.statement() == nullptr || now > client.successor_due() + client.checkpoint().epoch_length;
+  return ask_in_turn(sources, transport,
+                     {.run = take_verdict, .waits = needs_bundle ? kWaitsForWholeBundle : 1, .has_fallback = [&] {
+                        return has_answer && client.statement()->epoch >= latest_proven;
+                      }});
 }
 
 std::vector<Problem> refresh(Client& client, Random& random, Transport& transport, WallTime now) {
-  const std::vector<std::string> drawn = draw_mirrors(client.checkpoint().mirrors, random);
+  const std::vector<std::string> drawn = draw_mirrors(client.checkpoint().mirrors, random, client.former_mirrors());
   if (drawn.empty()) throw Error("the checkpoint names no mirror, so a source must be given");
   return refresh(client, drawn, transport, now);
 }
@@ -195,12 +42,13 @@ WallTime next_refresh(const Client& client, WallTime now, Random& random) {
   const auto between = [&](WallTime first, WallTime last) {
     return first + Milliseconds{random.below((last - first).count() + 1)};
   };
-  const Statement* held = client.statement();
-  if (held == nullptr || now > held->valid_until) return between(now + pause, now + kPausesAfterLag * pause);
-  const WallTime due = successor_due(client);
-  // While the network is stalled, every refresh asks several sources, so they must not come much more often.
-  if (now >= due) return between(now + kPausesAfterLag * pause, now + epoch);
-  return between(due + pause, due + epoch - pause);
+  const WallTime soon = now + kPausesAfterLag * pause;
+  if (!client.is_valid(now)) return between(now + pause, soon);
+  const WallTime due = client.successor_due();
+  const WallTime last_safe = client.statement()->valid_until - pause;
+  if (now < due) return between(due + pause, std::clamp(last_safe, due + kPausesAfterLag * pause, due + epoch - pause));
+  // While the network is stalled, every refresh asks all its sources, so they must not come much more often.
+  return last_safe <= soon ? between(now + pause, soon) : between(soon, std::min(now + epoch, last_safe));
 }
 
 }  // namespace driftway::client

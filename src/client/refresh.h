@@ -1,18 +1,13 @@
-// Gets the current verdict from sources of which some are dead, busy, slow or lying, and says when to come again.
+// Gets the current verdict, and says when to come again.
 #pragma once
 
 #include "client/client.h"
-#include "client/transport.h"
+#include "client/hedging.h"
 
 namespace driftway::client {
 
-struct Problem {
-  std::string source;
-  std::string cause;
-};
-
-// Asks the sources in order. The next is asked as soon as one fails, and beside it if it is slow (a hedged request).
-// Stops once the client holds a verdict whose successor is not due, or several sources have had nothing newer.
+// Asks the sources, as ask_in_turn does, until the client holds a verdict whose successor is not due. No number of
+// sources with nothing newer is believed while another is left. `now` is the time at the start.
 // Returns what was wrong with those that it passed over. Whether it succeeded shows in the client. Throws Error if the
 // checkpoint is too old.
 std::vector<Problem> refresh(Client& client, std::span<const std::string> sources, Transport& transport, WallTime now);

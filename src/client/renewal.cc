@@ -10,18 +10,22 @@ namespace {
 
 constexpr Seconds kLongestBusy{60};
 
-void check_vouchers(std::span<const std::string> nodes, bool is_proxied) {
+void check_vouchers(std::span<const std::string> nodes, const std::string& proxy) {
+  // Only Tor proves an .onion name. Any other route hands it to a resolver, whose answer proves nothing.
+  const std::string route = proxy.empty() ? "" : proxy_url(proxy);
+  const bool may_be_tor = route.starts_with("socks5h://") || route.starts_with("socks4a://");
   std::set<std::string> authenticated;
   for (const std::string& node : nodes) {
-    if (names_loopback(node) && !is_proxied) return;
+    if (names_loopback(node) && proxy.empty()) return;
     const std::string host = host_of(node);
-    if (scheme_of(node) == "https" || host.ends_with(".onion")) authenticated.insert(host);
+    if (scheme_of(node) == "https" || (may_be_tor && host.ends_with(".onion"))) authenticated.insert(host);
   }
   if (authenticated.size() >= kLeastVouchingHosts) return;
   throw Error(
       "the starting committee is over {} days old, so a stranger with its keys could forge every later one. Name your "
-      "own node, on loopback and with no proxy, or at least {} nodes of different operators, at https or .onion URLs "
-      "(found {})",
+      "own node, on loopback and with no proxy, or at least {} nodes of different operators, at https URLs, or at "
+      ".onion "
+      "ones with Tor's socks5h:// address as --proxy (found {})",
       kLongestTrust.count(), kLeastVouchingHosts, authenticated.size());
 }
 
@@ -38,10 +42,11 @@ Bytes download_patiently(Transport& transport, const std::string& node, const st
 Checkpoint shown_by(const std::string& node, Checkpoint checkpoint, Transport& transport, WallTime now) {
   const Source source = [&](const std::string& path) { return download_patiently(transport, node, path); };
   try {
-    const auto bundle = decode<Bundle>(source("/v1/epochs/latest/bundle"));
+    const auto bundle = bundle_at(source, "/v1/epochs/latest/bundle");
     require(bundle.seal.statement.network == checkpoint.network, "it is of another network");
     follow_to(checkpoint, bundle.seal.statement.epoch, source);
     checkpoint.renew(bundle.seal, now);
+    check_clock(bundle.seal.statement, now);
     require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
     checkpoint.learn_mirrors(decode<Verdict>(bundle.unpack({})));
   } catch (const Error& cause) {
@@ -52,10 +57,10 @@ Checkpoint shown_by(const std::string& node, Checkpoint checkpoint, Transport& t
 
 }  // namespace
 
-Checkpoint renewed(const Checkpoint& start, std::span<const std::string> nodes, Transport& transport, bool is_proxied,
-                   WallTime now) {
+Checkpoint renewed(const Checkpoint& start, std::span<const std::string> nodes, Transport& transport,
+                   const std::string& proxy, WallTime now) {
   if (nodes.empty()) throw Error("no node is named");
-  if (start.is_too_old(now)) check_vouchers(nodes, is_proxied);
+  if (start.is_too_old(now)) check_vouchers(nodes, proxy);
   Checkpoint first = shown_by(nodes.front(), start, transport, now);
   for (const std::string& node : nodes.subspan(1)) {
     const Checkpoint other = shown_by(node, start, transport, now);

@@ -3,12 +3,14 @@
 #include <map>
 
 #include "base/bitmap.h"
+#include "roster/entry.h"
 
 namespace driftway::client {
 namespace {
 
 // Of the head, or of one field of a finding. Rows repeat a value for a byte each, so a mirror must not choose its size.
 constexpr std::size_t kLargestValueBytes = 1024;
+constexpr std::size_t kMostCountriesARow = 64;  // On average over the largest roster. Only a verified relay has any.
 
 // Calls visit(field, bit) for each field that a table's findings have.
 void for_each_column(auto visit) {
@@ -108,22 +110,29 @@ Verdict apply_delta(const Verdict& base, ByteView delta) {
   const auto kept = reader.get<Bitmap>();
   const auto added = reader.get<Bitmap>();
   const std::size_t rows = kept.count() + added.count();
-  require(table.relays.empty() && kept.bound() <= base.relays.size() && added.bound() <= rows,
+  require(table.relays.empty() && rows <= kMostRelays && kept.bound() <= base.relays.size() && added.bound() <= rows,
           "the delta names a row that does not exist");
   const std::vector<std::uint32_t> old_rows = kept.members();
   for (std::uint32_t row = 0, taken = 0; row < rows; ++row) {
     table.relays.push_back(added.has(row) ? reader.get<Audited>() : base.relays[old_rows[taken]]);
     table.findings.push_back(added.has(row) ? Finding{} : base.findings[old_rows[taken++]]);
+    require(table.relays.back().id.size() <= kLongestId, "the delta has an id that is too long");
   }
 
   const ByteView changes = reader.raw(rows);
+  std::size_t countries = 0;
   for_each_column([&](auto field, unsigned bit) {
     std::vector<std::pair<std::size_t, std::uint64_t>> numbers;
     for (std::size_t row = 0; row < rows; ++row) {
       if ((changes[row] & bit) != 0) numbers.emplace_back(row, reader.count());
     }
     Dictionary dictionary(base, field);
-    for (const auto& [row, number] : numbers) table.findings[row].*field = dictionary.read(number, reader);
+    for (const auto& [row, number] : numbers) {
+      const auto& value = dictionary.read(number, reader);
+      if constexpr (requires { value.size(); }) countries += value.size();
+      require(countries <= kMostRelays * kMostCountriesARow, "the delta names too many countries");
+      table.findings[row].*field = value;
+    }
   });
   reader.finish();
   return table;

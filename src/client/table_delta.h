@@ -5,6 +5,9 @@
 
 namespace driftway::client {
 
+// Above what kMostRelays allows, with the longest ids and with kMostCountriesARow.
+inline constexpr std::size_t kLargestDeltaBytes = 24 << 20;
+
 // The delta is these sections, one after another. Each holds values of one kind, and compresses best alone.
 std::vector<Bytes> delta_between(const Verdict& base, const Verdict& table);
 

@@ -11,6 +11,8 @@
 
 namespace driftway::client {
 
+inline constexpr const char* kTooLargeForMemory = "its answer takes more memory than there is";
+
 struct Reply {
   std::size_t id = 0;
   std::optional<Bytes> file;

@@ -1,16 +1,24 @@
 #include "files/whole_file.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
 #include <memory>
+#include <optional>
+#include <random>
 #include <system_error>
 
 #include "base/error.h"
 
 namespace driftway {
 namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMostLinks = 40;  // As the kernel follows.
 
 struct Close {
   void operator()(std::FILE* file) const { std::fclose(file); }
@@ -23,6 +31,22 @@ void expect(bool succeeded, std::string_view action, const std::filesystem::path
 
 bool write_all(std::FILE* file, std::string_view content) {
   return std::fwrite(content.data(), 1, content.size(), file) == content.size() && std::fflush(file) == 0;
+}
+
+// The plain file, present or not, that `path` leads to. Empty if it leads to a stream.
+std::optional<fs::path> plain_file_at(const fs::path& path) {
+  fs::path file = fs::absolute(path);
+  std::error_code unseen;  // The write will then fail, and say why.
+  for (int links = 0; fs::is_symlink(file, unseen); ++links) {
+    if (links == kMostLinks) throw Error("cannot write {}: its links go round", path.string());
+    // Such a link, as behind /dev/stdout, stands for a descriptor that is open, whatever file it names.
+    if (fs::canonical(file.parent_path()).string().starts_with("/proc/")) return std::nullopt;
+    file = file.parent_path() / fs::read_symlink(file);
+  }
+  const fs::file_status status = fs::status(file, unseen);
+  if (fs::is_fifo(status) || fs::is_character_file(status)) return std::nullopt;
+  if (fs::exists(status) && !fs::is_regular_file(status)) throw Error("cannot write {}: it is no file", path.string());
+  return file;
 }
 
 }  // namespace
@@ -42,18 +66,40 @@ std::string read_file(const std::filesystem::path& path) {
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content) {
-  const std::filesystem::path draft = fmt::format("{}.{}.draft", path.string(), getpid());
-  const File file(std::fopen(draft.c_str(), "wbe"));
+  const std::optional<fs::path> target = plain_file_at(path);
+  if (!target) {
+    const File stream(std::fopen(path.c_str(), "abe"));
+    return expect(stream && write_all(stream.get(), content), "write", path);
+  }
+  const fs::path draft = fmt::format("{}.{:x}.draft", target->string(), std::random_device{}());
+  const File file(std::fopen(draft.c_str(), "wbxe"));
+  expect(file != nullptr, "write", path);
   try {
-    expect(file && write_all(file.get(), content) && fsync(fileno(file.get())) == 0 &&
-               std::rename(draft.c_str(), path.c_str()) == 0,
+    std::error_code ignored;  // There may be no old file, and some file systems have no modes.
+    if (const fs::file_status old = fs::status(*target, ignored); fs::exists(old)) {
+      fs::permissions(draft, old.permissions(), ignored);
+    }
+    expect(write_all(file.get(), content) && fsync(fileno(file.get())) == 0 &&
+               std::rename(draft.c_str(), target->c_str()) == 0,
            "write", path);
   } catch (const Error&) {
     std::remove(draft.c_str());
     throw;
   }
-  sync_folder_of(path);
+  sync_folder_of(*target);
 }
+
+// On the folder, since the file itself is replaced.
+UpdateLock::UpdateLock(const std::filesystem::path& path)
+    : folder_(open(plain_file_at(path).value_or(fs::absolute(path)).parent_path().c_str(), O_RDONLY | O_CLOEXEC)) {
+  expect(folder_ >= 0, "open the folder of", path);
+  if (flock(folder_, LOCK_EX) == 0) return;
+  const int cause = errno;
+  close(folder_);
+  throw Error("cannot lock the folder of {}: {}", path.string(), std::generic_category().message(cause));
+}
+
+UpdateLock::~UpdateLock() { close(folder_); }
 
 void sync_folder_of(const std::filesystem::path& path) {
   const File folder(std::fopen(std::filesystem::absolute(path).parent_path().c_str(), "re"));
@@ -61,5 +107,7 @@ void sync_folder_of(const std::filesystem::path& path) {
 }
 
 void write_output(std::string_view content) { expect(write_all(stdout, content), "write", "standard output"); }
+
+void write_notice(std::string_view content) { write_all(stderr, content); }
 
 }  // namespace driftway

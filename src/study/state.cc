@@ -31,11 +31,21 @@ struct Saved {
   std::vector<Entry> entries;
 };
 
+std::filesystem::path file_in(const std::filesystem::path& folder) {
+  if (exists(folder) && !is_directory(folder)) throw Error("--state: {} is not a folder", folder.string());
+  return folder / kFileName;
+}
+
 }  // namespace
 
+std::unique_ptr<UpdateLock> StudyState::lock(const std::filesystem::path& folder) {
+  const std::filesystem::path path = file_in(folder);
+  create_directories(folder);
+  return std::make_unique<UpdateLock>(path);
+}
+
 StudyState StudyState::load(const std::filesystem::path& folder) {
-  if (exists(folder) && !is_directory(folder)) throw Error("--state: {} is not a folder", folder.string());
-  const std::filesystem::path path = folder / kFileName;
+  const std::filesystem::path path = file_in(folder);
   StudyState state;
   if (!exists(path)) return state;
   const std::string content = read_file(path);

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "audit/audit.h"
+#include "files/whole_file.h"
 #include "study/files.h"
 
 namespace driftway {
@@ -15,6 +17,8 @@ class StudyState {
   // A folder that is absent or has no state file means the first epoch. A damaged file is an Error.
   static StudyState load(const std::filesystem::path& folder);
   void save(const std::filesystem::path& folder) const;
+  // To hold from `load` to `save`, so that runs at once take turns and no epoch is lost. It makes the folder.
+  static std::unique_ptr<UpdateLock> lock(const std::filesystem::path& folder);
 
   Epoch next_epoch() const { return last_epoch_ + 1; }
   bool is_of_older_rule() const { return is_of_older_rule_; }  // Such a rule judged the last epoch.

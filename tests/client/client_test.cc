@@ -139,6 +139,60 @@ TEST_F(ClientTest, ACheckpointThatIsMadeInATermThatWrongClocksDatedIsTrustedForT
   }
 }
 
+TEST_F(ClientTest, ResumingKeepsTheLaterVerdictWhicheverSideHasIt) {
+  client.refresh(at(4), after(4));
+  const Client older = client;
+  client.refresh(at(5), after(5));
+  for (auto [first, second] : {std::pair(client, older), {older, client}, {client, Client(client.checkpoint())}}) {
+    first.resume(second, after(5));
+    EXPECT_EQ(first.verdict(after(5)).epoch, Epoch{5});
+  }
+}
+
+TEST_F(ClientTest, ResumingOnAFastClockKeepsTheLaterCommittee) {
+  Client restarted = client;
+  client.refresh(at(5), after(5));
+  restarted.resume(client, after(5) + days{31});
+  EXPECT_EQ(restarted.verdict(after(5)).epoch, Epoch{5});
+}
+
+TEST_F(ClientTest, NoticesEveryWrongBitOfItsState) {
+  client.refresh(at(5), after(5));
+  const Bytes state = client.saved();
+  for (std::size_t byte = 0; byte < state.size(); ++byte) {
+    Bytes damaged = state;
+    damaged[byte] ^= 1U << (byte % 8);
+    EXPECT_THROW(Client::open(damaged), Invalid) << byte;
+  }
+}
+
+TEST_F(ClientTest, KnowsWhichCommitteesItHasFollowed) {
+  Client earlier = client;
+  earlier.refresh(at(3), after(3));
+  client.refresh(at(7), after(7));
+  client::Checkpoint forged = earlier.checkpoint();
+  forged.committee[0] = key_of(39).public_key();
+  EXPECT_TRUE(Client::open(client.saved()).descends_from(earlier.checkpoint()));
+  EXPECT_FALSE(client.descends_from(forged));
+  EXPECT_FALSE(earlier.descends_from(client.checkpoint()));
+}
+
+TEST_F(ClientTest, FindsTheDiagnosticsOfItsTableBehindACacheThatHasAnotherLatest) {
+  client.refresh(at(4), after(4));
+  const auto cache = [&](const std::string& path) { return at(path == "/v1/epochs/4/verdict" ? 4 : 5)(path); };
+  EXPECT_EQ(client.full_verdict(cache).epoch, Epoch{4});
+}
+
+TEST_F(ClientTest, LeavesASourceThatDolesOutHandoversOrSendsMoreThanAPage) {
+  Mirror mirror = at(7);
+  std::size_t pages = 0;
+  const auto miser = [&](const std::string& /*path*/) { return encode(std::vector{mirror.handovers.at(pages++)}); };
+  client::Checkpoint checkpoint = client.checkpoint();
+  EXPECT_THROW(client::follow_to(checkpoint, {7}, miser), Error);
+  mirror.handovers.resize(kHandoversAPage + 1);
+  EXPECT_THAT(refusal(mirror, after(7)), HasSubstr("more handovers than a page"));
+}
+
 TEST(ClientRequests, AreTheSameHoweverManyTermsAgoItLastCame) {
   Genesis genesis = small_genesis(30, 4);
   genesis.epoch_length = days{1};
@@ -153,8 +207,8 @@ TEST(ClientRequests, AreTheSameHoweverManyTermsAgoItLastCame) {
     return *mirror.asked;
   };
   for (const std::uint32_t epoch : {1, 4, 7}) {
-    EXPECT_THAT(paths_after(epoch), ElementsAre("/v1/epochs/latest/update", "/v1/epochs/latest/bundle",
-                                                "/v1/epochs/latest/handover", "/v1/handovers"));
+    EXPECT_THAT(paths_after(epoch), ElementsAre("/v1/epochs/latest/update", "/v1/epochs/latest/handover",
+                                                "/v1/handovers", "/v1/epochs/latest/bundle"));
   }
 }
 

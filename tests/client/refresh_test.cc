@@ -22,6 +22,7 @@ struct Server {
   Milliseconds delay = 100ms;
   std::size_t bytes_at_once = 0;
   Milliseconds busy_until{};
+  Milliseconds more_for_bundle{};
 };
 
 class SimulatedTransport : public client::Transport {
@@ -35,7 +36,11 @@ class SimulatedTransport : public client::Transport {
     } else if (server.mirror) {
       reply.file = (*server.mirror)(path);
     }
-    EXPECT_TRUE(running.try_emplace(id, elapsed + server.delay, server.bytes_at_once, reply).second);
+    EXPECT_TRUE(running
+                    .try_emplace(id,
+                                 elapsed + server.delay + (path.ends_with("/bundle") ? server.more_for_bundle : 0ms),
+                                 server.bytes_at_once, reply)
+                    .second);
     most_at_once = std::max(most_at_once, running.size());
     elapsed += pause_after_start;
   }
@@ -180,13 +185,52 @@ TEST_F(RefreshTest, LeavesABusySourceAloneForAsLongAsItAsks) {
 TEST_F(RefreshTest, SlowsDownAndGivesUpWhenAllAreBusy) {
   problems_with(std::vector(48, Server{.mirror = at(7), .busy_until = 1h}));
   EXPECT_EQ(transport.asked.at(2).second, 200ms);
-  EXPECT_LT(transport.asked.size(), 30U);
-  EXPECT_LT(transport.elapsed, 31s);
+  EXPECT_LT(std::ranges::count_if(transport.asked, [](const auto& each) { return each.second < 31s; }), 30);
+  EXPECT_EQ(transport.asked.size(), 48U);
+  EXPECT_LT(transport.elapsed, 80s);
 }
 
-TEST_F(RefreshTest, WhileTheNetworkIsStalledAsksOnlyAFewSources) {
-  EXPECT_EQ(problems_with(std::vector(48, Server{at(6)})).size(), 6U);
+TEST_F(RefreshTest, BusySourcesDoNotHideOneThatWasNeverAsked) {
+  std::vector servers(30, Server{.mirror = at(7), .delay = 300ms, .busy_until = 1h});
+  servers.push_back({at(7)});
+  problems_with(servers);
+  EXPECT_EQ(held(), 7U);
+}
+
+TEST_F(RefreshTest, WhileTheNetworkIsStalledAsksEachSourceOnceAndDoesNotWaitLongForTheLast) {
+  std::vector servers(48, Server{at(6)});
+  servers[3].delay = 15min;
+  problems_with(servers);
+  EXPECT_EQ(transport.asked.size(), 48U);
+  EXPECT_LT(transport.elapsed, 40s);
   EXPECT_EQ(client.verdict(now).epoch, Epoch{6});
+}
+
+TEST_F(RefreshTest, NoNumberOfStaleSourcesHidesTheCurrentVerdict) {
+  std::vector servers(47, Server{at(6)});
+  servers.push_back({at(7)});
+  problems_with(servers);
+  EXPECT_EQ(held(), 7U);
+}
+
+TEST_F(RefreshTest, WaitsForASlowBundleOnceItsSealIsProven) {
+  client = Client::open(encode(chain.network->genesis));
+  client.refresh(at(3), now - 4h);
+  std::vector servers(48, Server{at(3)});
+  servers[0] = {.mirror = at(7), .more_for_bundle = 5min};
+  servers[0].mirror->last_handover.emplace();
+  problems_with(servers);
+  EXPECT_EQ(held(), 7U);
+}
+
+TEST_F(RefreshTest, NamesARefreshBeforeItsVerdictExpiresAndSoonOnASlowClock) {
+  Random random({}, "test");
+  const WallTime expiry = client.statement()->valid_until;
+  const WallTime last_year = now - std::chrono::days{365};
+  for (int draw = 0; draw < 200; ++draw) {
+    EXPECT_LT(client::next_refresh(client, expiry - 12min, random), expiry);
+    EXPECT_LE(client::next_refresh(client, last_year, random), last_year + 5min);
+  }
 }
 
 TEST_F(RefreshTest, SpreadsTheNextRefreshOverTheNextEpochOrRetriesSooner) {
@@ -224,7 +268,25 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   }
   chain.close(body);
   client.refresh(Mirror(chain, {2}), genesis.first_close + 2h);
-  EXPECT_THAT(Client::open(client.saved()).checkpoint().mirrors, ElementsAre(mirror(4)));
+  client = Client::open(client.saved());
+  EXPECT_THAT(client.checkpoint().mirrors, ElementsAre(mirror(4)));
+
+  std::vector<std::string> asked;
+  client::BlockingTransport all_down([&](const std::string& source, const std::string& /*path*/) -> Bytes {
+    asked.push_back(source);
+    throw Error("it is down");
+  });
+  Random random({}, "test");
+  client::refresh(client, random, all_down, genesis.first_close + 3h);
+  const auto address = [&](int relay) { return to_string(Endpoint{mirror(relay).addresses.all().at(0), 7401}); };
+  EXPECT_THAT(asked, ElementsAre(address(4), address(3)));
+}
+
+TEST(Mirrors, AreAskedAtBothTheirAddresses) {
+  const std::vector<client::MirrorAddress> mirrors{{parse_addresses("192.0.2.1 2001:db8::1"), 80}};
+  Random random({}, "test");
+  EXPECT_THAT(client::draw_mirrors(mirrors, random),
+              ::testing::UnorderedElementsAre("192.0.2.1:80", "[2001:db8::1]:80"));
 }
 
 TEST(Mirrors, ManyInOneAddressBlockGetNoMoreClientsThanOne) {

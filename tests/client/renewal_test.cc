@@ -19,19 +19,19 @@ class RenewalTest : public ::testing::Test {
   }
 
   // A node with "lags" in its name shows an earlier committee, as one that holds only that one's keys would.
-  std::string outcome(const std::vector<std::string>& nodes, bool is_proxied = false) {
+  std::string outcome(const std::vector<std::string>& nodes, const std::string& proxy = "") {
     client::BlockingTransport transport([&](const std::string& node, const std::string& path) {
       return Mirror(chain, {node.contains("lags") ? 3U : 7U})(path);
     });
     try {
-      const WallTime now = chain.network->genesis.first_close + 8h;
-      return fmt::format("from {}", client::renewed(start, nodes, transport, is_proxied, now).term_start.value);
+      return fmt::format("from {}", client::renewed(start, nodes, transport, proxy, now).term_start.value);
     } catch (const Error& cause) {
       return cause.what();
     }
   }
 
   Chain chain{small_genesis(30, 4)};
+  WallTime now = chain.network->genesis.first_close + 8h;
   client::Checkpoint start = client::Checkpoint::of(*chain.network);
 };
 
@@ -42,14 +42,27 @@ TEST_F(RenewalTest, AYoungCheckpointNeedsNobodysWord) {
 
 TEST_F(RenewalTest, AnOldOneTakesTheWordOfANodeOnThisMachine) {
   EXPECT_EQ(outcome({"http://127.0.0.1:7401"}), "from 6");
-  EXPECT_THAT(outcome({"http://127.0.0.1:7401"}, true), HasSubstr("(found 0)"));
+  EXPECT_THAT(outcome({"http://127.0.0.1:7401"}, "tor:9050"), HasSubstr("(found 0)"));
   EXPECT_THAT(outcome({"http://127.0.0.1@a.test", "http://localhost.a.test"}), HasSubstr("(found 0)"));
 }
 
 TEST_F(RenewalTest, OrOfThreeAuthenticatedHosts) {
   EXPECT_THAT(outcome({"https://a.test"}), HasSubstr("(found 1)"));
   EXPECT_THAT(outcome({"https://a.test", "https://A.test.:444/x", "https://b.test", "c.test"}), HasSubstr("(found 2)"));
-  EXPECT_EQ(outcome({"https://a.test", "HTTPS://b.test", "c.onion"}), "from 6");
+  EXPECT_EQ(outcome({"https://a.test", "HTTPS://b.test", "c.onion"}, "tor:9050"), "from 6");
+}
+
+TEST_F(RenewalTest, AnOnionNameProvesNothingUnlessTheProxyResolvesIt) {
+  const std::vector<std::string> onions{"a.onion", "b.onion", "http://c.onion"};
+  for (const char* proxy : {"", "socks5://tor:9050", "socks4://tor:9050", "http://squid:3128"}) {
+    EXPECT_THAT(outcome(onions, proxy), HasSubstr("(found 0)")) << proxy;
+  }
+  EXPECT_EQ(outcome(onions, "socks5h://tor:9050"), "from 6");
+}
+
+TEST_F(RenewalTest, ASlowClockDoesNotMakeAnOldCommitteeYoung) {
+  now -= std::chrono::days{40};
+  EXPECT_THAT(outcome({"http://a.test"}), HasSubstr("clock"));
 }
 
 TEST_F(RenewalTest, OneDissentingNodeStopsIt) {

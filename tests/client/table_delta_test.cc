@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/bitmap.h"
 #include "base/random.h"
 
 namespace driftway::client {
@@ -53,6 +54,26 @@ TEST(TableDelta, RefusesOneThatIsCutShortOrLacksItsBase) {
 TEST(TableDelta, RefusesAValueThatRowsCouldMultiplyBeyondMemory) {
   const Verdict table{.relays = {{"a"}}, .findings = {{.countries = std::vector<Country>(1000)}}};
   EXPECT_THROW(apply_delta({}, joined(delta_between({}, table))), Invalid);
+}
+
+TEST(TableDelta, RefusesLongIdsAndRowsThatTogetherNameTooManyCountries) {
+  Verdict table{.relays = {{std::string(65, 'a')}}, .findings = {{}}};
+  EXPECT_THROW(apply_delta({}, joined(delta_between({}, table))), Invalid);
+
+  // Spelt out, since comparing so many long values is slow: each row is new, and has the first row's 500 countries.
+  constexpr std::uint32_t kRows = 13'000;
+  const auto delta_of = [](std::uint32_t rows) {
+    Bitmap added;
+    for (std::uint32_t row = 0; row < rows; ++row) added.add(row);
+    Bytes numbers(rows, 1);
+    numbers[0] = 0;
+    std::vector<Bytes> sections{encode(encode(Verdict{}), Bitmap{}, added)};
+    sections.insert(sections.end(), rows, encode(Audited{"a"}));
+    sections.insert(sections.end(), {Bytes(rows, 4), numbers, encode(std::vector<Country>(500))});
+    return joined(sections);
+  };
+  EXPECT_EQ(apply_delta({}, delta_of(10)).findings.back().countries.size(), 500U);
+  EXPECT_THROW(apply_delta({}, delta_of(kRows)), Invalid);
 }
 
 }  // namespace

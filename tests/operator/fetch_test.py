@@ -105,10 +105,18 @@ class Fetch(OperatorTest):
             self.assertIn(f"it offers epoch {old} in place of".encode(), attempt(*fetch, replay).stderr)
             (state,) = (self.folder / ".local/state/driftway-audit").iterdir()
             state.write_bytes(b"damaged")
-            self.assertIn(b"\nada,", run(*fetch, self.node.public_url))
+            self.takes_only_the_current_verdict(fetch, replay)
             self.assertTrue(state.read_bytes().startswith(b"driftckp"))
         with mock.patch.dict(os.environ, {"XDG_STATE_HOME": str(self.genesis)}):  # No folder can be made there.
-            self.assertIn(b"\nada,", run(*fetch, self.node.public_url))
+            self.takes_only_the_current_verdict(fetch, replay)
+
+    def takes_only_the_current_verdict(self, fetch: list[object], replay: str) -> None:
+        self.assertEqual(attempt(*fetch, replay).stdout, b"")
+        deadline = time.monotonic() + PATIENCE_S
+        while (done := attempt(*fetch, self.node.public_url)).returncode != 0:  # Between a close and its seal.
+            self.assertIn(b"may be a rollback", done.stderr)
+            self.assertLess(time.monotonic(), deadline)
+        self.assertIn(b"\nada,", done.stdout)
 
     def returns_after_two_months(self) -> None:
         fresh, old = self.folder / "checkpoint", self.folder / "old"

@@ -1,25 +1,33 @@
 #include "http/client/transfer.h"
 
+#include <boost/algorithm/string.hpp>
+
 #include "http/client/url_text.h"
 #include "http/json.h"
 
 namespace driftway {
 namespace {
 
-constexpr std::size_t kLargestDownloadBytes = 64 << 20;
+constexpr std::size_t kLargestHeadersBytes = 64 << 10;  // With trailers, and over all redirects.
 constexpr std::size_t kLongestCauseBytes = 200;
 constexpr curl_off_t kSlowestBytesASecond = 2000;  // An eighth of what a crowded node gives each client.
 constexpr long kMostRedirects = 3;
 constexpr curl_off_t kLongestRetryAfterS = 86'400;
 
-std::size_t append(char* bytes, std::size_t /*one*/, std::size_t size, void* destination) {
-  auto& body = *static_cast<std::string*>(destination);
-  if (body.size() + size > kLargestDownloadBytes) return 0;
-  body.append(bytes, size);
-  return size;
-}
-
 }  // namespace
+
+// No exception may pass through libcurl.
+template <void (HttpTransfer::*Take)(std::string_view)>
+std::size_t HttpTransfer::take(char* bytes, std::size_t /*one*/, std::size_t size, void* self) {
+  HttpTransfer& transfer = *static_cast<HttpTransfer*>(self);
+  try {
+    (transfer.*Take)({bytes, size});
+    return size;
+  } catch (const std::exception&) {
+    transfer.refusal_ = std::current_exception();
+    return CURL_WRITEFUNC_ERROR;
+  }
+}
 
 HttpTransfer::HttpTransfer(Milliseconds patience, std::string proxy) : patience_(patience), proxy_(std::move(proxy)) {
   CURL* curl = curl_.get();
@@ -32,33 +40,56 @@ HttpTransfer::HttpTransfer(Milliseconds patience, std::string proxy) : patience_
   curl_easy_setopt(curl, CURLOPT_NOPROGRESS, 0L);
   curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, is_overdue);
   curl_easy_setopt(curl, CURLOPT_XFERINFODATA, this);
-  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append);
-  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &body_);
+  curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, take<&HttpTransfer::take_header>);
+  curl_easy_setopt(curl, CURLOPT_HEADERDATA, this);
+  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, take<&HttpTransfer::take_body>);
+  curl_easy_setopt(curl, CURLOPT_WRITEDATA, this);
   if (!proxy_.empty()) {
-    curl_easy_setopt(curl, CURLOPT_PROXY, proxy_.c_str());
-    curl_easy_setopt(curl, CURLOPT_PROXYTYPE, static_cast<long>(CURLPROXY_SOCKS5_HOSTNAME));  // If it has no scheme.
+    curl_easy_setopt(curl, CURLOPT_PROXY, proxy_url(proxy_).c_str());
     curl_easy_setopt(curl, CURLOPT_NOPROXY, "");
   }
-
-  // Parsing the file of all authorities costs more than a whole refresh. From their folder, only the one needed is
-  // read.
-  const char* authorities = nullptr;
-  curl_easy_getinfo(curl, CURLINFO_CAPATH, &authorities);
-  if (authorities != nullptr) curl_easy_setopt(curl, CURLOPT_CAINFO, nullptr);
 }
 
-CURL* HttpTransfer::prepare(std::string_view base, std::string_view path, Clock::time_point deadline) {
+CURL* HttpTransfer::prepare(std::string_view base, std::string_view path, Clock::time_point deadline,
+                            std::size_t largest_bytes) {
   if (base.ends_with('/')) base.remove_suffix(1);
   url_ = fmt::format("{}{}", base, path);
   body_.clear();
+  largest_bytes_ = largest_bytes;
+  header_bytes_ = 0;
+  zipped_hop_.reset();
+  refusal_ = nullptr;
   received_ = 0;
   deadline_ = deadline;
   began_at_ = moved_at_ = Clock::now();
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_URL, url_.c_str());
-  curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, base.contains("://") ? 1L : 0L);
-  if (proxy_.empty()) curl_easy_setopt(curl, CURLOPT_PROXY, names_loopback(url_) ? "" : nullptr);
+  // libcurl would keep the exemption from the environment's proxy for every later hop.
+  const bool is_exempt = proxy_.empty() && names_loopback(url_);
+  curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, base.contains("://") && !is_exempt ? 1L : 0L);
+  if (proxy_.empty()) curl_easy_setopt(curl, CURLOPT_PROXY, is_exempt ? "" : nullptr);
   return curl;
+}
+
+// libcurl runs all the decoders that the headers name over each read, and calls back only when one yields a byte. One
+// gzip multiplies the work by a thousand at most, but four stacked ones can keep it from returning for an hour.
+void HttpTransfer::take_header(std::string_view line) {
+  header_bytes_ += line.size();
+  if (header_bytes_ > kLargestHeadersBytes) throw Error("{} has over {} bytes of headers", url_, kLargestHeadersBytes);
+  const bool is_content = boost::istarts_with(line, "Content-Encoding:");
+  if (!is_content && !boost::istarts_with(line, "Transfer-Encoding:")) return;
+  const std::string coding = boost::to_lower_copy(boost::trim_copy(std::string(line.substr(line.find(':') + 1))));
+  if (coding.empty() || coding == "identity" || (!is_content && coding == "chunked")) return;
+  long hop = 0;
+  curl_easy_getinfo(curl_.get(), CURLINFO_REDIRECT_COUNT, &hop);
+  if (!is_content || (coding != "gzip" && coding != "x-gzip") || std::exchange(zipped_hop_, hop) == hop) {
+    throw Error("{} comes in a coding that was not asked for", url_);
+  }
+}
+
+void HttpTransfer::take_body(std::string_view bytes) {
+  if (body_.size() + bytes.size() > largest_bytes_) throw Error("{} is longer than {} bytes", url_, largest_bytes_);
+  body_ += bytes;
 }
 
 // libcurl calls this at least once a second.
@@ -77,10 +108,10 @@ long HttpTransfer::answered() const {
 }
 
 long HttpTransfer::status(CURLcode result) const {
+  if (refusal_) std::rethrow_exception(refusal_);
   if (result == CURLE_ABORTED_BY_CALLBACK) {
     throw Error("cannot get {}: it stalled or is too slow, after {} bytes", url_, body_.size());
   }
-  if (result == CURLE_WRITE_ERROR) throw Error("{} is longer than {} bytes", url_, kLargestDownloadBytes);
   if (result == CURLE_COULDNT_CONNECT && !proxy_.empty()) throw Error("cannot connect to the proxy");
   const bool is_refused_redirect = result == CURLE_UNSUPPORTED_PROTOCOL && answered() != 0;
   if (result != CURLE_OK && !is_refused_redirect) throw Error("cannot get {}: {}", url_, curl_easy_strerror(result));

@@ -3,6 +3,7 @@
 
 #include <curl/curl.h>
 
+#include <exception>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +17,7 @@ class HttpTransfer {
  public:
   using Clock = std::chrono::steady_clock;
   static constexpr std::chrono::minutes kLongestDownload{15};
+  static constexpr std::size_t kLargestDownloadBytes = 64 << 20;
 
   // `patience` bounds a stall. So that a server which drips cannot hold the caller, a download also fails once it is
   // that much behind a very slow line. Everything goes through `proxy`. If that is empty, the environment's proxy
@@ -25,8 +27,10 @@ class HttpTransfer {
   HttpTransfer& operator=(const HttpTransfer&) = delete;
 
   // Returns the handle to run. `base` is a URL or HOST:PORT. A redirect is followed only to https, whose
-  // certificate keeps a server from steering the caller to a private host, and only from a `base` that is a URL.
-  CURL* prepare(std::string_view base, std::string_view path, Clock::time_point deadline);
+  // certificate keeps a server from steering the caller to a private host, and only from a `base` that is a URL, and
+  // not reached around a proxy. `largest_bytes` bounds the body once it is unzipped.
+  CURL* prepare(std::string_view base, std::string_view path, Clock::time_point deadline,
+                std::size_t largest_bytes = kLargestDownloadBytes);
 
   long status(CURLcode result) const;  // Of the finished request. Throws Error, naming the URL, if it got no answer.
   std::string cause() const;           // Of a status other than 200.
@@ -39,12 +43,20 @@ class HttpTransfer {
 
  private:
   static int is_overdue(void* self, curl_off_t expected, curl_off_t received, curl_off_t, curl_off_t);
+  template <void (HttpTransfer::*Take)(std::string_view)>
+  static std::size_t take(char* bytes, std::size_t one, std::size_t size, void* self);
+  void take_header(std::string_view line);
+  void take_body(std::string_view bytes);
   long answered() const;
 
   Milliseconds patience_;
   std::string proxy_;
   std::string url_;
   std::string body_;
+  std::size_t largest_bytes_ = 0;
+  std::size_t header_bytes_ = 0;
+  std::optional<long> zipped_hop_;  // The last response that named gzip, by the number of redirects before it.
+  std::exception_ptr refusal_;      // Why a callback ended the transfer.
   Clock::time_point deadline_;
   Clock::time_point began_at_;
   Clock::time_point moved_at_;

@@ -45,6 +45,8 @@ std::string host_of(const std::string& url) {
   return host;
 }
 
+std::string proxy_url(const std::string& proxy) { return proxy.contains("://") ? proxy : "socks5h://" + proxy; }
+
 bool names_loopback(const std::string& url) {
   const std::string host = part_of(url, CURLUPART_HOST);
   try {

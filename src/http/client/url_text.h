@@ -14,4 +14,6 @@ std::string scheme_of(const std::string& url);
 std::string host_of(const std::string& url);
 bool names_loopback(const std::string& url);
 
+std::string proxy_url(const std::string& proxy);  // A bare HOST:PORT is SOCKS5, with names resolved by the proxy.
+
 }  // namespace driftway

@@ -1,0 +1,177 @@
+#include "client/hedging.h"
+
+#include <map>
+
+namespace driftway::client {
+namespace {
+
+constexpr std::size_t kMostAtOnce = 6;
+constexpr std::size_t kHedgesBeforeSlowing = 12;  // By then the client's own line is the likely cause.
+constexpr std::size_t kMostSlowings = 6;
+constexpr int kLateWakeDivisor = 4;
+constexpr int kWakesADownload = 3;
+constexpr int kMostWaitsExcused = 8;
+constexpr Seconds kLastRetry{30};  // After the start, for a source that was busy or cut short.
+constexpr int kBusyRepliesBeforePausing = 2;
+constexpr Milliseconds kPauseStep{100};
+constexpr Milliseconds kLongestPause{2000};
+constexpr Seconds kLeastWaitForLast{30};
+
+// Not an Error, so that it passes through the errand.
+struct FileNeeded : std::exception {
+  explicit FileNeeded(std::string needed) : path(std::move(needed)) {}
+  std::string path;
+};
+
+// An errand blocks on its source. To follow several sources on one thread, it is run again over the files that a source
+// has sent so far, until it asks for no other.
+class Hedging {
+ public:
+  Hedging(std::span<const std::string> sources, Transport& transport, const Errand& errand)
+      : sources_(sources), transport_(transport), errand_(errand), usual_wait_(transport.usual_wait() * errand.waits) {
+    for (std::size_t source = 0; source < sources.size(); ++source) queue_.emplace(began_at_, source);
+  }
+
+  std::vector<Problem> run() {
+    while (!is_done_ && !(queue_.empty() && attempts_.empty())) {
+      const SteadyTime until = queue_.empty() ? give_up_at() : std::max(queue_.begin()->first, hedge_at_);
+      // Also when that time has passed, since an answer may have come while this machine was busy.
+      if (std::optional<Reply> reply = transport_.wait(until)) {
+        take(std::move(*reply));
+      } else if (queue_.empty()) {
+        break;
+      } else if (!excuse_sources(transport_.now() - until)) {
+        start_next();
+      }
+    }
+    for (const auto& [source, attempt] : attempts_) {
+      transport_.cancel(source);
+      if (attempt.started_at + usual_wait_ <= transport_.now()) problems_.push_back({sources_[source], "it is slow"});
+    }
+    return std::move(problems_);
+  }
+
+ private:
+  struct Attempt {
+    SteadyTime started_at;
+    std::map<std::string, Reply> replies;  // By path.
+    std::size_t bytes = 0;                 // In those.
+    std::string awaited;
+  };
+
+  // The time that it took to ask them all says how slow the client's own line may be.
+  SteadyTime give_up_at() const {
+    if (!errand_.has_fallback()) return SteadyTime::max();
+    return last_start_ + std::max<Milliseconds>(kLeastWaitForLast, last_start_ - began_at_);
+  }
+
+  void start_next() {
+    const std::size_t source = queue_.extract(queue_.begin()).mapped();
+    if (!attempts_.empty()) ++hedges_;
+    if (attempts_.size() == kMostAtOnce) drop_slowest();
+    const SteadyTime now = transport_.now();
+    hedge_at_ = now + back_off_ + usual_wait_ * (1 << std::min(hedges_ / kHedgesBeforeSlowing, kMostSlowings));
+    has_excused_ = false;
+    last_start_ = now;
+    attempts_[source] = {.started_at = now};
+    advance(source);
+  }
+
+  void drop_slowest() {
+    const auto progress = [&](const auto& each) {
+      return std::pair(each.second.bytes + transport_.bytes_received(each.first), each.second.started_at);
+    };
+    const std::size_t source = std::ranges::min_element(attempts_, {}, progress)->first;
+    transport_.cancel(source);
+    pass_over(source, "it is slow", Milliseconds{});
+  }
+
+  void take(Reply reply) {
+    const std::size_t source = reply.id;
+    if (reply.retry_after) {
+      pass_over(source, reply.failure, reply.retry_after);
+      return back_off();
+    }
+    Attempt& attempt = attempts_.at(source);
+    const bool is_first_file = reply.file && attempt.replies.empty();
+    if (reply.file) attempt.bytes += reply.file->size();
+    attempt.replies[attempt.awaited] = std::move(reply);
+    advance(source);
+    // A change of committee takes a second file. Only the first counts, so a staller can buy no more than one wait.
+    if (is_first_file && attempts_.contains(source)) postpone_hedge(usual_wait_);
+  }
+
+  // A machine that wakes late is starved, and more downloads would only add to its load. But only once for each source
+  // that it asks, or it would never leave a staller.
+  bool excuse_sources(Milliseconds lateness) {
+    if (attempts_.empty() || lateness <= usual_wait_ / kLateWakeDivisor) return false;
+    if (std::exchange(has_excused_, true)) return false;
+    postpone_hedge(std::min(usual_wait_ + kWakesADownload * lateness, kMostWaitsExcused * usual_wait_));
+    return true;
+  }
+
+  void postpone_hedge(Milliseconds wait) { hedge_at_ = std::max(hedge_at_, transport_.now() + wait); }
+
+  // When all are busy, clients that go straight from one to the next fill every line with refusals.
+  void back_off() {
+    if (++busy_replies_ <= kBusyRepliesBeforePausing) return;
+    back_off_ = std::min(back_off_ + kPauseStep, kLongestPause);
+    hedge_at_ += back_off_;
+    if (hedge_at_ > began_at_ + kLastRetry) queue_.erase(queue_.upper_bound(began_at_), queue_.end());
+  }
+
+  void advance(std::size_t source) {
+    Attempt& attempt = attempts_.at(source);
+    const auto downloaded = [&](const std::string& path) {
+      const auto found = attempt.replies.find(path);
+      if (found == attempt.replies.end()) throw FileNeeded(path);
+      const Reply& reply = found->second;
+      if (!reply.file) throw Error("{}", reply.failure);
+      return *reply.file;
+    };
+    try {
+      errand_.run(downloaded);
+    } catch (const FileNeeded& needed) {
+      attempt.awaited = needed.path;
+      return transport_.start(source, sources_[source], needed.path);
+    } catch (const Error& cause) {
+      return pass_over(source, cause.what());
+    } catch (const std::bad_alloc&) {
+      return pass_over(source, kTooLargeForMemory);
+    }
+    attempts_.erase(source);
+    is_done_ = true;
+  }
+
+  void pass_over(std::size_t source, std::string cause, std::optional<Milliseconds> retry_after = {}) {
+    attempts_.erase(source);
+    problems_.push_back({sources_[source], std::move(cause)});
+    const SteadyTime now = transport_.now();
+    hedge_at_ = now;
+    if (retry_after && now + *retry_after <= began_at_ + kLastRetry) queue_.emplace(now + *retry_after, source);
+  }
+
+  std::span<const std::string> sources_;
+  Transport& transport_;
+  const Errand& errand_;
+  Milliseconds usual_wait_;
+  SteadyTime began_at_ = transport_.now();
+  SteadyTime hedge_at_ = began_at_;
+  SteadyTime last_start_ = began_at_;
+  std::multimap<SteadyTime, std::size_t> queue_;  // Sources, by when they may be asked. Retries are after began_at_.
+  std::map<std::size_t, Attempt> attempts_;       // By source. Each awaits one download.
+  std::size_t hedges_ = 0;
+  int busy_replies_ = 0;
+  Milliseconds back_off_{};
+  bool has_excused_ = false;
+  bool is_done_ = false;
+  std::vector<Problem> problems_;
+};
+
+}  // namespace
+
+std::vector<Problem> ask_in_turn(std::span<const std::string> sources, Transport& transport, const Errand& errand) {
+  return Hedging(sources, transport, errand).run();
+}
+
+}  // namespace driftway::client

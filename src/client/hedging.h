@@ -1,0 +1,27 @@
+// Gets files from sources of which some are dead, busy, slow or lying.
+#pragma once
+
+#include "client/served_files.h"
+#include "client/transport.h"
+
+namespace driftway::client {
+
+struct Problem {
+  std::string source;
+  std::string cause;
+};
+
+struct Errand {
+  // Returns once it is done, or throws Error to pass over the source. It is run again from the start after each
+  // download, and must let through whatever else than Error the source throws.
+  std::function<void(const Source&)> run;
+  int waits = 1;  // How many of the transport's usual waits its first file may take.
+  // Whether there is now an outcome to fall back on, so that the last slow sources are not worth a long wait.
+  std::function<bool()> has_fallback = [] { return false; };
+};
+
+// Asks the sources in order until the errand is done with one. The next is asked as soon as one fails, and beside it if
+// it is slow (a hedged request). Returns what was wrong with those that it passed over.
+std::vector<Problem> ask_in_turn(std::span<const std::string> sources, Transport& transport, const Errand& errand);
+
+}  // namespace driftway::client

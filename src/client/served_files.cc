@@ -1,0 +1,50 @@
+#include "client/served_files.h"
+
+#include <algorithm>
+
+#include "client/table_delta.h"
+#include "roster/committee.h"
+
+namespace driftway::client {
+namespace {
+
+constexpr std::size_t kLargestHandoverBytes = 1024 + kMostSeats * (sizeof(PublicKey) + sizeof(Signature));
+constexpr std::size_t kLargestVerdictBytes = 64 << 20;
+constexpr std::size_t kSniffedBytes = 32;
+
+// Only a guess, for a hash may look so too. It words an error, and must never cause one.
+bool looks_like_web_page(std::string_view body) {
+  const std::string_view start = body.substr(0, kSniffedBytes);
+  return start.contains('<') && std::ranges::all_of(start, [](unsigned char c) { return c >= ' ' || std::isspace(c); });
+}
+
+template <typename Decode>
+auto decoded_at(const Source& source, const std::string& path, Decode decode_file) {
+  const Bytes file = source(path);
+  try {
+    require(file.size() <= largest_bytes_of(path), "its file is longer than any of that kind");
+    return decode_file(file);
+  } catch (const Invalid&) {
+    if (!looks_like_web_page(text_of(file))) throw;
+    throw Invalid("{} is a web page: this is no mirror, or the network wants a login", path);
+  }
+}
+
+}  // namespace
+
+std::size_t largest_bytes_of(std::string_view path) {
+  if (path.starts_with("/v1/handovers")) return kHandoversAPage * kLargestHandoverBytes;
+  if (path.ends_with("/handover")) return kLargestHandoverBytes;
+  return path.ends_with("/verdict") ? kLargestVerdictBytes : kLargestDeltaBytes;
+}
+
+Bundle bundle_at(const Source& source, const std::string& path) { return decoded_at(source, path, decode<Bundle>); }
+
+std::vector<Handover> handovers_at(const Source& source, const std::string& path) {
+  return decoded_at(source, path, [](ByteView file) {
+    require(Reader(file).count() <= kHandoversAPage, "it has more handovers than a page holds");
+    return decode<std::vector<Handover>>(file);
+  });
+}
+
+}  // namespace driftway::client

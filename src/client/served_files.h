@@ -1,0 +1,19 @@
+// The files that mirrors serve, within bounds that no mirror can choose.
+#pragma once
+
+#include <functional>
+
+#include "client/bundle.h"
+
+namespace driftway::client {
+
+// Returns the file at a path such as "/v1/epochs/latest/bundle". Throws Error if it cannot.
+using Source = std::function<Bytes(const std::string& path)>;
+
+std::size_t largest_bytes_of(std::string_view path);  // No honest file there is longer, on any network.
+
+// Each throws Error unless the file is of that kind. Neither checks a signature.
+Bundle bundle_at(const Source& source, const std::string& path);
+std::vector<Handover> handovers_at(const Source& source, const std::string& path);
+
+}  // namespace driftway::client

@@ -1,0 +1,134 @@
+"""A client never goes back and is never stuck, and no command destroys what it was not asked to replace."""
+
+import os
+import stat
+import subprocess
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from known_bugs import promise
+from mirrors import DAY_S, MirrorsTest
+from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, run
+
+COMMITTEE_KEY = 70  # An offset within the first one (docs/formats.md).
+TERM_EPOCHS = 3
+
+
+class ClientFilesTest(MirrorsTest):
+    def default_state(self):
+        (state,) = (self.folder / ".local/state/driftway-audit").iterdir()
+        return state
+
+    def test_the_state_and_the_checkpoint_of_the_release_still_work(self):
+        state, checkpoint = self.folder / "client-state", self.folder / "checkpoint"
+        stale = self.mirror(self.last - 2)
+        held = self.shown("--state", state, "--from", stale)
+        self.assertIn(held, (self.last - 1, self.last))
+        self.assertEqual(self.shown("--state", state, "--from", self.honest, checkpoint=checkpoint), self.last)
+        self.assertEqual(self.shown("--from", self.honest, checkpoint=checkpoint), self.last)
+        self.assertEqual(self.checkpoint_of(self.last).stat().st_size, checkpoint.stat().st_size)
+
+    def test_a_slow_run_does_not_overwrite_a_later_state(self):
+        asked, release = threading.Event(), threading.Event()
+        slow = self.mirror(self.last - 1, lambda _: (asked.set(), release.wait()) and None)
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(self.shown, "--timeout", PATIENCE_S, "--from", slow)
+            self.assertTrue(asked.wait(PATIENCE_S))
+            second = self.shown("--from", self.honest)
+            release.set()
+        self.assertEqual((second, first.result(), self.shown("--from", slow)), (self.last,) * 3)
+
+    def test_a_verdict_that_expires_during_a_sleep_is_not_printed(self):
+        self.assertIsNone(self.shown("--from", self.mirror(self.last, lambda _: self.set_clock(DAY_S))))
+
+    def test_a_damaged_state_neither_stops_the_client_nor_lets_it_go_back(self):
+        self.assertEqual(self.shown("--from", self.honest), self.last)
+        damaged = bytearray(self.default_state().read_bytes())
+        damaged[COMMITTEE_KEY] ^= 1
+        self.default_state().write_bytes(damaged)
+        stale = self.mirror(self.last - 1)
+        for _ in range(2):
+            self.assertIsNone(self.shown("--from", stale))
+        self.assertEqual(self.shown("--from", stale, self.honest), self.last)
+        self.assertEqual(self.shown("--from", stale), self.last)
+
+    def test_without_room_for_a_state_only_the_current_verdict_is_taken(self):
+        nowhere = {"XDG_STATE_HOME": str(self.genesis)}
+        self.assertEqual(self.shown("--from", self.honest, **nowhere), self.last)
+        self.assertIsNone(self.shown("--from", self.mirror(self.last - 1), **nowhere))
+
+    def test_another_checkpoint_does_not_let_the_client_go_back(self):
+        stale = self.mirror(self.last - TERM_EPOCHS)
+        self.assertEqual(self.shown("--from", self.honest, checkpoint=self.checkpoint_of(self.last)), self.last)
+        self.assertIsNone(self.shown("--from", stale))
+        self.assertEqual(self.shown("--from", self.honest), self.last)
+        self.assertEqual(self.shown("--from", stale, checkpoint=self.checkpoint_of(self.last - TERM_EPOCHS)), self.last)
+
+    def test_a_newer_checkpoint_that_has_expired_does_not_strand_the_client(self):
+        expired = self.checkpoint_of(self.last - TERM_EPOCHS, days_old=35)
+        self.assertIsNone(self.shown("--from", self.honest, checkpoint=expired))
+        self.assertEqual(self.shown("--from", self.honest), self.last)
+        self.assertEqual(self.shown("--from", self.honest, checkpoint=expired), self.last)
+
+    def test_the_example_keeps_its_state_on_a_full_disk(self):
+        example, checkpoint = self.folder / "example", self.checkpoint_of(self.last)
+        library = [PROGRAMS / "libdriftway-audit.so.0", f"-Wl,-rpath,{PROGRAMS}"]
+        run("cc", "-I", ROOT / "src/capi", ROOT / "examples/verified_relays.c", *library, "-o", example)
+        command = [example, checkpoint, "DE", self.honest]
+        run(*command, env=self.environment)
+        state = checkpoint.with_suffix(".state")
+        before = state.read_bytes()
+        full = ["strace", "-o", self.folder / "trace", "-e", "trace=write", "-e", "inject=write:error=ENOSPC"]
+        done = attempt(*full, *command, env=self.environment)
+        self.assertEqual((done.returncode, state.read_bytes()), (1, before))
+
+    def test_commands_go_on_when_they_cannot_write_notices(self):
+        for source, status in ((self.honest, 0), (self.serve(lambda _: None), 1)):
+            fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--no-state", "--from", source]
+            with self.genesis.open() as unwritable:
+                done = attempt(
+                    *fetch, env=self.environment, capture_output=False, stdout=subprocess.PIPE, stderr=unwritable
+                )
+            self.assertEqual((done.returncode, bool(done.stdout)), (status, status == 0))
+
+    def test_out_follows_links_and_writes_into_pipes_and_descriptors(self):
+        make = [PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", self.honest, "--out"]
+        target, link, pipe, log = (self.folder / name for name in ("target", "link", "pipe", "log"))
+        link.symlink_to("target")
+        run(*make, link, env=self.environment)
+        promise(link.is_symlink(), "the link was replaced")
+        expected = target.read_bytes()
+        target.chmod(0o600)
+        run(*make, link, env=self.environment)
+        self.assertEqual(stat.S_IMODE(target.stat().st_mode), 0o600)
+
+        os.mkfifo(pipe)
+        reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+        run(*make, pipe, env=self.environment)
+        self.assertEqual((pipe.is_fifo(), os.read(reader, 1 << 16)), (True, expected))
+
+        log.write_bytes(b"earlier")
+        with log.open("ab") as opened:
+            run(*make, f"/proc/self/fd/{opened.fileno()}", env=self.environment, pass_fds=[opened.fileno()])
+        self.assertEqual(log.read_bytes(), b"earlier" + expected)
+
+    def test_studies_that_run_at_once_lose_no_epoch(self):
+        files = ROOT / "tests/format1/fixtures/study"
+        judge = [PROGRAM, "judge", "--roster", files / "roster.csv", "--any-pairs", "--state"]
+        at_once, in_turn, pipe = self.folder / "at-once", self.folder / "in-turn", self.folder / "pipe"
+        for _ in range(2):
+            run(*judge, in_turn, "--rtts", files / "rtts.csv")
+        os.mkfifo(pipe)
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(run, *judge, at_once, "--rtts", pipe)
+            with pipe.open("wb") as times:  # The first is under way.
+                second = pool.submit(run, *judge, at_once, "--rtts", files / "rtts.csv")
+                wait([second], 3)
+                times.write((files / "rtts.csv").read_bytes())
+        self.assertTrue(first.result() and second.result())
+        promise((at_once / "state").read_bytes() == (in_turn / "state").read_bytes(), "one run's epoch was lost")
+
+
+if __name__ == "__main__":
+    unittest.main()
