@@ -357,6 +357,7 @@ components:
       type: object
       additionalProperties: false
       properties:
+        network: *hash
         name: {type: string}
         time_ms: {type: integer}
         caught_up: {type: boolean}
@@ -370,7 +371,7 @@ components:
           type: [object, "null"]
           required: [epoch, closed_at_ms, valid_until_ms]
           additionalProperties: {type: integer}
-      minProperties: 10
+      minProperties: 11
     Explanation:
       type: object
       additionalProperties: false

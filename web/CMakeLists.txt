@@ -9,8 +9,8 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${CMAKE_CURRENT_SOURCE_DIR}/src src
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${CMAKE_CURRENT_SOURCE_DIR}/style style
   COMMAND ${NPM} ci --omit=dev --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
-  COMMAND ${NPM} run --silent embed page_files.cc
-  DEPENDS ${top} ${sources}
+  COMMAND ${NPM} run --silent embed ${ISO_COUNTRIES} page_files.cc
+  DEPENDS ${top} ${sources} ${ISO_COUNTRIES}
   COMMENT "Making the page"
   VERBATIM)
 add_library(driftway_page STATIC page_files.cc)

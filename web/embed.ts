@@ -1,4 +1,4 @@
-// Usage: node embed.js OUTPUT.cc
+// Usage: node embed.js iso_3166-1.json OUTPUT.cc
 // Bundles the page, and writes the table that api/page_files.h declares.
 import { readFileSync, writeFileSync } from "node:fs";
 import { basename, extname } from "node:path";
@@ -19,11 +19,19 @@ const AS_THEY_ARE = [
   "node_modules/world-atlas/countries-50m.json",
 ];
 
+const [isoFile, outputFile] = process.argv.slice(2);
+const iso = (JSON.parse(readFileSync(isoFile, "utf8")) as Record<string, Record<string, string>[]>)["3166-1"];
+const isoNames = iso.map((each) => [
+  each.alpha_2,
+  [each.name, each.common_name, each.official_name, each.alpha_3].filter(Boolean),
+]);
+
 const { outputFiles, metafile } = buildSync({
   entryPoints: [
     { in: "src/main.ts", out: "page" },
     { in: "style/page.css", out: "page" },
   ],
+  define: { ISO_NAMES: JSON.stringify(Object.fromEntries(isoNames)) },
   outdir: "page",
   bundle: true,
   minify: true,
@@ -51,7 +59,7 @@ const rows = files.map(([path, content]) => {
   return `{"${basename(path)}", "${TYPES[extname(path)]}", {"${escaped}", ${content.length}}},\n`;
 });
 writeFileSync(
-  process.argv[2],
+  outputFile,
   `#include "api/page_files.h"\nnamespace driftway {\nconstexpr PageFile kRows[] = {\n${rows.join("")}};\n` +
     "constinit const std::span<const PageFile> kPageFiles = kRows;\n}\n",
 );

@@ -37,6 +37,7 @@ std::string things_to_try(const Verdict& verdict, const std::string& url, const 
 void resume_cluster(const std::filesystem::path& out) {
   const Layout layout(read_plan(out / "plan.json"));
   const auto paths = [&](NodeIndex node) { return NodePaths(out, out / "records", node); };
+  std::filesystem::remove(out / "nodes.csv");  // Its process ids may be others' by now.
   std::deque<Process> nodes;
   for (NodeIndex node = 0; node < layout.plan().nodes(); ++node) {
     nodes.emplace_back(node_command(paths(node), node), paths(node).log, paths(node).log);

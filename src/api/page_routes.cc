@@ -28,7 +28,8 @@ HttpResponse progress(const Call& call) {
   const NodeView& view = call.view;
   std::optional<Seal> seal;
   if (view.last_complete) seal = call.sources.archive.load<Seal>(Table::kSeal, *view.last_complete);
-  return json_response({{"name", call.genesis().name},
+  return json_response({{"network", call.sources.network->id},
+                        {"name", call.genesis().name},
                         {"time_ms", unix_ms(call.sources.clock.now().wall)},
                         {"caught_up", view.caught_up},
                         {"epoch", view.epoch},

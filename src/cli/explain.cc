@@ -1,3 +1,4 @@
+#include <cmath>
 #include <sstream>
 
 #include "cli/local_node.h"
@@ -29,13 +30,18 @@ std::string wrapped(std::string lead, const std::string& sentence) {
   return text + line + "\n";
 }
 
+// As the page rounds: never 100 unless it is all.
+long percent(double share) { return std::min(std::lround(100 * share), share < 1 ? 99L : 100L); }
+
 std::string witness_line(const Json& witness) {
-  std::string measured = witness.at("asked") == true ? "no answer" : "-";
-  if (witness.at("rtt_ms").is_number()) measured = fmt::format("{:.1f}", number(witness, "rtt_ms"));
-  return fmt::format("  {:>6}  {:>11}  {:>14}  {:>5.0f}%  {:<12}  {} {:?}\n", number(witness, "distance_km"), measured,
-                     fmt::format("{:.1f} to {:.1f}", number(witness, "fastest_ms"), number(witness, "slow_ms")),
-                     100 * number(witness, "weight"), words(witness, "vote"), words(witness, "country"),
-                     words(witness, "id"));
+  const auto time = [&](const char* field, const char* otherwise) {
+    return witness.at(field).is_number() ? fmt::format("{:.1f}", std::round(10 * number(witness, field)) / 10)
+                                         : otherwise;
+  };
+  return fmt::format("  {:>6}  {:>11}  {:>10}  {:>14}  {:>5}%  {:<12}  {} {:?}\n", number(witness, "distance_km"),
+                     time("rtt_ms", witness.at("asked") == true ? "no answer" : "-"), time("own_rtt_ms", "-"),
+                     time("fastest_ms", "-") + " to " + time("slow_ms", "-"), percent(number(witness, "weight")),
+                     words(witness, "vote"), words(witness, "country"), words(witness, "id"));
 }
 
 std::string witness_table(const Json& explanation, bool all) {
@@ -49,7 +55,7 @@ std::string witness_table(const Json& explanation, bool all) {
   if (const Json& rivals = explanation.at("rivals"); !rivals.empty()) {
     text += fmt::format(", and their votes for the claim over {}", words(rivals.front(), "place"));
   }
-  text += "\n      km  measured ms        usual ms  weight  vote          relay\n";
+  text += "\n      km  measured ms  its own ms        usual ms  weight  vote          relay\n";
   for (const Json& witness : std::span(witnesses).first(shown)) text += witness_line(witness);
   if (shown < witnesses.size()) text += fmt::format("  and {} more, which --all shows\n", witnesses.size() - shown);
   return text;
@@ -59,12 +65,14 @@ std::string witness_table(const Json& explanation, bool all) {
 std::string history_text(const Json& history) {
   std::string text = history.empty() ? "" : "\nHistory\n";
   for (auto run = history.begin(); run != history.end();) {
-    const auto end =
-        std::find_if(run, history.end(), [&](const Json& each) { return each.at("reason") != run->at("reason"); });
+    auto end = std::next(run);
+    const auto follows = [&] { return number(*end, "epoch") == number(*std::prev(end), "epoch") + 1; };
+    while (end != history.end() && follows() && end->at("reason") == run->at("reason")) ++end;
     const Json& last = std::prev(end)->at("epoch");
     text +=
         fmt::format("  epoch {}{}: {} ({})\n", run->at("epoch").dump(),
                     last == run->at("epoch") ? "" : " to " + last.dump(), words(*run, "status"), words(*run, "reason"));
+    if (end != history.end() && !follows()) text += "  then no finding that this node keeps, until\n";
     run = end;
   }
   return text;

@@ -82,7 +82,7 @@ Assurance assurance_of(const Verdict& verdict, Country country) {
     assurance.within_km = std::max(assurance.within_km, finding.within_km);
     assurance.anywhere = assurance.anywhere || finding.countries.empty();
     for (const Country possible : finding.countries) {
-      if (!counts_under(possible, country) && possible != state_of(country)) others.insert(possible);
+      if (!counts_under(possible, country)) others.insert(possible);
     }
   }
   assurance.others.assign(others.begin(), others.end());

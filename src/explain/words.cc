@@ -11,6 +11,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostNamed = 6;
+constexpr Kilometres kWidestEstimate{10'000};  // A hemisphere. The centre of a wider circle means nothing.
 constexpr const char* kNewClaimCost = "A new claim starts again without standing.";
 
 std::string name_of(Country country) {
@@ -56,9 +57,10 @@ std::vector<Country> likeliest_first(std::vector<Country> countries, Position po
 bool votes(const Testimony& each) { return each.weight > 0 && each.believed && each.heard.asked(); }
 bool objects(const Testimony& each) { return votes(each) && !each.supports; }
 
-// A millisecond is left for the rounding of the claims.
+// A millisecond is left for the rounding of the claims. A pair counts at its slower report.
 bool beats_light(const Testimony& each) {
-  return each.heard.answered() && each.heard.time() + Milliseconds{1} < fibre_time(each.distance);
+  const RoundTrip slower{each.told.asked() ? std::max(each.heard.units, each.told.units) : each.heard.units};
+  return slower.answered() && slower.time() + Milliseconds{1} < fibre_time(each.distance);
 }
 // Whatever its weight: that is only on one rival, which it may be unable to tell from the claim.
 bool finds_too_fast(const Testimony& each) { return each.believed && beats_light(each); }
@@ -125,7 +127,11 @@ class Narrator {
     const std::string claim = fmt::format("{} ({})", name_of(claim_.country), text_of(claim_.position));
     switch (finding_.reason) {
       case Reason::kSupported:
-        say("Verified: it answered its witnesses too fast to be far from its claim, {}.", claim);
+        if (std::ranges::all_of(account_.rivals, &Rival::ruled_out) || !account_.group) {
+          say("Verified: it answered its witnesses too fast to be far from its claim, {}.", claim);
+        } else {
+          say("Verified with its group, which stands. Its own witnesses do not prove its claim, {}.", claim);
+        }
         break;
       case Reason::kOtherCountry:
         say("Unverified: it answers witnesses abroad too fast to be in the country of its claim, {}.", claim);
@@ -140,7 +146,8 @@ class Narrator {
         break;
       case Reason::kContradicted:
         if (count(finds_too_fast) > count(finds_too_slow)) return answer_too_fast("Rejected", claim);
-        say("Rejected: the witnesses who can tell agree that it answers too slowly to be at its claim, {}.", claim);
+        say("Rejected: by the weight of the witnesses who can tell, it answers too slowly to be at its claim, {}.",
+            claim);
         advise_on_slowness();
         break;
       case Reason::kInconclusive:
@@ -267,13 +274,15 @@ class Narrator {
 
   void describe_proof() {
     if (finding_.status != Status::kVerified) return;
-    if (finding_.reason != Reason::kCarriedOver) {
-      say("It is held to be within {} km of the claim, {}. For it to be far off, {} of its witnesses would have to be "
-          "lying.",
-          finding_.within_km,
-          finding_.basis == Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone",
-          finding_.margin);
+    const bool is_backed = count([](const Testimony& each) { return votes(each) && each.supports; }) > 0;
+    const bool is_proved =
+        finding_.reason != Reason::kCarriedOver && (is_backed || finding_.basis == Basis::kOtherPlaces);
+    if (is_proved && finding_.within_km > 0) {
+      say("It is held to be within {} km of the claim, {}.", finding_.within_km,
+          finding_.basis == Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone");
     }
+    if (is_proved && finding_.margin > 0)
+      say("For it to be far off, {} of its witnesses would have to be lying.", finding_.margin);
     if (finding_.since) say("It has been verified since epoch {}.", finding_.since->value);
     if (account_.withheld.families() == 0) return;
     say("Its address {} is not offered to clients, since too few witnesses timed it there.",
@@ -365,7 +374,9 @@ class Narrator {
     if (!witness.heard.answered()) return "got no answer, which counts as slow";
     const double time_ms = in_ms(witness.heard.time());
     if (beats_light(witness)) return fmt::format("measured {:.1f} ms, which is faster than light", time_ms);
-    return fmt::format("measured {:.1f} ms, which {} {}", time_ms,
+    const bool own_is_slower = witness.told.answered() && witness.told.units > witness.heard.units;
+    return fmt::format("measured {:.1f} ms{}, which {} {}", time_ms,
+                       own_is_slower ? fmt::format(", and the relay itself {:.1f} ms", in_ms(witness.told.time())) : "",
                        witness.supports ? "is too fast to have come from" : "does not rule out",
                        place_of(account_.rivals.front()));
   }
@@ -386,16 +397,13 @@ class Narrator {
       say("Of {} far places tried, its own witnesses could not firmly rule out {}, {}.", account_.rivals.size(), open,
           lands.empty() ? "with no town near" : "in or near " + some_of(std::move(lands)));
     }
-    if (open > 0 && finding_.reason == Reason::kSupported && group_stands()) {
-      say("It is verified all the same, since its group is judged as a whole.");
-    }
     say("The hardest to rule out was {}, where the claim got {}% of the vote.", place_of(account_.rivals.front()),
         account_.rivals.front().score_percent);
   }
 
   // The centre of a wide circle says little, so it is set against the claim only if the claim is outside the circle.
   void give_estimate() {
-    if (!finding_.estimate || finding_.estimate->radius_km >= kFarthest.value) return;
+    if (!finding_.estimate || finding_.estimate->radius_km > kWidestEstimate.value) return;
     const auto& [centre, radius_km] = *finding_.estimate;
     const std::int32_t off_km = distance(centre, claim_.position).value;
     say("The round trips alone put it somewhere within {} km of {} ({}).{}", radius_km, text_of(centre),

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "files/claim_csv.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::client {
 namespace {
@@ -95,6 +96,18 @@ TEST_F(Choice, TheAssuranceIsThatOfTheWeakestRelay) {
               ::testing::FieldsAre(2, kOwnTown, 500, false, parse_countries("CA,MX")));
   verdict.findings[0].countries.clear();
   EXPECT_TRUE(assurance_of(verdict, parse_country("US")).anywhere);
+}
+
+TEST_F(Choice, ATerritorysAssuranceNamesItsState) {
+  add("a", "HK", kOtherPlaces, 250, "CN,HK");
+  EXPECT_EQ(assurance_of(verdict, parse_country("HK")).others, parse_countries("CN"));
+}
+
+TEST_F(Choice, ARelayThatMayBeAbroadDoesNotHideOneThatCannotBe) {
+  add("may-be-abroad", "PT", kOtherPlaces, 1000, "ES,FR,MA,PT");
+  add("in-lisbon", "PT", kOwnTown, 250, "PT");
+  ASSERT_EQ(in("PT", Breadth::kAllVerified).size(), 2U);
+  KNOWN_BUG("country-offers-the-wrong-relays", std::ranges::count(in("PT"), "in-lisbon") == 1);
 }
 
 }  // namespace

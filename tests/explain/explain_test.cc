@@ -175,6 +175,34 @@ TEST(AccountWords, AClaimThatIsPlacedFarOffIsToBeChecked) {
   }
 }
 
+TEST(AccountWords, ALoneFounderIsNotSaidToBeProved) {
+  Account account = unverified_in_frankfurt(Reason::kSupported);
+  account.finding = {.status = Status::kVerified,
+                     .reason = Reason::kSupported,
+                     .margin = 1,
+                     .within_km = 1000,
+                     .basis = Basis::kOwnTown};
+  account.group = {.members = 1, .members_in_town = 1};
+  account.rivals.emplace_back();
+  const Words words = words_for(account);
+  EXPECT_THAT(words.summary.at(0), HasSubstr("do not prove its claim"));
+  EXPECT_THAT(words.summary, Not(Contains(::testing::ContainsRegex("too fast|within 1000|would have to be lying"))));
+}
+
+TEST(AccountWords, APairIsQuotedAtBothItsReportsAndAVastEstimateNotAtAll) {
+  Account account = unverified_in_frankfurt(Reason::kContradicted);
+  account.rivals.emplace_back();
+  account.finding.estimate = {{641, -219}, 19'117};
+  account.testimonies = {{.distance = {2400},
+                          .heard = RoundTrip::of(Microseconds{1500}),
+                          .told = RoundTrip::of(Milliseconds{95}),
+                          .believed = true,
+                          .weight = 1}};
+  const Words words = words_for(account);
+  EXPECT_THAT(words.summary, Contains(HasSubstr("1.5 ms, and the relay itself 95.0 ms")));
+  EXPECT_THAT(words.summary, Not(Contains(::testing::ContainsRegex("than light|19117|agree"))));
+}
+
 TEST(AccountWords, ARelayThatBeatsLightIsNotCalledSlow) {
   for (const Reason reason : {Reason::kContradicted, Reason::kInconclusive}) {
     Account account = unverified_in_frankfurt(reason);

@@ -169,6 +169,8 @@ class VerifierTest(unittest.TestCase):
             report_file.write_bytes(report)
             receipt_file.write_bytes(self.receipt(report))
             self.assertEqual(self.run_verifier(report_file, receipt_file), fate + "\n")
+            next_year = ["faketime", "-f", "+365d", sys.executable, EXAMPLES / "verify.py", self.checkpoint, self.url]
+            self.assertEqual(run(*next_year, report_file, receipt_file), fate + "\n")
         whole, checkpoint = self.receipt(self.twins[0]), self.moved(verify.Reader(self.twins[0]).unsigned())
         for place in range(len(whole)):
             altered = whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :]

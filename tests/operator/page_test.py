@@ -23,7 +23,11 @@ class Page(OperatorTest):
         with self.subTest("explain"):
             self.explain(ada, ben, absent)
         with self.subTest("browser"):
-            setting = {"PAGE": f"http://{ada.address}:{LOCAL_PORT}/", "HOSTILE_ID": HOSTILE_ID}
+            setting = {
+                "PUBLIC_PAGE": f"{ben.public_url}/",
+                "PAGE": f"http://{ada.address}:{LOCAL_PORT}/",
+                "HOSTILE_ID": HOSTILE_ID,
+            }
             subprocess.run(["node", os.environ["BROWSER_TEST"]], env=os.environ | setting, check=True)
 
     def explain(self, ada: Operator, ben: Operator, absent: Operator) -> None:

@@ -36,7 +36,9 @@ class Proxy(OperatorTest):
     def start_proxy(self, node: Operator) -> None:
         (recipe,) = re.findall(r"(?s)```nginx\n(.*?)```", (DOCS / "clients.md").read_text())
         recipe = recipe.replace("/var/cache/nginx", "cache").replace("http://127.0.0.1:7401", node.public_url)
-        recipe = recipe.replace("listen 80", f"listen {node.address}:{PROXY_PORT}")
+        listen = f"listen {node.address}:{PROXY_PORT}"
+        recipe = recipe.replace("listen 80", listen).replace("listen [::]:80;", "")
+        recipe += f"server {{ {listen} default_server; return 404; }}"  # As Debian's default site.
         temporary = "".join(f"{kind}_temp_path temp;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
         (self.folder / "nginx.conf").write_text(
             "daemon off; master_process off; user root; pid pid; events {}"

@@ -21,6 +21,7 @@ export interface Sealed {
 }
 
 export interface Progress {
+  network: string;
   name: string;
   time_ms: number;
   caught_up: boolean;
@@ -42,6 +43,8 @@ export interface Relay extends Place {
   score: number;
 }
 export interface Verdict extends VerdictId {
+  complete: boolean;
+  closed_at_ms: number;
   directory_size: number;
   relays: Relay[];
 }
@@ -75,6 +78,7 @@ export interface Witness extends Place, Expected {
   country: string;
   asked: boolean;
   rtt_ms: number | null;
+  own_rtt_ms: number | null;
   weight: number;
   vote: "for" | "against" | "cannot tell" | "not believed" | "not asked" | "no report";
 }
@@ -98,6 +102,7 @@ export interface Group {
 
 export interface Explanation extends VerdictId {
   id: string;
+  closed_at_ms: number;
   summary: string[];
   advice: string[];
   finding: Finding | null;
@@ -112,7 +117,7 @@ const LONGEST_RATION_MS = 15_000;
 const RETRY_MS = 1000;
 const PATIENCE_MS = 60_000;
 const TOO_MANY_REQUESTS = 429;
-const NOT_FOUND = 404;
+const FINAL_ANSWERS = [400, 404];
 
 /** The node's own answer that it does not have something, as against a failure to ask it. */
 export class Missing extends Error {}
@@ -145,7 +150,7 @@ export async function get<Answer>(path: string, patienceMs = PATIENCE_MS): Promi
     if (status !== TOO_MANY_REQUESTS || Date.now() > giveUpAt) {
       const cause = answer?.error?.cause;
       if (cause === undefined) throw new Error(`Something other than the node answers (HTTP ${status})`);
-      throw new (status === NOT_FOUND ? Missing : Error)(cause.charAt(0).toUpperCase() + cause.slice(1));
+      throw new (FINAL_ANSWERS.includes(status) ? Missing : Error)(cause.charAt(0).toUpperCase() + cause.slice(1));
     }
     await new Promise((resume) => setTimeout(resume, RETRY_MS));
   }

@@ -12,7 +12,7 @@ export function currentFilter(): Filter {
   return {
     search: field("search"),
     status: field("status"),
-    country: /^[A-Z]{2}$/.exec(field("country"))?.[0] ?? "",
+    country: /^[A-Z]{2}$/.exec(field("country").toUpperCase())?.[0] ?? "",
     places: field("places"),
   };
 }

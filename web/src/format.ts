@@ -5,6 +5,7 @@ const numbers = new Intl.NumberFormat("en");
 const countryNames = new Map<string, string>();
 
 export const whole = (value: number): string => numbers.format(value);
+export const millis = (ms: number): string => (Math.round(10 * ms) / 10).toFixed(1);
 export const counted = (count: number, noun: string): string => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Never 100% unless it is all. */
@@ -19,6 +20,8 @@ export function countryName(code: string): string {
 export function coordinates({ lat, lon }: Place): string {
   return `${Math.abs(lat).toFixed(1)}°${lat < 0 ? "S" : "N"} ${Math.abs(lon).toFixed(1)}°${lon < 0 ? "W" : "E"}`;
 }
+
+export const utc = (ms: number): string => `${new Date(ms).toISOString().slice(0, 16).replace("T", " ")} UTC`;
 
 export function duration(ms: number): string {
   const seconds = Math.max(Math.round(ms / 1000), 0);

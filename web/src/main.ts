@@ -37,6 +37,7 @@ function drawNotices(): void {
   const pinned = currentQuery().has("epoch");
   const differs = shown ? newest !== undefined && newest > shown.epoch : visit.failed;
   notices.offer(pinned && differs ? newest : undefined);
+  notices.lag(!pinned && differs && (visit.failed || visit.loading) ? shown?.epoch : undefined);
   linkFiles(shown?.epoch);
 }
 
@@ -122,9 +123,18 @@ function leave(address: string): void {
   if (bookmarks.size > MOST_BOOKMARKS) bookmarks.delete([...bookmarks.keys()][0]);
 }
 
+/** After a relaunch, the same numbers are other epochs. */
+function forgetNetwork(): void {
+  verdict = undefined;
+  bookmarks.clear();
+  navigate();
+}
+
 async function poll(): Promise<void> {
   try {
+    const before = progress?.network;
     progress = await get<Progress>("v1/progress", POLL_PATIENCE_MS);
+    if (before !== undefined && before !== progress.network) forgetNetwork();
     pulse.hear(progress);
     drawNotices();
     void load();

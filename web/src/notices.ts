@@ -6,8 +6,9 @@ import { amended } from "./links";
 export class Notices {
   private readonly trouble = html("p", { class: "notice alarm", role: "alert" });
   private readonly newer = html("p", { class: "notice", role: "status" });
+  private readonly older = html("p", { class: "notice" });
   private readonly link = html("a");
-  readonly element = html("div", {}, this.trouble, this.newer);
+  readonly element = html("div", {}, this.trouble, this.newer, this.older);
 
   report(error?: Error): void {
     const prospect =
@@ -15,6 +16,11 @@ export class Notices {
         ? "So this node cannot show the evidence that the link is to. Another node may have it."
         : "The page will try again.";
     setText(this.trouble, error ? `${error.message}. ${prospect}` : "");
+  }
+
+  /** While the newest verdict is wanted, and has not come. */
+  lag(shown?: number): void {
+    setText(this.older, shown === undefined ? "" : `This is still epoch ${shown}. The newest is being fetched.`);
   }
 
   /** The link has no epoch, so that it leads to the node's newest even after the next has come. */

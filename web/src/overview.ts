@@ -3,12 +3,24 @@ import { STATUSES, type Verdict } from "./api";
 import { countsOf } from "./clusters";
 import { button, card, html } from "./dom";
 import { currentFilter, describePlaces, type Filter, filtered, placesOf } from "./filter";
-import { counted, countryName, whole } from "./format";
+import { counted, countryName, utc, whole } from "./format";
 import { amendAddress, amended, pinTo, relayLink } from "./links";
 import { badge } from "./marks";
 import { countryRows, countryTable, relayTable } from "./overview-tables";
-import { searched } from "./search";
+import { knowsCountry, searched } from "./search";
 import { WorldMap } from "./world-map";
+
+function headlines(verdict?: Verdict): [string, string] {
+  if (!verdict) return ["Waiting for a verdict", "Relays time each other to check where they are."];
+  const closed = `closed at ${utc(verdict.closed_at_ms)}`;
+  if (!verdict.complete) {
+    return [`Epoch ${verdict.epoch} has no verdict`, `It ${closed}, with too few measurements to judge any relay.`];
+  }
+  return [
+    `${whole(countsOf(verdict.relays).verified)} of ${counted(verdict.relays.length, "relay")} verified`,
+    `In epoch ${verdict.epoch}, which ${closed}. Driftway's directory listed ${whole(verdict.directory_size)}.`,
+  ];
+}
 
 export class Overview {
   readonly element: HTMLElement;
@@ -77,13 +89,8 @@ export class Overview {
   /** With no verdict it shows no figures, since a zero would be a statement too. */
   show(verdict?: Verdict): void {
     this.verdict = verdict;
-    this.element.classList.toggle("empty", !verdict);
-    this.heading.textContent = verdict
-      ? `${whole(countsOf(verdict.relays).verified)} of ${counted(verdict.relays.length, "relay")} verified`
-      : "Waiting for a verdict";
-    this.subheading.textContent = verdict
-      ? `In epoch ${verdict.epoch}, by timing each other. Driftway's directory listed ${whole(verdict.directory_size)}.`
-      : "Relays time each other to check where they are.";
+    this.element.classList.toggle("empty", !verdict?.complete);
+    [this.heading.textContent, this.subheading.textContent] = headlines(verdict);
     this.draw();
   }
 
@@ -107,12 +114,15 @@ export class Overview {
     const last = filter.search === "" ? this.results : this.map.element;
     if (this.element.lastChild !== last) this.element.append(last);
 
-    const countries = countryRows(matches);
+    // A country's row counts all its relays, or a search for a status would make every share 0 or 100%.
+    const claimed = new Set(placed.map(({ country }) => country));
+    const countries = countryRows(all.filter(({ country }) => claimed.has(country)));
+    const doubt = matches.length === 0 && !knowsCountry(filter.search) ? ". If that is a country, try its code" : "";
     this.found.textContent =
       listed.length === all.length
         ? `All ${whole(all.length)}`
-        : `${whole(listed.length)} of ${whole(all.length)} match`;
-    this.countriesFound.textContent = `${whole(countries.length)} claimed`;
+        : `${whole(listed.length)} of ${whole(all.length)} match${doubt}`;
+    this.countriesFound.textContent = `${whole(countries.length)} claimed, with all their relays`;
     this.relays.show(listed);
     this.countries.show(countries);
     this.map.show(filtered(matches, { country: filter.country, status: filter.status }));

@@ -14,7 +14,11 @@ function verdictLines({ verdict, name }: Progress, now: number): HTMLElement {
   if (!verdict) return lines("No verdict from this node", network);
   const expired = now > verdict.valid_until_ms;
   const age = duration(now - verdict.closed_at_ms);
-  return lines(`${expired ? "Expired verdict" : "Verdict"} of epoch ${verdict.epoch}, ${age} old`, network, expired);
+  return lines(
+    `${expired ? "Expired newest verdict" : "Newest verdict"}: epoch ${verdict.epoch}, ${age} old`,
+    network,
+    expired,
+  );
 }
 
 /** A node that lacks a verdict may only be cut off, so nothing is said of what the network has decided. */

@@ -2,15 +2,16 @@
 import type { Explanation, Finding } from "./api";
 import { claimOf, compass, estimateOf } from "./compass";
 import { card, html } from "./dom";
-import { coordinates, counted, countryName, percent, whole } from "./format";
+import { coordinates, counted, countryName, percent, utc, whole } from "./format";
 import { addressOf, pinTo, relayLink } from "./links";
 import { badge, glyph } from "./marks";
 import { plot } from "./plot";
 import { witnessTable } from "./witness-marks";
 
 function proofOf({ finding, group }: Explanation): [value: string, note: string] {
-  if (!finding?.within_km) return ["None", "It is not verified"];
+  if (finding?.status !== "verified") return ["None", "It is not verified"];
   if (finding.reason === "carried-over") return ["Its record", "Not proved in this epoch"];
+  if (!finding.within_km) return ["None of its own", "It stands with its group"];
   const within = `Within ${whole(finding.within_km)} km`;
   if (group?.anchor) return [within, "Its group is too large to be colluders"];
   return [within, finding.basis === "other-places" ? "Other places prove it" : "Only its own town vouches"];
@@ -29,11 +30,11 @@ function facts(explanation: Explanation, finding: Finding): HTMLElement {
     estimate
       ? fact("Estimate", `± ${whole(estimate.km)} km`, `Around ${coordinates(estimate)}`)
       : fact("Estimate", "None", "The round trips give no position"),
-    fact("Score", percent(finding.score), "Of its own witnesses' vote"),
+    fact("Score", percent(finding.score), "Of the vote, in which half a witness always counts against"),
     fact(
       "Margin",
-      verified ? whole(finding.margin) : "None",
-      verified ? "Witnesses who would have to lie" : "It is not verified",
+      finding.margin > 0 ? whole(finding.margin) : "None",
+      finding.margin > 0 ? "Witnesses who would have to lie" : verified ? "No number is known" : "It is not verified",
     ),
     fact("Address", finding.address, verified ? "As its witnesses timed it" : "As it is enrolled"),
   );
@@ -47,7 +48,9 @@ function adviceList(advice: string[]): HTMLElement {
 }
 
 function historyList({ id, network, epoch, history }: Explanation): HTMLElement {
-  const entries = history.map((past) => {
+  const entries = history.flatMap((past, place) => {
+    const skipped = place === 0 ? 0 : past.epoch - history[place - 1].epoch - 1;
+    const gap = skipped === 0 ? [] : [html("li", { class: "quiet" }, `${counted(skipped, "epoch")} with no finding`)];
     const label = `Epoch ${past.epoch}: ${past.status} (${past.reason}), score ${percent(past.score)}`;
     const link = html(
       "a",
@@ -56,7 +59,7 @@ function historyList({ id, network, epoch, history }: Explanation): HTMLElement 
       String(past.epoch),
     );
     if (past.epoch === epoch) link.setAttribute("aria-current", "true");
-    return html("li", {}, link);
+    return [...gap, html("li", {}, link)];
   });
   return html("ol", { class: "history" }, ...entries);
 }
@@ -114,7 +117,7 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
     "p",
     { class: "quiet" },
     finding ? badge(finding.status) : "No finding",
-    `${finding ? ` (${finding.reason})` : ""} in epoch ${explanation.epoch}`,
+    `${finding ? ` (${finding.reason})` : ""} in epoch ${explanation.epoch}, which closed at ${utc(explanation.closed_at_ms)}`,
   );
   const intro = relayIntro(id, back, heading, html("p", { class: "answer" }, answer));
   const advice = card("What the operator can do", adviceList(explanation.advice));
@@ -136,6 +139,10 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
       advice,
     ),
     ...dispute(explanation),
-    card("Witnesses", html("p", { class: "quiet" }, question), witnessTable(explanation)),
+    card(
+      "Witnesses",
+      html("p", { class: "quiet" }, `${question} A pair counts at the slower of its two reports.`),
+      witnessTable(explanation),
+    ),
   ];
 }

@@ -1,7 +1,7 @@
 // How a witness looks, in the plot, on the map and in the table.
 import type { Explanation, Witness } from "./api";
 import { html } from "./dom";
-import { countryName, percent, whole } from "./format";
+import { countryName, millis, percent, whole } from "./format";
 import { relayLink } from "./links";
 import { badge, type Kind, mark } from "./marks";
 import { Table } from "./table";
@@ -9,9 +9,11 @@ import { Table } from "./table";
 const kindOf = ({ vote }: Witness): Kind => (vote === "for" || vote === "against" ? vote : "idle");
 
 function measured({ rtt_ms, asked }: Witness): string {
-  if (rtt_ms !== null) return `${rtt_ms.toFixed(1)} ms`;
+  if (rtt_ms !== null) return `${millis(rtt_ms)} ms`;
   return asked ? "no answer" : "–";
 }
+
+const reported = ({ own_rtt_ms }: Witness): string => (own_rtt_ms === null ? "–" : `${millis(own_rtt_ms)} ms`);
 
 /** The weightiest are drawn last, and so on top. */
 export function witnessMarks(
@@ -44,11 +46,12 @@ export function witnessTable(explanation: Explanation): HTMLElement {
         cell: (row) => `${whole(row.distance_km)} km`,
       },
       { title: "Measured", style: "number", key: (row) => row.rtt_ms ?? Infinity, cell: measured },
+      { title: "Its own report", style: "number", key: (row) => row.own_rtt_ms ?? Infinity, cell: reported },
       {
         title: "Usual",
         style: "number wide",
         key: (row) => row.typical_ms,
-        cell: (row) => `${row.fastest_ms.toFixed(1)} to ${row.slow_ms.toFixed(1)} ms`,
+        cell: (row) => `${millis(row.fastest_ms)} to ${millis(row.slow_ms)} ms`,
       },
       { title: "Weight", style: "number wide", key: ({ weight }) => weight, cell: ({ weight }) => percent(weight) },
       {
@@ -57,7 +60,7 @@ export function witnessTable(explanation: Explanation): HTMLElement {
         cell: (row) => (kindOf(row) === "idle" ? html("span", { class: "quiet" }, row.vote) : badge(kindOf(row))),
       },
     ],
-    5,
+    6,
   );
   table.show(explanation.witnesses);
   return table.element;

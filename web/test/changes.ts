@@ -39,7 +39,7 @@ async function newVerdict(page: Page): Promise<void> {
   await newerVerdict(page).waitFor();
   await page.getByRole("region", { name: "Witnesses" }).getByRole("link", { name: "ada" }).click();
   await page.getByRole("heading", { name: "ada" }).waitFor();
-  await page.getByText(new RegExp(`in epoch ${epoch}$`)).waitFor();
+  await page.getByText(new RegExp(`in epoch ${epoch}, which closed`)).waitFor();
   await page.goBack();
   await page.getByRole("heading", { name: "ben" }).waitFor();
   assert.equal(await page.locator(":focus").innerText(), "ada");
@@ -55,7 +55,7 @@ async function openWorld(page: Page): Promise<void> {
   };
   const rows = [
     ...Array.from({ length: 400 }, (_, at) => row(`r${at}`, "DE", 36 + (at % 20) * 1.5, Math.floor(at / 20) * 2)),
-    ...["IS", "US", "AT", "GB", "UA"].map((code) => row(`in-${code}`, code, 0, -30)),
+    ...["IS", "US", "AT", "GB", "UA", "RU", "RO", "CZ", "NL"].map((code) => row(`in-${code}`, code, 0, -30)),
     row("liar", "DE", 0, -30, "rejected"),
   ];
   await page.route("**/overview", async (route) => {
@@ -74,12 +74,72 @@ async function searches(page: Page): Promise<void> {
   await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
+async function countries(page: Page): Promise<void> {
+  await openWorld(page);
+  const names = {
+    RU: "Russian Federation",
+    CZ: "Czech Republic",
+    NL: "The Netherlands",
+    US: "USA",
+    GB: "Great Britain",
+  };
+  for (const [code, name] of Object.entries(names)) {
+    await page.getByRole("searchbox").fill(name);
+    assert.deepEqual(await relays(page).allInnerTexts(), [`in-${code}`]);
+  }
+  await page.getByRole("searchbox").fill("Oman");
+  await page.getByText(/^0 of 410 match$/).waitFor();
+  await page.getByRole("searchbox").fill("Persia");
+  await page.getByText("try its code").waitFor();
+
+  const rows = page.getByRole("region", { name: "Countries" }).locator("tbody tr");
+  await page.goto(`${PAGE}#/?country=de&search=verified`);
+  await page.getByText("400 of 410 match").waitFor();
+  assert.match((await rows.allInnerTexts()).join("|"), /^Germany\s+401\s+99%\s+0\s+1$/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+async function dates(page: Page): Promise<void> {
+  await page.goto(`${PAGE}#/?epoch=0`);
+  await page.getByRole("heading", { name: "Epoch 0 has no verdict" }).waitFor();
+  await page.goto(`${PAGE}#/?epoch=abc`);
+  await page.getByRole("alert").getByText("cannot show the evidence").waitFor();
+  await page.goto(`${PAGE}#/?epoch=1`);
+  await page.getByText(/In epoch 1, which closed at \d{4}-.* UTC/).waitFor();
+  await page.route("**/overview", () => undefined);
+  await page.goto(`${PAGE}#/`);
+  await page.getByText("This is still epoch 1.").waitFor();
+
+  await page.route("**/progress", async (route) => {
+    await route.fulfill({ json: { ...((await (await route.fetch()).json()) as object), network: "ab".repeat(32) } });
+  });
+  await page.getByRole("heading", { name: "Waiting for a verdict" }).waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+async function evidence(page: Page): Promise<void> {
+  let refusals = 2;
+  await page.route("**/explanation?*", async (route) => {
+    if (refusals-- > 0) return route.fulfill({ status: 429, json: { error: { cause: "it is busy" } } });
+    const real = (await (await route.fetch()).json()) as { finding: object; witnesses: object[]; history: object[] };
+    const finding = { ...real.finding, status: "verified", within_km: null, margin: 0, radius_km: 19_117 };
+    const witnesses = [{ ...real.witnesses[0], asked: true, rtt_ms: 1.5, own_rtt_ms: 25 }];
+    const history = [1, 4].map((epoch) => ({ ...real.history[0], epoch }));
+    return route.fulfill({ json: { ...real, finding, witnesses, history } });
+  });
+  await page.goto(`${PAGE}#/?relay=ada`);
+  await page.getByRole("row", { name: /1.5 ms 25.0 ms/ }).waitFor();
+  await page.getByText("2 epochs with no finding").waitFor();
+  assert.doesNotMatch(await page.locator(".facts").innerText(), /19,117|not verified|Within/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
 async function marks(page: Page): Promise<void> {
   await openWorld(page);
   const mark = page.locator(".cluster").nth(3);
   const count = /(\d+) verified$/.exec((await mark.textContent()) ?? "")?.[1];
   await mark.dispatchEvent("click");
-  assert.equal(await page.getByText(/of 406 match/).innerText(), `${count} of 406 match`);
+  assert.equal(await page.getByText(/of 410 match/).innerText(), `${count} of 410 match`);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
@@ -102,6 +162,9 @@ async function disputes(page: Page): Promise<void> {
 export async function testChanges(): Promise<void> {
   await test("a dispute names the absent, or says that nobody dissents", () => visit({}, disputes));
   await test("a code or a status finds just that, above the fold", () => visit({}, searches));
+  await test("a country is found by its other names, and counted whole", () => visit({}, countries));
+  await test("what is shown is dated, and dropped with its network", () => visit({}, dates));
+  await test("rationed evidence comes with both reports, its gaps and no vast estimate", () => visit({}, evidence));
   await test("a mark lists its own relays", () => visit({}, marks));
   await test("time passes", { concurrency: true }, async (parent) => {
     await Promise.all([

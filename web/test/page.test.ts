@@ -6,6 +6,7 @@ import { browser, drawn, newerVerdict, openOverview, PAGE, relays, tabTo, visit 
 import { testChanges } from "./changes";
 
 const HOSTILE_ID = process.env.HOSTILE_ID ?? assert.fail("HOSTILE_ID must be one relay's id");
+const PUBLIC_PAGE = process.env.PUBLIC_PAGE ?? assert.fail("PUBLIC_PAGE must be a node's public address");
 const PHONE = { viewport: { width: 360, height: 740 }, hasTouch: true, isMobile: true };
 
 const overflow = (page: Page) =>
@@ -15,7 +16,7 @@ await test("the overview has the figures, and each status has its own shape", ()
   visit({}, async (page) => {
     await openOverview(page);
     assert.equal(await page.locator("h1").innerText(), "4 of 5 relays verified");
-    assert.match(await page.locator("#pulse").innerText(), /Verdict of epoch \d+, \d+ s old.*of 5 reports/s);
+    assert.match(await page.locator("#pulse").innerText(), /Newest verdict: epoch \d+, \d+ s old.*of 5 reports/s);
     assert.match(await page.getByRole("row", { name: /^Germany/ }).innerText(), /Germany\s+5\s+80%\s+1\s+0/);
     const outlines = await page
       .locator(".tile .mark")
@@ -111,6 +112,17 @@ await test("a relay that is down, an unknown id, and an epoch or a network that 
     await page.goto(`${PAGE}#/?relay=ada&epoch=1&network=other`);
     await page.getByRole("alert").getByText("another network").waitFor();
   }));
+
+await test("the public page works, and says that an epoch has been dropped", async () => {
+  const page = await browser.newPage();
+  await page.goto(`${PUBLIC_PAGE}#/?relay=ada`);
+  await drawn(page);
+  const error = { field: "epoch", cause: "this node does not keep the state of epoch 1" };
+  await page.route("**/epochs/1/explanation?*", (route) => route.fulfill({ status: 404, json: { error } }));
+  await page.goto(`${PUBLIC_PAGE}#/?relay=ada&epoch=1`);
+  await page.getByRole("alert").getByText("does not keep").waitFor();
+  await page.close();
+});
 
 await test("all text has a contrast of 4.5, in both schemes", async () => {
   const luminance = (colour: string): number => {
