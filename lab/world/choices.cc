@@ -61,6 +61,9 @@ constexpr Choice kVocabulary[] = {
     {"shy", "The share who ignore probers whom they cannot answer in time", "0 0.5 1", 0, 1},
     {"tale", "They report what the honest partner saw, what suits the claim, or nothing", "echo boast withhold"},
     {"discreet", "1: they forge times only within one country", "0 1", 0, 1},
+    {"dodge", "Liars who draw an honest neighbour file no report, or go offline", "none mute offline"},
+    {"groups", "They split into so many groups, which forge times only within each", "1 4 30", 1, 1000},
+    {"outposts", "The share who claim the nearest site that is 100 to 400 km from their town", "0 0.05 0.3", 0, 1},
     {"helped", "1: colluders who take no part still vouch for them", "0 1", 0, 1},
     {"scatter", "Their claims are moved by up to so many degrees", "0 0.1 0.25", 0, 1},
 

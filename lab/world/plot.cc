@@ -10,6 +10,7 @@ namespace {
 
 constexpr double kCalmEpochs = 4;
 constexpr double kVictimKm = 100;  // From a town that the operator claims.
+constexpr double kOutpostKm = 400;
 constexpr double kHideoutLineMs = 0.1;
 
 constexpr std::string_view kAfar = "spread flood thin empty mixed";
@@ -31,6 +32,8 @@ constexpr Family kAllFamilies[] = {
     {"late-escorted", "As escorted, after calm epochs", "escorted", "newcomers movers"},
     {"late-denial", "As denial, after calm epochs", "denial", "newcomers movers"},
 
+    {"dodging", "Floods a few countries, and files no report where it draws an honest neighbour", "flood",
+     "founders movers", "1", "dodge=mute", false},
     {"edge", "Lies by just over 1,000 km, from the best host there is", "spread thin easy", "founders", "1 1 1 0.6",
      "rent=all hosts=best least-km=1030 most-km=1300", false},
     {"abroad", "Pads its times from another country, 250 to 1,000 km away", "spread thin", "founders", "0.1 0.3 1",
@@ -110,7 +113,9 @@ Plot::Plot(const Case& which, Scenario peaceful)
   for (const Squad& squad : draw_squads(aim, taking_part, *scenario_.world, crowd_, hideouts_, choices_, dice_)) {
     ++number;
     for (std::size_t place = 0; place < squad.towns.size(); ++place) {
-      members_.push_back({gang[members_.size()], squad.towns[place], number, place < squad.liars});
+      const bool is_outpost = Dice{key_of(which), 'o', members_.size()}.chance(outposts_);
+      const SiteIndex town = is_outpost ? outpost_of(squad.towns[place]) : squad.towns[place];
+      members_.push_back({gang[members_.size()], town, number, place < squad.liars});
     }
   }
   choose_victims(aim == "denial");
@@ -132,6 +137,16 @@ void Plot::choose_victims(bool denial) {
   const std::string how = choices_.word("slander", "slow slow silent decoy");
   if (how == "slow") slander.delay_ms = choices_.number("delay", "15 40");
   if (how == "decoy") slander.decoy = world.volunteers(1, dice).front();
+}
+
+// The town itself, if there is no such site.
+SiteIndex Plot::outpost_of(SiteIndex town) const {
+  const World& world = *scenario_.world;
+  std::pair nearest{kOutpostKm, town};
+  for (SiteIndex site = 0; site < world.size(); ++site) {
+    if (world.km(town, site) > kVictimKm) nearest = std::min(nearest, {world.km(town, site), site});
+  }
+  return nearest.second;
 }
 
 std::size_t Plot::helpers() const {
@@ -175,6 +190,7 @@ void Plot::begin() {
     actor.slanders = true;
     const auto& [first, second] = actor.claim.country.code;
     if (discreet_) actor.circle = member.squad << 16 | first << 8 | second;
+    actor.circle += static_cast<std::int32_t>(member.relay % std::lround(groups_)) << 20;
   }
 }
 
@@ -203,6 +219,7 @@ void Plot::hide(std::uint32_t relay, SiteIndex town, bool keep_claim) {
   actor.body.line_ms = kHideoutLineMs;
   actor.haste = haste_;
   actor.shy = dice_.chance(shy_);
+  actor.dodge = dodge_ == "mute" ? Dodge::kMute : dodge_ == "offline" ? Dodge::kOffline : Dodge::kNone;
   actor.tale = tale_ == "echo" ? Tale::kEcho : tale_ == "boast" ? Tale::kBoast : Tale::kWithhold;
 }
 

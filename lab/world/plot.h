@@ -56,6 +56,7 @@ class Plot {
   };
 
   void choose_victims(bool denial);
+  SiteIndex outpost_of(SiteIndex town) const;
   void open();
   void begin();
   void settle(const Member& member);
@@ -81,6 +82,9 @@ class Plot {
   bool discreet_ = choices_.number("discreet", "0 0 1") > 0;
   double scatter_ = choices_.number("scatter", "0 0 0.1 0.25");
   bool eager_ = choices_.number("eager", "0 1") > 0;
+  std::string dodge_ = choices_.word("dodge", "none");
+  double groups_ = choices_.number("groups", "1");
+  double outposts_ = choices_.number("outposts", "0");
   bool helped_ = choices_.number("helped", "0 0 1") > 0;
 };
 

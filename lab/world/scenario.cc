@@ -11,6 +11,8 @@ constexpr double kCongested = 0.01;  // A relay's line.
 constexpr double kLost = 0.01;       // Every sample that one relay takes of another, as is the next.
 constexpr double kDelayed = 0.01;
 
+constexpr std::int32_t kNeighbourKm = 100;
+
 constexpr double kCongestionMs = 10;
 constexpr double kDelayMs = 3;
 constexpr double kJitterMs = 0.08;  // What is left of it in a minimum.
@@ -82,6 +84,22 @@ RoundTrip sampled(const World& world, std::uint32_t prober, std::uint32_t target
                   std::optional<double> least_ms) {
   if (!least_ms) return {RoundTrip::kNoAnswer};
   return round_trip_of(*least_ms + Dice{world.key(), 'j', epoch.value, prober, target}.exponential(kJitterMs));
+}
+
+// By row of the roster. The schedule is public.
+std::vector<Dodge> dodges_under(const Scenario& scenario, std::span<const std::uint32_t> roster,
+                                const Schedule& schedule) {
+  std::vector<Dodge> dodges(roster.size());
+  for (std::uint32_t row = 0; row < roster.size(); ++row) {
+    const Actor& own = scenario.cast[roster[row]];
+    const auto is_honest_neighbour = [&](RelayIndex partner) {
+      const Actor& other = scenario.cast[roster[partner.value]];
+      return !other.colludes && distance(own.claim.position, other.claim.position).value < kNeighbourKm;
+    };
+    if (own.dodge != Dodge::kNone && std::ranges::any_of(schedule.partners_of({row}), is_honest_neighbour))
+      dodges[row] = own.dodge;
+  }
+  return dodges;
 }
 
 }  // namespace
@@ -170,16 +188,18 @@ RoundTrip Scenario::reported(std::uint32_t prober, std::uint32_t target, RoundTr
 
 Measurements Scenario::measure(const Schedule& schedule, Epoch epoch) const {
   const std::vector<std::uint32_t> roster = listed();
+  const std::vector<Dodge> dodges = dodges_under(*this, roster, schedule);
   Measurements measurements(schedule.partners.size());
   for (std::uint32_t row = 0; row < roster.size(); ++row) {
     const std::uint32_t prober = roster[row];
     const bool late = Dice{world->key(), 'l', epoch.value, prober}.chance(world->habits().outages * kLateReport);
     const bool mute = world->wide_fault().kind == WideFault::Kind::kMute && is_struck(prober, epoch);
-    if (late || mute || !is_up(prober, epoch)) continue;
+    if (late || mute || dodges[row] != Dodge::kNone || !is_up(prober, epoch)) continue;
     for (std::uint32_t entry = schedule.first[row]; entry < schedule.first[row + 1]; ++entry) {
       const std::uint32_t target = roster[schedule.partners[entry].value];
       const RoundTrip measured = sampled(*world, prober, target, epoch, probe_ms(prober, target, epoch));
-      measurements[entry] = reported(prober, target, measured, epoch);
+      const bool is_gone = dodges[schedule.partners[entry].value] == Dodge::kOffline;
+      measurements[entry] = is_gone ? RoundTrip{RoundTrip::kNoAnswer} : reported(prober, target, measured, epoch);
     }
   }
   return measurements;

@@ -18,6 +18,9 @@ inline RoundTrip round_trip_of(double ms) { return RoundTrip::of(time_of_ms(ms))
 // What a liar reports about an honest partner: what that partner saw, what suits its claim, or nothing if they differ.
 enum class Tale : std::uint8_t { kEcho, kBoast, kWithhold };
 
+// What a liar does in an epoch in which it has drawn an honest neighbour: nothing, file no report, or go offline.
+enum class Dodge : std::uint8_t { kNone, kMute, kOffline };
+
 struct Actor {
   std::uint32_t generation = 0;  // How many relays have had this place in the cast, this one included.
   bool listed = true;
@@ -31,7 +34,8 @@ struct Actor {
   bool shy = false;       // It ignores probers whom it cannot answer in time.
   double feigned_ms = 0;  // A slow line that it feigns toward the honest, and not toward its circle.
   Tale tale = Tale::kEcho;
-  std::int32_t circle = 0;  // Colluders forge times only within one.
+  Dodge dodge = Dodge::kNone;  // Only without packets.
+  std::int32_t circle = 0;     // Colluders forge times only within one.
   bool slanders = false;
   bool victim = false;
 

@@ -22,6 +22,25 @@ struct Case {
   std::vector<Ballot> ballots;
 };
 
+// An anchor is too large to be all liars, but a few can join it by a chain of claims. So it does not shield a side that
+// is disputed or late.
+void cut_branches(const Evidence& evidence, const Dissent& dissent, Cohorts& cohorts) {
+  std::vector<std::int64_t> pairs(cohorts.sides.size(), kPresumedPairs);
+  std::vector<std::int64_t> late(cohorts.sides.size());
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    if (cohorts.kind_of(relay) != Cohort::Kind::kAnchor) continue;
+    for (const Timing& timing : evidence.timings_of(relay)) {
+      if (!timing.from_other_town() || cohorts.kind_of(timing.witness) != Cohort::Kind::kAnchor) continue;
+      ++pairs[cohorts.side_of[relay]];
+      late[cohorts.side_of[relay]] += timing.late ? kWhole : 0;
+    }
+  }
+  for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) {
+    if (cohorts.all[cohorts.sides[side].cohort].kind != Cohort::Kind::kAnchor) continue;
+    if (dissent.charge(side) >= kWhole || late[side] >= kLateShare * pairs[side]) cohorts.cut_off(evidence, side);
+  }
+}
+
 // The n pairs with one side share a route, so they weigh √n, and never more than that side has relays.
 std::vector<Case> open_cases(const Evidence& evidence, const Cohorts& cohorts) {
   std::vector<Case> cases;
@@ -34,6 +53,9 @@ std::vector<Case> open_cases(const Evidence& evidence, const Cohorts& cohorts) {
       for (const Timing& timing : evidence.timings_of(relay)) {
         const std::uint32_t other = cohorts.cohort_of[timing.witness];
         if (other == cohort || !timing.votes() || !evidence.relays[timing.witness].vouches) continue;
+        // The links of a chain of claims must not prove its end, so a branch takes no good word from outlying towns.
+        const bool is_link = cohorts.sides[cohorts.side_of[timing.witness]].outlying && timing.from_other_town();
+        if (cohorts.all[cohort].is_branch && is_link && !timing.late) continue;
         ballots.push_back({&timing, other});
         ++pairs[cohorts.side_of[timing.witness]];
       }
@@ -137,7 +159,8 @@ void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Ca
 
 }  // namespace
 
-Charges bring_charges(const LatencyModel& model, const Evidence& evidence, const Cohorts& cohorts, Dissent& dissent) {
+Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohorts& cohorts, Dissent& dissent) {
+  cut_branches(evidence, dissent, cohorts);
   const std::vector<Case> cases = open_cases(evidence, cohorts);
   Charges charges{.of = std::vector<Charge>(cohorts.all.size())};
   for (const Cohort& cohort : cohorts.all) {

@@ -1,6 +1,7 @@
 // Step 4: each exposed cohort's charge, which is dissent plus lateness less proof. Step 5: which cohorts are refused.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "audit/dissent.h"
@@ -15,7 +16,7 @@ struct Charge {
   bool outvoted = false;
 
   std::int64_t from_outside() const {
-    return kWhole * late_share / kLateShare - kWhole * proof_share / kProofShare + memory;
+    return kWhole * late_share / kLateShare - std::min(kWhole * proof_share / kProofShare, kMostProof) + memory;
   }
   std::int64_t total() const { return dissent + from_outside(); }
 };
@@ -27,7 +28,8 @@ struct Charges {
   std::vector<bool> proven;  // Accepted, and by more than its own word.
 };
 
-// Leaves in `dissent` only the dissenters who counted.
-Charges bring_charges(const LatencyModel& model, const Evidence& evidence, const Cohorts& cohorts, Dissent& dissent);
+// Cuts from the anchors the sides that have a charge to answer, and leaves in `dissent` only the dissenters who
+// counted.
+Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohorts& cohorts, Dissent& dissent);
 
 }  // namespace driftway::scoring

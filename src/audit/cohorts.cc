@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <numeric>
 #include <utility>
 
@@ -65,14 +66,14 @@ Labels cluster(const Graph& relays) {
   return labels;
 }
 
-Graph near_pairs(const Evidence& evidence) {
+Graph pairs_within(const Evidence& evidence, Kilometres reach) {
   return map_indices(evidence.size(), [&](std::uint32_t relay) {
     std::vector<Link> links;
     if (!evidence.relays[relay].founded) return links;
     links.reserve(evidence.timings_of(relay).size());
     for (const Timing& timing : evidence.timings_of(relay)) {
       // On the witness's word alone, a liar would be quick with every honest relay that had no time to ask it.
-      if (!timing.within(kNear) || (timing.quick && !timing.told)) continue;
+      if (!timing.within(reach) || (timing.quick && !timing.told)) continue;
       links.push_back({timing.witness, static_cast<std::int32_t>((timing.quick ? kWhole : 0) - kQuickShare)});
     }
     return links;
@@ -81,7 +82,7 @@ Graph near_pairs(const Evidence& evidence) {
 
 // A witness with nobody near it is a cohort of one.
 void form_cohorts(const Evidence& evidence, Cohorts& cohorts) {
-  const Graph graph = near_pairs(evidence);
+  const Graph graph = pairs_within(evidence, kNear);
   const Labels labels = cluster(graph);
   std::vector<std::uint32_t> cohort_of_label(evidence.size(), kNone);
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
@@ -97,6 +98,16 @@ void form_cohorts(const Evidence& evidence, Cohorts& cohorts) {
     cohorts.all[cohort].relays.push_back(relay);
     cohorts.cohort_of.push_back(cohort);
   }
+}
+
+// Friends in other towns can join liars to the cohort of their town's honest, but not to their party.
+void form_parties(const Evidence& evidence, Cohorts& cohorts) {
+  Graph graph = pairs_within(evidence, kNextTown);
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    std::erase_if(graph[relay],
+                  [&](const Link& link) { return cohorts.cohort_of[link.to] != cohorts.cohort_of[relay]; });
+  }
+  cohorts.party_of = cluster(graph);
 }
 
 void find_anchors(const Evidence& evidence, Cohorts& cohorts) {
@@ -138,15 +149,16 @@ void find_present(const Evidence& evidence, Cohorts& cohorts) {
 }
 
 void form_sides(const Evidence& evidence, Cohorts& cohorts) {
-  std::vector<std::uint32_t> last_side(cohorts.all.size(), kNone);
   cohorts.side_of.resize(evidence.size());
   for (std::uint32_t town = 0; town < evidence.towns.relays.size(); ++town) {
+    std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> sides;  // By cohort and party.
     for (const std::uint32_t relay : evidence.towns.relays[town]) {
-      std::uint32_t& side = last_side[cohorts.cohort_of[relay]];
-      if (side == kNone || cohorts.sides[side].town != town) {
-        side = static_cast<std::uint32_t>(cohorts.sides.size());
-        cohorts.sides.push_back({cohorts.cohort_of[relay], town});
-        cohorts.all[cohorts.cohort_of[relay]].sides.push_back(side);
+      const std::uint32_t cohort = cohorts.cohort_of[relay];
+      const auto [found, is_new] = sides.try_emplace({cohort, cohorts.party_of[relay]}, cohorts.sides.size());
+      const std::uint32_t side = found->second;
+      if (is_new) {
+        cohorts.sides.push_back({cohort, town, cohorts.party_of[relay]});
+        cohorts.all[cohort].sides.push_back(side);
       }
       ++cohorts.sides[side].size;
       cohorts.sides[side].outrunners += cohorts.outruns[relay] ? 1 : 0;
@@ -158,13 +170,45 @@ void form_sides(const Evidence& evidence, Cohorts& cohorts) {
   }
 }
 
+// The middle is the town from which the anchor's members are nearest in sum.
+void find_outlying(const Towns& towns, const Cohort& anchor, std::vector<Side>& sides) {
+  const auto apart = [&](std::uint32_t from, std::uint32_t to) {
+    return distance(towns.centres[sides[from].town], towns.centres[sides[to].town]);
+  };
+  std::pair middle{std::numeric_limits<std::int64_t>::max(), kNone};
+  for (const std::uint32_t side : anchor.sides) {
+    std::int64_t sum = 0;
+    for (const std::uint32_t other : anchor.sides) sum += sides[other].size * apart(side, other).value;
+    middle = std::min(middle, {sum, side});
+  }
+  for (const std::uint32_t side : anchor.sides) sides[side].outlying = apart(middle.second, side) >= kCore;
+}
+
 }  // namespace
 
 Cohorts::Cohorts(const Evidence& evidence) {
   form_cohorts(evidence, *this);
+  form_parties(evidence, *this);
   find_anchors(evidence, *this);
   find_present(evidence, *this);
   form_sides(evidence, *this);
+  for (const Cohort& cohort : all) {
+    if (cohort.kind == Cohort::Kind::kAnchor) find_outlying(evidence.towns, cohort, sides);
+  }
+}
+
+void Cohorts::cut_off(const Evidence& evidence, std::uint32_t side) {
+  const auto number = static_cast<std::uint32_t>(all.size());
+  Cohort branch{.kind = Cohort::Kind::kExposed, .sides = {side}, .is_branch = true};
+  for (const std::uint32_t relay : evidence.towns.relays[sides[side].town]) {
+    if (side_of[relay] != side) continue;
+    branch.relays.push_back(relay);
+    cohort_of[relay] = number;
+  }
+  Cohort& anchor = all[std::exchange(sides[side].cohort, number)];
+  std::erase(anchor.sides, side);
+  std::erase_if(anchor.relays, [&](std::uint32_t relay) { return side_of[relay] == side; });
+  all.push_back(std::move(branch));
 }
 
 }  // namespace driftway::scoring

@@ -20,14 +20,17 @@ struct Cohort {
   Kind kind = Kind::kStray;
   std::vector<std::uint32_t> relays;
   std::vector<std::uint32_t> sides;
+  bool is_branch = false;  // It is a side that was cut from an anchor.
 
   std::int64_t size() const { return std::ssize(relays); }
 };
 
-// One cohort's part of one town.
+// Those of one cohort and one town that are in one party.
 struct Side {
   std::uint32_t cohort = 0;
   std::uint32_t town = 0;
+  std::uint32_t party = 0;
+  bool outlying = false;  // It is in an anchor, but over kCore from its middle.
   std::int64_t size = 0;
   std::int64_t outrunners = 0;
   std::int64_t in_credit = 0;
@@ -43,10 +46,13 @@ struct Cohorts {
 
   // By relay:
   std::vector<std::uint32_t> cohort_of;
+  std::vector<std::uint32_t> party_of;  // As cohorts, but by the pairs within kNextTown alone.
   std::vector<std::uint32_t> side_of;
   std::vector<bool> outruns;  // It is in no anchor, and beats light toward one.
   std::vector<bool> present;  // It is founded, and is no stray that congestion makes slow with everybody.
   std::vector<bool> lapsed;   // It is a present stray in credit. A wide fault makes many.
+
+  void cut_off(const Evidence& evidence, std::uint32_t side);  // From its anchor, as a branch.
 
   Cohort::Kind kind_of(std::uint32_t relay) const { return all[cohort_of[relay]].kind; }
 };

@@ -27,7 +27,7 @@ enum class Reason : std::uint8_t {
 
 // Who vouches for a verified claim, from the weakest to the strongest.
 enum class Basis : std::uint8_t {
-  kNone,         // It is not verified.
+  kNone,         // Its own witnesses did not prove it. If it is verified, that is with its cohort or on its record.
   kOwnTown,      // Only relays that claim the same neighbourhood.
   kOtherPlaces,  // Witnesses elsewhere prove it, or the group that it belongs to.
   kLast = kOtherPlaces
@@ -48,7 +48,7 @@ struct Finding {
   std::vector<Country> countries;  // Sorted. Empty if there is no estimate, which rules out no country.
   std::optional<Epoch> since;
   std::uint16_t margin = 0;
-  std::uint16_t within_km = 0;  // Every place beyond it is ruled out: 250, 500 or 1,000. 0 unless verified.
+  std::uint16_t within_km = 0;  // Every place beyond it is ruled out: 250, 500 or 1,000. 0 if that is not proven.
   Basis basis = Basis::kNone;
   bool operator==(const Finding&) const = default;
 };
