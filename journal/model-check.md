@@ -63,6 +63,7 @@ elements at once. With a mutator that walks the decoded struct, the fuzzer crash
 deals, with an error; `genesis` verifies the proofs before it writes one. And a node whose own head contradicts its
 store, under a mended checksum, stops by `bad_optional_access`. The `table` target now accepts any exception there, and
 does not start a node on an altered state, which the node takes on its checksum.
+[Both have since been restored.](bugs/altered-store-stops-the-node-uncleanly.md)
 
 **Not fuzzed:** SQLite's file format, Beast's HTTP parser, the C interface's own arguments, and receipts made from an
 altered block, which the node also takes on its checksum.

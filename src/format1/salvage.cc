@@ -30,6 +30,7 @@ struct Notarization {
 struct Journals {
   std::map<View, Notarization> notarizations;
   std::map<Digest, Block> blocks;
+  std::map<std::uint8_t, Bitmap> slots;  // Of the items, by kind.
 
   void read(const Archive& store, Epoch epoch, const std::function<void(const Notarization&)>& check) {
     std::map<std::uint8_t, std::map<std::uint32_t, Part>> items;  // The first in each slot counts.
@@ -37,6 +38,7 @@ struct Journals {
       auto record = decode<JournalRecord>(*bytes);
       if (const auto* more = std::get_if<Items>(&record)) {
         for (const Part& part : more->parts) items[more->kind].emplace(part.slot, part);
+        slots[more->kind] |= slots_of(more->parts);
         continue;
       }
       auto* abridged = std::get_if<AbridgedBlock>(&record);
@@ -81,6 +83,48 @@ State newest_state(const Network& network, Survivors& survivors) {
   return state;
 }
 
+// As note_keys_that_moved, by the epoch's reports and lists.
+void note_signers(Survivors& survivors, Epoch epoch, const Roster& roster, const CommitteeKeys& committee) {
+  std::map<const Archive*, Journals> journals;
+  std::array<Bitmap, kSectionCount> signers;
+  const auto add = [&](const Block& block) {
+    for (const SectionNumber section : {kReports, kLists}) signers[section] |= slots_of(block.body[section]);
+  };
+  survivors.each([&](const Survivor& survivor) {
+    if (const auto block = survivor.store->load<Block>(Table::kBlock, epoch)) add(*block);
+    Journals& journal = journals[survivor.store];
+    journal.read(*survivor.store, epoch, [](const Notarization& /*unused*/) {});
+    for (const SectionNumber section : {kReports, kLists}) signers[section] |= journal.slots[section];
+    for (const auto& [hash, block] : std::exchange(journal.blocks, {})) add(block);
+  });
+  for (const SectionNumber section : {kReports, kLists}) {
+    for (const std::uint32_t slot : signers[section].members()) {
+      if (slot >= (section == kReports ? roster.size() : committee.size())) continue;
+      survivors.note_signature(
+          section == kReports ? roster[slot].entry.key : committee[slot], epoch,
+          [&](const Survivor& survivor) { return !journals[survivor.store].slots[section].has(slot); });
+    }
+  }
+}
+
+void note_keys_that_moved(const Network& network, Survivors& survivors, const State& newest) {
+  survivors.note_roster(upgraded(newest.roster));
+  for (const Relay& relay : newest.roster) {
+    if (relay.last_report) survivors.note_signature(relay.entry.key, *relay.last_report);
+  }
+  const auto search = [&](const State& state) {
+    const CommitteeKeys committee = state.epoch == Epoch{0} ? network.first_committee() : keys_of(state.committee);
+    note_signers(survivors, state.epoch, state.roster, committee);
+  };
+  search(newest);
+  for (const Epoch epoch : survivors.earlier_epochs_to_search(newest.epoch)) {
+    std::optional<State> state;
+    survivors.any(
+        [&](const Survivor& one) { return (state = one.store->load<State>(Table::kState, epoch)).has_value(); });
+    if (state) search(*state);
+  }
+}
+
 std::optional<Block> decided_block(const Network& network, const CommitteeKeys& committee, Epoch epoch,
                                    Survivors& survivors) {
   std::optional<Decision> decided;
@@ -123,10 +167,7 @@ Salvage salvage(const Network& network, std::span<const OldFolder> folders, cons
   const Epoch first_in_doubt = open + (kept ? 1 : 0);
   if (!kept) kept = highest_notarized_block(network, committee, open, survivors);
 
-  survivors.note_roster(upgraded(state.roster));
-  for (const Relay& relay : state.roster) {
-    if (relay.last_report) survivors.note_signature(relay.entry.key, *relay.last_report);
-  }
+  note_keys_that_moved(network, survivors, state);
   survivors.check_none_is_past(open, network.genesis.term_epochs);
   Salvage found{.epoch = open,
                 .closes_at = state.closes_at,

@@ -20,7 +20,7 @@ void check_resumption_of(const Archive& archive, const std::filesystem::path& fo
 void set_aside_if_damaged(const std::filesystem::path& folder, const Network& network) {
   try {
     spdlog::info("checking every value in {}", folder.string());
-    check_store(folder);
+    check_store(folder, LostWrites::kAccept);
     check_resumption_of(*open_archive(folder), folder, network);
   } catch (const Damaged&) {
     spdlog::warn("the store is damaged, and is now in {}", set_store_aside(folder).string());
@@ -61,7 +61,7 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   }
   if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy(), keys));
 
-  std::unique_ptr<Store> store = open_store(folder);
+  std::unique_ptr<Store> store = open_store(folder, existed && origin ? LostWrites::kAccept : LostWrites::kRefuse);
   check_resumption_of(*store, folder, network);
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
   return store;

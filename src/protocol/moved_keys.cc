@@ -6,9 +6,6 @@
 namespace driftway {
 namespace {
 
-// How far back blocks are searched for signs that a key has moved. The roster's last reports cover the time before.
-constexpr std::uint32_t kEpochsSearched = 48;
-
 // Who signed which promises in one epoch. A node has each of its own on disk before it sends it.
 class Signers {
  public:
@@ -41,9 +38,7 @@ class Signers {
         if (slot >= (is_by_relays(topic) ? state.roster.size() : state.committee.size())) continue;
         const PublicKey& key = is_by_relays(topic) ? state.roster[slot].entry.key : state.committee[slot].key;
         survivors.note_signature(key, state.epoch, [&](const Survivor& survivor) {
-          // A report can be made outside the node, and handed in.
-          return topic.kind != Kind::kReport && journals.contains(survivor.store) &&
-                 !journals.at(survivor.store).has(topic, slot);
+          return journals.contains(survivor.store) && !journals.at(survivor.store).has(topic, slot);
         });
       }
     }
@@ -86,10 +81,7 @@ void note_signers(Survivors& survivors, const State& state) {
 void note_keys_that_moved(Survivors& survivors, const State& newest) {
   survivors.note_roster(newest.roster);
   note_signers(survivors, newest);
-  for (std::uint32_t age = 1; age <= std::min(newest.epoch.value, kEpochsSearched); ++age) {
-    const Epoch epoch = newest.epoch - age;
-    const auto is_in_question = [&](const Survivor& each) { return each.epoch <= epoch && !each.keys.empty(); };
-    if (std::ranges::none_of(survivors.all(), is_in_question)) return;
+  for (const Epoch epoch : survivors.earlier_epochs_to_search(newest.epoch)) {
     std::optional<State> state;
     survivors.any(
         [&](const Survivor& each) { return (state = each.store->load<State>(Table::kState, epoch)).has_value(); });

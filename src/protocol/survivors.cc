@@ -6,16 +6,32 @@ namespace driftway {
 
 Survivors::Survivors(std::vector<Survivor> all, SalvageOptions options)
     : all_(std::move(all)), options_(std::move(options)) {
+  std::map<const Archive*, QuarantinedKeys> recorded;
+  std::map<const Archive*, std::optional<WallTime>> last_sealed_at;
+  each([&](const Survivor& survivor) {
+    if (survivor.epoch != Epoch{0}) {
+      last_sealed_at[survivor.store] = survivor.store->load<WallTime>(Table::kSealedAt, survivor.epoch - 1);
+    }
+    recorded[survivor.store] = survivor.store->load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
+  });
+  for (Survivor& survivor : all_) {
+    survivor.keys_in_quarantine.insert(recorded[survivor.store].keys.begin(), recorded[survivor.store].keys.end());
+    if (survivor.keys_in_quarantine.empty()) continue;
+    options_.tell(fmt::format("{} does not speak for the {} of its keys that are in quarantine", survivor.name,
+                              survivor.keys_in_quarantine.size()));
+  }
   for (const Survivor& other : std::vector(all_)) {
-    for (const PublicKey& key : other.keys) {
-      for (Survivor& survivor : all_) {
-        if (survivor.in_quarantine || (!other.in_quarantine && other.epoch <= survivor.epoch)) continue;
-        take(survivor, key, fmt::format("has also run in {}", other.name));
-      }
+    const std::string cause = fmt::format("has also run in {}", other.name);
+    for (Survivor& survivor : all_) {
+      // A folder that is behind may yet be the later one, if it was made after a loss and is catching up.
+      const std::optional<WallTime>& theirs = last_sealed_at[other.store];
+      if (other.epoch < survivor.epoch && theirs && theirs < last_sealed_at[survivor.store]) continue;
+      for (const PublicKey& key : other.keys_in_quarantine) take(survivor, key, cause);
+      if (other.epoch <= survivor.epoch) continue;
+      for (const PublicKey& key : other.keys) take(survivor, key, cause);
     }
   }
   for (Survivor& survivor : all_) {
-    if (survivor.in_quarantine) silence(survivor, "it is in quarantine, so it may have lost votes");
     if (survivor.has_lost_commits) silence(survivor, "it may have lost its last writes");
   }
 }
@@ -37,6 +53,17 @@ std::vector<Epoch> Survivors::epochs_to_try() const {
     if (survivor.epoch != Epoch{0}) epochs.insert({survivor.epoch, survivor.epoch - 1});
   }
   return {epochs.rbegin(), epochs.rend()};
+}
+
+// The roster's last reports cover the time before these.
+std::vector<Epoch> Survivors::earlier_epochs_to_search(Epoch stalled) const {
+  constexpr std::uint32_t kMostEpochs = 48;
+  std::vector<Epoch> epochs;
+  for (std::uint32_t age = 1; age <= std::min(stalled.value, kMostEpochs); ++age) {
+    const auto is_in_question = [&](const Survivor& one) { return one.epoch <= stalled - age && !one.keys.empty(); };
+    if (std::ranges::any_of(all_, is_in_question)) epochs.push_back(stalled - age);
+  }
+  return epochs;
 }
 
 bool Survivors::any(const std::function<bool(const Survivor&)>& read) {

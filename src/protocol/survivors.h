@@ -26,9 +26,9 @@ struct SalvageOptions {
 };
 
 struct Survivor : OldFolder {
-  Epoch epoch;  // The first that it has not sealed.
-  bool in_quarantine = false;
+  Epoch epoch;               // The first that it has not sealed.
   std::set<PublicKey> keys;  // That it speaks for.
+  std::set<PublicKey> keys_in_quarantine;
 };
 
 class Survivors {
@@ -38,14 +38,16 @@ class Survivors {
     std::vector<Survivor> all;
     for (const OldFolder& folder : folders) {
       const auto head = folder.store->load_required<Head>(Table::kHead, {}, "head");
-      all.push_back({folder, head.epoch, head.quarantine.has_value()});
-      if (head.hosted) all.back().keys.insert(head.hosted->begin(), head.hosted->end());
+      Survivor& survivor = all.emplace_back(Survivor{folder, head.epoch});
+      std::set<PublicKey>& keys = head.quarantine ? survivor.keys_in_quarantine : survivor.keys;
+      if (head.hosted) keys.insert(head.hosted->begin(), head.hosted->end());
     }
     return {std::move(all), options};
   }
 
   const std::vector<Survivor>& all() const { return all_; }
   std::vector<Epoch> epochs_to_try() const;  // Newest first: those whose state a folder should hold, and 0.
+  std::vector<Epoch> earlier_epochs_to_search(Epoch stalled) const;  // For signs that a key has moved.
 
   // Reads folders until `read` returns true. One that turns out to be damaged is passed over, and speaks for nobody.
   // What is not genuine still throws Invalid, with the folder's name.

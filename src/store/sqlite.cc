@@ -79,8 +79,10 @@ void Connection::rebuild_log_index() {
 }
 
 void Connection::damaged(std::string_view cause) const {
-  throw Damaged("{} is damaged: {}. Start the node once with --recover, which sets the file aside and catches up",
-                file_.string(), cause);
+  throw Damaged(
+      "{} is damaged: {}. Start the node once with --recover, which keeps the store only if it is sound, and catches "
+      "up",
+      file_.string(), cause);
 }
 
 void Connection::check(int result) const {

@@ -177,20 +177,39 @@ void write_all(Connection& connection, std::span<const Write> writes) {
   }
 }
 
-// Returns the number of commits, and throws Damaged if more were confirmed. A store has neither count nor mark until a
-// release that keeps them has opened it.
-std::uint64_t checked_commits(Connection& connection, const fs::path& folder) {
+// A value is found through the index, which has no checksums, and a vote that is not found looks like one that was
+// never cast. So this looks up every row since the newest state, which are those of the open epoch.
+void check_open_epoch_is_indexed(Connection& connection) {
+  Query newest(connection, "SELECT epoch FROM entries WHERE kind = ? ORDER BY epoch DESC LIMIT 1");
+  const auto state = static_cast<std::int64_t>(Table::kState);
+  const std::int64_t open = newest.bind(state).next_row() ? newest.number(0) : -1;
+  for (Query row(connection, "SELECT kind, epoch, slot, rowid FROM entries NOT INDEXED ORDER BY rowid DESC");
+       row.next_row();) {
+    Query find(connection, "SELECT rowid FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
+    find.bind(row.number(0)).bind(row.number(1)).bind(row.number(2));
+    if (!find.next_row() || find.number(0) != row.number(3)) connection.damaged("its index has lost a value");
+    if (row.number(0) == state && row.number(1) == open) return;
+  }
+}
+
+std::uint64_t counted_commits(Connection& connection) {
+  const std::optional<Bytes> counted = value_of(connection, kCommits);
+  return counted ? decode<std::uint64_t>(*counted) : 0;
+}
+
+// A store has neither count nor mark until a release that keeps them has opened it.
+void check_nothing_is_lost(Connection& connection, const fs::path& folder) {
   // In this order a running node can only put the store further ahead.
   const std::optional<std::uint64_t> confirmed = read_commit_mark(folder / kMarkFile);
-  const std::optional<Bytes> counted = value_of(connection, kCommits);
-  if (counted && !confirmed && !read_commit_mark(folder / kMarkFile)) {
+  const std::uint64_t commits = counted_commits(connection);
+  if (commits != 0 && !confirmed && !read_commit_mark(folder / kMarkFile)) {
     connection.damaged(fmt::format("{} is missing or holds no count, so lost writes would not show", kMarkFile));
   }
-  const std::uint64_t commits = counted ? decode<std::uint64_t>(*counted) : 0;
   if (commits < confirmed.value_or(0)) {
-    connection.damaged(fmt::format("it has lost the last {} of the commits that it synced", *confirmed - commits));
+    connection.damaged(
+        fmt::format("it holds {} of the {} commits that it synced, or was replaced by another", commits, *confirmed));
   }
-  return commits;
+  check_open_epoch_is_indexed(connection);
 }
 
 // Keeps as many connections as threads have read at once. A thread that cannot open one more waits for another's.
@@ -242,7 +261,7 @@ class StoppedArchive final : public SqliteArchive {
 
 class SqliteStore final : public Store {
  public:
-  explicit SqliteStore(const fs::path& folder) : folder_(folder) {
+  SqliteStore(const fs::path& folder, LostWrites lost_writes) : folder_(folder) {
     folder_.lock();
     rewrite_log(folder);
     writer_ = connect(folder, SQLITE_OPEN_READWRITE);
@@ -252,8 +271,11 @@ class SqliteStore final : public Store {
     // A reader may have kept the last process's index of the log alive, which can count pages as copied to the main
     // file that a failed sync has lost there.
     writer_->rebuild_log_index();
-    commits_ = checked_commits(*writer_, folder);
-    mark_.emplace(folder / kMarkFile).set(commits_);
+    if (lost_writes == LostWrites::kRefuse) check_nothing_is_lost(*writer_, folder);
+    commits_ = std::max(counted_commits(*writer_), read_commit_mark(folder / kMarkFile).value_or(0));
+    mark_.emplace(folder / kMarkFile);
+    // What a crash left ahead of the mark is about to be acted on. But a loss must show until the next commit.
+    if (lost_writes == LostWrites::kRefuse) mark_->set(commits_);
     // This also ends SQLite's own checkpoints, which it makes inside whichever commit fills the log.
     sqlite3_wal_hook(
         writer_->handle(),
@@ -344,7 +366,9 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
   held.sync();
 }
 
-std::unique_ptr<Store> open_store(const fs::path& folder) { return std::make_unique<SqliteStore>(folder); }
+std::unique_ptr<Store> open_store(const fs::path& folder, LostWrites lost_writes) {
+  return std::make_unique<SqliteStore>(folder, lost_writes);
+}
 
 std::unique_ptr<Archive> open_archive(const fs::path& folder, std::uint8_t format) {
   return std::make_unique<SqliteArchive>(folder, format);
@@ -355,11 +379,11 @@ std::unique_ptr<Archive> open_stopped_archive(const fs::path& folder, std::uint8
 }
 
 void check_commits(const fs::path& folder, std::uint8_t format) {
-  checked_commits(*connect(folder, SQLITE_OPEN_READONLY, format), folder);
+  check_nothing_is_lost(*connect(folder, SQLITE_OPEN_READONLY, format), folder);
 }
 
-void check_store(const fs::path& folder) {
-  check_commits(folder);
+void check_store(const fs::path& folder, LostWrites lost_writes) {
+  if (lost_writes == LostWrites::kRefuse) check_commits(folder);
   const std::unique_ptr<Connection> connection = connect(folder, SQLITE_OPEN_READONLY);
   if (connection->ask("PRAGMA integrity_check(1)") != "ok") connection->damaged("its pages are inconsistent");
   for (Query all(*connection, "SELECT kind, epoch, slot, value FROM entries WHERE kind >= 0"); all.next_row();) {

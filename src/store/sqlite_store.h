@@ -20,6 +20,9 @@ class Unreadable : public Error {
   using Error::Error;
 };
 
+// Whoever accepts them must record in the next commit that votes may be lost, since the loss then shows no more.
+enum class LostWrites : std::uint8_t { kRefuse, kAccept };
+
 bool store_exists(const std::filesystem::path& folder);
 
 // Makes the folder if need be, and a store in it that holds `first`, or else no store at all.
@@ -28,7 +31,7 @@ void create_store(const std::filesystem::path& folder, std::span<const Write> fi
 
 // For the one process that writes; throws Error if another has the folder, or there is no store.
 // One thread may commit while any others get, and they see a commit only once it is on the disk.
-std::unique_ptr<Store> open_store(const std::filesystem::path& folder);
+std::unique_ptr<Store> open_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse);
 
 // For any number of processes and threads, beside a running node or on a copy of its folder.
 std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);
@@ -36,11 +39,11 @@ std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder, std::
 // Likewise, but throws Error if a node has the folder, and keeps nodes out of it.
 std::unique_ptr<Archive> open_stopped_archive(const std::filesystem::path& folder, std::uint8_t format);
 
-// Throws Damaged if the store has lost commits that it had synced, as open_store does.
+// Throws Damaged if the store has lost commits that it had synced, or cannot find what they hold, as open_store does.
 void check_commits(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);
 
 // Also reads every value, and throws Damaged if one is.
-void check_store(const std::filesystem::path& folder);
+void check_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse);
 
 // Moves the store into a new subfolder, which it returns. Nothing is deleted.
 std::filesystem::path set_store_aside(const std::filesystem::path& folder);

@@ -21,7 +21,9 @@ std::vector<std::string> ids_of(const driftway::Roster& roster) {
 
 class Format1Relaunch : public ::testing::Test {
  protected:
-  Salvage salvaged() const { return salvage(network, std::array{OldFolder{"ben", &ben}, OldFolder{"ada", &ada}}); }
+  Salvage salvaged(const SalvageOptions& options = {}) const {
+    return salvage(network, std::array{OldFolder{"ben", &ben}, OldFolder{"ada", &ada}}, options);
+  }
 
   const Network network{fixture("genesis.bin")};
   MemoryArchive ada = store_of("ada");
@@ -52,7 +54,8 @@ TEST_F(Format1Relaunch, TheLastBlockIsKeptFromItsNotarizationOn) {
   std::vector<std::string> stages;
   for (MemoryArchive& cut : stores_after_power_cuts("ada")) {
     ada = std::move(cut);
-    const Salvage found = salvaged();
+    // Ada comes to hold a report that Ben's store, cut short, has lost. So his seat does not count.
+    const Salvage found = salvaged({.accept_loss_from = ada.get({Table::kDecision, last}) ? last + 1 : last});
     const char* stage = ada.get({Table::kDecision, last}) ? "decided" : "notarized";
     if (!found.kept) stage = found.epoch == last ? "open" : "sealed";
     if (stages.empty() || stages.back() != stage) stages.emplace_back(stage);
@@ -61,6 +64,12 @@ TEST_F(Format1Relaunch, TheLastBlockIsKeptFromItsNotarizationOn) {
     EXPECT_EQ(found.roster.size(), holds_departure ? 4U : 5U);
   }
   EXPECT_THAT(stages, ElementsAre("open", "notarized", "decided", "sealed"));
+}
+
+TEST_F(Format1Relaunch, AStoreDoesNotSpeakForAKeyWhoseListOfThatEpochItLacks) {
+  ben = store_of("ben", 0);
+  ASSERT_EQ(last_sealed(ben) + 1, last);
+  EXPECT_THAT([&] { salvaged(); }, ThrowsMessage<Error>(HasSubstr("it takes 2")));
 }
 
 TEST_F(Format1Relaunch, RefusesTooFewSeats) {

@@ -48,7 +48,8 @@ void run_table(ByteView input) {
   MemoryArchive altered = store();
   const auto key = take_head<Key>(input);
   altered.values[key].assign(input.begin(), input.end());
-  format1::salvage(network(), std::array{OldFolder{"altered", &altered}, OldFolder{"other", &other}});
+  format1::salvage(network(), std::array{OldFolder{"altered", &altered}, OldFolder{"other", &other}},
+                   {.accept_loss_from = format1::last_sealed(store()) + 1});
 }
 
 std::vector<Bytes> table_seeds() {

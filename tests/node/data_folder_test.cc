@@ -36,6 +36,27 @@ TEST(DataFolder, IsMadeOnlyOnRequestAndRecoversWithAFreshNonce) {
               HasSubstr("the log of network"));
 }
 
+TEST(DataFolder, ABackupThatIsOnlyBehindItsMarkIsKeptAndQuarantined) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const fs::path& folder = small.config.data;
+  const fs::path backup = folder.parent_path() / "backup.sqlite";
+  const Write old{{Table::kVerdict, {7}}, Bytes{7}};
+  open_data_folder(folder, network, Origin::kNew)->commit(std::array{old});
+  fs::copy(folder / "log.sqlite", backup);
+  open_data_folder(folder, network, {})->commit(std::array{Write{{Table::kVerdict, {8}}, Bytes{8}}});
+  for (const bool keeps_mark : {true, false}) {
+    fs::copy(backup, folder / "log.sqlite", fs::copy_options::overwrite_existing);
+    if (!keeps_mark) fs::remove(folder / "log.sqlite-synced");
+    open_store(folder, LostWrites::kAccept);  // As a recovery that was interrupted.
+    EXPECT_THROW(open_data_folder(folder, network, {}), Damaged);
+    open_data_folder(folder, network, Origin::kRecovered);
+    const auto store = open_data_folder(folder, network, {});
+    EXPECT_EQ(store->get(old.key), old.value);
+    EXPECT_TRUE(store->load<Head>(Table::kHead)->quarantine);
+  }
+}
+
 TEST(DataFolder, AStoreThatContradictsItselfIsDamaged) {
   const SmallNetwork small(1);
   const Network network(small.genesis);

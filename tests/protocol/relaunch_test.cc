@@ -4,6 +4,7 @@
 
 #include "protocol/epoch/journal.h"
 #include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -47,11 +48,12 @@ class RelaunchTest : public ::testing::Test {
       const Head head = store.load<Head>(Table::kHead).value();
       const CommitteeKeys keys = keys_of(store.load<State>(Table::kState, head.epoch).value().committee);
       const auto seat = static_cast<std::uint32_t>(std::ranges::find(keys, head.hosted->front()) - keys.begin());
-      std::vector topics{Topic{Kind::kList}};
+      const std::uint32_t relay = chain.context->relay_with(head.hosted->front()).value().value;
+      std::vector topics{Topic{Kind::kList}, Topic{Kind::kReport}};
       for (const Vote& vote : votes) topics.push_back(Topic::of(vote));
       for (const Topic topic : topics) {
         store.values[{Table::kJournal, head.epoch, read_journal(store, head.epoch).records}] =
-            encode(JournalRecord{Items{head.epoch, topic, {{seat}}}});
+            encode(JournalRecord{Items{head.epoch, topic, {{topic.kind == Kind::kReport ? relay : seat}}}});
       }
     }
   }
@@ -153,6 +155,37 @@ TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatSignedInALaterEpoch) {
   chain.close();
   for (const std::uint32_t seat : {1U, 2U}) stop_here(seat, seat);
   EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+}
+
+TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyWhoseReportOfThatEpochItLacks) {
+  stop_here(0, 6);  // That seat is in no list or certificate.
+  chain.close();
+  for (const std::uint32_t seat : {1U, 2U}) stop_here(seat, seat);
+  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+}
+
+TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatAnotherHasInQuarantine) {
+  stores[1].values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
+  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+}
+
+TEST_F(RelaunchTest, AQuarantineInAFolderThatWasGivenUpLongAgoTakesNoSeat) {
+  MemoryArchive old = stores[0];
+  old.values[{Table::kHead}] = encode(Head{.network = chain.network->id, .epoch = {1}});
+  old.values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
+  const WallTime now = chain.context->state.closes_at;
+  stores[0].values[{Table::kSealedAt, {1}}] = encode(now);
+  const std::array<OldFolder, 4> folders{{{"a", &stores[0]}, {"b", &stores[1]}, {"c", &stores[2]}, {"old", &old}}};
+  old.values[{Table::kSealedAt, {0}}] = encode(now - Seconds{1});
+  EXPECT_EQ(salvage(chain.network, folders).seats_heard, 3U);
+  old.values[{Table::kSealedAt, {0}}] = encode(now + Seconds{1});
+  EXPECT_THROW(salvage(chain.network, folders), Error);
+}
+
+// All three stop. Then one of their keys goes on from a copy of its folder, which is lost.
+TEST_F(RelaunchTest, RefusesIfAKeyMovedAfterEveryFolderHadStopped) {
+  chain.close();
+  KNOWN_BUG("relaunch-believes-its-folders", refusal() != "none");
 }
 
 TEST_F(RelaunchTest, AStoreThatStoppedLongAgoSpeaksForAKeyThatHasBeenSilentSince) {

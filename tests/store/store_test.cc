@@ -12,6 +12,7 @@
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"
 #include "tests/support/fixtures.h"
+#include "tests/support/known_bug.h"
 
 namespace {
 
@@ -344,6 +345,56 @@ TEST_F(StoreTest, APowerCutAtAnySyncIsNoDamageEvenIfItTearsTheMark) {
   on_sync = nullptr;
   EXPECT_GE(copies.size(), 12);
   for (const fs::path& copy : copies) EXPECT_NO_THROW(put(*open_store(copy), kSecond, Bytes{9})) << copy;
+}
+
+TEST_F(StoreTest, NoFlippedBitInTheIndexHidesAVote) {
+  constexpr std::streamoff kEndOfIndexPage = 3 << 16;
+  const std::array votes{Write{{Table::kJournal, {2}, 0}, Bytes{1}}, Write{{Table::kJournal, {2}, 1}, Bytes{2}}};
+  put(*open_store(folder), {Table::kState, {2}}, Bytes{});
+  open_store(folder)->commit(votes);
+  const std::string sound = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+  int noticed = 0;
+  for (std::streamoff at = kEndOfIndexPage - 64; at < kEndOfIndexPage; ++at) {
+    overwrite(at, std::string{static_cast<char>(sound[at] ^ 0x10)});
+    try {
+      check_commits(folder);
+      for (const Write& vote : votes) EXPECT_EQ(open_archive(folder)->get(vote.key), vote.value) << at;
+    } catch (const Damaged&) {
+      ++noticed;
+    }
+    overwrite(at, sound.substr(at, 1));
+  }
+  EXPECT_GT(noticed, 10);
+}
+
+TEST_F(StoreTest, ARollbackOfTheWholeFolderIsNoticed) {
+  put(*open_store(folder), kSecond, Bytes{1});
+  const fs::path snapshot = crashed_copy();
+  put(*open_store(folder), kSecond, Bytes{2});
+  fs::remove_all(folder);
+  fs::rename(snapshot, folder);
+  bool is_noticed = false;
+  try {
+    ASSERT_EQ(open_store(folder)->get(kSecond), Bytes{1});
+  } catch (const Damaged&) {
+    is_noticed = true;
+  }
+  KNOWN_BUG("restored-snapshot-goes-unnoticed", is_noticed);
+}
+
+// An earlier release sets a store aside without its mark, and makes another.
+TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpens) {
+  put(*open_store(folder), kSecond, Bytes{1});
+  const fs::path aside = set_store_aside(folder);
+  create_store(folder, {});
+  fs::rename(aside / "log.sqlite-synced", folder / "log.sqlite-synced");
+  bool opens = true;
+  try {
+    open_store(folder);
+  } catch (const Damaged&) {
+    opens = false;
+  }
+  KNOWN_BUG("stale-mark-condemns-sound-store", opens);
 }
 
 TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {

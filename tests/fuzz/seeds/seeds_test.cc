@@ -19,16 +19,14 @@ TEST(Fuzz, EveryTargetAcceptsItsSeeds) {
   }
 }
 
-TEST(Fuzz, ANodeRefusesAnAlteredStoreOrRunsOnIt) {
+TEST(Fuzz, ANodeRefusesAHeadThatContradictsItsStore) {
   const Target& target = *std::ranges::find(all_targets(), "table", &Target::name);
-  const std::vector<Bytes> seeds = target.seeds();
-  Random random({}, "stores");
-  for (int round = 0; round < 300; ++round) {
-    try {
-      target.run(target.mutate(seeds[random.below(seeds.size())], random));
-    } catch (const std::exception& stop) {
-      EXPECT_NE(dynamic_cast<const Error*>(&stop), nullptr) << stop.what();
-    }
+  const std::vector<Life>& lives = History::get().lives;
+  for (std::size_t life = 0; life < lives.size(); ++life) {
+    Head head = lives[life].store.load<Head>(Table::kHead).value();
+    head.skipped = {{100}, {105}};
+    const Bytes input = with_head(static_cast<std::uint8_t>(life), with_head(Key{Table::kHead}, encode(head)));
+    EXPECT_THROW(target.run(input), Error);
   }
 }
 
