@@ -235,6 +235,7 @@ components:
         verdict_expired: {type: boolean}
         troubles: {type: array, items: {type: string}, description: What the operator must see to.}
         last_epoch_incomplete: {type: boolean}
+        incomplete_because: {type: string, description: "What the last epoch lacked. Empty after a restart."}
         seats: {type: array, items: *whole}
         leader: *whole
         is_leader: {type: boolean}
@@ -250,7 +251,7 @@ components:
         waiting_changes: *whole
         probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
-      minProperties: 29
+      minProperties: 30
     HostedRelays:
       type: object
       required: [relays]

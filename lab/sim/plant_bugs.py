@@ -65,8 +65,8 @@ BUGS = [
     Bug(
         "quarantine-ends-without-nonce",
         "protocol/epoch/quarantine.cc",
-        "return std::ranges::any_of(",
-        "return std::ranges::none_of(",
+        "return nonce != nullptr && is_own_nonce(*nonce);",
+        "return true;",
     ),
     Bug(
         "quarantine-follows-any-seat",

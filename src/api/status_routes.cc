@@ -77,6 +77,7 @@ HttpResponse status(const Call& call) {
       {"verdict_expired", verdict_expired(call)},
       {"troubles", troubles(call)},
       {"last_epoch_incomplete", last_epoch_incomplete(call)},
+      {"incomplete_because", view.incomplete_because},
       {"seats", view.seats},
       {"leader", view.leader},
       {"is_leader", std::ranges::count(view.seats, view.leader) != 0},

@@ -43,7 +43,10 @@ std::string summary_of(const LocalNode& node) {
   } else {
     line("verdict", fmt::format("epoch {}, closed {} s ago", number("last_complete"), number("verdict_age_ms") / 1000));
   }
-  if (node.status.at("last_epoch_incomplete") == true) line("", "the last epoch measured too little for one");
+  if (node.status.at("last_epoch_incomplete") == true) {
+    const std::string cause = node.status.value("incomplete_because", "");
+    line("", "the last epoch measured too little for one" + (cause.empty() ? "" : ": " + cause));
+  }
   return text;
 }
 

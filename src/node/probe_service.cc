@@ -36,8 +36,14 @@ class ProbeService::Loop {
   }
 
   void start(ProbePlan plan) {
+    if (plan.shortens_last) {
+      const std::scoped_lock lock(prepared_mutex_);
+      shortened_ = std::move(plan);
+      return sockets_->wake();
+    }
     const std::scoped_lock lock(preparer_mutex_);
     preparer_ = {};
+    if (const std::scoped_lock other(prepared_mutex_); shortened_) shortened_.reset();
     preparer_ = std::jthread([this, taken = std::move(plan)](const std::stop_token& stop) { prepare(taken, stop); });
   }
 
@@ -76,7 +82,7 @@ class ProbeService::Loop {
     Arrivals arrivals;
     while (!stop.stop_requested()) {
       sockets_->receive(prober_->asker().wake_at(), arrivals);
-      if (const std::scoped_lock lock(prepared_mutex_); prepared_) prober_ = std::move(prepared_);
+      take_new_plan();
       if (arrivals.clock_stepped) {
         counts_.add(ProbeEvent::kClockStep);
         prober_->asker().void_open_questions();
@@ -86,6 +92,12 @@ class ProbeService::Loop {
       ask();
       if (auto results = prober_->asker().take_results(fine_now())) finish(std::move(*results));
     }
+  }
+
+  void take_new_plan() {
+    const std::scoped_lock lock(prepared_mutex_);
+    if (prepared_) prober_ = std::move(prepared_);
+    if (shortened_) prober_->asker().shorten(shortened_->ends, shortened_->ends + shortened_->overtime);
   }
 
   void finish(ProbeResults results) {
@@ -136,6 +148,7 @@ class ProbeService::Loop {
   std::unique_ptr<Prober> prober_ =
       std::make_unique<Prober>(ProbePlan{}, std::vector<ProbePair>{}, pacing_, fine_now(), Digest{}, counts_);
   std::mutex prepared_mutex_;
+  std::optional<ProbePlan> shortened_;
   std::unique_ptr<Prober> prepared_;
 
   std::jthread thread_;

@@ -98,6 +98,11 @@ void Asker::expect(std::uint32_t pair, const Probe& answer) const {
   if (const std::uint32_t place = answer.serial - first_serial_; place < sent_.size()) prefetch(sent_[place]);
 }
 
+void Asker::shorten(FineTime ends, FineTime overtime_ends) {
+  ends_ = std::min(ends_, ends);
+  overtime_ends_ = std::min(overtime_ends_, overtime_ends);
+}
+
 void Asker::void_open_questions() {
   for (Sent& sent : sent_) {
     if (sent.open) void_question(sent);

@@ -40,6 +40,8 @@ class Asker {
 
   void expect(std::uint32_t pair, const Probe& answer) const;  // As Prober::expect. It may be forged.
 
+  void shorten(FineTime ends, FineTime overtime_ends);  // Turns that fall after that are not taken.
+
   void void_open_questions();  // Their answers will be ignored.
 
   std::optional<ProbeResults> take_results(FineTime now);    // Once, when the asking has ended.

@@ -24,6 +24,7 @@ struct NodeView {
   std::string abstains_because;              // With at least one seat.
   std::string waits_because;                 // What keeps a closed epoch from being decided, if the node can tell.
   std::map<PublicKey, std::string> leaving;  // Why each leaving relay is still needed. Empty once it is not.
+  std::string incomplete_because;            // Of the last epoch. Empty after a restart.
   RuleVersion rules;
   std::optional<Upgrade> upgrade;
   std::size_t roster_size = 0;

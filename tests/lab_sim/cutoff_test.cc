@@ -1,4 +1,5 @@
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -199,6 +200,84 @@ TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsSentThen) {
   EXPECT_EQ(scene.node(0).submit(report_of_relay_0(scene))->kind, Admission::Kind::kPending);
   scene.run_epochs(1);
   EXPECT_EQ(late.block->header.reports, 0);
+}
+
+TEST(Cutoff, OneFastClockBesideFFalseListsEmptiesNoEpoch) {
+  Scene scene(five_and_two_colluders(), {{Trick::kFalseLists}});
+  scene.run_epochs(1);
+  scene.faults.step_clock(scene.node(4), kYear, kUntilHealed);
+  for (int epoch = 0; epoch < 12; ++epoch) {
+    scene.run_epochs(1);
+    ASSERT_EQ(scene.simulation.reference.open().closes_at(), (scene.open_epoch().value + 1) * Seconds{240});
+  }
+}
+
+TEST(Cutoff, ClocksThatAllStepBackForAWhileCostNoEpoch) {
+  for (const Seconds before_close : {Seconds{200}, Seconds{100}, Seconds{10}}) {
+    Scene scene(seven_nodes());
+    scene.run_epochs(2);
+    scene.run_to_close(-before_close);
+    for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, -kYear, Seconds{30});
+    scene.run_epochs(2);
+    for (const Epoch epoch : {Epoch{2}, Epoch{3}}) {
+      EXPECT_EQ(scene.record(epoch).block->header.reports, 7) << before_close.count();
+    }
+  }
+}
+
+TEST(Cutoff, ClocksThatWereAllFastForEpochsArePutRightWithinOneLength) {
+  Scene scene(seven_nodes());
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, kUntilHealed);
+  scene.run_epochs(3);
+  scene.simulation.run_for(Seconds{30});
+  scene.faults.heal();
+  scene.run_epochs(1);
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
+  expect_announced_close_to_be_kept(scene);
+  EXPECT_LT(scene.simulation.reference.open().closes_at(), kYear);
+}
+
+TEST(Cutoff, ClocksThatAllStepForwardForAWhileCostNoEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-200});
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{30});
+  scene.run_epochs(1);
+  KNOWN_BUG("wrong-clocks-empty-an-epoch", scene.record({2}).statement->complete);
+}
+
+TEST(Cutoff, AClockThatStepsForwardLateInTheWindowKeepsTheSamples) {
+  Shape shape = seven_nodes();
+  shape.epoch_length = std::chrono::hours{1};
+  Scene scene(shape);
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-400});
+  scene.faults.step_clock(scene.node(0), Seconds{200}, kUntilHealed);
+  std::vector<Time> measured_at;
+  scene.simulation.on_results = [&](Machine& node, ProbeResults& results) {
+    if (node.host != 0) return;
+    EXPECT_TRUE(std::ranges::all_of(results.relays.at(0).round_trips, &RoundTrip::answered));
+    measured_at.push_back(scene.simulation.timeline.now());
+  };
+  scene.run_epochs(1);
+  EXPECT_EQ(measured_at.size(), 1);
+}
+
+// A member that was down must still gather reports, and cannot tell a timely one from a colluder's late one.
+TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsGossipedThen) {
+  Scene scene(five_and_two_colluders());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-5});
+  scene.faults.kill(scene.node(0), Seconds{700});
+  scene.faults.kill(scene.node(1), Seconds{700});
+  scene.faults.kill(scene.node(2), Seconds{700});
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.node(5).view().epoch == Epoch{3}; }, Seconds{800}));
+  const EpochRecord& late = scene.record({3});
+  ASSERT_GT(scene.simulation.timeline.now(), late.closes_at() + Seconds{300});
+  scene.node(5).clock_error = Seconds{-600};  // So that its node takes the report, and passes it on.
+  ASSERT_EQ(scene.node(5).submit(report_of_relay_0(scene))->kind, Admission::Kind::kPending);
+  scene.run_epochs(1);
+  KNOWN_BUG("late-report-saved-after-a-stall", late.block->header.reports == 0);
 }
 
 }  // namespace

@@ -201,5 +201,17 @@ TEST(Epochs, AVerdictAfterTheDeadlineIsTheOneVerdictAndTheNextBlockSaysItWasLate
   EXPECT_FALSE(scene.record({4}).block->header.previous_was_late);
 }
 
+TEST(Epochs, ANodeSaysWhyTheLastOneWasIncomplete) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  scene.simulation.on_results = [](Machine& node, ProbeResults& results) {
+    if (node.host > 1) return results.relays.clear();
+    std::ranges::fill(results.relays.at(0).round_trips, RoundTrip{RoundTrip::kNoAnswer});
+  };
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.node(0).view().incomplete_because,
+            "2 of 7 relays reported, and they heard from 0 of the 7 witnesses");
+}
+
 }  // namespace
 }  // namespace driftway::sim

@@ -1,4 +1,6 @@
+#include "protocol/common/outbox.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -91,14 +93,46 @@ TEST(Membership, FDirectoriesCannotAdmitARelayAndAQuorumOfThemDoes) {
   scene.run_epochs(3);
   EXPECT_EQ(scene.enrolled(relay.description.id), nullptr);
   scene.list(relay, 5);
-  scene.run_epochs(1);  // They have already passed over this epoch's request.
-  const auto leads = [&](Host host) {
-    const Context& context = *scene.simulation.reference.open().context;
-    return context.keys[context.leader({}).value] == scene.node(host).installation.settings.relays[0].key.public_key();
-  };
-  while (leads(5) || leads(6)) scene.run_epochs(1);  // A leader holds no enrolment that its own directory lacks.
   scene.run_epochs(1);
   EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
+}
+
+bool leads_first_view(Scene& scene, Host host) {
+  const Context& context = *scene.simulation.reference.open().context;
+  return scene.node(host).hosts(context.keys[context.leader({}).value]);
+}
+
+TEST(Membership, ALeaderWhoseDirectoryLagsAdmitsARelayThatTheOthersList) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  while (!leads_first_view(scene, 5) && !leads_first_view(scene, 6)) scene.run_epochs(1);
+  const HostedRelay& relay = scene.start_newcomer();
+  scene.list(relay, 5);
+  scene.run_epochs(1);
+  EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
+}
+
+TEST(Membership, MembersThatListARelayAfterItsRequestAdmitItInThatEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  const HostedRelay& relay = scene.start_newcomer();
+  scene.run_to_close(Seconds{-60});
+  scene.list(relay);
+  scene.run_epochs(1);
+  EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
+}
+
+TEST(Membership, ALeaderCannotLeaveOutAJoinThatEveryListNames) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  const HostedRelay& relay = scene.start_newcomer();
+  scene.list(relay);
+  const EpochRecord& record = scene.simulation.reference.open();
+  scene.run_epochs(1);
+  Body body = record.block->body;
+  ASSERT_EQ(std::exchange(body[Section::kChanges], {}).size(), 1);
+  const Block without = make_block(*record.context, std::move(body));
+  KNOWN_BUG("leader-can-leave-out-a-join", objection_to([&] { check_block(*record.context, without); }).has_value());
 }
 
 TEST(Membership, FDirectoriesCannotEvictARelayAndAQuorumOfThemDoesAfterADay) {

@@ -110,6 +110,41 @@ TEST(Quarantine, FourOfSevenSeatsInItPauseTheLogAndSaySo) {
   EXPECT_EQ(scene.count("check: votes in quarantine"), 0);
 }
 
+// Of five seats, a quorum's lists must include two of the lost node's, which is enough to demand the report.
+TEST(Quarantine, AListThatOutlivesTheOnlyCopyOfAReportHoldsUpNothing) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 5, .seats = 5});
+  scene.faults.take_in(scene.node(1), 0, scene.node(0), {});
+  scene.run_epochs(3);
+  std::vector<Bytes> reports;
+  scene.simulation.on_results = [&](Machine& node, ProbeResults& results) {
+    if (node.host != 0) return;
+    const Context& context = *scene.simulation.reference.open().context;
+    for (const auto& [relay, round_trips] : std::exchange(results.relays, {})) {
+      const SecretKey& key = scene.simulation.population.secret_of(context.state.roster[relay.value].entry.key);
+      const Report report{context.epoch(), relay, {1}, round_trips};
+      reports.push_back(encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report)));
+    }
+  };
+  scene.run_to_close(Seconds{-10});
+  scene.node(0).submit(reports.at(0));
+  scene.run_to_close(Time{-1});
+  for (const Host host : {1, 2}) scene.faults.pause(scene.node(host), Seconds{1});
+  scene.node(0).submit(reports.at(1));  // It is announced at once, so the next must wait.
+  scene.node(0).submit(reports.at(2));
+  scene.simulation.run_for(Time{200});
+  empty_disk(scene, 0);
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.last_sealed().block->header.reports, 4);
+}
+
+TEST(Quarantine, StatusSaysHowManySeatsAStalledEpochLacks) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (Host host = 0; host < 3; ++host) scene.node(host).kill();
+  scene.run_to_close(Seconds{60});
+  EXPECT_EQ(scene.node(6).view().waits_because, "this node has heard from 4 of the 7 seats, and it takes 5");
+}
+
 TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
   Scene scene({.term_epochs = 8});
   scene.run_epochs(1);

@@ -19,5 +19,14 @@ TEST(PausedMachine, DoesNotLoseItsFarPartnersAndKeepTheNear) {
   EXPECT_EQ(std::ranges::count_if(exchange.results.value().relays.at(0).round_trips, &RoundTrip::answered), 40);
 }
 
+TEST(ShortenedWindow, EndsInTimeAndKeepsItsSamples) {
+  Exchange exchange(1, 40);
+  exchange.run(kStart + Exchange::kWindow / 2);
+  const FineTime ends = kStart + 7 * Exchange::kWindow / 8;
+  exchange.near.prober.asker().shorten(ends, ends);
+  exchange.run(ends + Milliseconds{1});
+  EXPECT_EQ(std::ranges::count_if(exchange.results.value().relays.at(0).round_trips, &RoundTrip::answered), 40);
+}
+
 }  // namespace
 }  // namespace driftway

@@ -73,10 +73,20 @@ TEST_F(Changes, AnotherKeyOrClaimGetsNoStandingAndDoesNotDestroyIt) {
 
 TEST_F(Changes, EvictionTakesADayOfEpochsInARow) {
   pass(kUnlistedEpochsUntilEviction - 1, {1});
-  pass(kMostArrears);
+  pass(kArrearsOfAnEpoch * (kUnlistedEpochsUntilEviction - 1));  // No longer than it takes to clear them.
   pass(kUnlistedEpochsUntilEviction - 1, {1});
   EXPECT_EQ(roster[1].standing, earned);
   EXPECT_EQ(roster.size(), 3U);
+  pass(1, {1});
+  EXPECT_FALSE(find_relay(roster, relay.id));
+}
+
+TEST_F(Changes, FourListedEpochsPutOffAnEvictionByOne) {
+  pass(kUnlistedEpochsUntilEviction - 1, {1});
+  pass(4);
+  pass(1, {1});
+  EXPECT_EQ(roster[1].standing, earned);
+  ASSERT_TRUE(find_relay(roster, relay.id));
   pass(1, {1});
   EXPECT_FALSE(find_relay(roster, relay.id));
 }

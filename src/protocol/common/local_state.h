@@ -20,7 +20,9 @@ struct LocalState {
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
   QuarantinedKeys quarantine;
-  Epoch last_measured;  // No later report by a key outside quarantine was made on this node.
+  std::string incomplete_because;              // Of the last epoch, if this run sealed it.
+  std::map<PublicKey, Addresses> enrolled_at;  // The node's free keys, in the last epoch that it entered.
+  Epoch last_measured;                         // No later report by a key outside quarantine was made on this node.
 };
 
 }  // namespace driftway

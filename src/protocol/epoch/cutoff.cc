@@ -11,6 +11,12 @@ Milliseconds planned_length(const Context& context, const Archive& archive) {
   return previous ? previous->header.next_close - previous->header.cutoff : longest_length(context);
 }
 
+// If so, the clocks that set this close agreed with those that set the last.
+bool last_epoch_was_punctual(const Context& context, const Archive& archive) {
+  const auto previous = archive.load<Decision>(Table::kDecision, context.epoch() - 1);
+  return previous && previous->header.next_close - previous->header.closed_at == context.genesis().epoch_length;
+}
+
 }  // namespace
 
 Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
@@ -21,19 +27,44 @@ Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const
       peers_(peers),
       pool_(pool),
       opened_at_(outbox.now.steady),
-      latest_close_(opened_at_ + planned_length(context, archive)) {}
+      latest_close_(opened_at_ + planned_length(context, archive)),
+      follows_a_punctual_epoch_(last_epoch_was_punctual(context, archive)) {}
+
+void Cutoff::advance() {
+  was_within_reach_ |= !is_too_far();
+  if (!roles_.is_member() || outbox_.now.wall < context_.state.closes_at + outbox_.timeouts.grace) {
+    return overdue_since_.reset();
+  }
+  if (!overdue_since_) overdue_since_ = outbox_.now.steady;
+  if (clock_is_fast_ || !outbox_.due(*overdue_since_ + outbox_.timeouts.heartbeat)) return;
+  const Epoch epoch = context_.epoch();
+  clock_is_fast_ = peers_.quorum_says(
+      [epoch](const Progress& theirs) { return theirs.epoch == epoch && theirs.stage == Stage::kOpen; },
+      *overdue_since_);
+}
+
+WallTime Cutoff::time_to_state() const {
+  return clock_is_fast_ ? std::min(outbox_.now.wall, context_.state.closes_at) : outbox_.now.wall;
+}
 
 SteadyTime Cutoff::expected_close() const { return std::min(announced_close(), latest_close_); }
 
+Milliseconds Cutoff::reach() const { return longest_length(context_) + outbox_.timeouts.grace; }
+
 // Only genesis may set a close that is far away.
+bool Cutoff::is_too_far() const { return context_.epoch() != Epoch{0} && !outbox_.due(announced_close() - reach()); }
+
+// If the clocks have stepped back and stay so, the close must still be too far when the planned length is over, or
+// senders would have begun to go by it.
 bool Cutoff::is_out_of_reach() const {
-  return context_.epoch() != Epoch{0} &&
-         !outbox_.due(announced_close() - longest_length(context_) - outbox_.timeouts.grace);
+  const bool may_have_stepped_back = follows_a_punctual_epoch_ && was_within_reach_ &&
+                                     announced_close() - 2 * reach() > latest_close_ + outbox_.timeouts.grace;
+  return is_too_far() && !may_have_stepped_back;
 }
 
 // This node's clock may only be slow, so it needs a quorum's word. Where it cannot hear one, the planned length counts.
 bool Cutoff::is_given_up() const {
-  return is_out_of_reach() && (quorum_would_close() || outbox_.due(latest_close_ + outbox_.timeouts.grace));
+  return is_too_far() && (quorum_would_close() || outbox_.due(latest_close_ + outbox_.timeouts.grace));
 }
 
 bool Cutoff::has_closed() const { return others_have_listed() || outbox_.due(announced_close()) || is_given_up(); }

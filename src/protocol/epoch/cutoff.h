@@ -11,18 +11,20 @@ namespace driftway {
 // cannot always be. The line between the two is drawn from the present, never from when this node opened the epoch, so
 // that all whose clocks are right draw the same one, senders included. A close within reach is waited for. One out of
 // reach is given up as soon as a quorum says so, before anybody has measured for it: the epoch ends empty, as after a
-// stall.
+// stall. But clocks that step back only seem to put a sound close out of reach, so that epoch runs its planned length.
 class Cutoff {
  public:
   Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
          const Archive& archive);
+
+  void advance();
 
   SteadyTime opened_at() const { return opened_at_; }
 
   // By the wall clock as it now stands, unless that makes the epoch longer than was planned.
   SteadyTime expected_close() const;
 
-  // Whether, by the wall clock as it now stands, the logged close is further away than any epoch lasts.
+  // Whether the node would give up the logged close at once, since by its wall clock no epoch lasts that long.
   bool is_out_of_reach() const;
 
   // By this node's clock, by the lists of others, or because the close is given up.
@@ -31,8 +33,13 @@ class Cutoff {
   // Whether more than this node's wall clock says so. A list that comes early can cost others their reports.
   bool is_confirmed() const;
 
+  // For the node's list. With f false ones beside it, one wrong time would set the next close.
+  WallTime time_to_state() const;
+
  private:
   SteadyTime announced_close() const { return outbox_.steady_time_of(context_.state.closes_at); }
+  Milliseconds reach() const;
+  bool is_too_far() const;
   bool is_given_up() const;
   bool others_have_listed() const;
   bool quorum_would_close() const;
@@ -46,6 +53,10 @@ class Cutoff {
   // The time from the last cutoff to this close, counted from `opened_at_`. It goes by no wall clock, and is late by as
   // long as this node took to open the epoch.
   SteadyTime latest_close_;
+  const bool follows_a_punctual_epoch_;
+  bool was_within_reach_ = false;
+  std::optional<SteadyTime> overdue_since_;
+  bool clock_is_fast_ = false;  // A quorum kept the epoch open long after this node's clock had closed it.
 };
 
 }  // namespace driftway

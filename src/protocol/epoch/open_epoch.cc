@@ -10,6 +10,24 @@ CertifiedVote finalization_of(const Decision& decision) {
   return {{VoteKind::kFinalize, decision.view, decision.header.hash()}, decision.certificate};
 }
 
+// Every measurement has a witness at one end.
+std::string shortfall_of(const Context& context, const Body& body) {
+  if (!context.takes_reports()) return {};
+  const Measurements measurements = measurements_of(context, body);
+  Bitmap heard;
+  for (std::size_t entry = 0; entry < measurements.size(); ++entry) {
+    if (measurements[entry].answered()) heard.add(context.schedule.partners[entry].value);
+  }
+  Bitmap witnesses;
+  for (std::uint32_t relay = 0; const Subject& subject : context.subjects()) {
+    if (subject.standing.witness) witnesses.add(relay);
+    ++relay;
+  }
+  return fmt::format("{} of {} relays reported, and they heard from {} of the {} witnesses",
+                     body[Section::kReports].size(), context.state.roster.size(), (heard & witnesses).count(),
+                     witnesses.count());
+}
+
 }  // namespace
 
 OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context)
@@ -63,6 +81,7 @@ void OpenEpoch::describe(NodeView& view) const {
   view.voting = guard_.votes();
   view.abstains_because = guard_.reason_to_abstain();
   view.waits_because = reason_to_wait();
+  view.incomplete_because = local_.incomplete_because;
   view.leaving = changes_.describe_leaving();
   view.enrolled_relays = roles_.relays.size();
   view.reports_held = pool_.held({Kind::kReport}).count();
@@ -124,7 +143,10 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
   for (const Part& item : items.parts) {
     if (pool_.held(topic).has(item.slot)) continue;
     if (topic.kind == Kind::kProposal && View{item.slot} > voter_.view() + 1) continue;
-    if (topic.kind == Kind::kChange && !changes_.backs(item)) continue;
+    if (topic.kind == Kind::kChange && !changes_.backs(item)) {
+      changes_.set_aside(link, peers_.all().at(link).is_guest(), item);
+      continue;
+    }
     check_item(*context_, topic, item);
     guard_.check_new_item(topic, item.slot);
     pool_.add(topic, item);
@@ -181,7 +203,11 @@ void OpenEpoch::advance_until_decided() {
                              [&](PeerRequest& request) { request.ask(GetDecision{epoch}); });
 
   guard_.advance();
-  if (local_.caught_up_at && !std::exchange(changes_requested_, true)) changes_.publish_requests();
+  cutoff_.advance();
+  if (local_.caught_up_at && !std::exchange(changes_requested_, true)) {
+    changes_.publish_requests();
+    changes_.take_up([this](const Part& change) { return changes_.backs(change); });
+  }
 
   if (stage_ == Stage::kOpen && cutoff_.has_closed()) stage_ = Stage::kClosed;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
@@ -201,7 +227,7 @@ void OpenEpoch::advance_until_decided() {
 }
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {
-  const List list = make_list(*context_, local_, pool_, changes_.listings_to_name(), outbox_.now.wall);
+  const List list = make_list(*context_, local_, pool_, changes_.listings_to_name(), cutoff_.time_to_state());
   journal_.keep_pooled(Section::kReports, list.reports);
   journal_.keep_pooled(Section::kNonces, list.nonces);
   publisher_.publish_from(seats, {Kind::kList}, Purpose::kList, list);
@@ -249,6 +275,7 @@ void OpenEpoch::commit_seal() {
   outbox_.store(write_of(Table::kHead, {}, head));
   journal_.erase();
 
+  local_.incomplete_because = statement.complete ? "" : shortfall_of(*context_, final_block_->body);
   reporter_.report_fates(final_block_->body);
   changes_.carry_over(final_block_->body);
   outbox_.count("epochs_sealed");

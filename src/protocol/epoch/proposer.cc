@@ -18,7 +18,7 @@ bool lacks_any_of(const Pool& pool, const Naming& named) {
 
 }  // namespace
 
-void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
+void Proposer::propose(const Consensus& consensus, SteadyTime view_began, const Bitmap& forgetful) {
   const View view = consensus.view();
   const auto leader = roles_.seats.find(context_.leader(view));
   if (leader == roles_.seats.end() || pool_.held(kProposals).has(view.value)) return;
@@ -29,7 +29,7 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
   const bool has_waited = outbox_.due(view_began + outbox_.timeouts.leaders_patience);
   if (block) {
     if (!candidates_.find(*block) || !has_waited) return;
-  } else if (std::optional<Block> made = block_from_pool(view, has_waited)) {
+  } else if (std::optional<Block> made = block_from_pool(view, has_waited, forgetful)) {
     block = candidates_.hold(std::move(*made));
   } else {
     propose_at_ = outbox_.now.steady + kBetweenTriesToPropose;
@@ -42,29 +42,36 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began) {
                      {publisher_.sign(*leader->second, Purpose::kProposal, view.value, Proposal{view, *block})});
 }
 
-// The fullest lists refuse the fewest reports.
-std::vector<Part> Proposer::fullest_quorum_of_lists(View view) const {
-  const Topic topic{Kind::kList};
-  std::multimap<std::pair<bool, std::size_t>, std::uint32_t, std::greater<>> by_reports;
-  for (const auto& [seat, part] : pool_.topics().at(topic).parts) {
-    const auto list = body_of<List>(part.bytes);
-    const bool is_usable = view < kGivesUpOnMissingFrom || !lacks_any_of(pool_, list);
-    by_reports.emplace(std::pair(is_usable, list.reports.count()), seat);
+// The fullest lists refuse the fewest reports. A seat whose list has outlived its disk signs another, or the lists of
+// a few such seats could demand a report that nobody has.
+std::vector<Part> Proposer::fullest_quorum_of_lists(View view, const Bitmap& forgetful) const {
+  std::multimap<std::pair<bool, std::size_t>, Part, std::greater<>> by_reports;
+  for (auto [seat, part] : pool_.topics().at({Kind::kList}).parts) {
+    auto list = body_of<List>(part.bytes);
+    bool is_usable = view < kGivesUpOnMissingFrom || !lacks_any_of(pool_, list);
+    if (!is_usable && forgetful.has(seat)) {
+      list.reports = list.reports & pool_.held({Kind::kReport});
+      list.nonces = list.nonces & pool_.held({Kind::kNonce});
+      part = publisher_.sign(*roles_.seats.at({seat}), Purpose::kList, seat, list);
+      is_usable = true;
+    }
+    by_reports.emplace(std::pair(is_usable, list.reports.count()), std::move(part));
   }
-  Bitmap chosen;
-  for (const auto& [reports, seat] : by_reports) {
-    if (chosen.count() < context_.thresholds.quorum()) chosen.add(seat);
+  std::vector<Part> chosen;
+  for (auto& [reports, part] : by_reports) {
+    if (chosen.size() < context_.thresholds.quorum()) chosen.push_back(std::move(part));
   }
-  return pool_.copy(topic, chosen);
+  std::ranges::sort(chosen, {}, &Part::slot);
+  return chosen;
 }
 
-std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed) const {
+std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed, const Bitmap& forgetful) {
   if (pool_.held({Kind::kList}).count() < context_.thresholds.quorum() ||
       valid_dealings_.count() < context_.sharing.threshold) {
     return std::nullopt;
   }
   Body body;
-  body[Section::kLists] = fullest_quorum_of_lists(view);
+  body[Section::kLists] = fullest_quorum_of_lists(view, forgetful);
   const Inclusion inclusion = inclusion_of(context_, body[Section::kLists]);
   const Bitmap& held = pool_.held({Kind::kReport});
   if (lacks_any_of(pool_, inclusion)) return std::nullopt;
@@ -74,6 +81,7 @@ std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed) const
   body[Section::kNonces] = pool_.copy({Kind::kNonce}, inclusion.nonces);
   body[Section::kDealings] = pool_.copy({Kind::kDealing}, valid_dealings_.lowest(context_.sharing.threshold));
 
+  changes_.take_up([&](const Part& change) { return inclusion.permits(context_, change); });
   std::vector<Part>& changes = body[Section::kChanges];
   for (const Part* change : changes_.queued()) {
     if (changes.size() < context_.genesis().most_changes && inclusion.permits(context_, *change)) {

@@ -10,7 +10,7 @@ namespace driftway {
 class Proposer {
  public:
   Proposer(const Context& context, const Roles& roles, Outbox& outbox, const Pool& pool, const Gossip& gossip,
-           Publisher& publisher, const RosterChanges& changes, Candidates& candidates, const Bitmap& valid_dealings)
+           Publisher& publisher, RosterChanges& changes, Candidates& candidates, const Bitmap& valid_dealings)
       : context_(context),
         roles_(roles),
         outbox_(outbox),
@@ -21,15 +21,16 @@ class Proposer {
         candidates_(candidates),
         valid_dealings_(valid_dealings) {}
 
-  // Does nothing unless one of the node's seats leads the view, and has yet to propose.
-  void propose(const Consensus& consensus, SteadyTime view_began);
+  // Does nothing unless one of the node's seats leads the view, and has yet to propose. `forgetful` are those of its
+  // seats that are in quarantine.
+  void propose(const Consensus& consensus, SteadyTime view_began, const Bitmap& forgetful);
 
  private:
   // The block that an honest leader makes of its pool. Empty while it lacks a list, a dealing, a report or a nonce that
   // it needs. Unless `is_pressed`, it is also empty while the lists so far would refuse many reports that the leader
   // holds.
-  std::optional<Block> block_from_pool(View view, bool is_pressed) const;
-  std::vector<Part> fullest_quorum_of_lists(View view) const;
+  std::optional<Block> block_from_pool(View view, bool is_pressed, const Bitmap& forgetful);
+  std::vector<Part> fullest_quorum_of_lists(View view, const Bitmap& forgetful) const;
 
   const Context& context_;
   const Roles& roles_;
@@ -37,7 +38,7 @@ class Proposer {
   const Pool& pool_;
   const Gossip& gossip_;
   Publisher& publisher_;
-  const RosterChanges& changes_;
+  RosterChanges& changes_;
   Candidates& candidates_;
   const Bitmap& valid_dealings_;
   SteadyTime propose_at_;

@@ -1,5 +1,7 @@
 #include "protocol/epoch/quarantine.h"
 
+#include <set>
+
 namespace driftway {
 namespace {
 
@@ -20,17 +22,19 @@ void store_quarantine(LocalState& local, Outbox& outbox, const Digest& nonce) {
 bool is_freed_by(const LocalState& local, const Context& context, const Body& body, const HostedRelay& relay) {
   const PublicKey& key = relay.key.public_key();
   const std::optional<RelayIndex> index = context.relay_with(key);
-  const auto is_own_nonce = [&](const Part& nonce) {
-    return (!index || nonce.slot == index->value) && body_of<Digest>(nonce.bytes) == local.quarantine.nonce;
-  };
+  const auto is_own_nonce = [&](const Part& nonce) { return body_of<Digest>(nonce.bytes) == local.quarantine.nonce; };
   const auto is_own_enrolment = [&](const Part& part) {
     const auto change = body_of<Change>(part.bytes);
     const auto* enrolment = std::get_if<Enrolment>(&change.request);
     return enrolment != nullptr && enrolment->entry.key == key &&
            enrolment->possession == salted_enrolment(local, relay).possession;
   };
+  if (index) {
+    const Part* nonce = find_part(body[Section::kNonces], index->value);
+    return nonce != nullptr && is_own_nonce(*nonce);
+  }
   return std::ranges::any_of(body[Section::kNonces], is_own_nonce) ||
-         (!index && std::ranges::any_of(body[Section::kChanges], is_own_enrolment));
+         std::ranges::any_of(body[Section::kChanges], is_own_enrolment);
 }
 
 }  // namespace
@@ -40,7 +44,8 @@ bool is_in_quarantine(const LocalState& local, const PublicKey& key) {
 }
 
 void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicKey> keys) {
-  const auto is_named = [&](const PublicKey& key) { return std::ranges::count(keys, key) != 0; };
+  const std::set<PublicKey> named(keys.begin(), keys.end());
+  const auto is_named = [&](const PublicKey& key) { return named.contains(key); };
   if (std::erase_if(local.head.hosted.value(), is_named) == 0) return;
   outbox.store(write_of(Table::kHead, {}, local.head));
   store_quarantine(local, outbox, outbox.random.digest());
@@ -69,9 +74,18 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
 
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context) {
   std::vector<PublicKey> keys;
-  for (const PublicKey& key : local.head.hosted.value()) {
+  const auto enrolled_before = std::exchange(local.enrolled_at, {});
+  for (const HostedRelay& hosted : local.settings.relays) {
+    const PublicKey& key = hosted.key.public_key();
     const std::optional<RelayIndex> index = context.relay_with(key);
-    if (index && context.state.roster[index->value].last_report > local.last_measured) keys.push_back(key);
+    if (!index || is_in_quarantine(local, key)) continue;
+    const Relay& relay = context.state.roster[index->value];
+    const Addresses& addresses = local.enrolled_at[key] = relay.entry.description.addresses;
+    const bool has_moved = addresses != hosted.description.addresses && enrolled_before.contains(key) &&
+                           addresses != enrolled_before.at(key);
+    if (relay.last_report > local.last_measured || (has_moved && context.epoch() > local.last_measured + 1)) {
+      keys.push_back(key);
+    }
   }
   begin_quarantine(local, outbox, keys);
 }

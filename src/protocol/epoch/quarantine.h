@@ -25,7 +25,8 @@ void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicK
 // At each start, with the state that the store ends in.
 void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& context);
 
-// As the node enters an epoch, which it may have skipped to. Finds the keys that reported while it measured nothing.
+// As the node enters an epoch, which it may have skipped to. Finds the keys that reported, or took another address,
+// while it was away.
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context);
 
 // As the node leaves the block's epoch. The caller stores the head.

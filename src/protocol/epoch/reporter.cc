@@ -49,19 +49,35 @@ void Reporter::plan_again_if_the_clock_stepped() {
   if (!signed_.empty() || reports_due() <= outbox_.now.steady + outbox_.timeouts.before_probing) return;
   if (planned_->ends <= planned_->starts) return plan(std::min(probing_ends(), end_of_ample_window()));
   const Milliseconds slack = outbox_.timeouts.report_slack;
-  if (planned_->ends > reports_due() + slack / 2 || planned_->ends + planned_->overtime > reports_due() + slack) {
-    plan(probing_ends());
-  }
+  if (planned_->ends <= reports_due() + slack / 2 && planned_->ends + planned_->overtime <= reports_due() + slack)
+    return;
+  // A new plan drops the samples so far. Seven eighths of a window hold enough of them.
+  const Milliseconds window = planned_->ends - planned_->starts;
+  const bool is_worth_keeping =
+      outbox_.now.steady >= planned_->starts + window / 2 && reports_due() >= planned_->starts + 7 * window / 8;
+  is_worth_keeping ? shorten_plan() : plan(probing_ends());
+}
+
+ProbePlan Reporter::plan_of(SteadyTime starts, SteadyTime ends) const {
+  ProbePlan plan{context_.network->id, context_.epoch(), starts, ends};
+  for (const auto& [relay, key] : roles_.relays) plan.tasks.push_back(task_of(context_, relay));
+  return plan;
+}
+
+void Reporter::shorten_plan() {
+  planned_->ends = std::min(planned_->ends, reports_due());
+  planned_->overtime = std::min(planned_->overtime, reports_due() - planned_->ends);
+  ProbePlan plan = plan_of(planned_->starts, planned_->ends);
+  plan.overtime = planned_->overtime;
+  plan.shortens_last = true;
+  outbox_.effects.probe_plan = std::move(plan);
 }
 
 void Reporter::plan(SteadyTime ends) {
-  ProbePlan plan{context_.network->id, context_.epoch(), outbox_.now.steady + outbox_.timeouts.before_probing, ends};
+  ProbePlan plan = plan_of(outbox_.now.steady + outbox_.timeouts.before_probing, ends);
   planned_ = {plan.starts, plan.ends};
-  bool all_reported = true;  // Before a restart.
-  for (const auto& [relay, key] : roles_.relays) {
-    plan.tasks.push_back(task_of(context_, relay));
-    all_reported &= pool_.held(kReports).has(relay.value);
-  }
+  const bool all_reported = std::ranges::all_of(  // Before a restart.
+      plan.tasks, [this](const ProbeTask& task) { return pool_.held(kReports).has(task.relay.value); });
   if (all_reported || plan.ends < plan.starts) plan.ends = plan.starts;
   plan.overtime = std::clamp(reports_due() - plan.ends, Milliseconds{}, outbox_.timeouts.report_release);
   planned_->overtime = plan.overtime;

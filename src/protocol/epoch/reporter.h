@@ -36,6 +36,8 @@ class Reporter {
   bool others_are_reporting() const;
   void sign(const ProbeResults& results);
   void plan(SteadyTime ends);
+  void shorten_plan();
+  ProbePlan plan_of(SteadyTime starts, SteadyTime ends) const;
   void plan_again_if_the_clock_stepped();
 
   const Context& context_;

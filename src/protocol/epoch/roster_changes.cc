@@ -6,12 +6,14 @@ namespace driftway {
 namespace {
 
 constexpr Topic kChanges{Kind::kChange};
+constexpr std::size_t kMostLinksSetAside = 64;  // Guests, as newcomers are, cannot take more than half.
+constexpr std::size_t kLargestChangeBytes = 1024;
 
 std::string id_of(const Part& change) { return body_of<Change>(change.bytes).id(); }
 
 }  // namespace
 
-RosterChanges::RosterChanges(const Context& context, LocalState& local, Outbox& outbox, const Pool& pool,
+RosterChanges::RosterChanges(const Context& context, LocalState& local, Outbox& outbox, Pool& pool,
                              Publisher& publisher)
     : context_(context), local_(local), outbox_(outbox), pool_(pool), publisher_(publisher) {
   const Epoch epoch = context.epoch();
@@ -128,6 +130,25 @@ bool RosterChanges::backs(const Part& change) const {
   const auto body = body_of<Change>(change.bytes);
   const auto* enrolment = std::get_if<Enrolment>(&body.request);
   return !listing_needed(body, context_.state.roster) || local_.directory->lists(enrolment->entry);
+}
+
+void RosterChanges::set_aside(LinkId link, bool is_guest, const Part& change) {
+  if (!set_aside_.contains(link) && set_aside_.size() >= kMostLinksSetAside / (is_guest ? 2 : 1)) return;
+  std::vector<Part>& changes = set_aside_[link];
+  if (changes.size() < context_.genesis().most_changes && change.bytes.size() <= kLargestChangeBytes) {
+    changes.push_back(change);
+  }
+}
+
+void RosterChanges::take_up(const std::function<bool(const Part&)>& is_backed) {
+  for (auto& [link, changes] : set_aside_) {
+    std::erase_if(changes, [&](const Part& change) {
+      if (pool_.held(kChanges).has(change.slot)) return true;
+      if (!is_backed(change)) return false;
+      if (!objection_to([&] { check_part(context_, Section::kChanges, change); })) pool_.add(kChanges, change);
+      return true;
+    });
+  }
 }
 
 // Slots, which the beacon draws, break ties in the same way at every member.

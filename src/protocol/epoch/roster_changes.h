@@ -8,12 +8,16 @@ namespace driftway {
 // A node asks, epoch after epoch, for whatever would make the roster match its settings, and queues what others ask.
 class RosterChanges {
  public:
-  RosterChanges(const Context& context, LocalState& local, Outbox& outbox, const Pool& pool, Publisher& publisher);
+  RosterChanges(const Context& context, LocalState& local, Outbox& outbox, Pool& pool, Publisher& publisher);
 
   void publish_requests();  // Those that are not in the pool yet.
 
   // Whether the node passes the change on and lists it. Another node's directory may differ, so refusal is no fault.
   bool backs(const Part& change) const;
+
+  // Peers offer a change only once, so one that the node does not back is kept, unchecked, in case that changes.
+  void set_aside(LinkId link, bool is_guest, const Part& change);
+  void take_up(const std::function<bool(const Part&)>& is_backed);  // Moves those that are valid into the pool.
 
   std::vector<const Part*> queued() const;       // The pool's changes, those that have waited longest first.
   std::vector<Digest> listings_to_name() const;  // For this member's list.
@@ -32,8 +36,9 @@ class RosterChanges {
   const Context& context_;
   LocalState& local_;
   Outbox& outbox_;
-  const Pool& pool_;
+  Pool& pool_;
   Publisher& publisher_;
+  std::map<LinkId, std::vector<Part>> set_aside_;
   CommitteeKeys outgoing_;  // In a term's first epoch, those of the last term.
 };
 

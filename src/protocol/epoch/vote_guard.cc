@@ -112,7 +112,7 @@ std::string VoteGuard::reason_to_pause() const {
 }
 
 void VoteGuard::on_forgotten_signature(std::string_view what) {
-  begin_quarantine(local_, outbox_, std::vector(local_.head.hosted.value()));
+  begin_quarantine(local_, outbox_, local_.head.hosted.value());
   sort_seats();
   outbox_.count("forgotten_signatures");
   outbox_.warn(

@@ -46,7 +46,7 @@ void Voter::advance() {
   if (!guard_.votes()) return;
   if (timer_.has_run_out(view())) consensus_.on_timeout();
   if (timer_.view_began() && guard_.acting_seats().has(context_.leader(view()).value))
-    proposer_.propose(consensus_, *timer_.view_began());
+    proposer_.propose(consensus_, *timer_.view_began(), guard_.acting_seats() - guard_.free_seats());
   for (const Digest& block : candidates_.held()) consensus_.on_block_held(block);
   for (const Vote& vote : consensus_.cast_votes()) {
     if (vote.kind == VoteKind::kNullify) outbox_.count("views_timed_out");
