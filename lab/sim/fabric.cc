@@ -10,6 +10,7 @@ constexpr Time kRetransmission{300};
 
 void Fabric::attach(Host host, std::vector<Addresses> addresses, const Line& line, bool accepts_links) {
   Port& port = ports_[host];
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   port.addresses = std::move(addresses);
   port.accepts_links = accepts_links;
   port.line = line;

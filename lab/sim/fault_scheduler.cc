@@ -43,6 +43,9 @@ FaultScheduler::FaultScheduler(Simulation& simulation, Faults& faults, Senders& 
   };
   const double breadth = dice_.between(0.15, 0.8);
   std::erase_if(kinds_, [&](const auto& /*kind*/) { return !dice_.chance(breadth); });
+  if (simulation.shape.address_for_each_relay && simulation.shape.closed_nodes == 0) {
+    kinds_.emplace_back([this](Machine& /*machine*/) { move_first_node(); });
+  }
 }
 
 void FaultScheduler::rage(Time duration) {
@@ -151,6 +154,19 @@ void FaultScheduler::lose_disk(Machine& machine) {
     forgetful_.insert(machine.host);
   }
   faults_.lose_disk(machine, static_cast<Loss>(dice_.below(3)), backups_.at(machine.host));
+}
+
+// Nobody can dial it until a block has its new addresses, so it is the only one: two such nodes could not link.
+void FaultScheduler::move_first_node() {
+  Machine& machine = simulation_.machines.front();
+  if (is_recovering(machine)) return;
+  ++timeline_.counts["fault: new addresses"];
+  faults_.kill(machine, draw_duration());
+  Installation& own = machine.installation;
+  for (HostedRelay& relay : own.settings.relays) {
+    own.addresses = relay.description.addresses = simulation_.population.new_addresses(own.settings.families);
+    for (Machine& other : simulation_.machines) other.set_directory(with_listing(*other.installation.directory, relay));
+  }
 }
 
 // The operator moves a claim, or adds a relay that the directories list one after another.

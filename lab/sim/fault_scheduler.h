@@ -23,6 +23,7 @@ class FaultScheduler {
   bool can_afford_loss_of(const Machine& machine) const;
   void lose_many_disks();
   void lose_disk(Machine& machine);
+  void move_first_node();
   void change_roster(Machine& machine);
 
   Simulation& simulation_;

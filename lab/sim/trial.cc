@@ -42,6 +42,13 @@ Shape draw_shape(Dice& dice, std::uint32_t seats) {
   return shape;
 }
 
+// With one closed port, every two honest nodes can still link.
+Shape with_addresses(Shape shape, Dice dice) {
+  shape.address_for_each_relay = dice.chance(0.4);
+  shape.closed_nodes = dice.chance(0.2) ? 1 : 0;
+  return shape;
+}
+
 TrickMix draw_mix(Dice& dice) {
   TrickMix mix{.chance = one_of(dice, {0.4, 0.7, 1.0})};
   const double breadth = dice.between(0.15, 0.7);
@@ -71,7 +78,7 @@ void note_every_node(Simulation& simulation) {
 
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
-  Simulation simulation(draw_shape(dice, options.seats), seed);
+  Simulation simulation(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
   const Adversary adversary(simulation, draw_mix(dice));
   Senders senders(simulation);
   Faults faults(simulation);

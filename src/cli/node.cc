@@ -10,6 +10,7 @@
 #include "config/node_files.h"
 #include "node/descriptors.h"
 #include "node/logging.h"
+#include "protocol/sync/checkpoint.h"
 
 namespace driftway {
 namespace {
@@ -26,6 +27,18 @@ void tell_systemd_ready() {
   boost::asio::local::datagram_protocol::socket(context, boost::asio::local::datagram_protocol())
       .send_to(boost::asio::buffer(std::string_view("READY=1")), path, 0, failure);
   if (failure) spdlog::warn("cannot tell systemd that the node is ready: {}", failure.message());
+}
+
+Environment trusted_environment(const NodeConfig& config, std::optional<Origin> origin) {
+  const WallTime now = SystemClock().now().wall;
+  const Genesis genesis = read_genesis_file(config.genesis)->genesis;
+  // Before --new is used up.
+  if (origin == Origin::kNew) refuse_old_trust(genesis, first_state(genesis), config.checkpoint, now);
+  Environment environment = system_environment(config, origin);
+  const Epoch open = environment.store->load_required<Head>(Table::kHead, {}, "head").epoch;
+  refuse_old_trust(genesis, environment.store->load_required<State>(Table::kState, open, "state"), config.checkpoint,
+                   now);
+  return environment;
 }
 
 }  // namespace
@@ -46,11 +59,11 @@ void run_node_command(const NodeOptions& options) {
   if (options.recover) origin = Origin::kRecovered;
   if (options.prepare_only) {
     allow_many_descriptors();
-    system_environment(config, origin);
+    trusted_environment(config, origin);
     return spdlog::info("the store in {} is ready", config.data.string());
   }
   run_node_until_signalled(config, [&] {
-    Environment environment = system_environment(config, origin);
+    Environment environment = trusted_environment(config, origin);
     environment.on_ready = tell_systemd_ready;
     return environment;
   });

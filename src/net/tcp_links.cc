@@ -235,7 +235,11 @@ class TcpLinks final : public Links {
       ++overflowed_;
       drop(link);
     }
-    while (queued_bytes_ > options_.all_queues_bytes) drop_worst([](const Link& other) { return other.queue_bytes; });
+    while (queued_bytes_ > options_.all_queues_bytes) {
+      drop_worst([](const Link& other) {
+        return std::pair(-other.writing_since.value_or(Instant::max()).time_since_epoch(), other.queue_bytes);
+      });
+    }
     if (!link->writing_since) write(link);
   }
 

@@ -16,7 +16,8 @@ struct TcpOptions {
   Milliseconds accepted_counts_for{1'000};
   std::size_t most_dialled = 512;  // Counted apart, so that strangers cannot keep a node from dialling.
 
-  // Past the first bound the link is closed, and past the second the link with the longest queue.
+  // Past the first bound the link is closed, and past the second the link that has been longest over a write: a
+  // crowd that reads nothing can keep each of its queues shorter than an honest link's.
   std::size_t link_queue_bytes = 16 << 20;
   std::size_t all_queues_bytes = 64 << 20;  // A message that many links share counts once.
 

@@ -91,7 +91,10 @@ void Driver::run(const std::stop_token& stop) {
   step(Tick{});
   for (SteadyTime poll_at; !stop.stop_requested();) {
     // At most one tick between two events, so that neither kind can starve the other.
-    if (std::optional<Task> task = inbox_.receive(stop, std::min(wake_at_, view_due_at_))) (*task)();
+    const std::optional<Task> task =
+        inbox_.receive(stop, guests_.empty() ? std::min(wake_at_, view_due_at_) : SteadyTime{});
+    if (task) (*task)();
+    guests_.take_turn(!task);
     // Ahead of the inbox, because a vote may be waiting for it.
     if (commit_.valid() && commit_.wait_for(Seconds{0}) == std::future_status::ready) end_commit();
     const SteadyTime now = environment_.clock->now().steady;
@@ -107,7 +110,10 @@ void Driver::run(const std::stop_token& stop) {
 std::optional<Admission> Driver::step(Event event) {
   while (commits_.is_full()) end_commit();
   const Now now = environment_.clock->now();
+  const auto* received = std::get_if<Received>(&event);
+  const std::optional<LinkId> source = received == nullptr ? std::nullopt : std::optional(received->link);
   Effects effects = protocol_->step(now, std::move(event));
+  if (source) guests_.set_place(*source, effects.link_has_place);
   ++counters_["steps"];
   view_due_at_ = view_checked_at_ + kLongestViewLag;
   commits_.add(effects);
@@ -228,16 +234,29 @@ void Driver::post(Event event) {
   inbox_.send([this, event = std::move(event)]() mutable { step(std::move(event)); });
 }
 
+void Driver::post_from(LinkId link, Task task) {
+  inbox_.send([this, link, task = std::move(task)]() mutable { guests_.run_or_queue(link, std::move(task)); });
+}
+
 void Driver::opened(LinkId link, const Endpoint& remote, bool dialled) {
-  post(LinkOpened{link, dialled ? std::optional(remote) : std::nullopt});
+  if (!dialled) return post_from(link, [this, link] { step(LinkOpened{link}); });
+  inbox_.send([this, link, remote] {
+    guests_.set_place(link, true);
+    step(LinkOpened{link, remote});
+  });
 }
 
 void Driver::dial_failed(const Endpoint& remote) { post(DialFailed{remote}); }
 
-void Driver::closed(LinkId link) { post(LinkClosed{link}); }
+void Driver::closed(LinkId link) {
+  post_from(link, [this, link] {
+    guests_.set_place(link, false);
+    step(LinkClosed{link});
+  });
+}
 
 void Driver::received(LinkId link, Bytes message) {
-  inbox_.send([this, link, message = std::move(message)]() mutable {
+  post_from(link, [this, link, message = std::move(message)]() mutable {
     step(Received{link, std::move(message)});
     environment_.links->consumed(link);
   });

@@ -11,6 +11,7 @@
 #include "node/channel.h"
 #include "node/committer.h"
 #include "node/directory_thread.h"
+#include "node/guest_lane.h"
 #include "node/node.h"
 #include "node/probe_service.h"
 #include "protocol/commit_queue.h"
@@ -44,6 +45,7 @@ class Driver final : private LinkHandler {
   void closed(LinkId link) override;
 
   void post(Event event);
+  void post_from(LinkId link, Task task);
   void work(const std::stop_token& stop);
   std::optional<Admission> step(Event event);
   void advance_commits();
@@ -63,6 +65,7 @@ class Driver final : private LinkHandler {
 
   // Links bound their share of this by their read-ahead, and the protocol bounds its jobs and dials.
   Channel<Task> inbox_;
+  GuestLane guests_;
   Channel<Job> jobs_;
   std::atomic<std::size_t> waiting_submissions_ = 0;
   std::atomic<bool> has_stopped_ = false;

@@ -76,6 +76,7 @@ struct Effects {
   std::vector<Job> jobs;
   std::optional<ProbePlan> probe_plan;
   std::optional<Admission> admission;
+  bool link_has_place = false;        // After Received: what comes over the link need not wait behind strangers.
   std::vector<std::string> notices;   // For the operator's log.
   std::vector<std::string> warnings;  // Likewise.
   SteadyTime wake_at;                 // When the next Tick is due. It replaces the last one.

@@ -37,7 +37,9 @@ class Node final : public Protocol {
         peers_(outbox_, local_.settings, context_),
         retention_(local_, outbox_, peers_),
         sync_server_(local_, outbox_, peers_, retention_.holdings()),
-        catch_up_(local_, outbox_, peers_, retention_) {}
+        catch_up_(local_, outbox_, peers_, retention_) {
+    peers_.set_directory(local_.directory);
+  }
 
   Effects step(Now now, Event event) override {
     if (!open_ || now.steady - outbox_.now.steady > outbox_.timeouts.silence) catch_up_.on_wake(now.steady);
@@ -79,12 +81,14 @@ class Node final : public Protocol {
 
 void Node::handle(const DirectoryChanged& changed) {
   local_.directory = changed.directory;
+  peers_.set_directory(changed.directory);
   open_->on_directory_changed();
 }
 
 void Node::handle(const Received& received) {
   const LinkId link = received.link;
   outbox_.count("peer_received_bytes", received.message.size());
+  if (!peers_.all().contains(link)) return;
   const std::optional<std::string> objection = objection_to([&] {
     const auto message = decode<Message>(received.message);
     if (!peers_.on_message(link, message)) return;
@@ -147,11 +151,12 @@ void Node::advance() {
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) enter(std::move(destination));
   open_->advance();
-  if (open_->progress().stage == Stage::kOpen) catch_up_.fill_in_old_epochs();
+  if (open_->progress().stage == Stage::kOpen || !catch_up_.knows_latest()) catch_up_.fill_in_old_epochs();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
   own.catching_up = !local_.caught_up_at && outbox_.now.wall >= context_->state.closes_at;
   peers_.advance(own);
+  sync_server_.advance(*open_);
   if (open_->successor()) outbox_.effects.wake_at = outbox_.now.steady;
 }
 
@@ -160,8 +165,8 @@ NodeView Node::view() const {
   NodeView view{.epoch = state.epoch,
                 .closes_at = state.closes_at,
                 .beacon = state.beacon,
-                .last_complete = local_.head.last_complete,
-                .caught_up = local_.caught_up_at.has_value(),
+                .last_complete = catch_up_.knows_latest() ? local_.head.last_complete : std::nullopt,
+                .caught_up = local_.caught_up_at && catch_up_.knows_latest(),
                 .newest_heard = std::max(state.epoch, peers_.newest_heard()),
                 .rules = state.rules,
                 .upgrade = state.upgrade,

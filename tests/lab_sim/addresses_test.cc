@@ -76,6 +76,17 @@ TEST(Addresses, ANodeThatTheQuorumNeedsMovesWhileAllAreDown) {
   expect_a_seal_soon(scene);
 }
 
+// The mover accepts links but can dial nobody, so the link that the other dialled must do.
+TEST(Addresses, ASeatThatIsDialledAtAnAddressWhichTheCommitteeLacksIsHeard) {
+  Scene scene({.honest_nodes = 2, .closed_nodes = 1, .epoch_length = Seconds{240}});
+  scene.run_epochs(1);
+  move(scene, 0);
+  scene.node(1).installation.settings.seeds = {
+      scene.node(0).installation.settings.relays.front().description.peer_endpoint(kIpv4).value()};
+  stop_all_over_a_close(scene);
+  expect_a_seal_soon(scene);
+}
+
 TEST(Addresses, ARestartedNodeWithOneLinkLearnsThatItIsLevel) {
   Scene scene(seven_nodes_with({kIpv4}, 6));
   scene.run_epochs(1);

@@ -1,5 +1,6 @@
 // Many nodes behind at once: none may call an old verdict the latest, and none may be left waiting.
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -49,6 +50,58 @@ TEST(CatchingUp, NodesThatReachOnlyEachOtherWaitForTheNetwork) {
   EXPECT_FALSE(scene.simulation.run_until([&] { return all_current(scene, behind); }, Seconds{60}));
   scene.faults.heal();
   EXPECT_TRUE(scene.simulation.run_until([&] { return all_current(scene, behind); }, kTimeToHeal));
+}
+
+TEST(CatchingUp, ANodeThatSkipsTheLastCompleteEpochJudgesItBeforeItServesALatest) {
+  Shape shape = seven_nodes();
+  shape.followers = 1;
+  shape.recent_epochs = 2;
+  Scene scene(shape);
+  Machine& node = scene.node(7);
+  scene.run_epochs(2);
+  scene.simulation.disturb(kUntilHealed);
+  node.kill();
+  scene.run_epochs(3);
+  scene.simulation.on_results = [](Machine& /*machine*/, ProbeResults& results) { results.relays.clear(); };
+  scene.run_epochs(4);
+  const Epoch latest = scene.node(0).view().last_complete.value();
+  ASSERT_LT(latest + 3, scene.open_epoch());
+
+  node.start();
+  ASSERT_TRUE(scene.simulation.run_until([&] { return node.view().caught_up; }, kTimeToHeal));
+  EXPECT_EQ(node.view().last_complete, latest);
+  scene.simulation.run_for(Seconds{1});
+  EXPECT_EQ(node.disk.get({Table::kVerdict, latest}), scene.node(0).disk.get({Table::kVerdict, latest}));
+}
+
+TEST(CatchingUp, ANodeThatHasLostItsDiskIsNoQuorumForItsOwnEpoch) {
+  Scene scene({.honest_nodes = 1});
+  scene.run_epochs(2);
+  scene.simulation.disturb(kUntilHealed);
+  Machine& founder = scene.node(0);
+  scene.faults.lose_disk(founder, Loss::kEmptied, {});
+  founder.start();
+  EXPECT_FALSE(scene.simulation.run_until([&] { return founder.view().caught_up; }, Seconds{60}));
+}
+
+TEST(CatchingUp, OneNodeWithManyAddressesIsNotThreeNeighbours) {
+  Scene scene({.honest_nodes = 4, .honest_relays = 32, .followers = 1, .seats = 32, .address_for_each_relay = true});
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-60});
+  scene.faults.partition({{{0, 1}, {4, 1}}}, kUntilHealed);
+  scene.node(4).restart();
+  EXPECT_FALSE(scene.simulation.run_until([&] { return scene.node(4).view().caught_up; }, Seconds{50}));
+}
+
+TEST(CatchingUp, ANodeThatRestartsInAMinorityServesNoLatest) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  for (Host host = 2; host < 7; ++host) scene.node(host).kill();
+  scene.run_to_close(Seconds{5});
+  scene.node(0).restart();
+  ASSERT_EQ(scene.node(0).view().last_complete, scene.open_epoch() - 1);
+  KNOWN_BUG("restarted-node-serves-no-latest",
+            scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{60}));
 }
 
 TEST(CatchingUp, ANetworkInWhichEveryNodeHasJustStartedFindsThatItIsLevel) {

@@ -40,6 +40,15 @@ TEST(Retention, NothingIsDroppedInANetworkOfTooFewKeepers) {
   for (const Machine& node : scene.simulation.machines) EXPECT_EQ(node.disk.count(Table::kBlock), 12);
 }
 
+TEST(Retention, OneDiskIsOneKeeperHoweverManyAddressesItHas) {
+  Shape shape = with_follower(3 * kConfirmations);
+  shape.honest_nodes = 3;
+  shape.address_for_each_relay = true;
+  Scene scene(shape);
+  scene.run_epochs(12);
+  EXPECT_EQ(scene.node(3).disk.count(Table::kBlock), 12);
+}
+
 TEST(Retention, ANodeThatIsRestartedInEveryEpochStillDrops) {
   Scene scene(with_follower(16));
   for (int epoch = 0; epoch < 12; ++epoch) {

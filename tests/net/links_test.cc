@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <list>
 #include <mutex>
 #include <ranges>
+#include <thread>
 
 #include "net/acceptor.h"
 #include "net/framing.h"
@@ -254,6 +256,25 @@ TEST(Links, CloseALinkWhoseQueueOverflows) {
     EXPECT_THAT(server.await(&Seen::closed, 1), testing::ElementsAre(slow));
     EXPECT_EQ(server.counter("links_overflowed"), 1);
   }
+}
+
+TEST(Links, ACrowdThatReadsNothingCannotGetALongerQueueClosed) {
+  constexpr std::size_t kCrowd = 4;
+  const End server({.link_queue_bytes = 64 << 20, .all_queues_bytes = 36 << 20});
+  std::list<RawClient> crowd;
+  while (crowd.size() < kCrowd) crowd.emplace_back(server.endpoint);
+  const auto shared = std::make_shared<const Bytes>(kLargestMessageBytes);  // To fill the kernel's buffers.
+  const std::vector<LinkId> stuck = server.await(&Seen::opened, kCrowd);
+  for (const LinkId link : stuck) {
+    for (int count = 0; count < 8; ++count) server.links->send(link, shared);
+    for (int count = 0; count < 8; ++count) server.send(link, Bytes(kLargestMessageBytes));
+  }
+  std::this_thread::sleep_for(Milliseconds{500});
+  const RawClient later(server.endpoint);
+  const LinkId longest = server.await(&Seen::opened, kCrowd + 1).back();
+  for (int count = 0; count < 20; ++count) server.links->send(longest, shared);
+  for (int count = 0; count < 4; ++count) server.send(longest, Bytes(kLargestMessageBytes));
+  EXPECT_THAT(stuck, testing::Contains(server.await(&Seen::closed, 1).at(0)));
 }
 
 TEST(Links, ABroadcastCountsOnceAgainstAllQueues) {

@@ -19,8 +19,8 @@ struct Hello {
   std::uint64_t session = 0;          // Drawn when the node starts.
   std::optional<PublicKey> identity;  // The key that the sender proves when it dials.
 
-  // A challenge begins with this if its sender takes ProveKeys, CallSeats and SeatAnswer. Older releases close a link
-  // that brings them a message or a field that they do not know.
+  // A challenge begins with this if its sender takes ProveKeys and the later kinds of Message. Older releases close a
+  // link that brings them a message or a field that they do not know.
   static constexpr std::array<std::uint8_t, 8> kProvesKeys{'k', 'e', 'y', 's', ' ', 'v', '1', 0};
 };
 
@@ -137,6 +137,20 @@ struct TopicSlots {
 struct Have {  // Adds to what this link has been told before.
   Epoch epoch;
   std::vector<TopicSlots> topics;
+
+  // A few bytes can stand for a large set, so the bounds are checked before more is read.
+  static Have read(Reader& reader) {
+    constexpr std::size_t kMostTopics = 32;
+    constexpr std::size_t kMostSlots = 2 * kMostRelays + 4 * kMostViews + kChangeSlots;
+    Have have{reader.get<Epoch>()};
+    const std::uint64_t count = reader.count();
+    require(count <= kMostTopics, "too many topics are announced");
+    for (std::size_t slots = 0; have.topics.size() < count;) {
+      slots += have.topics.emplace_back(reader.get<TopicSlots>()).slots.bound();
+      require(slots <= kMostSlots, "too many slots are announced");
+    }
+    return have;
+  }
 };
 struct Want {
   Epoch epoch;
@@ -219,14 +233,20 @@ struct GetHoldings {
   Epoch epoch;  // The asker's open one.
 };
 
+// Follows Holdings, to a peer that proves keys: all the endpoints at which that one disk is found.
+struct Listening {
+  std::vector<Endpoint> endpoints;
+};
+
 // The answer to any Get: ask elsewhere.
 struct Unavailable {
   Epoch epoch;
 };
 
-using Message = std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline,
-                             GetParts, Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage,
-                             Unavailable, GetHoldings, Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer>;
+using Message =
+    std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
+                 Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
+                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening>;
 
 // Salted with the block's hash, so that nobody can prepare two parts with one tag.
 inline std::uint64_t part_tag(const Digest& block, const Part& part) {

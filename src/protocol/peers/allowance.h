@@ -9,19 +9,24 @@ namespace driftway {
 // How much more a peer may be served. One reply may overdraw it.
 class Allowance {
  public:
-  bool available(SteadyTime now) const { return repaid_at_ <= now + kBurst; }
+  Allowance() = default;
+  Allowance(std::size_t bytes_per_second, Seconds burst) : bytes_per_second_(bytes_per_second), burst_(burst) {}
+
+  bool available(SteadyTime now) const { return repaid_at_ <= now + burst_; }
   bool is_in_use(SteadyTime now) const { return repaid_at_ > now; }
-  void exhaust(SteadyTime now) { repaid_at_ = now + kBurst + Seconds{1}; }
+  void exhaust(SteadyTime now) { repaid_at_ = now + burst_ + Seconds{1}; }
   void spend(SteadyTime now, std::size_t bytes) {
-    repaid_at_ = std::max(repaid_at_, now) + Milliseconds((bytes + kLeastChargeBytes) / kBytesPerMillisecond);
+    const Microseconds cost(std::max(bytes, kLeastChargeBytes) * std::micro::den / bytes_per_second_);
+    repaid_at_ = std::max<Instant>(repaid_at_, now) + cost;
   }
 
  private:
-  static constexpr std::size_t kBytesPerMillisecond = 4000;
-  static constexpr std::size_t kLeastChargeBytes = kBytesPerMillisecond / 2;
-  static constexpr Seconds kBurst{3};
+  using Instant = std::chrono::time_point<SteadyTime::clock, Microseconds>;
+  static constexpr std::size_t kLeastChargeBytes = 2000;  // For the work of a request.
 
-  SteadyTime repaid_at_;
+  std::size_t bytes_per_second_ = 4'000'000;
+  Seconds burst_{3};
+  Instant repaid_at_;
 };
 
 }  // namespace driftway

@@ -5,7 +5,6 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kMostTopicsAnnounced = 32;
 constexpr std::size_t kMostRequests = 4096;
 constexpr std::size_t kMostAskedTwice = 64;
 
@@ -22,7 +21,6 @@ std::vector<Part> take_page(std::span<Part>& parts) {
 }  // namespace
 
 void Gossip::on_have(LinkId link, const Have& have, const Progress& own) {
-  require(have.topics.size() <= kMostTopicsAnnounced, "too many shelves are announced");
   for (const auto& [topic, slots] : have.topics) {
     if (!takes_topic(own, topic)) continue;
     require(slots.bound() <= slots_on(peers_.overlay().context(), topic), "a slot that does not exist is announced");

@@ -41,6 +41,7 @@ void Peers::on_hello(LinkId link, Peer& peer, const Hello& hello) {
 // must be the one by which this node can tell who it is.
 void Peers::identify(LinkId link, Peer& peer) {
   const SecretKey* key = overlay_.roles().identity();
+  if (key == nullptr && !settings_.relays.empty()) key = &settings_.relays.front().key;  // It has yet to join.
   if (key == nullptr) return;
   const auto has_proof = [&](const Peer& other) { return other.session == peer.session && other.identified_as; };
   if (!peer.proves_keys && !speaks_for(peer, *peer.via) && std::ranges::any_of(std::views::values(peers_), has_proof)) {
@@ -87,6 +88,8 @@ void Peers::on_identify(Peer& peer, const Identify& identify) {
   }
   peer.key = identify.key;
   peer.keys.insert(identify.key);
+  peer.is_relay = overlay_.knows(identify.key) ||
+                  std::ranges::count(std::views::values(directory_->by_id), identify.key, &Listing::key) != 0;
   peer.drawn_place = overlay_.place_here(identify.key);
   recognise(peer);
   for (const LinkId earlier : replaced) close(earlier);
@@ -160,13 +163,17 @@ std::optional<LinkId> Peers::link_to(Seat seat) const {
   return std::nullopt;
 }
 
-bool Peers::quorum_says(const std::function<bool(const Progress&)>& holds, SteadyTime since) const {
+Bitmap Peers::others_that_say(const std::function<bool(const Progress&)>& holds, SteadyTime since) const {
   Bitmap seats = roll_call_.seats_that(holds, since);
-  for (const auto& [seat, key] : overlay_.roles().seats) seats.add(seat.value);
   for (const auto& [link, peer] : peers_) {
     if (peer.progress && peer.progress_at >= since && holds(*peer.progress)) seats |= peer.seats;
   }
-  return seats.count() >= overlay_.context().thresholds.quorum();
+  for (const auto& [seat, key] : overlay_.roles().seats) seats.remove(seat.value);
+  return seats;
+}
+
+bool Peers::quorum_says(const std::function<bool(const Progress&)>& holds) const {
+  return others_that_say(holds, {}).count() + overlay_.roles().seats.size() >= overlay_.context().thresholds.quorum();
 }
 
 }  // namespace driftway

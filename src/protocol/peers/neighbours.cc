@@ -62,9 +62,15 @@ bool Peers::most_neighbours(const std::function<bool(LinkId)>& holds) const {
 // A quorum that is no further cannot have sealed a later epoch, unless more than f of its seats have lost their disks
 // since, as those of a past committee may. So neighbours who claim a lead get time to deliver, and no more: liars
 // cannot hold a node back while a quorum can talk.
-bool Peers::quorum_confirms(SteadyTime since) const {
+//
+// This node's seats in quarantine cannot say what they have forgotten, so the rest must be enough to meet every quorum.
+bool Peers::quorum_confirms(SteadyTime since, std::size_t seats_in_quarantine) const {
   const Context& context = overlay_.context();
-  return quorum_says([this](const Progress& theirs) { return !is_ahead(theirs); }, since) &&
+  const std::size_t quorum = context.thresholds.quorum();
+  const std::size_t others =
+      others_that_say([this](const Progress& theirs) { return !is_ahead(theirs); }, since).count();
+  const std::size_t all = others + overlay_.roles().seats.size();
+  return all >= quorum && all - seats_in_quarantine + quorum > context.thresholds.seats &&
          (newest_heard() <= context.epoch() ||
           outbox_.due(std::max(since, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request));
 }

@@ -20,6 +20,7 @@ class Overlay {
   // Where to dial the seats of other nodes. Which of them a link leads to is for Peers to say.
   const std::map<Seat, Endpoint>& seat_endpoints() const { return seat_endpoints_; }
 
+  const std::set<Endpoint>& own() const { return own_; }
   bool is_own(const Endpoint& endpoint) const { return own_.contains(endpoint); }
   bool has_seat(const PublicKey& key) const { return std::ranges::count(context_->keys, key) != 0; }
   bool knows(const PublicKey& key) const { return context_->relay_with(key) || has_seat(key); }

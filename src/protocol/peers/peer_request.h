@@ -33,6 +33,7 @@ class PeerRequest {
 
   void on_message(LinkId link, const Message& message);  // Gives up on a peer that says that it has no answer.
 
+  LinkId link() const { return link_.value(); }  // Once one is chosen.
   bool is_with(LinkId link) const { return link_ == link; }
   void give_up_on(LinkId link);
   void restart();  // An answer came, and there is more to ask.

@@ -104,7 +104,9 @@ bool Peers::on_message(LinkId link, const Message& message) {
     peer.heard_at = outbox_.now.steady;
     roll_call_.on_message(link, message);
   }
-  return peers_.contains(link);
+  if (!peers_.contains(link)) return false;
+  outbox_.effects.link_has_place = !peer.is_guest();
+  return true;
 }
 
 void Peers::on_progress(LinkId link, Peer& peer, const Progress& progress) {
@@ -132,8 +134,9 @@ void Peers::assign_places() {
   }
 }
 
-// Of places, the latest draw goes. Guests go at random, so that nobody can arrange to be the one who stays. A new epoch
-// turns most places into guests, and for a while they may keep their room, since they may still need the last seal.
+// Of places, the latest draw goes. Guests go at random, so that nobody can arrange to be the one who stays, but neither
+// relays nor the keyless can crowd out the other kind. A new epoch turns most places into guests, and for a while they
+// may keep their room, since they may still need the last seal.
 void Peers::make_room() {
   assign_places();
   std::vector<LinkId> placed = inbound_where([](const Peer& peer) { return peer.progress && peer.place; });
@@ -144,9 +147,13 @@ void Peers::make_room() {
   }
   const bool lingering = outbox_.now.steady < entered_at_ + outbox_.timeouts.linger;
   const std::size_t most_guests = kMostGuests + (lingering ? kMostPlaces - placed.size() : 0);
-  std::vector<LinkId> guests = inbound_where([](const Peer& peer) { return peer.progress && peer.is_guest(); });
-  while (guests.size() > most_guests) {
+  std::vector<LinkId> relays =
+      inbound_where([](const Peer& peer) { return peer.progress && !peer.place && peer.is_relay; });
+  std::vector<LinkId> others =
+      inbound_where([](const Peer& peer) { return peer.progress && !peer.place && !peer.is_relay; });
+  while (relays.size() + others.size() > most_guests) {
     outbox_.count("guests_turned_away");
+    std::vector<LinkId>& guests = relays.size() > others.size() ? relays : others;
     close(std::exchange(guests[outbox_.random.below(guests.size())], guests.back()));
     guests.pop_back();
   }

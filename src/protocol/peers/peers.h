@@ -20,6 +20,7 @@ struct Peer {
   bool overlay = false;              // This node wants reports to flow over the link.
   std::optional<Progress> progress;  // Empty until the handshake ends. `member` is set only if it has a seat.
   bool says_member = false;
+  bool is_relay = false;  // It dialled with a key that the log or the directory has.
 
   bool is_guest() const { return !dialled && !place; }
   std::optional<PeerName> name() const { return endpoints.empty() ? key : std::optional<PeerName>(*endpoints.begin()); }
@@ -53,6 +54,8 @@ class Peers {
 
   Peers(Outbox& outbox, const NodeSettings& settings, std::shared_ptr<const Context> context);
 
+  void set_directory(std::shared_ptr<const Directory> directory) { directory_ = std::move(directory); }
+
   void enter(std::shared_ptr<const Context> context);  // A new epoch.
   void seek(std::vector<Endpoint> endpoints);          // Replaces the last request for links outside the overlay.
   void link_to_members();                              // For this epoch: the overlay is not carrying our reports.
@@ -75,6 +78,8 @@ class Peers {
   void advance(const Progress& own);
 
   const Overlay& overlay() const { return overlay_; }
+  const Progress& own() const { return own_; }
+  SteadyTime entered_at() const { return entered_at_; }
   const std::map<LinkId, Peer>& all() const { return peers_; }
   template <typename Predicate>
   std::vector<LinkId> where(Predicate holds_for_progress) const {
@@ -92,8 +97,8 @@ class Peers {
   std::optional<LinkId> link_to(Seat seat) const;  // The newest that is past its handshake.
   bool has_lost(Seat seat) const { return ever_linked_.has(seat.value) && !link_to(seat); }  // In this epoch.
 
-  // Whether it holds for what a quorum has said since `since`. The caller answers for this node's own seats.
-  bool quorum_says(const std::function<bool(const Progress&)>& holds, SteadyTime since = {}) const;
+  // Whether it holds for what a quorum says. The caller answers for this node's own seats.
+  bool quorum_says(const std::function<bool(const Progress&)>& holds) const;
   void call_roll() { roll_call_.call(); }  // In every step in which the node waits for a quorum's word.
 
   // Each link may be served so much a second, and much less while all of them together take too much.
@@ -104,7 +109,9 @@ class Peers {
   bool most_neighbours(const std::function<bool(LinkId)>& holds) const;
 
   // Whether enough peers have said, since `since`, that they are no further than this node's epoch.
-  bool confirm_epoch(SteadyTime since) const { return quorum_confirms(since) || neighbours_confirm(since); }
+  bool confirm_epoch(SteadyTime since, std::size_t seats_in_quarantine = 0) const {
+    return quorum_confirms(since, seats_in_quarantine) || neighbours_confirm(since);
+  }
   Epoch newest_heard() const;
 
  private:
@@ -141,7 +148,8 @@ class Peers {
   PeerNode node_at(const Endpoint& endpoint) const;
   std::map<Endpoint, Neighbour> neighbours() const;
   bool is_ahead(const Progress& progress) const;
-  bool quorum_confirms(SteadyTime since) const;
+  Bitmap others_that_say(const std::function<bool(const Progress&)>& holds, SteadyTime since) const;
+  bool quorum_confirms(SteadyTime since, std::size_t seats_in_quarantine) const;
   bool neighbours_confirm(SteadyTime since) const;
   void close_duplicates();
   std::vector<LinkId> inbound_where(bool (*holds)(const Peer&)) const;
@@ -151,6 +159,7 @@ class Peers {
   const NodeSettings& settings_;
   std::uint64_t session_;
   Overlay overlay_;
+  std::shared_ptr<const Directory> directory_ = std::make_shared<const Directory>();
   Dialler dialler_;
   std::map<LinkId, Peer> peers_;
   std::map<Endpoint, Answer> answers_;  // While some link has that session.

@@ -1,5 +1,7 @@
 #include "protocol/sync/backfill.h"
 
+#include "log/replay.h"
+
 namespace driftway {
 namespace {
 
@@ -37,16 +39,16 @@ void Backfill::on_message(LinkId link, const Message& message) {
     if (whole_) fetch_.emplace(outbox_, peers_, no_parts_, epoch_, decision->header.hash());
     request_.restart();
   } else if (const auto* page = std::get_if<StatePage>(&message)) {
-    if (block_ && needs_state() && state_.is_next(*page)) on_page(link, *page);
+    if (block_ && needs_state() && state_.is_next(link, *page)) on_page(link, *page);
   } else if (const auto* sealed = std::get_if<Sealed>(&message)) {
     if (decision_ && !needs_state() && !checking_ && sealed->seal.statement.epoch == epoch_) on_sealed(link, *sealed);
   }
 }
 
 void Backfill::on_page(LinkId link, const StatePage& page) {
-  switch (state_.add(page)) {
+  switch (state_.add(link, page)) {
     case StatePages::Result::kMore:
-      return request_.ask(state_.request());
+      return request_.ask(state_.request(link));
     case StatePages::Result::kWrong:
       return request_.give_up_on(link);
     case StatePages::Result::kWhole:
@@ -69,18 +71,40 @@ void Backfill::on_sealed(LinkId link, const Sealed& sealed) {
       },
       [this, sealed](const std::optional<std::string>& objection) {
         checking_ = false;
-        if (!objection) sealed_ = sealed;
+        if (objection) return;
+        sealed_ = sealed;
+        is_complete_ = sealed.seal.statement.complete;
       });
 }
 
-bool Backfill::advance(const Keepers& keepers, Families families) {
-  if (sealed_) return true;
+// A program that lacks the epoch's rules has halted anyway.
+void Backfill::judge() {
+  checking_ = true;
+  outbox_.run(
+      lifetime_,
+      [network = peers_.overlay().context().network, state = state_.bytes(),
+       record = Record{*decision_, block_->body, sealed_->openings, sealed_->seal}]() mutable {
+        const Context context(network, decode<State>(state));
+        return context.rules == nullptr ? std::nullopt : std::optional(replay(context, std::move(record)).verdict);
+      },
+      [this](std::optional<Bytes> verdict) { verdict_ = std::move(verdict); });
+}
+
+bool Backfill::advance(const Keepers& keepers, Families families, bool needs_verdict) {
+  const bool must_judge = needs_verdict && is_complete_ && !verdict_;
+  if (sealed_ && must_judge && !whole_) {
+    whole_ = true;
+    sealed_.reset();
+    fetch_.emplace(outbox_, peers_, no_parts_, epoch_, decision_->header.hash());
+  }
+  if (sealed_ && must_judge && !checking_) judge();
+  if (sealed_) return !must_judge;
   const int attempts = request_.attempts() + (fetch_ ? fetch_->attempts() : 0);
   if (whole_ && attempts >= attempts_at_search_ + kAttemptsBetweenSearches) {
     attempts_at_search_ = attempts;
     peers_.seek(keepers.some(epoch_, families, outbox_.random));
   }
-  if (whole_ && !checking_ && attempts >= kAttemptsBeforeDoingWithout) {
+  if (whole_ && !checking_ && !must_judge && attempts >= kAttemptsBeforeDoingWithout) {
     outbox_.warn(fmt::format("no peer supplied the block of epoch {}; going on without it", epoch_.value));
     whole_ = false;
     fetch_.reset();
@@ -92,7 +116,7 @@ bool Backfill::advance(const Keepers& keepers, Families families) {
     if (!decision_) {
       request_.ask(GetDecision{epoch_});
     } else {
-      needs_state() ? request_.ask(state_.request()) : request_.ask(GetSeal{epoch_, whole_});
+      needs_state() ? request_.ask(state_.request(request_.link())) : request_.ask(GetSeal{epoch_, whole_});
     }
   }
   return false;
@@ -105,6 +129,7 @@ std::vector<Write> Backfill::writes() const {
   writes.push_back({{Table::kState, epoch_}, state_.bytes()});
   writes.push_back(write_of(Table::kBlock, epoch_, *block_));
   writes.push_back(write_of(Table::kOpenings, epoch_, sealed_->openings));
+  if (verdict_) writes.push_back({{Table::kVerdict, epoch_}, *verdict_});
   return writes;
 }
 

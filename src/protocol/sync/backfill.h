@@ -16,14 +16,17 @@ class Backfill {
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
   // Whether it has finished. If nobody can supply the whole epoch, it makes do with the certificates.
-  bool advance(const Keepers& keepers, Families families);
+  // With `needs_verdict`, an epoch that turns out to be complete is fetched whole however long that takes, and judged.
+  bool advance(const Keepers& keepers, Families families, bool needs_verdict = false);
 
   Epoch epoch() const { return epoch_; }
   bool is_whole() const { return whole_; }
+  bool is_judged() const { return verdict_.has_value(); }
   std::vector<Write> writes() const;  // Once it has finished.
 
  private:
   bool needs_state() const { return whole_ && !has_state_; }
+  void judge();
   void on_page(LinkId link, const StatePage& page);
   void on_sealed(LinkId link, const Sealed& sealed);
 
@@ -44,6 +47,8 @@ class Backfill {
   bool has_state_ = false;
   bool checking_ = false;
   std::optional<Sealed> sealed_;
+  bool is_complete_ = false;
+  std::optional<Bytes> verdict_;
   Lifetime lifetime_;
 };
 

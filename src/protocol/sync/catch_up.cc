@@ -1,5 +1,6 @@
 #include "protocol/sync/catch_up.h"
 
+#include "protocol/epoch/quarantine.h"
 #include "protocol/sync/checkpoint.h"
 
 namespace driftway {
@@ -23,9 +24,14 @@ void CatchUp::on_message(LinkId link, const Message& message) {
   if (backfill_) backfill_->on_message(link, message);
 }
 
+bool CatchUp::is_confirmed() const {
+  const auto has_forgotten = [this](const auto& seat) { return is_in_quarantine(local_, seat.second->public_key()); };
+  return peers_.confirm_epoch(awake_since_, std::ranges::count_if(peers_.overlay().roles().seats, has_forgotten));
+}
+
 void CatchUp::confirm(const Context& context) {
   if (local_.caught_up_at || local_.head.epoch != context.epoch() || !has_passed_checkpoint(local_)) return;
-  if (!peers_.confirm_epoch(awake_since_)) return peers_.call_roll();
+  if (!is_confirmed()) return peers_.call_roll();
   local_.caught_up_at = outbox_.now.steady;
   outbox_.notice(fmt::format("caught up with the network at epoch {}", context.epoch().value));
 }
@@ -40,7 +46,7 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   Head& head = local_.head;
   if (outbox_.now.steady >= look_ahead_at_) {
     look_ahead_at_ = outbox_.now.steady + outbox_.timeouts.request;
-    if (peers_.newest_heard() > head.epoch + 1 && !peers_.confirm_epoch(awake_since_)) local_.caught_up_at.reset();
+    if (peers_.newest_heard() > head.epoch + 1 && !is_confirmed()) local_.caught_up_at.reset();
     const bool far_behind = peers_.newest_heard() > head.epoch + epochs_worth_replaying(open.context());
     if (!far_behind) {
       state_sync_.reset();
@@ -73,14 +79,20 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   return destination;
 }
 
+bool CatchUp::knows_latest() const {
+  const Head& head = local_.head;
+  return !head.skipped || head.last_complete >= head.skipped->end - 1;
+}
+
 void CatchUp::fill_in_old_epochs() {
   Head& head = local_.head;
   if (!local_.caught_up_at) return;
   if (!head.skipped) return retention_.advance();
   const Epoch epoch = head.skipped->end - 1;
   if (!backfill_) backfill_.emplace(outbox_, peers_, local_.archive, epoch, retention_.wants(epoch));
-  if (!backfill_->advance(retention_.keepers(), local_.settings.families)) return;
+  if (!backfill_->advance(retention_.keepers(), local_.settings.families, !knows_latest())) return;
   retention_.store(*backfill_);
+  if (backfill_->is_judged() && !knows_latest()) head.last_complete = epoch;
   backfill_.reset();
   head.skipped->end = epoch;
   if (head.skipped->first == epoch) {

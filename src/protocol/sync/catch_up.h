@@ -22,9 +22,14 @@ class CatchUp {
   // The epoch that the node must now enter in place of `open`, or null.
   std::shared_ptr<const Context> skip_if_far_behind(OpenEpoch& open);
 
-  void fill_in_old_epochs();  // Only while the node has nothing more urgent to do.
+  // Whether `last_complete` is sure to be the last complete epoch, which it is not while a later one was skipped
+  // unseen.
+  bool knows_latest() const;
+
+  void fill_in_old_epochs();  // Only while the node has nothing more urgent to do, or does not know the latest.
 
  private:
+  bool is_confirmed() const;
   std::uint32_t epochs_worth_replaying(const Context& context) const;
 
   LocalState& local_;

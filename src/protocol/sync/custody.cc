@@ -33,12 +33,13 @@ void Custody::on_fetched(Epoch epoch) {
   classify(epoch);
 }
 
-void Custody::hear(const Share& keeper, const Holdings& theirs) {
+void Custody::hear(const Share& keeper, const Holdings& theirs, std::span<const Share> earlier) {
   for (Surplus& each : surplus) {
     if (each.is_confirmed()) continue;
     auto& [epoch, confirming, denying] = each;
     const bool confirms = theirs.held.has(epoch);
     if ((!confirms && !theirs.lacking.has(epoch)) || !keeper.has(epoch)) continue;
+    if (std::ranges::any_of(earlier, [&](const Share& share) { return share.has(each.epoch); })) continue;
     std::erase(confirming, keeper.seed);
     std::erase(denying, keeper.seed);
     (confirms ? confirming : denying).push_back(keeper.seed);

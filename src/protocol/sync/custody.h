@@ -33,7 +33,9 @@ struct Custody {
   void assign(std::vector<Share> new_shares);
   void append(bool held);  // The epoch `end`.
   void on_fetched(Epoch epoch);
-  void hear(const Share& keeper, const Holdings& theirs);
+  // A node has a share for each of its addresses, but one disk. So it is heard on an epoch only under the first of them
+  // that has the epoch: `earlier` are those before `keeper`.
+  void hear(const Share& keeper, const Holdings& theirs, std::span<const Share> earlier = {});
 
   // Forgets and returns the epochs before `before` that may be dropped.
   std::vector<Epoch> release(Epoch before);

@@ -27,16 +27,36 @@ void Retention::enter(const Context& context) {
   }
   outbox_.store(write_of(Table::kCustody, {}, custody_));
   asked_.clear();
+  awaited_.clear();
   offered_.clear();
 }
 
 void Retention::on_message(LinkId link, const Message& message) {
   if (repair_) repair_->on_message(link, message);
-  const auto* theirs = std::get_if<Holdings>(&message);
-  if (theirs == nullptr) return;
-  for (const auto& [endpoint, asked] : asked_) {
-    if (asked != link || !offered_.emplace(link, theirs->held).second) continue;
-    if (const Share* share = keepers_->share_at(endpoint)) custody_.hear(*share, *theirs);
+  const Peer& peer = peers_.all().at(link);
+  if (std::holds_alternative<GetHoldings>(message) && peer.proves_keys && peers_.may_serve(link)) {
+    const std::set<Endpoint>& own = peers_.overlay().own();
+    peers_.charge(link, outbox_.send(std::span(&link, 1), Listening{{own.begin(), own.end()}}));
+  } else if (const auto* theirs = std::get_if<Holdings>(&message); theirs != nullptr && awaited_.contains(link)) {
+    offered_.emplace(link, *theirs);
+  } else if (const auto* listening = std::get_if<Listening>(&message)) {
+    if (offered_.contains(link) && awaited_.erase(link) != 0) hear(link, *listening);
+  }
+}
+
+// Whatever a node says of its addresses, it is heard only under those at which it has answered. A node of an older
+// release does not say which are its own, and so confirms nothing.
+void Retention::hear(LinkId link, const Listening& listening) {
+  std::map<std::uint64_t, std::pair<Share, bool>> by_seed;
+  const auto add = [&](const Endpoint& endpoint, bool has_answered) {
+    if (const Share* share = keepers_->share_at(endpoint)) by_seed[share->seed] = {*share, has_answered};
+  };
+  for (const Endpoint& endpoint : listening.endpoints) add(endpoint, false);
+  for (const Endpoint& endpoint : peers_.all().at(link).endpoints) add(endpoint, true);
+  std::vector<Share> earlier;
+  for (const auto& [seed, site] : by_seed) {
+    if (site.second) custody_.hear(site.first, offered_.at(link), earlier);
+    earlier.push_back(site.first);
   }
 }
 
@@ -71,7 +91,8 @@ void Retention::ask_neighbours() {
     const Peer& peer = peers_.all().at(link);
     const auto is_asked = [this](const Endpoint& endpoint) { return asked_.contains(endpoint); };
     if (peer.overlay && std::ranges::none_of(peer.endpoints, is_asked)) {
-      asked_.emplace(*peer.endpoints.begin(), link);
+      asked_.insert(peer.endpoints.begin(), peer.endpoints.end());
+      awaited_.insert(link);
       outbox_.send(link, GetHoldings{open});
     }
   }
@@ -80,8 +101,8 @@ void Retention::ask_neighbours() {
 // Each neighbour has an equal chance, so one that claims everything gets no more turns for it.
 void Retention::start_repair() {
   std::vector<std::pair<LinkId, Epoch>> offers;
-  for (const auto& [link, held] : offered_) {
-    const std::vector<Epoch> useful = holdings().lacking.shared_with(held);
+  for (const auto& [link, theirs] : offered_) {
+    const std::vector<Epoch> useful = holdings().lacking.shared_with(theirs.held);
     if (!useful.empty()) offers.emplace_back(link, useful[outbox_.random.below(useful.size())]);
   }
   if (offers.empty()) return;

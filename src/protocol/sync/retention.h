@@ -29,6 +29,7 @@ class Retention {
   void store(const Backfill& finished);
 
  private:
+  void hear(LinkId link, const Listening& listening);
   void ask_neighbours();
   void start_repair();
 
@@ -37,8 +38,9 @@ class Retention {
   Peers& peers_;
   Custody custody_;
   std::optional<Keepers> keepers_;
-  std::map<Endpoint, LinkId> asked_;    // In this epoch.
-  std::map<LinkId, EpochSet> offered_;  // By those that answered.
+  std::set<Endpoint> asked_;  // In this epoch,
+  std::set<LinkId> awaited_;  // until they have answered in full.
+  std::map<LinkId, Holdings> offered_;
   std::optional<Backfill> repair_;
   SteadyTime next_turn_at_;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/common/messages.h"
 
 namespace driftway {
@@ -11,38 +13,59 @@ inline std::size_t largest_state_bytes(std::size_t relays) {
   return (relays + kMostSeats) * kRelayBytes + kMostFormerRelays * kFormerRelayBytes;
 }
 
-// Puts together, from pages, the state that a checked header names.
+// Puts together, from pages, the state that a checked header names. Only the whole can be checked, so each peer's pages
+// are kept apart: a liar's cannot spoil another's, and a slow peer goes on where it left off.
 class StatePages {
  public:
-  enum class Result : std::uint8_t {
-    kMore,
-    kWhole,
-    kWrong,  // The pages may have come from several peers, so this does not show that the last one lied.
-  };
+  enum class Result : std::uint8_t { kMore, kWhole, kWrong };
 
-  // Keeps the pages so far if it is the same state.
   void expect(const Header& header) {
     epoch_ = header.epoch;
     most_bytes_ = largest_state_bytes(header.relays);
-    if (std::exchange(hash_, header.state) != header.state) bytes_.clear();
+    hash_ = header.state;
   }
-  GetState request() const { return {epoch_, static_cast<std::uint32_t>(bytes_.size() / kPageBytes)}; }
-  bool is_next(const StatePage& page) const { return page.epoch == epoch_ && page.page * kPageBytes == bytes_.size(); }
+  GetState request(LinkId of) const {
+    const auto found = parts_.find({of, hash_});
+    return {epoch_, found == parts_.end() ? 0 : static_cast<std::uint32_t>(found->second.size() / kPageBytes)};
+  }
+  bool is_next(LinkId from, const StatePage& page) const {
+    return page.epoch == epoch_ && page.page == request(from).page;
+  }
 
-  Result add(const StatePage& next) {
-    bytes_.insert(bytes_.end(), next.bytes.begin(), next.bytes.end());
-    if (next.bytes.size() == kPageBytes && bytes_.size() <= most_bytes_) return Result::kMore;
-    if (hash_bytes(State::kDomain, bytes_) == hash_) return Result::kWhole;
-    bytes_.clear();
-    return Result::kWrong;
+  Result add(LinkId from, const StatePage& next) {
+    Bytes bytes = std::move(parts_[{from, hash_}]);
+    parts_.erase({from, hash_});
+    bytes.insert(bytes.end(), next.bytes.begin(), next.bytes.end());
+    if (next.bytes.size() == kPageBytes && bytes.size() <= most_bytes_) {
+      make_room();
+      parts_[{from, hash_}] = std::move(bytes);
+      return Result::kMore;
+    }
+    if (hash_bytes(State::kDomain, bytes) != hash_) return Result::kWrong;
+    whole_ = std::move(bytes);
+    parts_.clear();
+    return Result::kWhole;
   }
-  const Bytes& bytes() const { return bytes_; }
+  const Bytes& bytes() const { return whole_; }
 
  private:
+  // True states are far under the bound, so the longest is the likeliest to be false.
+  void make_room() {
+    const auto size = [](const auto& part) { return part.second.size(); };
+    std::size_t held = 0;
+    for (const auto& part : parts_) held += size(part);
+    while (held > most_bytes_) {
+      const auto longest = std::ranges::max_element(parts_, {}, size);
+      held -= size(*longest);
+      parts_.erase(longest);
+    }
+  }
+
   Epoch epoch_;
   std::size_t most_bytes_ = 0;
   Digest hash_;
-  Bytes bytes_;
+  std::map<std::pair<LinkId, Digest>, Bytes> parts_;
+  Bytes whole_;
 };
 
 }  // namespace driftway

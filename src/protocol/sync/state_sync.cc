@@ -9,16 +9,16 @@ StateSync::StateSync(Outbox& outbox, Peers& peers, const Context& from, const st
       network_(from.network),
       trusted_(trusted),
       from_(from.epoch()),
-      term_start_(from.genesis().term_start(from_)),
-      committee_(from.keys) {}
+      committees_{{from.genesis().term_start(from_), from.keys}} {}
 
 // Each attempt starts from the handovers, since the state that one peer holds may be gone from the next.
 void StateSync::advance() {
   if (opening_) return;
-  const std::vector<LinkId> ahead = peers_.that_reached(std::max(term_start_, from_ + 1), Stage::kSealed);
+  const Epoch term_start = committees_.begin()->first;
+  const std::vector<LinkId> ahead = peers_.that_reached(std::max(term_start, from_ + 1), Stage::kSealed);
   if (request_.choose(ahead)) {
     has_target_ = false;
-    request_.ask(GetHandovers{term_start_});
+    request_.ask(GetHandovers{term_start});
   }
 }
 
@@ -28,40 +28,42 @@ void StateSync::on_message(LinkId link, const Message& message) {
   if (const auto* reply = std::get_if<Handovers>(&message)) {
     if (!has_target_) on_handovers(link, *reply);
   } else if (const auto* page = std::get_if<StatePage>(&message)) {
-    if (has_target_ && state_.is_next(*page)) on_page(link, *page);
+    if (has_target_ && state_.is_next(link, *page)) on_page(link, *page);
   }
 }
 
 void StateSync::on_handovers(LinkId link, const Handovers& reply) {
   const Genesis& genesis = network_->genesis;
-  const Epoch before = term_start_;
+  const Epoch before = committees_.rbegin()->first;
   for (const Handover& handover : reply.handovers) {
     const Epoch epoch = handover.seal.statement.epoch;
-    if (epoch + 1 != term_start_ + genesis.term_epochs) continue;
-    handover.check(network_->id, committee_);
+    const auto& [term_start, committee] = *committees_.rbegin();
+    if (epoch + 1 != term_start + genesis.term_epochs) continue;
+    handover.check(network_->id, committee);
     if (trusted_ && genesis.term_start(trusted_->epoch) == epoch + 1) {
       trusted_->check(committee_hash(handover.successor));
     }
-    term_start_ = epoch + 1;
-    committee_ = handover.successor;
+    if (committees_.size() > 1) committees_.erase(committees_.begin());
+    committees_[epoch + 1] = handover.successor;
     outbox_.store(write_of(Table::kSeal, epoch, handover.seal));
-    outbox_.store(write_of(Table::kCommittee, term_start_, committee_));
+    outbox_.store(write_of(Table::kCommittee, epoch + 1, handover.successor));
   }
   const std::optional<Decision>& recent = reply.recent;
-  if (!recent || recent->header.epoch <= from_ || genesis.term_start(recent->header.epoch) != term_start_) {
-    if (term_start_ == before) return request_.give_up_on(link);
-    outbox_.notice(fmt::format("catching up: followed the committees to epoch {}", term_start_.value));
+  if (!recent || recent->header.epoch <= from_ || !committees_.contains(genesis.term_start(recent->header.epoch))) {
+    const Epoch reached = committees_.rbegin()->first;
+    if (reached == before) return request_.give_up_on(link);
+    outbox_.notice(fmt::format("catching up: followed the committees to epoch {}", reached.value));
     return request_.restart();
   }
-  recent->check(network_->id, committee_);
+  recent->check(network_->id, committees_.at(genesis.term_start(recent->header.epoch)));
   has_target_ = true;
   state_.expect(recent->header);
-  request_.ask(state_.request());
+  request_.ask(state_.request(link));
 }
 
 void StateSync::on_page(LinkId link, const StatePage& page) {
-  const StatePages::Result result = state_.add(page);
-  if (result == StatePages::Result::kMore) return request_.ask(state_.request());
+  const StatePages::Result result = state_.add(link, page);
+  if (result == StatePages::Result::kMore) return request_.ask(state_.request(link));
   if (result == StatePages::Result::kWrong) return request_.give_up_on(link);
   auto state = decode<State>(state_.bytes());
   opening_ = true;

@@ -26,8 +26,9 @@ class StateSync {
   std::shared_ptr<const Network> network_;
   std::optional<TrustedCommittee> trusted_;
   Epoch from_;
-  Epoch term_start_;
-  CommitteeKeys committee_;
+  // By their terms' starts: the last that was reached, and the one before. Anybody can show the newest handover before
+  // its term has sealed an epoch, and honest peers then have only the earlier term's to offer.
+  std::map<Epoch, CommitteeKeys> committees_;
   bool has_target_ = false;  // In this attempt.
   StatePages state_;         // They outlast an attempt.
   bool opening_ = false;

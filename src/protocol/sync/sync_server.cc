@@ -13,16 +13,28 @@ constexpr std::size_t kWorkBytesPerSentByte = 4;
 }  // namespace
 
 void SyncServer::on_message(LinkId link, const Message& message, const OpenEpoch& open) {
+  serve(link, message, open, false);
+}
+
+void SyncServer::advance(const OpenEpoch& open) {
+  while (const auto turn = ration_.next()) serve(turn->first, turn->second, open, true);
+}
+
+void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited) {
   std::visit(
       [&](const auto& request) {
         if constexpr (requires { this->answer(request, open); }) {
-          if (!peers_.may_serve(link)) {
+          const bool must_wait = !has_waited && !ration_.lets_pass();
+          if (must_wait && peers_.may_serve(link) && ration_.hold(link, message)) return;
+          if (must_wait || !peers_.may_serve(link)) {
             outbox_.count("requests_over_allowance");
-            return outbox_.send(link, Unavailable{request.epoch});
+            return peers_.charge(link, outbox_.send(std::span(&link, 1), Unavailable{request.epoch}));
           }
           work_bytes_ = 0;
           const Message reply = this->answer(request, open).value_or(Unavailable{request.epoch});
-          peers_.charge(link, outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte);
+          const std::size_t bytes = outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte;
+          peers_.charge(link, bytes);
+          ration_.spend(bytes);
         }
       },
       message);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch/open_epoch.h"
+#include "protocol/sync/ration.h"
 
 namespace driftway {
 
@@ -11,8 +12,10 @@ class SyncServer {
       : local_(local), outbox_(outbox), peers_(peers), holdings_(holdings) {}
 
   void on_message(LinkId link, const Message& message, const OpenEpoch& open);
+  void advance(const OpenEpoch& open);
 
  private:
+  void serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited);
   std::optional<Message> answer(const GetDecision& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetOutline& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetParts& request, const OpenEpoch& open);
@@ -26,6 +29,7 @@ class SyncServer {
   Outbox& outbox_;
   Peers& peers_;
   const Holdings& holdings_;
+  Ration ration_{outbox_, peers_};
   std::size_t work_bytes_ = 0;  // Read or hashed for the present request, beyond its reply.
   std::shared_ptr<const Block> last_read_;
   std::optional<Outline> last_tagged_;

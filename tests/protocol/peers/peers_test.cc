@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/sync/ration.h"
 #include "tests/roster/founders.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -93,6 +95,105 @@ TEST_F(PeersTest, RelaysThatUseAllTheirDrawsNeitherFillTheListenerNorPushOutANei
 TEST_F(PeersTest, ACrowdOfGuestsIsServedNoMoreThanTwoLinksWouldBe) {
   for (std::uint64_t guest = 0; guest < 128; ++guest) dial_in({guest}, {});
   EXPECT_LT(bytes_served_a_second(), 9'000'000);
+}
+
+TEST_F(PeersTest, ShortRepliesAreChargedToo) {
+  dial_in({0}, {});
+  std::size_t served = 0;
+  for (; served < 100'000'000 && peers.may_serve({0}); served += 1'999) peers.charge({0}, 1'999);
+  EXPECT_LT(served, 13'000'000);
+}
+
+TEST_F(PeersTest, AKeylessCrowdDoesNotPushOutARelayThatIsJoining) {
+  const SecretKey joiner = key_of(kRelays);
+  peers.set_directory(std::make_shared<const Directory>(Directory{{{"joiner", {joiner.public_key()}}}}));
+  dial_in({0}, joiner);
+  for (std::uint64_t guest = 1; guest < 2'000; ++guest) dial_in({guest}, {});
+  EXPECT_TRUE(peers.all().contains({0}));
+}
+
+// There is nothing to tell it from the crowd.
+TEST_F(PeersTest, AKeylessCrowdPushesOutANodeWithoutRelays) {
+  for (std::uint64_t guest = 0; guest < 3'000; ++guest) dial_in({guest}, {});
+  KNOWN_BUG("connection-flood-keeps-guests-out", peers.all().contains({0}));
+}
+
+TEST_F(PeersTest, ASeatIsCreditedOnlyForAProofThatWasMadeForThatEndOfThatLink) {
+  const SecretKey member = key_of(context->relay_with(context->keys[0])->value);
+  const Endpoint stranger = description_of(kRelays).peer_endpoint(kIpv4).value();
+  const auto answer_with = [&](const Endpoint& dialled, bool by_dialler) {
+    const LinkId link{++links_used};
+    peers.on_opened({link, stranger});
+    Hello hello{.network = network->id, .session = link.value};
+    std::ranges::copy(Hello::kProvesKeys, hello.challenge.bytes.begin());
+    peers.on_message(link, hello);
+    const Bytes statement = encode(KeyStatement{{peers.all().at(link).challenge, dialled}, by_dialler});
+    const KeyProof proof{member.public_key(), member.sign(context->scope(Purpose::kLink), statement)};
+    peers.on_message(link, ProveKeys{{}, dialled, {proof}});
+    return peers.all().at(link).seats.has(0);
+  };
+  EXPECT_TRUE(answer_with(stranger, false));
+  EXPECT_THROW(answer_with(stranger, true), Invalid);
+  EXPECT_THROW(answer_with(description_of(kHosted).peer_endpoint(kIpv4).value(), false), Invalid);
+}
+
+// As after a lost disk, when the node starts again from a genesis that does not have it.
+TEST_F(PeersTest, ANodeThatComesToHoldASeatProvesItOnTheLinksThatItHas) {
+  const SecretKey joiner = key_of(kRelays);
+  const NodeSettings joining{.relays = {{joiner, description_of(kRelays)}}};
+  Peers own(outbox, joining, context);
+  own.on_opened({{0}, description_of(0).peer_endpoint(kIpv4)});
+  Hello hello{.network = network->id};
+  std::ranges::copy(Hello::kProvesKeys, hello.challenge.bytes.begin());
+  own.on_message({0}, hello);
+  outbox.end();
+
+  State state = context->state;
+  state.committee.front().key = joiner.public_key();
+  own.enter(std::make_shared<const Context>(network, std::move(state)));
+  ASSERT_EQ(outbox.effects.sends.size(), 1);
+  EXPECT_EQ(std::get<ProveKeys>(decode<Message>(*outbox.effects.sends[0].message)).proofs.at(0).key,
+            joiner.public_key());
+}
+
+TEST_F(PeersTest, AnOlderReleaseIsSentNothingThatItCannotRead) {
+  const std::size_t first_unknown = Message(ProveKeys{}).index();
+  const auto expect_only_known = [&] {
+    for (const Send& send : outbox.effects.sends) EXPECT_LT(send.message->front(), first_unknown);
+  };
+  dial_in({++links_used}, key_of(kHosted));
+  expect_only_known();
+  for (int second = 0; second < 10; ++second) {
+    outbox.begin({{}, outbox.now.steady + Seconds{1}});
+    answer_dials([](const Endpoint& /*endpoint*/) { return Epoch{}; });
+    peers.call_roll();
+    expect_only_known();
+  }
+}
+
+TEST_F(PeersTest, WhileItProbesANodeServesLessThanAThinLineCarriesAndACrowdStarvesNoRelay) {
+  constexpr std::size_t kSeconds = 400;
+  State state = context->state;
+  state.epoch = {1};
+  state.closes_at = WallTime{} + std::chrono::hours{1};
+  peers.enter(std::make_shared<const Context>(network, std::move(state)));
+  for (std::uint64_t guest = 1; guest < 100; ++guest) dial_in({guest}, {});
+  dial_in({0}, key_of(kHosted));
+  outbox.begin({{}, outbox.now.steady + outbox.timeouts.before_probing});
+  Ration ration(outbox, peers);
+  std::size_t served = 0;
+  std::size_t to_relay = 0;
+  for (std::size_t tenth = 0; tenth < 10 * kSeconds; ++tenth) {
+    outbox.begin({{}, outbox.now.steady + Milliseconds{100}});
+    for (const auto& [link, peer] : peers.all()) ration.hold(link, GetState{});
+    while (const auto turn = ration.next()) {
+      ration.spend(kPageBytes);
+      served += kPageBytes;
+      to_relay += turn->first == LinkId{0} ? kPageBytes : 0;
+    }
+  }
+  EXPECT_LT(served / kSeconds, 650'000);
+  EXPECT_GT(to_relay, served / 3);
 }
 
 TEST_F(PeersTest, IdleGuestsTakeNothingFromOneThatIsCatchingUp) {

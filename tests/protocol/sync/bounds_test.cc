@@ -28,7 +28,7 @@ StatePages::Result receive(const State& state, std::size_t relays) {
   pages.expect({.state = state.hash(), .relays = static_cast<std::uint32_t>(relays)});
   for (ByteView rest = bytes;; rest = rest.subspan(kPageBytes)) {
     const ByteView page = rest.first(std::min(rest.size(), kPageBytes));
-    const StatePages::Result result = pages.add({.bytes = {page.begin(), page.end()}});
+    const StatePages::Result result = pages.add({}, {.bytes = {page.begin(), page.end()}});
     if (result != StatePages::Result::kMore) return result;
   }
 }
@@ -40,6 +40,15 @@ TEST(Bounds, TheLargestStateArrivesInPages) {
 
 TEST(Bounds, ASmallNetworksNodeDoesNotGatherALargeNetworksState) {
   EXPECT_EQ(receive(largest_state(kMostRelays), 9000), StatePages::Result::kWrong);
+}
+
+TEST(Bounds, AShortAnnouncementCannotClaimMuchMemory) {
+  Bitmap last;
+  last.add(kMostRelays - 1);
+  Have have{{}, {{{Kind::kReport}, last}, {{Kind::kNonce}, last}}};
+  EXPECT_EQ(decode<Have>(encode(have)).topics.size(), 2);
+  have.topics.resize(8, have.topics.front());
+  EXPECT_THROW(decode<Have>(encode(have)), Invalid);
 }
 
 TEST(Bounds, APageThatEndsWithTheLongestListFitsAMessage) {

@@ -6,6 +6,7 @@
 #include "log/replay.h"
 #include "protocol/common/messages.h"
 #include "protocol/protocol.h"
+#include "protocol/sync/checkpoint.h"
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
@@ -18,6 +19,28 @@ Genesis short_terms() {
   Genesis genesis = small_genesis(20, 4);
   genesis.term_epochs = 3;
   return genesis;
+}
+
+TEST(Checkpoints, ANodeWhoseCommitteeIsOverThirtyDaysOldNeedsOne) {
+  const Genesis genesis = short_terms();
+  State state = first_state(genesis);
+  const auto starts = [&](int days, const std::optional<TrustedCommittee>& checkpoint) {
+    try {
+      refuse_old_trust(genesis, state, checkpoint, genesis.first_close + std::chrono::days{days});
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  EXPECT_TRUE(starts(29, {}));
+  EXPECT_FALSE(starts(31, {}));
+  EXPECT_TRUE(starts(31, {{{700}}}));
+
+  state.epoch = {9};
+  EXPECT_FALSE(starts(31, {{{3}}}));  // Left over from when the node joined.
+  EXPECT_TRUE(starts(31, {{{6}}}));
+  state.closes_at += std::chrono::days{2};  // After a stall.
+  EXPECT_TRUE(starts(31, {}));
 }
 
 // One peer shows forged handovers, serves the true log as far as the checkpoint, and only then the forged state.

@@ -1,0 +1,8 @@
+# A change of address beside restarts stops the log for good
+
+Status: fixed
+
+- **Found by** a model that tested the core. A node with three of six seats moved while the others restarted, and they never counted themselves caught up.
+- **Cause.** Its seats were counted only on a link to the address in the roster, and the new address needed a block.
+- **Fix.** Seats are counted by the keys that a link proves: see [many-addresses-stall](many-addresses-stall.md), also for the cost.
+- **Tests.** `test_the_largest_node_comes_back_at_another_address` in `tests/faults/addresses_test.py`, which stalls on b1e7676, and `Addresses.ANodeThatTheQuorumNeedsMovesWhileAllAreDown`. The find's script passes.
