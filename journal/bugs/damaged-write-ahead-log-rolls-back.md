@@ -19,8 +19,8 @@ One sync cannot do it: damage to the last commit and a commit that was cut short
 
 **What is left.** [A rollback of the whole folder](restored-snapshot-goes-unnoticed.md) takes the mark along.
 
-**No false alarm** came in about 800 power cuts, kills and stops of four nodes on ext4 in loop devices, at random moments. Three of the
-31 runs ended early: two because the harness could not unmount a disk, and one probably so, whose error was not kept.
+**No false alarm** came in about 1,000 power cuts, kills and stops of four nodes on ext4 in loop devices, at random moments. Three of the
+33 runs ended early: two because the harness could not unmount a disk, and one probably so, whose error was not kept.
 
 **Tests.** `faults.store.damage_in_the_write_ahead_log_stops_the_node_and_a_crash_does_not`. In `tests/store`,
 `DamageToAnyFrameOfTheLogIsNoticedAndNeverARollback` and `APowerCutAtAnySyncIsNoDamageEvenIfItTearsTheMark`.

@@ -55,7 +55,7 @@ LastBlock last_block_of(const Context& context, Survivors& survivors) {
   std::optional<Digest> decided;
   std::map<View, Digest> notarized;
   std::map<Digest, Block> blocks;
-  const auto keep = [&](Block block) {
+  const auto keep = [&](Block& block) {
     const Digest hash = block.header.hash();
     if (block.body_matches_header()) blocks.try_emplace(hash, std::move(block));
   };
@@ -64,11 +64,11 @@ LastBlock last_block_of(const Context& context, Survivors& survivors) {
       decision->check(context.network->id, context.keys);
       decided = decision->header.hash();
     }
-    if (auto block = survivor.store->load<Block>(Table::kBlock, context.epoch())) keep(std::move(*block));
+    if (auto block = survivor.store->load<Block>(Table::kBlock, context.epoch())) keep(*block);
   });
   survivors.each([&](const Survivor& survivor) {
     JournalContents journal = read_journal(*survivor.store, context.epoch());
-    for (Block& block : journal.blocks) keep(std::move(block));
+    for (Block& block : journal.blocks) keep(block);
     const Topic topic{Kind::kNotarization};
     for (const Part& item : journal.items.copy(topic, journal.items.held(topic))) {
       check_item(context, topic, item);
