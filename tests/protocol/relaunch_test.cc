@@ -229,8 +229,8 @@ TEST_F(RelaunchTest, ANotarizedBlockAtATermsEndNeedsTheNextCommitteeToo) {
   while (chain.context->epoch() < Epoch{4}) chain.close();
   const CommitteeKeys next = keys_of(next_committee_of(*chain.network, chain.context->state));
   std::vector<std::uint32_t> seats = first_slots(next.size()).members();
-  std::ranges::partition(
-      seats, [&](std::uint32_t seat) { return std::ranges::count(next, chain.context->keys[seat]) == 0; });
+  std::ranges::partition(seats,
+                         [&](std::uint32_t seat) { return std::ranges::count(next, chain.context->keys[seat]) == 0; });
   for (std::size_t store = 0; store < stores.size(); ++store) stop_here(store, seats[store]);
   EXPECT_EQ(salvaged().epoch, Epoch{4});
   journal_notarized(0, block_at(Seconds{1}), {0});
