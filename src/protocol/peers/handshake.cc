@@ -172,8 +172,9 @@ Bitmap Peers::others_that_say(const std::function<bool(const Progress&)>& holds,
   return seats;
 }
 
-bool Peers::quorum_says(const std::function<bool(const Progress&)>& holds) const {
-  return others_that_say(holds, {}).count() + overlay_.roles().seats.size() >= overlay_.context().thresholds.quorum();
+bool Peers::quorum_says(const std::function<bool(const Progress&)>& holds, SteadyTime since) const {
+  return others_that_say(holds, since).count() + overlay_.roles().seats.size() >=
+         overlay_.context().thresholds.quorum();
 }
 
 }  // namespace driftway

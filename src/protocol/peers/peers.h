@@ -97,8 +97,8 @@ class Peers {
   std::optional<LinkId> link_to(Seat seat) const;  // The newest that is past its handshake.
   bool has_lost(Seat seat) const { return ever_linked_.has(seat.value) && !link_to(seat); }  // In this epoch.
 
-  // Whether it holds for what a quorum says. The caller answers for this node's own seats.
-  bool quorum_says(const std::function<bool(const Progress&)>& holds) const;
+  // Whether it holds for what a quorum has said since `since`. The caller answers for this node's own seats.
+  bool quorum_says(const std::function<bool(const Progress&)>& holds, SteadyTime since = {}) const;
   void call_roll() { roll_call_.call(); }  // In every step in which the node waits for a quorum's word.
 
   // Each link may be served so much a second, and much less while all of them together take too much.
