@@ -1,8 +1,8 @@
 // Feeds events to the protocol on one thread, and carries out their effects.
 //
-// That thread does not wait for the disk: protocol/commit_queue.h says what does. HTTP clients read only what is
-// synced, and are shown a new head only once it is. If a commit fails, `run` throws, and what waited for it is never
-// sent.
+// That thread reads the store, but does not wait for a sync: protocol/commit_queue.h says what does. HTTP clients read
+// only what is synced, and are shown a new head only once it is. If a commit fails, `run` throws, and what waited for
+// it is never sent.
 #pragma once
 
 #include <future>
