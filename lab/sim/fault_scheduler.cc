@@ -35,6 +35,12 @@ FaultScheduler::FaultScheduler(Simulation& simulation, Faults& faults, Senders& 
       [this](Machine& /*machine*/) { lose_many_disks(); },
       [this](Machine& /*machine*/) { step_many_clocks(); },
       [this](Machine& machine) { change_roster(machine); },
+      [this](Machine& machine) { take_in(machine, false); },
+      [this](Machine& machine) { take_in(machine, true); },
+      [this](Machine& machine) {
+        if (!is_recovering(machine))
+          dice_.chance(0.5) ? recipes_.join_and_leave(machine) : recipes_.change_key(machine);
+      },
       [this](Machine& /*machine*/) { crash_many(); },
       [this](Machine& /*machine*/) { partition(); },
       [this](Machine& /*machine*/) { turbulence(); },
@@ -167,6 +173,23 @@ void FaultScheduler::move_first_node() {
     own.addresses = relay.description.addresses = simulation_.population.new_addresses(own.settings.families);
     for (Machine& other : simulation_.machines) other.set_directory(with_listing(*other.installation.directory, relay));
   }
+}
+
+// The seat that moves abstains, so beside colluders it counts against f.
+void FaultScheduler::take_in(Machine& taker, bool is_a_spare) {
+  const std::vector<Machine*> honest = simulation_.honest_machines();
+  Machine& old_node = *honest[dice_.below(honest.size())];
+  const std::vector<HostedRelay>& relays = old_node.installation.settings.relays;
+  if (&old_node == &taker || is_recovering(old_node) || is_recovering(taker) || relays.empty() ||
+      std::ranges::any_of(relays, &HostedRelay::leaving)) {
+    return;
+  }
+  if (simulation_.shape.colluding_relays != 0) {
+    if (spare_faults_ == 0) return;
+    --spare_faults_;
+  }
+  if (is_a_spare) return recipes_.move_to_a_spare(old_node, taker);
+  faults_.take_in(old_node, dice_.below(relays.size()), taker, draw_duration());
 }
 
 // The operator moves a claim, or adds a relay that the directories list one after another.

@@ -1,7 +1,7 @@
 // Draws faults, and aims most of them at the few seconds after a close, when everything is decided.
 #pragma once
 
-#include "lab/sim/faults.h"
+#include "lab/sim/recipes.h"
 #include "lab/sim/senders.h"
 
 namespace driftway::sim {
@@ -25,12 +25,14 @@ class FaultScheduler {
   void lose_disk(Machine& machine);
   void move_first_node();
   void change_roster(Machine& machine);
+  void take_in(Machine& taker, bool is_a_spare);
 
   Simulation& simulation_;
   Timeline& timeline_;
   Dice& dice_;
   Faults& faults_;
   Senders& senders_;
+  Recipes recipes_{simulation_, faults_};
   std::vector<std::function<void(Machine&)>> kinds_;  // Each run has only some, so that rare mixtures come up.
   std::map<Host, Disk> backups_;
   std::set<Host> forgetful_;  // Their relays count against f, with the colluders', for the whole run.

@@ -74,6 +74,19 @@ BUGS = [
         "if (sources.count() + in_quarantine_.count() != context_.keys.size())",
         "if (sources.empty())",
     ),
+    Bug(
+        "unknown-key-is-trusted",
+        "protocol/epoch/quarantine.cc",
+        "head.hosted ? !is_in_quarantine(local, key) :",
+        "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
+    ),
+    Bug("colluders-not-counted", "protocol/epoch/vote_guard.cc", " + most_colluding_ <", " <"),
+    Bug(
+        "leaver-goes-too-soon",
+        "protocol/epoch/roster_changes.cc",
+        "if (context_.relay_with(key)) return",
+        "if (false) return",
+    ),
     Bug("wild-close-is-awaited", "protocol/epoch/cutoff.cc", "context_.epoch() != Epoch{0} &&", "false &&"),
     Bug(
         "leader-may-drop-reports",

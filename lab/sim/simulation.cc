@@ -93,7 +93,9 @@ bool Simulation::has_working_quorum() {
   for (const Machine* machine : honest_machines()) {
     if (!machine->is_running()) continue;
     const NodeView view = machine->view();
-    if (!view.voting || view.epoch != reference.open_epoch()) continue;
+    if (!view.caught_up || view.rules > machine->installation.network->rules.newest() ||
+        view.epoch != reference.open_epoch())
+      continue;
     seats += std::ranges::count_if(
         view.seats, [&](Seat seat) { return !machine->holds_back(reference.open().context->keys[seat.value]); });
   }

@@ -26,11 +26,13 @@ std::string summary_of(const LocalNode& node) {
                                 ? "caught up"
                                 : fmt::format("catching up, to epoch {} or later", number("newest_heard"))));
   const std::size_t seats = node.status.at("seats").size();
-  const std::string abstains = words("abstains_because");
-  const std::string conduct = node.status.at("voting") != true ? "not voting: " + abstains
-                              : abstains.empty()               ? "voting"
-                                                               : "voting, but " + abstains;
-  line("seats", seats == 0 ? "none" : fmt::format("{}; {}", seats, conduct));
+  const std::string conduct = node.status.at("voting") == true ? "voting" : "not voting: " + words("abstains_because");
+  const bool is_still_needed = std::any_of(node.relays.begin(), node.relays.end(), [](const Json& relay) {
+    return relay.at("health") == "leaving" && !relay.value("removable", true);
+  });
+  line("seats", seats != 0        ? fmt::format("{}; {}", seats, conduct)
+                : is_still_needed ? "0 in this epoch, but a relay that is leaving is still needed"
+                                  : "none");
   if (const std::string waits = node.status.value("waits_because", ""); !waits.empty()) line("waiting", waits);
   line("roster", fmt::format("{} relays, {} of them on this node; {} reports so far", number("roster_size"),
                              number("enrolled_relays"), number("reports_held")));

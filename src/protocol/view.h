@@ -20,7 +20,7 @@ struct NodeView {
   Epoch newest_heard;                  // What peers claim to have reached.
   std::vector<Seat> seats;
   Seat leader;
-  bool voting = false;                       // With at least one seat.
+  bool voting = false;                       // With all of its seats.
   std::string abstains_because;              // With at least one seat.
   std::string waits_because;                 // What keeps a closed epoch from being decided, if the node can tell.
   std::map<PublicKey, std::string> leaving;  // Why each leaving relay is still needed. Empty once it is not.

@@ -78,8 +78,8 @@ void OpenEpoch::describe(NodeView& view) const {
   view.view = voter_.view();
   view.leader = context_->leader(voter_.view());
   for (const auto& [seat, key] : roles_.seats) view.seats.push_back(seat);
-  view.voting = guard_.votes();
   view.abstains_because = guard_.reason_to_abstain();
+  view.voting = roles_.is_member() && view.abstains_because.empty();
   view.waits_because = reason_to_wait();
   view.incomplete_because = local_.incomplete_because;
   view.leaving = changes_.describe_leaving();

@@ -97,8 +97,8 @@ std::optional<Vote> VoteGuard::vote_to_copy(Topic topic) const {
 std::string VoteGuard::reason_to_abstain() const {
   if (context_.rules == nullptr) return "the network has moved to rules that this program does not know: upgrade it";
   if (!held_back_.empty() && need() != Need::kCopies) {
-    return fmt::format("{} of its seats may have lost votes, and wait until {}", held_back_.count(),
-                       roles_.relays.empty() ? "the term ends" : "a block holds its nonce");
+    return fmt::format("{} of its {} seats may have lost votes, and wait until {}", held_back_.count(),
+                       roles_.seats.size(), roles_.relays.empty() ? "the term ends" : "a block holds its nonce");
   }
   return local_.caught_up_at ? "" : "it has not yet caught up with its peers";
 }
