@@ -5,6 +5,14 @@
 
 namespace driftway {
 
+// For a whole number's option. CLI11 takes a leading zero for octal, and 0x for hexadecimal.
+inline std::string in_decimal(std::string digits) {
+  if (digits.find_first_not_of("0123456789") != std::string::npos)
+    throw CLI::ValidationError("it is not a whole number");
+  while (digits.size() > 1 && digits.front() == '0') digits.erase(0, 1);
+  return digits;
+}
+
 void add_operator_commands(CLI::App& program);
 void add_fetch_command(CLI::App& program);
 void add_checkpoint_command(CLI::App& program);

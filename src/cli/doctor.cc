@@ -79,7 +79,9 @@ class Doctor {
   std::string store() {
     if (!store_exists(config_.data)) throw Doubt("there is none yet: start the node once with --new or --recover");
     require_writable(config_.data);
-    for (const auto& file : std::filesystem::directory_iterator(config_.data)) require_writable(file);
+    for (const auto& file : std::filesystem::directory_iterator(config_.data)) {
+      if (file.is_regular_file()) require_writable(file);
+    }
     const std::unique_ptr<Archive> archive = open_archive(config_.data);
     check_network_of(*archive, config_.data, *network_);
     std::uintmax_t size = 0;

@@ -74,7 +74,7 @@ class RelayChecks {
               [this, &relay, hosted, summary] { return summary + ". " + view_from_outside(relay, *hosted); }};
     }
     if (hosted->value("refused", false)) {
-      return result(Mark::kFail, "{}. Have its row put in Driftway's directory, and get the current copy", summary);
+      return result(Mark::kFail, "{}", summary);
     }
     if (const auto withheld = hosted->at("withheld").get<std::string>(); !withheld.empty()) {
       return result(Mark::kWarn, "{}: too few partners timed it at {}. Check that UDP port {} is open there", summary,

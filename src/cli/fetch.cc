@@ -73,6 +73,8 @@ std::string evidence_text(const client::Assurance& assurance) {
   } else if (!assurance.others.empty()) {
     others = fmt::format("Also possible: {}", fmt::join(std::views::transform(assurance.others, &Country::text), ", "));
   }
+  if (assurance.basis == Basis::kNone)
+    return "Some stand only with their group or on their record, with no proof of their own. " + others;
   return fmt::format("Each is within {} km of its claim, {}. {}", assurance.within_km,
                      assurance.basis == Basis::kOtherPlaces ? "as other places prove"
                                                             : "though it may be only its own town that says so",

@@ -49,7 +49,8 @@ void LocalNode::require_network(const NetworkId& network) const {
 }
 
 void LocalNode::require_no_trouble() const {
-  const auto troubles = status.value("troubles", std::vector<std::string>{});
+  if (!status.contains("troubles")) throw Error("the node is of an older release than this program: restart it");
+  const auto troubles = status.at("troubles").get<std::vector<std::string>>();
   if (!troubles.empty()) throw Error("{}", fmt::join(troubles, "; "));
   if (awaits_assessment(*this)) throw Error("the node cannot tell whether its relays are verified: see its log");
 }

@@ -10,13 +10,6 @@ constexpr const char* kOperators = "Operators";
 constexpr const char* kMaintainers = "Maintainers";
 constexpr const char* kAuditors = "Auditors";
 
-// CLI11 takes a leading zero for octal, and 0x for hexadecimal.
-std::string in_decimal(std::string digits) {
-  if (digits.contains('x') || digits.contains('X')) throw CLI::ValidationError("it is not a decimal number");
-  while (digits.size() > 1 && digits.front() == '0') digits.erase(0, 1);
-  return digits;
-}
-
 template <typename Options>
 struct Command {
   Command(CLI::App& program, const char* group, const char* name, const char* summary, void (*run)(const Options&))

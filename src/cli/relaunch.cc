@@ -129,6 +129,7 @@ void add_relaunch_command(CLI::App& program) {
   command
       .add_option("--accept-loss-from", options->accept_loss_from,
                   "With too few folders: give up whatever may have been sealed from this epoch on")
+      ->transform(in_decimal)
       ->type_name("EPOCH");
   command.add_flag("--force", options->force, kForceHelp);
   command.callback([options] { run_relaunch(*options); });

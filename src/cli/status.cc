@@ -71,6 +71,8 @@ std::string relay_lines(const Json& relays) {
 // Another node may have the port. For a user who may not read the keys, the ids must do.
 void require_settings(const LocalNode& node, const NodeConfig& config) {
   node.require_network(read_genesis_file(config.genesis)->id);
+  if (node.relays.size() > config.relays.size())
+    throw Error("the node at {} hosts relays that its file lacks: restart it", node.url);
   for (const RelayConfig& relay : config.relays) {
     const bool is_hosted = access(relay.key_file.c_str(), R_OK) == 0
                                ? node.find(config, relay) != nullptr

@@ -33,6 +33,11 @@ void read_enrolment(std::span<RelayHealth> relays, const Roster& roster) {
   for (RelayHealth& relay : relays) {
     if (relay.health == Health::kLeaving) continue;
     relay.health = holds(roster, relay) ? Health::kPending : Health::kNotEnrolled;
+    const auto shares_key = [&](const Relay& other) {
+      return other.entry.key == relay.key && other.id() != relay.description.id;
+    };
+    const auto holder = relay.health == Health::kNotEnrolled ? std::ranges::find_if(roster, shares_key) : roster.end();
+    relay.key_holder = holder == roster.end() ? "" : holder->id();
     relay.finding.reset();
     relay.withheld = {};
   }
@@ -63,6 +68,9 @@ std::string_view to_string(Health health) {
 }
 
 std::string RelayHealth::summary() const {
+  if (health == Health::kNotEnrolled && !key_holder.empty()) {
+    return fmt::format("not enrolled, since {:?} has its key until that id leaves or is evicted", key_holder);
+  }
   if (is_refused()) return "not enrolled, since too few of the committee's directories list this id, key and address";
   if (health == Health::kNotEnrolled) return "not enrolled with this key, address and claim";
   if (health == Health::kLeaving) return "leaving";

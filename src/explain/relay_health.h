@@ -24,6 +24,7 @@ struct RelayHealth {
   Epoch judged_in;
   std::optional<Finding> finding;  // If it is kVerified or kNotVerified.
   Addresses withheld;              // Those of a verified relay that clients are not offered.
+  std::string key_holder;          // Another id that the roster has with its key.
   bool is_assessed = false;
   Epoch assessed_in;
   int times_passed_over = 0;  // While not enrolled: the blocks that had room for another change.

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Seconds kBetweenPolls{1};
 constexpr Seconds kLongestRead{2};
+constexpr Seconds kHungAfter{10};
 
 }  // namespace
 
@@ -19,6 +20,7 @@ DirectoryThread::DirectoryThread(DirectoryWatch watch) {
           watch.poll();
           std::unique_lock lock(shared->mutex);
           shared->reading = {watch.directory(), watch.problem()};
+          shared->polled_at = std::chrono::steady_clock::now();
           sleep.wait_for(lock, stop, kBetweenPolls, [] { return false; });
         }
       });
@@ -34,7 +36,8 @@ DirectoryThread::~DirectoryThread() {
 DirectoryThread::Reading DirectoryThread::latest() const {
   if (ended_.wait_for(Seconds{}) == std::future_status::ready) ended_.get();  // Throws what ended it.
   const std::scoped_lock lock(shared_->mutex);
-  return shared_->reading;
+  if (std::chrono::steady_clock::now() < shared_->polled_at + kHungAfter) return shared_->reading;
+  return {shared_->reading.directory, "a read of the file does not return"};
 }
 
 }  // namespace driftway

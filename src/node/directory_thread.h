@@ -25,6 +25,7 @@ class DirectoryThread {
   struct Shared {
     std::mutex mutex;
     Reading reading;
+    std::chrono::steady_clock::time_point polled_at = std::chrono::steady_clock::now();
   };
 
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();

@@ -37,12 +37,12 @@ Committee first_committee(const Roster& founders, std::uint32_t seats, const Dig
 Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
   const std::size_t least_pool = std::max(std::min<std::size_t>(seats, roster.size()), (3 * roster.size() + 3) / 4);
   const std::optional<Epoch> recent = epoch - std::min(epoch.value, kRecentBlocks);
-  const auto rank = [](const Relay* relay) { return std::pair(relay->unlisted_epochs == 0, relay->last_report); };
+  const auto is_fit = [&](const Relay* relay) { return relay->unlisted_epochs == 0 && relay->last_report >= recent; };
   std::vector<const Relay*> pool = all_of(roster);
   Random(beacon, "pool").shuffle(pool);  // It breaks the ties, since an id can be ground.
-  std::ranges::stable_sort(pool, std::greater{}, rank);
-  const auto fit =
-      std::ranges::count_if(pool, [&](const Relay* relay) { return rank(relay) >= std::pair(true, recent); });
+  std::ranges::stable_sort(pool, std::greater{},
+                           [&](const Relay* relay) { return std::pair(is_fit(relay), relay->last_report); });
+  const auto fit = std::ranges::count_if(pool, is_fit);
   pool.resize(std::max(static_cast<std::size_t>(fit), least_pool));
   return seat_from(std::move(pool), seats, beacon);
 }

@@ -29,7 +29,7 @@ Committee seat_from(std::vector<const Relay*> pool, std::uint32_t seats, const D
 Committee first_committee(const Roster& founders, std::uint32_t seats, const Digest& seed);
 
 // Draws from the listed relays that reported in the blocks just before `epoch`, topped up to three quarters of the
-// roster by listing and then by latest report, so that an outage among the honest cannot hand the committee to the
+// roster by latest report, so that an outage among the honest cannot hand the committee to the
 // colluders. `roster` must have been final before `beacon` was opened.
 Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon);
 

@@ -176,6 +176,8 @@ Measurements measurements_of(const Schedule& schedule, std::span<const LatencySa
 void fill_in_missing_directions(const Schedule& schedule, Measurements& measurements, const Notice& notice) {
   const Measurements given = measurements;
   const Measurements heard = incoming(schedule, given);
+  const auto rows = static_cast<std::size_t>(std::ranges::count_if(given, &RoundTrip::asked));
+  if (4 * rows >= 3 * given.size()) return;  // Half of the pairs have both.
   std::size_t filled = 0;
   for (RelayIndex host; host.value + 1 < schedule.first.size(); ++host.value) {
     if (std::ranges::none_of(schedule.part_of(heard, host), &RoundTrip::asked)) continue;

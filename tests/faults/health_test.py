@@ -1,13 +1,17 @@
 """`status`, `doctor` and the alerts fail when an operator must act, and name the cause."""
 
+import http.server
+import json
 import re
 import select
 import shutil
 import socket
+import subprocess
+import threading
 import unittest
 
-from known_bugs import promise
-from network import PATIENCE_S, PEER_PORT, NetworkTest, need, run, until
+from known_bugs import known_bug, promise
+from network import PATIENCE_S, PEER_PORT, PROGRAM, NetworkTest, attempt, need, run, until
 
 
 def gauge(node, name):
@@ -71,6 +75,10 @@ class HealthTest(NetworkTest):
     def test_a_store_that_the_node_cannot_write(self):
         (node,) = self.launch(1)
         node.stop()
+        (node.data / "lost+found").mkdir()
+        run("mount", "--bind", "-o", "ro", node.data / "lost+found", node.data / "lost+found")
+        self.addCleanup(run, "umount", node.data / "lost+found")
+        promise(not fails_with(node, "doctor", "cannot write"), "doctor minds a folder that is not the store's")
         run("mount", "--bind", "-o", "ro", node.data, node.data)
         self.addCleanup(run, "umount", node.data)
         promise(fails_with(node, "doctor", "cannot write"), "doctor is content")
@@ -89,6 +97,41 @@ class HealthTest(NetworkTest):
         node.start(NOTIFY_SOCKET=str(self.folder / "notify"))
         systemd.settimeout(PATIENCE_S)
         self.assertEqual(systemd.recv(100), b"READY=1")
+
+    def test_a_node_of_an_older_release(self):
+        (node,) = self.launch(1)
+        answers = {"/v1/status": node.status(), "/v1/relays": {"relays": []}}
+        del answers["/v1/status"]["troubles"]
+
+        class OlderNode(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps(answers[self.path]).encode())
+
+        server = http.server.HTTPServer(("127.0.0.1", 0), OlderNode)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        done = attempt(PROGRAM, "status", "--node", f"http://127.0.0.1:{server.server_port}")
+        promise(done.returncode == 1 and "older release" in done.stderr, "status vouches for it")
+
+    def test_a_relay_that_is_renamed(self):
+        *_, node = self.launch(4, epoch_seconds=3)
+        node.stop()
+        node.edit('id = "n4r0"', 'id = "renamed"')
+        node.start()
+        promise(until(lambda: fails_with(node, "status", '"n4r0" has its key'), 60), "status names another cause")
+
+    @known_bug("doctor-takes-starting-nodes-port")
+    def test_a_start_beside_doctor(self):
+        node = self.machine()
+        self.make_genesis()
+        shutil.copy(self.genesis, node.folder)
+        held = ["strace", "-f", "-e", "trace=listen", "-e", "inject=listen:delay_exit=100s"]
+        with node.inside():
+            doctor = subprocess.Popen([*held, PROGRAM, "doctor", "--config", node.config])
+            self.addCleanup(doctor.kill)
+            need(lambda: doctor.poll() is not None or run("ss", "-Htln"), "doctor to try the ports")
+        node.start("--new")
+        need(lambda: node.epoch() >= 0 or not node.is_running(), "the start")
+        promise("already in use" not in node.log.read_text(), "doctor held the node's port")
 
 
 if __name__ == "__main__":

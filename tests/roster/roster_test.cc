@@ -72,6 +72,13 @@ TEST(Committee, LeavesOutIdsThatWereSwappedOutButNotThoseOfAShortDirectory) {
   EXPECT_EQ(ever_seated(roster).size(), 40U);
 }
 
+TEST(Committee, AShortDirectorySeatsNoDeadRelayAheadOfALiveOne) {
+  Roster roster = founders(20);
+  for (std::uint32_t relay = 0; relay < 15; ++relay) roster[relay].last_report = Epoch{48};
+  for (std::uint32_t relay = 0; relay < 7; ++relay) roster[relay].unlisted_epochs = 1;
+  EXPECT_EQ(*ever_seated(roster).rbegin(), roster[14].id());
+}
+
 TEST(Directory, ListsAnEntryOnlyWithItsKeyAndAddress) {
   const Roster roster = founders(2);
   Entry entry = roster[0].entry;

@@ -82,3 +82,8 @@ LC_ALL=C awk -F, 'NR == 1 || $1 < $2' rtts.csv >once.csv
 "$audit" schedule --roster roster.csv --beacon "$beacon" --state state | measure >fifth.csv
 "$audit" judge --roster roster.csv --beacon "$beacon" --state state --rtts fifth.csv >verdict.csv
 grep -qE '^SG-1,verified,.*,1,[0-9]+,[0-9]+,[a-z-]+$' verdict.csv
+
+# In a mesh that gives pairs twice, a host does not supply the times of witnesses that have none of it.
+awk -F, 'NR == 1 || $2 != "IS-1" || ($1 ~ /^GB/ && !seen++)' rtts.csv >own-word.csv
+"$audit" judge --any-pairs --roster roster.csv --rtts own-word.csv 2>message >own.csv
+[[ $(grep -c "one way only" message) == 0 && $(grep -c ^IS-1,verified own.csv) == 0 ]]
