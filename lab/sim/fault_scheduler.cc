@@ -162,12 +162,13 @@ void FaultScheduler::lose_disk(Machine& machine) {
   faults_.lose_disk(machine, static_cast<Loss>(dice_.below(3)), backups_.at(machine.host));
 }
 
-// Nobody can dial it until a block has its new addresses, so it is the only one: two such nodes could not link.
+// It is the only one, so that a node which has lost its disk can still find the others.
 void FaultScheduler::move_first_node() {
   Machine& machine = simulation_.machines.front();
   if (is_recovering(machine)) return;
   ++timeline_.counts["fault: new addresses"];
   faults_.kill(machine, draw_duration());
+  if (dice_.chance(0.5)) faults_.cut_all_power(draw_duration());
   Installation& own = machine.installation;
   for (HostedRelay& relay : own.settings.relays) {
     own.addresses = relay.description.addresses = simulation_.population.new_addresses(own.settings.families);

@@ -28,10 +28,16 @@ void move(Scene& scene, Host host) {
   }
 }
 
-class Outage : public testing::TestWithParam<std::pair<std::string, Shape>> {};
+struct Layout {
+  std::string name;
+  Shape shape;
+};
+void PrintTo(const Layout& layout, std::ostream* out) { *out << layout.name; }
+
+class Outage : public testing::TestWithParam<Layout> {};
 
 TEST_P(Outage, IsOverWhenAllAreBack) {
-  Scene scene(GetParam().second);
+  Scene scene(GetParam().shape);
   scene.run_epochs(1);
   stop_all_over_a_close(scene);
   expect_a_seal_soon(scene);
@@ -49,13 +55,11 @@ const Shape kManyAddresses{
 
 INSTANTIATE_TEST_SUITE_P(
     Addresses, Outage,
-    testing::Values(std::pair("ManyForEachNode", kManyAddresses),
-                    std::pair("TwoFamiliesAndOneBridge",
-                              seven_nodes_with({kIpv4 | kIpv6, kIpv4, kIpv6, kIpv4, kIpv6, kIpv4, kIpv6}, 0)),
-                    std::pair("AllPortsButOneClosed", seven_nodes_with({kIpv4}, 6)),
-                    std::pair("TheBridgeIsClosed",
-                              seven_nodes_with({kIpv4, kIpv6, kIpv4, kIpv6, kIpv4, kIpv6, kIpv4 | kIpv6}, 1))),
-    [](const auto& each) { return each.param.first; });
+    testing::Values(
+        Layout{"many-for-each-node", kManyAddresses},
+        Layout{"two-families", seven_nodes_with({kIpv4 | kIpv6, kIpv4, kIpv6, kIpv4, kIpv6, kIpv4, kIpv6}, 0)},
+        Layout{"one-open-port", seven_nodes_with({kIpv4}, 6)},
+        Layout{"closed-bridge", seven_nodes_with({kIpv4, kIpv6, kIpv4, kIpv6, kIpv4, kIpv6, kIpv4 | kIpv6}, 1)}));
 
 TEST(Addresses, TwoNodesKeepOneLinkHoweverManyTheyHave) {
   Scene scene(kManyAddresses);
@@ -72,6 +76,14 @@ TEST(Addresses, ANodeThatTheQuorumNeedsMovesWhileAllAreDown) {
   scene.run_epochs(1);
   move(scene, 0);
   move(scene, 1);
+  stop_all_over_a_close(scene);
+  expect_a_seal_soon(scene);
+}
+
+TEST(Addresses, EveryNodeMovesAtOnce) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (Host host = 0; host < 7; ++host) move(scene, host);
   stop_all_over_a_close(scene);
   expect_a_seal_soon(scene);
 }

@@ -1,6 +1,7 @@
 #include "log/replay.h"
 #include "protocol/sync/custody.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -32,6 +33,14 @@ TEST(Retention, ANodeDropsWhatItsKeepersHoldButKeepsTheCertificates) {
   EXPECT_EQ(scene.node(16).disk.count(Table::kSeal), 12);
   EXPECT_TRUE(can_check(scene, scene.node(16), {10}));
   for (Host keeper = 0; keeper < 16; ++keeper) EXPECT_TRUE(can_check(scene, scene.node(keeper), {1}));
+}
+
+TEST(Retention, AnOldBlockGoesWithItsLastKeeper) {
+  Scene scene(with_follower(16));
+  scene.run_epochs(12);
+  for (Host keeper = 0; keeper < 16; ++keeper) scene.node(keeper).kill();
+  ASSERT_TRUE(scene.node(16).disk.has(Table::kSeal, {1}));
+  KNOWN_BUG("old-blocks-are-lost", scene.node(16).disk.has(Table::kBlock, {1}));
 }
 
 TEST(Retention, NothingIsDroppedInANetworkOfTooFewKeepers) {

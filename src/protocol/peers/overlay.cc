@@ -53,6 +53,15 @@ bool Overlay::lists(const PublicKey& key, const Endpoint& endpoint) const {
          (description->peer_endpoint(kIpv4) == endpoint || description->peer_endpoint(kIpv6) == endpoint);
 }
 
+std::optional<Endpoint> Overlay::endpoint_in(const Directory& directory, Seat seat) const {
+  Description description = *description_of(context_->keys[seat.value]);
+  const auto listed = directory.by_id.find(description.id);
+  if (listed == directory.by_id.end()) return std::nullopt;
+  description.addresses = listed->second.addresses;
+  const std::optional<Endpoint> endpoint = description.peer_endpoint(families_);
+  return endpoint && !is_own(*endpoint) ? endpoint : std::nullopt;
+}
+
 std::vector<RelayIndex> Overlay::draws(const PublicKey& key) const {
   Random random(hash_of("overlay", context_->state.beacon, key), "links");
   std::vector<RelayIndex> drawn(kDraws);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/common/roles.h"
+#include "roster/directory.h"
 
 namespace driftway {
 
@@ -28,6 +29,8 @@ class Overlay {
   std::optional<std::size_t> place_here(const PublicKey& key) const;
   std::optional<Endpoint> endpoint_of(const PublicKey& key) const;
   bool lists(const PublicKey& key, const Endpoint& endpoint) const;
+  // Where the directory has the seat's relay now, which is news to the log until the next block.
+  std::optional<Endpoint> endpoint_in(const Directory& directory, Seat seat) const;
 
  private:
   const Description* description_of(const PublicKey& key) const;

@@ -190,7 +190,9 @@ void Peers::maintain() {
     if (peer.progress && knows_us(peer)) linked |= peer.seats;
   }
   for (const auto& [seat, endpoint] : overlay_.seat_endpoints()) {
-    if (is_member && !linked.has(seat.value)) wanted.insert(endpoint);
+    if (!is_member || linked.has(seat.value)) continue;
+    wanted.insert(endpoint);
+    if (const std::optional<Endpoint> listed = overlay_.endpoint_in(*directory_, seat)) wanted.insert(*listed);
   }
   dial(wanted);
 

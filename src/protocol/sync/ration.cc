@@ -9,15 +9,13 @@ constexpr Milliseconds kBetweenTurns{50};
 
 }  // namespace
 
-bool Ration::applies() const {
+bool Ration::applies(bool for_deciding) const {
   const Context& context = peers_.overlay().context();
-  return !peers_.overlay().roles().relays.empty() && context.takes_reports() && peers_.own().stage == Stage::kOpen &&
+  const Roles& roles = peers_.overlay().roles();
+  if (peers_.own().stage != Stage::kOpen) return roles.is_member() && !for_deciding;
+  return !roles.relays.empty() && context.takes_reports() &&
          outbox_.now.steady >= peers_.entered_at() + outbox_.timeouts.before_probing &&
          outbox_.now.wall < context.state.closes_at - outbox_.timeouts.probing_ends_before_close;
-}
-
-void Ration::spend(std::size_t bytes) {
-  if (applies()) allowance_.spend(outbox_.now.steady, bytes);
 }
 
 bool Ration::hold(LinkId link, const Message& request) {

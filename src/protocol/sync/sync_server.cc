@@ -24,7 +24,9 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
   std::visit(
       [&](const auto& request) {
         if constexpr (requires { this->answer(request, open); }) {
-          const bool must_wait = !has_waited && !ration_.lets_pass();
+          const bool is_rationed =
+              ration_.applies(request.epoch >= open.context().epoch() && !std::holds_alternative<GetState>(message));
+          const bool must_wait = is_rationed && !has_waited && !ration_.has_room();
           if (must_wait && peers_.may_serve(link) && ration_.hold(link, message)) return;
           if (must_wait || !peers_.may_serve(link)) {
             outbox_.count("requests_over_allowance");
@@ -34,7 +36,7 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
           const Message reply = this->answer(request, open).value_or(Unavailable{request.epoch});
           const std::size_t bytes = outbox_.send(std::span(&link, 1), reply) + work_bytes_ / kWorkBytesPerSentByte;
           peers_.charge(link, bytes);
-          ration_.spend(bytes);
+          if (is_rationed) ration_.spend(bytes);
         }
       },
       message);

@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include "protocol/common/messages.h"
+#include "protocol/protocol.h"
+#include "tests/log/chain.h"
+
+namespace driftway::testing {
+namespace {
+
+struct CountingArchive final : Archive {
+  explicit CountingArchive(const Archive& its_base) : base(its_base) {}
+
+  std::optional<Bytes> get(const Key& key) const override {
+    std::optional<Bytes> value = base.get(key);
+    if (value && key.table == Table::kBlock) block_bytes += value->size();
+    return value;
+  }
+
+  const Archive& base;
+  mutable std::size_t block_bytes = 0;
+};
+
+// Each request names another epoch than the last, and a block that it does not have, so it is all reading and no reply.
+TEST(Ration, GuestsCannotKeepAMemberReadingOldBlocksWhileItVotes) {
+  constexpr std::size_t kSeconds = 20;
+  Chain chain(small_genesis(200, 4));
+  while (chain.context->epoch() < Epoch{3}) chain.close();
+  const std::uint32_t member = chain.context->relay_with(chain.context->keys[0])->value;
+  const CountingArchive store(chain.archive);
+  const auto node = make_protocol(chain.network, {.relays = {{key_of(member), description_of(member)}}},
+                                  std::make_shared<const Directory>(), store, {});
+  Now now{chain.context->state.closes_at, SteadyTime{std::chrono::hours{1}}};
+  node->step(now, Tick{});
+  ASSERT_EQ(node->view().stage, Stage::kClosed);
+  for (LinkId link; link.value < 100; ++link.value) {
+    node->step(now, LinkOpened{link});
+    node->step(now, Received{link, encode(Message(Hello{.network = chain.network->id}))});
+    node->step(now, Received{link, encode(Message(Progress{}))});
+  }
+  for (std::size_t fifth = 0; fifth < 5 * kSeconds; ++fifth) {
+    now.steady += Milliseconds{200};
+    for (LinkId link; link.value < 100; ++link.value) {
+      const Epoch epoch{static_cast<std::uint32_t>(1 + link.value % 2)};
+      node->step(now, Received{link, encode(Message(GetOutline{epoch}))});
+    }
+  }
+  EXPECT_GT(store.block_bytes, 1'000'000);
+  EXPECT_LT(store.block_bytes, 4 * (13'000'000 + 600'000 * kSeconds));  // Four bytes read count as one sent.
+}
+
+}  // namespace
+}  // namespace driftway::testing
