@@ -52,6 +52,10 @@ void demand_completeness(Simulation& simulation, Epoch epoch) {
   if (record.statement->complete) return;
   demand(percent_over_the_bar < 0 && colluders_are_half_the_witnesses(population, context),
          "Recovery: epoch {}, the first whole one after healing, is incomplete", epoch.value);
+  for (const Machine* machine : simulation.honest_machines()) {
+    demand(machine->view().incomplete_because.contains("witnesses"),
+           "Pause: node {} does not say why epoch {} is incomplete", machine->host, epoch.value);
+  }
   ++simulation.timeline.counts["seen: colluding witnesses left too few answers"];
 }
 

@@ -262,7 +262,10 @@ void demand_recovery(Simulation& simulation) {
     simulation.run_epochs(1);
   }
   simulation.run_epochs(2);
-  if (old_lists_cut_the_last_epoch_short(simulation, healed_at)) simulation.run_epochs(1);
+  if (old_lists_cut_the_last_epoch_short(simulation, healed_at)) {
+    ++simulation.timeline.counts["seen: lists from before the healing cut an epoch short"];
+    simulation.run_epochs(1);
+  }
   demand_completeness(simulation, reference.open_epoch() - 1);
   for (std::uint32_t waited = 0;
        !std::ranges::all_of(honest, [&](const Machine* node) { return is_settled(*node, reference); }); ++waited) {

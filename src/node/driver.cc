@@ -19,6 +19,14 @@ constexpr Seconds kLongestSubmissionWait{5};
 constexpr Milliseconds kBetweenLooksForStop{50};
 constexpr std::size_t kMostWaitingSubmissions = 16;
 constexpr Key kHead{Table::kHead};
+constexpr Seconds kShortestSleep{5};
+
+// Unlike steady time, it counts while the machine is suspended.
+Milliseconds time_since_boot() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Seconds{time.tv_sec} + std::chrono::floor<Milliseconds>(std::chrono::nanoseconds{time.tv_nsec});
+}
 
 NodeSettings settings_of(const NodeConfig& config) {
   NodeSettings settings{.seeds = config.seeds,
@@ -110,6 +118,11 @@ void Driver::run(const std::stop_token& stop) {
 std::optional<Admission> Driver::step(Event event) {
   while (commits_.is_full()) end_commit();
   const Now now = environment_.clock->now();
+  const Milliseconds asleep = time_since_boot() - now.steady.time_since_epoch();
+  if (asleep > std::exchange(time_asleep_, asleep).value_or(asleep) + kShortestSleep) {
+    step(Tick{.after_sleep = true});
+    return step(std::move(event));
+  }
   const auto* received = std::get_if<Received>(&event);
   const std::optional<LinkId> source = received == nullptr ? std::nullopt : std::optional(received->link);
   Effects effects = protocol_->step(now, std::move(event));

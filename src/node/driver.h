@@ -62,6 +62,7 @@ class Driver final : private LinkHandler {
   std::future<void> commit_;  // The one under way.
   std::unique_ptr<Protocol> protocol_;
   SteadyTime wake_at_;
+  std::optional<Milliseconds> time_asleep_;  // As of the last step.
 
   // Links bound their share of this by their read-ahead, and the protocol bounds its jobs and dials.
   Channel<Task> inbox_;

@@ -13,7 +13,9 @@
 
 namespace driftway {
 
-struct Tick {};
+struct Tick {
+  bool after_sleep = false;  // The machine was suspended, which steady time does not show.
+};
 struct LinkOpened {
   LinkId link;
   std::optional<Endpoint> dialled;  // Empty if the other side dialled.

@@ -42,7 +42,10 @@ class Node final : public Protocol {
   }
 
   Effects step(Now now, Event event) override {
-    if (!open_ || now.steady - outbox_.now.steady > outbox_.timeouts.silence) catch_up_.on_wake(now.steady);
+    const auto* tick = std::get_if<Tick>(&event);
+    const bool has_slept = tick != nullptr && tick->after_sleep;
+    if (!open_ || has_slept || now.steady - outbox_.now.steady > outbox_.timeouts.silence)
+      catch_up_.on_wake(now.steady);
     outbox_.begin(now);
     if (!open_) {
       quarantine_new_keys(local_, outbox_, *context_);

@@ -115,5 +115,15 @@ TEST(CatchingUp, ANetworkInWhichEveryNodeHasJustStartedFindsThatItIsLevel) {
   }
 }
 
+TEST(CatchingUp, ANodeThatWasSuspendedAsksItsPeersAgain) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  ASSERT_TRUE(scene.node(0).view().caught_up);
+  scene.node(0).deliver(Tick{.after_sleep = true});
+  EXPECT_FALSE(scene.node(0).view().caught_up);
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, kTimeToHeal));
+}
+
 }  // namespace
 }  // namespace driftway::sim

@@ -129,6 +129,20 @@ TEST_F(DriverTest, OnlyMessagesWaitForACommit) {
   EXPECT_EQ(driver->view()->counters.at("link_bytes_sent"), 5);
 }
 
+// A steady clock that falls behind the time since boot is what a suspension leaves.
+TEST_F(DriverTest, TheProtocolHearsOfASuspensionBeforeTheNextEvent) {
+  start([&](Now, const Event& event, Effects& effects) {
+    if (const auto* tick = std::get_if<Tick>(&event)) return record.add(tick->after_sleep ? "woke" : "tick");
+    if (!std::holds_alternative<Submitted>(event)) return;
+    record.add("submitted");
+    effects.admission = {Admission::Kind::kPending};
+  });
+  ASSERT_TRUE(record.await("tick"));
+  clock->skipped_s = -60;
+  EXPECT_TRUE(driver->submit({1}));
+  EXPECT_THAT(record.lines(), ElementsAre("tick", "woke", "submitted"));
+}
+
 TEST_F(DriverTest, TheViewShowsEachHeadOnceItIsSyncedAndStaysCurrentMeanwhile) {
   store->commits_allowed = 0;
   start([](Now, const Event& event, Effects& effects) {
