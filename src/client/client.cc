@@ -112,6 +112,12 @@ void Client::resume(Client saved, WallTime now) {
   if (is_same_term && theirs.committee_id() != checkpoint().committee_id()) {
     throw Error("the state and the checkpoint name different committees for epoch {}", theirs.term_start.value);
   }
+  // Its past has no gaps, so if that reaches back to this term it must have this committee.
+  const bool is_later = theirs.term_start > checkpoint().term_start;
+  const std::size_t terms_later = (theirs.term_start.value - checkpoint().term_start.value) / theirs.term_epochs;
+  if (is_later && terms_later <= saved.past_.committees.size() && !saved.descends_from(checkpoint())) {
+    throw Error("the state stems from another committee than the checkpoint's, so one of them is forged");
+  }
   const auto rank = [&](const Client& client) {
     const Statement* held = client.statement();
     return std::tuple(is_same_term || !client.checkpoint().is_too_old(now), client.checkpoint().term_start,

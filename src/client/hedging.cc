@@ -8,13 +8,16 @@ namespace {
 constexpr std::size_t kMostAtOnce = 6;
 constexpr std::size_t kHedgesBeforeSlowing = 12;  // By then the client's own line is the likely cause.
 constexpr std::size_t kMostSlowings = 6;
+constexpr std::size_t kHedgesACrowdingOut = 4;
+constexpr int kWaitsABusyReply = 3;
+constexpr int kMostWaitsWhenCrowded = 10;
 constexpr int kLateWakeDivisor = 4;
 constexpr int kWakesADownload = 3;
 constexpr int kMostWaitsExcused = 8;
 constexpr Seconds kLastRetry{30};  // After the start, for a source that was busy or cut short.
 constexpr int kBusyRepliesBeforePausing = 2;
-constexpr Milliseconds kPauseStep{100};
-constexpr Milliseconds kLongestPause{2000};
+constexpr Milliseconds kFirstPause{500};
+constexpr Milliseconds kLongestPause{8000};
 constexpr Seconds kLeastWaitForLast{30};
 
 // Not an Error, so that it passes through the errand.
@@ -56,6 +59,8 @@ class Hedging {
     SteadyTime started_at;
     std::map<std::string, Reply> replies;  // By path.
     std::size_t bytes = 0;                 // In those.
+    std::size_t progress_at_last_start = 0;
+    bool was_set_aside = false;
     std::string awaited;
   };
 
@@ -68,22 +73,51 @@ class Hedging {
   void start_next() {
     const std::size_t source = queue_.extract(queue_.begin()).mapped();
     if (!attempts_.empty()) ++hedges_;
-    if (attempts_.size() == kMostAtOnce) drop_slowest();
+    make_room();
     const SteadyTime now = transport_.now();
-    hedge_at_ = now + back_off_ + usual_wait_ * (1 << std::min(hedges_ / kHedgesBeforeSlowing, kMostSlowings));
+    hedge_at_ = now + back_off_ + hedge_wait();
     has_excused_ = false;
     last_start_ = now;
-    attempts_[source] = {.started_at = now};
+    Attempt& attempt = attempts_[source];
+    if (auto earlier = set_aside_.extract(source)) attempt = std::move(earlier.mapped());
+    attempt.started_at = now;
     advance(source);
   }
 
-  void drop_slowest() {
-    const auto progress = [&](const auto& each) {
-      return std::pair(each.second.bytes + transport_.bytes_received(each.first), each.second.started_at);
+  // A busy source shows that sound ones are slow too, and a second copy of a file would only take another's turn.
+  Milliseconds hedge_wait() const {
+    const int for_crowding = std::min(1 + kWaitsABusyReply * busy_replies_, kMostWaitsWhenCrowded);
+    return usual_wait_ * std::max(for_crowding, 1 << std::min(hedges_ / kHedgesBeforeSlowing, kMostSlowings));
+  }
+
+  std::size_t progress_of(std::size_t source) const {
+    return attempts_.at(source).bytes + transport_.bytes_received(source);
+  }
+
+  // Downloads that move share the client's line, so only the one that leads goes on beside a new one. It may be junk:
+  // the others get another turn, and turns grow longer until one is long enough.
+  void make_room() {
+    std::vector<std::size_t> running;
+    std::vector<std::size_t> moving;
+    for (auto& [source, attempt] : attempts_) {
+      running.push_back(source);
+      const std::size_t progress = progress_of(source);
+      if (progress > std::exchange(attempt.progress_at_last_start, progress)) moving.push_back(source);
+    }
+    const auto rank = [&](std::size_t source) {
+      return std::pair(progress_of(source), attempts_.at(source).started_at);
     };
-    const std::size_t source = std::ranges::min_element(attempts_, {}, progress)->first;
-    transport_.cancel(source);
-    pass_over(source, "it is slow", Milliseconds{});
+    if (moving.size() > 1) {
+      const std::size_t behind = std::ranges::min(moving, {}, rank);
+      transport_.cancel(behind);
+      attempts_.erase(behind);
+      queue_.emplace(began_at_, behind);
+      hedges_ += kHedgesACrowdingOut - 1;
+    } else if (running.size() == kMostAtOnce) {
+      const std::size_t slowest = std::ranges::min(running, {}, rank);
+      transport_.cancel(slowest);
+      pass_over(slowest, "it is slow", Milliseconds{});
+    }
   }
 
   void take(Reply reply) {
@@ -98,7 +132,7 @@ class Hedging {
     attempt.replies[attempt.awaited] = std::move(reply);
     advance(source);
     // A change of committee takes a second file. Only the first counts, so a staller can buy no more than one wait.
-    if (is_first_file && attempts_.contains(source)) postpone_hedge(usual_wait_);
+    if (is_first_file && attempts_.contains(source)) postpone_hedge(hedge_wait());
   }
 
   // A machine that wakes late is starved, and more downloads would only add to its load. But only once for each source
@@ -112,10 +146,12 @@ class Hedging {
 
   void postpone_hedge(Milliseconds wait) { hedge_at_ = std::max(hedge_at_, transport_.now() + wait); }
 
-  // When all are busy, clients that go straight from one to the next fill every line with refusals.
+  // When all are busy, refusals fill every line unless each client's pauses grow exponentially.
   void back_off() {
-    if (++busy_replies_ <= kBusyRepliesBeforePausing) return;
-    back_off_ = std::min(back_off_ + kPauseStep, kLongestPause);
+    ++busy_replies_;
+    if (!attempts_.empty()) postpone_hedge(hedge_wait());
+    if (busy_replies_ <= kBusyRepliesBeforePausing) return;
+    back_off_ = std::clamp(2 * back_off_, kFirstPause, kLongestPause);
     hedge_at_ += back_off_;
     if (hedge_at_ > began_at_ + kLastRetry) queue_.erase(queue_.upper_bound(began_at_), queue_.end());
   }
@@ -132,6 +168,7 @@ class Hedging {
     try {
       errand_.run(downloaded);
     } catch (const FileNeeded& needed) {
+      if (is_behind_another(source)) return set_aside(source);
       attempt.awaited = needed.path;
       return transport_.start(source, sources_[source], needed.path);
     } catch (const Error& cause) {
@@ -141,6 +178,21 @@ class Hedging {
     }
     attempts_.erase(source);
     is_done_ = true;
+  }
+
+  // Whether its first file has just come, and another source is already sending its second.
+  bool is_behind_another(std::size_t source) const {
+    const Attempt& attempt = attempts_.at(source);
+    return attempt.replies.size() == 1 && !attempt.was_set_aside &&
+           std::ranges::any_of(
+               attempts_, [&](const auto& other) { return other.first != source && !other.second.replies.empty(); });
+  }
+
+  // It goes on from there as the next hedge, if one is needed.
+  void set_aside(std::size_t source) {
+    attempts_.at(source).was_set_aside = true;
+    set_aside_.insert(attempts_.extract(source));
+    queue_.emplace(SteadyTime::min(), source);
   }
 
   void pass_over(std::size_t source, std::string cause, std::optional<Milliseconds> retry_after = {}) {
@@ -160,6 +212,7 @@ class Hedging {
   SteadyTime last_start_ = began_at_;
   std::multimap<SteadyTime, std::size_t> queue_;  // Sources, by when they may be asked. Retries are after began_at_.
   std::map<std::size_t, Attempt> attempts_;       // By source. Each awaits one download.
+  std::map<std::size_t, Attempt> set_aside_;
   std::size_t hedges_ = 0;
   int busy_replies_ = 0;
   Milliseconds back_off_{};

@@ -174,6 +174,7 @@ TEST_F(ClientTest, KnowsWhichCommitteesItHasFollowed) {
   forged.committee[0] = key_of(39).public_key();
   EXPECT_TRUE(Client::open(client.saved()).descends_from(earlier.checkpoint()));
   EXPECT_FALSE(client.descends_from(forged));
+  EXPECT_THROW(Client(forged).resume(client, after(7)), Error);
   EXPECT_FALSE(earlier.descends_from(client.checkpoint()));
 }
 

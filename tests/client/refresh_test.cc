@@ -72,6 +72,44 @@ class SimulatedTransport : public client::Transport {
   std::size_t most_at_once = 0;
 };
 
+// The client's own line is the bottleneck. A bundle has the size of a real one, and "junk" sources never end theirs.
+class SharedLine : public client::Transport {
+ public:
+  static constexpr std::size_t kBundleBytes = 290'000;
+  static constexpr std::size_t kBytesAStep = 800;
+  static constexpr Milliseconds kStep = 100ms;
+
+  explicit SharedLine(Mirror mirror) : mirror_(std::move(mirror)) { mirror_.last_handover = mirror_.handovers; }
+
+  void start(std::size_t id, const std::string& source, const std::string& path) override {
+    const std::size_t size = path.ends_with("/bundle") ? kBundleBytes : 1;
+    running_[id] = {.size = source == "junk" ? SIZE_MAX : size, .file = mirror_(path)};
+  }
+  void cancel(std::size_t id) override { running_.erase(id); }
+  std::size_t bytes_received(std::size_t id) const override { return running_.at(id).received; }
+  std::optional<client::Reply> wait(SteadyTime until) override {
+    for (; now_ < std::min(until, SteadyTime{1h}); now_ += kStep) {
+      for (auto& [id, download] : running_) {
+        download.received += kBytesAStep / running_.size();
+        if (download.received >= download.size) return client::Reply{id, running_.extract(id).mapped().file};
+      }
+    }
+    return std::nullopt;
+  }
+  SteadyTime now() const override { return now_; }
+  Milliseconds usual_wait() const override { return 400ms; }
+
+ private:
+  struct Download {
+    std::size_t size = 0;
+    std::size_t received = 0;
+    Bytes file;
+  };
+  Mirror mirror_;
+  std::map<std::size_t, Download> running_;
+  SteadyTime now_;
+};
+
 // Epoch 7 has just been sealed, and the client holds epoch 6.
 class RefreshTest : public ::testing::Test {
  protected:
@@ -176,6 +214,39 @@ TEST_F(RefreshTest, FinishesOnALineWhereEverySourceIsSlow) {
   EXPECT_LT(transport.asked.size(), 40U);
 }
 
+TEST_F(RefreshTest, OnASlowLineItsHedgesTakeNoMoreThanHalf) {
+  client = Client::open(encode(chain.network->genesis));
+  SharedLine line(at(7));
+  client::refresh(client, std::vector<std::string>(48, "honest"), line, now);
+  EXPECT_EQ(held(), 7U);
+  EXPECT_LE(line.now(), SteadyTime{2 * SharedLine::kBundleBytes / SharedLine::kBytesAStep * SharedLine::kStep});
+}
+
+TEST_F(RefreshTest, OnASlowLineJunkThatLeadsDoesNotCrowdOutTheOnlyHonestSource) {
+  client = Client::open(encode(chain.network->genesis));
+  SharedLine line(at(7));
+  client::refresh(client, std::vector<std::string>{"junk", "honest", "junk", "junk"}, line, now);
+  ASSERT_NE(client.statement(), nullptr);
+  EXPECT_LT(line.now(), SteadyTime{15min});
+}
+
+TEST_F(RefreshTest, AfterABusyReplyItDoesNotAskForASecondCopySoSoon) {
+  problems_with({{.mirror = at(7), .busy_until = 1h}, {at(7), 1s}, {at(7), 1s}, {at(7), 1s}});
+  EXPECT_EQ(held(), 7U);
+  EXPECT_EQ(transport.asked.size(), 2U);
+}
+
+TEST_F(RefreshTest, TakesTheHandoverFromOneSourceThoughTwoSentTheUpdate) {
+  client = Client::open(encode(chain.network->genesis));
+  now -= 1h;
+  client.refresh(at(5), now);
+  Mirror mirror = at(6);
+  mirror.last_handover = mirror.handovers;
+  problems_with({{mirror, 550ms}, {mirror, 100ms}});
+  EXPECT_EQ(held(), 6U);
+  EXPECT_EQ(transport.asked.size(), 3U);
+}
+
 TEST_F(RefreshTest, LeavesABusySourceAloneForAsLongAsItAsks) {
   problems_with({{.mirror = at(7), .busy_until = 1h}, {.mirror = at(7), .busy_until = 5s}});
   EXPECT_THAT(transport.asked, ElementsAre(std::pair("0", 0ms), std::pair("1", 100ms), std::pair("1", 5100ms)));
@@ -185,9 +256,9 @@ TEST_F(RefreshTest, LeavesABusySourceAloneForAsLongAsItAsks) {
 TEST_F(RefreshTest, SlowsDownAndGivesUpWhenAllAreBusy) {
   problems_with(std::vector(48, Server{.mirror = at(7), .busy_until = 1h}));
   EXPECT_EQ(transport.asked.at(2).second, 200ms);
-  EXPECT_LT(std::ranges::count_if(transport.asked, [](const auto& each) { return each.second < 31s; }), 30);
+  EXPECT_LT(std::ranges::count_if(transport.asked, [](const auto& each) { return each.second < 31s; }), 10);
   EXPECT_EQ(transport.asked.size(), 48U);
-  EXPECT_LT(transport.elapsed, 80s);
+  EXPECT_LT(transport.elapsed, 6min);
 }
 
 TEST_F(RefreshTest, BusySourcesDoNotHideOneThatWasNeverAsked) {

@@ -84,6 +84,13 @@ class BadMirrorsTest(MirrorsTest):
         seal = gzip.compress(bytes(1 + 245 + 1) + count(20_000_000) + bytes(20 << 20), 1)
         self.fails_in_little_memory(self.serve(lambda exchange: exchange.reply(seal, "Content-Encoding: gzip")))
 
+    def test_takes_a_page_of_handovers_that_looks_like_text(self):
+        """A full page begins with a space and the network's hash. Here handovers that nobody needs bring the hash."""
+        true, last = self.file("/v1/handovers?from=0"), self.file(f"/v1/epochs/{self.last}/handover")[1:]
+        page = count(32) + (b"<" * 32 + last[32:]) * (32 - true[0]) + true[1:]
+        mirror = self.mirror(self.last, lambda asked: "handovers" in asked.path and not asked.reply(page))
+        self.assertEqual(self.shown("--no-state", "--from", mirror), self.last)
+
     def test_diagnostics_pass_over_a_slow_mirror_and_wait_for_a_busy_one(self):
         def drip(exchange):
             if exchange.path.endswith("verdict"):
