@@ -45,14 +45,20 @@ Gossip::Exchange& Gossip::exchange_with(LinkId link, Topic topic) {
   return links_[link][topic];
 }
 
+bool Gossip::may_serve(LinkId link) const {
+  return peers_.may_serve(link) && (!peers_.is_probing() || while_probing_.available(outbox_.now.steady));
+}
+
 void Gossip::serve(LinkId link, Topic topic, Exchange& exchange) {
-  if (!exchange.owed.empty() && peers_.may_serve(link)) {
+  if (!exchange.owed.empty() && may_serve(link)) {
     exchange.owed = exchange.owed & pool_.held(topic);
     std::vector<Part> parts = pool_.copy(topic, exchange.owed);
-    for (std::span rest(parts); !rest.empty() && peers_.may_serve(link);) {
+    for (std::span rest(parts); !rest.empty() && may_serve(link);) {
       Items page{epoch_, topic, take_page(rest)};
       exchange.served |= slots_of(page.parts);
-      peers_.charge(link, outbox_.send(std::span(&link, 1), std::move(page)));
+      const std::size_t bytes = outbox_.send(std::span(&link, 1), std::move(page));
+      peers_.charge(link, bytes);
+      if (peers_.is_probing()) while_probing_.spend(outbox_.now.steady, bytes);
     }
     exchange.owed = exchange.owed - exchange.served;
   }

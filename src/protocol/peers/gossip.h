@@ -49,6 +49,7 @@ class Gossip {
 
   Exchange& exchange_with(LinkId link, Topic topic);
   bool carries_reports(const Peer& peer) const;
+  bool may_serve(LinkId link) const;
   void serve(LinkId link, Topic topic, Exchange& exchange);
   void announce(const Progress& own);
   void ask(LinkId link, Topic topic, Exchange& exchange, const Progress& own);
@@ -66,6 +67,8 @@ class Gossip {
   std::map<Topic, Bitmap> asked_once_;
   std::deque<Request> requests_;  // Oldest first.
   std::vector<Request> lapsed_;   // Still awaited until the next round, or the quickest liar would take them over.
+  // Honest nodes have little to say before the probing ends, but each new link may ask again for all that came early.
+  Allowance while_probing_{100'000, Seconds{40}};
   View asked_in_;
   bool round_is_needed_ = false;
   SteadyTime round_at_;

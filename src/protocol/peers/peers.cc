@@ -272,6 +272,13 @@ void Peers::tell(LinkId link, Peer& peer) {
   peer.told_at = outbox_.now.steady;
 }
 
+bool Peers::is_probing() const {
+  const Context& context = overlay_.context();
+  return !overlay_.roles().relays.empty() && context.takes_reports() && own_.stage == Stage::kOpen &&
+         outbox_.now.steady >= entered_at_ + outbox_.timeouts.before_probing &&
+         outbox_.now.wall < context.state.closes_at - outbox_.timeouts.probing_ends_before_close;
+}
+
 void Peers::charge(LinkId link, std::size_t bytes) {
   const SteadyTime now = outbox_.now.steady;
   const bool congested = !everyone_.available(now);

@@ -79,7 +79,7 @@ class Peers {
 
   const Overlay& overlay() const { return overlay_; }
   const Progress& own() const { return own_; }
-  SteadyTime entered_at() const { return entered_at_; }
+  bool is_probing() const;  // Then a full line would spoil this node's times.
   const std::map<LinkId, Peer>& all() const { return peers_; }
   template <typename Predicate>
   std::vector<LinkId> where(Predicate holds_for_progress) const {

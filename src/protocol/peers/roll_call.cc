@@ -42,7 +42,7 @@ std::vector<LinkId> RollCall::onward_links() const {
     if (peer.progress->member || peer.overlay || !peer.is_guest()) links.push_back(link);
   }
   outbox_.random.shuffle(links);
-  std::ranges::stable_partition(links, [this](LinkId link) { return peers_.all().at(link).progress->member; });
+  std::ranges::partition(links, [this](LinkId link) { return peers_.all().at(link).progress->member; });
   return links;
 }
 

@@ -129,7 +129,7 @@ std::vector<Write> Backfill::writes() const {
   writes.push_back({{Table::kState, epoch_}, state_.bytes()});
   writes.push_back(write_of(Table::kBlock, epoch_, *block_));
   writes.push_back(write_of(Table::kOpenings, epoch_, sealed_->openings));
-  if (verdict_) writes.push_back({{Table::kVerdict, epoch_}, *verdict_});
+  if (verdict_) writes.push_back({{Table::kVerdict, epoch_}, verdict_});
   return writes;
 }
 

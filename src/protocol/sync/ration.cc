@@ -10,12 +10,8 @@ constexpr Milliseconds kBetweenTurns{50};
 }  // namespace
 
 bool Ration::applies(bool for_deciding) const {
-  const Context& context = peers_.overlay().context();
-  const Roles& roles = peers_.overlay().roles();
-  if (peers_.own().stage != Stage::kOpen) return roles.is_member() && !for_deciding;
-  return !roles.relays.empty() && context.takes_reports() &&
-         outbox_.now.steady >= peers_.entered_at() + outbox_.timeouts.before_probing &&
-         outbox_.now.wall < context.state.closes_at - outbox_.timeouts.probing_ends_before_close;
+  const bool is_deciding = peers_.own().stage != Stage::kOpen && peers_.overlay().roles().is_member();
+  return peers_.is_probing() || (is_deciding && !for_deciding);
 }
 
 bool Ration::hold(LinkId link, const Message& request) {

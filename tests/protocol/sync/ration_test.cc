@@ -48,5 +48,31 @@ TEST(Ration, GuestsCannotKeepAMemberReadingOldBlocksWhileItVotes) {
   EXPECT_LT(store.block_bytes, 4 * (13'000'000 + 600'000 * kSeconds));  // Four bytes read count as one sent.
 }
 
+TEST(Ration, GuestsThatComeAndGoCannotFillTheLineWithEarlyReportsWhileANodeProbes) {
+  constexpr std::size_t kSeconds = 20;
+  constexpr std::uint32_t kRelays = 200;
+  Chain chain(small_genesis(kRelays, 4));
+  chain.close();
+  const auto node = make_protocol(chain.network, {.relays = {{key_of(0), description_of(0)}}},
+                                  std::make_shared<const Directory>(), chain.archive, {});
+  Now now{chain.context->state.closes_at - std::chrono::minutes{30}, SteadyTime{std::chrono::hours{1}}};
+  node->step(now, Tick{});
+  for (std::uint32_t relay = 1; relay < kRelays; ++relay) node->step(now, Submitted{chain.report(relay).bytes});
+  now.steady += Seconds{30};
+
+  std::size_t sent = 0;
+  for (LinkId link; link.value < 50 * kSeconds; ++link.value) {
+    now.steady += Milliseconds{20};
+    node->step(now, LinkOpened{link});
+    node->step(now, Received{link, encode(Message(Hello{.network = chain.network->id}))});
+    node->step(now, Received{link, encode(Message(Progress{{1}}))});
+    const Message want = Want{{1}, {{Kind::kReport}, first_slots(kRelays)}};
+    for (const Send& send : node->step(now, Received{link, encode(want)}).sends) sent += send.message->size();
+    node->step(now, LinkClosed{link});
+  }
+  EXPECT_GT(sent, 1'000'000);
+  EXPECT_LT(sent, 4'500'000 + 100'000 * kSeconds);
+}
+
 }  // namespace
 }  // namespace driftway::testing
