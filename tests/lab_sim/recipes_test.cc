@@ -1,5 +1,6 @@
 // The recipes of docs/operating.md, followed by what a node says of itself.
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -55,34 +56,43 @@ TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVoting) {
   }
 }
 
-// Its first node is started again with the store and the settings that it had. It replays, or else skips.
+// Its first node is started again with the store that it had, and replays or skips. No block has a list of the key yet.
 TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
   for (const std::uint32_t recent_epochs : {48, 2}) {
-    Scene scene({.followers = 1, .term_epochs = 6, .recent_epochs = recent_epochs});
+    Scene scene({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs});
     scene.run_epochs(1);
-    scene.faults.take_in(scene.node(0), 0, scene.node(4), kUntilHealed);
-    scene.run_epochs(5);
-    scene.faults.take_in(scene.node(4), 0, scene.node(0), kUntilHealed);
-    scene.run_to_close(Seconds{-1});
-    ASSERT_TRUE(scene.node(0).view().caught_up);
-    EXPECT_FALSE(scene.node(0).view().voting);
+    scene.list(scene.start_newcomer());
     scene.run_epochs(2);
-    EXPECT_FALSE(scene.node(0).has_quarantine());
+    scene.faults.take_in(scene.node(5), 0, scene.node(4), kUntilHealed);
+    scene.run_epochs(5);
+    scene.faults.take_in(scene.node(4), 0, scene.node(5), kUntilHealed);
+    scene.run_to_close(Seconds{-1});
+    ASSERT_TRUE(scene.node(5).view().caught_up);
+    ASSERT_EQ(scene.node(5).view().seats.size(), 1);
+    EXPECT_FALSE(scene.node(5).view().voting);
+    scene.run_epochs(2);
+    EXPECT_FALSE(scene.node(5).has_quarantine());
   }
 }
 
-TEST(TakeIn, ANewStoreForAKeyThatHasRunAbstains) {
-  Scene scene(seven_nodes());
+TEST(TakeIn, ANewStoreForAFoundersKeyThatHasRunAbstains) {
+  Scene scene({.honest_nodes = 12, .honest_relays = 12});
+  const CommitteeKeys first = keys_of(scene.state().committee);
   scene.run_epochs(3);
-  Machine& node = scene.node(0);
-  node.kill();
-  node.disk = {};
-  node.prepare(Origin::kNew);
-  scene.simulation.checker.on_recovery(node);
-  node.start();
+  const auto is_newly_seated = [&](Machine& node) {
+    const PublicKey& key = relays_of(node).front().key.public_key();
+    return std::ranges::count(first, key) < std::ranges::count(scene.state().committee, key, &Entry::key);
+  };
+  const auto node = std::ranges::find_if(scene.simulation.machines, is_newly_seated);
+  ASSERT_NE(node, scene.simulation.machines.end());
+  node->kill();
+  node->disk = {};
+  node->prepare(Origin::kNew);
+  scene.simulation.checker.on_recovery(*node);
+  node->start();
   scene.run_to_close(Seconds{-1});
-  ASSERT_TRUE(node.view().caught_up);
-  EXPECT_FALSE(node.view().voting);
+  ASSERT_TRUE(node->view().caught_up);
+  EXPECT_FALSE(node->view().voting);
 }
 
 TEST(TakeIn, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
@@ -95,6 +105,19 @@ TEST(TakeIn, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
     scene.run_epochs(1);
     EXPECT_TRUE(scene.node(0).holds_back(key) || scene.node(4).holds_back(key));
   }
+}
+
+TEST(TakeIn, ACloneOfARunningNodeDoesNotVoteBesideIt) {
+  Scene scene({});
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  Installation copy = scene.node(0).installation;
+  copy.accepts_links = false;
+  Machine& clone = scene.simulation.add_machine(copy);
+  clone.disk = scene.node(0).disk;
+  clone.start();
+  ASSERT_TRUE(scene.simulation.run_until([&] { return clone.view().caught_up; }, Seconds{60}));
+  KNOWN_BUG("cloned-node-votes-until-noticed", !clone.view().voting || !scene.node(0).view().voting);
 }
 
 TEST(AddARelay, ItVotesFromTheFirstEpochOfItsSeat) {

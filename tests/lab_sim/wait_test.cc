@@ -1,6 +1,8 @@
 // That no timer and no repeated work lies between the close and the seal. Times are virtual.
+#include "protocol/common/items.h"
 #include "protocol/common/timeouts.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -71,6 +73,17 @@ TEST(Wait, ABareQuorumDoesNotWaitForItsSlowClocks) {
   scene.node(6).lose_power();
   scene.run_epochs(1);
   EXPECT_LT(sealed_at(scene.node(2), {2}) - scene.record({2}).context->state.closes_at, Seconds{90} / 4);
+}
+
+// Peers drop a node that announces a certificate of a later view. A leader that has lost its link gets an eighth of
+// one.
+TEST(Views, DoNotRunOutWithinAYear) {
+  Scene scene({});
+  const Timeouts timeouts(std::chrono::hours{1});
+  const std::size_t views = slots_on(*scene.simulation.reference.open().context, {Kind::kNullification});
+  Milliseconds all{};
+  for (std::uint32_t view = 0; view < views; ++view) all += timeouts.view_timeout({view}) / 8;
+  KNOWN_BUG("long-indecision-runs-out-of-views", all > std::chrono::years{1});
 }
 
 }  // namespace
