@@ -1,7 +1,7 @@
 #include "api/remote_archive.h"
 
 #include "api/log_tables.h"
-#include "client/served_files.h"
+#include "client/client.h"
 
 namespace driftway {
 namespace {
@@ -17,11 +17,18 @@ Value decoded(const std::string& body, std::string_view url, std::string_view wh
 
 }  // namespace
 
+Bytes RemoteArchive::file_at(const std::string& path) const {
+  const Download file = node_.get(path);
+  return {file.required().begin(), file.required().end()};
+}
+
+void RemoteArchive::check_reaches(const Network& network, Epoch epoch) const {
+  client::Checkpoint checkpoint = client::Checkpoint::of(network);
+  client::follow_to(checkpoint, epoch, std::bind_front(&RemoteArchive::file_at, this));
+}
+
 void RemoteArchive::fetch_handovers(Epoch from) const {
-  const client::Source node = [&](const std::string& path) {
-    const Download page = node_.get(path);
-    return Bytes(page.required().begin(), page.required().end());
-  };
+  const client::Source node = std::bind_front(&RemoteArchive::file_at, this);
   page_.values.clear();
   for (const Handover& handover : client::handovers_at(node, fmt::format("/v1/handovers?from={}", from.value))) {
     from = from + term_epochs_;

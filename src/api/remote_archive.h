@@ -2,6 +2,7 @@
 
 #include "http/client/client.h"
 #include "log/memory_archive.h"
+#include "roster/genesis.h"
 
 namespace driftway {
 
@@ -13,8 +14,12 @@ class RemoteArchive final : public Archive {
 
   std::optional<Bytes> get(const Key& key) const override;
   Epoch last_complete() const;  // Throws Error if it has none.
+  // Throws Error unless genuine handovers lead to the term of `epoch`. Do this before walking the log up to an epoch
+  // that the node has named, or it could make that walk as long as it liked.
+  void check_reaches(const Network& network, Epoch epoch) const;
 
  private:
+  Bytes file_at(const std::string& path) const;
   void fetch_handovers(Epoch from) const;
 
   std::string url_;

@@ -43,7 +43,12 @@ Bundle bundle_at(const Source& source, const std::string& path) { return decoded
 std::vector<Handover> handovers_at(const Source& source, const std::string& path) {
   return decoded_at(source, path, [](ByteView file) {
     require(Reader(file).count() <= kHandoversAPage, "it has more handovers than a page holds");
-    return decode<std::vector<Handover>>(file);
+    auto page = decode<std::vector<Handover>>(file);
+    for (const Handover& handover : page) {
+      require(std::max(handover.successor.size(), handover.seal.certificate.signatures.size()) <= kMostSeats,
+              "a handover has more seats than any committee");
+    }
+    return page;
   });
 }
 

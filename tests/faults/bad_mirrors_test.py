@@ -84,6 +84,23 @@ class BadMirrorsTest(MirrorsTest):
         seal = gzip.compress(bytes(1 + 245 + 1) + count(20_000_000) + bytes(20 << 20), 1)
         self.fails_in_little_memory(self.serve(lambda exchange: exchange.reply(seal, "Content-Encoding: gzip")))
 
+    def test_export_does_not_follow_a_log_that_a_node_makes_up(self):
+        far, asked = 4_000_000_000, []
+        seal = self.file(f"/v1/epochs/{self.last}/seal")
+        page = count(32) + self.file(f"/v1/epochs/{self.last}/handover")[1:] * 32
+
+        def answer(exchange):
+            asked.append(exchange.path)
+            if len(asked) > 500:
+                return exchange.reply(b"", status=404)
+            if exchange.path.endswith("seal"):
+                return exchange.reply(seal[:32] + far.to_bytes(4, "little") + seal[36:])
+            true_path = exchange.path.replace(str(far), str(self.last))
+            return exchange.reply(page if "handovers" in exchange.path else self.file(true_path))
+
+        self.assertEqual(self.audit(*self.commands(self.serve(answer))[2]).returncode, 1)
+        promise(len(asked) < 20, f"it made {len(asked)} requests")
+
     def test_takes_a_page_of_handovers_that_looks_like_text(self):
         """A full page begins with a space and the network's hash. Here handovers that nobody needs bring the hash."""
         true, last = self.file("/v1/handovers?from=0"), self.file(f"/v1/epochs/{self.last}/handover")[1:]
