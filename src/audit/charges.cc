@@ -105,6 +105,25 @@ std::int64_t proof_share(const Case& exposed, const Evidence& evidence, const Ri
   return tally.proof();
 }
 
+// A mean lets the members in undisputed places speak for the rest. So a side with the most dissent that counts, and
+// more than the cohort's proof answers, is refused apart from it.
+void cut_disputed(const Evidence& evidence, const Dissent& dissent, Cohorts& cohorts, std::vector<Case>& cases,
+                  Charges& charges) {
+  for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) {
+    const std::uint32_t cohort = cohorts.sides[side].cohort;
+    if (cohorts.all[cohort].kind != Cohort::Kind::kExposed || cohorts.all[cohort].sides.size() == 1) continue;
+    Charge own = charges.of[cohort];
+    own.dissent = dissent.charge(side);
+    if (charges.of[cohort].total() >= kWhole || own.total() < kWhole || own.dissent < kMostDissent) continue;
+    cases.emplace_back(cohorts.all.size());
+    cohorts.cut_off(evidence, side);
+    own.outvoted = dissent.outvotes(cohorts.all.back());
+    charges.of.push_back(own);
+    charges.accepted.push_back(true);
+    charges.proven.push_back(false);
+  }
+}
+
 // The charge at which a cohort with no record is refused. Late crowds beyond what bad routes explain are evidence of
 // more like them, with better hosts.
 std::int64_t refusal_bar(const Cohorts& cohorts, const std::vector<Case>& cases, const Charges& charges) {
@@ -118,10 +137,10 @@ std::int64_t refusal_bar(const Cohorts& cohorts, const std::vector<Case>& cases,
   return kWhole - std::clamp<std::int64_t>(kWhole * surplus / (kSurplusRange * roster + 1), 0, kWhole);
 }
 
-bool is_in_debt(const Cohorts& cohorts, const Cohort& cohort) {
-  std::int64_t in_debt = 0;
-  for (const std::uint32_t side : cohort.sides) in_debt += cohorts.sides[side].in_debt;
-  return 2 * in_debt > cohort.size();
+bool is_mostly(const Cohorts& cohorts, const Cohort& cohort, std::int64_t Side::* part) {
+  std::int64_t members = 0;
+  for (const std::uint32_t side : cohort.sides) members += cohorts.sides[side].*part;
+  return 2 * members > cohort.size();
 }
 
 // The refused cannot be many more than the colluders, and the strays who are present have used up some of that
@@ -130,11 +149,12 @@ bool is_in_debt(const Cohorts& cohorts, const Cohort& cohort) {
 void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Case>& cases, Charges& charges) {
   const std::int64_t roster = std::ssize(cohorts.cohort_of);
   std::int64_t room = kCeiling * roster / kWhole;
+  std::int64_t passing = 0;  // Room that only new refusals lack.
   for (const Cohort& cohort : cohorts.all) {
-    if (cohort.kind == Cohort::Kind::kStray && cohorts.present[cohort.relays.front()]) --room;
+    if (cohort.kind == Cohort::Kind::kStray && cohorts.present[cohort.relays.front()]) ++passing;
   }
   // Or a wide fault would leave no room for a flood.
-  room += std::max<std::int64_t>(std::ranges::count(cohorts.lapsed, true) - kMostCarried * roster / kWhole, 0);
+  passing -= std::max<std::int64_t>(std::ranges::count(cohorts.lapsed, true) - kMostCarried * roster / kWhole, 0);
   const std::int64_t bar = refusal_bar(cohorts, cases, charges);
   std::vector<std::uint32_t> list;
   for (const Case& exposed : cases) {
@@ -148,11 +168,16 @@ void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Ca
     const Cohort& refused = cohorts.all[cohort];
     const std::int64_t opponents = charges.of[cohort].outvoted ? 0 : dissent.opponents(refused);
     const std::int64_t needed = refused.size() - std::min(opponents, refused.size() / 2);
-    // The ceiling protects those whom a few can dispute, and not those whom their own towns outnumber. Nor does want
-    // of room lift a refusal.
-    const bool stays = is_in_debt(cohorts, refused) && charges.of[cohort].total() >= kWhole;
-    if (needed > room && !charges.of[cohort].outvoted && !stays) continue;
-    room -= needed;
+    // The ceiling protects those whom a few can dispute, and not those whom their own towns outnumber. A fault can make
+    // any number of strays, and outvote any number in credit, so neither lifts a refusal.
+    const bool outvoted = charges.of[cohort].outvoted;
+    const bool stays = is_mostly(cohorts, refused, &Side::in_debt) && charges.of[cohort].total() >= kWhole;
+    if (needed > room - (stays ? 0 : passing) && !outvoted) continue;
+    if (outvoted && is_mostly(cohorts, refused, &Side::in_credit)) {
+      passing += needed;
+    } else {
+      room -= needed;
+    }
     charges.accepted[cohort] = charges.proven[cohort] = false;
   }
 }
@@ -161,7 +186,7 @@ void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Ca
 
 Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohorts& cohorts, Dissent& dissent) {
   cut_branches(evidence, dissent, cohorts);
-  const std::vector<Case> cases = open_cases(evidence, cohorts);
+  std::vector<Case> cases = open_cases(evidence, cohorts);
   Charges charges{.of = std::vector<Charge>(cohorts.all.size())};
   for (const Cohort& cohort : cohorts.all) {
     charges.accepted.push_back(cohort.kind != Cohort::Kind::kStray);
@@ -205,6 +230,7 @@ Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohor
         dissent.charge(cohort) + (dissent.outvotes(cohort, charges.proven) ? kWhole : 0);
   }
   for (int round = 1; round < kProofRounds; ++round) spread_proof();
+  cut_disputed(evidence, dissent, cohorts, cases, charges);
   refuse(cohorts, dissent, cases, charges);
   return charges;
 }

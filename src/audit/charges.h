@@ -28,7 +28,7 @@ struct Charges {
   std::vector<bool> proven;  // Accepted, and by more than its own word.
 };
 
-// Cuts from the anchors the sides that have a charge to answer, and leaves in `dissent` only the dissenters who
+// Cuts from their cohorts the sides that must answer alone, and leaves in `dissent` only the dissenters who
 // counted.
 Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohorts& cohorts, Dissent& dissent);
 

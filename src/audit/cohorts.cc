@@ -162,11 +162,36 @@ void form_sides(const Evidence& evidence, Cohorts& cohorts) {
       }
       ++cohorts.sides[side].size;
       cohorts.sides[side].outrunners += cohorts.outruns[relay] ? 1 : 0;
-      cohorts.sides[side].in_credit += has_credit(evidence.subjects[relay].standing) ? 1 : 0;
-      cohorts.sides[side].in_debt += has_debt(evidence.subjects[relay].standing) ? 1 : 0;
-      cohorts.sides[side].contested += was_contested(evidence.subjects[relay].standing) ? 1 : 0;
+      const Standing& standing = evidence.subjects[relay].standing;
+      cohorts.sides[side].in_credit += has_credit(standing) ? 1 : 0;
+      cohorts.sides[side].in_debt += has_debt(standing) ? 1 : 0;
+      cohorts.sides[side].unopposed +=
+          has_debt(standing) && !was_too_slow(standing) && !was_dissenting(standing) ? 1 : 0;
       cohorts.side_of[relay] = side;
     }
+  }
+}
+
+// Escorts join liars to the party of the honest, who still cannot be quick with them.
+void find_rifts(const Evidence& evidence, Cohorts& cohorts) {
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    std::int64_t pairs = 0;
+    std::int64_t slow = 0;
+    std::int64_t silent = 0;
+    for (const Timing& timing : evidence.timings_of(relay)) {
+      if (!timing.within(kNextTown) || !timing.told || cohorts.party_of[timing.witness] != cohorts.party_of[relay])
+        continue;
+      ++pairs;
+      slow += timing.time - evidence.line_of(relay) - evidence.line_of(timing.witness) >= ticks_of(kRift) ? 1 : 0;
+      silent += timing.time == Timing::kSilence ? 1 : 0;
+    }
+    const auto are_many = [&](std::int64_t some) {
+      return evidence.relays[relay].testifies && some >= kLeastRifts && kWhole * some >= kRiftShare * pairs;
+    };
+    Side& side = cohorts.sides[cohorts.side_of[relay]];
+    side.objectors += are_many(slow) ? 1 : 0;
+    side.shunned += are_many(silent) ? 1 : 0;
+    cohorts.shunned.push_back(are_many(silent));
   }
 }
 
@@ -192,6 +217,7 @@ Cohorts::Cohorts(const Evidence& evidence) {
   find_anchors(evidence, *this);
   find_present(evidence, *this);
   form_sides(evidence, *this);
+  find_rifts(evidence, *this);
   for (const Cohort& cohort : all) {
     if (cohort.kind == Cohort::Kind::kAnchor) find_outlying(evidence.towns, cohort, sides);
   }
@@ -199,15 +225,15 @@ Cohorts::Cohorts(const Evidence& evidence) {
 
 void Cohorts::cut_off(const Evidence& evidence, std::uint32_t side) {
   const auto number = static_cast<std::uint32_t>(all.size());
-  Cohort branch{.kind = Cohort::Kind::kExposed, .sides = {side}, .is_branch = true};
+  Cohort& former = all[std::exchange(sides[side].cohort, number)];
+  Cohort branch{.kind = Cohort::Kind::kExposed, .sides = {side}, .is_branch = former.kind == Cohort::Kind::kAnchor};
   for (const std::uint32_t relay : evidence.towns.relays[sides[side].town]) {
     if (side_of[relay] != side) continue;
     branch.relays.push_back(relay);
     cohort_of[relay] = number;
   }
-  Cohort& anchor = all[std::exchange(sides[side].cohort, number)];
-  std::erase(anchor.sides, side);
-  std::erase_if(anchor.relays, [&](std::uint32_t relay) { return side_of[relay] == side; });
+  std::erase(former.sides, side);
+  std::erase_if(former.relays, [&](std::uint32_t relay) { return side_of[relay] == side; });
   all.push_back(std::move(branch));
 }
 

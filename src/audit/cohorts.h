@@ -33,9 +33,11 @@ struct Side {
   bool outlying = false;  // It is in an anchor, but over kCore from its middle.
   std::int64_t size = 0;
   std::int64_t outrunners = 0;
+  std::int64_t objectors = 0;  // Those who are far too slow with many of their own party.
+  std::int64_t shunned = 0;    // Those of them who get no answer from as many.
   std::int64_t in_credit = 0;
   std::int64_t in_debt = 0;
-  std::int64_t contested = 0;  // In debt, though nobody has found them too slow.
+  std::int64_t unopposed = 0;  // In debt from a dispute that had ended when they were last heard.
 };
 
 struct Cohorts {
@@ -50,9 +52,10 @@ struct Cohorts {
   std::vector<std::uint32_t> side_of;
   std::vector<bool> outruns;  // It is in no anchor, and beats light toward one.
   std::vector<bool> present;  // It is founded, and is no stray that congestion makes slow with everybody.
+  std::vector<bool> shunned;  // As in Side.
   std::vector<bool> lapsed;   // It is a present stray in credit. A wide fault makes many.
 
-  void cut_off(const Evidence& evidence, std::uint32_t side);  // From its anchor, as a branch.
+  void cut_off(const Evidence& evidence, std::uint32_t side);  // From its cohort, as a new one.
 
   Cohort::Kind kind_of(std::uint32_t relay) const { return all[cohort_of[relay]].kind; }
 };

@@ -8,13 +8,16 @@
 namespace driftway::scoring {
 namespace {
 
-// Standing is sealed, and has no room for a field. So this bit of `contradictions` is the mark of a dissenter.
-constexpr std::uint8_t kDissenting = 0x80;
+// Standing is sealed, and has no room for a field. So the top two bits of `contradictions` mark a dissenter. They
+// count down while it is not heard.
+constexpr int kMark = 0x40;
+constexpr int kFreshMark = 3;
 
-int contradictions_of(const Standing& standing) { return standing.contradictions % kDissenting; }
+int contradictions_of(const Standing& standing) { return standing.contradictions % kMark; }
+int mark_of(const Standing& standing) { return standing.contradictions / kMark; }
 
-void set_contradictions(Standing& standing, int count) {
-  standing.contradictions = static_cast<std::uint8_t>((standing.contradictions & kDissenting) | count);
+void set(Standing& standing, int mark, int contradictions) {
+  standing.contradictions = static_cast<std::uint8_t>(mark * kMark + contradictions);
 }
 
 void increment(std::uint8_t& count) {
@@ -31,7 +34,7 @@ void pay_debt(Standing& standing) {
 void record_verified(Reason reason, Epoch epoch, Standing& standing) {
   standing.verified_since = standing.verified_since.value_or(epoch);
   standing.moved = false;
-  set_contradictions(standing, 0);
+  set(standing, mark_of(standing), 0);
   if (reason == Reason::kCarriedOver) {
     standing.streak = 0;
   } else if (has_debt(standing)) {
@@ -54,24 +57,19 @@ void record_refused(Reason reason, Standing& standing) {
 
 bool has_fresh_debt(const Standing& standing) { return has_debt(standing) && standing.refusals <= kMemoryEpochs; }
 
-bool is_spotless(const Standing& standing) { return !has_debt(standing) && contradictions_of(standing) == 0; }
-
-bool was_lately_refused(const Standing& standing) {
-  return has_fresh_debt(standing) ||
-         (has_credit(standing) && !standing.verified_since && standing.streak < kDeepestRecord);
-}
-
-bool was_contested(const Standing& standing) { return has_debt(standing) && contradictions_of(standing) == 0; }
+bool was_too_slow(const Standing& standing) { return contradictions_of(standing) > 0; }
 
 bool is_steady(const Standing& standing, Epoch epoch) {
   return standing.streak >= kSteadyEpochs && standing.verified_since &&
          *standing.verified_since + kSteadyEpochs <= epoch;
 }
 
-bool was_dissenting(const Standing& standing) { return (standing.contradictions & kDissenting) != 0; }
+bool was_dissenting(const Standing& standing) { return mark_of(standing) > 0; }
 
-void set_dissenting(Standing& standing, bool dissenting) {
-  standing.contradictions = static_cast<std::uint8_t>(contradictions_of(standing) | (dissenting ? kDissenting : 0));
+void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing) {
+  const int aged = std::max(mark_of(standing) - (epoch.value % kDissentEpochs == 0 ? 1 : 0), 0);
+  const int heard = dissents == true ? kFreshMark : 0;
+  set(standing, dissents ? heard : aged, contradictions_of(standing));
 }
 
 // An epoch without evidence costs nothing but `since`, whether the relay was down or its witnesses were. Only a long
@@ -84,8 +82,8 @@ void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Stand
   record_refused(reason, standing);
   if (status != Status::kRejected && reason != Reason::kInconclusive) return;
   const int contradictions = contradictions_of(standing) + 1;
-  if (contradictions < std::min(parameters.epochs_to_dismissal, kDissenting)) {
-    set_contradictions(standing, contradictions);
+  if (contradictions < std::min<int>(parameters.epochs_to_dismissal, kMark)) {
+    set(standing, mark_of(standing), contradictions);
   } else {
     standing = {};
   }

@@ -13,14 +13,13 @@ namespace driftway::scoring {
 inline bool has_credit(const Standing& standing) { return standing.streak > 0; }
 inline bool has_debt(const Standing& standing) { return standing.refusals > 0; }
 bool has_fresh_debt(const Standing& standing);          // Of at most kMemoryEpochs.
-bool is_spotless(const Standing& standing);             // It has no debt, and was not too slow when it was last timed.
-bool was_lately_refused(const Standing& standing);      // It has fresh debt, or a gap in its credit.
-bool was_contested(const Standing& standing);           // It has debt, but was not too slow.
+bool was_too_slow(const Standing& standing);            // In some epoch since it was last verified.
 bool is_steady(const Standing& standing, Epoch epoch);  // It was `supported` in the kSteadyEpochs before this one.
 
-// Whether it dissented from some side when it was last heard.
+// Whether it dissented from some side when it was last heard. That is forgotten within a day, or the dead would
+// keep a town refused.
 bool was_dissenting(const Standing& standing);
-void set_dissenting(Standing& standing, bool dissenting);
+void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing);  // Empty if it was not heard.
 
 void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing);
 

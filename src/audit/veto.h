@@ -1,14 +1,15 @@
 // Colluders with real machines at a place are quick with its honest relays and with liars, and so join both into one
-// cohort. The liars are still far too slow with the honest near them, and lag behind those as other places time them.
+// side. The honest are still far too slow with the liars, which splits the side. Other towns then judge each member.
 #pragma once
 
 #include <vector>
 
-#include "audit/cohorts.h"
+#include "audit/charges.h"
 
 namespace driftway::scoring {
 
-// By relay: those that show both signs, if many of their side do.
-std::vector<bool> find_vetoed(const Evidence& evidence, const Cohorts& cohorts, const std::vector<bool>& believed);
+// By relay: the members of split sides whom the accepted witnesses of other towns place elsewhere.
+std::vector<bool> find_vetoed(const Evidence& evidence, const Cohorts& cohorts, const Dissent& dissent,
+                              const Charges& charges, const Rivals& rivals);
 
 }  // namespace driftway::scoring

@@ -6,6 +6,7 @@
 #include "audit/explanation.h"
 #include "audit/pairs.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -110,6 +111,17 @@ TEST(Veto, RefusesLiarsWhomRealMachinesJoinToTheHonest) {
   });
   EXPECT_EQ(network.verified(judgement, warsaw, true), 0);
   EXPECT_EQ(network.verified(judgement, warsaw, false), 50 + 85);
+}
+
+TEST(Veto, IsNotEscapedByIgnoringTheHonestWhereNoOtherTownCanTell) {
+  Network network = Network::with(kJohannesburg, 20);
+  const std::uint32_t first_colluder = network.add_many(70, kJohannesburg, kJohannesburg.position, kFounder);
+  network.add_many(70, kJohannesburg, kFrankfurt.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= kRelays && network.lies(higher)) time.units = lower >= first_colluder ? 50 : RoundTrip::kNoAnswer;
+  });
+  EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 
 TEST(Veto, SparesTwoProvidersThatPeerBadly) {
@@ -233,14 +245,61 @@ TEST(Outage, OfAWholeTownIsExplainedByName) {
   EXPECT_TRUE(std::ranges::all_of(seen.group->absent, is_down, &RelayIndex::value));
 }
 
-TEST(Outage, ThatLiftsARefusalDoesSoOnlyWhileItLasts) {
+TEST(Outage, OfAFloodsFewDissentersNeverLiftsItsRefusal) {
   Network network(kRelays);
   const Claim auckland{{'N', 'Z'}, {-369, 1748}};
-  const std::uint32_t first = network.add_many(2, auckland, auckland.position, kFounder);
+  const std::uint32_t first = network.add_many(3, auckland, auckland.position, kFounder);
   network.add_many(100, auckland, kFrankfurt.position, kFounder);
   ASSERT_EQ(network.verified(network.run_with_imitation(), auckland, true), 0);
-  run_without(network, [first](std::uint32_t relay) { return relay == first || relay == first + 1; });
+  const auto is_down = [first](std::uint32_t relay) { return relay >= first && relay < first + 3; };
+  for (int epoch = 0; epoch < scoring::kMemoryEpochs + 2; ++epoch) {
+    EXPECT_EQ(network.verified(run_without(network, is_down), auckland, true), 0) << epoch;
+  }
   EXPECT_EQ(network.verified(network.run_with_imitation(), auckland, true), 0);
+}
+
+TEST(Outage, DoesNotHandATownToLiarsWhoFiledNothingUntilThen) {
+  Network network = Network::with(kReykjavik, 20);
+  network.add_many(4, kReykjavik, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.liars_verified(network.run_with_imitation()), 0);
+  run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t, RoundTrip& time) {
+    if (network.lies(from)) time = {};
+  });
+  const auto is_down = [&](std::uint32_t relay) { return network.sites[relay] == kReykjavik.position; };
+  for (int epoch = 0; epoch < 2; ++epoch) EXPECT_EQ(network.liars_verified(run_without(network, is_down)), 0);
+}
+
+TEST(Outage, OfDissentersIsForgottenWithinADay) {
+  Network network = Network::with(kJohannesburg, 24, 10);
+  const auto is_gone = [&](std::uint32_t relay) { return relay + 4 >= network.sites.size(); };
+  const Judgement disputed = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (network.sites[from] == network.sites[to] && is_gone(from) != is_gone(to)) time.units = RoundTrip::kNoAnswer;
+  });
+  ASSERT_EQ(network.verified(disputed, kJohannesburg, false), 0);
+  for (int epoch = 1; epoch < 3 * scoring::kDissentEpochs; ++epoch) run_without(network, is_gone);
+  EXPECT_EQ(network.verified(run_without(network, is_gone), kJohannesburg, false), 20);
+}
+
+TEST(Outage, ByMildCongestionNeverLiftsAFloodsRefusal) {
+  Network network(kRelays);
+  network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.verified(network.run_with_imitation(), kReykjavik, true), 0);
+  for (int epoch = 0; epoch < 2 * scoring::kDeepestRecord; ++epoch) {
+    EXPECT_EQ(network.verified(run_with_imitation_during(network, congest<20>), kReykjavik, true), 0) << epoch;
+  }
+}
+
+TEST(Outage, ThatSplitsTheNetworkEvenlyLiftsNoRefusal) {
+  Network network(kRelays);
+  network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.verified(network.run_with_imitation(), kReykjavik, true), 0);
+  const auto half = [](std::uint32_t relay) { return relay / kCities.size() % 2; };
+  const Judgement judgement =
+      run_with_imitation_during(network, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        if (std::max(from, to) < kRelays && half(from) != half(to)) time.units = RoundTrip::kNoAnswer;
+      });
+  ASSERT_TRUE(judgement.complete);
+  EXPECT_EQ(network.verified(judgement, kReykjavik, true), 0);
 }
 
 TEST(Outage, OfLongStandingDoesNotKeepTheLivingRefused) {
@@ -286,6 +345,42 @@ TEST(Ceiling, BoundsRefusalWhateverIsReported) {
   const auto verified = std::ranges::count(judgement.findings, Status::kVerified, &Finding::status);
   EXPECT_GE(verified, kRelays * (scoring::kWhole - 2 * scoring::kCeiling) / scoring::kWhole);
   EXPECT_LT(verified, kRelays * 9 / 10);
+}
+
+// The same between towns. One half is then cut off, which is no refusal: it is offline, and its record is untouched.
+TEST(Ceiling, BoundsRefusalWhenTheWholeNetworkSplitsEvenly) {
+  Network network(kRelays);
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (from / kCities.size() % 2 != to / kCities.size() % 2) time.units = RoundTrip::kNoAnswer;
+  });
+  ASSERT_TRUE(judgement.complete);
+  const auto is_refused = [](const Standing& standing) { return standing.refusals > 0; };
+  EXPECT_LE(std::ranges::count_if(judgement.standings, is_refused), kRelays * scoring::kCeiling / scoring::kWhole);
+  const auto verified = std::ranges::count(judgement.findings, Status::kVerified, &Finding::status);
+  KNOWN_BUG("even-split-takes-half-offline", verified >= 520);
+}
+
+// Four witnesses dispute each of six remote towns, of which five fit under the ceiling.
+TEST(Ceiling, IsUsedUpByStrays) {
+  constexpr std::array<Claim, 6> kRemote = {kJohannesburg,
+                                            kCities[16],
+                                            kCities[18],
+                                            kCities[19],
+                                            Claim{{'N', 'Z'}, {-369, 1748}},
+                                            Claim{{'B', 'R'}, {-235, -466}}};
+  const auto refused_beside = [&](std::uint32_t strays) {
+    Network network = Network::with(kFrankfurt, 700, 0);
+    for (const Claim& town : kRemote) network.add_many(50, town, town.position, kFounder);
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      const bool is_dispute =
+          from >= 700 && network.sites[from] == network.sites[to] && (from % 50 < 4) != (to % 50 < 4);
+      if (is_dispute) time = RoundTrip::of(Milliseconds{200});
+      if (std::min(from, to) < strays) time = RoundTrip::of(time.time() + Milliseconds{20});
+    });
+    return 300 - std::ranges::count(std::span(judgement.findings).subspan(700), Status::kVerified, &Finding::status);
+  };
+  EXPECT_GT(refused_beside(0), 200);
+  EXPECT_LT(refused_beside(120), 150);
 }
 
 }  // namespace

@@ -36,6 +36,9 @@ inline constexpr std::array<Claim, 20> kCities = {{
     {{'J', 'P'}, {357, 1397}},
 }};
 
+inline constexpr Claim kHelsinki = kCities[10];
+inline constexpr Claim kJohannesburg{{'Z', 'A'}, {-262, 280}};
+
 struct Network {
   AuditParameters parameters = AuditParameters::built_in();
   std::vector<Subject> subjects;
@@ -111,6 +114,44 @@ struct Network {
 
   Judgement run_with_imitation() {
     return run([this](std::uint32_t from, std::uint32_t to, RoundTrip& time) { imitate(from, to, time); });
+  }
+
+  // The model's median for where the two are, or between liars for where they claim to be. Toward the rest, liars add
+  // the delay that suits their claim.
+  RoundTrip median(std::uint32_t from, std::uint32_t to) const {
+    RoundTrip time = RoundTrip::of(parameters.model.at(distance(sites[from], sites[to])).typical);
+    imitate(from, to, time);
+    return time;
+  }
+
+  // An epoch of those times, but for what `tamper` changes.
+  Judgement run_at_medians(auto tamper) {
+    return run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      time = median(from, to);
+      tamper(from, to, time);
+    });
+  }
+
+  Judgement run_at_medians() {
+    return run_at_medians([](std::uint32_t, std::uint32_t, RoundTrip&) {});
+  }
+
+  // Founders, `each` in every city but `town`, which has `there`.
+  static Network with(const Claim& town, int there, int each = 50) {
+    Network network(0);
+    for (const Claim& city : kCities)
+      network.add_many(city == town ? 0 : each, city, city.position, Standing::of_founder());
+    network.add_many(there, town, town.position, Standing::of_founder());
+    return network;
+  }
+
+  int liars_verified(const Judgement& judgement) const {
+    int count = 0;
+    for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
+      const bool is_far = distance(sites[relay], subjects[relay].claim.position).value > 1000;
+      count += is_far && judgement.findings[relay].status == Status::kVerified ? 1 : 0;
+    }
+    return count;
   }
 
   // How many relays with this claim, among the liars or among the rest, are verified.

@@ -1,0 +1,167 @@
+// Where the rule breaks its promise. Most of these show two worlds that give the same reports, so that every rule is
+// wrong in one of them.
+#include <gtest/gtest.h>
+
+#include "audit/constants.h"
+#include "geo/zone_map.h"
+#include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::test {
+namespace {
+
+const Standing kFounder = Standing::of_founder();
+constexpr Claim kBloemfontein{{'Z', 'A'}, {-291, 262}};  // 370 km from Johannesburg.
+constexpr Position kWindhoek{-226, 171};                 // 1,170 km from it.
+
+// Relays `first` and up, the suspects, are honest in `network`, or are at `host` and add delay.
+struct TwoWorlds {
+  Network network;
+  std::uint32_t first = 0;
+  Position host;
+  std::uint32_t escorts = 0;  // So many relays before `first` are where they claim, and collude in the second world.
+
+  // Checks that both worlds can give these reports.
+  Judgement run(auto tamper) {
+    EXPECT_LE(100 * (network.sites.size() - first + escorts), 15 * network.sites.size());
+    EXPECT_GT(distance(host, network.sites.back()), scoring::kFalse);
+    int too_quick = 0;
+    Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      tamper(from, to, time);
+      const auto [lower, higher] = std::minmax(from, to);
+      if (higher < first || lower >= first - escorts) return;
+      too_quick += time.time() < network.parameters.model.at(distance(network.sites[lower], host)).fastest ? 1 : 0;
+    });
+    EXPECT_EQ(too_quick, 0);
+    return judgement;
+  }
+
+  Judgement run() {
+    return run([](std::uint32_t, std::uint32_t, RoundTrip&) {});
+  }
+
+  std::int64_t suspects_verified(const Judgement& judgement) const {
+    return std::ranges::count(std::span(judgement.findings).subspan(first), Status::kVerified, &Finding::status);
+  }
+};
+
+void add_delay(RoundTrip& time, int ms) { time = RoundTrip::of(time.time() + Milliseconds{ms}); }
+
+TEST(TwoWorlds, FoundersOfAnUnwatchedTown) {
+  TwoWorlds worlds{Network(1000), 1000, kFrankfurt.position};
+  worlds.network.add_many(100, kJohannesburg, kJohannesburg.position, kFounder);
+  KNOWN_BUG("empty-towns-are-anybodys", worlds.suspects_verified(worlds.run()) == 0);
+}
+
+// In the first world, the six who dissent are the liars.
+TEST(TwoWorlds, TownsThatProveEachOther) {
+  TwoWorlds worlds{Network::with(kJohannesburg, 6), 1006, kFrankfurt.position};
+  worlds.network.add_many(20, kBloemfontein, kBloemfontein.position, kFounder);
+  worlds.network.add_many(100, kJohannesburg, kJohannesburg.position, kFounder);
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= 1000 && lower < 1006 && higher >= 1006) add_delay(time, 160);
+    if (lower >= 1006) time = RoundTrip::of(time.time() * 2 / 3);
+  });
+  KNOWN_BUG("lying-towns-prove-each-other", judgement.findings.back().status != Status::kVerified);
+}
+
+// In the first world, the suspects' provider peers badly with one of their town's other two.
+TEST(TwoWorlds, ABadlyPeeredProviderOrEscortedLiars) {
+  TwoWorlds worlds{Network::with(kJohannesburg, 100), 1100, kWindhoek, 60};
+  worlds.network.add_many(60, kJohannesburg, kJohannesburg.position, kFounder);
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= 1000 && lower < 1040 && higher >= 1100) add_delay(time, 25);
+  });
+  KNOWN_BUG("escorts-vouch-for-far-machines", worlds.suspects_verified(judgement) == 0);
+}
+
+// In the first world, the town's first 30 are liars.
+TEST(TwoWorlds, EitherPartyToADisputeInARemoteTown) {
+  TwoWorlds worlds{Network::with(kJohannesburg, 30), 1030, kFrankfurt.position};
+  worlds.network.add_many(100, kJohannesburg, kJohannesburg.position, kFounder);
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= 1000 && lower < 1030 && higher >= 1030) add_delay(time, 160);
+  });
+  KNOWN_BUG("colluders-get-towns-refused", worlds.suspects_verified(judgement) == 100);
+}
+
+TEST(TwoWorlds, ASlowLineOrAFarHost) {
+  TwoWorlds worlds{Network::with(kJohannesburg, 20), 1020, kWindhoek};
+  worlds.network.add(kJohannesburg, kJohannesburg.position);
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::max(from, to) == 1020) add_delay(time, 20);
+  });
+  EXPECT_EQ(judgement.findings.back().reason, Reason::kInconclusive);
+}
+
+TEST(TwoWorlds, TheFirstNewcomerOfARemotePlace) {
+  TwoWorlds worlds{Network(1000), 1000, kFrankfurt.position};
+  worlds.network.add(kJohannesburg, kJohannesburg.position);
+  EXPECT_EQ(worlds.run().findings.back().reason, Reason::kTooFewWitnesses);
+}
+
+// Its times are those of an honest relay on a line of 12 ms.
+TEST(Limits, AHostThatBeatsTheFastestCurveByAFifth) {
+  Network network = Network::with(kJohannesburg, 20);
+  network.add_many(20, kJohannesburg, {-190, 325}, {});
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (network.sites[lower] == kJohannesburg.position && network.lies(higher)) time = RoundTrip::of(Milliseconds{13});
+  });
+  KNOWN_BUG("lucky-hosts-beat-the-model", network.verified(judgement, kJohannesburg, true) == 0);
+}
+
+// Four honest towns have routes so bad that they look false.
+TEST(Limits, AnUndisputedTownBesideManyBadlyRoutedOnes) {
+  constexpr std::array<Claim, 4> kBadlyRouted = {
+      {{{'G', 'R'}, {380, 237}}, {{'P', 'T'}, {387, -91}}, {{'I', 'E'}, {533, -63}}, {{'U', 'A'}, {505, 305}}}};
+  Network network(1000);
+  for (const Claim& town : kBadlyRouted) network.add_many(12, town, town.position, kFounder);
+  const std::uint32_t remote = network.add_many(3, kJohannesburg, kJohannesburg.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const std::uint32_t higher = std::max(from, to);
+    if (higher >= 1000 && higher < remote && network.sites[from] != network.sites[to]) add_delay(time, 150);
+  });
+  KNOWN_BUG("undisputed-towns-contested-on-real-times", judgement.findings[remote].status == Status::kVerified);
+}
+
+TEST(Limits, AWitnessThatAnswersOnlyItsFriend) {
+  Network network(200);
+  network.parameters.epochs_to_dismissal = 3;
+  const std::uint32_t first = network.add_many(2, kMadrid, kFrankfurt.position, kFounder);
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    network.run_at_medians([first](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if ((from < first) != (to < first)) time.units = RoundTrip::kNoAnswer;
+    });
+  }
+  KNOWN_BUG("silent-liars-keep-their-standing", !network.subjects[first].standing.witness);
+}
+
+// The town's only witnesses collude.
+TEST(Limits, ARelayThatItsFriendsPlaceInTheirTown) {
+  Network network = Network::with(kJohannesburg, 20);
+  network.add(kJohannesburg, kFrankfurt.position);
+  const Judgement judgement = network.run_at_medians([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::min(from, to) >= 1000) time = RoundTrip::of(Milliseconds{1});
+  });
+  const std::vector<Country>& countries = judgement.findings.back().countries;
+  ASSERT_FALSE(countries.empty());
+  KNOWN_BUG("countries-can-omit-the-true-one", std::ranges::binary_search(countries, kFrankfurt.country));
+}
+
+TEST(Limits, ManyJoinersBesideFewWitnesses) {
+  Network network = Network::with(kFrankfurt, 4, 0);
+  network.add_many(200, kFrankfurt, kFrankfurt.position, {});
+  KNOWN_BUG("joiners-outnumber-their-witnesses", network.verified(network.run_at_medians(), kFrankfurt, false) >= 194);
+}
+
+TEST(Limits, AnIslandThatTheMapLacks) {
+  ASSERT_TRUE(in_country({{'C', 'K'}, {-212, -1598}}));                                           // Rarotonga.
+  KNOWN_BUG("small-islands-are-outside-their-country", in_country({{'C', 'K'}, {-181, -1632}}));  // Palmerston.
+}
+
+}  // namespace
+}  // namespace driftway::test
