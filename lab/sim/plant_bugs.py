@@ -18,6 +18,16 @@ class Bug:
     file: str
     right: str
     wrong: str
+    removed: str | None = None  # A second defence, in the same file.
+
+    def planted_in(self, source: str) -> str:
+        for right, wrong in (self.right, self.wrong), (self.removed, ""):
+            if right is None:
+                continue
+            if source.count(right) != 1:
+                sys.exit(f"{self.name}: src/{self.file} no longer has {right!r} exactly once")
+            source = source.replace(right, wrong)
+        return source
 
 
 BUGS = [
@@ -79,6 +89,7 @@ BUGS = [
         "protocol/epoch/quarantine.cc",
         "head.hosted ? !is_in_quarantine(local, key) :",
         "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
+        removed="begin_quarantine(local, outbox, keys);",
     ),
     Bug("colluders-not-counted", "protocol/epoch/vote_guard.cc", " + most_colluding_ <", " <"),
     Bug(
@@ -125,9 +136,7 @@ BUGS = [
 def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
     path = work / "source/src" / bug.file
     original = path.read_text()
-    if original.count(bug.right) != 1:
-        sys.exit(f"{bug.name}: src/{bug.file} no longer has {bug.right!r} exactly once")
-    path.write_text(original.replace(bug.right, bug.wrong))
+    path.write_text(bug.planted_in(original))
     subprocess.run(["ninja", "--quiet", f"-j{jobs}", "-C", work / "build", "driftway-lab"], check=True)
     path.write_text(original)
     command = [str(work / "build/driftway-lab"), "simulate", f"--seeds={seeds}", f"--jobs={jobs}", "--trace-lines=0"]
