@@ -28,6 +28,7 @@ PublicKey Recipes::add(Machine& machine, HostedRelay relay) {
 void Recipes::leave(Machine& machine, const PublicKey& key) {
   if (!machine.hosts(key)) return;
   find_hosted(machine, key)->leaving = true;
+  simulation_.timeline.note("node {} marks {} as leaving", machine.host, find_hosted(machine, key)->description.id);
   restart(machine);
   const auto is_removable = [&machine, key] {
     if (!machine.is_running() || !machine.hosts(key)) return false;
@@ -40,6 +41,7 @@ void Recipes::leave(Machine& machine, const PublicKey& key) {
     demand(!context.relay_with(key) && std::ranges::count(context.keys, key) == 0,
            "Leave: node {} calls a relay safe to remove that epoch {} still counts on", machine.host,
            context.epoch().value);
+    simulation_.timeline.note("node {} removes {}", machine.host, find_hosted(machine, key)->description.id);
     ++simulation_.timeline.counts["check: relays removed"];
     restart(machine);
     machine.installation.settings.relays.erase(find_hosted(machine, key));

@@ -157,6 +157,21 @@ TEST(Leave, TheLogGoesOnIfTheNodeStopsAsSoonAsItSaysThatItMay) {
   }
 }
 
+TEST(Leave, AJoinerThatHasLostItsRequestWaitsForTheBlockThatMayHoldIt) {
+  Scene scene({});
+  scene.run_epochs(1);
+  scene.list(scene.start_newcomer());
+  scene.simulation.run_for(Seconds{20});
+  Machine& node = scene.node(4);
+  relays_of(node).front().leaving = true;
+  scene.faults.lose_disk(node, Loss::kEmptied, {});
+  const PublicKey key = relays_of(node).front().key.public_key();
+  scene.simulation.run_for(Seconds{3});
+  ASSERT_TRUE(scene.simulation.run_until([&] { return is_removable(node, key); }, Seconds{1000}));
+  EXPECT_GT(scene.open_epoch(), Epoch{2});
+  EXPECT_EQ(scene.state().roster.size(), 4);
+}
+
 TEST(Leave, ALeaverThatSealsTheHandoverAloneWaitsUntilTheOthersHaveIt) {
   Scene scene({.honest_nodes = 2, .honest_relays = 4, .seats = 4});
   Machine& leaver = scene.node(0);

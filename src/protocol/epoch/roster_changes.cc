@@ -15,7 +15,12 @@ std::string id_of(const Part& change) { return body_of<Change>(change.bytes).id(
 
 RosterChanges::RosterChanges(const Context& context, LocalState& local, Outbox& outbox, Pool& pool,
                              Publisher& publisher)
-    : context_(context), local_(local), outbox_(outbox), pool_(pool), publisher_(publisher) {
+    : context_(context),
+      local_(local),
+      outbox_(outbox),
+      pool_(pool),
+      publisher_(publisher),
+      opened_at_(outbox.now.steady) {
   const Epoch epoch = context.epoch();
   if (epoch == Epoch{0} || !context.genesis().ends_term(epoch - 1)) return;
   outgoing_ = local.archive.load<CommitteeKeys>(Table::kCommittee, context.genesis().term_start(epoch - 1))
@@ -105,11 +110,8 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
                        genesis.term_start(context_.epoch()).value + genesis.term_epochs);
   }
   if (std::ranges::count(outgoing_, key) != 0) return "the new committee has yet to seal an epoch";
-  if (const Part* part = pool_.find(kChanges, change_slot(context_, leaving.description.id))) {
-    const auto change = body_of<Change>(part->bytes);
-    const auto* enrolment = std::get_if<Enrolment>(&change.request);
-    if (enrolment != nullptr && enrolment->entry.key == key) return "its enrolment is on its way";
-  }
+  // A request lasts for its epoch, and a lost disk may have made one.
+  if (*local_.caught_up_at >= opened_at_) return "an earlier request to enrol may be on its way, until this epoch ends";
   const auto awaits_standing = [&](const HostedRelay& relay) {
     return !relay.leaving && relay.description.id == leaving.description.id &&
            predecessor_of(relay.description) == &leaving.key;

@@ -38,6 +38,7 @@ class RosterChanges {
   Outbox& outbox_;
   Pool& pool_;
   Publisher& publisher_;
+  const SteadyTime opened_at_;
   std::map<LinkId, std::vector<Part>> set_aside_;
   CommitteeKeys outgoing_;  // In a term's first epoch, those of the last term.
 };
