@@ -89,7 +89,7 @@ void OpenEpoch::describe(NodeView& view) const {
 
 std::string OpenEpoch::reason_to_wait() const {
   if (stage_ != Stage::kClosed || !local_.caught_up_at) return {};
-  const std::string quarantines = guard_.reason_to_pause();
+  std::string quarantines = guard_.reason_to_pause();
   const std::size_t listed = pool_.held({Kind::kList}).count();
   if (!quarantines.empty() || !roles_.is_member() || listed >= context_->thresholds.quorum()) return quarantines;
   return fmt::format("this node has heard from {} of the {} seats, and it takes {}", listed, context_->keys.size(),
