@@ -1,5 +1,7 @@
 #include "cli/client_files.h"
 
+#include <unistd.h>
+
 #include "cli/operator_commands.h"
 #include "files/content.h"
 #include "files/whole_file.h"
@@ -115,9 +117,9 @@ void ClientFiles::save(client::Client& client, WallTime now) {
   try {
     update();
   } catch (const std::runtime_error& cause) {
-    // With no state at all, as under a read-only home, the next run will be as strict as this one.
+    // With no state and no place for one, as under a read-only home, the next run will be as strict as this one.
     std::error_code unseen;
-    if (!is_default_ || fs::exists(state_, unseen)) throw;
+    if (!is_default_ || fs::exists(state_, unseen) || access(state_.parent_path().c_str(), W_OK) == 0) throw;
     if (client.statement() != nullptr) require_current(client, now, doubt_.empty() ? cause.what() : doubt_);
     tell("no state is kept: {}", cause.what());
   }

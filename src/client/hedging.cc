@@ -1,6 +1,7 @@
 #include "client/hedging.h"
 
 #include <map>
+#include <ranges>
 
 namespace driftway::client {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 constexpr std::size_t kMostAtOnce = 6;
 constexpr std::size_t kHedgesBeforeSlowing = 12;  // By then the client's own line is the likely cause.
 constexpr std::size_t kMostSlowings = 6;
-constexpr std::size_t kHedgesACrowdingOut = 4;
+constexpr std::size_t kHedgesAThinning = 4;
 constexpr int kWaitsABusyReply = 3;
 constexpr int kMostWaitsWhenCrowded = 10;
 constexpr int kLateWakeDivisor = 4;
@@ -59,7 +60,7 @@ class Hedging {
     SteadyTime started_at;
     std::map<std::string, Reply> replies;  // By path.
     std::size_t bytes = 0;                 // In those.
-    std::size_t progress_at_last_start = 0;
+    std::size_t progress_last_seen = 0;
     bool was_set_aside = false;
     std::string awaited;
   };
@@ -71,9 +72,10 @@ class Hedging {
   }
 
   void start_next() {
-    const std::size_t source = queue_.extract(queue_.begin()).mapped();
     if (!attempts_.empty()) ++hedges_;
-    make_room();
+    if (thin_out()) return postpone_hedge(hedge_wait());
+    const std::size_t source = queue_.extract(queue_.begin()).mapped();
+    if (attempts_.size() == kMostAtOnce) drop_slowest();
     const SteadyTime now = transport_.now();
     hedge_at_ = now + back_off_ + hedge_wait();
     has_excused_ = false;
@@ -94,30 +96,34 @@ class Hedging {
     return attempts_.at(source).bytes + transport_.bytes_received(source);
   }
 
-  // Downloads that move share the client's line, so only the one that leads goes on beside a new one. It may be junk:
-  // the others get another turn, and turns grow longer until one is long enough.
-  void make_room() {
-    std::vector<std::size_t> running;
+  std::size_t slowest_of(const std::vector<std::size_t>& running) const {
+    return std::ranges::min(running, {}, [&](std::size_t source) {
+      return std::pair(progress_of(source), attempts_.at(source).started_at);
+    });
+  }
+
+  // If two downloads move and neither ends, the client's own line is the likely cause, so the one that leads gets it
+  // for a while. That one may be junk: the other gets another turn, and turns grow longer until one is long enough.
+  bool thin_out() {
     std::vector<std::size_t> moving;
     for (auto& [source, attempt] : attempts_) {
-      running.push_back(source);
       const std::size_t progress = progress_of(source);
-      if (progress > std::exchange(attempt.progress_at_last_start, progress)) moving.push_back(source);
+      if (progress > std::exchange(attempt.progress_last_seen, progress)) moving.push_back(source);
     }
-    const auto rank = [&](std::size_t source) {
-      return std::pair(progress_of(source), attempts_.at(source).started_at);
-    };
-    if (moving.size() > 1) {
-      const std::size_t behind = std::ranges::min(moving, {}, rank);
-      transport_.cancel(behind);
-      attempts_.erase(behind);
-      queue_.emplace(began_at_, behind);
-      hedges_ += kHedgesACrowdingOut - 1;
-    } else if (running.size() == kMostAtOnce) {
-      const std::size_t slowest = std::ranges::min(running, {}, rank);
-      transport_.cancel(slowest);
-      pass_over(slowest, "it is slow", Milliseconds{});
-    }
+    if (moving.size() < 2) return false;
+    const std::size_t behind = slowest_of(moving);
+    transport_.cancel(behind);
+    attempts_.erase(behind);
+    queue_.emplace(began_at_, behind);
+    hedges_ += kHedgesAThinning;
+    return true;
+  }
+
+  void drop_slowest() {
+    const auto running = std::views::keys(attempts_);
+    const std::size_t source = slowest_of({running.begin(), running.end()});
+    transport_.cancel(source);
+    pass_over(source, "it is slow", Milliseconds{});
   }
 
   void take(Reply reply) {

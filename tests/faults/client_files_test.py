@@ -58,6 +58,14 @@ class ClientFilesTest(MirrorsTest):
         self.assertEqual(self.shown("--from", self.honest, **nowhere), self.last)
         self.assertIsNone(self.shown("--from", self.mirror(self.last - 1), **nowhere))
 
+    def test_a_verdict_is_not_shown_if_a_full_disk_keeps_it_from_the_state(self):
+        full = ["strace", "-f", "-o", self.folder / "trace", "-e", "trace=fsync", "-e", "inject=fsync:error=ENOSPC"]
+        done = attempt(
+            *full, PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, env=self.environment
+        )
+        self.assertEqual((done.returncode, done.stdout), (1, ""))
+        self.assertIn("No space left", done.stderr)
+
     def test_another_checkpoint_does_not_let_the_client_go_back(self):
         stale = self.mirror(self.last - TERM_EPOCHS)
         self.assertEqual(self.shown("--from", self.honest, checkpoint=self.checkpoint_of(self.last)), self.last)
