@@ -173,8 +173,9 @@ class Narrator {
         break;
       case Reason::kContested:
         say("Unverified: its claim, {}, is contested. {}", claim,
-            is_vetoed() ? "Its group stands, but this relay lags as far witnesses time it, and so do many of the group "
-                          "in its town. Liars look like that when real machines there vouch for them."
+            is_vetoed() ? "Its group stands, but many of it in its town are far too slow with each other, and other "
+                          "towns' witnesses do not place this relay there. Liars look like that when real machines "
+                          "there vouch for them."
                         : "The evidence against its group does not show who lies, so the whole group is refused.");
         advise_on_claim();
         advise(
@@ -313,14 +314,14 @@ class Narrator {
 
   void name_dissenters(const Explanation::Group& group) {
     if (!account_.dissenters.empty()) {
-      say("Witnesses who claim the same town, but are too slow with the group for both to be there: {}.",
+      say("Witnesses who claim the same town, but have shown no time with the group that is quick enough for both to "
+          "be there: {}.",
           some_ids(account_.dissenters));
     }
     if (!group.refused) return;
     if (!account_.absent.empty()) {
-      say("Witnesses of its town who were verified last time, and are absent now: {}. They count against a smaller "
-          "side "
-          "that was not verified, so that an outage does not hand it their town.",
+      say("Witnesses of its town who were in good standing or dissented when last heard, and are absent now: {}. They "
+          "count against a side with no record, so that an outage does not hand it their town.",
           some_ids(account_.absent));
     } else if (account_.dissenters.empty()) {
       say("No witness of its own town dissents. {}",

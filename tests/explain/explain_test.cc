@@ -309,7 +309,7 @@ TEST(AccountWords, AVetoedRelayIsNotSaidToFallWithItsGroup) {
   Account account = unverified_in_frankfurt(Reason::kContested);
   account.group = {.members = 40, .members_in_town = 31};
   const Words words = words_for(account);
-  EXPECT_THAT(words.summary.at(0), HasSubstr("Its group stands, but this relay lags"));
+  EXPECT_THAT(words.summary.at(0), HasSubstr("Its group stands, but many of it in its town"));
   EXPECT_THAT(words.summary, Contains(HasSubstr("does not speak for this relay")));
 }
 

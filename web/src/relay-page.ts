@@ -79,13 +79,13 @@ function dispute(explanation: Explanation): HTMLElement[] {
     : `Its group stands${contested ? ", but does not speak for this relay" : ""}.`;
   const sides = [
     ...side(
-      `Its group has ${counted(group.members_in_town, "relay")} in this town. These claim the same town, but are ` +
-        "too slow with the group for both sides to be there:",
+      `Its group has ${counted(group.members_in_town, "relay")} in this town. These claim the same town, but have ` +
+        "shown no time with the group that lets both sides be there:",
       group.dissenters,
     ),
     ...side(
-      "These witnesses of its town were verified last time, and are absent now. They count against a smaller side " +
-        "that was not verified:",
+      "These witnesses of its town were in good standing or dissented when last heard, and are absent now. They " +
+        "count against a side with no record:",
       group.refused ? group.absent : [],
     ),
     ...side(`Of its own partners, ${whole(against.length)} voted against its claim:`, against),
