@@ -198,7 +198,13 @@ std::vector<Bytes> client_seeds() {
         return path.contains("handovers") ? encode(first.handovers) : encode(first.bundle);
       },
       history.context(kSample).state.closes_at);
-  return {encode(first), encode(fetch(client.saved(), kSample, kSample - 1))};
+  // Also in the form that has no checksum, or no change to a state would get past that.
+  const Bytes table = encode(client.verdict(history.context(kSample).state.closes_at));
+  Bytes unsummed = client::Client(client.checkpoint()).saved();
+  unsummed.pop_back();
+  std::ranges::copy(encode(true, *client.statement(), table), std::back_inserter(unsummed));
+  return {encode(first), encode(fetch(client.saved(), kSample, kSample - 1)),
+          encode(fetch(unsummed, kSample, kSample - 1))};
 }
 
 Verdict sample_table(Epoch epoch) { return decode<Verdict>(client::Bundle::load(log(), epoch).value().unpack({})); }
