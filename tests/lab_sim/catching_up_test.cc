@@ -74,6 +74,32 @@ TEST(CatchingUp, ANodeThatSkipsTheLastCompleteEpochJudgesItBeforeItServesALatest
   EXPECT_EQ(node.disk.get({Table::kVerdict, latest}), scene.node(0).disk.get({Table::kVerdict, latest}));
 }
 
+TEST(CatchingUp, AWrongLatestThatAnOlderReleaseStoredIsMended) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(4);
+  Machine& node = scene.node(0);
+  scene.simulation.run_for(Seconds{5});
+  node.kill();
+  Head head = node.head();
+  const Epoch latest = std::exchange(head.last_complete, Epoch{1}).value();
+  node.disk.commit(std::array{write_of(Table::kHead, {}, head), Write{{Table::kVerdict, latest}}});
+  node.start();
+  ASSERT_TRUE(scene.simulation.run_until([&] { return node.view().caught_up; }, Seconds{60}));
+  EXPECT_EQ(node.view().last_complete, latest);
+}
+
+TEST(CatchingUp, ANodeThatWasBrieflyPausedOverASealStillSaysThatItIsCaughtUp) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});
+  scene.node(0).pause();
+  scene.simulation.run_for(Seconds{10});
+  scene.node(0).resume();
+  const NodeView view = scene.node(0).view();
+  ASSERT_LT(view.epoch, scene.open_epoch());
+  KNOWN_BUG("paused-node-serves-old-latest", !view.caught_up);
+}
+
 TEST(CatchingUp, ANodeThatHasLostItsDiskIsNoQuorumForItsOwnEpoch) {
   Scene scene({.honest_nodes = 1});
   scene.run_epochs(2);

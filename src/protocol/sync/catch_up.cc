@@ -9,7 +9,24 @@ namespace {
 // A node that would have to download more than this skips ahead. It takes 20 s on a 10 Mbit/s line.
 constexpr std::size_t kMostReplayedBytes = 24'000'000;
 
+// An older release fetched skipped epochs without judging the last complete one, which must then be fetched again.
+void reopen_unjudged_latest(Head& head, const Archive& archive) {
+  for (Epoch end = head.epoch; end > Epoch{0} && head.last_complete < end - 1; end = end - 1) {
+    const std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, end - 1);
+    if (!seal) return;
+    if (!seal->statement.complete) continue;
+    const EpochRange skipped = head.skipped.value_or(EpochRange{end - 1, end});
+    head.skipped = {std::min(skipped.first, end - 1), std::max(skipped.end, end)};
+    return;
+  }
+}
+
 }  // namespace
+
+CatchUp::CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& retention)
+    : local_(local), outbox_(outbox), peers_(peers), retention_(retention) {
+  reopen_unjudged_latest(local.head, local.archive);
+}
 
 void CatchUp::on_wake(SteadyTime now) {
   local_.caught_up_at.reset();

@@ -10,8 +10,7 @@ namespace driftway {
 // skipped.
 class CatchUp {
  public:
-  CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& retention)
-      : local_(local), outbox_(outbox), peers_(peers), retention_(retention) {}
+  CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& retention);
 
   void on_wake(SteadyTime now);  // After a start or a long pause, what the peers last said is no longer true.
   void on_new_epoch() { look_ahead_at_ = {}; }
