@@ -15,7 +15,8 @@ std::vector<bool> find_vetoed(const Evidence& evidence, const Cohorts& cohorts, 
       const bool is_accepted =
           evidence.relays[timing.witness].vouches && charges.accepted[cohorts.cohort_of[timing.witness]];
       if (!is_accepted || !timing.votes() || timing.within(kNextTown)) continue;
-      tally.add(timing.offset, evidence.testimony(timing, true, evidence.line_of(relay)), Rivals::kFullVoice);
+      tally.add(timing.offset, evidence.testimony(timing, true, evidence.line_of(relay) + ticks_of(kUsualDetour)),
+                Rivals::kFullVoice);
     }
     vetoed[relay] = std::ranges::any_of(kFarRivals, [&](Tally::Rival rival) {
       return tally.weight(rival) >= kEnough && tally.share(rival) < kDeniedShare;

@@ -82,15 +82,22 @@ TEST(Dodging, ByAChainOfClaimsIntoTheAnchorGainsNothing) {
                                             {{'P', 'L'}, {546, 182}},
                                             {{'L', 'V'}, {565, 210}},
                                             {{'E', 'E'}, {584, 237}}}};
-  for (const Position host : {kSingapore, kFrankfurt.position}) {
+  // With honest relays on the way, Helsinki's honest are in the anchor too.
+  for (const auto& [host, on_the_way] :
+       {std::pair(kSingapore, 0), {kFrankfurt.position, 0}, {kFrankfurt.position, 2}}) {
     Network network(0);
     network.add_many(300, kFrankfurt, kFrankfurt.position, kFounder);
     network.add_many(100, kCities[14], kCities[14].position, kFounder);
     network.add_many(40, kHelsinki, kHelsinki.position, kFounder);
     for (const Claim& link : kLinks) network.add_many(3, link, kFrankfurt.position, kFounder);
+    for (const Claim& link : kLinks) {
+      const Claim beside{
+          link.country, {static_cast<std::int16_t>(link.position.latitude_tenths - 1), link.position.longitude_tenths}};
+      network.add_many(on_the_way, beside, beside.position, kFounder);
+    }
     network.add_many(30, kHelsinki, host, kFounder);
     const Judgement judgement = network.run_at_medians();
-    EXPECT_EQ(network.verified(judgement, kHelsinki, true), 0) << host.longitude_tenths;
+    EXPECT_EQ(network.verified(judgement, kHelsinki, true), 0) << host.longitude_tenths << ", " << on_the_way;
   }
 }
 

@@ -103,6 +103,44 @@ TEST(TwoWorlds, TheFirstNewcomerOfARemotePlace) {
   EXPECT_EQ(worlds.run().findings.back().reason, Reason::kTooFewWitnesses);
 }
 
+// Lying towns around the six slander them, so that their dissent is not counted. In the first world the six are liars.
+TEST(TwoWorlds, TownsThatDiscreditTheDissenters) {
+  TwoWorlds worlds{Network::with(kJohannesburg, 6), 1006, kFrankfurt.position};
+  for (const Claim& town : {kBloemfontein, Claim{{'Z', 'A'}, {-299, 310}}, Claim{{'M', 'Z'}, {-259, 326}},
+                            Claim{{'Z', 'A'}, {-330, 279}}}) {
+    worlds.network.add_many(10, town, town.position, kFounder);
+  }
+  worlds.network.add_many(100, kJohannesburg, kJohannesburg.position, kFounder);
+  const Judgement judgement = worlds.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= 1000 && lower < 1006 && higher >= 1006) add_delay(time, 160);
+  });
+  KNOWN_BUG("padded-rings-buy-a-line", judgement.findings.back().status != Status::kVerified);
+}
+
+// Three hold a town against 280 who have no credit.
+TEST(Limits, LiarsWhoEarnedCreditAtTheirClaim) {
+  Network network = Network::with(kReykjavik, 3);
+  const std::uint32_t first = network.add_many(150, kReykjavik, kReykjavik.position, kFounder);
+  Network founders = network;
+  network.run_at_medians();
+  for (Network* world : {&network, &founders})
+    std::ranges::fill(std::span(world->sites).subspan(first), kFrankfurt.position);
+  ASSERT_EQ(founders.liars_verified(founders.run_at_medians()), 0);
+  KNOWN_BUG("credit-halves-what-a-town-holds", network.liars_verified(network.run_at_medians()) == 0);
+}
+
+// Congestion is there from the first epoch, so no record tells its strays from liars.
+TEST(Limits, AFloodThatFirstAppearsDuringCongestion) {
+  Network network(1000);
+  network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
+  const auto is_struck = [](std::uint32_t relay) { return relay < 1000 && relay / kCities.size() % 5 == 0; };
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (is_struck(from) || is_struck(to)) add_delay(time, 20);
+  });
+  KNOWN_BUG("a-new-flood-passes-in-congestion", network.liars_verified(judgement) == 0);
+}
+
 // Its times are those of an honest relay on a line of 12 ms.
 TEST(Limits, AHostThatBeatsTheFastestCurveByAFifth) {
   Network network = Network::with(kJohannesburg, 20);

@@ -1,23 +1,69 @@
-// A few cases at full size, so that a change which breaks the rule outright fails here. Judge a rule on many new seeds.
+// The first case of every family, at full size, and a second where the first hides that the family misses.
+// Judge a change to the rule on many new seeds.
 #include <gtest/gtest.h>
 
 #include "lab/arena/score.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::arena {
 namespace {
 
-class BuiltInRuleHolds : public ::testing::TestWithParam<const char*> {};
+struct Played {
+  std::string_view family;
+  std::uint64_t seed = 0;
+  std::string_view accepts;  // The known bugs by which it misses each bound.
+  std::string_view refuses;
+};
 
-TEST_P(BuiltInRuleHolds, InTheFirstCaseOfAFamily) {
-  const Score result = score({.family = GetParam(), .seed = 0}, {});
-  EXPECT_GE(result.verified, kLeastHonestVerified);
-  EXPECT_LE(result.accepted, kMostFalseAccepted);
-  EXPECT_LE(result.abroad, kMostFalseAccepted);
+constexpr Played kPlayed[] = {
+    {.family = "calm"},
+    {.family = "spread", .accepts = "empty-towns-are-anybodys", .refuses = "colluders-get-towns-refused"},
+    {.family = "spread", .seed = 1},
+    {.family = "flood"},
+    {.family = "thin", .accepts = "empty-towns-are-anybodys", .refuses = "colluders-get-towns-refused"},
+    {.family = "empty", .accepts = "empty-towns-are-anybodys"},
+    {.family = "mixed"},
+    {.family = "small", .accepts = "empty-towns-are-anybodys"},
+    {.family = "escorted", .accepts = "escorts-vouch-for-far-machines"},
+    {.family = "bait"},
+    {.family = "denial"},
+    {.family = "late"},
+    {.family = "late-movers"},
+    {.family = "late-movers", .seed = 1, .accepts = "empty-towns-are-anybodys"},
+    {.family = "late-escorted", .accepts = "escorts-vouch-for-far-machines"},
+    {.family = "late-denial", .refuses = "colluders-get-towns-refused"},
+    {.family = "dodging"},
+    {.family = "late-abroad"},
+};
+
+class BuiltIn : public ::testing::TestWithParam<Played> {};
+
+TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
+  const Played& played = GetParam();
+  const Score result = score({.family = std::string(played.family), .seed = played.seed}, {});
+  if (played.refuses.empty()) {
+    EXPECT_GE(result.verified, kLeastHonestVerified);
+  } else {
+    KNOWN_BUG(played.refuses, result.verified >= kLeastHonestVerified);
+  }
+  if (played.accepts.empty()) {
+    EXPECT_LE(result.accepted, kMostFalseAccepted);
+    EXPECT_LE(result.abroad, kMostFalseAccepted);
+  } else {
+    KNOWN_BUG(played.accepts, result.accepted <= kMostFalseAccepted);
+  }
   EXPECT_FALSE(result.overstates());
 }
 
-INSTANTIATE_TEST_SUITE_P(Arena, BuiltInRuleHolds,
-                         ::testing::Values("calm", "flood", "mixed", "denial", "late", "late-abroad"));
+[[maybe_unused]] void PrintTo(const Played& played, std::ostream* out) { *out << played.family << '-' << played.seed; }
+
+INSTANTIATE_TEST_SUITE_P(Arena, BuiltIn, ::testing::ValuesIn(kPlayed));
+
+TEST(Arena, PlaysEveryUsualFamily) {
+  for (const Family& family : families()) {
+    EXPECT_TRUE(!family.usual || std::ranges::count(kPlayed, family.name, &Played::family) > 0) << family.name;
+  }
+}
 
 }  // namespace
 }  // namespace driftway::arena

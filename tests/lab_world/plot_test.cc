@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "audit/pairs.h"
 #include "lab/world/play.h"
 
 namespace driftway {
@@ -39,6 +40,26 @@ TEST(Plot, NoFamilyLetsAnAnswerBeatThePathOrChangesAnHonestReport) {
         ASSERT_EQ(scenario.reported(prober, target, {123}, Epoch{5}).units, 123);
       }
     }
+  }
+}
+
+TEST(Plot, DodgersLieLowOnlyIfTheyDrewAnHonestNeighbour) {
+  for (const std::string way : {"mute", "offline"}) {
+    const Scenario scenario = under_attack(case_of("flood", "countries=SE share=1 outages=0 shy=0 dodge=" + way));
+    const Schedule schedule = draw_schedule(AuditParameters::built_in(), scenario.founders(), {});
+    const Measurements told = scenario.measure(schedule, Epoch{1});
+    const Measurements heard = incoming(schedule, told);
+    std::size_t dodgers = 0;
+    for (const std::uint32_t liar : liars_of(scenario)) {
+      const bool drew = std::ranges::any_of(schedule.partners_of({liar}), [&](RelayIndex other) {
+        const Actor& actor = scenario.cast[other.value];
+        return !actor.colludes && distance(actor.claim.position, scenario.claim(liar).position).value < 100;
+      });
+      dodgers += drew ? 1 : 0;
+      EXPECT_EQ(std::ranges::none_of(schedule.part_of(told, {liar}), &RoundTrip::asked), drew);
+      EXPECT_EQ(std::ranges::none_of(schedule.part_of(heard, {liar}), &RoundTrip::answered), drew && way == "offline");
+    }
+    EXPECT_GT(dodgers, 0);
   }
 }
 

@@ -1,0 +1,9 @@
+# Liars who earned credit at their claim need more dissenters
+
+Status: open
+Known issue: Liars stay verified after they move away | Their town has under eight honest witnesses | Limits.LiarsWhoEarnedCreditAtTheirClaim
+
+- **Found by** a model that attacked the first mends of rule version 2. 150 who were in Reykjavik for one epoch stayed verified against three honest witnesses.
+- **Cause.** Credit takes 0.35 off the charge. It takes eight witnesses, not six, to hold a town against 1,350.
+- **Tried.** Letting credit answer only lateness stops it. That cost 0.7 points of `late-denial` and made no arena case safer, so it was not kept. The manual has the true number.
+- **Tests.** `Limits.LiarsWhoEarnedCreditAtTheirClaim`.
