@@ -16,10 +16,10 @@ done
 
 # The network that a run leaves behind answers clients.
 audit=$(dirname "$lab")/driftway-audit
+page=$(sed -n 2p "$out/nodes.csv" | cut -d , -f 3)
 coproc resumed { exec "$lab" resume "$out"; }
 resumed_id=$!
 trap 'kill "$resumed_id"' EXIT
 grep -m 1 '^Ready' <&"${resumed[0]}"
-page=$(sed -n 2p "$out/nodes.csv" | cut -d , -f 3)
 "$audit" fetch --no-state --checkpoint "$out/node-0/genesis" --from "$page" | grep -c ,verified,
 "$audit" explain --node "$page" relay-00000
