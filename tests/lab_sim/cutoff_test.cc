@@ -163,6 +163,10 @@ TEST(Cutoff, MembersWhoCannotHearAQuorumGiveUpAFarCloseAfterThePlannedLength) {
   scene.faults.partition({{{6, 1}}}, kUntilHealed);
   scene.simulation.run_for(record.opened_at + 3 * two_families().epoch_length / 2 - scene.simulation.timeline.now());
   for (const Machine& node : scene.simulation.machines) EXPECT_EQ(node.view().stage, Stage::kClosed);
+  scene.faults.heal();
+  const Time healed_at = scene.simulation.timeline.now();
+  scene.run_epochs(1);
+  EXPECT_LE(record.sealed_at, healed_at + Seconds{120});
 }
 
 // With f empty lists beside it, an early one would let a colluding leader make an empty block.

@@ -1,1 +1,2 @@
 add_test(NAME layout.layout_test COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/layout_test.py)
+add_test(NAME layout.known_issues_test COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_issues_test.py)
