@@ -23,7 +23,7 @@ struct Case {
 };
 
 // An anchor is too large to be all liars, but a few can join it by a chain of claims. So it does not shield a side that
-// is disputed or late.
+// is disputed or late, unless that is too large by itself.
 void cut_branches(const Evidence& evidence, const Dissent& dissent, Cohorts& cohorts) {
   std::vector<std::int64_t> pairs(cohorts.sides.size(), kPresumedPairs);
   std::vector<std::int64_t> late(cohorts.sides.size());
@@ -32,11 +32,12 @@ void cut_branches(const Evidence& evidence, const Dissent& dissent, Cohorts& coh
     for (const Timing& timing : evidence.timings_of(relay)) {
       if (!timing.from_other_town() || cohorts.kind_of(timing.witness) != Cohort::Kind::kAnchor) continue;
       ++pairs[cohorts.side_of[relay]];
-      late[cohorts.side_of[relay]] += timing.late ? kWhole : 0;
+      late[cohorts.side_of[relay]] += timing.late && !timing.impossible ? kWhole : 0;
     }
   }
   for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) {
     if (cohorts.all[cohorts.sides[side].cohort].kind != Cohort::Kind::kAnchor) continue;
+    if (kWhole * cohorts.sides[side].size > kAnchorShare * evidence.size()) continue;
     if (dissent.charge(side) >= kWhole || late[side] >= kLateShare * pairs[side]) cohorts.cut_off(evidence, side);
   }
 }

@@ -68,6 +68,15 @@ TEST(Flood, OfATownThatItsNeighboursProveLeavesItsHonestVerified) {
   EXPECT_EQ(network.verified(judgement, zurich, false), 50);
 }
 
+TEST(Flood, OfATownThatIsAnAnchorByItselfLeavesItsHonestVerified) {
+  Network network = Network::with(kFrankfurt, 20, 0);
+  network.add_many(6, kHelsinki, kHelsinki.position, kFounder);
+  network.add_many(4, kHelsinki, kFrankfurt.position, kFounder);
+  const Judgement judgement = network.run_at_medians();
+  EXPECT_EQ(network.verified(judgement, kHelsinki, true), 0);
+  EXPECT_EQ(network.verified(judgement, kHelsinki, false), 6);
+}
+
 TEST(Dissent, OfLiarsScatteredOverEveryTownCostsNothing) {
   Network network(kRelays);
   for (const Claim& city : kCities) network.add_many(8, city, {-339, 184}, kFounder);
