@@ -157,6 +157,16 @@ TEST(Newcomers, OnAHostThatJustBeatsTheFastestCurveAreRationed) {
   EXPECT_LE(network.liars_verified(judgement), 1 + 50 / scoring::kSlowHomes);
 }
 
+TEST(Dodging, ByFilingNothingOnALuckyHostIsRationedToo) {
+  Network network(1000);
+  network.add_many(40, kReykjavik, kFrankfurt.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (network.sites[from] == kReykjavik.position && network.lies(to)) time = RoundTrip::of(Milliseconds{19});
+    if (network.lies(from)) time = {};
+  });
+  EXPECT_LE(network.liars_verified(judgement), 1 + 50 / scoring::kSlowHomes);
+}
+
 TEST(Renumbering, OfAllATownsWitnessesDoesNotHandItToLiars) {
   Network network = Network::with(kReykjavik, 50);
   network.add_many(2, kReykjavik, kFrankfurt.position, kFounder);
