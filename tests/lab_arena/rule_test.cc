@@ -59,6 +59,10 @@ TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
 
 INSTANTIATE_TEST_SUITE_P(Arena, BuiltIn, ::testing::ValuesIn(kPlayed));
 
+TEST(Arena, KeepsCalmVerdictsSteady) {
+  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = 0}, {}).flapping < 0.001);
+}
+
 TEST(Arena, PlaysEveryUsualFamily) {
   for (const Family& family : families()) {
     EXPECT_TRUE(!family.usual || std::ranges::count(kPlayed, family.name, &Played::family) > 0) << family.name;
