@@ -17,6 +17,7 @@ It ran without controls, so accuracy was held only to the plan's wide bounds.
 | Build | Result |
 |---|---|
 | 566bef5, before the changes to links, votes and judging | No violation in 21 epochs |
+| fb91cbf, with them, on a busy machine | No violation |
 
 ## What the fixes cost
 

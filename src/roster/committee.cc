@@ -39,9 +39,10 @@ Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats,
   const std::optional<Epoch> recent = epoch - std::min(epoch.value, kRecentBlocks);
   const auto is_fit = [&](const Relay* relay) { return relay->unlisted_epochs == 0 && relay->last_report >= recent; };
   std::vector<const Relay*> pool = all_of(roster);
-  Random(beacon, "pool").shuffle(pool);  // It breaks the ties, since an id can be ground.
-  std::ranges::stable_sort(pool, std::greater{},
-                           [&](const Relay* relay) { return std::pair(is_fit(relay), relay->last_report); });
+  const auto lots = Random(beacon, "pool").permutation(roster.size());  // They break ties, since an id can be ground.
+  std::ranges::sort(pool, std::greater{}, [&](const Relay* relay) {
+    return std::tuple(is_fit(relay), relay->last_report, lots[relay - roster.data()]);
+  });
   const auto fit = std::ranges::count_if(pool, is_fit);
   pool.resize(std::max(static_cast<std::size_t>(fit), least_pool));
   return seat_from(std::move(pool), seats, beacon);
