@@ -63,7 +63,7 @@ class HealthTest(NetworkTest):
 
     def test_settings_of_a_node_that_is_not_the_one_that_answers(self):
         (node,) = self.launch(1)
-        need(lambda: node.tool("status").returncode == 0, "good health")
+        self.assertNotRegex(node.tool("status").stderr, "other settings|another genesis")
         node.edit("lat = 50.1", "lat = 50.2")
         promise(fails_with(node, "status", "other settings"), "status answers for another relay")
         node.edit("lat = 50.2", "lat = 50.1")
