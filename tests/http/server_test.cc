@@ -1,12 +1,13 @@
 #include <deque>
+#include <thread>
 
 #include "http/client/client.h"
 #include "http/server/memory_file.h"
+#include "http/server/recent_use.h"
 #include "http/server/send_turns.h"
 #include "http/server/server.h"
 #include "net/acceptor.h"
 #include "tests/support/fixtures.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -184,12 +185,68 @@ TEST(HttpServerTest, TheConnectionsOfOneSourceDoNotMakeACrowd) {
               StartsWith("HTTP/1.0 200 "));
 }
 
-TEST(SendTurns, LeaveRoomForAnUpdateBesideFortyAddressesThatNeverStop) {
-  SendTurns turns(5'000'000 / 8);
-  const SendTurns::Instant now = std::chrono::steady_clock::now();
-  ASSERT_FALSE(turns.is_crowded(now, 13'000));
-  for (int source = 0; source < 40; ++source) turns.book(now, turns.piece_bytes());
-  KNOWN_BUG("few-sources-crowd-a-mirror", !turns.is_crowded(now, 13'000));
+Ipv4 loopback(int host) { return {{127, 0, 1, static_cast<std::uint8_t>(host)}}; }
+
+// They read all that they are sent, for as long as this lives.
+struct Downloaders {
+  void add(const Endpoint& server, int host, std::string_view requests) {
+    const RawClient& client = clients.emplace_back(server, loopback(host));
+    client.send(requests);
+    readers.emplace_back([&client] { client.read_until_closed(); });
+  }
+  ~Downloaders() {
+    for (const RawClient& client : clients) client.hang_up();
+  }
+
+  std::deque<RawClient> clients;
+  std::deque<std::jthread> readers;
+};
+
+TEST(HttpServerTest, ServesAnUpdateBesideFortyAddressesThatNeverStop) {
+  const EchoServer echoing(limited_to(4'000'000));
+  Downloaders forty;
+  // The later files of a connection are not refused, so each gets under way.
+  const std::string first = "POST / HTTP/1.1\r\nContent-Length: 5000\r\n\r\n" + std::string(5'000, 'x');
+  for (int host = 1; host <= 40; ++host) {
+    forty.add(echoing.endpoint, host, first);
+    ASSERT_TRUE(eventually([&] { return std::cmp_equal(echoing.server.counters().at("http_requests"), host); }));
+  }
+  for (const RawClient& client : forty.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
+  for (std::uint64_t mebibytes = 1; mebibytes <= 48; ++mebibytes) {
+    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > mebibytes << 20; }));
+  }
+  ASSERT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
+  EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 13000\r\n\r\n" + std::string(13'000, 'x')),
+              StartsWith("HTTP/1.0 200 "));
+}
+
+TEST(HttpServerTest, MakesRoomWhenAFewAddressesHoldEveryConnection) {
+  const EchoServer echoing(limited_to(100'000));
+  std::deque<RawClient> holders;
+  for (int connection = 0; connection < 64; ++connection) {
+    holders.emplace_back(echoing.endpoint, loopback(1 + connection % 2)).send("GET /large HTTP/1.0\r\n\r\n");
+  }
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 64; }));
+  for (int host = 3; host < 64; ++host) {
+    holders.emplace_back(echoing.endpoint, loopback(host)).send("GET /large HTTP/1.1\r\n\r\n");
+  }
+  EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
+  EXPECT_EQ(echoing.server.counters().at("http_connections_refused"), 0U);
+}
+
+TEST(RecentUse, ForgivesASourceInTimeAndRemembersFewOfMany) {
+  constexpr std::uint64_t kRate = 625'000;
+  RecentUse use(kRate);
+  RecentUse::Instant now = std::chrono::steady_clock::now();
+  use.add(now, loopback(1), 900'000);
+  EXPECT_FALSE(use.is_heavy(now, loopback(1)));
+  for (int piece = 0; piece < 10'000; ++piece) use.add(now, loopback(1), 15'000);
+  EXPECT_TRUE(use.is_heavy(now + std::chrono::hours(1), loopback(1)));
+  EXPECT_FALSE(use.is_heavy(now + std::chrono::hours(2), loopback(1)));
+  for (std::uint32_t source = 0; source < 50'000; ++source) {
+    use.add(now += std::chrono::microseconds(13'000 * std::micro::den / kRate), std::bit_cast<Ipv4>(source), 13'000);
+    ASSERT_LT(use.remembered(), 3 * RecentUse::kShares);
+  }
 }
 
 TEST(HttpServerTest, AsksForABodyThatIsHeldBack) {

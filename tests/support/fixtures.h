@@ -62,8 +62,11 @@ bool eventually(Condition condition) {
 // A blocking IPv4 client that sends exactly the bytes it is given.
 class RawClient {
  public:
-  explicit RawClient(const Endpoint& server) : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(server.port)};
+  explicit RawClient(const Endpoint& server, const Ipv4& from = {})
+      : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = std::bit_cast<in_addr>(from.bytes)};
+    EXPECT_EQ(bind(socket_, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    address.sin_port = htons(server.port);
     address.sin_addr = std::bit_cast<in_addr>(std::get<Ipv4>(server.ip).bytes);
     const timeval patience{.tv_sec = 60};
     setsockopt(socket_, SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
@@ -73,6 +76,7 @@ class RawClient {
   ~RawClient() { close(socket_); }
 
   void send(std::string_view bytes) const { ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL); }
+  void hang_up() const { shutdown(socket_, SHUT_RDWR); }
 
   std::string read_until_closed() const {
     std::string all;

@@ -44,6 +44,10 @@ class Listener final : public EventLoop::Waiter {
   void admit(Descriptor socket, const IpAddress& remote) {
     std::optional<ConnectionCensus::Ticket> ticket = census_.admit(remote);
     if (!ticket) {
+      sessions_.make_room_for(remote);
+      ticket = census_.admit(remote);
+    }
+    if (!ticket) {
       ++refused_;
       return;
     }

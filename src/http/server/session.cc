@@ -14,6 +14,7 @@ constexpr std::size_t kBytesAReceive = 4096;
 constexpr Milliseconds kBetweenTries{20};  // Of a request whose answer is not ready.
 constexpr std::uint64_t kMostFilesARefresh = 4;
 constexpr const char* kRetryAfterSeconds = "5";
+constexpr std::size_t kMostHeavyTurns = 4;  // Their pieces take 0.1 s, which makes no crowd.
 constexpr std::size_t kUsualHeadBytes = 512;
 
 EventLoop::Instant now() { return EventLoop::now(); }
@@ -53,14 +54,23 @@ ssize_t send_both(int socket, std::string_view first, std::string_view second, i
 
 }  // namespace
 
+void Sessions::make_room_for(const IpAddress& remote) {
+  const auto own = by_source.find(source_of(remote));
+  const std::size_t wanted = 1 + (own == by_source.end() ? 0 : own->second.size());
+  const auto most = std::ranges::max_element(by_source, {}, [](const auto& each) { return each.second.size(); });
+  if (most != by_source.end() && most->second.size() > wanted) (*most->second.begin())->evict();
+}
+
 Session::Session(Sessions& shared, Descriptor socket, const IpAddress& remote, ConnectionCensus::Ticket ticket)
     : Waiter(shared.loop, std::move(socket)),
       shared_(shared),
       ticket_(std::move(ticket)),
+      source_(source_of(remote)),
+      is_limited_(shared.limits.bytes_per_second != 0 && !shared.limits.connections.exempts(remote)),
       deadline_(now() + shared.limits.request_timeout),
       reader_(shared.limits) {
-  if (shared.limits.bytes_per_second != 0 && !shared.limits.connections.exempts(remote)) {
-    limited_source_ = source_of(remote);
+  if (!shared.limits.connections.exempts(remote)) shared.by_source[source_].insert(this);
+  if (is_limited_) {
     // Pieces that piled up in the kernel while a client did not read would all leave at once.
     constexpr int kMostUnsentBytes = 1;
     setsockopt(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
@@ -68,6 +78,12 @@ Session::Session(Sessions& shared, Descriptor socket, const IpAddress& remote, C
 }
 
 void Session::resume() { now() >= deadline_ ? close() : (this->*step_)(); }
+
+void Session::evict() {
+  leave_queue();
+  release();
+  then(&Session::close, Readiness::kNone, now());
+}
 
 void Session::then(Step step, Readiness readiness, EventLoop::Instant until) {
   step_ = step;
@@ -109,7 +125,9 @@ void Session::answer() {
 bool Session::admits(std::size_t bytes) {
   if (bytes <= SendTurns::kShortBytes) return true;
   const bool is_under_way = downloads_ > 0 && downloads_ < kMostFilesARefresh;
-  if (!is_under_way && shared_.turns.is_crowded(now(), bytes)) return false;
+  const bool is_crowded = shared_.turns.is_crowded(now(), bytes) ||
+                          (shared_.heavy.size() >= kMostHeavyTurns && shared_.use.is_heavy(now(), source_));
+  if (!is_under_way && is_crowded) return false;
   ++downloads_;
   return true;
 }
@@ -117,17 +135,17 @@ bool Session::admits(std::size_t bytes) {
 void Session::respond(HttpResponse response) {
   request_.reset();
   const bool sends_body = response.status != HttpStatus::kNotModified && !reader_.style().is_head;
-  if (limited_source_ && sends_body && !admits(response.body->size())) {
+  if (is_limited_ && sends_body && !admits(response.body->size())) {
     ++shared_.deferred;
     response = response_of({HttpStatus::kUnavailable, "node", "its line is busy: try later, or another node"});
     response.headers.set("Retry-After", kRetryAfterSeconds);
   }
   head_ = head_of(response, reader_.style());
   body_ = std::move(response.body);
-  body_file_ = sends_body && !limited_source_ ? response.body_file : std::nullopt;
+  body_file_ = sends_body && !is_limited_ ? response.body_file : std::nullopt;
   rest_ = sends_body ? *body_ : "";
   close_after(shared_.limits.response_timeout);
-  if (limited_source_) return join_queue();
+  if (is_limited_) return join_queue();
   piece_ = std::exchange(rest_, {});
   send();
 }
@@ -136,34 +154,60 @@ void Session::respond(HttpResponse response) {
 void Session::join_queue() {
   piece_ = rest_.substr(0, shared_.turns.piece_bytes());
   rest_.remove_prefix(piece_.size());
-  const IpAddress& source = limited_source_.value();
-  const bool is_first = !shared_.queues.contains(source);
+  const bool is_first = !shared_.queues.contains(source_);
   if (is_first && !head_.empty() && shared_.turns.is_idle(now())) {  // The usual case needs no second wake-up.
-    shared_.turns.book(now(), head_.size() + piece_.size());
+    book_piece();
     return send();
   }
   time_left_ = std::exchange(deadline_, EventLoop::kNever) - now();
-  shared_.queues[source].push_back(this);
+  shared_.queues[source_].push_back(this);
   turn_ = EventLoop::kNever;
-  is_first ? book_turn() : take_turn();
+  take_turn();
+  if (is_first) ask_for_turn();
+}
+
+// All heavy sources together book only a few turns, so that they cannot crowd clients out.
+void Session::ask_for_turn() {
+  if (shared_.use.is_heavy(now(), source_)) {
+    shared_.heavy.push_back(this);
+    if (shared_.heavy.size() > kMostHeavyTurns) return;
+  }
+  book_turn();
+}
+
+EventLoop::Instant Session::book_piece() {
+  shared_.use.add(now(), source_, head_.size() + piece_.size());
+  return shared_.turns.book(now(), head_.size() + piece_.size());
 }
 
 void Session::book_turn() {
-  turn_ = shared_.turns.book(now(), head_.size() + piece_.size());
+  turn_ = book_piece();
   then(&Session::take_turn, Readiness::kNone, turn_);
 }
 
 void Session::take_turn() {
   if (now() < turn_) return then(&Session::take_turn, Readiness::kNone, turn_);
-  const auto queue = shared_.queues.find(limited_source_.value());
+  leave_queue();
+  close_after(time_left_);
+  send();
+}
+
+void Session::leave_queue() {
+  const auto queue = shared_.queues.find(source_);
+  if (queue == shared_.queues.end()) return;
+  if (queue->second.front() != this) {
+    queue->second.remove(this);
+    return;
+  }
+  if (std::erase(shared_.heavy, this) != 0 && turn_ != EventLoop::kNever && shared_.heavy.size() >= kMostHeavyTurns) {
+    shared_.heavy[kMostHeavyTurns - 1]->book_turn();
+  }
   queue->second.pop_front();
   if (queue->second.empty()) {
     shared_.queues.erase(queue);
   } else {
-    queue->second.front()->book_turn();
+    queue->second.front()->ask_for_turn();
   }
-  close_after(time_left_);
-  send();
 }
 
 void Session::send() {
@@ -204,6 +248,16 @@ void Session::discard() {
   size > 0 || (size < 0 && errno == EAGAIN) ? then(&Session::discard, Readiness::kReadable) : close();
 }
 
-void Session::close() { shared_.open.erase(descriptor()); }
+void Session::release() {
+  ticket_.reset();
+  const auto own = shared_.by_source.find(source_);
+  if (own != shared_.by_source.end() && own->second.erase(this) != 0 && own->second.empty())
+    shared_.by_source.erase(own);
+}
+
+void Session::close() {
+  release();
+  shared_.open.erase(descriptor());
+}
 
 }  // namespace driftway

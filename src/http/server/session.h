@@ -1,9 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <list>
+#include <set>
 
 #include "http/server/event_loop.h"
+#include "http/server/recent_use.h"
 #include "http/server/request_reader.h"
 #include "http/server/send_turns.h"
 
@@ -17,12 +20,18 @@ struct Sessions {
   HttpLimits limits;
   EventLoop loop;
   SendTurns turns{limits.bytes_per_second};
-  std::map<IpAddress, std::list<Session*>> queues;  // By source. Only the first has booked a turn.
-  std::map<int, std::unique_ptr<Session>> open;     // By descriptor.
+  RecentUse use{limits.bytes_per_second};
+  std::map<IpAddress, std::list<Session*>> queues;  // By source. Only the first may book a turn.
+  std::deque<Session*> heavy;  // The first in each heavy source's queue. Only the first few of these have booked.
+  std::map<IpAddress, std::set<Session*>> by_source;  // Those that the limits apply to.
+  std::map<int, std::unique_ptr<Session>> open;       // By descriptor.
   std::atomic<std::uint64_t> deferred = 0;
   std::atomic<std::uint64_t> requests = 0;
   std::atomic<std::uint64_t> malformed = 0;
   std::atomic<std::uint64_t> bytes_sent = 0;
+
+  // Ends a connection of the source that has most, if that leaves it no fewer than the newcomer's will have.
+  void make_room_for(const IpAddress& remote);
 };
 
 // One connection. Each step ends by going on to another, by waiting, or by closing, which destroys the session.
@@ -32,6 +41,7 @@ class Session final : public EventLoop::Waiter {
   Session(Sessions& shared, Descriptor socket, const IpAddress& remote, ConnectionCensus::Ticket ticket);
 
   void resume() override;
+  void evict();  // It stops counting at once, and closes in its next step.
 
  private:
   using Step = void (Session::*)();
@@ -42,8 +52,10 @@ class Session final : public EventLoop::Waiter {
   void answer();
   void respond(HttpResponse response);
   void join_queue();
+  void ask_for_turn();
   void book_turn();
   void take_turn();
+  void leave_queue();
   void send();
   void finish();
   void discard();
@@ -52,10 +64,13 @@ class Session final : public EventLoop::Waiter {
   void then(Step step, Readiness readiness, EventLoop::Instant until = EventLoop::kNever);
   void close_after(std::chrono::nanoseconds time) { deadline_ = EventLoop::now() + time; }
   bool admits(std::size_t bytes);
+  EventLoop::Instant book_piece();
+  void release();
 
   Sessions& shared_;
   ConnectionCensus::Ticket ticket_;
-  std::optional<IpAddress> limited_source_;  // Empty if the rate does not apply.
+  IpAddress source_;
+  bool is_limited_;  // By the rate.
   Step step_ = &Session::receive;
   EventLoop::Instant deadline_;
   std::uint64_t downloads_ = 0;
