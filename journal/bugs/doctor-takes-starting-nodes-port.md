@@ -1,8 +1,9 @@
-# A node fails to start if `doctor` is trying its ports at that moment
+# A node failed to start if `doctor` was trying its ports at that moment
 
-Status: open
-Known issue: A node exits with "Address already in use", and must be started again | `doctor` tries its ports in the same instant | `faults.health.a_start_beside_doctor`
+Status: fixed
 
-- **Found by** a model that tested the store: 15 of 385 starts beside a looping `doctor`, on the last release too. The packaged unit restarts it.
-- **Cause.** When no node answers, `doctor` binds the real ports to see that they are free.
-- **Considered, not built.** For TCP a bind without `listen` would do, but UDP has no such way, so `doctor` would have to read the kernel's tables.
+- **Found by** a model that tested the store: 15 of 385 starts beside a looping `doctor`, on the last release too.
+- **Cause.** When no node answered, `doctor` bound the real ports to see that they were free.
+- **Fix.** It reads the kernel's tables of sockets. Whether the address and the privilege are there, it learns from a reusable TCP socket that never listens.
+- **Cost.** None.
+- **Tests.** `faults.health.a_start_beside_doctor` makes `doctor` keep all that it has bound, and fails without the fix. It used to wait for `doctor` to listen, which it no longer does. `doctor_names_a_port_that_is_taken` holds the check itself.

@@ -5,10 +5,10 @@
 #include "base/clock.h"
 #include "base/random.h"
 #include "cli/doctor_relays.h"
+#include "cli/free_ports.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
 #include "http/client/client.h"
-#include "net/datagram.h"
 #include "net/reach.h"
 #include "node/data_folder.h"
 #include "store/sqlite_store.h"
@@ -133,15 +133,7 @@ class Doctor {
   }
 
   std::string free_ports() const {
-    std::vector<Endpoint> tcp;
-    for (const auto* each : {&config_.peer_listen, &config_.public_http, &config_.local_http}) {
-      tcp.insert(tcp.end(), each->begin(), each->end());
-    }
-    try_listening(tcp);
-    std::set<Endpoint> udp;
-    for (const RelayConfig& relay : config_.relays)
-      std::ranges::copy(config_.probe_sockets(relay), std::inserter(udp, udp.end()));
-    open_datagram_sockets({udp.begin(), udp.end()});
+    require_free_ports(config_);
     return "all can be bound";
   }
 

@@ -35,9 +35,4 @@ std::set<Endpoint> reachable(const std::set<Endpoint>& endpoints) {
   return dials.reached;
 }
 
-void try_listening(const std::vector<Endpoint>& endpoints) {
-  Dials none(0);
-  make_tcp_links({.listen = endpoints})->start(none);
-}
-
 }  // namespace driftway

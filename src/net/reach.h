@@ -9,7 +9,4 @@ namespace driftway {
 // Those of the endpoints that accept a TCP connection within a few seconds. Nothing is sent on it.
 std::set<Endpoint> reachable(const std::set<Endpoint>& endpoints);
 
-// Throws Error, with the cause, unless this process could listen on these TCP endpoints now.
-void try_listening(const std::vector<Endpoint>& endpoints);
-
 }  // namespace driftway

@@ -10,7 +10,7 @@ import subprocess
 import threading
 import unittest
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from network import PATIENCE_S, PEER_PORT, PROGRAM, NetworkTest, attempt, need, run, until
 
 
@@ -119,19 +119,34 @@ class HealthTest(NetworkTest):
         node.start()
         promise(until(lambda: fails_with(node, "status", '"n4r0" has its key'), 60), "status names another cause")
 
-    @known_bug("doctor-takes-starting-nodes-port")
     def test_a_start_beside_doctor(self):
         node = self.machine()
         self.make_genesis()
         shutil.copy(self.genesis, node.folder)
-        held = ["strace", "-f", "-e", "trace=listen", "-e", "inject=listen:delay_exit=100s"]
+        trace = node.folder / "trace"
+        # It neither closes nor exits, so it keeps all that it has bound.
+        held = ["strace", "-f", "-o", trace, "-e", "trace=bind,close,exit_group", "-e", "inject=close:retval=0"]
+        held += ["-e", "inject=exit_group:delay_enter=100s"]
         with node.inside():
             doctor = subprocess.Popen([*held, PROGRAM, "doctor", "--config", node.config])
             self.addCleanup(doctor.kill)
-            need(lambda: doctor.poll() is not None or run("ss", "-Htln"), "doctor to try the ports")
+        need(lambda: trace.exists() and "exit_group" in trace.read_text(), "doctor to try the ports")
+        self.assertIn(f"htons({PEER_PORT})", trace.read_text())
         node.start("--new")
         need(lambda: node.epoch() >= 0 or not node.is_running(), "the start")
-        promise("already in use" not in node.log.read_text(), "doctor held the node's port")
+        self.assertNotIn("already in use", node.log.read_text())
+
+    def test_doctor_names_a_port_that_is_taken(self):
+        node = self.machine()
+        self.make_genesis()
+        shutil.copy(self.genesis, node.folder)
+        for name, kind in ("TCP", socket.SOCK_STREAM), ("UDP", socket.SOCK_DGRAM):
+            with node.inside(), socket.socket(type=kind) as other:
+                other.bind(("", PEER_PORT))
+                if name == "TCP":
+                    other.listen()
+                self.assertRegex(node.tool("doctor").stdout, rf"FAIL +ports: .* {name} .*:{PEER_PORT}: .*in use")
+        self.assertIn("all can be bound", node.tool("doctor").stdout)
 
 
 if __name__ == "__main__":

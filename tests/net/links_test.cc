@@ -115,7 +115,7 @@ TEST(Links, CarryMessagesOfEverySizeInOrderBothWays) {
 
 TEST(Links, WorkOverIpv6) {
   const Endpoint endpoint{parse_ip("::1"), static_cast<std::uint16_t>(20'000 + getpid() % 10'000)};
-  if (failure_of([&] { try_listening({endpoint}); }) != "(no error)") GTEST_SKIP() << "no IPv6 loopback";
+  if (failure_of([&] { End({.listen = {endpoint}}); }) != "(no error)") GTEST_SKIP() << "no IPv6 loopback";
   const End server({.listen = {endpoint}});
   const End client;
   client.send(client.connect(server), {6});
@@ -126,7 +126,7 @@ TEST(Links, ReportFailedDialsAndPortsInUse) {
   const End server;
   const Endpoint nobody = unused_endpoint();
   EXPECT_THAT(reachable({server.endpoint, nobody}), testing::ElementsAre(server.endpoint));
-  EXPECT_THAT(failure_of([&] { try_listening({server.endpoint}); }), testing::HasSubstr(to_string(server.endpoint)));
+  EXPECT_THAT(failure_of([&] { End({.listen = {server.endpoint}}); }), testing::HasSubstr(to_string(server.endpoint)));
 }
 
 TEST(Links, GiveUpADialThatIsNeverAnswered) {
