@@ -32,3 +32,5 @@ It ran without controls, so accuracy was held only to the plan's wide bounds.
 | Accepted | 0.29 to 0.96% | 0.22% |
 
 The machine's 13% more is not explained.
+
+On disks of 20 IOPS, with 0af6ee2, the median wait was 4.77 s against 4.52, inside the release's range, for 10% more CPU. It verified 95.9 to 96.7% and accepted 0.15 to 0.22%, against 96.9 to 97.1 and 0.96 to 1.03.

@@ -7,7 +7,7 @@ import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from known_bugs import promise
+from known_bugs import known_bug, promise
 from mirrors import DAY_S, MirrorsTest
 from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, run
 
@@ -57,6 +57,11 @@ class ClientFilesTest(MirrorsTest):
         nowhere = {"XDG_STATE_HOME": str(self.genesis)}
         self.assertEqual(self.shown("--from", self.honest, **nowhere), self.last)
         self.assertIsNone(self.shown("--from", self.mirror(self.last - 1), **nowhere))
+
+    @known_bug("stateless-run-leaves-no-trace")
+    def test_a_run_without_room_for_a_state_is_not_gone_back_on(self):
+        self.assertEqual(self.shown("--from", self.honest, XDG_STATE_HOME=str(self.genesis)), self.last)
+        promise(self.shown("--from", self.mirror(self.last - 1)) != self.last - 1, "the next run went back")
 
     def test_a_verdict_is_not_shown_if_a_full_disk_keeps_it_from_the_state(self):
         full = ["strace", "-f", "-o", self.folder / "trace", "-e", "trace=fsync", "-e", "inject=fsync:error=ENOSPC"]
