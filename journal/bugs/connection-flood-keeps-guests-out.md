@@ -1,9 +1,11 @@
-# A flood of connections keeps nodes without a place out
+# A flood of connections kept nodes without a place out
 
-Status: open
-Known issue: a node that hosts no relay, is joining or is behind loses its links | a flood of connections from many addresses | `PeersTest.AKeylessCrowdPushesOutANodeWithoutRelays`
+Status: fixed
 
 - **Known** from the project's own records.
-- **Cause.** A node takes 128 guests and turns them away at random, and its listener takes 1,024 connections.
-- **Mended.** A relay that has yet to join now proves its key. Guests whose keys the log or the directory has keep half of the room, however many keyless ones come: `PeersTest.AKeylessCrowdDoesNotPushOutARelayThatIsJoining`.
-- **Left.** Nothing tells a node without relays from the flood, and colluders can crowd the relays' half with their keys. A flood from 64 sources can fill the listener before any key is shown. A bound for each IPv6 /48 was considered and left out: it would shut out honest nodes at one host, and four such prefixes would do the same harm.
+- **Cause.** A node turned its guests away at random and cut short its oldest handshake, and 64 sources could fill its listener before any key was shown.
+- **Fix.** Guests whose keys the log or the directory has keep half of the room. Within each kind the older half stays, and otherwise the *provider* (IPv4 /16 or IPv6 /32) with the most guests, or handshakes, loses one.
+  As the listener fills, a source may hold no more connections than are free, and a provider four times that.
+- **Cost.** One provider gets 819 of the 1,024 connections at most.
+- **Limit.** Nothing but its address tells a new node without relays from the flood. So the flood still competes with such a node at its own providers, or everywhere if it has more than about 32 providers, though not for a link in the older half.
+- **Tests.** `PeersTest.AKeylessCrowdDoesNotPushOutANodeThatWasThereBeforeIt`, which was the expected failure, its three neighbours in that file, and `Links.AFloodFromManySourcesLeavesRoomForAnother`. No whole node was flooded.

@@ -1,7 +1,7 @@
 # An old block is lost with its last keeper, and is not copied after a relaunch
 
 Status: open
-Known issue: an old block, with its saved reports, is gone but for its seal | all its keepers leave within days, or in time after a relaunch, and no archive node has it | `Retention.AnOldBlockGoesWithItsLastKeeper`
+Known issue: an old block, with its saved reports, is gone but for its seal | all its keepers vanish within days, or in time after a relaunch, and no archive node has it | `Retention.AnOldBlockGoesWithItsLastKeeper`
 
 - **Known** from the project's own records.
 - **Cause.** Five years of blocks are about nine times what a volunteer's node may keep, so most nodes drop each one. Repair needs one holder left. After a relaunch the old blocks stay in the folders that operators set aside, which no running node serves or repairs.

@@ -1,8 +1,9 @@
-# After a short pause a node serves the verdict before as `latest`, for a moment
+# After a short pause a node served the verdict before as `latest`, for a moment
 
-Status: open
-Known issue: `latest` is an epoch behind until the node has fetched the seal, under 0.1 s in the runs | it was paused over a seal for under a minute | `CatchingUp.ANodeThatWasBrieflyPausedOverASealStillSaysThatItIsCaughtUp`
+Status: fixed
 
 - **Found by** a model that tested the links, in 5 of 5 pauses of 7 s with 6 s epochs, for 20 to 80 ms. b1e7676 does the same.
-- **Cause.** A node takes only a gap longer than a link's silence, 62.5 s with hourly epochs, for a pause.
-- **Not tried.** A shorter bound would take a slow disk for a pause, and stop the node's votes until it is confirmed again. No bound removes the gap, since every node learns of a seal some time after the first.
+- **Cause.** A node took only a gap longer than a link's silence, 62.5 s with hourly epochs, for a pause, and its HTTP threads served a view for 8 s.
+- **Fix.** Voting and serving `latest` now have separate bounds. Once the close has passed, a gap of over a second withdraws `latest` at once, also from the HTTP threads that wake first. It returns with the seal, or when peers have said afresh that there is none, or after a link's silence. Votes are not held up.
+- **Cost.** A node that stalls for over a second between a close and its seal answers 503 until the seal, or for 2 to 63 s while the log is stalled. The protocol's thread wakes four times a second. A shorter pause still delays a seal as a slow line would.
+- **Tests.** `CatchingUp.ANodeThatWasBrieflyPausedOverASealIsNotCaughtUpUntilItHasIt`, which was the expected failure, and `APauseCostsNothingBeforeTheCloseAndLittleWhileTheLogIsStalled`. The find's script passes.

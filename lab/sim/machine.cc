@@ -69,6 +69,7 @@ void Machine::pause() {
 void Machine::resume() {
   if (!std::exchange(paused_, false)) return;
   timeline_.note("node {} resumes", host);
+  backlog_.emplace_front(Tick{.after_stall = true});
   if (std::exchange(commit_is_done_, false)) end_commit();
   take_backlog();
 }

@@ -14,6 +14,8 @@ struct ConnectionLimits {
   std::size_t most = 0;
   std::size_t most_per_source = 0;  // One IPv4 address or IPv6 /64.
   bool exempts_loopback = true;     // From the bound for a source: a proxy or a lab is many clients at one address.
+  // As the listener fills, sources and providers that hold much get no more, so that a flood leaves room for others.
+  bool keeps_room = false;
 
   bool exempts(const IpAddress& ip) const;
 };
@@ -33,6 +35,7 @@ class ConnectionCensus {
   struct Counts {
     std::size_t all = 0;
     std::map<IpAddress, std::size_t> by_source;
+    std::map<IpAddress, std::size_t> by_provider;
   };
 
   ConnectionLimits limits_;

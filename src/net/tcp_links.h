@@ -11,7 +11,7 @@ struct TcpOptions {
 
   Milliseconds dial_timeout{5'000};
   Milliseconds stall_timeout{60'000};  // For a message that has begun to arrive or to leave.
-  ConnectionLimits accepted{.most = 1024, .most_per_source = 16};
+  ConnectionLimits accepted{.most = 1024, .most_per_source = 16, .keeps_room = true};
   // A closed link still counts this long, so that coming and going cannot outrun the receiver.
   Milliseconds accepted_counts_for{1'000};
   std::size_t most_dialled = 512;  // Counted apart, so that strangers cannot keep a node from dialling.

@@ -13,8 +13,9 @@ namespace driftway {
 namespace {
 
 constexpr Milliseconds kLongestViewLag{100};
-constexpr Milliseconds kDirectoryPoll{250};  // The protocol asks for a tick at least once a second.
+constexpr Milliseconds kPoll{250};  // For a new directory, and to tell idleness from a stall.
 constexpr Seconds kViewLife{8};
+constexpr Seconds kShortestStall{1};  // About as long as a seal takes to reach every node.
 constexpr Seconds kLongestSubmissionWait{5};
 constexpr Milliseconds kBetweenLooksForStop{50};
 constexpr std::size_t kMostWaitingSubmissions = 16;
@@ -97,22 +98,40 @@ void Driver::run(const std::stop_token& stop) {
   environment_.links->start(*this);
   environment_.on_ready();
   step(Tick{});
+  ran_at_ = environment_.clock->now().steady;
   for (SteadyTime poll_at; !stop.stop_requested();) {
     // At most one tick between two events, so that neither kind can starve the other.
     const std::optional<Task> task =
-        inbox_.receive(stop, guests_.empty() ? std::min(wake_at_, view_due_at_) : SteadyTime{});
+        inbox_.receive(stop, guests_.empty() ? std::min({wake_at_, view_due_at_, poll_at}) : SteadyTime{});
     if (task) (*task)();
     guests_.take_turn(!task);
     // Ahead of the inbox, because a vote may be waiting for it.
     if (commit_.valid() && commit_.wait_for(Seconds{0}) == std::future_status::ready) end_commit();
     const SteadyTime now = environment_.clock->now().steady;
+    if (now - ran_at_.load() > kShortestStall) end_stall();
+    ran_at_ = now;
     if (now >= wake_at_) step(Tick{});
     if (now >= poll_at) {
-      poll_at = now + kDirectoryPoll;
+      poll_at = now + kPoll;
       check_directory();
     }
     if (now >= view_due_at_) publish_view();
   }
+}
+
+void Driver::end_stall() {
+  step(Tick{.after_stall = true});
+  {
+    const std::lock_guard lock(view_mutex_);
+    if (may_be_overtaken(*published_.view)) published_.taken_at -= kViewLife;
+  }
+  publish_view();
+}
+
+// Whether it is late enough for the network to have sealed an epoch that the view lacks.
+bool Driver::may_be_overtaken(const NodeView& view) const {
+  const Seconds later = view.stage == Stage::kSealed ? environment_.network->genesis.epoch_length : Seconds{};
+  return environment_.clock->now().wall >= view.closes_at + later;
 }
 
 std::optional<Admission> Driver::step(Event event) {
@@ -216,7 +235,9 @@ void Driver::publish_view() {
 
 std::shared_ptr<const NodeView> Driver::view() const {
   const std::lock_guard lock(view_mutex_);
-  if (environment_.clock->now().steady < published_.taken_at + kViewLife) return published_.view;
+  const SteadyTime now = environment_.clock->now().steady;
+  const bool may_miss_a_seal = now - ran_at_.load() > kShortestStall && may_be_overtaken(*published_.view);
+  if (now < published_.taken_at + kViewLife && !may_miss_a_seal) return published_.view;
   // The process was paused, its disk hangs, or it has found itself behind. The network may have moved on.
   auto stale = std::make_shared<NodeView>(*published_.view);
   stale->caught_up = false;
@@ -252,7 +273,7 @@ void Driver::post_from(LinkId link, Task task) {
 }
 
 void Driver::opened(LinkId link, const Endpoint& remote, bool dialled) {
-  if (!dialled) return post_from(link, [this, link] { step(LinkOpened{link}); });
+  if (!dialled) return post_from(link, [this, link, remote] { step(LinkOpened{.link = link, .from = remote.ip}); });
   inbox_.send([this, link, remote] {
     guests_.set_place(link, true);
     step(LinkOpened{link, remote});

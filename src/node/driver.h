@@ -48,6 +48,8 @@ class Driver final : private LinkHandler {
   void post_from(LinkId link, Task task);
   void work(const std::stop_token& stop);
   std::optional<Admission> step(Event event);
+  void end_stall();
+  bool may_be_overtaken(const NodeView& view) const;
   void advance_commits();
   void end_commit();
   void log_probe_warning();
@@ -76,6 +78,7 @@ class Driver final : private LinkHandler {
   mutable std::mutex view_mutex_;
   Snapshot published_;
   std::optional<Snapshot> committing_;  // What will be true of the store after the commit under way.
+  std::atomic<SteadyTime> ran_at_;      // When `run` last went round.
   SteadyTime view_checked_at_;
   SteadyTime view_due_at_;
 

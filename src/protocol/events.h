@@ -15,10 +15,12 @@ namespace driftway {
 
 struct Tick {
   bool after_sleep = false;  // The machine was suspended, which steady time does not show.
+  bool after_stall = false;  // The node has heard nothing for over a second, since it was paused or busy.
 };
 struct LinkOpened {
   LinkId link;
-  std::optional<Endpoint> dialled;  // Empty if the other side dialled.
+  std::optional<Endpoint> dialled;  // Empty if the other side dialled,
+  IpAddress from;                   // from here.
 };
 struct DialFailed {
   Endpoint endpoint;

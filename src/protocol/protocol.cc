@@ -59,7 +59,9 @@ class Node final : public Protocol {
   NodeView view() const override;
 
  private:
-  void handle(const Tick& /*tick*/) {}
+  void handle(const Tick& tick) {
+    if (tick.after_stall) catch_up_.on_stall();
+  }
   void handle(const LinkOpened& opened) { peers_.on_opened(opened); }
   void handle(const DialFailed& failed) { peers_.on_dial_failed(failed.endpoint); }
   void handle(const LinkClosed& closed) { peers_.on_closed(closed.link); }
@@ -169,7 +171,7 @@ NodeView Node::view() const {
                 .closes_at = state.closes_at,
                 .beacon = state.beacon,
                 .last_complete = catch_up_.knows_latest() ? local_.head.last_complete : std::nullopt,
-                .caught_up = local_.caught_up_at && catch_up_.knows_latest(),
+                .caught_up = local_.caught_up_at && catch_up_.knows_latest() && !catch_up_.may_have_missed_a_seal(),
                 .newest_heard = std::max(state.epoch, peers_.newest_heard()),
                 .rules = state.rules,
                 .upgrade = state.upgrade,
@@ -178,6 +180,11 @@ NodeView Node::view() const {
                 .waiting_changes = local_.waiting_changes.size(),
                 .counters = outbox_.counters};
   if (open_) open_->describe(view);
+  if (const std::size_t epochs = retention_.to_hand_over().size(); epochs != 0) {
+    for (auto& [key, reason] : view.leaving) {
+      if (reason.empty()) reason = fmt::format("too few other nodes have said that they hold {} of its epochs", epochs);
+    }
+  }
   return view;
 }
 

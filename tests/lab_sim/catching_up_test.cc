@@ -88,7 +88,7 @@ TEST(CatchingUp, AWrongLatestThatAnOlderReleaseStoredIsMended) {
   EXPECT_EQ(node.view().last_complete, latest);
 }
 
-TEST(CatchingUp, ANodeThatWasBrieflyPausedOverASealStillSaysThatItIsCaughtUp) {
+TEST(CatchingUp, ANodeThatWasBrieflyPausedOverASealIsNotCaughtUpUntilItHasIt) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);
   scene.run_to_close(Seconds{-1});
@@ -97,7 +97,26 @@ TEST(CatchingUp, ANodeThatWasBrieflyPausedOverASealStillSaysThatItIsCaughtUp) {
   scene.node(0).resume();
   const NodeView view = scene.node(0).view();
   ASSERT_LT(view.epoch, scene.open_epoch());
-  KNOWN_BUG("paused-node-serves-old-latest", !view.caught_up);
+  EXPECT_FALSE(view.caught_up);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{10}));
+  EXPECT_EQ(scene.node(0).view().last_complete, scene.open_epoch() - 1);
+}
+
+TEST(CatchingUp, APauseCostsNothingBeforeTheCloseAndLittleWhileTheLogIsStalled) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  const auto pause = [&] {
+    scene.node(0).pause();
+    scene.simulation.run_for(Seconds{5});
+    scene.node(0).resume();
+  };
+  pause();
+  EXPECT_TRUE(scene.node(0).view().caught_up);
+  for (Host host = 2; host < 7; ++host) scene.node(host).kill();
+  scene.run_to_close();
+  pause();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{70}));
 }
 
 TEST(CatchingUp, ANodeThatHasLostItsDiskIsNoQuorumForItsOwnEpoch) {

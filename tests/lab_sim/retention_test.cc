@@ -24,6 +24,15 @@ bool can_check(Scene& scene, const Machine& machine, Epoch epoch) {
                       scene.record(epoch).statement;
 }
 
+// As if it had skipped the epoch, and found nobody to supply it.
+void forget_epoch(Machine& machine, Epoch epoch) {
+  machine.kill();
+  std::vector<Write> writes{{{Table::kCustody}}};
+  for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings}) writes.push_back({{table, epoch}});
+  machine.disk.commit(writes);
+  machine.start();
+}
+
 TEST(Retention, ANodeDropsWhatItsKeepersHoldButKeepsTheCertificates) {
   Scene scene(with_follower(16));
   scene.run_epochs(12);
@@ -41,6 +50,28 @@ TEST(Retention, AnOldBlockGoesWithItsLastKeeper) {
   for (Host keeper = 0; keeper < 16; ++keeper) scene.node(keeper).kill();
   ASSERT_TRUE(scene.node(16).disk.has(Table::kSeal, {1}));
   KNOWN_BUG("old-blocks-are-lost", scene.node(16).disk.has(Table::kBlock, {1}));
+}
+
+// Nobody draws the leaver, so it must offer the epoch.
+TEST(Retention, ALeaverIsNotSafeToRemoveUntilOthersHoldWhatOnlyItHad) {
+  Scene scene({.honest_nodes = 5, .honest_relays = 5, .seats = 5, .recent_epochs = 2});
+  Machine& leaver = scene.node(0);
+  HostedRelay& relay = leaver.installation.settings.relays.front();
+  scene.run_epochs(4);
+  relay.leaving = true;
+  leaver.restart();
+  scene.run_epochs(2);
+  ASSERT_EQ(scene.enrolled(relay.description.id), nullptr);
+  leaver.kill();
+  for (Host host = 1; host < 5; ++host) forget_epoch(scene.node(host), {1});
+  scene.run_epochs(6);
+
+  leaver.start();
+  const auto is_removable = [&] { return leaver.view().leaving.at(relay.key.public_key()).empty(); };
+  ASSERT_TRUE(scene.simulation.run_until(is_removable, 6 * scene.simulation.shape.epoch_length));
+  int holders = 0;
+  for (Host host = 1; host < 5; ++host) holders += scene.node(host).disk.has(Table::kBlock, {1}) ? 1 : 0;
+  EXPECT_GE(holders, 2);
 }
 
 TEST(Retention, NothingIsDroppedInANetworkOfTooFewKeepers) {

@@ -186,6 +186,20 @@ TEST(Links, BoundEachSourceButNotLoopbackUnlessAsked) {
   EXPECT_EQ(strict.await(&Seen::opened, 2).size(), 2);
 }
 
+TEST(Links, AFloodFromManySourcesLeavesRoomForAnother) {
+  for (const char* pattern : {"10.{}.0.{}", "2001:db8:{}:{}::1"}) {
+    ConnectionCensus census(TcpOptions{}.accepted);
+    std::vector<std::optional<ConnectionCensus::Ticket>> held;
+    for (int round = 0; round < 16; ++round) {
+      for (int source = 0; source < 200; ++source) {
+        const int subnet = std::string_view(pattern).contains(':') ? round : 1;
+        held.push_back(census.admit(parse_ip(fmt::format(fmt::runtime(pattern), source, subnet))));
+      }
+    }
+    EXPECT_TRUE(census.admit(parse_ip("192.0.2.1"))) << pattern;
+  }
+}
+
 TEST(Links, CloseOnAnOversizedMessage) {
   const End server;
   const RawClient client(server.endpoint);

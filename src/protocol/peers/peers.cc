@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/provider.h"
+
 namespace driftway {
 namespace {
 
@@ -64,6 +66,7 @@ void Peers::link_to_members() {
 void Peers::on_opened(const LinkOpened& opened) {
   const SteadyTime now = outbox_.now.steady;
   Peer& peer = peers_[opened.link] = {.dialled = opened.dialled.has_value(),
+                                      .provider = provider_of(opened.from),
                                       .overlay = opened.dialled && overlay_endpoints_.contains(*opened.dialled),
                                       .via = opened.dialled,
                                       .heard_at = now,
@@ -73,7 +76,18 @@ void Peers::on_opened(const LinkOpened& opened) {
   if (opened.dialled) return dialler_.on_opened(*opened.dialled);
   if (!everyone_.available(now)) peer.allowance.exhaust(now);  // Or reconnecting would renew it.
   const std::vector<LinkId> handshakes = inbound_where([](const Peer& other) { return !other.progress; });
-  if (handshakes.size() > kMostHandshakes) close(handshakes.front());
+  if (handshakes.size() > kMostHandshakes) close(most_crowded(handshakes).front());
+}
+
+// Those of the links that come from the providers with the most of them, in the same order.
+std::vector<LinkId> Peers::most_crowded(std::span<const LinkId> links) const {
+  std::map<IpAddress, std::size_t> counts;
+  std::size_t most = 0;
+  for (const LinkId link : links) most = std::max(most, ++counts[peers_.at(link).provider]);
+  std::vector<LinkId> crowded;
+  std::ranges::copy_if(links, std::back_inserter(crowded),
+                       [&](LinkId link) { return counts.at(peers_.at(link).provider) == most; });
+  return crowded;
 }
 
 void Peers::on_closed(LinkId link) {
@@ -134,9 +148,10 @@ void Peers::assign_places() {
   }
 }
 
-// Of places, the latest draw goes. Guests go at random, so that nobody can arrange to be the one who stays, but neither
-// relays nor the keyless can crowd out the other kind. A new epoch turns most places into guests, and for a while they
-// may keep their room, since they may still need the last seal.
+// Of places, the latest draw goes. Of guests, neither relays nor the keyless can crowd out the other kind. The older
+// half of a kind stays, so a flood breaks no link that was there before it. Of the rest, one from the provider with the
+// most goes, at random, so a flood that came first keeps out only its own providers' nodes. A new epoch turns most
+// places into guests, and for a while they may keep their room, since they may still need the last seal.
 void Peers::make_room() {
   assign_places();
   std::vector<LinkId> placed = inbound_where([](const Peer& peer) { return peer.progress && peer.place; });
@@ -154,8 +169,10 @@ void Peers::make_room() {
   while (relays.size() + others.size() > most_guests) {
     outbox_.count("guests_turned_away");
     std::vector<LinkId>& guests = relays.size() > others.size() ? relays : others;
-    close(std::exchange(guests[outbox_.random.below(guests.size())], guests.back()));
-    guests.pop_back();
+    const std::vector<LinkId> crowded = most_crowded(std::span(guests).subspan(guests.size() / 2));
+    const LinkId link = crowded[outbox_.random.below(crowded.size())];
+    std::erase(guests, link);
+    close(link);
   }
 }
 

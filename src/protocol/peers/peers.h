@@ -12,6 +12,7 @@ using PeerName = std::variant<Endpoint, PublicKey>;
 
 struct Peer {
   bool dialled = false;
+  IpAddress provider;  // The block of addresses from which it dialled.
   // Who is at the far end. Only handshake.cc decides these two.
   Bitmap seats;
   std::set<Endpoint> endpoints;  // At which it is known to listen.
@@ -143,6 +144,7 @@ class Peers {
   void on_progress(LinkId link, Peer& peer, const Progress& progress);
   void assign_places();
   void make_room();
+  std::vector<LinkId> most_crowded(std::span<const LinkId> links) const;
   void maintain();
   void dial(const std::set<Endpoint>& wanted);
   PeerNode node_at(const Endpoint& endpoint) const;

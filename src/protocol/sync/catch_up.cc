@@ -46,7 +46,20 @@ bool CatchUp::is_confirmed() const {
   return peers_.confirm_epoch(awake_since_, std::ranges::count_if(peers_.overlay().roles().seats, has_forgotten));
 }
 
+// What peers said during the stall arrives in order, so their first words are stale. Where too few speak, the node is
+// in the end no worse informed than one that never stalled.
+bool CatchUp::has_outlived_stall(const Context& context) const {
+  if (stall_ended_->wall < context.state.closes_at) return true;
+  const auto is_ahead = [&](LinkId link) {
+    return peers_.all().at(link).progress->has_reached(context.epoch(), Stage::kSealed);
+  };
+  const SteadyTime since = stall_ended_->steady;
+  return outbox_.due(since + outbox_.timeouts.request) && !peers_.most_neighbours(is_ahead) &&
+         (peers_.confirm_epoch(since) || outbox_.due(since + outbox_.timeouts.silence));
+}
+
 void CatchUp::confirm(const Context& context) {
+  if (stall_ended_ && has_outlived_stall(context)) stall_ended_.reset();
   if (local_.caught_up_at || local_.head.epoch != context.epoch() || !has_passed_checkpoint(local_)) return;
   if (!is_confirmed()) return peers_.call_roll();
   local_.caught_up_at = outbox_.now.steady;

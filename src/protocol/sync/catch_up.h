@@ -13,6 +13,7 @@ class CatchUp {
   CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& retention);
 
   void on_wake(SteadyTime now);  // After a start or a long pause, what the peers last said is no longer true.
+  void on_stall() { stall_ended_ = outbox_.now; }
   void on_new_epoch() { look_ahead_at_ = {}; }
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
@@ -25,10 +26,15 @@ class CatchUp {
   // unseen.
   bool knows_latest() const;
 
+  // The node stalled after the close, and has yet to hear what happened meanwhile. It may vote, since it has forgotten
+  // nothing, but it cannot say which verdict is the latest.
+  bool may_have_missed_a_seal() const { return stall_ended_.has_value(); }
+
   void fill_in_old_epochs();  // Only while the node has nothing more urgent to do, or does not know the latest.
 
  private:
   bool is_confirmed() const;
+  bool has_outlived_stall(const Context& context) const;
   std::uint32_t epochs_worth_replaying(const Context& context) const;
 
   LocalState& local_;
@@ -40,6 +46,7 @@ class CatchUp {
   std::optional<Keepers> keepers_ahead_;
   std::optional<Backfill> backfill_;
   SteadyTime awake_since_;
+  std::optional<Now> stall_ended_;
   SteadyTime look_ahead_at_;
 };
 

@@ -1,6 +1,11 @@
 #include "protocol/sync/retention.h"
 
 namespace driftway {
+namespace {
+
+constexpr std::size_t kMostVolunteers = 8;
+
+}  // namespace
 
 Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers)
     : local_(local),
@@ -14,11 +19,14 @@ void Retention::enter(const Context& context) {
   keepers_.emplace(context.state.roster, usual_log_bytes(context));
   std::vector<Description> relays(settings.relays.size());
   std::ranges::transform(settings.relays, relays.begin(), &HostedRelay::description);
-  custody_.assign(settings.archive ? std::vector<Share>{{.lots = Share::kAll}} : keepers_->shares_of(relays));
+  left_in_ = has_left() ? std::optional(left_in_.value_or(open)) : std::nullopt;
+  custody_.assign(left_in_           ? std::vector<Share>{}
+                  : settings.archive ? std::vector<Share>{{.lots = Share::kAll}}
+                                     : keepers_->shares_of(relays));
   // Whoever has the openings has the block and the state.
   while (custody_.end < open) custody_.append(local_.archive.get({Table::kOpenings, custody_.end}).has_value());
 
-  const Epoch recent = open - std::min(open.value, settings.recent_epochs);
+  const Epoch recent = settings.archive ? Epoch{0} : open - std::min(open.value, settings.recent_epochs);
   for (const Epoch epoch : custody_.release(std::min(recent, local_.head.last_complete.value_or(recent)))) {
     for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings, Table::kVerdict}) {
       outbox_.store({{table, epoch}});
@@ -29,6 +37,39 @@ void Retention::enter(const Context& context) {
   asked_.clear();
   awaited_.clear();
   offered_.clear();
+  volunteered_.clear();
+}
+
+bool Retention::has_left() const {
+  const std::vector<HostedRelay>& relays = local_.settings.relays;
+  return !relays.empty() && std::ranges::all_of(relays, &HostedRelay::leaving) &&
+         peers_.overlay().roles().relays.empty();
+}
+
+std::vector<Epoch> Retention::to_hand_over() const {
+  std::vector<Epoch> epochs;
+  if (!left_in_) return epochs;
+  for (const Surplus& each : custody_.surplus) {
+    if (each.epoch < *left_in_ && !each.is_confirmed() && !held_by_most_.has(each.epoch)) epochs.push_back(each.epoch);
+  }
+  return epochs;
+}
+
+void Retention::note_what_most_hold() {
+  std::map<Endpoint, const EpochSet*> by_endpoint;
+  for (const auto& [link, peer] : peers_.all()) {
+    if (!offered_.contains(link)) continue;
+    for (const Endpoint& endpoint : peer.endpoints) by_endpoint[endpoint] = &offered_.at(link).held;
+  }
+  const std::vector<Endpoint>& draws = peers_.overlay().neighbours();
+  std::vector<const EpochSet*> answers;
+  for (const Endpoint& draw : draws) {
+    if (by_endpoint.contains(draw)) answers.push_back(by_endpoint.at(draw));
+  }
+  for (const Epoch epoch : to_hand_over()) {
+    const std::size_t holding = std::ranges::count_if(answers, [&](const EpochSet* held) { return held->has(epoch); });
+    if (2 * holding > draws.size()) held_by_most_.add(epoch);
+  }
 }
 
 void Retention::on_message(LinkId link, const Message& message) {
@@ -39,9 +80,20 @@ void Retention::on_message(LinkId link, const Message& message) {
     peers_.charge(link, outbox_.send(std::span(&link, 1), Listening{{own.begin(), own.end()}}));
   } else if (const auto* theirs = std::get_if<Holdings>(&message); theirs != nullptr && awaited_.contains(link)) {
     offered_.emplace(link, *theirs);
+  } else if (theirs != nullptr) {
+    take_offer(link, *theirs);
   } else if (const auto* listening = std::get_if<Listening>(&message)) {
     if (offered_.contains(link) && awaited_.erase(link) != 0) hear(link, *listening);
   }
+}
+
+// Nobody draws a node that is outside the roster, so it says unasked what it holds.
+void Retention::take_offer(LinkId link, const Holdings& theirs) {
+  if (holdings().lacking.shared_with(theirs.held).empty()) return;
+  if (volunteered_.size() == kMostVolunteers) {
+    volunteered_.erase(std::next(volunteered_.begin(), static_cast<int>(outbox_.random.below(kMostVolunteers))));
+  }
+  volunteered_[link] = theirs.held;
 }
 
 // Whatever a node says of its addresses, it is heard only under those at which it has answered. A node of an older
@@ -81,30 +133,41 @@ void Retention::advance() {
   if ((custody_.surplus.empty() && holdings().lacking.empty()) || !outbox_.due(next_turn_at_)) return;
   next_turn_at_ = outbox_.now.steady + outbox_.timeouts.epoch / kMostRepairsPerEpoch;
   outbox_.due(next_turn_at_);
+  if (left_in_) {
+    note_what_most_hold();
+    peers_.seek(to_hand_over().empty() ? std::vector<Endpoint>{} : peers_.overlay().neighbours());
+  }
   ask_neighbours();
   if (!repair_) start_repair();
 }
 
 void Retention::ask_neighbours() {
   const Epoch open = peers_.overlay().context().epoch();
+  const std::vector<Endpoint>& draws = peers_.overlay().neighbours();
   for (const LinkId link : peers_.that_reached(open, Stage::kOpen)) {
     const Peer& peer = peers_.all().at(link);
     const auto is_asked = [this](const Endpoint& endpoint) { return asked_.contains(endpoint); };
-    if (peer.overlay && std::ranges::none_of(peer.endpoints, is_asked)) {
-      asked_.insert(peer.endpoints.begin(), peer.endpoints.end());
-      awaited_.insert(link);
-      outbox_.send(link, GetHoldings{open});
-    }
+    const bool is_drawn =
+        peer.overlay || (left_in_ && std::ranges::find_first_of(draws, peer.endpoints) != draws.end());
+    if (!is_drawn || std::ranges::any_of(peer.endpoints, is_asked)) continue;
+    asked_.insert(peer.endpoints.begin(), peer.endpoints.end());
+    awaited_.insert(link);
+    outbox_.send(link, GetHoldings{open});
+    if (peers_.overlay().roles().relays.empty()) outbox_.send(link, holdings());
   }
 }
 
-// Each neighbour has an equal chance, so one that claims everything gets no more turns for it.
+// Each neighbour has an equal chance, so one that claims everything gets no more turns for it. Volunteers cost
+// nothing, so they share one chance.
 void Retention::start_repair() {
   std::vector<std::pair<LinkId, Epoch>> offers;
-  for (const auto& [link, theirs] : offered_) {
-    const std::vector<Epoch> useful = holdings().lacking.shared_with(theirs.held);
+  const auto add = [&](LinkId link, const EpochSet& held) {
+    const std::vector<Epoch> useful = holdings().lacking.shared_with(held);
     if (!useful.empty()) offers.emplace_back(link, useful[outbox_.random.below(useful.size())]);
-  }
+  };
+  for (const auto& [link, held] : volunteered_) add(link, held);
+  if (offers.size() > 1) offers = {offers[outbox_.random.below(offers.size())]};
+  for (const auto& [link, theirs] : offered_) add(link, theirs.held);
   if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
   repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder);

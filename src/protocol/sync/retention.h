@@ -1,5 +1,9 @@
 // Keeps this node's share of the old epochs on its disk. Once an epoch it asks each neighbour what it holds, fetches
 // what it lacks, and drops what others are known to hold. Certificates are never dropped.
+//
+// A node whose relays have all left has no share, and is needed until others hold all that it had then: as many keepers
+// as would let it drop an epoch, or most of the relays that it draws, which is what a small network can give. Only
+// nodes in the roster count, and each of those waits likewise when it leaves.
 #pragma once
 
 #include "protocol/common/local_state.h"
@@ -24,12 +28,17 @@ class Retention {
   const Keepers& keepers() const { return *keepers_; }
   const Holdings& holdings() const { return custody_.holdings; }
 
+  std::vector<Epoch> to_hand_over() const;  // None unless all its relays have left.
+
   // For an epoch that the node did not go through.
   bool wants(Epoch epoch) const;
   void store(const Backfill& finished);
 
  private:
   void hear(LinkId link, const Listening& listening);
+  void take_offer(LinkId link, const Holdings& theirs);
+  bool has_left() const;
+  void note_what_most_hold();
   void ask_neighbours();
   void start_repair();
 
@@ -41,6 +50,9 @@ class Retention {
   std::set<Endpoint> asked_;  // In this epoch,
   std::set<LinkId> awaited_;  // until they have answered in full.
   std::map<LinkId, Holdings> offered_;
+  std::map<LinkId, EpochSet> volunteered_;
+  std::optional<Epoch> left_in_;
+  EpochSet held_by_most_;
   std::optional<Backfill> repair_;
   SteadyTime next_turn_at_;
 };

@@ -4,7 +4,6 @@
 
 #include "protocol/sync/ration.h"
 #include "tests/roster/founders.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -23,8 +22,9 @@ class PeersTest : public ::testing::Test {
  protected:
   PeersTest() { outbox.begin({{}, SteadyTime{std::chrono::hours{1}}}); }
 
-  void dial_in(LinkId link, const std::optional<SecretKey>& key, const Progress& progress = {}) {
-    peers.on_opened({link});
+  void dial_in(LinkId link, const std::optional<SecretKey>& key, const Progress& progress = {},
+               const IpAddress& from = {}) {
+    peers.on_opened({.link = link, .from = from});
     peers.on_message(link, Hello{.network = context->network->id});
     if (key) {
       const LinkProof proof{peers.all().at(link).challenge, description_of(0).peer_endpoint(kIpv4).value()};
@@ -112,10 +112,24 @@ TEST_F(PeersTest, AKeylessCrowdDoesNotPushOutARelayThatIsJoining) {
   EXPECT_TRUE(peers.all().contains({0}));
 }
 
-// There is nothing to tell it from the crowd.
-TEST_F(PeersTest, AKeylessCrowdPushesOutANodeWithoutRelays) {
+TEST_F(PeersTest, AKeylessCrowdDoesNotPushOutANodeThatWasThereBeforeIt) {
   for (std::uint64_t guest = 0; guest < 3'000; ++guest) dial_in({guest}, {});
-  KNOWN_BUG("connection-flood-keeps-guests-out", peers.all().contains({0}));
+  EXPECT_TRUE(peers.all().contains({0}));
+}
+
+TEST_F(PeersTest, AKeylessCrowdThatCameFirstDoesNotKeepOutANodeOfAnotherProvider) {
+  constexpr std::uint64_t kHonest = 500;
+  for (std::uint64_t guest = 0; guest < 3'000; ++guest) {
+    const auto provider = static_cast<std::uint8_t>(guest == kHonest ? 200 : guest % 40);
+    dial_in({guest}, {}, {}, Ipv4{{10, provider, 0, static_cast<std::uint8_t>(guest)}});
+  }
+  EXPECT_TRUE(peers.all().contains({kHonest}));
+}
+
+TEST_F(PeersTest, ACrowdThatNeverGreetsDoesNotCutShortTheHandshakeOfAnotherProvider) {
+  peers.on_opened({.link = {0}, .from = parse_ip("192.0.2.1")});
+  for (std::uint64_t guest = 1; guest < 600; ++guest) peers.on_opened({.link = {guest}});
+  EXPECT_TRUE(peers.all().contains({0}));
 }
 
 TEST_F(PeersTest, ASeatIsCreditedOnlyForAProofThatWasMadeForThatEndOfThatLink) {

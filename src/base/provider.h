@@ -1,0 +1,16 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/address.h"
+
+namespace driftway {
+
+// The IPv4 /16 or IPv6 /32 of an address: about what one provider is given, so many of them are costly to be in.
+inline IpAddress provider_of(IpAddress ip) {
+  const int kept_bytes = family_of(ip) == kIpv4 ? 2 : 4;
+  std::visit([&](auto& held) { std::fill(held.bytes.begin() + kept_bytes, held.bytes.end(), 0); }, ip);
+  return ip;
+}
+
+}  // namespace driftway
