@@ -42,7 +42,7 @@ def serve(options: argparse.Namespace) -> None:
     shutil.copytree(options.folder, options.copy)
     config = options.copy / "node.toml"
     config.write_text(config.read_text().replace(f"127.91.0.1:{PORT}", f"0.0.0.0:{PORT}"))
-    os.execv(options.build / "driftway-audit", ["driftway-audit", "node", "--config", str(config)])
+    os.execv(options.build / "driftway-audit", ["driftway-audit", "node", "--config", str(config), "--moved"])
 
 
 def delay(options: argparse.Namespace) -> None:

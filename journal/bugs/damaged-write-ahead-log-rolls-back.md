@@ -17,7 +17,7 @@ One sync cannot do it: damage to the last commit and a commit that was cut short
 
 **Cost.** A second sync for every commit, which a vote waits for. A copy of a folder needs the new file too.
 
-**What is left.** [A rollback of the whole folder](restored-snapshot-goes-unnoticed.md) takes the mark along.
+[A rollback of the whole folder](restored-snapshot-goes-unnoticed.md) takes the mark along, and has a fix of its own.
 
 **No false alarm** came in about 1,000 power cuts, kills and stops of four nodes on ext4 in loop devices, at random moments. Three of the
 33 runs ended early: two because the harness could not unmount a disk, and one probably so, whose error was not kept.

@@ -1,17 +1,18 @@
 # A store that the earlier release made anew is taken for a rollback
 
-Status: open
-Known issue: A sound store needs `--recover` once | After going back to the last release, replacing the store there, and upgrading again | `StoreTest.AStoreThatAnEarlierReleaseMadeAnewOpens`
+Status: fixed
 
 **Found by** a model that tried to break the fixes to the store and to `relaunch`.
 
 **How it showed.** An operator upgraded, went back, used `--recover` there on a damaged store, and upgraded again. The node
 stopped and asked for `--recover`.
 
-**Cause.** The earlier release leaves `log.sqlite-synced` beside the store that it makes.
+**Cause.** The earlier release leaves `log.sqlite-synced` beside the store that it makes. A backup from before the upgrade,
+restored over the folder, looks just so, and that one has lost votes.
 
-**What was tried.** The mark could be ignored beside a store that has no count. But a backup from before the upgrade, restored
-over the folder, looks just so, and that one has lost votes. So the node still stops. The message names both causes, and
-`--recover` now keeps the store, so it costs one quarantine.
+**Fix.** The mark also names the newest epoch that the store had opened. A store without a count is taken if it is in quarantine
+or past that epoch, since it can then repeat no vote that the mark covers. A store that `--recover` made is always one or the other.
 
-**Tests.** `StoreTest.AStoreThatAnEarlierReleaseMadeAnewOpens` is an expected failure. The finder's script still shows it.
+**Cost.** None.
+
+**Tests.** `StoreTest.AStoreThatAnEarlierReleaseMadeAnewOpensUnlessItCanVoteAgain`.

@@ -195,8 +195,10 @@ void add_node(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("node", "One node's process, as run and machine start it");
   add_node_place(command, *options);
   const CLI::Option* is_new = command.add_flag("--new")->description("Make its store")->excludes("--recovered");
-  command.callback([options, is_new] {
+  const CLI::Option* moved = command.add_flag("--moved")->description("Take a copy of its store for the newest");
+  command.callback([options, is_new, moved] {
     std::optional<Origin> origin;
+    if (*moved) origin = Origin::kMoved;
     if (*is_new || options->recovered) origin = options->recovered ? Origin::kRecovered : Origin::kNew;
     run_lab_node(NodePaths(options->data, options->records, options->node), options->node, origin);
   });

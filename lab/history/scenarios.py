@@ -133,7 +133,7 @@ def lost_disks(cluster: Cluster, _: Namespace) -> Steps:
     yield
     roll_back_store(cluster, "restored store", "--recovered")
     yield
-    roll_back_store(cluster, "silently rolled-back store")
+    roll_back_store(cluster, "silently rolled-back store", "--moved")  # As a snapshot of the disk goes unnoticed.
     yield
 
 
@@ -141,7 +141,7 @@ def bad_disks(cluster: Cluster, namespace: Namespace) -> Steps:
     node = victim(cluster)
     cluster.kill([node])
     with cluster.fault("disk", "damaged store", nodes=[node]):
-        for path in sorted(cluster.store(node).iterdir()):
+        for path in sorted(cluster.store(node).glob("*.*")):
             with path.open("r+b") as file:
                 for page in range(PAGE_BYTES, path.stat().st_size, PAGE_BYTES):
                     if cluster.dice.random() < 0.2:
@@ -154,10 +154,12 @@ def bad_disks(cluster: Cluster, namespace: Namespace) -> Steps:
 
     node = cluster.dice.choice(cluster.honest)
     store, aside = cluster.store(node), cluster.folder / "aside"
-    with killed(cluster, [node]):
+    cluster.kill([node])
+    with cluster.fault("down", "SIGKILL", nodes=[node]):
         store.rename(aside)
         namespace.mount_small_disk(store)
         shutil.copytree(aside, store, dirs_exist_ok=True)
+    cluster.start([node], "--moved")
     for earliest_s, latest_s in ((-cluster.length / 2, -1), (-0.2, 0.3)):
         sleep_until_near_close(cluster, earliest_s, latest_s)
         with cluster.fault("down", "full disk", nodes=[node]):

@@ -57,6 +57,7 @@ void run_node_command(const NodeOptions& options) {
   std::optional<Origin> origin;
   if (options.is_new) origin = Origin::kNew;
   if (options.recover) origin = Origin::kRecovered;
+  if (options.moved) origin = Origin::kMoved;
   if (options.prepare_only) {
     allow_many_descriptors();
     trusted_environment(config, origin);

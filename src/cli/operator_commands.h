@@ -59,6 +59,7 @@ struct NodeOptions {
   std::filesystem::path config = kDefaultConfig;
   bool is_new = false;
   bool recover = false;
+  bool moved = false;
   bool prepare_only = false;
 };
 void run_node_command(const NodeOptions& options);

@@ -77,10 +77,15 @@ void add_node(CLI::App& program) {
   node.config(node.options->config);
   CLI::Option* is_new =
       node.app->add_flag("--new", node.options->is_new, "Make the store: these keys have never voted");
+  CLI::Option* recover =
+      node.app
+          ->add_flag("--recover", node.options->recover,
+                     "The store is lost, restored from a backup or damaged: catch up before voting again")
+          ->excludes(is_new);
   node.app
-      ->add_flag("--recover", node.options->recover,
-                 "The store is lost, restored from a backup or damaged: catch up before voting again")
-      ->excludes(is_new);
+      ->add_flag("--moved", node.options->moved,
+                 "The folder was copied after its node had stopped, and the original will never run again")
+      ->excludes(is_new, recover);
   node.app->add_flag("--prepare-only", node.options->prepare_only,
                      "Stop once the store is ready, for a service to run");
 

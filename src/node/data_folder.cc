@@ -48,7 +48,7 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys) {
   if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
   const bool existed = store_exists(folder);
-  if (!existed && !origin) {
+  if (!existed && (!origin || origin == Origin::kMoved)) {
     throw Error(
         "{} holds no store. If this node's keys have never run on this genesis, as after a relaunch, start it once "
         "with --new. "
@@ -61,7 +61,16 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   }
   if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy(), keys));
 
-  std::unique_ptr<Store> store = open_store(folder, existed && origin ? LostWrites::kAccept : LostWrites::kRefuse);
+  const bool recovers = existed && origin == Origin::kRecovered;
+  std::unique_ptr<Store> store;
+  try {
+    store = open_store(folder, recovers ? LostWrites::kAccept : LostWrites::kRefuse,
+                       origin ? Copies::kAccept : Copies::kRefuse);
+  } catch (const Copied&) {
+    if (!keys.empty()) throw;
+    origin = Origin::kRecovered;  // A quarantine costs a follower nothing.
+    store = open_store(folder, LostWrites::kRefuse, Copies::kAccept);
+  }
   check_resumption_of(*store, folder, network);
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
   return store;

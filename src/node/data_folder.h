@@ -8,7 +8,8 @@ namespace driftway {
 
 // Opens a node's store. With no `origin` it must be there already: a node that made one over a lost one would forget
 // its votes. kNew makes one for `keys`, and refuses if there is one. kRecovered makes one or takes what is there,
-// setting a damaged one aside, and the node then abstains until its lost votes cannot matter.
+// setting a damaged one aside, and the node then abstains until its lost votes cannot matter. kMoved takes a copy
+// as it is.
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys = {});
 

@@ -21,6 +21,7 @@ class Protocol {
 enum class Origin : std::uint8_t {
   kNew,        // These keys have never voted.
   kRecovered,  // They may have, and the votes are lost.
+  kMoved,      // The store is a copy that has all of their votes, and the only one that will run.
 };
 
 // What to commit to an empty store, or with kRecovered to one that was restored from a backup.

@@ -13,10 +13,10 @@ namespace {
 // the kernel need not read it first.
 constexpr std::size_t kPageBytes = 4096;
 
-Bytes page_of(std::uint64_t commits) {
+Bytes page_of(const Synced& synced) {
   Writer writer;
-  writer.put(commits);
-  writer.put(hash_of("commits", commits));
+  writer.put(synced);
+  writer.put(hash_of("commits", synced));
   Bytes page = writer.take();
   page.resize(kPageBytes);
   return page;
@@ -24,18 +24,18 @@ Bytes page_of(std::uint64_t commits) {
 
 }  // namespace
 
-std::optional<std::uint64_t> read_commit_mark(const std::filesystem::path& file) {
+std::optional<Synced> read_commit_mark(const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return std::nullopt;
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(std::fopen(file.c_str(), "re"), std::fclose);
   expect(stream != nullptr, "open", file);
-  std::optional<std::uint64_t> highest;
+  std::optional<Synced> highest;
   for (const std::size_t offset : {std::size_t{0}, kPageBytes}) {
     Bytes page(kPageBytes);
     if (pread(fileno(stream.get()), page.data(), page.size(), static_cast<off_t>(offset)) < 0) {
       throw Unreadable("cannot read {}: {}", file.string(), std::generic_category().message(errno));
     }
-    const auto commits = Reader(page).get<std::uint64_t>();
-    if (page == page_of(commits)) highest = std::max(highest.value_or(0), commits);
+    const auto synced = Reader(page).get<Synced>();
+    if (page == page_of(synced) && (!highest || synced.commits > highest->commits)) highest = synced;
   }
   return highest;
 }
@@ -47,9 +47,9 @@ CommitMark::CommitMark(std::filesystem::path file)
 
 CommitMark::~CommitMark() { close(descriptor_); }
 
-void CommitMark::set(std::uint64_t commits) const {
-  const Bytes page = page_of(commits);
-  const auto offset = static_cast<off_t>(commits % 2 * kPageBytes);
+void CommitMark::set(const Synced& synced) const {
+  const Bytes page = page_of(synced);
+  const auto offset = static_cast<off_t>(synced.commits % 2 * kPageBytes);
   expect(pwrite(descriptor_, page.data(), page.size(), offset) == std::ssize(page), "write", file_);
   expect(fdatasync(descriptor_) == 0, "sync", file_);
 }

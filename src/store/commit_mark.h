@@ -9,10 +9,17 @@
 #include <filesystem>
 #include <optional>
 
+#include "log/archive.h"
+
 namespace driftway {
 
+struct Synced {
+  std::uint32_t commits = 0;
+  Epoch newest_state;  // No commit so far has a vote of a later epoch.
+};
+
 // Empty if the file is missing or holds no count. Safe beside a writer.
-std::optional<std::uint64_t> read_commit_mark(const std::filesystem::path& file);
+std::optional<Synced> read_commit_mark(const std::filesystem::path& file);
 
 class CommitMark {
  public:
@@ -20,7 +27,7 @@ class CommitMark {
   CommitMark(const CommitMark&) = delete;
   ~CommitMark();
 
-  void set(std::uint64_t commits) const;  // On the disk when it returns. Throws Error otherwise.
+  void set(const Synced& synced) const;  // On the disk when it returns. Throws Error otherwise.
 
  private:
   std::filesystem::path file_;

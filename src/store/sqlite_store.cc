@@ -11,6 +11,7 @@
 
 #include "format1/structures.h"
 #include "store/commit_mark.h"
+#include "store/folder_stamp.h"
 #include "store/sqlite.h"
 #include "store/stored_value.h"
 #include "store/system_call.h"
@@ -28,6 +29,7 @@ constexpr const char* kFile = "log.sqlite";
 constexpr const char* kLogFile = "log.sqlite-wal";
 constexpr const char* kIndexFile = "log.sqlite-shm";
 constexpr const char* kMarkFile = "log.sqlite-synced";
+constexpr const char* kStampFolder = "stamp";
 constexpr std::array kFiles{kFile, kLogFile, kIndexFile, kMarkFile};
 // Holds the number of commits. It sorts just before the journal, on pages that a commit writes anyway.
 constexpr Key kCommits{Table::kHead, {UINT32_MAX}};
@@ -177,12 +179,17 @@ void write_all(Connection& connection, std::span<const Write> writes) {
   }
 }
 
+// -1 if there is none.
+std::int64_t epoch_of_newest_state(Connection& connection) {
+  Query newest(connection, "SELECT epoch FROM entries WHERE kind = ? ORDER BY epoch DESC LIMIT 1");
+  return newest.bind(static_cast<std::int64_t>(Table::kState)).next_row() ? newest.number(0) : -1;
+}
+
 // A value is found through the index, which has no checksums, and a vote that is not found looks like one that was
 // never cast. So this looks up every row since the newest state, which are those of the open epoch.
 void check_open_epoch_is_indexed(Connection& connection) {
-  Query newest(connection, "SELECT epoch FROM entries WHERE kind = ? ORDER BY epoch DESC LIMIT 1");
   const auto state = static_cast<std::int64_t>(Table::kState);
-  const std::int64_t open = newest.bind(state).next_row() ? newest.number(0) : -1;
+  const std::int64_t open = epoch_of_newest_state(connection);
   for (Query row(connection, "SELECT kind, epoch, slot, rowid FROM entries NOT INDEXED ORDER BY rowid DESC");
        row.next_row();) {
     Query find(connection, "SELECT rowid FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
@@ -192,22 +199,31 @@ void check_open_epoch_is_indexed(Connection& connection) {
   }
 }
 
-std::uint64_t counted_commits(Connection& connection) {
+std::uint32_t counted_commits(Connection& connection) {
   const std::optional<Bytes> counted = value_of(connection, kCommits);
-  return counted ? decode<std::uint64_t>(*counted) : 0;
+  return counted ? static_cast<std::uint32_t>(decode<std::uint64_t>(*counted)) : 0;
+}
+
+// An earlier release leaves the mark beside a store that it makes anew, and a backup from before the upgrade looks the
+// same. But only the backup can vote again in an epoch that the mark covers.
+bool is_past_or_in_quarantine(Connection& connection, const Synced& mark) {
+  if (std::cmp_greater(epoch_of_newest_state(connection), mark.newest_state.value)) return true;
+  const std::optional<Bytes> head = value_of(connection, {Table::kHead});
+  return head && decode<Head>(*head).quarantine;
 }
 
 // A store has neither count nor mark until a release that keeps them has opened it.
 void check_nothing_is_lost(Connection& connection, const fs::path& folder) {
   // In this order a running node can only put the store further ahead.
-  const std::optional<std::uint64_t> confirmed = read_commit_mark(folder / kMarkFile);
+  const std::optional<Synced> confirmed = read_commit_mark(folder / kMarkFile);
   const std::uint64_t commits = counted_commits(connection);
   if (commits != 0 && !confirmed && !read_commit_mark(folder / kMarkFile)) {
     connection.damaged(fmt::format("{} is missing or holds no count, so lost writes would not show", kMarkFile));
   }
-  if (commits < confirmed.value_or(0)) {
-    connection.damaged(
-        fmt::format("it holds {} of the {} commits that it synced, or was replaced by another", commits, *confirmed));
+  if (confirmed && commits < confirmed->commits &&
+      (commits != 0 || !is_past_or_in_quarantine(connection, *confirmed))) {
+    connection.damaged(fmt::format("it holds {} of the {} commits that it synced, or was replaced by another", commits,
+                                   confirmed->commits));
   }
   check_open_epoch_is_indexed(connection);
 }
@@ -261,7 +277,7 @@ class StoppedArchive final : public SqliteArchive {
 
 class SqliteStore final : public Store {
  public:
-  SqliteStore(const fs::path& folder, LostWrites lost_writes) : folder_(folder) {
+  SqliteStore(const fs::path& folder, LostWrites lost_writes, Copies copies) : folder_(folder) {
     folder_.lock();
     rewrite_log(folder);
     writer_ = connect(folder, SQLITE_OPEN_READWRITE);
@@ -272,10 +288,22 @@ class SqliteStore final : public Store {
     // file that a failed sync has lost there.
     writer_->rebuild_log_index();
     if (lost_writes == LostWrites::kRefuse) check_nothing_is_lost(*writer_, folder);
-    commits_ = std::max(counted_commits(*writer_), read_commit_mark(folder / kMarkFile).value_or(0));
+    synced_ = read_commit_mark(folder / kMarkFile).value_or(Synced{});
+    synced_.commits = std::max(synced_.commits, counted_commits(*writer_));
+    newest_state_ = synced_.newest_state;
+    note_state({static_cast<std::uint32_t>(std::max<std::int64_t>(epoch_of_newest_state(*writer_), 0))});
+    if (!stamp_.emplace(folder / kStampFolder, synced_.commits).shows_a_copy()) {
+      stamp_->set(synced_.commits);
+    } else if (copies == Copies::kRefuse && lost_writes == LostWrites::kRefuse) {
+      throw Copied(
+          "{} is a copy or a restored backup, and its keys may have voted since it was made. Start the node once with "
+          "--recover. Only if you copied it after the node had stopped, and the original will never run again, use "
+          "--moved",
+          folder.string());
+    }
     mark_.emplace(folder / kMarkFile);
     // What a crash left ahead of the mark is about to be acted on. But a loss must show until the next commit.
-    if (lost_writes == LostWrites::kRefuse) mark_->set(commits_);
+    if (lost_writes == LostWrites::kRefuse) mark_->set(synced_);
     // This also ends SQLite's own checkpoints, which it makes inside whichever commit fills the log.
     sqlite3_wal_hook(
         writer_->handle(),
@@ -296,6 +324,9 @@ class SqliteStore final : public Store {
 
   void commit(std::span<const Write> writes) override {
     if (log_pages_ >= kMostLogPages) compact();
+    for (const Write& write : writes) {
+      if (write.key.table == Table::kState && write.value) note_state(write.key.epoch);
+    }
     transact([&] { write_all(*writer_, writes); });
   }
 
@@ -305,6 +336,8 @@ class SqliteStore final : public Store {
   }
 
  private:
+  void note_state(Epoch epoch) { newest_state_ = std::max(newest_state_, epoch); }
+
   void write(const std::function<void()>& action) {
     if (std::exchange(failed_, true)) throw Error("the store takes no more writes after one has failed");
     // After a failure the log may hold the only good copy of a page, and closing must not empty it.
@@ -320,17 +353,21 @@ class SqliteStore final : public Store {
       writer_->execute("BEGIN IMMEDIATE");
       change();
       if (sqlite3_total_changes64(writer_->handle()) == changes_before) return writer_->execute("COMMIT");
-      write_all(*writer_, std::array{Write{kCommits, encode(++commits_)}});
+      synced_ = {synced_.commits + 1, newest_state_};
+      write_all(*writer_, std::array{Write{kCommits, encode(std::uint64_t{synced_.commits})}});
       writer_->execute("COMMIT");
-      mark_->set(commits_);
+      mark_->set(synced_);
+      stamp_->set(synced_.commits);
     });
   }
 
   Folder folder_;
   std::unique_ptr<Connection> writer_;
   std::optional<CommitMark> mark_;
+  std::optional<FolderStamp> stamp_;
   std::optional<SqliteArchive> readers_;
-  std::uint64_t commits_ = 0;
+  Synced synced_;
+  Epoch newest_state_;
   int log_pages_ = 0;
   bool failed_ = false;
 };
@@ -350,6 +387,7 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
 
   const fs::path draft = folder / "draft.sqlite";
   fs::remove(draft);
+  fs::remove_all(folder / kStampFolder);
   {
     Connection connection(draft, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
     connection.execute(fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = FULL;"
@@ -366,8 +404,8 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
   held.sync();
 }
 
-std::unique_ptr<Store> open_store(const fs::path& folder, LostWrites lost_writes) {
-  return std::make_unique<SqliteStore>(folder, lost_writes);
+std::unique_ptr<Store> open_store(const fs::path& folder, LostWrites lost_writes, Copies copies) {
+  return std::make_unique<SqliteStore>(folder, lost_writes, copies);
 }
 
 std::unique_ptr<Archive> open_archive(const fs::path& folder, std::uint8_t format) {

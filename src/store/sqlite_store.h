@@ -1,4 +1,4 @@
-// A node's data folder: one SQLite file, a mark of what it has synced, and a lock.
+// A node's data folder: one SQLite file, a mark of what it has synced, a stamp that no copy keeps, and a lock.
 #pragma once
 
 #include <filesystem>
@@ -20,8 +20,17 @@ class Unreadable : public Error {
   using Error::Error;
 };
 
+// The folder is a copy or a restored backup, so its node may have voted since, here or elsewhere.
+class Copied : public Error {
+ public:
+  using Error::Error;
+};
+
 // Whoever accepts them must record in the next commit that votes may be lost, since the loss then shows no more.
 enum class LostWrites : std::uint8_t { kRefuse, kAccept };
+
+// A copy that is accepted, as it is with lost writes, becomes the node's own folder with the next commit.
+enum class Copies : std::uint8_t { kRefuse, kAccept };
 
 bool store_exists(const std::filesystem::path& folder);
 
@@ -31,7 +40,8 @@ void create_store(const std::filesystem::path& folder, std::span<const Write> fi
 
 // For the one process that writes; throws Error if another has the folder, or there is no store.
 // One thread may commit while any others get, and they see a commit only once it is on the disk.
-std::unique_ptr<Store> open_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse);
+std::unique_ptr<Store> open_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse,
+                                  Copies copies = Copies::kRefuse);
 
 // For any number of processes and threads, beside a running node or on a copy of its folder.
 std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);

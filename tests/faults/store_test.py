@@ -1,3 +1,4 @@
+import shutil
 import signal
 import unittest
 
@@ -34,6 +35,34 @@ class StoreTest(NetworkTest):
             "the nodes do not vote again",
         )
         promise("abstain" not in crashed.log.read_text(), "a plain crash began a quarantine")
+
+    def test_a_restored_backup_does_not_vote_and_everybody_can_move_at_once(self):
+        restored, *others = nodes = self.launch(4, epoch_seconds=3)
+        restored.stop()
+        run("cp", "-a", restored.data, self.folder / "backup")
+        restored.start()
+        epoch = others[0].epoch()
+        need(lambda: restored.epoch() > epoch + 1, "votes that the backup lacks")
+        for node in nodes:
+            node.stop(signal.SIGKILL)
+        run("cp", "-a", "-T", self.folder / "backup", restored.data)
+        for node in others:
+            shutil.copytree(node.data, node.folder / "elsewhere")
+            node.set("data", "elsewhere")
+
+        for node in nodes:
+            node.start()
+            need(lambda node=node: not node.is_running() or node.epoch() >= 0, "the node to start or stop")
+            promise(not node.is_running(), "a node runs on a copy unasked")
+            promise("--moved" in node.log.read_text(), "the node does not say what to do")
+        restored.start("--recover")
+        for node in others:
+            promise(node.tool("node", "--moved", "--prepare-only").returncode == 0, "the move is refused")
+            node.start()
+        epoch = need(lambda: max(others[0].epoch(), 0), "an answer")
+        voting = until(lambda: all(node.epoch() > epoch and node.status().get("voting") for node in nodes))
+        promise(voting, "the nodes do not vote again")
+        promise(not any("abstain" in node.log.read_text() for node in others), "a move began a quarantine")
 
     def test_a_copy_is_read_where_nothing_can_be_written(self):
         (node,) = self.launch(1, epoch_seconds=3)

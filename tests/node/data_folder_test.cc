@@ -57,6 +57,25 @@ TEST(DataFolder, ABackupThatIsOnlyBehindItsMarkIsKeptAndQuarantined) {
   }
 }
 
+TEST(DataFolder, ACopyVotesOnlyOnItsOperatorsWord) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const fs::path copy = small.config.data.parent_path() / "copy";
+  const std::set keys{small.genesis.founders.front().entry.key};
+  EXPECT_THAT(failure_of([&] { open_data_folder(copy, network, Origin::kMoved, keys); }), HasSubstr("holds no store"));
+  open_data_folder(small.config.data, network, Origin::kNew, keys);
+  const auto is_quarantined_after = [&](std::optional<Origin> origin, const std::set<PublicKey>& hosted) {
+    fs::remove_all(copy);
+    fs::copy(small.config.data, copy, fs::copy_options::recursive);
+    open_data_folder(copy, network, origin, hosted);
+    return open_data_folder(copy, network, {}, keys)->load<Head>(Table::kHead)->quarantine.has_value();
+  };
+  EXPECT_THROW(is_quarantined_after({}, keys), Copied);
+  EXPECT_TRUE(is_quarantined_after({}, {}));
+  EXPECT_TRUE(is_quarantined_after(Origin::kRecovered, keys));
+  EXPECT_FALSE(is_quarantined_after(Origin::kMoved, keys));
+}
+
 TEST(DataFolder, AStoreThatContradictsItselfIsDamaged) {
   const SmallNetwork small(1);
   const Network network(small.genesis);

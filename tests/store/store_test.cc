@@ -12,7 +12,6 @@
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"
 #include "tests/support/fixtures.h"
-#include "tests/support/known_bug.h"
 
 namespace {
 
@@ -64,6 +63,9 @@ class StoreTest : public testing::Test {
 
   static void put(Store& store, const Key& key, std::optional<Bytes> value) {
     store.commit(std::array{Write{key, std::move(value)}});
+  }
+  static std::unique_ptr<Store> open_copy(const fs::path& copy) {
+    return open_store(copy, LostWrites::kRefuse, Copies::kAccept);
   }
   void overwrite(std::streamoff offset, std::string_view bytes) const {
     std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(offset) << bytes;
@@ -308,10 +310,10 @@ TEST_F(StoreTest, DamageToAnyFrameOfTheLogIsNoticedAndNeverARollback) {
     const fs::path copy = crashed_copy();
     std::fstream(copy / "log.sqlite-wal", std::ios::in | std::ios::out | std::ios::binary).seekp(at) << "flipped";
     try {
-      EXPECT_EQ(open_store(copy)->get(kSecond), Bytes{3});  // The damage was beyond the last commit.
+      EXPECT_EQ(open_copy(copy)->get(kSecond), Bytes{3});  // The damage was beyond the last commit.
     } catch (const Damaged&) {
       ++noticed;
-      EXPECT_THROW(open_store(copy), Damaged);
+      EXPECT_THROW(open_copy(copy), Damaged);
       EXPECT_THROW(check_store(copy), Damaged);
     }
   }
@@ -325,7 +327,7 @@ TEST_F(StoreTest, ACopyWithoutTheLogOrTheMarkIsDamaged) {
   for (const char* name : {"log.sqlite-wal", "log.sqlite-synced"}) {
     const fs::path copy = crashed_copy();
     fs::remove(copy / name);
-    EXPECT_THROW(open_store(copy), Damaged);
+    EXPECT_THROW(open_copy(copy), Damaged);
   }
 }
 
@@ -336,15 +338,15 @@ TEST_F(StoreTest, APowerCutAtAnySyncIsNoDamageEvenIfItTearsTheMark) {
     cut();
     if (!path.ends_with("-synced")) return true;
     cut();
-    const auto page = static_cast<std::streamoff>(read_commit_mark(path).value() % 2 * 4096);
-    std::fstream(copies.back() / "log.sqlite-synced", std::ios::in | std::ios::out).seekp(page) << "torn";
+    const auto page = static_cast<std::streamoff>(read_commit_mark(path).value().commits % 2);
+    std::fstream(copies.back() / "log.sqlite-synced", std::ios::in | std::ios::out).seekp(4096 * page) << "torn";
     return true;
   };
   const auto store = open_store(folder);
   for (std::uint8_t vote = 1; vote <= 3; ++vote) put(*store, kSecond, Bytes{vote});
   on_sync = nullptr;
   EXPECT_GE(copies.size(), 12);
-  for (const fs::path& copy : copies) EXPECT_NO_THROW(put(*open_store(copy), kSecond, Bytes{9})) << copy;
+  for (const fs::path& copy : copies) EXPECT_NO_THROW(put(*open_copy(copy), kSecond, Bytes{9})) << copy;
 }
 
 TEST_F(StoreTest, NoFlippedBitInTheIndexHidesAVote) {
@@ -368,33 +370,54 @@ TEST_F(StoreTest, NoFlippedBitInTheIndexHidesAVote) {
 }
 
 TEST_F(StoreTest, ARollbackOfTheWholeFolderIsNoticed) {
-  put(*open_store(folder), kSecond, Bytes{1});
-  const fs::path snapshot = crashed_copy();
-  put(*open_store(folder), kSecond, Bytes{2});
-  fs::remove_all(folder);
-  fs::rename(snapshot, folder);
-  bool is_noticed = false;
-  try {
-    ASSERT_EQ(open_store(folder)->get(kSecond), Bytes{1});
-  } catch (const Damaged&) {
-    is_noticed = true;
+  const auto whole = fs::copy_options::recursive | fs::copy_options::overwrite_existing;
+  const fs::path backup = scratch / "backup";
+  const std::vector<std::function<void()>> ways_to_restore{
+      [&] { fs::remove_all(folder), fs::rename(backup, folder); }, [&] { fs::copy(backup, folder, whole); },
+      [&] { fs::remove_all(folder / "stamp"), fs::copy(backup, folder, whole); },
+      [&] { fs::remove_all(backup / "stamp"), fs::copy(backup, folder, whole); },
+      [&] { fs::remove_all(folder), fs::remove_all(backup / "stamp"), fs::copy(backup, folder, whole); }};
+  for (const auto& restore : ways_to_restore) {
+    {
+      const auto store = open_copy(folder);
+      put(*store, kSecond, Bytes{1});
+      fs::remove_all(backup);
+      fs::copy(folder, backup, whole);
+      put(*store, kSecond, Bytes{2});
+    }
+    restore();
+    EXPECT_EQ(open_copy(folder)->get(kSecond), Bytes{1});  // As a recovery that is interrupted before it commits.
+    EXPECT_THROW(open_store(folder), Copied);
   }
-  KNOWN_BUG("restored-snapshot-goes-unnoticed", is_noticed);
 }
 
-// An earlier release sets a store aside without its mark, and makes another.
-TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpens) {
+TEST_F(StoreTest, NewNamesAndPermissionsMakeNoCopyAndNorDoesAPowerCut) {
   put(*open_store(folder), kSecond, Bytes{1});
-  const fs::path aside = set_store_aside(folder);
-  create_store(folder, {});
-  fs::rename(aside / "log.sqlite-synced", folder / "log.sqlite-synced");
-  bool opens = true;
-  try {
-    open_store(folder);
-  } catch (const Damaged&) {
-    opens = false;
-  }
-  KNOWN_BUG("stale-mark-condemns-sound-store", opens);
+  const fs::path synced = *fs::directory_iterator(folder / "stamp");
+  put(*open_store(folder), kSecond, Bytes{2});
+  fs::rename(*fs::directory_iterator(folder / "stamp"), synced);
+  for (const fs::path& each : fs::recursive_directory_iterator(folder)) fs::permissions(each, fs::perms::owner_all);
+  fs::rename(folder, scratch / "renamed");
+  EXPECT_EQ(open_store(scratch / "renamed")->get(kSecond), Bytes{2});
+}
+
+// An earlier release sets a store aside without its mark and stamp, and makes another.
+TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpensUnlessItCanVoteAgain) {
+  put(*open_store(folder), {Table::kState, {5}}, Bytes{});
+  const auto replace_store = [&](const Head& head) {
+    const fs::path other = scratch / "other";
+    create_store(other, std::array{write_of(Table::kHead, {}, head), Write{{Table::kState, head.epoch}, Bytes{}}});
+    for (const char* name : {"log.sqlite-wal", "log.sqlite-shm"}) fs::remove(folder / name);
+    fs::rename(other / "log.sqlite", file);
+  };
+  replace_store({.quarantine = Quarantine{}});
+  EXPECT_NO_THROW(open_store(folder));
+  replace_store({.epoch = {5}});
+  EXPECT_THROW(open_store(folder), Damaged);
+  replace_store({.epoch = {6}});
+  EXPECT_NO_THROW(open_store(folder));
+  EXPECT_NO_THROW(put(*open_store(folder), kSecond, Bytes{1}));
+  EXPECT_NO_THROW(check_store(folder));
 }
 
 TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {
@@ -438,7 +461,7 @@ TEST_F(StoreTest, SyncsWhatACrashLeftInTheLogBeforeUsingIt) {
     synced |= path.ends_with("crashed/log.sqlite-wal");
     return true;
   };
-  const auto reopened = open_store(scratch / "crashed");
+  const auto reopened = open_copy(scratch / "crashed");
   EXPECT_TRUE(synced);
   EXPECT_EQ(reopened->get(kSecond), Bytes{1});
 }
