@@ -28,8 +28,9 @@ void run_checkpoint(const CheckpointOptions& options) {
   } else {
     tell("this rests on {} alone, whose committee signed the succession", options.genesis.string());
   }
-  write_output(fmt::format("committee {}, from epoch {}; good until {}\n", to_hex(committee_hash(fresh.committee)),
-                           fresh.term_start.value, utc_text(fresh.in_office_at + client::kLongestTrust)));
+  write_summary_of(options.out,
+                   fmt::format("committee {}, from epoch {}; good until {}\n", to_hex(committee_hash(fresh.committee)),
+                               fresh.term_start.value, utc_text(fresh.in_office_at + client::kLongestTrust)));
 }
 
 }  // namespace

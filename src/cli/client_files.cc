@@ -117,11 +117,10 @@ void ClientFiles::save(client::Client& client, WallTime now) {
   try {
     update();
   } catch (const std::runtime_error& cause) {
-    // With no state and no place for one, as under a read-only home, the next run will be as strict as this one.
-    std::error_code unseen;
-    if (!is_default_ || fs::exists(state_, unseen) || access(state_.parent_path().c_str(), W_OK) == 0) throw;
+    // With no place to write, as under a read-only home, the next run will be as strict as this one.
+    if (!is_default_ || access(state_.parent_path().c_str(), W_OK) == 0) throw;
     if (client.statement() != nullptr) require_current(client, now, doubt_.empty() ? cause.what() : doubt_);
-    tell("no state is kept: {}", cause.what());
+    tell("the state is not saved: {}", cause.what());
   }
 }
 

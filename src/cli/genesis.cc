@@ -81,9 +81,10 @@ void run_genesis(const GenesisOptions& options) {
   if (with_standing == 0) throw Error("no founder would have standing, so no relay could ever be verified");
   doubts.settle(options.force);
   write_file_atomically(options.out, text_of(encode(genesis)));
-  write_output(fmt::format("network      {}\nfounders     {}, of which {} have standing\nfirst close  {}\n",
-                           to_hex(genesis.network()), genesis.founders.size(), with_standing,
-                           utc_text(genesis.first_close)));
+  write_summary_of(
+      options.out,
+      fmt::format("network      {}\nfounders     {}, of which {} have standing\nfirst close  {}\n",
+                  to_hex(genesis.network()), genesis.founders.size(), with_standing, utc_text(genesis.first_close)));
 }
 
 }  // namespace driftway

@@ -104,7 +104,7 @@ void run_relaunch(const RelaunchOptions& options) {
     write_file_atomically(options.out, text_of(encode(genesis)));
     summary += fmt::format("network      {}\n", to_hex(genesis.network()));
   }
-  write_output(summary);
+  write_summary_of(options.out, summary);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "files/whole_file.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -10,6 +10,7 @@
 #include <optional>
 #include <random>
 #include <system_error>
+#include <thread>
 
 #include "base/error.h"
 
@@ -19,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMostLinks = 40;  // As the kernel follows.
+constexpr std::chrono::seconds kLongestLockWait{60};
+constexpr std::chrono::milliseconds kBetweenLockTries{20};
 
 struct Close {
   void operator()(std::FILE* file) const { std::fclose(file); }
@@ -31,6 +34,13 @@ void expect(bool succeeded, std::string_view action, const std::filesystem::path
 
 bool write_all(std::FILE* file, std::string_view content) {
   return std::fwrite(content.data(), 1, content.size(), file) == content.size() && std::fflush(file) == 0;
+}
+
+bool is_open_as(std::FILE* file, const fs::path& path) {
+  struct stat opened{};
+  struct stat named{};
+  return fstat(fileno(file), &opened) == 0 && stat(path.c_str(), &named) == 0 && opened.st_dev == named.st_dev &&
+         opened.st_ino == named.st_ino;
 }
 
 // The plain file, present or not, that `path` leads to. Empty if it leads to a stream.
@@ -89,17 +99,31 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
   sync_folder_of(*target);
 }
 
-// On the folder, since the file itself is replaced.
-UpdateLock::UpdateLock(const std::filesystem::path& path)
-    : folder_(open(plain_file_at(path).value_or(fs::absolute(path)).parent_path().c_str(), O_RDONLY | O_CLOEXEC)) {
-  expect(folder_ >= 0, "open the folder of", path);
-  if (flock(folder_, LOCK_EX) == 0) return;
-  const int cause = errno;
-  close(folder_);
-  throw Error("cannot lock the folder of {}: {}", path.string(), std::generic_category().message(cause));
+// On a file of its own: `path` is replaced, and others may lock its folder. The holder removes it, so a lock that was
+// taken on a removed file counts for nothing.
+UpdateLock::UpdateLock(const std::filesystem::path& path) {
+  const std::optional<fs::path> target = plain_file_at(path);
+  if (!target) return;
+  path_ = target->string() + ".lock";
+  for (auto waited = std::chrono::milliseconds{0}; waited < kLongestLockWait; waited += kBetweenLockTries) {
+    File file(std::fopen(path_.c_str(), "ae"));
+    expect(file != nullptr, "write", path);
+    const bool is_locked = flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0;
+    expect(is_locked || errno == EWOULDBLOCK, "lock", path_);
+    if (is_locked && is_open_as(file.get(), path_)) {
+      file_ = file.release();
+      return;
+    }
+    std::this_thread::sleep_for(kBetweenLockTries);
+  }
+  throw Error("another run has held {} for {} s. It may be stopped", path_.string(), kLongestLockWait.count());
 }
 
-UpdateLock::~UpdateLock() { close(folder_); }
+UpdateLock::~UpdateLock() {
+  if (file_ == nullptr) return;
+  std::remove(path_.c_str());
+  std::fclose(file_);
+}
 
 void sync_folder_of(const std::filesystem::path& path) {
   const File folder(std::fopen(std::filesystem::absolute(path).parent_path().c_str(), "re"));
@@ -109,5 +133,9 @@ void sync_folder_of(const std::filesystem::path& path) {
 void write_output(std::string_view content) { expect(write_all(stdout, content), "write", "standard output"); }
 
 void write_notice(std::string_view content) { write_all(stderr, content); }
+
+void write_summary_of(const std::filesystem::path& written, std::string_view content) {
+  is_open_as(stdout, written) ? write_notice(content) : write_output(content);
+}
 
 }  // namespace driftway

@@ -1,6 +1,7 @@
 // Files that are read or written in one piece. Each function throws an Error that names the file and the cause.
 #pragma once
 
+#include <cstdio>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -13,7 +14,8 @@ std::string read_file(const std::filesystem::path& path);
 // links that lead to it. A pipe, a terminal or an open descriptor is written into, and never replaced.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content);
 
-// Held from the reading of a file to its replacing, so that no other process's update is lost. It waits for its turn.
+// Held from the reading of a file to its replacing, so that no other process's update is lost. It waits for its turn,
+// for up to a minute.
 class UpdateLock {
  public:
   explicit UpdateLock(const std::filesystem::path& path);
@@ -22,11 +24,14 @@ class UpdateLock {
   ~UpdateLock();
 
  private:
-  int folder_;
+  std::filesystem::path path_;
+  std::FILE* file_ = nullptr;  // Null for a stream, which is never replaced.
 };
 
 void write_notice(std::string_view content);  // To standard error. If that fails, only the notice is lost.
 void write_output(std::string_view content);  // To standard output, flushed.
+// To standard output, unless that is where the file went.
+void write_summary_of(const std::filesystem::path& written, std::string_view content);
 
 void sync_folder_of(const std::filesystem::path& path);  // So that a new file survives a power cut.
 

@@ -1,5 +1,6 @@
 """A client never goes back and is never stuck, and no command destroys what it was not asked to replace."""
 
+import fcntl
 import os
 import stat
 import subprocess
@@ -63,6 +64,20 @@ class ClientFilesTest(MirrorsTest):
         self.assertEqual(self.shown("--from", self.honest, XDG_STATE_HOME=str(self.genesis)), self.last)
         promise(self.shown("--from", self.mirror(self.last - 1)) != self.last - 1, "the next run went back")
 
+    def test_a_state_that_became_read_only_takes_only_the_current_verdict(self):
+        self.assertEqual(self.shown("--from", self.mirror(self.last - 2)), self.last - 2)
+        run("mount", "--bind", "-o", "ro", self.folder / ".local", self.folder / ".local")
+        self.addCleanup(run, "umount", self.folder / ".local")
+        self.assertEqual(self.shown("--from", self.honest), self.last)
+        self.assertIsNone(self.shown("--from", self.mirror(self.last - 1)))
+
+    def test_a_state_in_a_folder_that_another_program_has_locked(self):
+        folder = self.folder / "locked"
+        folder.mkdir()
+        fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX)
+        self.assertEqual(self.shown("--state", folder / "state", "--from", self.honest), self.last)
+        self.assertEqual(list(folder.iterdir()), [folder / "state"])
+
     def test_a_verdict_is_not_shown_if_a_full_disk_keeps_it_from_the_state(self):
         full = ["strace", "-f", "-o", self.folder / "trace", "-e", "trace=fsync", "-e", "inject=fsync:error=ENOSPC"]
         done = attempt(
@@ -125,6 +140,9 @@ class ClientFilesTest(MirrorsTest):
         with log.open("ab") as opened:
             run(*make, f"/proc/self/fd/{opened.fileno()}", env=self.environment, pass_fds=[opened.fileno()])
         self.assertEqual(log.read_bytes(), b"earlier" + expected)
+
+        piped = subprocess.run([*make, "/proc/self/fd/1"], env=self.environment, stdout=subprocess.PIPE, check=True)
+        self.assertEqual(piped.stdout, expected)
 
     def test_studies_that_run_at_once_lose_no_epoch(self):
         files = ROOT / "tests/format1/fixtures/study"
