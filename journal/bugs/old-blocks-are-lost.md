@@ -1,10 +1,11 @@
-# An old block is lost with its last keeper, and is not copied after a relaunch
+# An old block is lost if all its keepers vanish
 
 Status: open
-Known issue: an old block, with its saved reports, is gone but for its seal | all its keepers vanish within days, or in time after a relaunch, and no archive node has it | `Retention.AnOldBlockGoesWithItsLastKeeper`
+Known issue: an old block, with its saved reports, is gone but for its seal | all its 30 or more keepers vanish within days, or it is of format 1 and the old folders are lost | `Retention.AnOldBlockGoesWithItsLastKeeper`
 
 - **Known** from the project's own records.
-- **Cause.** Five years of blocks are about nine times what a volunteer's node may keep, so most nodes drop each one. Repair needs one holder left. After a relaunch the old blocks stay in the folders that operators set aside, which no running node serves or repairs.
-- **Mended.** One disk no longer passes for twelve keepers: [one-disk-counts-as-many](one-disk-counts-as-many.md).
-- **Left.** No rule that drops blocks can survive the loss of all that kept one. Copying across a relaunch was designed only as far as this: links, requests and the store's keys each name one network, so a node would have to run a second store and a second set of links for every predecessor, with keepers drawn from the new roster. No code was written for it. Until then, whoever relaunches should keep an archive node's folder of the old network.
+- **Cause.** Five years of blocks are about nine times what a volunteer's node may keep, so most nodes drop each one. Repair needs one holder left.
+- **Mended.** [Keepers who leave by the recipe](leaver-takes-the-last-copy.md), [a relaunch](relaunch-leaves-old-blocks-behind.md), and [one disk that passed for twelve](one-disk-counts-as-many.md).
+- **Left.** No rule that drops blocks can survive the sudden loss of all that kept one. Archive nodes drop none.
+  Blocks of format 1 have other headers, certificates and states, and would need a second set of requests and checks. That was not tried: `inherit` refuses them, and the recipe says to keep the folder.
 - **The test** shows the first case only.

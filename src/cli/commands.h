@@ -17,6 +17,7 @@ void add_operator_commands(CLI::App& program);
 void add_fetch_command(CLI::App& program);
 void add_checkpoint_command(CLI::App& program);
 void add_relaunch_command(CLI::App& program);  // After the operator commands, whose group it joins.
+void add_inherit_command(CLI::App& program);   // Likewise.
 void add_study_commands(CLI::App& program);
 
 }  // namespace driftway

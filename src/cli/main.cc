@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   program.require_subcommand(1);
   driftway::add_operator_commands(program);
   driftway::add_relaunch_command(program);
+  driftway::add_inherit_command(program);
   driftway::add_fetch_command(program);
   driftway::add_checkpoint_command(program);
   driftway::add_study_commands(program);

@@ -14,6 +14,7 @@
 #include "format1/audit.h"
 #include "node/data_folder.h"
 #include "node/epoch_export.h"
+#include "node/inherit.h"
 #include "node/keeper_fetch.h"
 #include "store/sqlite_store.h"
 
@@ -37,10 +38,23 @@ struct Source {
   Epoch epoch;
 };
 
+struct Inherited final : Archive {
+  Inherited(std::unique_ptr<Archive> folder, Generation generation) : all(std::move(folder)), log(*all, generation) {}
+  std::optional<Bytes> get(const Key& key) const override { return log.get(key); }
+
+  std::unique_ptr<Archive> all;
+  EarlierLog log;
+};
+
 template <typename AnyHead>
 Source open_folder(const LogOptions& options, const NetworkId& network, std::uint8_t format) {
   std::optional<Epoch> epoch = named_epoch(options);
   std::unique_ptr<Archive> archive = open_archive(options.data, format);
+  if (const auto generation = format == kFormatVersion ? find_earlier_log(*archive, network) : std::nullopt) {
+    if (!epoch)
+      throw Error("{} holds that log from before a relaunch: name an epoch with --epoch", options.data.string());
+    return {std::make_unique<Inherited>(std::move(archive), *generation), *epoch};
+  }
   check_network_of(*archive, options.data, network);
   if (!epoch) epoch = archive->load_required<AnyHead>(Table::kHead, {}, "head").last_complete;
   if (!epoch) throw Error("{} holds no complete epoch: name one with --epoch", options.data.string());

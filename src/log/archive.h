@@ -8,19 +8,20 @@
 namespace driftway {
 
 enum class Table : std::uint8_t {
-  kHead,        // Head, under epoch 0.
-  kJournal,     // What the node signed, and what it signed on, in the open epoch; by slot, counting from 0.
-  kState,       // State at the epoch's start. Kept as long as the block.
-  kCommittee,   // CommitteeKeys, under a term's first epoch.
-  kDecision,    // Decision.
-  kBlock,       // Block. Recent epochs, and a share of the older ones.
-  kOpenings,    // Openings. Kept as long as the block.
-  kSeal,        // Seal. An epoch is final for clients once it is here.
-  kVerdict,     // The canonical bytes of a Verdict.
-  kSealedAt,    // WallTime: when this node sealed the epoch.
-  kCustody,     // Custody, under epoch 0: which epochs are here whole.
-  kQuarantine,  // QuarantinedKeys, under epoch 0.
-  kLast = kQuarantine
+  kHead,          // Head, under epoch 0.
+  kJournal,       // What the node signed, and what it signed on, in the open epoch; by slot, counting from 0.
+  kState,         // State at the epoch's start. Kept as long as the block.
+  kCommittee,     // CommitteeKeys, under a term's first epoch.
+  kDecision,      // Decision.
+  kBlock,         // Block. Recent epochs, and a share of the older ones.
+  kOpenings,      // Openings. Kept as long as the block.
+  kSeal,          // Seal. An epoch is final for clients once it is here.
+  kVerdict,       // The canonical bytes of a Verdict.
+  kSealedAt,      // WallTime: when this node sealed the epoch.
+  kCustody,       // Custody, under epoch 0: which epochs are here whole.
+  kQuarantine,    // QuarantinedKeys, under epoch 0.
+  kEarlierState,  // See earlier_logs.h.
+  kLast = kEarlierState
 };
 
 struct Key {

@@ -35,8 +35,9 @@ class Node final : public Protocol {
         context_(load_context(network, archive, local_.head.epoch)),
         outbox_(Timeouts(network->genesis.epoch_length), entropy),
         peers_(outbox_, local_.settings, context_),
-        retention_(local_, outbox_, peers_),
-        sync_server_(local_, outbox_, peers_, retention_.holdings()),
+        retention_(local_, outbox_, peers_, {0, network->id}),
+        inheritance_(local_, outbox_, peers_),
+        sync_server_(local_, outbox_, peers_, retention_.holdings(), inheritance_),
         catch_up_(local_, outbox_, peers_, retention_) {
     peers_.set_directory(local_.directory);
   }
@@ -79,6 +80,7 @@ class Node final : public Protocol {
   Outbox outbox_;
   Peers peers_;
   Retention retention_;
+  Inheritance inheritance_;
   SyncServer sync_server_;
   CatchUp catch_up_;
   std::optional<OpenEpoch> open_;
@@ -97,6 +99,8 @@ void Node::handle(const Received& received) {
   const std::optional<std::string> objection = objection_to([&] {
     const auto message = decode<Message>(received.message);
     if (!peers_.on_message(link, message)) return;
+    inheritance_.on_message(link, message);
+    if (inheritance_.is_about_earlier_log(message)) return;
     sync_server_.on_message(link, message, *open_);
     open_->on_message(link, message);
     catch_up_.on_message(link, message);
@@ -136,7 +140,8 @@ void Node::enter(std::shared_ptr<const Context> context) {
   hold_to_checkpoint(local_, *context_, outbox_);
   quarantine_keys_that_reported_elsewhere(local_, outbox_, *context_);
   peers_.enter(context_);
-  retention_.enter(*context_);
+  retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
+  inheritance_.enter(*context_);
   open_.emplace(local_, outbox_, peers_, context_);
   catch_up_.on_new_epoch();
 
@@ -157,6 +162,7 @@ void Node::advance() {
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) enter(std::move(destination));
   open_->advance();
   if (open_->progress().stage == Stage::kOpen || !catch_up_.knows_latest()) catch_up_.fill_in_old_epochs();
+  if (open_->progress().stage == Stage::kOpen && local_.caught_up_at) inheritance_.advance();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
   own.catching_up = !local_.caught_up_at && outbox_.now.wall >= context_->state.closes_at;
@@ -180,7 +186,7 @@ NodeView Node::view() const {
                 .waiting_changes = local_.waiting_changes.size(),
                 .counters = outbox_.counters};
   if (open_) open_->describe(view);
-  if (const std::size_t epochs = retention_.to_hand_over().size(); epochs != 0) {
+  if (const std::size_t epochs = retention_.to_hand_over().size() + inheritance_.epochs_to_hand_over(); epochs != 0) {
     for (auto& [key, reason] : view.leaving) {
       if (reason.empty()) reason = fmt::format("too few other nodes have said that they hold {} of its epochs", epochs);
     }

@@ -56,6 +56,45 @@ class RelaunchTest(NetworkTest):
             node.start("--new")
         promise(until(lambda: survivor.latest() >= 1), "the new network has no verdict")
 
+    def move_over(self, nodes, name):
+        """Relaunches them, and returns the old genesis."""
+        for node in nodes:
+            node.stop(signal.SIGKILL)
+        successor = self.folder / "successor.bin"
+        new = ["--seed", "7" * 64, "--first-close", utc(3), "--out", successor]
+        done = self.relaunch([node.data for node in nodes], *new)
+        assert done.returncode == 0, done.stderr
+        old_genesis = self.genesis.rename(self.folder / f"{name}.bin")
+        successor.rename(self.genesis)
+        self.folder.joinpath("successor.bin.kept-block").unlink(missing_ok=True)
+        for node in nodes:
+            shutil.copy(self.genesis, node.folder / "genesis.bin")
+            node.data.rename(node.folder / name)
+            assert node.tool("node", "--new", "--prepare-only").returncode == 0
+        return old_genesis
+
+    def test_old_blocks_outlive_two_relaunches_and_every_folder_that_held_them(self):
+        def verdict_in(node, genesis):
+            options = ["--genesis", genesis, "--data", node.data, "--epoch", 2, "--format", "summary"]
+            return attempt(PROGRAM, "recompute", *options).stdout
+
+        def go_on_from_one_folder(genesis):
+            tries = (node.tool("inherit", "--genesis", genesis, "--data", node.folder / genesis.stem) for node in nodes)
+            promise(any(done.returncode == 0 for done in tries), "no folder can be copied")
+            for node in nodes:
+                shutil.rmtree(node.folder / genesis.stem)
+                node.start()
+
+        nodes = self.launch(4, "--term-epochs", 2, epoch_seconds=3)
+        need(lambda: all(node.epoch() > 3 for node in nodes), "a handover")
+        sealed = need(lambda: verdict_in(nodes[0], self.genesis), "the epoch")
+        go_on_from_one_folder(first := self.move_over(nodes, "first"))
+        promise(until(lambda: all(verdict_in(node, first) == sealed for node in nodes)), "the epoch is not copied")
+
+        need(lambda: all(node.epoch() > 2 for node in nodes), "the second network's blocks")
+        go_on_from_one_folder(self.move_over(nodes, "second"))
+        promise(until(lambda: all(verdict_in(node, first) == sealed for node in nodes)), "it is not copied again")
+
     def test_many_folders_of_which_the_first_is_damaged(self):
         nodes = self.launch(4, epoch_seconds=3)
         for node in nodes:

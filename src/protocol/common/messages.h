@@ -1,7 +1,7 @@
 // All that nodes say to each other. Everything that matters is signed, so links are neither encrypted nor trusted.
 #pragma once
 
-#include "log/outcome.h"
+#include "log/earlier_logs.h"
 #include "protocol/common/epoch_set.h"
 #include "protocol/events.h"
 #include "protocol/view.h"
@@ -230,7 +230,11 @@ struct StatePage {  // One that is shorter than kPageBytes is the last.
 };
 
 struct GetHoldings {
-  Epoch epoch;  // The asker's open one.
+  Epoch epoch;  // The asker's open one, or the first of an earlier log.
+};
+struct EarlierHoldings {  // By that log's own numbers.
+  Generation generation = 0;
+  Holdings holdings;
 };
 
 // Follows Holdings, to a peer that proves keys: all the endpoints at which that one disk is found.
@@ -246,7 +250,7 @@ struct Unavailable {
 using Message =
     std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
                  Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
-                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening>;
+                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings>;
 
 // Salted with the block's hash, so that nobody can prepare two parts with one tag.
 inline std::uint64_t part_tag(const Digest& block, const Part& part) {

@@ -22,7 +22,7 @@ std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
 
 void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
   const std::vector<LinkId> holders = peers_.where([&](const Progress& theirs) {
-    return (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
+    return generation_of(epoch_) != 0 || (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
            (theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
   });
   const bool joins_tree = needs_tags_since_ && !is_final && !attempts_.has_begun();

@@ -49,9 +49,9 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   maintain_at_ = {};
 }
 
-void Peers::seek(std::vector<Endpoint> endpoints) {
+void Peers::seek(std::vector<Endpoint> endpoints, Generation log) {
   std::erase_if(endpoints, [this](const Endpoint& endpoint) { return overlay_.is_own(endpoint); });
-  sought_ = std::move(endpoints);
+  sought_[log] = std::move(endpoints);
   maintain_at_ = {};
 }
 
@@ -200,7 +200,7 @@ void Peers::maintain() {
   overlay_endpoints_ = {member_shortcuts_.begin(), member_shortcuts_.end()};
   for (const auto& [endpoint, neighbour] : neighbours()) overlay_endpoints_.insert(endpoint);
   std::set<Endpoint> wanted = overlay_endpoints_;
-  wanted.insert(sought_.begin(), sought_.end());
+  for (const auto& [log, endpoints] : sought_) wanted.insert(endpoints.begin(), endpoints.end());
   const bool is_member = overlay_.roles().is_member();
   Bitmap linked;
   for (const auto& [link, peer] : peers_) {

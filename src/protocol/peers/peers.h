@@ -58,8 +58,9 @@ class Peers {
   void set_directory(std::shared_ptr<const Directory> directory) { directory_ = std::move(directory); }
 
   void enter(std::shared_ptr<const Context> context);  // A new epoch.
-  void seek(std::vector<Endpoint> endpoints);          // Replaces the last request for links outside the overlay.
   void link_to_members();                              // For this epoch: the overlay is not carrying our reports.
+  // Asks for links outside the overlay, in place of those last asked for on behalf of that log.
+  void seek(std::vector<Endpoint> endpoints, Generation log = 0);
 
   void on_opened(const LinkOpened& opened);
   void on_dial_failed(const Endpoint& endpoint) { dialler_.on_lost(endpoint); }
@@ -169,7 +170,7 @@ class Peers {
   RollCall roll_call_{outbox_, *this};
   std::set<Endpoint> overlay_endpoints_;  // As last chosen.
   std::set<PeerName> let_us_down_;
-  std::vector<Endpoint> sought_;
+  std::map<Generation, std::vector<Endpoint>> sought_;
   std::vector<Endpoint> member_shortcuts_;
   Allowance everyone_;
   Progress own_;

@@ -6,16 +6,22 @@
 
 namespace driftway {
 
+struct LogName {
+  Generation generation = 0;
+  NetworkId network;
+};
+
 // Fetches and checks one sealed epoch: its certificates and, if it is wanted whole, its block, state and openings.
 class Backfill {
  public:
-  // `archive` has the epoch's committee. `holder` is asked first.
+  // `archive` has the epoch's committee. `holder` is asked first. Without `log`, it is this network's.
   Backfill(Outbox& outbox, Peers& peers, const Archive& archive, Epoch epoch, bool whole,
-           std::optional<LinkId> holder = {});
+           std::optional<LinkId> holder = {}, const std::optional<LogName>& log = {});
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
-  // Whether it has finished. If nobody can supply the whole epoch, it makes do with the certificates.
+  // Whether it has finished. If nobody can supply the whole epoch, it makes do with the certificates, or with
+  // nothing of an earlier log.
   // With `needs_verdict`, an epoch that turns out to be complete is fetched whole however long that takes, and judged.
   bool advance(const Keepers& keepers, Families families, bool needs_verdict = false);
 
@@ -33,8 +39,9 @@ class Backfill {
   Outbox& outbox_;
   Peers& peers_;
   PeerRequest request_;
-  NetworkId network_;
+  LogName log_;
   Epoch epoch_;
+  Epoch filed_;
   CommitteeKeys committee_;
   bool whole_;
   std::optional<LinkId> holder_;

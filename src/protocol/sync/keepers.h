@@ -12,7 +12,8 @@ namespace driftway {
 inline constexpr std::size_t kConfirmations = 12;  // From its keepers, before another node drops an epoch.
 
 std::size_t usual_block_bytes(const Context& context);
-std::size_t usual_log_bytes(const Context& context);  // Of all epochs so far, with their states.
+// Of all epochs so far, with their states, and as many from before a relaunch.
+std::size_t usual_log_bytes(const Context& context, std::uint32_t earlier_epochs = 0);
 
 // The epochs whose lot is among the first `lots`. A smaller share with the same seed is part of a larger one.
 struct Share {

@@ -7,37 +7,54 @@ constexpr std::size_t kMostVolunteers = 8;
 
 }  // namespace
 
-Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers)
+Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers, const LogName& log)
     : local_(local),
       outbox_(outbox),
       peers_(peers),
-      custody_(local.archive.load<Custody>(Table::kCustody).value_or(Custody{})) {}
+      log_(log),
+      custody_(EarlierLog(local.archive, log.generation).load<Custody>(Table::kCustody).value_or(Custody{})) {}
 
-void Retention::enter(const Context& context) {
+void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoch end) {
   const NodeSettings& settings = local_.settings;
-  const Epoch open = context.epoch();
-  keepers_.emplace(context.state.roster, usual_log_bytes(context));
+  keepers_.emplace(context.state.roster, usual_log_bytes(context, earlier_epochs));
   std::vector<Description> relays(settings.relays.size());
   std::ranges::transform(settings.relays, relays.begin(), &HostedRelay::description);
-  left_in_ = has_left() ? std::optional(left_in_.value_or(open)) : std::nullopt;
+  left_in_ = has_left() ? std::optional(log_.generation == 0 ? left_in_.value_or(end) : end) : std::nullopt;
   custody_.assign(left_in_           ? std::vector<Share>{}
                   : settings.archive ? std::vector<Share>{{.lots = Share::kAll}}
                                      : keepers_->shares_of(relays));
   // Whoever has the openings has the block and the state.
-  while (custody_.end < open) custody_.append(local_.archive.get({Table::kOpenings, custody_.end}).has_value());
+  const EarlierLog stored(local_.archive, log_.generation);
+  while (custody_.end < end) custody_.append(stored.get({Table::kOpenings, custody_.end}).has_value());
 
-  const Epoch recent = settings.archive ? Epoch{0} : open - std::min(open.value, settings.recent_epochs);
-  for (const Epoch epoch : custody_.release(std::min(recent, local_.head.last_complete.value_or(recent)))) {
+  for (const Epoch epoch : custody_.release(first_kept_anyway(end))) {
     for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings, Table::kVerdict}) {
-      outbox_.store({{table, epoch}});
+      outbox_.store({key_of_filed(table, filed_under(log_.generation, epoch))});
     }
     outbox_.count("epochs_dropped");
   }
-  outbox_.store(write_of(Table::kCustody, {}, custody_));
+  store_account();
   asked_.clear();
   awaited_.clear();
   offered_.clear();
   volunteered_.clear();
+}
+
+void Retention::store_account() {
+  outbox_.store(write_of(Table::kCustody, filed_under(log_.generation, {}), custody_));
+}
+
+Epoch Retention::first_kept_anyway(Epoch end) const {
+  if (local_.settings.archive) return {};
+  if (log_.generation != 0) return end;
+  const Epoch recent = end - std::min(end.value, local_.settings.recent_epochs);
+  return std::min(recent, local_.head.last_complete.value_or(recent));
+}
+
+const Holdings* Retention::holdings_in(const Message& message) const {
+  if (log_.generation == 0) return std::get_if<Holdings>(&message);
+  const auto* earlier = std::get_if<EarlierHoldings>(&message);
+  return earlier != nullptr && earlier->generation == log_.generation ? &earlier->holdings : nullptr;
 }
 
 bool Retention::has_left() const {
@@ -75,10 +92,11 @@ void Retention::note_what_most_hold() {
 void Retention::on_message(LinkId link, const Message& message) {
   if (repair_) repair_->on_message(link, message);
   const Peer& peer = peers_.all().at(link);
-  if (std::holds_alternative<GetHoldings>(message) && peer.proves_keys && peers_.may_serve(link)) {
+  if (log_.generation == 0 && std::holds_alternative<GetHoldings>(message) && peer.proves_keys &&
+      peers_.may_serve(link)) {
     const std::set<Endpoint>& own = peers_.overlay().own();
     peers_.charge(link, outbox_.send(std::span(&link, 1), Listening{{own.begin(), own.end()}}));
-  } else if (const auto* theirs = std::get_if<Holdings>(&message); theirs != nullptr && awaited_.contains(link)) {
+  } else if (const auto* theirs = holdings_in(message); theirs != nullptr && awaited_.contains(link)) {
     offered_.emplace(link, *theirs);
   } else if (theirs != nullptr) {
     take_offer(link, *theirs);
@@ -120,22 +138,23 @@ void Retention::store(const Backfill& finished) {
   for (Write& write : finished.writes()) outbox_.store(std::move(write));
   if (!finished.is_whole()) return;
   custody_.on_fetched(finished.epoch());
-  outbox_.store(write_of(Table::kCustody, {}, custody_));
+  store_account();
 }
 
 void Retention::advance() {
+  if (!keepers_) return;
   if (repair_ && repair_->advance(*keepers_, local_.settings.families)) {
     store(*repair_);
     if (repair_->is_whole()) outbox_.count("epochs_repaired");
     repair_.reset();
-    peers_.seek({});
+    peers_.seek({}, log_.generation);
   }
   if ((custody_.surplus.empty() && holdings().lacking.empty()) || !outbox_.due(next_turn_at_)) return;
   next_turn_at_ = outbox_.now.steady + outbox_.timeouts.epoch / kMostRepairsPerEpoch;
   outbox_.due(next_turn_at_);
   if (left_in_) {
     note_what_most_hold();
-    peers_.seek(to_hand_over().empty() ? std::vector<Endpoint>{} : peers_.overlay().neighbours());
+    peers_.seek(to_hand_over().empty() ? std::vector<Endpoint>{} : peers_.overlay().neighbours(), log_.generation);
   }
   ask_neighbours();
   if (!repair_) start_repair();
@@ -144,16 +163,18 @@ void Retention::advance() {
 void Retention::ask_neighbours() {
   const Epoch open = peers_.overlay().context().epoch();
   const std::vector<Endpoint>& draws = peers_.overlay().neighbours();
+  const bool is_earlier = log_.generation != 0;
   for (const LinkId link : peers_.that_reached(open, Stage::kOpen)) {
     const Peer& peer = peers_.all().at(link);
     const auto is_asked = [this](const Endpoint& endpoint) { return asked_.contains(endpoint); };
     const bool is_drawn =
         peer.overlay || (left_in_ && std::ranges::find_first_of(draws, peer.endpoints) != draws.end());
-    if (!is_drawn || std::ranges::any_of(peer.endpoints, is_asked)) continue;
+    if (!is_drawn || (is_earlier && !peer.proves_keys) || std::ranges::any_of(peer.endpoints, is_asked)) continue;
     asked_.insert(peer.endpoints.begin(), peer.endpoints.end());
     awaited_.insert(link);
-    outbox_.send(link, GetHoldings{open});
-    if (peers_.overlay().roles().relays.empty()) outbox_.send(link, holdings());
+    outbox_.send(link, GetHoldings{is_earlier ? filed_under(log_.generation, {}) : open});
+    if (!peers_.overlay().roles().relays.empty()) continue;
+    outbox_.send(link, is_earlier ? Message(EarlierHoldings{log_.generation, holdings()}) : Message(holdings()));
   }
 }
 
@@ -170,7 +191,7 @@ void Retention::start_repair() {
   for (const auto& [link, theirs] : offered_) add(link, theirs.held);
   if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
-  repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder);
+  repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder, log_);
   outbox_.effects.wake_at = outbox_.now.steady;
 }
 

@@ -1,5 +1,5 @@
-// Keeps this node's share of the old epochs on its disk. Once an epoch it asks each neighbour what it holds, fetches
-// what it lacks, and drops what others are known to hold. Certificates are never dropped.
+// Keeps this node's share of one log's old epochs on its disk. Once an epoch it asks each neighbour what it holds,
+// fetches what it lacks, and drops what others are known to hold. Certificates are never dropped.
 //
 // A node whose relays have all left has no share, and is needed until others hold all that it had then: as many keepers
 // as would let it drop an epoch, or most of the relays that it draws, which is what a small network can give. Only
@@ -17,14 +17,17 @@ inline constexpr int kMostRepairsPerEpoch = 64;
 
 class Retention {
  public:
-  Retention(const LocalState& local, Outbox& outbox, Peers& peers);
+  Retention(const LocalState& local, Outbox& outbox, Peers& peers, const LogName& log);
 
-  void enter(const Context& context);  // A new epoch. Stores the account, and drops what may be dropped.
+  // A new epoch. Stores the account of the log up to `end`, and drops what may be dropped. Shares leave room for
+  // `earlier_epochs`, those of all logs from before a relaunch.
+  void enter(const Context& context, std::uint32_t earlier_epochs, Epoch end);
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
   // Only while the node has nothing more urgent to do, and has every certificate.
   void advance();
 
+  Generation generation() const { return log_.generation; }
   const Keepers& keepers() const { return *keepers_; }
   const Holdings& holdings() const { return custody_.holdings; }
 
@@ -35,6 +38,9 @@ class Retention {
   void store(const Backfill& finished);
 
  private:
+  void store_account();
+  Epoch first_kept_anyway(Epoch end) const;
+  const Holdings* holdings_in(const Message& message) const;
   void hear(LinkId link, const Listening& listening);
   void take_offer(LinkId link, const Holdings& theirs);
   bool has_left() const;
@@ -45,13 +51,14 @@ class Retention {
   const LocalState& local_;
   Outbox& outbox_;
   Peers& peers_;
+  LogName log_;
   Custody custody_;
   std::optional<Keepers> keepers_;
   std::set<Endpoint> asked_;  // In this epoch,
   std::set<LinkId> awaited_;  // until they have answered in full.
   std::map<LinkId, Holdings> offered_;
   std::map<LinkId, EpochSet> volunteered_;
-  std::optional<Epoch> left_in_;
+  std::optional<Epoch> left_in_;  // Later epochs are not for it to hand over.
   EpochSet held_by_most_;
   std::optional<Backfill> repair_;
   SteadyTime next_turn_at_;

@@ -24,8 +24,8 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
   std::visit(
       [&](const auto& request) {
         if constexpr (requires { this->answer(request, open); }) {
-          const bool is_rationed =
-              ration_.applies(request.epoch >= open.context().epoch() && !std::holds_alternative<GetState>(message));
+          const bool is_open = request.epoch >= open.context().epoch() && generation_of(request.epoch) == 0;
+          const bool is_rationed = ration_.applies(is_open && !std::holds_alternative<GetState>(message));
           const bool must_wait = is_rationed && !has_waited && !ration_.has_room();
           if (must_wait && peers_.may_serve(link) && ration_.hold(link, message)) return;
           if (must_wait || !peers_.may_serve(link)) {
@@ -90,13 +90,20 @@ std::optional<Message> SyncServer::answer(const GetSeal& request, const OpenEpoc
 // there.
 std::optional<Message> SyncServer::answer(const GetHandovers& request, const OpenEpoch& open) {
   const Genesis& genesis = open.context().genesis();
+  const auto most_handovers =
+      static_cast<std::uint32_t>(kPageBytes / (kHandoverFixedBytes + genesis.seats * kHandoverBytesPerSeat));
+  if (const Generation generation = generation_of(request.epoch); generation != 0) {
+    if (inheritance_.holdings(generation) == nullptr) return std::nullopt;
+    const Epoch from = own_number_of(request.epoch);
+    Handovers reply{load_handovers(genesis, EarlierLog(local_.archive, generation), from,
+                                   from + most_handovers * genesis.term_epochs)};
+    return reply.handovers.empty() ? std::nullopt : std::optional<Message>(std::move(reply));
+  }
   const Head& head = local_.head;
   if (head.epoch <= request.epoch) return std::nullopt;
   const bool has_its_state =
       head.last_complete && *head.last_complete + local_.settings.recent_epochs / 2 >= head.epoch;
   const Epoch recent = has_its_state && *head.last_complete >= request.epoch ? *head.last_complete : head.epoch - 1;
-  const auto most_handovers =
-      static_cast<std::uint32_t>(kPageBytes / (kHandoverFixedBytes + genesis.seats * kHandoverBytesPerSeat));
   const Epoch reach = std::min(recent, request.epoch + most_handovers * genesis.term_epochs);
   Handovers reply{load_handovers(genesis, local_.archive, request.epoch, reach)};
   if (reach == recent) reply.recent = local_.archive.load<Decision>(Table::kDecision, recent);
@@ -105,7 +112,7 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
 
 std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpoch& /*open*/) {
   if (!paged_state_ || paged_state_->first != request.epoch) {
-    std::optional<Bytes> stored = local_.archive.get({Table::kState, request.epoch});
+    std::optional<Bytes> stored = local_.archive.get(key_of_filed(Table::kState, request.epoch));
     if (!stored) return std::nullopt;
     work_bytes_ += stored->size();
     paged_state_.emplace(request.epoch, std::move(*stored));
@@ -119,13 +126,21 @@ std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpo
   return reply;
 }
 
+std::optional<Message> SyncServer::answer(const GetHoldings& request, const OpenEpoch& /*open*/) {
+  const Generation generation = generation_of(request.epoch);
+  if (generation == 0) return holdings_;
+  const Holdings* earlier = inheritance_.holdings(generation);
+  return earlier == nullptr ? std::nullopt : std::optional<Message>(EarlierHoldings{generation, *earlier});
+}
+
 std::shared_ptr<const Block> SyncServer::find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open) {
   if (std::shared_ptr<const Block> candidate = open.find_block(hash)) return candidate;
-  if (!last_read_ || last_read_->header.epoch != epoch) {
+  if (!last_read_ || last_read_from_ != epoch) {
     const std::optional<Bytes> bytes = local_.archive.get({Table::kBlock, epoch});
     if (!bytes) return nullptr;
     work_bytes_ += bytes->size();
     last_read_ = std::make_shared<const Block>(decode<Block>(*bytes));
+    last_read_from_ = epoch;
   }
   return last_read_->header.hash() == hash ? last_read_ : nullptr;
 }

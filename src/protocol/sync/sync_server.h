@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch/open_epoch.h"
+#include "protocol/sync/inheritance.h"
 #include "protocol/sync/ration.h"
 
 namespace driftway {
@@ -8,8 +9,9 @@ namespace driftway {
 // Answers peers' requests for blocks, certificates and states, within each peer's allowance.
 class SyncServer {
  public:
-  SyncServer(const LocalState& local, Outbox& outbox, Peers& peers, const Holdings& holdings)
-      : local_(local), outbox_(outbox), peers_(peers), holdings_(holdings) {}
+  SyncServer(const LocalState& local, Outbox& outbox, Peers& peers, const Holdings& holdings,
+             const Inheritance& inheritance)
+      : local_(local), outbox_(outbox), peers_(peers), holdings_(holdings), inheritance_(inheritance) {}
 
   void on_message(LinkId link, const Message& message, const OpenEpoch& open);
   void advance(const OpenEpoch& open);
@@ -22,16 +24,18 @@ class SyncServer {
   std::optional<Message> answer(const GetSeal& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetHandovers& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetState& request, const OpenEpoch& open);
-  std::optional<Message> answer(const GetHoldings& /*request*/, const OpenEpoch& /*open*/) { return holdings_; }
+  std::optional<Message> answer(const GetHoldings& request, const OpenEpoch& open);
   std::shared_ptr<const Block> find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open);
 
   const LocalState& local_;
   Outbox& outbox_;
   Peers& peers_;
   const Holdings& holdings_;
+  const Inheritance& inheritance_;
   Ration ration_{outbox_, peers_};
   std::size_t work_bytes_ = 0;  // Read or hashed for the present request, beyond its reply.
   std::shared_ptr<const Block> last_read_;
+  Epoch last_read_from_;
   std::optional<Outline> last_tagged_;
   std::optional<std::pair<Epoch, Bytes>> paged_state_;  // Until its last page has been sent.
 };

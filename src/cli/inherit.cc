@@ -1,0 +1,46 @@
+#include "node/inherit.h"
+
+#include "cli/commands.h"
+#include "cli/operator_commands.h"
+#include "config/config.h"
+#include "config/node_files.h"
+#include "node/data_folder.h"
+#include "node/logging.h"
+#include "store/sqlite_store.h"
+
+namespace driftway {
+namespace {
+
+struct InheritOptions {
+  std::filesystem::path config = kDefaultConfig;
+  std::filesystem::path genesis;
+  std::filesystem::path data;
+};
+
+void run_inherit(const InheritOptions& options) {
+  log_to_standard_error();
+  if (read_format1_genesis_file(options.genesis)) throw Error("a log of format 1 cannot be copied: keep its folder");
+  const NodeConfig config = read_config(options.config);
+  const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
+  const std::shared_ptr<const Network> old_network = read_genesis_file(options.genesis);
+  const std::unique_ptr<Archive> old = open_archive(options.data);
+  check_network_of(*old, options.data, *old_network);
+  const std::unique_ptr<Store> store = open_data_folder(config.data, *network, std::nullopt);
+  write_output(
+      fmt::format("copied {} epochs into {}\n", inherit(*store, *network, *old, *old_network), config.data.string()));
+}
+
+}  // namespace
+
+void add_inherit_command(CLI::App& program) {
+  const auto options = std::make_shared<InheritOptions>();
+  CLI::App& command =
+      *program.add_subcommand("inherit", "After a relaunch, copy the old epochs into a stopped node's new store");
+  command.group(program.get_subcommand("node")->get_group());
+  command.add_option("--config", options->config, "The node's settings")->capture_default_str()->type_name("FILE");
+  command.add_option("--genesis", options->genesis, "The old network's genesis file")->required()->type_name("FILE");
+  command.add_option("--data", options->data, "The old data folder")->required()->type_name("DIR");
+  command.callback([options] { run_inherit(*options); });
+}
+
+}  // namespace driftway

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "log/context.h"
+#include "log/earlier_logs.h"
+
+namespace driftway {
+
+// Copies into a node's store what its folder from before a relaunch holds whole, with what that had inherited itself,
+// and returns the number of epochs. It may be repeated. Throws Error unless `network` continues `old_network`.
+std::size_t inherit(Store& store, const Network& network, const Archive& old, const Network& old_network);
+
+// The generation under which the archive keeps the log of `earlier`, if it does.
+std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier);
+
+}  // namespace driftway

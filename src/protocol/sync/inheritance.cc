@@ -1,0 +1,148 @@
+#include "protocol/sync/inheritance.h"
+
+namespace driftway {
+namespace {
+
+constexpr int kAttemptsAnEpoch = 32;  // It may be that nobody has the log, or ever will.
+
+std::optional<NetworkId> network_named_in(const Message& message) {
+  if (const auto* decision = std::get_if<Decision>(&message)) return decision->header.network;
+  if (const auto* outline = std::get_if<Outline>(&message)) return outline->header.network;
+  if (const auto* sealed = std::get_if<Sealed>(&message)) return sealed->seal.statement.network;
+  const auto* reply = std::get_if<Handovers>(&message);
+  if (reply == nullptr || reply->handovers.empty()) return std::nullopt;
+  return reply->handovers.front().seal.statement.network;
+}
+
+}  // namespace
+
+Inheritance::Inheritance(const LocalState& local, Outbox& outbox, Peers& peers)
+    : local_(local), outbox_(outbox), peers_(peers), sought_(genesis().predecessor) {
+  while (sought_) {
+    const std::optional<Predecessor> stored = load_predecessor(local.archive, next_generation());
+    if (!stored) break;
+    add(*stored);
+  }
+}
+
+void Inheritance::add(const Predecessor& predecessor) {
+  const Generation generation = next_generation();
+  const Header& last = predecessor.last.header;
+  Log& log = logs_.emplace_back(last.network, last.epoch, Epoch{0}, keys_of(first_state(predecessor.genesis).committee),
+                                Retention(local_, outbox_, peers_, {generation, last.network}));
+  const EarlierLog stored(local_.archive, generation);
+  for (Epoch next{genesis().term_epochs}; next <= log.last; next = next + genesis().term_epochs) {
+    std::optional<CommitteeKeys> committee = stored.load<CommitteeKeys>(Table::kCommittee, next);
+    if (!committee) break;
+    log.term = next;
+    log.committee = std::move(*committee);
+  }
+  sought_ = generation < kOldestGeneration ? predecessor.genesis.predecessor : std::nullopt;
+}
+
+std::uint32_t Inheritance::epochs() const {
+  std::uint32_t epochs = 0;
+  for (const Log& log : logs_) epochs += log.last.value + 1;
+  return epochs;
+}
+
+void Inheritance::enter(const Context& context) {
+  for (Log& log : logs_)
+    log.retention.enter(context, epochs(), std::min(log.last + 1, log.term + genesis().term_epochs));
+  request_.restart();
+  pages_ = {};
+}
+
+bool Inheritance::is_about_earlier_log(const Message& message) const {
+  return std::ranges::any_of(logs_, [&](const Log& log) { return log.network == network_named_in(message); });
+}
+
+const Holdings* Inheritance::holdings(Generation generation) const {
+  return generation - 1 < logs_.size() ? &logs_[generation - 1].retention.holdings() : nullptr;
+}
+
+std::size_t Inheritance::epochs_to_hand_over() const {
+  std::size_t epochs = 0;
+  for (const Log& log : logs_) epochs += log.retention.to_hand_over().size();
+  return epochs;
+}
+
+Inheritance::Log* Inheritance::lacking_handovers() {
+  const auto found =
+      std::ranges::find_if(logs_, [this](const Log& log) { return log.term < genesis().term_start(log.last); });
+  return found == logs_.end() ? nullptr : &*found;
+}
+
+void Inheritance::advance() {
+  for (Log& log : logs_) log.retention.advance();
+  const Log* log = lacking_handovers();
+  if ((log == nullptr && !sought_) || checking_ || request_.attempts() >= kAttemptsAnEpoch) return;
+  std::vector<LinkId> links = peers_.that_reached({}, Stage::kOpen);
+  std::erase_if(links, [this](LinkId link) { return !peers_.all().at(link).proves_keys; });
+  if (!request_.choose(links)) return;
+  if (log != nullptr) return request_.ask(GetHandovers{filed_under(log->retention.generation(), log->term)});
+
+  // The founders and the former relays are the old roster's, so twice their bound leaves room for the block.
+  const std::size_t most_bytes = 2 * largest_state_bytes(genesis().founders.size() + genesis().former.size());
+  pages_.expect(Predecessor::key(next_generation()).epoch, most_bytes, *sought_, [last = *sought_](ByteView bytes) {
+    return !objection_to([&] { require(decode<Predecessor>(bytes).is_named_by(last), "it is another log's"); });
+  });
+  request_.ask(pages_.request(request_.link()));
+}
+
+void Inheritance::on_message(LinkId link, const Message& message) {
+  for (Log& log : logs_) log.retention.on_message(link, message);
+  request_.on_message(link, message);
+  if (!request_.is_with(link)) return;
+  Log* log = lacking_handovers();
+  if (const auto* page = std::get_if<StatePage>(&message); page != nullptr && log == nullptr && sought_) {
+    if (pages_.is_next(link, *page)) on_page(link, *page);
+  } else if (const auto* reply = std::get_if<Handovers>(&message); reply != nullptr && log != nullptr) {
+    if (!reply->handovers.empty()) on_handovers(link, *log, reply->handovers);
+  }
+}
+
+void Inheritance::on_page(LinkId link, const StatePage& page) {
+  switch (pages_.add(link, page)) {
+    case StatePages::Result::kMore:
+      return request_.ask(pages_.request(link));
+    case StatePages::Result::kWrong:
+      return request_.give_up_on(link);
+    case StatePages::Result::kWhole:
+      break;
+  }
+  const auto predecessor = decode<Predecessor>(std::exchange(pages_, {}).bytes());
+  for (Write& write : predecessor.writes(next_generation())) outbox_.store(std::move(write));
+  add(predecessor);
+  request_.restart();
+}
+
+void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<Handover>& handovers) {
+  checking_ = true;
+  request_.give_up_on(link);
+  outbox_.run(
+      lifetime_,
+      [handovers, network = log.network, last = log.last, term = log.term, committee = log.committee,
+       term_epochs = genesis().term_epochs]() mutable {
+        return objection_to([&] {
+          for (const Handover& handover : handovers) {
+            term = term + term_epochs;
+            require(handover.seal.statement.epoch + 1 == term && term <= last, "the handover is out of turn");
+            handover.check(network, committee);
+            committee = handover.successor;
+          }
+        });
+      },
+      [this, &log, handovers](const std::optional<std::string>& objection) {
+        checking_ = false;
+        if (objection) return;
+        for (const Handover& handover : handovers) {
+          for (Write& write : writes_of(log.retention.generation(), handover)) outbox_.store(std::move(write));
+        }
+        log.term = handovers.back().seal.statement.epoch + 1;
+        log.committee = handovers.back().successor;
+        request_.restart();
+      });
+}
+
+}  // namespace driftway
