@@ -25,6 +25,9 @@ class OldEpochs(OperatorTest):
                 and status["counters"].get("epochs_dropped", 0) >= 2
             ),
         )
+        # The counter runs ahead of the disk, and the epoch does not.
+        counted_in = follower.wait_for("/v1/status", bool)["epoch"]
+        follower.wait_for("/v1/status", lambda status: status["epoch"] > counted_in)
         # Asked only now, since an answer from before the drop would stay in the node's cache.
         self.assertEqual(follower.request("/v1/epochs/1/block")[0].status, 404)
         exported = self.folder / "1.epoch"
