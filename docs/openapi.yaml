@@ -386,6 +386,7 @@ components:
         finding:
           description: Null if the relay was not in the roster, or the epoch is incomplete.
           oneOf: [{$ref: "#/components/schemas/Relay"}, {type: "null"}]
+        has_proof: {type: boolean, description: Some witness stands behind the finding's within_km and margin.}
         reported: {type: boolean, description: The epoch's block holds a report of its own.}
         witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}, description: The nearest first.}
         rivals:
@@ -425,7 +426,7 @@ components:
           description: The latency model's knots. It is straight between them.
           type: array
           items: {required: [distance_km, fastest_ms, typical_ms, slow_ms], additionalProperties: {type: number}}
-      minProperties: 13
+      minProperties: 14
     Witness:
       type: object
       additionalProperties: false

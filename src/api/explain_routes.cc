@@ -136,6 +136,7 @@ HttpResponse render(const Call& call, Epoch epoch, const std::string& id) {
                         {"summary", words.summary},
                         {"advice", words.advice},
                         {"finding", account ? row_of(known.relay, known.finding) : Json()},
+                        {"has_proof", has_proof(known)},
                         {"reported", known.reported},
                         {"witnesses", json_of(known.testimonies)},
                         {"rivals", json_of(known.rivals)},

@@ -63,15 +63,19 @@ client::Client read_client_file(const fs::path& path) {
   }
 }
 
-client::Client ClientFiles::open(WallTime now) {
+client::Client ClientFiles::open(WallTime now, const Descent& descends) {
   if (checkpoint_.empty()) {
     if (!fs::exists(state_)) throw Error("fetch needs --checkpoint, or a --state file from an earlier run");
     return read_client_file(state_);
   }
   client::Client client = read_client_file(checkpoint_);
   start_ = client.checkpoint();
-  if (is_default_) state_ = default_state(*start_);
+  if (is_default_) {
+    state_ = default_state(*start_);
+    client = client::Client(*start_);  // A verdict or a past in that file is only its word, and must not outlive it.
+  }
   resume(client, now);
+  if (is_default_) replace_expired(client, now, descends);
   if (!doubt_.empty()) tell("{}", doubt_);
   return client;
 }
@@ -98,6 +102,22 @@ void ClientFiles::resume(client::Client& client, WallTime now) {
       }
     } catch (const Error&) {
       continue;  // It is for the runs of its own checkpoint to mend.
+    }
+  }
+}
+
+void ClientFiles::replace_expired(client::Client& client, WallTime now, const Descent& descends) const {
+  for (const fs::path& path : default_states_beside(state_)) {
+    if (!client.checkpoint().is_too_old(now)) return;
+    try {
+      client::Client other = read_client_file(path);
+      const client::Checkpoint& theirs = other.checkpoint();
+      if (theirs.network == client.checkpoint().network && !theirs.is_too_old(now) &&
+          theirs.term_start > client.checkpoint().term_start && descends(client.checkpoint(), other)) {
+        client.resume(std::move(other), now);
+      }
+    } catch (const Error&) {
+      continue;
     }
   }
 }

@@ -15,7 +15,9 @@ class ClientFiles {
   ClientFiles(std::filesystem::path checkpoint, std::filesystem::path state, bool keeps_default)
       : checkpoint_(std::move(checkpoint)), state_(std::move(state)), is_default_(keeps_default && state_.empty()) {}
 
-  client::Client open(WallTime now);
+  // Whether a state descends from the checkpoint. Asked only if that has expired, and the state's past does not say.
+  using Descent = std::function<bool(const client::Checkpoint& start, const client::Client& state)>;
+  client::Client open(WallTime now, const Descent& descends);
 
   // Brings `client` up to what other runs have saved meanwhile, and saves it. Throws Error unless its verdict is then
   // safe to show: valid, not behind one that an earlier run showed, and kept from being rolled back by a later run.
@@ -24,6 +26,7 @@ class ClientFiles {
 
  private:
   void resume(client::Client& client, WallTime now);
+  void replace_expired(client::Client& client, WallTime now, const Descent& descends) const;
 
   std::filesystem::path checkpoint_;
   std::filesystem::path state_;

@@ -113,8 +113,13 @@ void run_fetch(const FetchOptions& options) {
   if (options.any_evidence) filter.breadth = client::Breadth::kAllVerified;
   if (options.all) filter.breadth = client::Breadth::kAll;
   ClientFiles files(options.checkpoint, options.state, !options.no_state);
-  client::Client client = files.open(wall_time());
   Random random(system_entropy(), "fetch");
+  client::Client client = files.open(wall_time(), [&](const client::Checkpoint& start, const client::Client& state) {
+    const std::vector<std::string> sources =
+        options.sources.empty() ? client::draw_mirrors(state.checkpoint().mirrors, random, state.former_mirrors())
+                                : options.sources;
+    return client::leads_to(start, state.checkpoint(), sources, *options.http.transport());
+  });
   const WallTime began_at = wall_time();
   refresh_and_tell(client, options, random);
   // The sources' answers may be from before a sleep of this machine.
@@ -124,9 +129,10 @@ void run_fetch(const FetchOptions& options) {
   files.save(client, wall_time());
   tell("refresh next at {}", utc_text(std::chrono::ceil<Seconds>(client::next_refresh(client, wall_time(), random))));
   Verdict whole = client.verdict(wall_time());
-  if (options.diagnostics) {
+  for (bool lacks_diagnostics = options.diagnostics; lacks_diagnostics;) {
     whole = client::download_diagnostics(client, options.sources, *options.http.transport());
-    client.verdict(wall_time());
+    files.save(client, wall_time());  // Another run may have shown a later verdict meanwhile.
+    lacks_diagnostics = client.verdict(wall_time()).epoch != whole.epoch;
   }
   if (!client.is_current(wall_time())) {
     tell("no source gave the current verdict, which was due at {}. This one is older",

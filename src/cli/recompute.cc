@@ -109,7 +109,7 @@ void write_result(const LogOptions& options, const std::string& summary, const s
   if (!options.out.empty()) write_file_atomically(options.out, wanted());
   if (!options.out.empty() || options.format == "summary" ||
       (options.format == "bytes" && isatty(STDOUT_FILENO) != 0)) {
-    return write_output(summary);
+    return write_summary_of(options.out, summary);
   }
   write_notice(summary);
   write_output(verdict());
@@ -193,7 +193,8 @@ void run_export(const LogOptions& options) {
   if (options.data.empty() && options.node.empty()) throw Error("export needs --data or --node");
   const std::optional<format1::Network> old = read_format1_genesis_file(options.genesis);
   try {
-    write_output(old ? export_format1(options, *old) : export_current(options, read_genesis_file(options.genesis)));
+    write_summary_of(options.out,
+                     old ? export_format1(options, *old) : export_current(options, read_genesis_file(options.genesis)));
   } catch (const Invalid& cause) {
     throw Error("the log of {} fails the check against {}: {}",
                 options.node.empty() ? options.data.string() : options.node, options.genesis.string(), cause.what());

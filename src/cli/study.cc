@@ -96,8 +96,13 @@ void run_judge(const StudyOptions& options) {
   }
   samples = std::vector<LatencySample>();  // Frees them.
 
-  const Judgement judgement = judge(parameters, subjects, schedule, measurements, state.next_epoch());
-  if (!judgement.complete) {
+  // With no pair there is nothing to fall short of, and a wrong roster would make the study forget every witness.
+  const Judgement judgement =
+      measurements.empty() ? Judgement{} : judge(parameters, subjects, schedule, measurements, state.next_epoch());
+  if (measurements.empty()) {
+    note(fmt::format("epoch {} is incomplete: no two relays of {} are paired. No relay loses its standing",
+                     state.next_epoch().value, options.roster));
+  } else if (!judgement.complete) {
     note(fmt::format("epoch {} is incomplete: {} has {} of the {} scheduled round trips. No relay loses its standing",
                      state.next_epoch().value, options.rtts, std::ranges::count_if(measurements, &RoundTrip::answered),
                      measurements.size()));

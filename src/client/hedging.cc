@@ -10,6 +10,7 @@ constexpr std::size_t kMostAtOnce = 6;
 constexpr std::size_t kHedgesBeforeSlowing = 12;  // By then the client's own line is the likely cause.
 constexpr std::size_t kMostSlowings = 6;
 constexpr std::size_t kHedgesAThinning = 4;
+constexpr std::size_t kTrickleDivisor = 8;
 constexpr int kWaitsABusyReply = 3;
 constexpr int kMostWaitsWhenCrowded = 10;
 constexpr int kLateWakeDivisor = 4;
@@ -38,12 +39,17 @@ class Hedging {
 
   std::vector<Problem> run() {
     while (!is_done_ && !(queue_.empty() && attempts_.empty())) {
-      const SteadyTime until = queue_.empty() ? give_up_at() : std::max(queue_.begin()->first, hedge_at_);
+      const SteadyTime until = !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
+                               : may_thin_last() ? std::min(hedge_at_, give_up_at())
+                                                 : give_up_at();
       // Also when that time has passed, since an answer may have come while this machine was busy.
       if (std::optional<Reply> reply = transport_.wait(until)) {
         take(std::move(*reply));
       } else if (queue_.empty()) {
-        break;
+        if (until == give_up_at()) break;
+        ++hedges_;
+        thin_out();
+        postpone_hedge(hedge_wait());
       } else if (!excuse_sources(transport_.now() - until)) {
         start_next();
       }
@@ -71,6 +77,9 @@ class Hedging {
     return last_start_ + std::max<Milliseconds>(kLeastWaitForLast, last_start_ - began_at_);
   }
 
+  // The last sources share a slow line too. Each thinning begins a download anew, so that must end.
+  bool may_thin_last() const { return attempts_.size() > 1 && hedges_ <= kHedgesBeforeSlowing * kMostSlowings; }
+
   void start_next() {
     if (!attempts_.empty()) ++hedges_;
     if (thin_out()) return postpone_hedge(hedge_wait());
@@ -96,22 +105,22 @@ class Hedging {
     return attempts_.at(source).bytes + transport_.bytes_received(source);
   }
 
-  std::size_t slowest_of(const std::vector<std::size_t>& running) const {
-    return std::ranges::min(running, {}, [&](std::size_t source) {
-      return std::pair(progress_of(source), attempts_.at(source).started_at);
-    });
-  }
-
-  // If two downloads move and neither ends, the client's own line is the likely cause, so the one that leads gets it
-  // for a while. That one may be junk: the other gets another turn, and turns grow longer until one is long enough.
+  // If two downloads move and neither ends, the client's own line is the likely cause, so the one that is farthest from
+  // its end makes way for a while. What is left may be junk: the other gets another turn, and turns grow longer until
+  // one is long enough. A source that trickles cannot hold the lead by saying that little is left.
   bool thin_out() {
-    std::vector<std::size_t> moving;
+    std::map<std::size_t, std::size_t> moved;  // By source.
     for (auto& [source, attempt] : attempts_) {
       const std::size_t progress = progress_of(source);
-      if (progress > std::exchange(attempt.progress_last_seen, progress)) moving.push_back(source);
+      const std::size_t before = std::exchange(attempt.progress_last_seen, progress);
+      if (progress > before) moved[source] = progress - before;
     }
-    if (moving.size() < 2) return false;
-    const std::size_t behind = slowest_of(moving);
+    if (moved.size() < 2) return false;
+    const std::size_t most = std::ranges::max(std::views::values(moved));
+    const std::size_t behind = std::ranges::min(std::views::keys(moved), {}, [&](std::size_t source) {
+      return std::tuple(moved[source] * kTrickleDivisor >= most, SIZE_MAX - transport_.bytes_left(source),
+                        progress_of(source), attempts_.at(source).started_at);
+    });
     transport_.cancel(behind);
     attempts_.erase(behind);
     queue_.emplace(began_at_, behind);
@@ -120,8 +129,9 @@ class Hedging {
   }
 
   void drop_slowest() {
-    const auto running = std::views::keys(attempts_);
-    const std::size_t source = slowest_of({running.begin(), running.end()});
+    const std::size_t source = std::ranges::min(std::views::keys(attempts_), {}, [&](std::size_t each) {
+      return std::pair(progress_of(each), attempts_.at(each).started_at);
+    });
     transport_.cancel(source);
     pass_over(source, "it is slow", Milliseconds{});
   }

@@ -48,6 +48,12 @@ class HttpTransport : public client::Transport {
     return bytes;
   }
 
+  std::size_t bytes_left(std::size_t id) const override {
+    curl_off_t length = -1;
+    curl_easy_getinfo(transfers_.at(id).handle(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length);
+    return length < 0 ? SIZE_MAX : length - std::min<std::size_t>(length, bytes_received(id));
+  }
+
   std::optional<client::Reply> wait(SteadyTime until) override {
     for (int count = 0;;) {
       if (const CURLMcode failure = curl_multi_perform(multi_.get(), &count); failure != CURLM_OK) {

@@ -36,6 +36,19 @@ std::vector<Problem> refresh(Client& client, Random& random, Transport& transpor
   return refresh(client, drawn, transport, now);
 }
 
+bool leads_to(const Checkpoint& start, const Checkpoint& later, std::span<const std::string> sources,
+              Transport& transport) {
+  bool is_shown = false;
+  const auto follow = [&](const Source& source) {
+    Checkpoint followed = start;
+    follow_to(followed, later.term_start, source);
+    require(followed.committee_id() == later.committee_id(), "its handovers lead to another committee");
+    is_shown = true;
+  };
+  ask_in_turn(sources, transport, {.run = follow, .waits = kWaitsForWholeBundle});
+  return is_shown;
+}
+
 WallTime next_refresh(const Client& client, WallTime now, Random& random) {
   const Milliseconds epoch = client.checkpoint().epoch_length;
   const Milliseconds pause = epoch / kPausesAnEpoch;  // Also the room left for sealing, and for clocks that differ.

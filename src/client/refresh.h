@@ -15,6 +15,10 @@ std::vector<Problem> refresh(Client& client, std::span<const std::string> source
 // The same, from mirrors drawn among those that the client knows. Throws Error if it knows none.
 std::vector<Problem> refresh(Client& client, Random& random, Transport& transport, WallTime now);
 
+// Whether some source has handovers that lead from the one committee to the other, however old the first.
+bool leads_to(const Checkpoint& start, const Checkpoint& later, std::span<const std::string> sources,
+              Transport& transport);
+
 // A time within the next verdict's epoch, or sooner if the client has no valid one. It is drawn afresh at each call, so
 // clients spread over the epoch, and none is known by its minute.
 WallTime next_refresh(const Client& client, WallTime now, Random& random);

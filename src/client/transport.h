@@ -33,6 +33,7 @@ class Transport {
   virtual void start(std::size_t id, const std::string& source, const std::string& path) = 0;
   virtual void cancel(std::size_t id) = 0;
   virtual std::size_t bytes_received(std::size_t id) const = 0;
+  virtual std::size_t bytes_left(std::size_t /*id*/) const { return SIZE_MAX; }  // As the source says, if it does.
   virtual std::optional<Reply> wait(SteadyTime until) = 0;  // The next reply, or none once it is that late.
   virtual SteadyTime now() const = 0;
   virtual Milliseconds usual_wait() const = 0;  // Most small downloads from a sound source take less.

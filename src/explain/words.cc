@@ -130,7 +130,7 @@ class Narrator {
         if (std::ranges::all_of(account_.rivals, &Rival::ruled_out) || !account_.group) {
           say("Verified: it answered its witnesses too fast to be far from its claim, {}.", claim);
         } else {
-          say("Verified with its group, which stands. Its own witnesses do not prove its claim, {}.", claim);
+          say("Verified with its group, which stands. Its own witnesses do not firmly prove its claim, {}.", claim);
         }
         break;
       case Reason::kOtherCountry:
@@ -275,9 +275,7 @@ class Narrator {
 
   void describe_proof() {
     if (finding_.status != Status::kVerified) return;
-    const bool is_backed = count([](const Testimony& each) { return votes(each) && each.supports; }) > 0;
-    const bool is_proved =
-        finding_.reason != Reason::kCarriedOver && (is_backed || finding_.basis == Basis::kOtherPlaces);
+    const bool is_proved = has_proof(account_);
     if (is_proved && finding_.within_km > 0) {
       say("It is held to be within {} km of the claim, {}.", finding_.within_km,
           finding_.basis == Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone");
@@ -423,6 +421,13 @@ class Narrator {
 };
 
 }  // namespace
+
+bool has_proof(const Account& account) {
+  const Finding& finding = account.finding;
+  const auto backs = [](const Testimony& each) { return votes(each) && each.supports; };
+  return finding.status == Status::kVerified && finding.reason != Reason::kCarriedOver &&
+         (finding.basis == Basis::kOtherPlaces || std::ranges::any_of(account.testimonies, backs));
+}
 
 Words words_for(const Account& account) { return Narrator(account).tell(); }
 

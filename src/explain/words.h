@@ -12,6 +12,9 @@ struct Words {
   std::vector<std::string> advice;   // What the operator can do.
 };
 
+// Whether any witness stands behind its `within_km` and `margin`. Rule version 1 gave them to all that it verified.
+bool has_proof(const Account& account);
+
 Words words_for(const Account& account);
 Words words_for_stranger(Epoch epoch, bool admitted);  // For an id that was not in the epoch's roster.
 Words words_for_incomplete(Epoch epoch);

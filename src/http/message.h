@@ -9,6 +9,9 @@
 
 namespace driftway {
 
+// Neither end gives up on a download that keeps to this. It is an eighth of what a crowded node gives each client.
+inline constexpr std::int64_t kSlowestBytesASecond = 2000;
+
 enum class HttpStatus : std::uint16_t {
   kOk = 200,
   kAccepted = 202,

@@ -15,7 +15,8 @@ class DirectoryThread {
     std::string problem;                         // As DirectoryWatch's.
   };
 
-  explicit DirectoryThread(DirectoryWatch watch);
+  // As DirectoryWatch. A file whose first read hangs counts as bad.
+  DirectoryThread(const std::filesystem::path& file, const std::filesystem::path& spare);
   DirectoryThread(const DirectoryThread&) = delete;
   ~DirectoryThread();  // Leaves a thread behind that is stuck in a read.
 

@@ -51,7 +51,7 @@ NodeSettings settings_of(const NodeConfig& config) {
 
 Driver::Driver(const NodeConfig& config, Environment& environment)
     : environment_(environment),
-      directory_thread_({config.directory, config.data / "last-good-directory.csv"}),
+      directory_thread_(config.directory, config.data / "last-good-directory.csv"),
       directory_{directory_thread_.latest().directory},
       commits_(*environment.store),
       committer_(*environment.store, [this](const std::exception_ptr& failure) {

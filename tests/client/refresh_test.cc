@@ -87,6 +87,9 @@ class SharedLine : public client::Transport {
   }
   void cancel(std::size_t id) override { running_.erase(id); }
   std::size_t bytes_received(std::size_t id) const override { return running_.at(id).received; }
+  std::size_t bytes_left(std::size_t id) const override {
+    return tells_sizes ? running_.at(id).size - bytes_received(id) : SIZE_MAX;
+  }
   std::optional<client::Reply> wait(SteadyTime until) override {
     for (; now_ < std::min(until, SteadyTime{1h}); now_ += kStep) {
       for (auto& [id, download] : running_) {
@@ -98,6 +101,8 @@ class SharedLine : public client::Transport {
   }
   SteadyTime now() const override { return now_; }
   Milliseconds usual_wait() const override { return 400ms; }
+
+  bool tells_sizes = false;
 
  private:
   struct Download {
@@ -222,12 +227,31 @@ TEST_F(RefreshTest, OnASlowLineItsHedgesTakeNoMoreThanHalf) {
   EXPECT_LE(line.now(), SteadyTime{2 * SharedLine::kBundleBytes / SharedLine::kBytesAStep * SharedLine::kStep});
 }
 
+TEST_F(RefreshTest, OnASlowLineItsLastSourcesDoNotShareItToTheEnd) {
+  client = Client::open(encode(chain.network->genesis));
+  SharedLine line(at(7));
+  client::refresh(client, std::vector<std::string>(2, "honest"), line, now);
+  EXPECT_EQ(held(), 7U);
+  EXPECT_LE(line.now(), SteadyTime{SharedLine::kBundleBytes / SharedLine::kBytesAStep * SharedLine::kStep * 8 / 5});
+}
+
 TEST_F(RefreshTest, OnASlowLineJunkThatLeadsDoesNotCrowdOutTheOnlyHonestSource) {
   client = Client::open(encode(chain.network->genesis));
   SharedLine line(at(7));
   client::refresh(client, std::vector<std::string>{"junk", "honest", "junk", "junk"}, line, now);
   ASSERT_NE(client.statement(), nullptr);
   EXPECT_LT(line.now(), SteadyTime{15min});
+}
+
+TEST_F(RefreshTest, OnASlowLineJunkWithAHeadStartLosesTheLeadToASourceThatTellsItsSize) {
+  client = Client::open(encode(chain.network->genesis));
+  SharedLine line(at(7));
+  line.tells_sizes = true;
+  std::vector<std::string> sources(48, "honest");
+  sources.front() = "junk";
+  client::refresh(client, sources, line, now);
+  EXPECT_EQ(held(), 7U);
+  EXPECT_LE(line.now(), SteadyTime{2 * SharedLine::kBundleBytes / SharedLine::kBytesAStep * SharedLine::kStep});
 }
 
 TEST_F(RefreshTest, AfterABusyReplyItDoesNotAskForASecondCopySoSoon) {

@@ -185,7 +185,8 @@ TEST(AccountWords, ALoneFounderIsNotSaidToBeProved) {
   account.group = {.members = 1, .members_in_town = 1};
   account.rivals.emplace_back();
   const Words words = words_for(account);
-  EXPECT_THAT(words.summary.at(0), HasSubstr("do not prove its claim"));
+  EXPECT_THAT(words.summary.at(0), HasSubstr("do not firmly prove its claim"));
+  EXPECT_FALSE(has_proof(account));
   EXPECT_THAT(words.summary, Not(Contains(::testing::ContainsRegex("too fast|within 1000|would have to be lying"))));
 }
 

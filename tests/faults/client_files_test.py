@@ -43,6 +43,22 @@ class ClientFilesTest(MirrorsTest):
     def test_a_verdict_that_expires_during_a_sleep_is_not_printed(self):
         self.assertIsNone(self.shown("--from", self.mirror(self.last, lambda _: self.set_clock(DAY_S))))
 
+    def test_slow_diagnostics_do_not_go_back_on_a_later_run(self):
+        asked, release = threading.Event(), threading.Event()
+
+        def hold(exchange):
+            if exchange.path.endswith("verdict"):
+                asked.set()
+                release.wait()
+
+        slow = self.mirror(self.last - 1, hold)
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(self.shown, "--diagnostics", "--timeout", PATIENCE_S, "--from", slow)
+            self.assertTrue(asked.wait(PATIENCE_S))
+            second = self.shown("--from", self.honest)
+            release.set()
+        self.assertEqual((second, first.result()), (self.last,) * 2)
+
     def test_a_damaged_state_neither_stops_the_client_nor_lets_it_go_back(self):
         self.assertEqual(self.shown("--from", self.honest), self.last)
         damaged = bytearray(self.default_state().read_bytes())
@@ -98,6 +114,23 @@ class ClientFilesTest(MirrorsTest):
         self.assertIsNone(self.shown("--from", self.honest, checkpoint=expired))
         self.assertEqual(self.shown("--from", self.honest), self.last)
         self.assertEqual(self.shown("--from", self.honest, checkpoint=expired), self.last)
+
+    def test_an_expired_checkpoint_finds_a_state_that_does_not_remember_it(self):
+        self.assertEqual(self.shown("--from", self.honest, checkpoint=self.checkpoint_of(self.last)), self.last)
+        expired = self.checkpoint_of(self.last - TERM_EPOCHS, days_old=35)
+        rival = self.folder / "rival"
+        altered = bytearray(expired.read_bytes())
+        altered[COMMITTEE_KEY : COMMITTEE_KEY + 100] = bytes(100)
+        rival.write_bytes(altered)
+        self.assertIsNone(self.shown("--from", self.honest, checkpoint=rival))
+        self.assertEqual(self.shown("--from", self.honest, checkpoint=expired), self.last)
+
+    def test_a_state_given_as_a_checkpoint_does_not_pass_its_past_on(self):
+        given = self.folder / "given"
+        self.assertEqual(self.shown("--state", given, "--from", self.honest), self.last)
+        self.assertEqual(self.shown("--from", self.honest, checkpoint=given), self.last)
+        # Only the file's word links it to the genesis, so it casts doubt on an older verdict, and supplies none.
+        self.assertIsNone(self.shown("--from", self.mirror(self.last - TERM_EPOCHS)))
 
     def test_the_example_keeps_its_state_on_a_full_disk(self):
         example, checkpoint = self.folder / "example", self.checkpoint_of(self.last)

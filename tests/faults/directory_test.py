@@ -48,6 +48,9 @@ class DirectoryTest(NetworkTest):
         node.process.terminate()
         promise(until(lambda: not node.is_running(), 60) and node.process.returncode == 0, "it did not stop")
 
+        node.start()
+        promise(until(lambda: node.epoch() > epoch + 6, 90), "it did not start on its last good copy")
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -93,6 +93,14 @@ TEST(HttpServerTest, DropsClientsThatDawdle) {
   EXPECT_LT(never_reads.read_until_closed().size(), kLargeBytes);
 }
 
+TEST(HttpServerTest, KeepsAClientOnASlowLineForAsLongAsItReads) {
+  const EchoServer echoing({.response_timeout = Milliseconds{4'000}});
+  const RawClient client(echoing.endpoint);
+  client.send("GET /large HTTP/1.0\r\n\r\n");
+  const std::string reply = client.read_until_closed(std::chrono::microseconds{6'000'000 / (kLargeBytes >> 16)});
+  EXPECT_GT(reply.size(), kLargeBytes);
+}
+
 TEST(HttpServerTest, AsksAgainForAnAnswerThatIsNotReadyAndServesOthersMeanwhile) {
   const Endpoint endpoint = unused_endpoint();
   std::atomic<int> tries = 0;

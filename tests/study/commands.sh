@@ -79,6 +79,9 @@ LC_ALL=C awk -F, 'NR == 1 || $1 < $2' rtts.csv >once.csv
 
 # An epoch that is incomplete because its roster was cut short forgets nobody.
 "$audit" judge --roster <(head -n 60 roster.csv) --beacon "$beacon" --state state --rtts <(head -n 5 rtts.csv) >/dev/null
+# Nor does one with another study's roster, in which nobody is a witness.
+"$audit" judge --roster <(sed '2,$s/^/other-/' roster.csv) --beacon "$beacon" --state state --rtts <(head -n 1 rtts.csv) >/dev/null 2>message
+grep -q "is incomplete" message
 "$audit" schedule --roster roster.csv --beacon "$beacon" --state state | measure >fifth.csv
 "$audit" judge --roster roster.csv --beacon "$beacon" --state state --rtts fifth.csv >verdict.csv
 grep -qE '^SG-1,verified,.*,1,[0-9]+,[0-9]+,[a-z-]+$' verdict.csv

@@ -106,6 +106,7 @@ export interface Explanation extends VerdictId {
   summary: string[];
   advice: string[];
   finding: Finding | null;
+  has_proof: boolean;
   witnesses: Witness[];
   rivals: Rival[];
   group: Group | null;

@@ -8,10 +8,10 @@ import { badge, glyph } from "./marks";
 import { plot } from "./plot";
 import { witnessTable } from "./witness-marks";
 
-function proofOf({ finding, group }: Explanation): [value: string, note: string] {
+function proofOf({ finding, group, has_proof }: Explanation): [value: string, note: string] {
   if (finding?.status !== "verified") return ["None", "It is not verified"];
   if (finding.reason === "carried-over") return ["Its record", "Not proved in this epoch"];
-  if (!finding.within_km) return ["None of its own", "It stands with its group"];
+  if (!has_proof || !finding.within_km) return ["None of its own", "It stands with its group"];
   const within = `Within ${whole(finding.within_km)} km`;
   if (group?.anchor) return [within, "Its group is too large to be colluders"];
   return [within, finding.basis === "other-places" ? "Other places prove it" : "Only its own town vouches"];
@@ -22,6 +22,7 @@ function facts(explanation: Explanation, finding: Finding): HTMLElement {
     html("div", {}, html("dt", {}, name), html("dd", {}, value, html("small", {}, note)));
   const estimate = estimateOf(finding);
   const verified = finding.since !== null;
+  const margin = explanation.has_proof ? finding.margin : 0;
   return html(
     "dl",
     { class: "facts card" },
@@ -33,8 +34,8 @@ function facts(explanation: Explanation, finding: Finding): HTMLElement {
     fact("Score", percent(finding.score), "Of the vote, in which half a witness always counts against"),
     fact(
       "Margin",
-      finding.margin > 0 ? whole(finding.margin) : "None",
-      finding.margin > 0 ? "Witnesses who would have to lie" : verified ? "No number is known" : "It is not verified",
+      margin > 0 ? whole(margin) : "None",
+      margin > 0 ? "Witnesses who would have to lie" : verified ? "No number is known" : "It is not verified",
     ),
     fact("Address", finding.address, verified ? "As its witnesses timed it" : "As it is enrolled"),
   );

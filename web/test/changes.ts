@@ -119,18 +119,23 @@ async function dates(page: Page): Promise<void> {
 
 async function evidence(page: Page): Promise<void> {
   let refusals = 2;
+  let proof: object = { within_km: null, margin: 0 };
   await page.route("**/explanation?*", async (route) => {
     if (refusals-- > 0) return route.fulfill({ status: 429, json: { error: { cause: "it is busy" } } });
     const real = (await (await route.fetch()).json()) as { finding: object; witnesses: object[]; history: object[] };
-    const finding = { ...real.finding, status: "verified", within_km: null, margin: 0, radius_km: 19_117 };
+    const finding = { ...real.finding, status: "verified", ...proof, radius_km: 19_117 };
     const witnesses = [{ ...real.witnesses[0], asked: true, rtt_ms: 1.5, own_rtt_ms: 25 }];
     const history = [1, 4].map((epoch) => ({ ...real.history[0], epoch }));
-    return route.fulfill({ json: { ...real, finding, witnesses, history } });
+    return route.fulfill({ json: { ...real, finding, witnesses, history, has_proof: false } });
   });
   await page.goto(`${PAGE}#/?relay=ada`);
   await page.getByRole("row", { name: /1.5 ms 25.0 ms/ }).waitFor();
   await page.getByText("2 epochs with no finding").waitFor();
   assert.doesNotMatch(await page.locator(".facts").innerText(), /19,117|not verified|Within/);
+  proof = { reason: "supported", within_km: 1000, margin: 1 }; // As rule version 1 gave a relay that nobody backed.
+  await page.reload();
+  await page.getByText("2 epochs with no finding").waitFor();
+  assert.doesNotMatch(await page.locator(".facts").innerText(), /Within|have to lie/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 

@@ -1,5 +1,7 @@
 #include "http/client/transfer.h"
 
+#include "http/message.h"
+
 #include <boost/algorithm/string.hpp>
 
 #include "http/client/url_text.h"
@@ -10,7 +12,6 @@ namespace {
 
 constexpr std::size_t kLargestHeadersBytes = 64 << 10;  // With trailers, and over all redirects.
 constexpr std::size_t kLongestCauseBytes = 200;
-constexpr curl_off_t kSlowestBytesASecond = 2000;  // An eighth of what a crowded node gives each client.
 constexpr long kMostRedirects = 3;
 constexpr curl_off_t kLongestRetryAfterS = 86'400;
 

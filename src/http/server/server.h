@@ -16,7 +16,7 @@ struct HttpLimits {
   std::uint32_t header_bytes = 8 << 10;
   std::size_t body_bytes = 16 << 10;
   Milliseconds request_timeout{15'000};    // From the last response until the next request is whole.
-  Milliseconds response_timeout{120'000};  // Not counting the waits for the rate below.
+  Milliseconds response_timeout{120'000};  // Behind kSlowestBytesASecond, not counting waits for the rate below.
   // For all clients together, or 0 for no limit. Those on loopback are exempt if `connections` exempts them.
   std::uint64_t bytes_per_second = 0;
 };

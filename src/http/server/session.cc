@@ -224,6 +224,8 @@ void Session::send() {
   }
   if (sent < 0) return errno == EAGAIN ? then(&Session::send, Readiness::kWritable) : close();
   shared_.bytes_sent += sent;
+  deadline_ = std::min(deadline_ + std::chrono::microseconds(sent * std::micro::den / kSlowestBytesASecond),
+                       now() + shared_.limits.response_timeout);
   const std::size_t of_head = std::min<std::size_t>(sent, head_.size());
   head_.erase(0, of_head);
   piece_.remove_prefix(sent - of_head);
