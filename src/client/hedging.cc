@@ -71,10 +71,11 @@ class Hedging {
     std::string awaited;
   };
 
-  // The time that it took to ask them all says how slow the client's own line may be.
+  // The time that it took to ask them all, or to get the fallback, says how slow the client's own line may be.
   SteadyTime give_up_at() const {
     if (!errand_.has_fallback()) return SteadyTime::max();
-    return last_start_ + std::max<Milliseconds>(kLeastWaitForLast, last_start_ - began_at_);
+    const SteadyTime since = std::max(last_start_, last_without_fallback_);
+    return since + std::max<Milliseconds>(kLeastWaitForLast, since - began_at_);
   }
 
   // The last sources share a slow line too. Each thinning begins a download anew, so that must end.
@@ -138,6 +139,7 @@ class Hedging {
 
   void take(Reply reply) {
     const std::size_t source = reply.id;
+    if (!errand_.has_fallback()) last_without_fallback_ = transport_.now();
     if (reply.retry_after) {
       pass_over(source, reply.failure, reply.retry_after);
       return back_off();
@@ -226,6 +228,7 @@ class Hedging {
   SteadyTime began_at_ = transport_.now();
   SteadyTime hedge_at_ = began_at_;
   SteadyTime last_start_ = began_at_;
+  SteadyTime last_without_fallback_ = began_at_;
   std::multimap<SteadyTime, std::size_t> queue_;  // Sources, by when they may be asked. Retries are after began_at_.
   std::map<std::size_t, Attempt> attempts_;       // By source. Each awaits one download.
   std::map<std::size_t, Attempt> set_aside_;

@@ -43,6 +43,15 @@ bool is_open_as(std::FILE* file, const fs::path& path) {
          opened.st_ino == named.st_ino;
 }
 
+// As far as this user and the file system allow. There may be no old file.
+void copy_access(const fs::path& from, int to) {
+  struct stat old{};
+  if (stat(from.c_str(), &old) != 0) return;
+  std::ignore = fchown(to, -1, old.st_gid);
+  std::ignore = fchown(to, old.st_uid, -1);
+  fchmod(to, old.st_mode & ACCESSPERMS);
+}
+
 // The plain file, present or not, that `path` leads to. Empty if it leads to a stream.
 std::optional<fs::path> plain_file_at(const fs::path& path) {
   fs::path file = fs::absolute(path);
@@ -85,10 +94,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
   const File file(std::fopen(draft.c_str(), "wbxe"));
   expect(file != nullptr, "write", path);
   try {
-    std::error_code ignored;  // There may be no old file, and some file systems have no modes.
-    if (const fs::file_status old = fs::status(*target, ignored); fs::exists(old)) {
-      fs::permissions(draft, old.permissions(), ignored);
-    }
+    copy_access(*target, fileno(file.get()));
     expect(write_all(file.get(), content) && fsync(fileno(file.get())) == 0 &&
                std::rename(draft.c_str(), target->c_str()) == 0,
            "write", path);

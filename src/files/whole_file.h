@@ -10,7 +10,7 @@ namespace driftway {
 
 std::string read_file(const std::filesystem::path& path);
 
-// After a crash or a power cut, the file is either as it was or all of `content`. It keeps its mode, and any
+// After a crash or a power cut, the file is either as it was or all of `content`. It keeps its owner, its mode, and any
 // links that lead to it. A pipe, a terminal or an open descriptor is written into, and never replaced.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content);
 

@@ -254,6 +254,11 @@ TEST_F(RefreshTest, OnASlowLineJunkWithAHeadStartLosesTheLeadToASourceThatTellsI
   EXPECT_LE(line.now(), SteadyTime{2 * SharedLine::kBundleBytes / SharedLine::kBytesAStep * SharedLine::kStep});
 }
 
+TEST_F(RefreshTest, AStaleAnswerThatTookLongLeavesTheOthersAsLongAgain) {
+  problems_with({{at(6), 40s}, {at(7), 60s}});
+  EXPECT_EQ(held(), 7U);
+}
+
 TEST_F(RefreshTest, AfterABusyReplyItDoesNotAskForASecondCopySoSoon) {
   problems_with({{.mirror = at(7), .busy_until = 1h}, {at(7), 1s}, {at(7), 1s}, {at(7), 1s}});
   EXPECT_EQ(held(), 7U);
