@@ -88,6 +88,40 @@ TEST(Addresses, EveryNodeMovesAtOnce) {
   expect_a_seal_soon(scene);
 }
 
+TEST(Addresses, NodesThatAllMoveBeforeTheCloseHaveTheirReportsSaved) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (Host host = 0; host < 7; ++host) move(scene, host);
+  for (Machine& machine : scene.simulation.machines) machine.restart();
+  scene.run_to_close(Seconds{-5});
+  for (const Machine& machine : scene.simulation.machines) EXPECT_EQ(machine.view().reports_held, 7);
+}
+
+// Each still answers at its old address.
+void await_new_addresses(Scene& scene) {
+  for (Machine& machine : scene.simulation.machines) {
+    machine.installation.settings.relays.front().description.addresses =
+        scene.simulation.population.new_addresses(kIpv4);
+    machine.restart();
+  }
+}
+
+TEST(Addresses, MembersWhoseNewAddressesAreNotYetListedSeal) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  await_new_addresses(scene);
+  scene.run_to_close();
+  expect_a_seal_soon(scene);
+}
+
+TEST(Addresses, KeepersWhoseNewAddressesAreNotYetListedKeepTheirShares) {
+  Scene scene({.honest_nodes = 14, .honest_relays = 14, .recent_epochs = 2});
+  scene.run_epochs(3);
+  await_new_addresses(scene);
+  scene.run_epochs(8);
+  for (const Machine& machine : scene.simulation.machines) EXPECT_TRUE(machine.disk.has(Table::kBlock, {1}));
+}
+
 // The mover accepts links but can dial nobody, so the link that the other dialled must do.
 TEST(Addresses, ASeatThatIsDialledAtAnAddressWhichTheCommitteeLacksIsHeard) {
   Scene scene({.honest_nodes = 2, .closed_nodes = 1, .epoch_length = Seconds{240}});

@@ -237,9 +237,16 @@ struct EarlierHoldings {  // By that log's own numbers.
   Holdings holdings;
 };
 
-// Follows Holdings, to a peer that proves keys: all the endpoints at which that one disk is found.
+// Follows Holdings, to a peer that proves keys: all the endpoints at which that one disk is found, and the shares that
+// it takes itself to have. It may drop whatever else it holds.
 struct Listening {
+  struct Share {  // See sync/keepers.h.
+    std::uint64_t seed = 0;
+    std::uint32_t lots = 0;
+  };
+
   std::vector<Endpoint> endpoints;
+  std::vector<Share> shares;
 };
 
 // The answer to any Get: ask elsewhere.

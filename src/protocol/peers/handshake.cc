@@ -77,7 +77,7 @@ void Peers::on_identify(Peer& peer, const Identify& identify) {
   require(identify.proof.body.challenge == peer.challenge &&
               identify.proof.is_by(identify.key, {overlay_.context().network->id, Purpose::kLink, identify.epoch}),
           "the proof of identity is wrong");
-  if (!overlay_.is_own(identify.proof.body.dialled)) return;
+  if (!overlay_.known_at().contains(identify.proof.body.dialled)) return;
   peer.via = identify.proof.body.dialled;
   // A node may dial several of this one's addresses before it can tell that they are one node's.
   std::vector<LinkId> replaced;
@@ -100,7 +100,7 @@ void Peers::on_keys(LinkId link, Peer& peer, const ProveKeys& message) {
   require(
       peer.proves_keys && message.proofs.size() <= kMostSeats && peer.via.value_or(message.dialled) == message.dialled,
       "the proof of keys is not for this link");
-  if (!peer.via && !overlay_.is_own(message.dialled)) return;
+  if (!peer.via && !overlay_.known_at().contains(message.dialled)) return;
   peer.via = message.dialled;
   peer.proof = message;
   require(check_keys(peer), "the proof of keys is wrong");

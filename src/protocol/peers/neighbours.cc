@@ -19,7 +19,7 @@ Peers::PeerNode Peers::node_at(const Endpoint& endpoint) const {
 }
 
 // The seeds, and the draws until enough of them count. One that does not count gets a substitute but is still dialled.
-// Otherwise the overlay would stay split after a partition.
+// Otherwise the overlay would stay split after a partition. One that has moved is tried where the directory has it.
 std::map<Endpoint, Peers::Neighbour> Peers::neighbours() const {
   std::map<Endpoint, LinkId> working;  // The link that this node dialled, if there are two.
   for (const auto& [link, peer] : peers_) {
@@ -42,8 +42,12 @@ std::map<Endpoint, Peers::Neighbour> Peers::neighbours() const {
     }
     if (neighbour.counts) counting.insert(node_at(endpoint));
   };
-  for (const Endpoint& endpoint : overlay_.neighbours()) {
-    if (counting.size() < kNeighbours) choose(endpoint);
+  for (std::size_t draw = 0; draw < overlay_.neighbours().size() && counting.size() < kNeighbours; ++draw) {
+    const Endpoint& endpoint = overlay_.neighbours()[draw];
+    choose(endpoint);
+    if (chosen.at(endpoint).link || !dialler_.is_failing(endpoint)) continue;
+    const std::optional<Endpoint> listed = overlay_.neighbour_in(*directory_, draw);
+    if (listed && listed != endpoint) choose(*listed);
   }
   std::ranges::for_each(settings_.seeds, choose);
   return chosen;

@@ -9,15 +9,21 @@ constexpr std::size_t kDraws = 64;
 
 Overlay::Overlay(std::shared_ptr<const Context> context, const NodeSettings& settings, const PublicKey& stand_in)
     : context_(std::move(context)), families_(settings.families), roles_(*context_, settings) {
-  for (const HostedRelay& relay : settings.relays) {
+  const auto add = [](std::set<Endpoint>& endpoints, const Description& description) {
     for (const Families family : {kIpv4, kIpv6}) {
-      if (const std::optional<Endpoint> endpoint = relay.description.peer_endpoint(family)) own_.insert(*endpoint);
+      if (const std::optional<Endpoint> endpoint = description.peer_endpoint(family)) endpoints.insert(*endpoint);
     }
-  }
+  };
+  for (const HostedRelay& relay : settings.relays) add(own_, relay.description);
+  known_at_ = own_;
+  for (const auto& [relay, key] : roles_.relays) add(known_at_, *description_of(key->public_key()));
+  for (const auto& [seat, key] : roles_.seats) add(known_at_, *description_of(key->public_key()));
   const SecretKey* identity = roles_.identity();
   for (const RelayIndex relay : draws(identity != nullptr ? identity->public_key() : stand_in)) {
     const auto endpoint = context_->state.roster[relay.value].entry.description.peer_endpoint(families_);
-    if (endpoint && !is_own(*endpoint)) neighbours_.push_back(*endpoint);
+    if (!endpoint || is_own(*endpoint) || roles_.relays.contains(relay)) continue;
+    neighbours_.push_back(*endpoint);
+    drawn_.push_back(relay);
   }
   for (std::uint32_t seat = 0; seat < context_->keys.size(); ++seat) {
     const std::optional<Endpoint> endpoint = endpoint_of(context_->keys[seat]);
@@ -54,7 +60,14 @@ bool Overlay::lists(const PublicKey& key, const Endpoint& endpoint) const {
 }
 
 std::optional<Endpoint> Overlay::endpoint_in(const Directory& directory, Seat seat) const {
-  Description description = *description_of(context_->keys[seat.value]);
+  return listed_endpoint(directory, *description_of(context_->keys[seat.value]));
+}
+
+std::optional<Endpoint> Overlay::neighbour_in(const Directory& directory, std::size_t draw) const {
+  return listed_endpoint(directory, context_->state.roster[drawn_[draw].value].entry.description);
+}
+
+std::optional<Endpoint> Overlay::listed_endpoint(const Directory& directory, Description description) const {
   const auto listed = directory.by_id.find(description.id);
   if (listed == directory.by_id.end()) return std::nullopt;
   description.addresses = listed->second.addresses;

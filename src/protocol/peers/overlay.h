@@ -21,7 +21,8 @@ class Overlay {
   // Where to dial the seats of other nodes. Which of them a link leads to is for Peers to say.
   const std::map<Seat, Endpoint>& seat_endpoints() const { return seat_endpoints_; }
 
-  const std::set<Endpoint>& own() const { return own_; }
+  // With those at which the log still has its keys, since it may answer there until a new address is enrolled.
+  const std::set<Endpoint>& known_at() const { return known_at_; }
   bool is_own(const Endpoint& endpoint) const { return own_.contains(endpoint); }
   bool has_seat(const PublicKey& key) const { return std::ranges::count(context_->keys, key) != 0; }
   bool knows(const PublicKey& key) const { return context_->relay_with(key) || has_seat(key); }
@@ -31,16 +32,20 @@ class Overlay {
   bool lists(const PublicKey& key, const Endpoint& endpoint) const;
   // Where the directory has the seat's relay now, which is news to the log until the next block.
   std::optional<Endpoint> endpoint_in(const Directory& directory, Seat seat) const;
+  std::optional<Endpoint> neighbour_in(const Directory& directory, std::size_t draw) const;  // Likewise.
 
  private:
   const Description* description_of(const PublicKey& key) const;
+  std::optional<Endpoint> listed_endpoint(const Directory& directory, Description description) const;
   std::vector<RelayIndex> draws(const PublicKey& key) const;
 
   std::shared_ptr<const Context> context_;
   Families families_;
   Roles roles_;
   std::set<Endpoint> own_;
+  std::set<Endpoint> known_at_;
   std::vector<Endpoint> neighbours_;
+  std::vector<RelayIndex> drawn_;  // In step with those.
   std::map<Seat, Endpoint> seat_endpoints_;
 };
 

@@ -57,7 +57,11 @@ void Peers::seek(std::vector<Endpoint> endpoints, Generation log) {
 
 void Peers::link_to_members() {
   member_shortcuts_.clear();
-  std::ranges::copy(std::views::values(overlay_.seat_endpoints()), std::back_inserter(member_shortcuts_));
+  for (const auto& [seat, endpoint] : overlay_.seat_endpoints()) {
+    member_shortcuts_.push_back(endpoint);
+    const std::optional<Endpoint> listed = overlay_.endpoint_in(*directory_, seat);
+    if (listed && listed != endpoint) member_shortcuts_.push_back(*listed);
+  }
   outbox_.random.shuffle(member_shortcuts_);
   member_shortcuts_.resize(std::min(member_shortcuts_.size(), kNeighbours));
   maintain_at_ = {};

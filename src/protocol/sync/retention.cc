@@ -17,8 +17,10 @@ Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers, cons
 void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoch end) {
   const NodeSettings& settings = local_.settings;
   keepers_.emplace(context.state.roster, usual_log_bytes(context, earlier_epochs));
-  std::vector<Description> relays(settings.relays.size());
-  std::ranges::transform(settings.relays, relays.begin(), &HostedRelay::description);
+  std::vector<Description> relays;  // As the roster has them, which is how others work out its shares.
+  for (const auto& [relay, key] : peers_.overlay().roles().relays) {
+    relays.push_back(context.state.roster[relay.value].entry.description);
+  }
   left_in_ = has_left() ? std::optional(log_.generation == 0 ? left_in_.value_or(end) : end) : std::nullopt;
   custody_.assign(left_in_           ? std::vector<Share>{}
                   : settings.archive ? std::vector<Share>{{.lots = Share::kAll}}
@@ -94,8 +96,10 @@ void Retention::on_message(LinkId link, const Message& message) {
   const Peer& peer = peers_.all().at(link);
   if (log_.generation == 0 && std::holds_alternative<GetHoldings>(message) && peer.proves_keys &&
       peers_.may_serve(link)) {
-    const std::set<Endpoint>& own = peers_.overlay().own();
-    peers_.charge(link, outbox_.send(std::span(&link, 1), Listening{{own.begin(), own.end()}}));
+    const std::set<Endpoint>& own = peers_.overlay().known_at();
+    Listening listening{{own.begin(), own.end()}};
+    for (const auto& [seed, lots] : custody_.shares) listening.shares.push_back({seed, lots});
+    peers_.charge(link, outbox_.send(std::span(&link, 1), listening));
   } else if (const auto* theirs = holdings_in(message); theirs != nullptr && awaited_.contains(link)) {
     offered_.emplace(link, *theirs);
   } else if (theirs != nullptr) {
@@ -115,11 +119,18 @@ void Retention::take_offer(LinkId link, const Holdings& theirs) {
 }
 
 // Whatever a node says of its addresses, it is heard only under those at which it has answered. A node of an older
-// release does not say which are its own, and so confirms nothing.
+// release does not say which are its own, and so confirms nothing. Nor does a node confirm what it does not mean to
+// keep, or keepers could drop an epoch on each other's word.
 void Retention::hear(LinkId link, const Listening& listening) {
   std::map<std::uint64_t, std::pair<Share, bool>> by_seed;
+  std::map<std::uint64_t, std::uint32_t> own_lots;
+  for (const auto& [seed, lots] : listening.shares) own_lots[seed] = lots;
+  const bool keeps_all = std::ranges::count(listening.shares, Share::kAll, &Listening::Share::lots) != 0;
   const auto add = [&](const Endpoint& endpoint, bool has_answered) {
-    if (const Share* share = keepers_->share_at(endpoint)) by_seed[share->seed] = {*share, has_answered};
+    const Share* share = keepers_->share_at(endpoint);
+    if (share == nullptr) return;
+    const std::uint32_t lots = keeps_all ? share->lots : std::min(share->lots, own_lots[share->seed]);
+    by_seed[share->seed] = {{share->seed, lots}, has_answered};
   };
   for (const Endpoint& endpoint : listening.endpoints) add(endpoint, false);
   for (const Endpoint& endpoint : peers_.all().at(link).endpoints) add(endpoint, true);

@@ -24,8 +24,9 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
   std::visit(
       [&](const auto& request) {
         if constexpr (requires { this->answer(request, open); }) {
-          const bool is_open = request.epoch >= open.context().epoch() && generation_of(request.epoch) == 0;
-          const bool is_rationed = ration_.applies(is_open && !std::holds_alternative<GetState>(message));
+          const bool is_urgent = std::holds_alternative<GetHoldings>(message) ||
+                                 (request.epoch >= open.context().epoch() && generation_of(request.epoch) == 0);
+          const bool is_rationed = ration_.applies(is_urgent && !std::holds_alternative<GetState>(message));
           const bool must_wait = is_rationed && !has_waited && !ration_.has_room();
           if (must_wait && peers_.may_serve(link) && ration_.hold(link, message)) return;
           if (must_wait || !peers_.may_serve(link)) {
