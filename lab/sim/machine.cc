@@ -1,5 +1,7 @@
 #include "lab/sim/machine.h"
 
+#include "protocol/epoch/quarantine.h"
+
 namespace driftway::sim {
 namespace {
 
@@ -94,7 +96,7 @@ bool Machine::hosts(const PublicKey& key) const {
 
 bool Machine::holds_back(const PublicKey& key) const {
   const Head stored = head();
-  return hosts(key) && (stored.quarantine || (stored.hosted && !std::ranges::binary_search(*stored.hosted, key)));
+  return hosts(key) && (has_lost_votes(stored) || (stored.hosted && !std::ranges::binary_search(*stored.hosted, key)));
 }
 
 bool Machine::has_quarantine() const {

@@ -159,7 +159,7 @@ std::optional<Block> highest_notarized_block(const Network& network, const Commi
 }  // namespace
 
 Salvage salvage(const Network& network, std::span<const OldFolder> folders, const SalvageOptions& options) {
-  auto survivors = Survivors::of<Head>(folders, options);
+  auto survivors = Survivors::of<Head>(folders, options, [](const Head& head) { return head.quarantine.has_value(); });
   const State state = newest_state(network, survivors);
   const Epoch open = state.epoch;
   const CommitteeKeys committee = open == Epoch{0} ? network.first_committee() : keys_of(state.committee);

@@ -3,6 +3,7 @@
 #include "log/replay.h"
 #include "protocol/common/items.h"
 #include "protocol/epoch/journal.h"
+#include "protocol/epoch/quarantine.h"
 #include "protocol/moved_keys.h"
 
 namespace driftway {
@@ -87,7 +88,7 @@ LastBlock last_block_of(const Context& context, Survivors& survivors) {
 
 Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const OldFolder> folders,
                 const SalvageOptions& options) {
-  auto survivors = Survivors::of<Head>(folders, options);
+  auto survivors = Survivors::of<Head>(folders, options, has_lost_votes);
   const Context context(network, newest_state(*network, survivors));
   const State& state = context.state;
   const auto [kept, is_decided] = last_block_of(context, survivors);

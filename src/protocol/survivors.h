@@ -34,12 +34,13 @@ struct Survivor : OldFolder {
 class Survivors {
  public:
   template <typename Head>
-  static Survivors of(std::span<const OldFolder> folders, const SalvageOptions& options) {
+  static Survivors of(std::span<const OldFolder> folders, const SalvageOptions& options,
+                      bool (*has_lost_votes)(const Head&)) {
     std::vector<Survivor> all;
     for (const OldFolder& folder : folders) {
       const auto head = folder.store->load_required<Head>(Table::kHead, {}, "head");
       Survivor& survivor = all.emplace_back(Survivor{folder, head.epoch});
-      std::set<PublicKey>& keys = head.quarantine ? survivor.keys_in_quarantine : survivor.keys;
+      std::set<PublicKey>& keys = has_lost_votes(head) ? survivor.keys_in_quarantine : survivor.keys;
       if (head.hosted) keys.insert(head.hosted->begin(), head.hosted->end());
     }
     return {std::move(all), options};

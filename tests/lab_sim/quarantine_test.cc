@@ -158,6 +158,49 @@ TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
   scene.run_epochs(6);
 }
 
+TEST(Quarantine, ASeatWhoseRelayHasLeftDoesNotTakeAFreeOneWithIt) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 4, .seats = 4, .term_epochs = 8});
+  std::vector<HostedRelay>& leavers = scene.node(0).installation.settings.relays;
+  ASSERT_EQ(leavers.size(), 2);
+  scene.run_epochs(1);
+  for (HostedRelay& relay : leavers) relay.leaving = true;
+  scene.node(0).restart();
+  scene.run_epochs(2);
+  ASSERT_EQ(scene.state().roster.size(), 2);
+  while (!leavers.empty()) scene.faults.take_in(scene.node(0), 0, scene.node(1), {});
+  EXPECT_NO_THROW(scene.run_epochs(6));
+}
+
+TEST(Quarantine, ANodeThatCopiesVotesSaysSo) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7});
+  scene.run_epochs(2);
+  empty_disk(scene, 0);
+  scene.run_to_close(Seconds{-1});
+  EXPECT_FALSE(scene.node(0).view().voting);
+  EXPECT_THAT(scene.node(0).view().abstains_because, testing::HasSubstr("only copy"));
+}
+
+// That release abstains while the head has a nonce, and writes all its keys into the head as it starts.
+TEST(Quarantine, GoingBackToTheLastReleaseFreesNoKey) {
+  Scene scene({.honest_nodes = 4, .honest_relays = 7, .seats = 7});
+  Machine& node = scene.node(3);
+  scene.run_epochs(2);
+  scene.faults.take_in(scene.node(0), 0, node, {});
+  scene.simulation.run_for(Seconds{10});
+  node.kill();
+  Head head = node.head();
+  ASSERT_EQ(head.hosted->size(), 1);
+  EXPECT_TRUE(head.quarantine);
+  const PublicKey taken_in = node.installation.settings.relays.back().key.public_key();
+  head.hosted->insert(std::ranges::lower_bound(*head.hosted, taken_in), taken_in);
+  node.disk.commit(std::array{write_of(Table::kHead, {}, head)});
+  node.start();
+  scene.simulation.run_for(Seconds{10});
+  EXPECT_TRUE(node.holds_back(taken_in));
+  scene.run_epochs(3);
+  EXPECT_FALSE(node.head().quarantine);
+}
+
 TEST(Quarantine, AFollowerHasNothingToForget) {
   Scene scene({.followers = 1});
   scene.run_epochs(1);

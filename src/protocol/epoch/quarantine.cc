@@ -14,8 +14,21 @@ std::vector<PublicKey> keys_in_quarantine(const LocalState& local) {
   return keys;
 }
 
+// Its second half is a hash of the first and of the free keys, which the earlier release changes if it starts.
+Digest nonce_for_earlier_release(Digest nonce, const Head& head) {
+  const std::span second_half = std::span(nonce.bytes).last<16>();
+  std::ranges::fill(second_half, 0);
+  const Digest hash = hash_of("some keys are free", nonce, head.hosted);
+  std::ranges::copy(std::span(hash.bytes).first<16>(), second_half.begin());
+  return nonce;
+}
+
 void store_quarantine(LocalState& local, Outbox& outbox, const Digest& nonce) {
   local.quarantine = {nonce, keys_in_quarantine(local)};
+  Head& head = local.head;
+  head.quarantine.reset();
+  if (!local.quarantine.keys.empty()) head.quarantine = Quarantine{nonce_for_earlier_release(nonce, head)};
+  outbox.store(write_of(Table::kHead, {}, head));
   outbox.store(write_of(Table::kQuarantine, {}, local.quarantine));
 }
 
@@ -39,6 +52,10 @@ bool is_freed_by(const LocalState& local, const Context& context, const Body& bo
 
 }  // namespace
 
+bool has_lost_votes(const Head& head) {
+  return head.quarantine && head.quarantine->nonce != nonce_for_earlier_release(head.quarantine->nonce, head);
+}
+
 bool is_in_quarantine(const LocalState& local, const PublicKey& key) {
   return !std::ranges::binary_search(local.head.hosted.value(), key);
 }
@@ -47,28 +64,29 @@ void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicK
   const std::set<PublicKey> named(keys.begin(), keys.end());
   const auto is_named = [&](const PublicKey& key) { return named.contains(key); };
   if (std::erase_if(local.head.hosted.value(), is_named) == 0) return;
-  outbox.store(write_of(Table::kHead, {}, local.head));
   store_quarantine(local, outbox, outbox.random.digest());
   outbox.commit(Urgency::kBeforeSends);
 }
 
 void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& context) {
   Head& head = local.head;
-  const bool has_lost_votes = std::exchange(head.quarantine, {}).has_value();
+  const bool is_lost = has_lost_votes(head);
   std::vector<PublicKey> free;
   for (const HostedRelay& relay : local.settings.relays) {
     const PublicKey& key = relay.key.public_key();
     // A store that names no keys is new, and only a founder can have a seat before a block could free its key.
     const bool is_free = head.hosted ? !is_in_quarantine(local, key) : context.relay_with(key).has_value();
-    if (is_free && !has_lost_votes) free.push_back(key);
+    if (is_free && !is_lost) free.push_back(key);
   }
   std::ranges::sort(free);
-  if (std::exchange(head.hosted, free) != free || has_lost_votes) outbox.store(write_of(Table::kHead, {}, head));
+  const bool has_other_free_keys = std::exchange(head.hosted, free) != free;
 
   local.last_measured = head.epoch;
   local.quarantine = local.archive.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
-  if (has_lost_votes || local.quarantine.keys != keys_in_quarantine(local)) {
+  if (is_lost || local.quarantine.keys != keys_in_quarantine(local)) {
     store_quarantine(local, outbox, outbox.random.digest());
+  } else if (has_other_free_keys) {
+    store_quarantine(local, outbox, local.quarantine.nonce);
   }
 }
 

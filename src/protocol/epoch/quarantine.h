@@ -9,6 +9,9 @@
 // The nonce must be in the key's own slot if it has one, and another node's nonce there puts the key back into
 // quarantine. So once two nodes with one key have noticed each other, only one of them is free in any epoch.
 //
+// The release before this one knows only Head::quarantine, which holds back all the keys. So that going back to it
+// frees none, that is set while any key is in quarantine, to a nonce that this release can tell from every other.
+//
 // vote_guard.h says what a seat may do meanwhile.
 #pragma once
 
@@ -16,6 +19,9 @@
 #include "protocol/common/outbox.h"
 
 namespace driftway {
+
+// Whether all the keys are in quarantine, whatever Head::hosted says.
+bool has_lost_votes(const Head& head);
 
 bool is_in_quarantine(const LocalState& local, const PublicKey& key);
 
@@ -29,7 +35,7 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
 // while it was away.
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context);
 
-// As the node leaves the block's epoch. The caller stores the head.
+// As the node leaves the block's epoch.
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const Context& context, const Block& final_block);
 
 Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay);

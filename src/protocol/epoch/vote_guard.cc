@@ -56,8 +56,9 @@ void VoteGuard::publish_nonce() {
   outbox_.warn(
       fmt::format("epoch {}: {} of this node's keys may have voted on another node or a lost disk, and abstain",
                   context_.epoch().value, keys));
-  // A key that has left the roster has no slot of its own.
-  if (signers.empty() && !roles_.relays.empty()) signers.insert(*roles_.relays.begin());
+  if (const auto lender = relay_to_lend_its_slot(); signers.empty() && lender) {
+    signers.emplace(*lender, roles_.relays.at(*lender));
+  }
   std::vector<Part> parts;
   for (const auto& [relay, key] : signers) {
     if (pool_.held(kNonces).has(relay.value)) continue;
@@ -65,6 +66,15 @@ void VoteGuard::publish_nonce() {
   }
   publisher_.publish(kNonces, std::move(parts));
   census_.declare(held_back_);
+}
+
+// To a key that has left the roster. A nonce in the slot of a seat would declare that seat's quarantine.
+std::optional<RelayIndex> VoteGuard::relay_to_lend_its_slot() const {
+  for (const auto& [relay, key] : roles_.relays) {
+    if (is_in_quarantine(local_, key->public_key()) || std::ranges::count(context_.keys, key->public_key()) == 0)
+      return relay;
+  }
+  return std::nullopt;
 }
 
 VoteGuard::Need VoteGuard::need() const {
@@ -96,9 +106,10 @@ std::optional<Vote> VoteGuard::vote_to_copy(Topic topic) const {
 
 std::string VoteGuard::reason_to_abstain() const {
   if (context_.rules == nullptr) return "the network has moved to rules that this program does not know: upgrade it";
-  if (!held_back_.empty() && need() != Need::kCopies) {
-    return fmt::format("{} of its {} seats may have lost votes, and wait until {}", held_back_.count(),
-                       roles_.seats.size(), roles_.relays.empty() ? "the term ends" : "a block holds its nonce");
+  if (!held_back_.empty()) {
+    return fmt::format("{} of its {} seats may have lost votes, and {} until {}", held_back_.count(),
+                       roles_.seats.size(), need() == Need::kCopies ? "only copy the others'" : "wait",
+                       relay_to_lend_its_slot() ? "a block holds its nonce" : "the term ends");
   }
   return local_.caught_up_at ? "" : "it has not yet caught up with its peers";
 }

@@ -33,7 +33,7 @@ class VoteGuard {
   Bitmap copying_seats() const;
   std::optional<Vote> vote_to_copy(Topic topic) const;  // While there are copying seats.
 
-  std::string reason_to_abstain() const;  // Empty if all of the node's seats act.
+  std::string reason_to_abstain() const;  // Empty if all of the node's seats vote by themselves.
   std::string reason_to_pause() const;    // Empty unless quarantines hold up the epoch.
 
   // Each begins a quarantine if it shows a free key's signature on something that the node has no record of.
@@ -48,6 +48,7 @@ class VoteGuard {
   void on_forgotten_signature(std::string_view what);
   void on_foreign_nonce(RelayIndex relay);
   void publish_nonce();
+  std::optional<RelayIndex> relay_to_lend_its_slot() const;
   Need need() const;
 
   const Context& context_;
