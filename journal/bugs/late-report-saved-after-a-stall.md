@@ -1,9 +1,9 @@
 # A report can be saved after the announced close
 
-Status: open
-Known issue: A colluder's report is saved although it was sent after the announced close | The epoch opened late, after a stall | Cutoff.AnEpochThatOpensAfterItsCloseSavesNothingThatIsGossipedThen
+Status: fixed
 
-- **Known from** the project's own records, and now shown in the simulator. An epoch opens after its close, and a colluder gossips a report before the members list. All nodes still agree, and the header's `cutoff` is true.
+- **Known from** the project's own records, and shown in the simulator. An epoch opens after its close, and a colluder gossips a report before the members list. All nodes still agreed, and the header's `cutoff` was true.
 - **Cause.** A member that was down must gather reports before it lists, or timely ones would be refused. Nothing in a report says when it was sent.
-- **Considered, and not built.** Taking only reports that a list names: colluders name theirs. Taking none after seeing a quorum still in the last epoch past this close: one restarted member beside f colluders is enough to save it, and a fast clock would list nothing.
-- **Test.** `Cutoff.AnEpochThatOpensAfterItsCloseSavesNothingThatIsGossipedThen`, an expected failure.
+- **Fix.** A member that had the schedule only after the close lists no report, unless over a third of the roster have reported, which colluders cannot bring about. After a stall every honest member is such, so no report has f + 1 lists. If an honest quorum was up in time, f + 1 of its members are in any quorum of lists, so no timely report is lost. No block's validity changes.
+- **Cost.** If nearly all members were away from before an epoch opened until after its close, and at most a third reported, those reports are refused. The epoch would be incomplete anyway. Members of the last release still list late reports.
+- **Tests.** `Cutoff.AnEpochThatOpensAfterItsCloseSavesNothingThatIsGossipedThen`. `Cutoff.MembersThatWereDownForAWholeEpochStillSaveItsReports` guards the exception.

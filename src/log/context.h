@@ -9,7 +9,7 @@
 namespace driftway {
 
 using View = Number<struct ViewTag, std::uint32_t>;   // One leader's turn at deciding an epoch's block.
-inline constexpr std::uint32_t kMostViews = 1 << 15;  // Of an epoch: over three weeks of them.
+inline constexpr std::uint32_t kMostViews = 1 << 15;  // Of an epoch: centuries of them.
 
 // A network as one program sees it.
 struct Network {

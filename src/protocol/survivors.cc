@@ -15,7 +15,9 @@ Survivors::Survivors(std::vector<Survivor> all, SalvageOptions options)
     recorded[survivor.store] = survivor.store->load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
   });
   for (Survivor& survivor : all_) {
-    survivor.keys_in_quarantine.insert(recorded[survivor.store].keys.begin(), recorded[survivor.store].keys.end());
+    for (const PublicKey& key : recorded[survivor.store].keys) {  // An earlier release frees keys only in the head.
+      if (!survivor.keys.contains(key)) survivor.keys_in_quarantine.insert(key);
+    }
     if (survivor.keys_in_quarantine.empty()) continue;
     options_.tell(fmt::format("{} does not speak for the {} of its keys that are in quarantine", survivor.name,
                               survivor.keys_in_quarantine.size()));

@@ -246,6 +246,37 @@ TEST(Cutoff, ClocksThatAllStepForwardForAWhileCostNoEpoch) {
   scene.run_epochs(2);
   scene.run_to_close(Seconds{-200});
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{30});
+  scene.run_epochs(2);
+  for (const Epoch epoch : {Epoch{2}, Epoch{3}}) EXPECT_EQ(scene.record(epoch).block->header.reports, 7);
+}
+
+TEST(Cutoff, ClocksThatWereAllSlowForEpochsArePutRightWithinOneLength) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{30});
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, kUntilHealed);
+  scene.simulation.run_for(scene.simulation.shape.epoch_length);
+  EXPECT_TRUE(scene.record({2}).statement.value().complete);
+  EXPECT_GT(scene.simulation.reference.open().closes_at(), kYear);
+}
+
+TEST(Cutoff, MachinesThatAllSleptThroughACloseCloseAtOnce) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{30});
+  for (Machine& node : scene.simulation.machines) {
+    scene.faults.step_clock(node, kYear, kUntilHealed);
+    node.deliver(Tick{.after_sleep = true});
+  }
+  scene.simulation.run_for(Seconds{30});
+  EXPECT_GT(scene.open_epoch(), Epoch{2});
+}
+
+TEST(Cutoff, ClocksThatAllStepForwardByOneLengthCostNoEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-200});
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, Seconds{240}, Seconds{30});
   scene.run_epochs(1);
   KNOWN_BUG("wrong-clocks-empty-an-epoch", scene.record({2}).statement->complete);
 }
@@ -267,7 +298,21 @@ TEST(Cutoff, AClockThatStepsForwardLateInTheWindowKeepsTheSamples) {
   EXPECT_EQ(measured_at.size(), 1);
 }
 
-// A member that was down must still gather reports, and cannot tell a timely one from a colluder's late one.
+TEST(Cutoff, MembersThatWereDownForAWholeEpochStillSaveItsReports) {
+  Scene scene({.honest_nodes = 16, .honest_relays = 16, .seats = 4, .term_epochs = 8});
+  scene.run_epochs(1);
+  const EpochRecord& record = scene.simulation.reference.open();
+  for (Machine& node : scene.simulation.machines) {
+    if (node.view().seats.empty()) continue;
+    node.kill();
+    node.disk.commit(std::array{Write{{Table::kSealedAt, {0}}}});  // As if it had skipped to the epoch.
+  }
+  scene.run_to_close(Seconds{10});
+  for (Machine& node : scene.simulation.machines) node.start();
+  scene.run_epochs(1);
+  EXPECT_EQ(record.block->header.reports, 12);
+}
+
 TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsGossipedThen) {
   Scene scene(five_and_two_colluders());
   scene.run_epochs(2);
@@ -281,7 +326,7 @@ TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsGossipedThen) {
   scene.node(5).clock_error = Seconds{-600};  // So that its node takes the report, and passes it on.
   ASSERT_EQ(scene.node(5).submit(report_of_relay_0(scene))->kind, Admission::Kind::kPending);
   scene.run_epochs(1);
-  KNOWN_BUG("late-report-saved-after-a-stall", late.block->header.reports == 0);
+  EXPECT_EQ(late.block->header.reports, 0);
 }
 
 }  // namespace

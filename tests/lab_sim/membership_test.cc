@@ -1,6 +1,4 @@
-#include "protocol/common/outbox.h"
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -122,17 +120,17 @@ TEST(Membership, MembersThatListARelayAfterItsRequestAdmitItInThatEpoch) {
   EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
 }
 
+// The blocks that colluders forge are valid, and have no changes.
 TEST(Membership, ALeaderCannotLeaveOutAJoinThatEveryListNames) {
-  Scene scene(seven_nodes());
+  Scene scene(five_and_two_colluders(), {{Trick::kEquivocate}});
   scene.run_epochs(1);
-  const HostedRelay& relay = scene.start_newcomer();
-  scene.list(relay);
-  const EpochRecord& record = scene.simulation.reference.open();
-  scene.run_epochs(1);
-  Body body = record.block->body;
-  ASSERT_EQ(std::exchange(body[Section::kChanges], {}).size(), 1);
-  const Block without = make_block(*record.context, std::move(body));
-  KNOWN_BUG("leader-can-leave-out-a-join", objection_to([&] { check_block(*record.context, without); }).has_value());
+  for (int joins = 0; joins < 3; ++joins) {
+    while (!leads_first_view(scene, 5) && !leads_first_view(scene, 6)) scene.run_epochs(1);
+    const HostedRelay& relay = scene.start_newcomer();
+    scene.list(relay);
+    scene.run_epochs(1);
+    EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
+  }
 }
 
 TEST(Membership, FDirectoriesCannotEvictARelayAndAQuorumOfThemDoesAfterADay) {

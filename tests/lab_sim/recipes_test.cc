@@ -133,6 +133,20 @@ TEST(AddARelay, ItVotesFromTheFirstEpochOfItsSeat) {
   EXPECT_FALSE(scene.node(0).has_quarantine());
 }
 
+TEST(AddARelay, ItIsFreedThoughAnotherIsAddedInThatEpoch) {
+  Scene scene({.seats = 9});
+  scene.run_epochs(1);
+  Machine& node = scene.node(0);
+  for (int added = 0; added < 2; ++added) {
+    scene.list(relays_of(node).emplace_back(scene.simulation.population.new_relay(node.installation.addresses)));
+    node.restart();
+    scene.simulation.run_for(Seconds{10});
+  }
+  scene.run_epochs(1);
+  ASSERT_EQ(scene.state().roster.size(), 6);
+  EXPECT_FALSE(node.has_quarantine());
+}
+
 // Three joiners on one node, which would be too many dead seats. They leave in each epoch of a term in turn.
 TEST(Leave, TheLogGoesOnIfTheNodeStopsAsSoonAsItSaysThatItMay) {
   for (std::uint32_t wait = 0; wait < 5; ++wait) {

@@ -2,7 +2,6 @@
 #include "protocol/common/items.h"
 #include "protocol/common/timeouts.h"
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -75,15 +74,16 @@ TEST(Wait, ABareQuorumDoesNotWaitForItsSlowClocks) {
   EXPECT_LT(sealed_at(scene.node(2), {2}) - scene.record({2}).context->state.closes_at, Seconds{90} / 4);
 }
 
-// Peers drop a node that announces a certificate of a later view. A leader that has lost its link gets an eighth of
-// one.
-TEST(Views, DoNotRunOutWithinAYear) {
+// Peers drop a node that announces a certificate of a later view. A view itself can end at once.
+TEST(Views, DoNotRunOutWithinACentury) {
   Scene scene({});
-  const Timeouts timeouts(std::chrono::hours{1});
   const std::size_t views = slots_on(*scene.simulation.reference.open().context, {Kind::kNullification});
   Milliseconds all{};
-  for (std::uint32_t view = 0; view < views; ++view) all += timeouts.view_timeout({view}) / 8;
-  KNOWN_BUG("long-indecision-runs-out-of-views", all > std::chrono::years{1});
+  for (std::uint32_t view = 0; view < views; ++view) {
+    ASSERT_LE(Timeouts::pause_before({view}), Seconds{2} + all / 500);
+    all += Timeouts::pause_before({view});
+  }
+  EXPECT_GT(all, std::chrono::years{100});
 }
 
 }  // namespace

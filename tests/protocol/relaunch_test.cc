@@ -169,6 +169,11 @@ TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatAnotherHasInQuarantine) {
   EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
 }
 
+TEST_F(RelaunchTest, AQuarantineThatTheLastReleaseEndedTakesNoSeat) {
+  stores[0].values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
+  EXPECT_EQ(refusal(), "none");
+}
+
 TEST_F(RelaunchTest, AQuarantineInAFolderThatWasGivenUpLongAgoTakesNoSeat) {
   MemoryArchive old = stores[0];
   old.values[{Table::kHead}] = encode(Head{.network = chain.network->id, .epoch = {1}});

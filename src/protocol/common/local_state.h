@@ -20,9 +20,10 @@ struct LocalState {
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
   QuarantinedKeys quarantine;
-  std::string incomplete_because;              // Of the last epoch, if this run sealed it.
-  std::map<PublicKey, Addresses> enrolled_at;  // The node's free keys, in the last epoch that it entered.
-  Epoch last_measured;                         // No later report by a key outside quarantine was made on this node.
+  std::vector<QuarantinedKeys> earlier_quarantines;  // Each with the keys that have been in ever since.
+  std::string incomplete_because;                    // Of the last epoch, if this run sealed it.
+  std::map<PublicKey, Addresses> enrolled_at;        // The node's free keys, in the last epoch that it entered.
+  Epoch last_measured;  // No later report by a key outside quarantine was made on this node.
 };
 
 }  // namespace driftway

@@ -49,7 +49,7 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_),
       proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, candidates_, dealer_.valid()),
-      voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_),
+      voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_, changes_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
       sealer_(context_, roles_, outbox, peers, publisher_, subscriptions_),
       decision_requests_(outbox, peers) {
@@ -203,11 +203,14 @@ void OpenEpoch::advance_until_decided() {
                              [&](PeerRequest& request) { request.ask(GetDecision{epoch}); });
 
   guard_.advance();
+  if (!local_.caught_up_at || *local_.caught_up_at > cutoff_.opened_at()) cutoff_.on_wake();
   cutoff_.advance();
   if (local_.caught_up_at && !std::exchange(changes_requested_, true)) {
     changes_.publish_requests();
     changes_.take_up([this](const Part& change) { return changes_.backs(change); });
   }
+
+  changes_.note_timely_by(cutoff_.expected_close() - outbox_.timeouts.report_slack);
 
   if (stage_ == Stage::kOpen && cutoff_.has_closed()) stage_ = Stage::kClosed;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
@@ -227,7 +230,9 @@ void OpenEpoch::advance_until_decided() {
 }
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {
-  const List list = make_list(*context_, local_, pool_, changes_.listings_to_name(), cutoff_.time_to_state());
+  List list = make_list(*context_, local_, pool_, changes_.listings_to_name(), cutoff_.time_to_state());
+  // If the epoch was open in time for others, f + 1 of them are in any quorum of lists, and name its timely reports.
+  if (cutoff_.opened_too_late() && !reporter_.others_are_reporting()) list.reports = {};
   journal_.keep_pooled(Section::kReports, list.reports);
   journal_.keep_pooled(Section::kNonces, list.nonces);
   publisher_.publish_from(seats, {Kind::kList}, Purpose::kList, list);

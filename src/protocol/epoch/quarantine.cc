@@ -5,6 +5,9 @@
 namespace driftway {
 namespace {
 
+constexpr Key kEarlierQuarantines{Table::kQuarantine, {}, 1};
+constexpr std::size_t kMostEarlierQuarantines = 8;
+
 std::vector<PublicKey> keys_in_quarantine(const LocalState& local) {
   std::vector<PublicKey> keys;
   for (const HostedRelay& relay : local.settings.relays) {
@@ -24,7 +27,17 @@ Digest nonce_for_earlier_release(Digest nonce, const Head& head) {
 }
 
 void store_quarantine(LocalState& local, Outbox& outbox, const Digest& nonce) {
+  std::vector<QuarantinedKeys>& earlier = local.earlier_quarantines;
+  if (nonce != local.quarantine.nonce) earlier.push_back(local.quarantine);
   local.quarantine = {nonce, keys_in_quarantine(local)};
+  for (QuarantinedKeys& each : earlier) {
+    std::erase_if(each.keys,
+                  [&](const PublicKey& key) { return !std::ranges::binary_search(local.quarantine.keys, key); });
+  }
+  std::erase_if(earlier, [](const QuarantinedKeys& each) { return each.keys.empty(); });
+  if (earlier.size() > kMostEarlierQuarantines) earlier.erase(earlier.begin());
+  outbox.store({kEarlierQuarantines, encode(earlier)});
+
   Head& head = local.head;
   head.quarantine.reset();
   if (!local.quarantine.keys.empty()) head.quarantine = Quarantine{nonce_for_earlier_release(nonce, head)};
@@ -32,15 +45,17 @@ void store_quarantine(LocalState& local, Outbox& outbox, const Digest& nonce) {
   outbox.store(write_of(Table::kQuarantine, {}, local.quarantine));
 }
 
-bool is_freed_by(const LocalState& local, const Context& context, const Body& body, const HostedRelay& relay) {
+bool is_freed_by(const QuarantinedKeys& quarantine, const Context& context, const Body& body,
+                 const HostedRelay& relay) {
   const PublicKey& key = relay.key.public_key();
+  if (!std::ranges::binary_search(quarantine.keys, key)) return false;
   const std::optional<RelayIndex> index = context.relay_with(key);
-  const auto is_own_nonce = [&](const Part& nonce) { return body_of<Digest>(nonce.bytes) == local.quarantine.nonce; };
+  const auto is_own_nonce = [&](const Part& nonce) { return body_of<Digest>(nonce.bytes) == quarantine.nonce; };
   const auto is_own_enrolment = [&](const Part& part) {
     const auto change = body_of<Change>(part.bytes);
     const auto* enrolment = std::get_if<Enrolment>(&change.request);
     return enrolment != nullptr && enrolment->entry.key == key &&
-           enrolment->possession == salted_enrolment(local, relay).possession;
+           enrolment->possession == Enrolment::of(relay.key, relay.description, quarantine.nonce).possession;
   };
   if (index) {
     const Part* nonce = find_part(body[Section::kNonces], index->value);
@@ -82,7 +97,13 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
   const bool has_other_free_keys = std::exchange(head.hosted, free) != free;
 
   local.last_measured = head.epoch;
-  local.quarantine = local.archive.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
+  // The records outlast a quarantine that the earlier release ends, and a backup brings old ones back.
+  if (head.quarantine && !is_lost) {
+    local.quarantine = local.archive.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
+    if (const std::optional<Bytes> earlier = local.archive.get(kEarlierQuarantines)) {
+      local.earlier_quarantines = decode<std::vector<QuarantinedKeys>>(*earlier);
+    }
+  }
   if (is_lost || local.quarantine.keys != keys_in_quarantine(local)) {
     store_quarantine(local, outbox, outbox.random.digest());
   } else if (has_other_free_keys) {
@@ -111,8 +132,10 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const Context& context, const Block& final_block) {
   std::vector<PublicKey> freed;
   for (const HostedRelay& relay : local.settings.relays) {
-    const PublicKey& key = relay.key.public_key();
-    if (is_in_quarantine(local, key) && is_freed_by(local, context, final_block.body, relay)) freed.push_back(key);
+    const auto frees = [&](const QuarantinedKeys& each) { return is_freed_by(each, context, final_block.body, relay); };
+    if (frees(local.quarantine) || std::ranges::any_of(local.earlier_quarantines, frees)) {
+      freed.push_back(relay.key.public_key());
+    }
   }
   if (freed.empty()) return;
   std::vector<PublicKey>& hosted = local.head.hosted.value();

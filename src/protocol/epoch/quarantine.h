@@ -4,7 +4,8 @@
 // was added to the settings, whether or not the log knows it, one that has signed elsewhere, and all of them after a
 // lost disk. The node draws a nonce after the last of them came in. A final block that holds the nonce was made later
 // still, so the old disk never saw the next epoch open, and the key is free from that epoch on. An enrolment is salted
-// with the nonce and frees its key likewise, so a new key is free before it can have a seat.
+// with the nonce and frees its key likewise, so a new key is free before it can have a seat. An earlier nonce may still
+// be on its way, and frees the keys that have been in since it was drawn.
 //
 // The nonce must be in the key's own slot if it has one, and another node's nonce there puts the key back into
 // quarantine. So once two nodes with one key have noticed each other, only one of them is free in any epoch.

@@ -24,6 +24,7 @@ class Reporter {
   void watch(RelayIndex relay);  // Its report has just entered the pool here.
   void advance();
   bool has_planned() const { return planned_.has_value(); }
+  bool others_are_reporting() const;  // Honest relays are among them.
 
   void report_fates(const Body& final_body);  // To the operator.
 
@@ -33,7 +34,6 @@ class Reporter {
   SteadyTime probing_ends() const;
 
   SteadyTime end_of_ample_window() const;  // That is planned now.
-  bool others_are_reporting() const;
   void sign(const ProbeResults& results);
   void plan(SteadyTime ends);
   void shorten_plan();

@@ -1,5 +1,6 @@
 #include "protocol/epoch/roster_changes.h"
 
+#include "log/inclusion.h"
 #include "protocol/epoch/quarantine.h"
 
 namespace driftway {
@@ -183,6 +184,24 @@ std::vector<Digest> RosterChanges::listings_to_name() const {
   std::ranges::sort(changes, {}, &Part::slot);
   name_first();
   return {named.begin(), named.end()};
+}
+
+void RosterChanges::note_timely_by(SteadyTime time) {
+  if (!timely_ && outbox_.due(time)) timely_ = pool_.held(kChanges);
+}
+
+bool RosterChanges::is_unfair(const Block& block) const {
+  const std::vector<Part>& included = block.body[Section::kChanges];
+  const Bitmap left_out = timely_.value_or(Bitmap{}) - slots_of(included);
+  if (left_out.empty()) return false;
+  const bool has_room = included.size() < context_.genesis().most_changes;
+  Epoch youngest;
+  for (const Part& change : included) youngest = std::max(youngest, waiting_since(id_of(change)));
+  const Inclusion inclusion = inclusion_of(context_, block.body[Section::kLists]);
+  return std::ranges::any_of(left_out.members(), [&](std::uint32_t slot) {
+    const Part& change = *pool_.find(kChanges, slot);
+    return (has_room || waiting_since(id_of(change)) < youngest) && inclusion.permits(context_, change);
+  });
 }
 
 void RosterChanges::carry_over(const Body& final_body) {

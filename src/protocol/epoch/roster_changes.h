@@ -22,6 +22,11 @@ class RosterChanges {
   std::vector<const Part*> queued() const;       // The pool's changes, those that have waited longest first.
   std::vector<Digest> listings_to_name() const;  // For this member's list.
 
+  // The changes that the pool has by then are timely: gossip brings them to every leader.
+  void note_timely_by(SteadyTime time);
+  // Whether the valid block lacks a timely change that its lists permit, though it has room or holds a younger one.
+  bool is_unfair(const Block& block) const;
+
   std::map<PublicKey, std::string> describe_leaving() const;  // See NodeView::leaving.
 
   // Carries the places of those that the final block left waiting into the next epoch.
@@ -40,6 +45,7 @@ class RosterChanges {
   Publisher& publisher_;
   const SteadyTime opened_at_;
   std::map<LinkId, std::vector<Part>> set_aside_;
+  std::optional<Bitmap> timely_;
   CommitteeKeys outgoing_;  // In a term's first epoch, those of the last term.
 };
 

@@ -19,7 +19,8 @@ bool ViewTimer::has_run_out(View view) {
     outbox_.note_step("lists");
   }
   if (view == View{0} && !quorum_at_) return false;
-  if (!view_began_) view_began_ = now;
+  if (!view_began_) view_began_ = now + Timeouts::pause_before(view);
+  if (!outbox_.due(*view_began_)) return false;
   const Part* proposal = pool_.find(kProposals, view.value);
   return proposal == nullptr ? outbox_.due(proposal_deadline(view))
                              : candidates_.is_invalid(body_of<Proposal>(proposal->bytes).block) ||

@@ -13,7 +13,9 @@ class ViewTimer {
 
   void restart() { view_began_.reset(); }  // For a new view.
   bool has_run_out(View view);             // It also starts the timer, if the view can begin.
-  std::optional<SteadyTime> view_began() const { return view_began_; }
+  std::optional<SteadyTime> view_began() const {
+    return view_began_ <= outbox_.now.steady ? view_began_ : std::nullopt;
+  }
 
  private:
   SteadyTime proposal_deadline(View view) const;

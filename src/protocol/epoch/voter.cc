@@ -3,6 +3,11 @@
 #include "protocol/common/items.h"
 
 namespace driftway {
+namespace {
+
+constexpr View kTakesAnyBlockFrom{3};
+
+}  // namespace
 
 void Voter::on_item(Topic topic, const Part& item) {
   if (topic.kind == Kind::kProposal) {
@@ -47,7 +52,9 @@ void Voter::advance() {
   if (timer_.has_run_out(view())) consensus_.on_timeout();
   if (timer_.view_began() && guard_.acting_seats().has(context_.leader(view()).value))
     proposer_.propose(consensus_, *timer_.view_began(), guard_.acting_seats() - guard_.free_seats());
-  for (const Digest& block : candidates_.held()) consensus_.on_block_held(block);
+  for (const Digest& block : candidates_.held()) {
+    if (!objects_to(block)) consensus_.on_block_held(block);
+  }
   for (const Vote& vote : consensus_.cast_votes()) {
     if (vote.kind == VoteKind::kNullify) outbox_.count("views_timed_out");
     if (vote.kind == VoteKind::kNotarize) outbox_.note_step("voted");
@@ -55,6 +62,16 @@ void Voter::advance() {
   }
   copy_votes();
   candidates_.pursue(consensus_.wanted_blocks(), context_.leader(view()));
+}
+
+// Members' queues can differ, so an unfair block is still valid. Holding a vote back is always safe, and here costs a
+// few views at most.
+bool Voter::objects_to(const Digest& block) {
+  if (view() >= kTakesAnyBlockFrom || !pool_.held({Kind::kNotarization}).empty()) return false;
+  const auto [found, is_new] = is_unfair_.try_emplace(block);
+  if (is_new) found->second = changes_.is_unfair(*candidates_.find(block));
+  if (is_new && found->second) outbox_.count("unfair_blocks");
+  return found->second;
 }
 
 // Like any vote, a copy waits until its block and the certificate that it rests on are here, for a relaunch to find.

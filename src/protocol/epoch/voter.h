@@ -10,7 +10,7 @@ namespace driftway {
 class Voter {
  public:
   Voter(const Context& context, Outbox& outbox, Pool& pool, Journal& journal, Publisher& publisher, VoteGuard& guard,
-        Candidates& candidates, ViewTimer& timer, Proposer& proposer)
+        Candidates& candidates, ViewTimer& timer, Proposer& proposer, const RosterChanges& changes)
       : context_(context),
         outbox_(outbox),
         pool_(pool),
@@ -19,7 +19,8 @@ class Voter {
         guard_(guard),
         candidates_(candidates),
         timer_(timer),
-        proposer_(proposer) {}
+        proposer_(proposer),
+        changes_(changes) {}
 
   void on_item(Topic topic, const Part& item);  // Any that has entered the pool.
   void advance();
@@ -30,6 +31,7 @@ class Voter {
 
  private:
   void on_vote(Seat seat, const Signed<Vote>& vote);
+  bool objects_to(const Digest& block);
   void copy_votes();
 
   const Context& context_;
@@ -41,7 +43,9 @@ class Voter {
   Candidates& candidates_;
   ViewTimer& timer_;
   Proposer& proposer_;
+  const RosterChanges& changes_;
   Consensus consensus_;
+  std::map<Digest, bool> is_unfair_;
   std::map<View, Collector<Vote>> collectors_;
   std::optional<CertifiedVote> finalization_;
   View timed_view_;
