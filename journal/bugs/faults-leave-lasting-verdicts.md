@@ -4,5 +4,15 @@ Status: fixed
 
 - **Known from the project's own records.** The history check failed on it with slow disks, power cuts and changes of membership.
 - **Cause.** One epoch reversed a relay's record, which moves a charge by 0.7. "Verified last time" was also read from three different fields. That this caused those failures is inferred, since their records are gone.
-- **Fix.** `src/audit/record.h` alone reads the standing. Credit and debt wear each other down over up to four epochs. A fault that lasts longer still changes the record. The history check was not run again for this entry.
+- **Fix.** `src/audit/record.h` alone reads the standing. Credit and debt wear each other down over up to four epochs. A fault that lasts longer still changes the record.
 - **Tests.** `tests/audit/record_test.cc`, and the `Outage` tests.
+
+The same scenarios later ran under version 2, with no violation. Their times were then judged under both versions, as recorded and [with the faults mended](campaigns-fail-by-chance.md).
+These are new runs, so they show that a cause is possible, and not that it was the one.
+
+| Failure of the last check | In the new run | Cause |
+|---|---|---|
+| `liars-slow_disks`: seven relays `contested` from epoch 11 | Version 1 loses ten in epoch 11 that three mended twins keep. Version 2 loses none. | Version 1's record |
+| `third-power_cuts`: epoch 27 verified fewer, and three liars more | Version 1 loses eight in epoch 26, and version 2 one. The world has a bad hour in epoch 25, after which a run with no fault also verifies 57 to 61 of 80, for 73 or 74. | That hour, which runs meet at different points, and version 1's record. The liars did not come back. |
+| `liars-membership`: four liars got in and stayed | Neither version differs from its twins. | Not reproduced. Version 1's record remains the suspect. |
+| 9,000 relays: 1.10% accepted in an epoch with a fault | Not run. | Its other epochs accepted up to 0.96%, so two claims of 1,361 made the difference. Why they got in is not known. |

@@ -1,19 +1,22 @@
 """Accurate: whole epochs meet the plan's bounds, and faults let no liars in and leave no penalty."""
 
-import math
 from collections.abc import Iterator, Sequence
 from statistics import fmean, median
 from typing import NamedTuple
 
 from faults import Conditions
-from history import number_of
+from history import Unusable, number_of
 from results import Accuracies, Accuracy
+from twin import Twin
 
 PROMISED_COLLUDERS = 0.15
-MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the controls, and than before the faults.
+MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the twin or the controls, and than before the faults.
+MOST_FEWER_THAN_TWIN_ON_AVERAGE, MOST_MORE_THAN_TWIN_ON_AVERAGE = 0.025, 0.08
 MOST_FEWER_VERIFIED_ON_AVERAGE = 0.03
-# An error is new if no control ever made it.
+# An error is new if no control ever made it, or if the twin does not make it in that epoch.
 MOST_NEW_ERRORS_OUT_OF_BOUNDS, MOST_NEW_ERRORS = 1, 5
+MOST_TWINS = 32
+RELAYS_A_NEW_ERROR = 40  # In a large network.
 CHANCE_EPOCHS = 3  # How long a group stays lost in a control, on average.
 
 
@@ -118,6 +121,61 @@ def compare(calm: Accuracies, later: Accuracies, controls: Sequence[Accuracies],
         yield compare_on_average(later, controls, CHANCE_EPOCHS if promised else 1)
 
 
+def errors_beyond(accuracy: Accuracy, twin: Accuracy) -> list[int]:
+    return sorted((twin.verified - accuracy.verified) | (accuracy.accepted - twin.accepted))
+
+
+def compare_with_twin(calm: Accuracies, later: Accuracies, twin: Accuracies, promised: bool) -> Iterator[Finding]:
+    """The twin has the run's own luck, so each epoch is held against the same one. With more colluders than `promised`,
+    a run strays from its own start with no fault, and may do so as its twin does."""
+    for epoch, accuracy in later.items():
+        new = errors_beyond(accuracy, twin[epoch])
+        finding = near("as without the faults", epoch, accuracy.shares(), twin[epoch].shares())
+        are_few = len(new) <= max(MOST_NEW_ERRORS, len(accuracy.honest) // RELAYS_A_NEW_ERROR)
+        yield finding._replace(holds=finding.holds and are_few, story=f"{finding.story}; the twin is right about {new}")
+    for finding in compare_with_start(calm, later):
+        new = errors_beyond((calm | later)[finding.epoch], twin[finding.epoch])
+        yield finding._replace(holds=finding.holds or (not promised and len(new) <= MOST_NEW_ERRORS_OUT_OF_BOUNDS))
+    if later:
+        verified, accepted = mean_shares([twin[epoch] for epoch in later])
+        bounds = verified - MOST_FEWER_THAN_TWIN_ON_AVERAGE, accepted + MOST_MORE_THAN_TWIN_ON_AVERAGE
+        yield within("as without the faults, on average", max(later), mean_shares(list(later.values())), *bounds)
+
+
+def check_twin(
+    run: Conditions, twin: Twin, draw: int, calm: Accuracies, later: Accuracies, promised: bool
+) -> Iterator[Finding]:
+    sealed = {epoch: accuracy_of(run, epoch) for epoch, verdict in run.ledger.verdicts.items() if verdict.complete}
+    touched = {epoch for epoch in run.ledger.statements if run.close(epoch) >= run.first_fault}
+    verified = twin.judge(run.ledger, min(touched, default=max(run.ledger.statements) + 1), draw)
+    if unjudged := sorted((calm | later).keys() - verified.keys()):
+        raise Unusable(f"the record lacks a block that the twin needs for epoch {unjudged[0]}")
+    unharmed = {
+        epoch: each._replace(verified=verified[epoch] & each.honest, accepted=verified[epoch] & each.liars)
+        for epoch, each in sealed.items()
+        if epoch in verified
+    }
+    for epoch in sorted(unharmed.keys() - touched):
+        story = f"epoch {epoch}, before the faults, differs"
+        yield Finding("the twin starts as the run does", epoch, unharmed[epoch] == sealed[epoch], story)
+    yield from compare_with_twin(calm, later, unharmed, promised)
+    for epoch in sorted(unharmed.keys() & touched - later.keys()):
+        accepted, most = sealed[epoch].share_accepted(), unharmed[epoch].share_accepted() + MOST_MORE_ACCEPTED
+        story = f"epoch {epoch}: {accepted:.1%} accepted (most {most:.1%})"
+        yield Finding("no more liars in a fault than without it", epoch, accepted <= most, story)
+
+
+def by_any_twin(draws: Iterator[list[Finding]]) -> list[Finding]:
+    """A group of relays can hang on the noise of a few mended times. So a finding fails only if it fails against every
+    twin. Further ones are drawn only while one does."""
+    findings = next(draws)
+    while not all(each.holds for each in findings) and (others := next(draws, None)):
+        findings = [
+            each if each.holds or not other.holds else other for each, other in zip(findings, others, strict=True)
+        ]
+    return findings
+
+
 def check_addresses(run: Conditions) -> None:
     answering = {*run.history.plan["addresses"], *run.history.plan["spare_addresses"]}
     for epoch, verdict in run.ledger.verdicts.items():
@@ -137,7 +195,7 @@ def check_false_claims(run: Conditions) -> None:
             run.ledger.results.figures["% false accepted in complete epochs with a fault"].append(100 * accepted)
 
 
-def check_accuracy(run: Conditions, controls: Sequence[Accuracies]) -> None:
+def check_accuracy(run: Conditions, controls: Sequence[Accuracies], twin: Twin | None = None) -> None:
     results, plan = run.ledger.results, run.history.plan
     epochs = [epoch for epoch, verdict in sorted(run.ledger.verdicts.items()) if epoch > 0 and run.is_whole(epoch)]
     whole = results.accuracies = {epoch: accuracy_of(run, epoch) for epoch in epochs}
@@ -150,15 +208,16 @@ def check_accuracy(run: Conditions, controls: Sequence[Accuracies]) -> None:
         results.figures[f"% verified in {when}"].append(100 * shares[0])
         results.figures[f"% false accepted in {when}"].append(100 * shares[1])
 
-    first_fault = min((fault.start for fault in run.faults), default=math.inf)
-    calm = {epoch: each for epoch, each in whole.items() if run.close(epoch) < first_fault}
+    calm = {epoch: each for epoch, each in whole.items() if run.close(epoch) < run.first_fault}
     later = {epoch: each for epoch, each in whole.items() if epoch not in calm}
     promised = plan["colluders"] <= PROMISED_COLLUDERS
     if later and not promised:
-        results.expect("Record: more colluders than promised need controls", controls, "there is none")
-    if controls:
+        results.expect("Record: more colluders than promised need controls", controls or twin, "there is none")
+    if controls or twin:
         results.expect("Record: a whole epoch precedes the faults", calm, "there is none to compare with")
     if controls and calm:
         findings += compare(calm, later, controls, promised)
+    if twin and calm:
+        findings += by_any_twin(list(check_twin(run, twin, draw, calm, later, promised)) for draw in range(MOST_TWINS))
     for finding in findings:
         results.expect(f"Accurate: {finding.check}", finding.holds, finding.story)

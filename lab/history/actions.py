@@ -5,6 +5,7 @@ import signal
 import struct
 import time
 from collections.abc import Callable, Iterator
+from itertools import islice
 
 import verify
 from cluster import Cluster, Stuck
@@ -39,11 +40,14 @@ def sleep_until_near_close(cluster: Cluster, earliest_s: float, latest_s: float)
     sleep_until(cluster.await_fresh_epoch().closes_at + cluster.dice.uniform(earliest_s, latest_s))
 
 
-def split(cluster: Cluster, first_size: int) -> list[list[int]]:
-    """With colluders on both sides."""
-    one, other, *rest = cluster.colluders
-    rest = cluster.dice.sample(rest + cluster.honest, len(cluster.nodes) - 2)
-    return [sorted([one, *rest[: first_size - 1]]), sorted([other, *rest[first_size - 1 :]])]
+def split(cluster: Cluster, *sizes: int) -> list[list[int]]:
+    """Sides of these sizes, and one of the rest. Each has a colluder, while there are enough."""
+    sides = [cluster.colluders[side : side + 1] for side in range(len(sizes) + 1)]
+    rest = cluster.colluders[len(sides) :] + cluster.honest
+    drawn = iter(cluster.dice.sample(rest, len(rest)))
+    for side, size in zip(sides, [*sizes, len(cluster.nodes)], strict=True):
+        side += islice(drawn, size - len(side))
+    return [sorted(side) for side in sides]
 
 
 def cut(

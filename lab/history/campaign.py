@@ -21,25 +21,29 @@ from faults import read_faults
 from history import History, Unusable
 from namespace import DELAY_LINE, Namespace
 from results import Results
+from twin import Twin
 
-# So few relays leave many without a witness, so accuracy is compared with that of controls.
-SMALL = "--family spread --set share=1 --deadline-seconds 20 --least-verified 0.3"
+# So few relays leave many without a witness, so accuracy is compared with that of the run's twin.
+SMALL = "--family spread --set share=1 --deadline-seconds 20 --least-verified 0.3 --most-accepted 0.3"
 SHAPES = {
-    "liars": Shape(12, 240, 8, 16, f"{SMALL} --most-accepted 0.3"),
+    "liars": Shape(12, 240, 8, 16, SMALL),
     # Every relay has a seat, and f is 40: 32 colluders who stall, and the clients' 8, who never vote.
-    "third": Shape(12, 121, 8, 16, f"{SMALL} --most-accepted 1 --colluders {32 / 121} --stall"),
+    "third": Shape(12, 121, 8, 16, f"{SMALL} --colluders {32 / 121} --stall"),
     # The size that accuracy is promised for, with every means that colluders have. 150 stay truthful, and vouch.
     "full": Shape(
         30, 9000, 16, 60, "--family spread --set count=1200 helped=1 shy=0 --evade --stall --deadline-seconds 60"
     ),
+    # The three plans that ran on separate machines.
+    "fifty": Shape(50, 9000, 16, 75, "--family spread --set share=1 --deadline-seconds 60"),
+    "twelve": Shape(12, 240, 16, 30, SMALL),
+    "stalling": Shape(12, 256, 8, 30, f"{SMALL} --colluders {77 / 256} --stall"),
 }
 COMMITTEES = {
     "liars": "--term-epochs 3 --seats 64",
     "third": "--term-epochs 3 --seats 121",
-    "full": "--term-epochs 3 --seats 256",
+    "twelve": "--term-epochs 3 --seats 240",
+    **dict.fromkeys(("full", "fifty", "stalling"), "--term-epochs 3 --seats 256"),
 }
-# Enough to meet the groups that come and go by chance. A third of `liars` controls never lose its largest.
-CONTROLS = {"liars": 7, "third": 3, "full": 0}
 
 
 class Run(NamedTuple):
@@ -54,13 +58,10 @@ def both(*scenarios: Callable[[Cluster, Namespace], Steps]) -> list[Run]:
     return [Run(shape, scenario) for scenario in scenarios for shape in ("liars", "third")]
 
 
-# These and four controls start together, and so all probe in the same seconds. The rest follow, longest first.
-FIRST_WAVE = [
-    *both(scenarios.crashes, scenarios.power_cuts, scenarios.lost_disks, scenarios.bad_disks),
-    *both(scenarios.partitions, scenarios.odd_partitions, scenarios.clocks),
-]
+# The first 16 start together, and so all probe in the same seconds. The rest follow, longest first.
 CAMPAIGN = [
-    *FIRST_WAVE,
+    *both(scenarios.crashes, scenarios.power_cuts, scenarios.lost_disks, scenarios.bad_disks),
+    *both(scenarios.partitions, scenarios.odd_partitions, scenarios.clocks, scenarios.control),
     # With few seats, the committee can spare many nodes.
     Run("liars", membership.recovery, "--term-epochs 3 --seats 7 --most-changes 8"),
     Run("liars", scenarios.catching_up, "--term-epochs 100 --seats 7"),
@@ -74,6 +75,7 @@ ON_REQUEST = [
     Run("liars", membership.everything, "--term-epochs 3 --seats 64 --most-changes 8", preloaded=True),
     Run("liars", upgrade.upgrade, starts_released=True),
     Run("full", membership.everything, preloaded=True),
+    *(Run(shape, scenarios.outages) for shape in ("fifty", "twelve", "stalling")),
 ]
 
 
@@ -99,9 +101,10 @@ def play(name: str, run: Run, options: argparse.Namespace) -> tuple[list[int], s
     return cluster.calm_epochs, None
 
 
-def judge(folder: Path, calm_epochs: list[int], stuck: str | None, controls: list[Results]) -> Results:
+def judge(folder: Path, calm_epochs: list[int], stuck: str | None) -> Results:
+    twin = Twin(folder.parent / "programs", folder / "node-0")
     try:
-        results = check(History([folder]), read_faults(folder / "records/faults.jsonl"), controls=controls)
+        results = check(History([folder]), read_faults(folder / "records/faults.jsonl"), twin=twin)
     except Unusable as cause:
         results, stuck = Results(), str(cause)
     results.expect("Scenario: it ran to its end", not stuck, str(stuck))
@@ -133,22 +136,13 @@ def main() -> int:
     for program in ("driftway-audit", "driftway-lab", DELAY_LINE, *PRELOADED):
         shutil.copy(options.programs / program, options.out / "programs")
 
-    runs = {name: known[name] for name in options.only}
-    controls = {
-        f"{shape}-control-{number}": Run(shape, scenarios.control)
-        for shape in sorted({run.shape for run in runs.values()})
-        for number in range(CONTROLS[shape])
-    }
-    first = {name: run for name, run in runs.items() if run in FIRST_WAVE}
-    total, calm = Results(), {shape: list[Results]() for shape in SHAPES}
+    total = Results()
     with multiprocessing.Pool(options.at_once, maxtasksperchild=1) as pool:
-        games = {name: pool.apply_async(play, (name, run, options)) for name, run in (first | controls | runs).items()}
-        endings = {name: game.get() for name, game in games.items()}
-        for group in (controls, runs):
-            records = [(options.out / name, *endings[name], calm[run.shape]) for name, run in group.items()]
-            for (name, run), results in zip(group.items(), pool.starmap(judge, records, chunksize=1), strict=True):
-                total.add(name, results)
-                calm[run.shape] += [results] if name in controls else []
+        endings = pool.starmap(play, [(name, known[name], options) for name in options.only], chunksize=1)
+        # Only now, so that checking takes no time from the probes.
+        records = [(options.out / name, *ending) for name, ending in zip(options.only, endings, strict=True)]
+        for name, results in zip(options.only, pool.starmap(judge, records, chunksize=1), strict=True):
+            total.add(name, results)
     print(total)
     return bool(total.violations)
 

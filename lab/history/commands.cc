@@ -1,4 +1,5 @@
-// What the history check (lab/history/README.md) needs from the lab: relays that no node hosts, and their reports.
+// What the history check (lab/history/README.md) needs from the lab: relays that no node hosts, their reports, and a
+// run's twin.
 #include "lab/commands.h"
 
 #include "api/remote_archive.h"
@@ -6,6 +7,7 @@
 #include "config/node_files.h"
 #include "lab/cluster/json_file.h"
 #include "lab/cluster/node_folder.h"
+#include "lab/history/twin.h"
 #include "log/replay.h"
 
 namespace driftway::lab {
@@ -94,6 +96,38 @@ void sign_reports(const std::filesystem::path& home, const std::string& url, Epo
   write_output(twins.dump() + "\n");
 }
 
+struct TwinOptions {
+  std::filesystem::path home;
+  std::filesystem::path log;
+  std::uint32_t first_fault = 0;
+  std::uint32_t draw = 0;
+};
+
+void print_twin(const TwinOptions& options) {
+  const Layout layout(read_plan(options.home / "plan.json"));
+  const std::shared_ptr<const Network> network = read_genesis_file(options.home / "genesis");
+  Twin twin(layout, network->genesis, read_json<nlohmann::json>(options.home / kCastFile).at("unhosted"),
+            {options.first_fault}, options.draw);
+  State state = first_state(network->genesis);
+  nlohmann::json epochs = nlohmann::json::array();
+  for (const auto& sealed : read_json<nlohmann::json>(options.log)) {
+    const Context context(network, std::move(state));
+    const auto block = decode<Block>(from_hex(sealed.at("block").get<std::string>()));
+    if (block.header.state != context.state_hash) throw Error("epoch {} is of another log", context.epoch().value);
+    const auto beacon = decode<Digest>(from_hex(sealed.at("beacon").get<std::string>()));
+    Outcome outcome = conclude(context, block.header, rule_on(context, block), beacon);
+    state = std::move(outcome.next);
+    if (!outcome.statement.complete) continue;
+    const std::vector<Finding> findings = twin.judge(context, measurements_of(context, block.body));
+    std::vector<std::size_t> verified;
+    for (std::size_t relay = 0; relay < findings.size(); ++relay) {
+      if (findings[relay].status == Status::kVerified) verified.push_back(relay);
+    }
+    epochs.push_back({{"epoch", context.epoch().value}, {"verified", verified}});
+  }
+  write_output(epochs.dump() + "\n");
+}
+
 void add_prepare(CLI::App& program) {
   const auto options = std::make_shared<PrepareOptions>();
   CLI::App& command = *program.add_subcommand("prepare", "Set up nodes' folders, leaving some relays to clients");
@@ -119,10 +153,21 @@ void add_sign_reports(CLI::App& program) {
   command.callback([options] { sign_reports(options->home, options->url, {options->epoch}); });
 }
 
+void add_twin(CLI::App& program) {
+  const auto options = std::make_shared<TwinOptions>();
+  CLI::App& command = *program.add_subcommand("twin", "Judge a run's log again without its faults");
+  command.add_option("--home", options->home, "A node's folder, from prepare")->required();
+  command.add_option("--log", options->log, "JSON: each epoch's block and beacon in hex, from epoch 0")->required();
+  command.add_option("--first-fault", options->first_fault, "The first epoch that a fault touched")->required();
+  command.add_option("--draw", options->draw, "Decides the noise of the mended times");
+  command.callback([options] { print_twin(*options); });
+}
+
 }  // namespace
 }  // namespace driftway::lab
 
 void driftway::add_history_commands(CLI::App& program) {
   lab::add_prepare(program);
   lab::add_sign_reports(program);
+  lab::add_twin(program);
 }

@@ -4,12 +4,14 @@ import fcntl
 import os
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 # As xfstests cuts power: the file system stops at once, and writes neither its journal nor what the kernel has cached.
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 LOOP_MAJOR = 7
 SIZE = "512M"
+UNMOUNT_PATIENCE_S = 10
 
 
 class Disk:
@@ -31,8 +33,10 @@ class Disk:
             fcntl.ioctl(canary, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
 
     def restore_power(self) -> None:
-        """Once no process has a file open on it."""
-        subprocess.run(["umount", self.folder], check=True)
+        """Once the processes that used it are dead. Whoever is reading one's /proc keeps its mapped files open."""
+        end = time.monotonic() + UNMOUNT_PATIENCE_S
+        while subprocess.run(["umount", self.folder], check=time.monotonic() > end).returncode:
+            time.sleep(0.05)
         self.mount()
         if self.canary.exists() and self.canary.read_bytes() == b"lost":
             raise OSError(f"{self.folder} kept a write that was never synced")

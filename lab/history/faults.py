@@ -46,6 +46,7 @@ class Conditions:
     def __init__(self, ledger: Ledger, faults: list[Fault], slack: float) -> None:
         self.ledger, self.history, self.faults, self.slack = ledger, ledger.history, faults, slack
         self.length = self.history.plan["epoch_seconds"]
+        self.first_fault = min((fault.start for fault in faults), default=math.inf)
         self.colluders = {node for node in self.history.nodes if self.history.cast["nodes"][node]["colludes"]}
         self.host_of = {
             ledger.keys[relay][0]: node for node in self.history.nodes for relay in self.history.hosted_by([node])

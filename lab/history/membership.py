@@ -92,7 +92,7 @@ def everything(cluster: Cluster, namespace: Namespace) -> Steps:
         recover_across_handover(cluster)
     yield
     with slow_syncs(cluster, "noise", cluster.nodes, 0.03):
-        catch_up_together(cluster, namespace, len(cluster.nodes) // 6, 2 * length, length / 4)
+        catch_up_together(cluster, namespace, len(cluster.nodes) // 3, 2 * length, length / 4)
         time.sleep(length / 4)
         cut(cluster, namespace, "even partition", split(cluster, len(cluster.nodes) // 2), 1.75 * length)
         step_clocks_at_close(cluster, len(cluster.nodes) // 2 + 1, YEAR_S, length / 4)

@@ -11,6 +11,7 @@ from faults import Conditions
 from history import Exchange, relay_of
 from record import HEALING_S, LOOK_S, margin_s
 from results import Accuracies
+from twin import Twin
 
 ENOUGH_RELAYS = 0.7  # Such a share asks over 60% of the measurements, and gets answers to over 36%.
 WAKE_UP_S = 0.05  # A client that aims at the margin wakes a little after it, and still counts.
@@ -20,7 +21,7 @@ SPREAD_S = 2  # For news of a seal to reach a node that has just returned.
 
 
 class Promises(Conditions):
-    def check(self, controls: Sequence[Accuracies]) -> None:
+    def check(self, controls: Sequence[Accuracies], twin: Twin | None = None) -> None:
         self.results = self.ledger.results
         self.epochs = sorted(epoch for epoch in self.ledger.statements if epoch > 0)
         self.closes = {
@@ -38,7 +39,7 @@ class Promises(Conditions):
         check_roster(self)
         check_addresses(self)
         check_false_claims(self)
-        check_accuracy(self, controls)
+        check_accuracy(self, controls, twin)
         self.check_latest()
         self.check_ending()
 

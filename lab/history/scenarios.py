@@ -21,9 +21,9 @@ from actions import (
     split,
 )
 from cluster import Cluster, Stuck
-from disk import Disk
 from flood import flood
 from namespace import Namespace
+from power import Power
 
 YEAR_S = 365 * 86_400
 PAGE_BYTES = 4096
@@ -58,45 +58,24 @@ def crashes(cluster: Cluster, _: Namespace) -> Steps:
 
 
 def power_cuts(cluster: Cluster, _: Namespace) -> Steps:
-    """SIGKILL leaves unsynced writes in the kernel's cache. These faults drop them."""
-
-    def cut_power(note: str, nodes: list[int], for_s: float) -> None:
-        cluster.freeze(nodes)  # So that all stop at one moment, and none sees its disk fail.
-        with cluster.fault("down", f"power cut {note}", nodes=nodes):
-            for node in nodes:
-                disks[node].cut_power()
-            cluster.kill(nodes)
-            time.sleep(for_s)
-            for node in nodes:
-                disks[node].restore_power()
-        cluster.start(nodes)
-
-    def next_leaders() -> tuple[float, list[int]] | None:
-        """With the close of an epoch that all have just opened. A seat of the clients' is on no node."""
-        close = cluster.await_fresh_epoch().closes_at
-        leaders = [node for node, status in enumerate(cluster.statuses()) if status.get("is_leader")]
-        return (close, leaders) if leaders else None
-
-    dice, length = cluster.dice, cluster.length
-    with killed(cluster, cluster.nodes):
-        disks = [Disk(cluster.store(node)) for node in cluster.nodes]
+    dice, length, power = cluster.dice, cluster.length, Power(cluster)
     yield
     for _round in range(2):
         cluster.await_first_saved()
-        cut_power("at the first saved", cluster.nodes, 1)
+        power.cut("at the first saved", cluster.nodes, 1)
         yield
         sleep_until_near_close(cluster, 0.1, 0.8)
-        cut_power("while deciding", cluster.nodes, 1)
+        power.cut("while deciding", cluster.nodes, 1)
         yield
-        close, leaders = cluster.wait_until("a leader on some node", next_leaders)
+        close, leaders = power.await_leaders()
         victims = sorted({*leaders, dice.choice(cluster.nodes)})
         sleep_until(close + dice.uniform(0.1, 0.6))
-        cut_power("of the leader", victims, dice.uniform(0, length / 2))
+        power.cut("of the leader", victims, dice.uniform(0, length / 2))
         yield
     end = time.time() + 4 * length
     while time.time() < end:
         time.sleep(dice.uniform(0, length / 8))
-        cut_power("at random", dice.sample(cluster.nodes, dice.randint(1, 3)), dice.uniform(0, length / 4))
+        power.cut("at random", dice.sample(cluster.nodes, dice.randint(1, 3)), dice.uniform(0, length / 4))
     yield
 
 
@@ -216,6 +195,33 @@ def odd_partitions(cluster: Cluster, namespace: Namespace) -> Steps:
     yield
 
 
+def outages(cluster: Cluster, namespace: Namespace) -> Steps:
+    """The faults of the runs on separate machines, in their order and at their longest."""
+    count, length, sever = len(cluster.nodes), cluster.length, partial(cut, cluster, namespace)
+    power = Power(cluster)
+    yield
+    cluster.await_first_saved()
+    power.cut("at the first saved", cluster.nodes, 1.5)
+    yield
+    sever("even partition", split(cluster, count // 2), 1.75 * length)
+    yield
+    sever("lopsided partition", split(cluster, count // 6), 1.55 * length)
+    yield
+    sever("one-way partition", split(cluster, count // 2), 0.7 * length, one_way=True)
+    yield
+    for _flap in range(6):
+        sides = split(cluster, cluster.dice.randint(2, count // 2))
+        sever("flapping partition", sides, cluster.dice.uniform(length / 15, length / 4))
+        time.sleep(length / 15)
+    yield
+    sever("partition into three", split(cluster, count // 2, count // 6), 2.55 * length)
+    yield
+    close, leaders = power.await_leaders()
+    sleep_until(close + 0.2)
+    power.cut("of the leader", leaders, length / 5)
+    yield
+
+
 def wide_area(cluster: Cluster, namespace: Namespace) -> Steps:
     """The lab delays whole messages. Here the kernel's own TCP also meets delay and loss, in packets of 1,500 bytes."""
     length = cluster.length
@@ -318,6 +324,8 @@ def short(cluster: Cluster) -> Steps:
 
 
 def control(cluster: Cluster, _: Namespace) -> Steps:
-    """Accuracy drifts by itself in so small a network. It lasts about as long as the other scenarios."""
+    """No fault, for about as long as the other scenarios. It notes one, so that its twin is mended like theirs."""
+    with cluster.fault("noise", "nothing"):
+        pass
     time.sleep(24 * cluster.length)
     yield

@@ -1,3 +1,5 @@
+driftway_test(lab_history driftway_lab_history)
+
 # Debian's own Python, which has its python3-nacl and python3-zstandard. They run alone, since the nodes time packets.
 string(LENGTH "${DRIFTWAY_SANITIZE}" sanitized)
 set(environment PYTHONPATH=${PROJECT_SOURCE_DIR}/lab/history BUILD=${PROJECT_BINARY_DIR} CC=${CMAKE_C_COMPILER}

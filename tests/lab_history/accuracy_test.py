@@ -1,9 +1,9 @@
-"""The comparison with controls: it must excuse chance, and nothing else."""
+"""The comparisons with controls and with the twin: they must excuse chance, and nothing else."""
 
 import unittest
 from collections.abc import Iterable
 
-from accuracy import compare
+from accuracy import Finding, by_any_twin, compare, compare_with_twin
 from results import Accuracies, Accuracy
 
 HONEST, LIARS = set(range(80)), set(range(80, 110))
@@ -85,6 +85,56 @@ class PromisedAccuracyTest(unittest.TestCase):
     def test_six_that_no_control_lost_fail_within_the_five_points(self) -> None:
         self.assertFalse(self.broken({5: self.epoch(range(40, 45))}))
         self.assertEqual(self.broken({5: self.epoch(range(40, 46))}), {"as in the controls"})
+
+
+class TwinTest(unittest.TestCase):
+    """Of 196 honest relays and 36 liars. With no fault, ten are `contested` in epoch 9."""
+
+    GROUP = range(10)
+
+    def epoch(self, contested: Iterable[int] = (), lost: Iterable[int] = (), liars: int = 0) -> Accuracy:
+        honest, false = set(range(196)), set(range(200, 236))
+        return Accuracy(honest, honest - {*contested, *lost}, set(contested), false, set(range(200, 200 + liars)))
+
+    def broken(self, changed: Accuracies, shared: Accuracies | None = None, promised: bool = True) -> set[str]:
+        calm = {1: self.epoch()}
+        later = dict.fromkeys(EPOCHS, self.epoch()) | {9: self.epoch(self.GROUP)} | (shared or {})
+        return {
+            each.check for each in compare_with_twin(calm, later | changed, calm | later, promised) if not each.holds
+        }
+
+    def test_what_the_twin_loses_too_is_no_fault(self) -> None:
+        self.assertFalse(self.broken({}, shared=dict.fromkeys(EPOCHS, self.epoch(range(20)))))
+
+    def test_a_group_that_the_twin_loses_only_in_another_epoch(self) -> None:
+        self.assertEqual(self.broken({5: self.epoch(self.GROUP)}), {"as without the faults"})
+
+    def test_six_errors_in_one_epoch(self) -> None:
+        self.assertFalse(self.broken({5: self.epoch(range(40, 45))}))
+        self.assertEqual(self.broken({5: self.epoch(range(40, 46))}), {"as without the faults"})
+        self.assertEqual(self.broken({5: self.epoch(range(40, 43), liars=3)}), {"as without the faults"})
+
+    def test_six_errors_that_gains_make_up_for(self) -> None:
+        self.assertEqual(self.broken({9: self.epoch(range(40, 46))}), {"as without the faults"})
+
+    def test_four_liars_in_one_epoch(self) -> None:
+        self.assertIn("as without the faults", self.broken({5: self.epoch(liars=4)}))
+
+    def test_five_lost_or_three_liars_for_good(self) -> None:
+        for lost, liars in ((range(40, 45), 0), (range(0), 3)):
+            changed = dict.fromkeys(EPOCHS, self.epoch(lost, liars=liars))
+            changed[9] = self.epoch([*lost, *self.GROUP], liars=liars)
+            self.assertEqual(self.broken(changed), {"as without the faults, on average"})
+
+    def test_a_decline_that_the_twin_shares_passes_only_with_more_colluders_than_promised(self) -> None:
+        decline = {5: self.epoch(lost=range(40, 60))}
+        self.assertEqual(self.broken({}, shared=decline), {"as before the faults"})
+        self.assertFalse(self.broken({}, shared=decline, promised=False))
+        self.assertIn("as before the faults", self.broken({5: self.epoch(lost=range(40, 62))}, decline, promised=False))
+
+    def test_a_finding_fails_only_against_every_twin(self) -> None:
+        draws = ([Finding("", epoch, epoch == draw, "") for epoch in (0, 2, 5)] for draw in range(3))
+        self.assertEqual([each.holds for each in by_any_twin(draws)], [True, True, False])
 
 
 if __name__ == "__main__":

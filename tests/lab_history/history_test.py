@@ -19,6 +19,7 @@ from history import Change, Exchange, History, relay_of
 from ledger import Ledger
 from promises import Promises
 from results import Accuracy, Results
+from twin import Twin
 from verify import Header, Reader
 
 SHAPE = Shape(6, 48, 8, 8, "--family spread --term-epochs 2 --deadline-seconds 30 --least-verified 0 --most-accepted 1")
@@ -151,6 +152,24 @@ class HistoryTest(unittest.TestCase):
         honest, _, _, liars, _ = ledger.results.accuracies[last]
         check_accuracy(promises, [{1: Accuracy(honest, set(), set(), liars, liars)}])
         self.assertEqual(list(ledger.results.violations), ["Accurate: as before the faults"])
+
+    def twin(self) -> Twin:
+        return Twin(self.cluster.programs, self.cluster.home(0))
+
+    def test_a_twin_with_nothing_to_mend_gives_the_sealed_verdicts(self) -> None:
+        results = check(self.history, [], twin=self.twin())
+        self.assertGreater(results.cases["Accurate: the twin starts as the run does"], 1)
+        self.assertNotIn("Accurate: the twin starts as the run does", results.violations)
+
+    def test_a_loss_that_the_twin_does_not_share(self) -> None:
+        """`contested`, which the run's own start excuses."""
+        ledger = Ledger(self.history, Results())
+        promises = Promises(ledger, self.faults, slack=0)
+        promises.check([])
+        for row in ledger.verdicts[max(ledger.results.accuracies)].rows:
+            row.update(status="unverified", reason="contested")
+        check_accuracy(promises, [], self.twin())
+        self.assertIn("Accurate: as without the faults", ledger.results.violations)
 
     def test_liars_let_in_while_nodes_were_cut_off(self) -> None:
         """The honest may lose that epoch."""

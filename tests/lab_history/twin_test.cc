@@ -1,0 +1,53 @@
+#include "lab/history/twin.h"
+
+#include <gtest/gtest.h>
+
+#include "lab/cluster/loopback_block.h"
+#include "lab/cluster/node_folder.h"
+
+namespace driftway::lab {
+namespace {
+
+class TwinTest : public testing::Test {
+ protected:
+  using Fault = std::function<void(RoundTrip&)>;
+
+  Context context_of(Epoch epoch) const {
+    State state = first_state(network->genesis);
+    state.epoch = epoch;
+    return {network, state};
+  }
+
+  // In the second epoch, when the fault befalls the times of every other relay.
+  std::ptrdiff_t verified_after(const Fault& fault, Epoch first_fault) const {
+    Twin twin(layout, network->genesis, {}, first_fault, 0);
+    const Context calm = context_of({1});
+    twin.judge(calm, layout.scenario({1}).measure(calm.schedule, {1}));
+    const Context struck = context_of({2});
+    Measurements measurements = layout.scenario({2}).measure(struck.schedule, {2});
+    for (std::uint32_t relay = 0; relay < layout.plan().relays; relay += 2) {
+      std::for_each(measurements.begin() + struck.schedule.first[relay],
+                    measurements.begin() + struck.schedule.first[relay + 1], fault);
+    }
+    return std::ranges::count(twin.judge(struck, measurements), Status::kVerified, &Finding::status);
+  }
+
+  const Layout layout{
+      Plan{.relays = 120, .colluders = 0.15, .epoch_seconds = 60, .addresses = LoopbackBlock().addresses(6)}};
+  const std::shared_ptr<const Network> network = found_network(layout);
+};
+
+TEST_F(TwinTest, MendsLostAndLateTimesFromTheFirstFaultOn) {
+  const std::ptrdiff_t unharmed = verified_after([](RoundTrip&) {}, {3});
+  ASSERT_GT(unharmed, 60);
+  const std::vector<Fault> faults{[](RoundTrip& time) { time = {}; },
+                                  [](RoundTrip& time) { time = {RoundTrip::kNoAnswer}; },
+                                  [](RoundTrip& time) { time = RoundTrip::of(time.time() + Milliseconds{25}); }};
+  for (const Fault& fault : faults) {
+    EXPECT_LT(verified_after(fault, {3}), unharmed - 10);
+    EXPECT_EQ(verified_after(fault, {2}), unharmed);
+  }
+}
+
+}  // namespace
+}  // namespace driftway::lab
