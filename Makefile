@@ -24,10 +24,10 @@ everything:
 	cmake --build $(BUILD)
 
 # The usual attack, on what two cores can probe. Not every world meets the promise, so the run fails only beyond wider
-# bounds, and says whether it met it. journal/way-in.md has other seeds.
+# bounds, and says whether it met it. journal/bugs/demo-was-sized-for-its-seed.md has other seeds.
 demo: programs
 	rm -rf $(OUT)/demo
-	$(BUILD)/driftway-lab run --relays 2500 --nodes 7 --seats 32 --epochs 1 --epoch-seconds 120 --warm-up-seconds 10 \
+	$(BUILD)/driftway-lab run --relays 1000 --nodes 7 --seats 32 --epochs 2 --epoch-seconds 60 --warm-up-seconds 5 \
 	  --family spread --least-verified 0.85 --most-accepted 0.05 --out $(OUT)/demo
 	@echo "To see the page, and try fetch and explain: $(BUILD)/driftway-lab resume $(OUT)/demo"
 

@@ -211,7 +211,7 @@ void Checker::check_echo(const Machine& machine, Epoch epoch, const Vote& vote) 
     if (signatures.voters[vote].has(seat) || population_.colludes(key)) continue;
     ++passed_over;
     demand(signatures.in_quarantine.contains(key) || machine.holds_back(key) ||
-               (amnesia_[key].has_forgotten && !context.relay_with(key)),
+               (is_in_quarantine(key, epoch) && !context.relay_with(key)),
            "Abstention: node {} is in quarantine, and casts a vote in epoch {} that seat {} has not", machine.host,
            epoch.value, seat);
   }

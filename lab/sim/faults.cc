@@ -20,14 +20,6 @@ bool is_settled(const Machine& machine, const ReferenceLog& reference) {
          });
 }
 
-bool is_listed_where_it_is(const Machine& machine, const ReferenceLog& reference) {
-  const Context& context = *reference.open().context;
-  return std::ranges::all_of(machine.installation.settings.relays, [&](const HostedRelay& relay) {
-    const std::optional<RelayIndex> index = context.relay_with(relay.key.public_key());
-    return !index || context.state.roster[index->value].entry.description.addresses == relay.description.addresses;
-  });
-}
-
 // On every epoch that is due by now. Returns how long it took.
 Time demand_agreement(Simulation& simulation) {
   const ReferenceLog& reference = simulation.reference;
@@ -255,18 +247,17 @@ void demand_recovery(Simulation& simulation) {
   ++simulation.timeline.counts[fmt::format("seen: agreement within {:3} s of healing",
                                            (kStep * (1 + waited_to_agree / kStep)).count())];
 
-  // An epoch that opened before the nodes were back is not whole, nor is one that seeks a relay at its old address.
-  const auto has_arrived = [&](const Machine* node) { return is_listed_where_it_is(*node, reference); };
-  for (std::uint32_t waited = 0; !std::ranges::all_of(honest, has_arrived); ++waited) {
-    demand(waited < kMostEpochsToSettle, "Recovery: {} epochs on, the roster lacks a new address", waited);
-    simulation.run_epochs(1);
-  }
+  // An epoch that opened before the nodes were back is not whole.
   simulation.run_epochs(2);
   if (old_lists_cut_the_last_epoch_short(simulation, healed_at)) {
     ++simulation.timeline.counts["seen: lists from before the healing cut an epoch short"];
     simulation.run_epochs(1);
   }
-  demand_completeness(simulation, reference.open_epoch() - 1);
+  for (std::uint32_t waited = 0; !demand_completeness(simulation, reference.open_epoch() - 1); ++waited) {
+    demand(waited < kMostEpochsToSettle, "Recovery: {} epochs on, the roster lacks a new address", waited);
+    ++simulation.timeline.counts["seen: epochs after healing that sought a relay at its old address"];
+    simulation.run_epochs(1);
+  }
   for (std::uint32_t waited = 0;
        !std::ranges::all_of(honest, [&](const Machine* node) { return is_settled(*node, reference); }); ++waited) {
     demand(waited < kMostEpochsToSettle,

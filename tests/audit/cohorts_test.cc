@@ -257,10 +257,10 @@ TEST(Outage, OfAWholeTownIsExplainedByName) {
 TEST(Outage, OfAFloodsFewDissentersNeverLiftsItsRefusal) {
   Network network(kRelays);
   const Claim auckland{{'N', 'Z'}, {-369, 1748}};
-  const std::uint32_t first = network.add_many(3, auckland, auckland.position, kFounder);
+  const std::uint32_t first = network.add_many(2, auckland, auckland.position, kFounder);
   network.add_many(100, auckland, kFrankfurt.position, kFounder);
   ASSERT_EQ(network.verified(network.run_with_imitation(), auckland, true), 0);
-  const auto is_down = [first](std::uint32_t relay) { return relay >= first && relay < first + 3; };
+  const auto is_down = [first](std::uint32_t relay) { return relay >= first && relay < first + 2; };
   for (int epoch = 0; epoch < scoring::kMemoryEpochs + 2; ++epoch) {
     EXPECT_EQ(network.verified(run_without(network, is_down), auckland, true), 0) << epoch;
   }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "tests/client/mirror.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -287,7 +288,11 @@ TEST_F(RefreshTest, SlowsDownAndGivesUpWhenAllAreBusy) {
   EXPECT_EQ(transport.asked.at(2).second, 200ms);
   EXPECT_LT(std::ranges::count_if(transport.asked, [](const auto& each) { return each.second < 31s; }), 10);
   EXPECT_EQ(transport.asked.size(), 48U);
-  EXPECT_LT(transport.elapsed, 6min);
+  for (std::size_t next = 1; next < transport.asked.size(); ++next) {
+    EXPECT_LE(transport.asked[next].second - transport.asked[next - 1].second, 8100ms) << next;
+  }
+  EXPECT_LE(transport.elapsed - transport.asked.back().second, 100ms);
+  KNOWN_BUG("busy-sources-hold-a-client-for-minutes", transport.elapsed < 31s);
 }
 
 TEST_F(RefreshTest, BusySourcesDoNotHideOneThatWasNeverAsked) {
