@@ -1,8 +1,11 @@
-# One broken IPv6 address spoils a relay's times over IPv4
+# One broken IPv6 address spoiled a relay's times over IPv4
 
-Status: open
-Known issue: The relay and its IPv6 partners report no answer of each other, so it can go unverified on both addresses | A listed IPv6 address stops working | `BrokenIpv6.LeavesARelayItsTimesOverIpv4`
+Status: fixed
 
-- **Known from** the project's own records. A pair has one time, the slower family's. `doctor` names the address.
-- **Considered, not built.** Excusing a family on which nobody answers lets colluders who are a relay's only IPv6 partners make themselves "not asked", and does nothing for its partners' reports.
-  Falling back to IPv4 lets a liar answer over IPv6 only where it is near. A mend needs a time for each family in the report, which is a new format.
+- **Known from** the project's own records.
+- **Cause.** A pair had one time, the slower family's, so silence on IPv6 was silence.
+- **Fix.** Under version 2 of the rules an asker reports the time over IPv4, marked, if IPv6 was silent. The rule takes it as a time, and as silence when it decides whether to offer either end's IPv6 address. So a liar who answers over IPv6 only where it suits gains no address by it.
+  The mark is a range of the same 16 bits, and is read only in reports that name version 2.
+- **Cost.** Times from 1.15 to 1.31 s are recorded as 1.31 s. Marked times have units of 40 µs, and end at 327 ms.
+- **Limit.** Broken IPv4 beside working IPv6 is still silence: with both fallbacks a liar could choose, for each partner, the nearer of two machines. Partners that have only IPv6 still hear nothing.
+- **Tests.** `BrokenIpv6.LeavesARelayItsTimesOverIpv4`, which was the expected failure, `BrokenIpv6.NeverMakesATimeShorter` and `Vouching.KeepsIpv4IfIpv6IsSilentToAllOrToTheNearWitnesses`.

@@ -10,7 +10,10 @@ namespace driftway {
 // What one relay reports about one partner: the least round trip that it measured, or why it has none.
 struct RoundTrip {
   static constexpr Microseconds kUnit{20};
-  static constexpr std::uint16_t kSlowest = 0xfffd;  // 1.3 s. Slower answers are recorded as this.
+  // From version 2 of the rules, values from here up to kSlowest are times over IPv4, in double units, to a partner
+  // whose IPv6 address was silent.
+  static constexpr std::uint16_t kIpv4Only = 0xe000;
+  static constexpr std::uint16_t kSlowest = 0xfffd;  // 1.3 s. Answers from 1.15 s on are recorded as this.
   static constexpr std::uint16_t kNoAnswer = 0xfffe;
   static constexpr std::uint16_t kNotAsked = 0xffff;
 
@@ -18,8 +21,16 @@ struct RoundTrip {
 
   // Rounds up, so that nothing looks nearer than it is.
   static constexpr RoundTrip of(Microseconds time) {
-    return {
-        static_cast<std::uint16_t>(std::clamp<std::int64_t>((time + kUnit - Microseconds{1}) / kUnit, 1, kSlowest))};
+    const std::int64_t units = std::max<std::int64_t>((time + kUnit - Microseconds{1}) / kUnit, 1);
+    return {units < kIpv4Only ? static_cast<std::uint16_t>(units) : kSlowest};
+  }
+  static constexpr RoundTrip over_ipv4_only(Microseconds time) {
+    const int marked = kIpv4Only + (of(time).units + 1) / 2;
+    return {marked < kSlowest ? static_cast<std::uint16_t>(marked) : kNoAnswer};
+  }
+  constexpr bool is_ipv4_only() const { return units >= kIpv4Only && units < kSlowest; }
+  constexpr RoundTrip unmarked() const {
+    return is_ipv4_only() ? RoundTrip{static_cast<std::uint16_t>(2 * (units - kIpv4Only))} : *this;
   }
   constexpr bool asked() const { return units != kNotAsked; }
   constexpr bool answered() const { return units <= kSlowest; }

@@ -8,6 +8,10 @@
 namespace driftway {
 namespace {
 
+RoundTrip time_in(const Context& context, RoundTrip reported) {
+  return context.state.rules == RuleVersion{1} ? reported : reported.unmarked();
+}
+
 constexpr Kilometres kCoastalWaters{200};
 
 // Only for naming a rival to a reader, so floating point will do.
@@ -71,8 +75,8 @@ std::vector<Testimony> EpochAccounts::testimonies_on(RelayIndex relay,
     testimonies.push_back({.partner = verdict_.relays[partner.value],
                            .distance = away,
                            .expected = context_.genesis().audit.model.at(away),
-                           .heard = measurements_[entry_of(schedule, partner, relay).value()],
-                           .told = measurements_[schedule.first[relay.value] + index],
+                           .heard = time_in(context_, measurements_[entry_of(schedule, partner, relay).value()]),
+                           .told = time_in(context_, measurements_[schedule.first[relay.value] + index]),
                            .reported = reported_.has(partner.value),
                            .believed = ballot.believed,
                            .weight = ballot.weight == 0 ? 0 : ballot.weight / all_weight,

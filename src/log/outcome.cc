@@ -84,8 +84,12 @@ EncryptedShares sum_of(std::span<const Part> parts) {
 Measurements measurements_of(const Context& context, const Body& body) {
   Measurements measurements(context.schedule.partners.size());
   for (const Part& report : body[Section::kReports]) {
-    std::ranges::copy(body_of<Report>(report.bytes).round_trips,
-                      measurements.begin() + context.schedule.first[report.slot]);
+    auto read = body_of<Report>(report.bytes);
+    // A program that knows only version 1 means a slow answer by these, which must not be taken for a quick one.
+    if (read.newest_rules == RuleVersion{1} && context.state.rules != RuleVersion{1}) {
+      std::ranges::replace_if(read.round_trips, &RoundTrip::is_ipv4_only, RoundTrip{RoundTrip::kSlowest});
+    }
+    std::ranges::copy(read.round_trips, measurements.begin() + context.schedule.first[report.slot]);
   }
   return measurements;
 }

@@ -1,7 +1,5 @@
 #include "probe/asker.h"
 
-#include <set>
-
 #include "probe/prefetch.h"
 
 namespace driftway {
@@ -17,20 +15,13 @@ Timetable::Window window_for_questions(const ProbePlan& plan, FineTime now) {
   return {starts, ends, ends + plan.overtime};
 }
 
-// The slowest address stands for the relay, since clients may use any.
-RoundTrip round_trip_of(const PairRecord& record, bool connected) {
-  if (record.asked < kLeastSamples) return {};
-  const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least;
-  if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
-  return {connected ? RoundTrip::kNoAnswer : RoundTrip::kNotAsked};
-}
-
 }  // namespace
 
 Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Pacing& pacing, FineTime now,
              const Digest& entropy, ProbeCounts& counts)
     : pairs_(pairs),
       counts_(counts),
+      marks_ipv4_only_(plan.marks_ipv4_only),
       ends_(plan.ends),
       overtime_ends_(plan.ends + plan.overtime),
       timetable_(pairs, window_for_questions(plan, now), pacing, entropy, counts),
@@ -46,6 +37,7 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
                 .needed = Timetable::pacing_for(pairs, window)};
   results_ = {plan.epoch, {}};
   for (const ProbeTask& task : plan.tasks) {
+    hosted_.insert(task.relay);
     results_->relays.push_back({task.relay, std::vector<RoundTrip>(task.partners.size())});
   }
 }
@@ -127,14 +119,29 @@ void Asker::expire(FineTime now) {
 
 // A partner on this node answers without crossing the line, and so says nothing about it.
 std::vector<bool> Asker::connected_tasks() const {
-  std::set<RelayIndex> hosted;
-  for (const RelayResults& relay : results_->relays) hosted.insert(relay.relay);
   std::vector<bool> connected(results_->relays.size());
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const int most = std::ranges::max(records_[pair].samples, {}, &PairRecord::Samples::answered).answered;
-    if (most >= kAnswersIfConnected && !hosted.contains(pairs_[pair].remote)) connected[pairs_[pair].task] = true;
+    if (most >= kAnswersIfConnected && !hosted_.contains(pairs_[pair].remote)) connected[pairs_[pair].task] = true;
   }
   return connected;
+}
+
+// The slowest address stands for the relay, since clients may use any. Only IPv6 may be left out, or a liar with a
+// machine at each address could choose the nearer for each partner.
+RoundTrip Asker::round_trip_of(std::size_t pair, bool connected) const {
+  const PairRecord& record = records_[pair];
+  if (record.asked < kLeastSamples) return {};
+  const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least;
+  if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
+  for (std::size_t place = 0; marks_ipv4_only_ && place < record.samples.size(); ++place) {
+    const PairRecord::Samples& samples = record.samples[place];
+    if (family_of(pairs_[pair].endpoints[place].ip) != kIpv4 || samples.answered == 0) continue;
+    return RoundTrip::over_ipv4_only(std::chrono::ceil<Microseconds>(samples.least));
+  }
+  if (!connected) return {};
+  // Many NATs do not turn a packet back to where it came from.
+  return hosted_.contains(pairs_[pair].remote) ? RoundTrip::of({}) : RoundTrip{RoundTrip::kNoAnswer};
 }
 
 // In a short window, a far partner's samples could all still be on their way.
@@ -151,7 +158,7 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   const std::vector<bool> connected = connected_tasks();
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const std::uint32_t task = pairs_[pair].task;
-    results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(records_[pair], connected[task]);
+    results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(pair, connected[task]);
     if (records_[pair].asked < kLeastSamples) ++shortfall_.left_out;
   }
   return std::exchange(results_, std::nullopt);

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "probe/shortfall.h"
 #include "probe/timetable.h"
@@ -61,9 +62,12 @@ class Asker {
   void expire(FineTime now);
   void void_question(Sent& sent);
   std::vector<bool> connected_tasks() const;
+  RoundTrip round_trip_of(std::size_t pair, bool connected) const;
 
   std::span<const ProbePair> pairs_;
   ProbeCounts& counts_;
+  bool marks_ipv4_only_;
+  std::set<RelayIndex> hosted_;
   FineTime ends_;
   FineTime overtime_ends_;
   std::optional<ProbeResults> results_;  // All "not asked" until the end.

@@ -158,6 +158,20 @@ TEST_F(Vouching, LeavesOutAnAddressThatItsWitnessesFindDead) { EXPECT_EQ(vouched
 TEST_F(Vouching, LeavesOutAnAddressThatOnlyColludersTimed) { EXPECT_EQ(vouched_for_dead(one_in(7), one_in(7)), kIpv4); }
 TEST_F(Vouching, CoversBothAddressesIfBothAnswer) { EXPECT_EQ(vouched_for_dead(one_in(1), one_in(1)), kIpv4 | kIpv6); }
 
+TEST_F(Vouching, KeepsIpv4IfIpv6IsSilentToAllOrToTheNearWitnesses) {
+  for (const Kilometres silent_within : {Kilometres{30'000}, Kilometres{1'500}}) {
+    for (Subject& subject : network.subjects) subject.families = kIpv4 | kIpv6;
+    const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if ((from == 0 || to == 0) && distance(network.sites[from], network.sites[to]) < silent_within) {
+        time = RoundTrip::over_ipv4_only(time.time());
+      }
+    });
+    EXPECT_EQ(judgement.findings[0].reason, Reason::kSupported);
+    EXPECT_EQ(judgement.vouched[0], kIpv4);
+    EXPECT_EQ(std::ranges::count(judgement.vouched, kIpv4 | kIpv6), kRelays - 1);
+  }
+}
+
 TEST(LastWitness, KeepsItsCountryThroughANewAddressAndVerifiesItsSuccessorButNoLiar) {
   Network network(kRelays);
   const Claim auckland{{'N', 'Z'}, {-369, 1748}};

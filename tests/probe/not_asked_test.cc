@@ -79,13 +79,34 @@ TEST(NotAsked, IsNotWonBySilenceOnOneFamilyEvenByAllWhoHaveIt) {
 }
 
 TEST(BrokenIpv6, LeavesARelayItsTimesOverIpv4) {
-  Exchange exchange = dual_stack_exchange(40);
-  exchange.round_trip = [&](const Probe&) {
-    return exchange.asked.back().family == kIpv4 ? std::optional(Milliseconds{30}) : std::nullopt;
-  };
+  for (const Families working : {kIpv4, kIpv6}) {
+    ProbePlan plan = half_dual_stack(plan_of({0}, relays_from(1000, 40)));
+    plan.marks_ipv4_only = true;
+    Exchange exchange(plan, half_dual_stack(plan_of(relays_from(1000, 40), {0})));
+    exchange.round_trip = [&](const Probe& probe) {
+      const bool is_answered = exchange.asked.back().family == working || probe.answerer.value % 2 == 0;
+      return is_answered ? std::optional(Milliseconds{30}) : std::nullopt;
+    };
+    exchange.run();
+    EXPECT_EQ(exchange.count(kTrue), 20);
+    EXPECT_EQ(exchange.count(working == kIpv4 ? RoundTrip::over_ipv4_only(Milliseconds{30}) : kSilent), 20);
+  }
+}
+
+TEST(BrokenIpv6, NeverMakesATimeShorter) {
+  for (Microseconds time{1}; time < Seconds{2}; time += Microseconds{13}) {
+    ASSERT_FALSE(RoundTrip::of(time).is_ipv4_only());
+    const RoundTrip marked = RoundTrip::over_ipv4_only(time);
+    ASSERT_TRUE(marked == kSilent ? time > Milliseconds{327}
+                                  : marked.is_ipv4_only() && marked.unmarked().time() >= time);
+  }
+}
+
+TEST(Nat, DoesNotMakeRelaysOfOneNodeSilentToEachOther) {
+  Exchange exchange(plan_of({0, 1001}, {0, 1000, 1001, 1002}), plan_of({1000}, {0, 1001}));
+  exchange.round_trip = Exchange::only_first_answers;
   exchange.run();
-  ASSERT_GE(exchange.count(kTrue), 20);
-  KNOWN_BUG("broken-ipv6-spoils-ipv4", exchange.count(kSilent) == 0);
+  EXPECT_EQ(exchange.results->relays[0].round_trips, (std::vector{kTrue, RoundTrip::of({}), kSilent}));
 }
 
 TEST(LateStart, LeavesEveryPartnerATime) {

@@ -60,6 +60,7 @@ void Reporter::plan_again_if_the_clock_stepped() {
 
 ProbePlan Reporter::plan_of(SteadyTime starts, SteadyTime ends) const {
   ProbePlan plan{context_.network->id, context_.epoch(), starts, ends};
+  plan.marks_ipv4_only = context_.state.rules != RuleVersion{1};
   for (const auto& [relay, key] : roles_.relays) plan.tasks.push_back(task_of(context_, relay));
   return plan;
 }
