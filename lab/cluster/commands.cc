@@ -85,6 +85,7 @@ void add_run(CLI::App& program) {
   struct Options {
     Plan plan;
     std::uint32_t nodes = 0;
+    std::uint32_t addresses_a_node = 6;
     std::uint32_t disk_iops = 0;
     std::filesystem::path out;
   };
@@ -93,6 +94,9 @@ void add_run(CLI::App& program) {
   command.add_option("--nodes", options->nodes, "Processes")
       ->required()
       ->check(CLI::Range(std::size_t{1}, LoopbackBlock::kMostAddresses));
+  command.add_option("--addresses-a-node", options->addresses_a_node, "For its relays, as far as 1,023 in all allow")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
   command.add_option("--out", options->out, "A folder for the nodes' files and the results")->required();
   add_network_options(command, options->plan);
   add_machine_options(command, options->plan);
@@ -101,7 +105,7 @@ void add_run(CLI::App& program) {
       ->check(CLI::PositiveNumber);
   command.callback([options] {
     if (options->disk_iops != 0) slow_down_disks_of_children(options->disk_iops);
-    run_cluster(options->plan, options->nodes, options->out);
+    run_cluster(options->plan, options->nodes, options->addresses_a_node, options->out);
   });
 }
 

@@ -161,11 +161,14 @@ void conclude(const Plan& plan, const Summary& summary, const std::filesystem::p
 
 }  // namespace
 
-void run_cluster(Plan plan, std::uint32_t nodes, const std::filesystem::path& out) {
+void run_cluster(Plan plan, std::uint32_t nodes, std::uint32_t addresses_a_node, const std::filesystem::path& out) {
   if (std::filesystem::exists(out / "plan.json"))
     throw Error("{} holds an earlier run: give a new --out", out.string());
   const LoopbackBlock block;
-  plan.addresses = block.addresses(nodes);
+  const std::vector<std::string> addresses =
+      block.addresses(std::min(std::size_t{nodes} * addresses_a_node, LoopbackBlock::kMostAddresses));
+  plan.addresses.assign(addresses.begin(), addresses.begin() + nodes);
+  plan.more_addresses.assign(addresses.begin() + nodes, addresses.end());
   plan.first_close_ms = (now() + Seconds{plan.warm_up_seconds}).time_since_epoch().count();
   const Layout layout(plan);
   const std::shared_ptr<const Network> network = found_network(layout);

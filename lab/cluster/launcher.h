@@ -7,7 +7,7 @@
 namespace driftway::lab {
 
 // All nodes on this machine. It fills in the plan's addresses and first close.
-void run_cluster(Plan plan, std::uint32_t nodes, const std::filesystem::path& out);
+void run_cluster(Plan plan, std::uint32_t nodes, std::uint32_t addresses_a_node, const std::filesystem::path& out);
 
 struct MachineOptions {
   NodeIndex node = 0;

@@ -75,6 +75,10 @@ Layout::Layout(Plan plan) : plan_(std::move(plan)) {
   for (NodeIndex node = 0; node < std::min<std::size_t>(plan_.spare_addresses.size(), plan_.nodes()); ++node) {
     by_ip_.emplace(parse_ip(plan_.spare_addresses[node]), node);
   }
+  for (std::size_t dealt = 0; const std::string& address : plan_.more_addresses) {
+    const NodeIndex node = dealt++ % plan_.nodes();
+    by_ip_.emplace(machines_[node].more_ips.emplace_back(parse_ip(address)), node);
+  }
   place_relays();
   fit_lines();
   for (const Machine& each : machines_) {
@@ -134,8 +138,9 @@ Endpoint Layout::local_http(NodeIndex node) const {
 Description Layout::description(NodeIndex node, std::size_t place) const {
   const Machine& host = machine(node);
   const std::uint32_t relay = host.relays.at(place);
+  const std::size_t turn = place % (1 + host.more_ips.size());
   return {.id = id_of(relay),
-          .addresses = parse_addresses(plan_.addresses[node]),
+          .addresses = parse_addresses(to_string(turn == 0 ? host.ip : host.more_ips[turn - 1])),
           .probe_port = endpoint(node, kFirstProbePortOffset + place).port,
           .peer_port = peer_endpoint(node).port,
           .claim = opening_.claim(relay),

@@ -11,6 +11,7 @@ namespace driftway::lab {
 
 struct Machine {
   IpAddress ip;
+  std::vector<IpAddress> more_ips;
   std::vector<std::uint32_t> relays;  // Never empty. For its links, the machine stands where the first one does.
   bool colludes = false;              // Colluders have machines of their own, unless there is only one.
   double line_mbit = 0;

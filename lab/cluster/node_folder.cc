@@ -78,6 +78,9 @@ void set_up_node(const Layout& layout, const Network& network, NodeIndex node, c
                     .public_http = {layout.public_http(node)},
                     .local_http = {layout.local_http(node)},
                     .worker_threads = layout.plan().worker_threads};
+  for (const IpAddress& ip : layout.machine(node).more_ips) {
+    config.peer_listen.push_back({ip, layout.peer_endpoint(node).port});
+  }
   config.http_mbit = static_cast<std::uint32_t>(std::ceil(layout.machine(node).line_mbit / 2));
   for (const std::uint32_t relay : layout.machine(node).relays) {
     const Description description = layout.description(node, config.relays.size());

@@ -20,8 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settings, mesh, least_verified, most_accepted,
                                    epochs, epoch_seconds, deadline_seconds, seats, term_epochs, most_changes,
                                    first_close_ms, warm_up_seconds, calibration_seconds, addresses, spare_addresses,
-                                   first_port, uneven, lone_seats, lone_relays, worker_threads, lines, faults,
-                                   downloads)
+                                   more_addresses, first_port, uneven, lone_seats, lone_relays, worker_threads, lines,
+                                   faults, downloads)
 
 Plan read_plan(const std::filesystem::path& file) {
   const auto given = read_json<nlohmann::json>(file);

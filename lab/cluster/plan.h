@@ -58,6 +58,7 @@ struct Plan {
 
   std::vector<std::string> addresses;        // By node.
   std::vector<std::string> spare_addresses;  // By node, if any: where its relays can move without moving in the world.
+  std::vector<std::string> more_addresses;   // Dealt to the nodes in turn, which deal all theirs to their relays.
   std::uint16_t first_port = 7000;
   bool uneven = false;            // A few nodes host hundreds of relays, and most a handful.
   std::uint32_t lone_seats = 0;   // This many honest relays with a seat in the first committee get a node each,

@@ -15,6 +15,19 @@ Plan plan_of(std::uint32_t relays, std::size_t nodes, bool uneven) {
   return {.relays = relays, .colluders = 0.15, .addresses = LoopbackBlock().addresses(nodes), .uneven = uneven};
 }
 
+TEST(Layout, DealsANodesAddressesToItsRelays) {
+  Plan plan = plan_of(100, 4, false);
+  plan.more_addresses = {"127.1.0.1", "127.1.0.2", "127.1.0.3", "127.1.0.4", "127.1.0.5"};
+  const Layout layout(plan);
+  std::set<Addresses> addresses;
+  for (std::size_t place = 0; place < layout.machine(0).relays.size(); ++place) {
+    const Description description = layout.description(0, place);
+    addresses.insert(description.addresses);
+    EXPECT_EQ(layout.relay_at(description.probe_endpoints().at(0)), layout.machine(0).relays[place]);
+  }
+  EXPECT_EQ(addresses.size(), 3);
+}
+
 TEST(Layout, GivesEveryRelayOneHostOnItsOwnSideAndOneEndpoint) {
   for (const std::size_t nodes : {2, 7, 99, 100}) {
     for (const bool uneven : {false, true}) {
