@@ -199,8 +199,8 @@ components:
       name: epoch
       in: path
       required: true
-      description: A number, or `latest` for the last complete epoch.
-      schema: {type: string, pattern: "^([0-9]+|latest)$"}
+      description: A number, `latest` for the last complete epoch, or `held` for the last that this node has.
+      schema: {type: string, pattern: "^([0-9]+|latest|held)$"}
   responses:
     Error:
       description: Any status from 400 up.

@@ -9,3 +9,4 @@ Status: fixed
 - **Cost.** Times from 1.15 to 1.31 s are recorded as 1.31 s. Marked times have units of 40 µs, and end at 327 ms.
 - **Limit.** Broken IPv4 beside working IPv6 is still silence: with both fallbacks a liar could choose, for each partner, the nearer of two machines. Partners that have only IPv6 still hear nothing.
 - **Tests.** `BrokenIpv6.LeavesARelayItsTimesOverIpv4`, which was the expected failure, `BrokenIpv6.NeverMakesATimeShorter` and `Vouching.KeepsIpv4IfIpv6IsSilentToAllOrToTheNearWitnesses`.
+  On real nodes, once each, a relay whose IPv6 route was cut was verified on IPv4 alone, and was `offline` on b1e7676.

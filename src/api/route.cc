@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/quoted_text.h"
+#include "client/served_files.h"
 
 namespace driftway {
 namespace {
@@ -30,10 +31,10 @@ std::uint32_t Call::number(const char* name) const {
 }
 
 Epoch Call::epoch() const {
-  if (!wants_latest()) return {number("epoch")};
-  if (!view.caught_up) {
-    throw HttpError(HttpStatus::kUnavailable, "epoch", "this node has not yet caught up with its peers");
-  }
+  const std::string_view name = text("epoch");
+  if (name != "latest" && name != "held") return {number("epoch")};
+  if (name == "latest" && !view.caught_up)
+    throw HttpError(HttpStatus::kUnavailable, "epoch", "{}", client::kNotCaughtUp);
   if (!view.last_complete) throw HttpError(HttpStatus::kNotFound, "epoch", "no epoch is complete yet");
   return *view.last_complete;
 }

@@ -23,7 +23,6 @@ struct Call {
   std::string_view text(const char* name) const;
   std::uint32_t number(const char* name) const;
 
-  bool wants_latest() const { return text("epoch") == "latest"; }
   Epoch epoch() const;  // The parameter `epoch`: a number, or the last complete epoch.
 
   // Why the archive lacks something of an epoch: it is too early, or this node does not keep it.

@@ -10,6 +10,9 @@ namespace driftway::client {
 // Returns the file at a path such as "/v1/epochs/latest/bundle". Throws Error if it cannot.
 using Source = std::function<Bytes(const std::string& path)>;
 
+// A mirror's cause for not serving `latest`. It serves the newest verdict that it has as `held`.
+inline constexpr const char* kNotCaughtUp = "this node has not yet caught up with its peers";
+
 std::size_t largest_bytes_of(std::string_view path);  // No honest file there is longer, on any network.
 
 // Each throws Error unless the file is of that kind. Neither checks a signature.

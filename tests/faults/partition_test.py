@@ -1,7 +1,8 @@
+import json
 import unittest
 
 from known_bugs import promise
-from network import NetworkTest, need, until
+from network import PROGRAM, NetworkTest, attempt, need, until
 
 
 class PartitionTest(NetworkTest):
@@ -17,6 +18,18 @@ class PartitionTest(NetworkTest):
             node.move_to_side(0)
         promise(until(lambda: all(node.epoch() > stalled for node in nodes)), "the log did not go on")
         promise(len({node.get(f"/v1/epochs/{stalled}")["block"] for node in nodes}) == 1, "the epoch forked")
+
+    def test_a_client_gets_the_verdict_of_a_mirror_that_restarted_in_a_stall(self):
+        mirror, *others = self.launch(4, "--valid-epochs", 100, epoch_seconds=3)
+        for node in others:
+            node.stop()
+        need(lambda: mirror.status()["stage"] == "closed", "the stall")
+        mirror.stop()
+        mirror.start()
+        held = need(lambda: mirror.status().get("last_complete"), "the restart")
+        promise(mirror.request("/v1/epochs/latest")[0] == 503, "it cannot know which verdict is the latest")
+        done = attempt(PROGRAM, "fetch", "--checkpoint", self.genesis, "--format", "json", "--from", mirror.url)
+        promise(done.returncode == 0 and int(json.loads(done.stdout)["epoch"]) == held, done.stderr)
 
 
 if __name__ == "__main__":
