@@ -38,7 +38,8 @@ std::string relay_text(const RelayConfig& relay, bool with_comments) {
       "The claim. It is public for ever, and is rounded to 0.1 degree before it is signed.");
   add("lat", decimal_text(description.claim.position.latitude_tenths, 1));
   add("lon", decimal_text(description.claim.position.longitude_tenths, 1));
-  add("leaving", relay.leaving, "Asks to leave the audit. Keep the node running for as long as it holds a seat.");
+  add("leaving", relay.leaving,
+      "Asks to leave the audit. Keep the node running until `status` says that it is safe to remove.");
   return text;
 }
 

@@ -2,9 +2,11 @@
 
 import fcntl
 import os
+import signal
 import stat
 import subprocess
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -42,6 +44,18 @@ class ClientFilesTest(MirrorsTest):
 
     def test_a_verdict_that_expires_during_a_sleep_is_not_printed(self):
         self.assertIsNone(self.shown("--from", self.mirror(self.last, lambda _: self.set_clock(DAY_S))))
+
+    def test_a_pause_of_the_client_is_not_held_against_the_mirror(self):
+        asked, paused = threading.Event(), threading.Event()
+        mirror = self.mirror(self.last, lambda _: (asked.set(), paused.wait()) and None)
+        fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", mirror, "--timeout", "5"]
+        with subprocess.Popen(fetch, env=self.environment) as client:
+            self.assertTrue(asked.wait(PATIENCE_S))
+            client.send_signal(signal.SIGSTOP)
+            paused.set()
+            time.sleep(10)
+            client.send_signal(signal.SIGCONT)
+        self.assertEqual(client.returncode, 0)
 
     def test_slow_diagnostics_do_not_go_back_on_a_later_run(self):
         asked, release = threading.Event(), threading.Event()

@@ -1,17 +1,17 @@
 #include "http/client/transfer.h"
 
-#include "http/message.h"
-
 #include <boost/algorithm/string.hpp>
 
 #include "http/client/url_text.h"
 #include "http/json.h"
+#include "http/message.h"
 
 namespace driftway {
 namespace {
 
 constexpr std::size_t kLargestHeadersBytes = 64 << 10;  // With trailers, and over all redirects.
 constexpr std::size_t kLongestCauseBytes = 200;
+constexpr Seconds kLongestBetweenLooks{2};
 constexpr long kMostRedirects = 3;
 constexpr curl_off_t kLongestRetryAfterS = 86'400;
 
@@ -62,7 +62,7 @@ CURL* HttpTransfer::prepare(std::string_view base, std::string_view path, Clock:
   refusal_ = nullptr;
   received_ = 0;
   deadline_ = deadline;
-  began_at_ = moved_at_ = Clock::now();
+  began_at_ = moved_at_ = looked_at_ = Clock::now();
   CURL* curl = curl_.get();
   curl_easy_setopt(curl, CURLOPT_URL, url_.c_str());
   // libcurl would keep the exemption from the environment's proxy for every later hop.
@@ -93,10 +93,13 @@ void HttpTransfer::take_body(std::string_view bytes) {
   body_ += bytes;
 }
 
-// libcurl calls this at least once a second.
+// libcurl calls this at least once a second. Any longer was this process's own pause, for which no server is to blame.
 int HttpTransfer::is_overdue(void* self, curl_off_t /*expected*/, curl_off_t received, curl_off_t, curl_off_t) {
   HttpTransfer& transfer = *static_cast<HttpTransfer*>(self);
   const Clock::time_point now = Clock::now();
+  if (const auto pause = now - std::exchange(transfer.looked_at_, now); pause > kLongestBetweenLooks) {
+    for (Clock::time_point* time : {&transfer.began_at_, &transfer.moved_at_, &transfer.deadline_}) *time += pause;
+  }
   if (std::exchange(transfer.received_, received) != received) transfer.moved_at_ = now;
   const Clock::time_point slow_line = transfer.began_at_ + Milliseconds{1000 * received / kSlowestBytesASecond};
   return now > std::min(std::min(transfer.moved_at_, slow_line) + transfer.patience_, transfer.deadline_) ? 1 : 0;
