@@ -106,14 +106,6 @@ void await_new_addresses(Scene& scene) {
   }
 }
 
-TEST(Addresses, MembersWhoseNewAddressesAreNotYetListedSeal) {
-  Scene scene(seven_nodes());
-  scene.run_epochs(1);
-  await_new_addresses(scene);
-  scene.run_to_close();
-  expect_a_seal_soon(scene);
-}
-
 TEST(Addresses, KeepersWhoseNewAddressesAreNotYetListedKeepTheirShares) {
   Scene scene({.honest_nodes = 14, .honest_relays = 14, .recent_epochs = 2});
   scene.run_epochs(3);

@@ -66,8 +66,14 @@ TEST(Retention, ALeaverIsNotSafeToRemoveUntilOthersHoldWhatOnlyItHad) {
   for (Host host = 1; host < 5; ++host) forget_epoch(scene.node(host), {1});
   scene.run_epochs(6);
 
+  // At first it cannot deliver.
+  const Key state{Table::kState, {1}};
+  const Write restored{state, leaver.disk.get(state)};
+  leaver.disk.commit(std::array{Write{state}});
   leaver.start();
   const auto is_removable = [&] { return leaver.view().leaving.at(relay.key.public_key()).empty(); };
+  EXPECT_FALSE(scene.simulation.run_until(is_removable, 4 * scene.simulation.shape.epoch_length));
+  leaver.disk.commit(std::array{restored});
   ASSERT_TRUE(scene.simulation.run_until(is_removable, 6 * scene.simulation.shape.epoch_length));
   int holders = 0;
   for (Host host = 1; host < 5; ++host) holders += scene.node(host).disk.has(Table::kBlock, {1}) ? 1 : 0;

@@ -151,6 +151,18 @@ TEST_F(PeersTest, ASeatIsCreditedOnlyForAProofThatWasMadeForThatEndOfThatLink) {
   EXPECT_THROW(answer_with(description_of(kHosted).peer_endpoint(kIpv4).value(), false), Invalid);
 }
 
+TEST_F(PeersTest, ANodeThatAwaitsANewAddressKnowsAMemberThatDialsTheOldOne) {
+  const SecretKey member = key_of(context->relay_with(context->keys[0])->value);
+  const NodeSettings moved{.relays = {{key_of(0), description_of(kRelays)}}};
+  Peers own(outbox, moved, context);
+  own.on_opened({{1}});
+  own.on_message({1}, Hello{.network = network->id});
+  const LinkProof proof{own.all().at({1}).challenge, description_of(0).peer_endpoint(kIpv4).value()};
+  own.on_message(
+      {1}, Identify{member.public_key(), {}, Signed<LinkProof>::by(member, context->scope(Purpose::kLink), proof)});
+  EXPECT_TRUE(own.all().at({1}).seats.has(0));
+}
+
 // As after a lost disk, when the node starts again from a genesis that does not have it.
 TEST_F(PeersTest, ANodeThatComesToHoldASeatProvesItOnTheLinksThatItHas) {
   const SecretKey joiner = key_of(kRelays);
