@@ -6,6 +6,7 @@
 #include "config/toml_table.h"
 #include "files/claim_csv.h"
 #include "files/content.h"
+#include "files/utc_time.h"
 
 namespace driftway {
 namespace {
@@ -21,6 +22,13 @@ const std::initializer_list<std::string_view> kNodeKeys{
     "genesis",   "data",        "directory",  "peer_listen",   "public_http",    "local_http",
     "seeds",     "public_page", "archive",    "recent_epochs", "worker_threads", "probes_per_second",
     "http_mbit", "mirror_port", "checkpoint", "relay"};
+
+TrustedCommittee parse_checkpoint(std::string_view text) {
+  const std::size_t space = text.find(' ');
+  TrustedCommittee trusted = parse_trusted_committee(text.substr(0, space));
+  if (space != std::string_view::npos) trusted.in_office_at = parse_utc(text.substr(space + 1));
+  return trusted;
+}
 
 Families families_of(const std::vector<Endpoint>& endpoints) {
   Families families = 0;
@@ -163,7 +171,7 @@ NodeConfig read_config(const fs::path& file) {
   tune("probes_per_second", config.probes_per_second, 1, kMostProbesPerSecond);
   tune("http_mbit", config.http_mbit, 0, kMostHttpMbit);
   if (top.has("checkpoint")) {
-    config.checkpoint = top.checked("checkpoint", [&] { return parse_trusted_committee(top.text("checkpoint")); });
+    config.checkpoint = top.checked("checkpoint", [&] { return parse_checkpoint(top.text("checkpoint")); });
   }
   if (top.has("mirror_port")) {
     config.mirror_port = static_cast<std::uint16_t>(top.whole("mirror_port", 0, UINT16_MAX));

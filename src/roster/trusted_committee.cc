@@ -1,5 +1,7 @@
 #include "roster/trusted_committee.h"
 
+#include <fmt/chrono.h>
+
 #include <charconv>
 
 namespace driftway {
@@ -13,7 +15,9 @@ void TrustedCommittee::check(const Digest& found) const {
 }
 
 std::string to_string(const TrustedCommittee& trusted) {
-  return fmt::format("{}:{}", trusted.epoch.value, to_hex(trusted.hash));
+  std::string text = fmt::format("{}:{}", trusted.epoch.value, to_hex(trusted.hash));
+  if (!trusted.in_office_at) return text;
+  return fmt::format("{} {:%F}", text, fmt::gmtime(std::chrono::system_clock::to_time_t(*trusted.in_office_at)));
 }
 
 TrustedCommittee parse_trusted_committee(std::string_view text) {

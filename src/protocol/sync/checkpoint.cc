@@ -5,6 +5,10 @@ namespace {
 
 constexpr std::chrono::days kLongestTrust{30};  // As for clients.
 
+WallTime date_by_count(const Genesis& genesis, Epoch epoch) {
+  return genesis.first_close + std::int64_t{epoch.value} * genesis.epoch_length;
+}
+
 }  // namespace
 
 // Whoever has an old committee's keys can name any successor, but cannot seal an epoch in the checkpoint's name.
@@ -12,18 +16,24 @@ bool has_passed_checkpoint(const LocalState& local) {
   return !local.settings.checkpoint || local.head.epoch > local.settings.checkpoint->epoch;
 }
 
-// Wrong clocks can log a close long past, and stalls make the count of epochs lag, so both must say that it is old. A
-// network that has itself stood still for so long has no newer committee, so the operator's word has no age.
+// Wrong clocks can log a close long past, and stalls make the count of epochs lag, so both must say that it is old. An
+// old committee could give itself any date, so a checkpoint's is its operator's word.
 void refuse_old_trust(const Genesis& genesis, const State& open, const std::optional<TrustedCommittee>& checkpoint,
                       WallTime now) {
-  const WallTime by_count = genesis.first_close + std::int64_t{open.epoch.value} * genesis.epoch_length;
-  if (now <= std::max(open.closes_at, by_count) + kLongestTrust) return;
-  if (checkpoint && genesis.term_start(checkpoint->epoch) + genesis.term_epochs >= genesis.term_start(open.epoch))
+  if (now <= std::max(open.closes_at, date_by_count(genesis, open.epoch)) + kLongestTrust) return;
+  const bool is_late_enough =
+      checkpoint && genesis.term_start(checkpoint->epoch) + genesis.term_epochs >= genesis.term_start(open.epoch);
+  if (is_late_enough &&
+      now <= checkpoint->in_office_at.value_or(date_by_count(genesis, checkpoint->epoch)) + kLongestTrust) {
     return;
+  }
   throw Error(
       "by this machine's clock, epoch {} is over {} days old, and its committee's keys could by now forge a log. Set "
-      "`checkpoint` to the latest that a node you trust has logged (\"a new node can start with checkpoint = ...\").",
-      open.epoch.value, kLongestTrust.count());
+      "`checkpoint` to the latest that a node you trust has logged (\"a new node can start with checkpoint = ...\").{}",
+      open.epoch.value, kLongestTrust.count(),
+      is_late_enough ? " The one that is set is as old. If the network has stood still since, follow its hash with a "
+                       "space and today's date, as YYYY-MM-DD."
+                     : "");
 }
 
 void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox& outbox) {
@@ -41,8 +51,11 @@ void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox&
     }
   }
   if (local.caught_up_at && context.epoch() == term_start + 1) {
-    outbox.notice(fmt::format("a new node can start with checkpoint = \"{}\"",
-                              to_string(TrustedCommittee{term_start, committee_hash(context.keys)})));
+    TrustedCommittee latest{term_start, committee_hash(context.keys)};
+    if (context.state.closes_at > date_by_count(genesis, context.epoch()) + std::chrono::days{2}) {
+      latest.in_office_at = context.state.closes_at;
+    }
+    outbox.notice(fmt::format("a new node can start with checkpoint = \"{}\"", to_string(latest)));
   }
 }
 

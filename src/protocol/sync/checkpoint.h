@@ -14,7 +14,7 @@ bool has_passed_checkpoint(const LocalState& local);
 void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox& outbox);
 
 // Throws Error if all that the node could go by is a committee so old that its keys may have leaked: that of its open
-// epoch, with no checkpoint for that term, the one before or a later one.
+// epoch, with no recent checkpoint for that term, the one before or a later one.
 void refuse_old_trust(const Genesis& genesis, const State& open, const std::optional<TrustedCommittee>& checkpoint,
                       WallTime now);
 
