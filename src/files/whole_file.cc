@@ -43,10 +43,18 @@ bool is_open_as(std::FILE* file, const fs::path& path) {
          opened.st_ino == named.st_ino;
 }
 
+// Whether it is another user's, in a folder such as /tmp, where anybody could have put it.
+bool may_be_planted(const fs::path& path) {
+  struct stat entry{};
+  struct stat folder{};
+  return lstat(path.c_str(), &entry) == 0 && stat(path.parent_path().c_str(), &folder) == 0 &&
+         (folder.st_mode & S_IWOTH) != 0 && entry.st_uid != geteuid() && entry.st_uid != folder.st_uid;
+}
+
 // As far as this user and the file system allow. There may be no old file.
 void copy_access(const fs::path& from, int to) {
   struct stat old{};
-  if (stat(from.c_str(), &old) != 0) return;
+  if (stat(from.c_str(), &old) != 0 || may_be_planted(from)) return;
   std::ignore = fchown(to, -1, old.st_gid);
   std::ignore = fchown(to, old.st_uid, -1);
   fchmod(to, old.st_mode & ACCESSPERMS);
@@ -58,6 +66,7 @@ std::optional<fs::path> plain_file_at(const fs::path& path) {
   std::error_code unseen;  // The write will then fail, and say why.
   for (int links = 0; fs::is_symlink(file, unseen); ++links) {
     if (links == kMostLinks) throw Error("cannot write {}: its links go round", path.string());
+    if (may_be_planted(file)) throw Error("cannot write {}: it is another user's link", file.string());
     // Such a link, as behind /dev/stdout, stands for a descriptor that is open, whatever file it names.
     if (fs::canonical(file.parent_path()).string().starts_with("/proc/")) return std::nullopt;
     file = file.parent_path() / fs::read_symlink(file);
