@@ -35,6 +35,9 @@ std::vector<std::string> troubles(const Call& call) {
   const NodeView& view = call.view;
   const Genesis& genesis = call.genesis();
   std::vector<std::string> found;
+  if (view.disk_hangs_for) {  // The rest of the view may be as old.
+    return {fmt::format("its disk hangs: a write has not ended in {} s", view.disk_hangs_for->count())};
+  }
   const RuleVersion needed = view.upgrade ? view.upgrade->version : view.rules;
   if (needed > call.sources.network->rules.newest()) {
     found.push_back(

@@ -17,12 +17,17 @@ std::future<void> Committer::commit(std::span<const Write> writes) {
   return done;
 }
 
+Milliseconds Committer::busy_for() const {
+  const Time now = Time::clock::now();
+  return std::chrono::floor<Milliseconds>(now - std::min(now, busy_since_.load()));
+}
+
 // A compaction keeps commits waiting. So it comes after the head has moved on, when the next close is furthest away.
 void Committer::work(const std::stop_token& stop) {
-  using Time = std::chrono::steady_clock::time_point;
   for (bool head_has_moved = false; !stop.stop_requested();) {
     std::optional<Request> request =
         requests_.receive(stop, head_has_moved ? Time::clock::now() + kIdleBeforeCompaction : Time::max());
+    busy_since_ = Time::clock::now();
     try {
       if (request) {
         head_has_moved |= std::ranges::count(request->writes, Key{Table::kHead}, &Write::key) != 0;
@@ -36,6 +41,7 @@ void Committer::work(const std::stop_token& stop) {
       if (request) request->done.set_exception(std::current_exception());
       on_done_(request ? nullptr : std::current_exception());
     }
+    busy_since_ = Time::max();
   }
 }
 

@@ -18,7 +18,10 @@ class Committer {
   // One at a time. `writes` must last until the future is ready, or this object is gone.
   std::future<void> commit(std::span<const Write> writes);
 
+  Milliseconds busy_for() const;  // With the present commit or compaction. For any thread.
+
  private:
+  using Time = std::chrono::steady_clock::time_point;
   struct Request {
     std::span<const Write> writes;
     std::promise<void> done;
@@ -28,6 +31,7 @@ class Committer {
 
   Store& store_;
   std::function<void(std::exception_ptr)> on_done_;
+  std::atomic<Time> busy_since_ = Time::max();
   Channel<Request> requests_;
   std::jthread thread_;
 };

@@ -15,6 +15,7 @@ namespace {
 constexpr Milliseconds kLongestViewLag{100};
 constexpr Milliseconds kPoll{250};  // For a new directory, and to tell idleness from a stall.
 constexpr Seconds kViewLife{8};
+constexpr Seconds kLongestWrite{20};
 constexpr Seconds kShortestStall{1};  // About as long as a seal takes to reach every node.
 constexpr Seconds kLongestSubmissionWait{5};
 constexpr Milliseconds kBetweenLooksForStop{50};
@@ -237,10 +238,16 @@ std::shared_ptr<const NodeView> Driver::view() const {
   const std::lock_guard lock(view_mutex_);
   const SteadyTime now = environment_.clock->now().steady;
   const bool may_miss_a_seal = now - ran_at_.load() > kShortestStall && may_be_overtaken(*published_.view);
-  if (now < published_.taken_at + kViewLife && !may_miss_a_seal) return published_.view;
+  const Milliseconds writing_for = committer_.busy_for();
+  if (now < published_.taken_at + kViewLife && !may_miss_a_seal && writing_for < kLongestWrite) return published_.view;
   // The process was paused, its disk hangs, or it has found itself behind. The network may have moved on.
   auto stale = std::make_shared<NodeView>(*published_.view);
   stale->caught_up = false;
+  if (writing_for >= kLongestWrite) {
+    stale->disk_hangs_for = std::chrono::floor<Seconds>(writing_for);
+    stale->voting = false;
+    stale->abstains_because = "it waits for its disk";
+  }
   return stale;
 }
 

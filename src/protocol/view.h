@@ -34,6 +34,7 @@ struct NodeView {
   std::size_t waiting_changes = 0;                // Joins, departures and new claims that the last block left over.
   std::string probe_warning;                      // From the driver.
   std::string directory_problem;                  // Likewise.
+  std::optional<Seconds> disk_hangs_for;          // Likewise.
   std::map<std::string, std::uint64_t> counters;  // Since the start, named as metrics are.
 };
 

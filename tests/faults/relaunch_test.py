@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from known_bugs import promise
-from network import PROGRAM, NetworkTest, attempt, need, until, utc
+from network import PROGRAM, NetworkTest, attempt, need, run, until, utc
 
 
 class RelaunchTest(NetworkTest):
@@ -94,6 +94,30 @@ class RelaunchTest(NetworkTest):
         need(lambda: all(node.epoch() > 2 for node in nodes), "the second network's blocks")
         go_on_from_one_folder(self.move_over(nodes, "second"))
         promise(until(lambda: all(verdict_in(node, first) == sealed for node in nodes)), "it is not copied again")
+
+    def test_a_network_whose_witnesses_are_mostly_silent_goes_on_without_them(self):
+        *heard, silent = nodes = [self.machine(relays) for relays in (2, 2, 8)]
+        self.make_genesis("--seats", 4, epoch_seconds=4)
+        with silent.inside():
+            run("ip", "rule", "add", "ipproto", "udp", "blackhole")
+        for node in nodes:
+            node.start("--new")
+        need(lambda: all(node.epoch() >= 3 for node in nodes), "three epochs")
+        need(lambda: heard[0].status()["last_epoch_incomplete"] and heard[0].latest() < 0, "incomplete epochs")
+        for node in nodes:
+            node.stop()
+        silent.directory_rows = []
+        self.publish_directory()
+
+        successor = self.folder / "successor.bin"
+        new = ["--seed", "7" * 64, "--first-close", utc(3), "--out", successor]
+        done = self.relaunch([node.data for node in nodes], *new)
+        promise("founders     4, leaving out 8" in done.stdout, done.stdout + done.stderr)
+        for node in heard:
+            shutil.copy(successor, node.folder / "genesis.bin")
+            node.data.rename(node.folder / "old-data")
+            node.start("--new")
+        promise(until(lambda: heard[0].latest() >= 1), "the new network has no verdict")
 
     def test_many_folders_of_which_the_first_is_damaged(self):
         nodes = self.launch(4, epoch_seconds=3)

@@ -1,9 +1,10 @@
 import shutil
 import signal
+import struct
 import unittest
 
 from known_bugs import promise
-from network import PROGRAM, NetworkTest, attempt, need, run, until
+from network import PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
 
 
 class StoreTest(NetworkTest):
@@ -63,6 +64,20 @@ class StoreTest(NetworkTest):
         voting = until(lambda: all(node.epoch() > epoch and node.status().get("voting") for node in nodes))
         promise(voting, "the nodes do not vote again")
         promise(not any("abstain" in node.log.read_text() for node in others), "a move began a quarantine")
+
+    def test_status_names_a_disk_that_hangs(self):
+        (node,) = self.launch(1, epoch_seconds=3)
+        node.stop()
+        wait = self.folder / "wait"
+        wait.write_bytes(struct.pack("qq", 0, 0))
+        node.start(LD_PRELOAD=str(PROGRAMS / "libdriftway_slow_sync.so"), SLOW_SYNC_FILE=str(wait))
+        need(lambda: node.status().get("voting"), "the node to vote")
+        with wait.open("r+b") as file:
+            file.write(struct.pack("q", 10**9))
+        until(lambda: any("disk" in trouble for trouble in node.status().get("troubles", [])), 60)
+        done = node.tool("status")
+        promise(done.returncode == 1 and "its disk hangs" in done.stderr, done.stdout + done.stderr)
+        promise("not voting" in done.stdout, done.stdout)
 
     def test_a_copy_is_read_where_nothing_can_be_written(self):
         (node,) = self.launch(1, epoch_seconds=3)

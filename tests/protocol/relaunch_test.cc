@@ -79,6 +79,7 @@ class RelaunchTest : public ::testing::Test {
   static Genesis short_terms() {
     Genesis genesis = small_genesis(20, 7);
     genesis.term_epochs = 5;
+    genesis.upgrade_notice_epochs = 2;
     return genesis;
   }
 
@@ -112,6 +113,21 @@ TEST_F(RelaunchTest, KeepsABlockThatOneStoreSawDecided) {
     stores[1].values[{table, {2}}] = chain.archive.values.at({table, {2}});
   journal_own_promises({{VoteKind::kFinalize, {0}}});
   EXPECT_EQ(salvaged().last_block, decided);
+}
+
+TEST_F(RelaunchTest, GoesOnFromANetworkThatMovedToRulesThatNobodyRuns) {
+  while (chain.context->state.rules <= kNewestRules) {
+    Body body = chain.body();
+    for (Part& report : body[Section::kReports])
+      report = chain.report(report.slot, Microseconds{900}, kNewestRules + 1);
+    sealed = chain.close(body).statement.block;
+  }
+  for (std::uint32_t seat = 0; seat < stores.size(); ++seat) stop_here(seat, seat);
+  const Genesis genesis = relaunched(chain.network->genesis, salvaged(), {}, chain.context->state.closes_at);
+  EXPECT_EQ(genesis.predecessor, sealed);
+  Chain successor(genesis);
+  successor.close();
+  EXPECT_TRUE(successor.close().statement.complete);
 }
 
 TEST_F(RelaunchTest, NamesTheRelaysThatCannotBeFoundersAndKeepsTheirStanding) {
