@@ -19,9 +19,10 @@ enum class Table : std::uint8_t {
   kVerdict,       // The canonical bytes of a Verdict.
   kSealedAt,      // WallTime: when this node sealed the epoch.
   kCustody,       // Custody, under epoch 0: which epochs are here whole.
-  kQuarantine,    // QuarantinedKeys, under epoch 0.
+  kQuarantine,    // Under epoch 0: QuarantinedKeys, the earlier ones, and an epoch whose block may free them.
   kEarlierState,  // See earlier_logs.h.
-  kLast = kEarlierState
+  kQueue,         // Under epoch 0: since when each roster change has waited.
+  kLast = kQueue
 };
 
 struct Key {

@@ -45,7 +45,7 @@ void check_network_of(const Archive& archive, const std::filesystem::path& folde
 }
 
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
-                                        std::optional<Origin> origin, const std::set<PublicKey>& keys) {
+                                        std::optional<Origin> origin, const std::set<PublicKey>& keys) try {
   if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
   const bool existed = store_exists(folder);
   if (!existed && (!origin || origin == Origin::kMoved)) {
@@ -74,6 +74,9 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   check_resumption_of(*store, folder, network);
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
   return store;
+} catch (const Error& cause) {
+  if (origin != Origin::kRecovered || keys.empty()) throw;
+  throw Error("{}. The recovery has not begun, so the next start needs --recover too", cause.what());
 }
 
 }  // namespace driftway

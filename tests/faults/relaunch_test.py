@@ -99,7 +99,9 @@ class RelaunchTest(NetworkTest):
         *heard, silent = nodes = [self.machine(relays) for relays in (2, 2, 8)]
         self.make_genesis("--seats", 4, epoch_seconds=4)
         with silent.inside():
-            run("ip", "rule", "add", "ipproto", "udp", "blackhole")
+            run("ip", "rule", "add", "priority", 1, "ipproto", "udp", "blackhole")
+            run("ip", "rule", "add", "priority", 2, "lookup", "local")  # Or its relays would hear each other.
+            run("ip", "rule", "delete", "priority", 0)
         for node in nodes:
             node.start("--new")
         need(lambda: all(node.epoch() >= 3 for node in nodes), "three epochs")

@@ -246,37 +246,6 @@ TEST(Cutoff, ClocksThatAllStepForwardForAWhileCostNoEpoch) {
   scene.run_epochs(2);
   scene.run_to_close(Seconds{-200});
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{30});
-  scene.run_epochs(2);
-  for (const Epoch epoch : {Epoch{2}, Epoch{3}}) EXPECT_EQ(scene.record(epoch).block->header.reports, 7);
-}
-
-TEST(Cutoff, ClocksThatWereAllSlowForEpochsArePutRightWithinOneLength) {
-  Scene scene(seven_nodes());
-  scene.run_epochs(2);
-  scene.simulation.run_for(Seconds{30});
-  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, kUntilHealed);
-  scene.simulation.run_for(scene.simulation.shape.epoch_length);
-  EXPECT_TRUE(scene.record({2}).statement.value().complete);
-  EXPECT_GT(scene.simulation.reference.open().closes_at(), kYear);
-}
-
-TEST(Cutoff, MachinesThatAllSleptThroughACloseCloseAtOnce) {
-  Scene scene(seven_nodes());
-  scene.run_epochs(2);
-  scene.simulation.run_for(Seconds{30});
-  for (Machine& node : scene.simulation.machines) {
-    scene.faults.step_clock(node, kYear, kUntilHealed);
-    node.deliver(Tick{.after_sleep = true});
-  }
-  scene.simulation.run_for(Seconds{30});
-  EXPECT_GT(scene.open_epoch(), Epoch{2});
-}
-
-TEST(Cutoff, ClocksThatAllStepForwardByOneLengthCostNoEpoch) {
-  Scene scene(seven_nodes());
-  scene.run_epochs(2);
-  scene.run_to_close(Seconds{-200});
-  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, Seconds{240}, Seconds{30});
   scene.run_epochs(1);
   KNOWN_BUG("wrong-clocks-empty-an-epoch", scene.record({2}).statement->complete);
 }

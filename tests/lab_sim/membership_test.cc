@@ -133,6 +133,26 @@ TEST(Membership, ALeaderCannotLeaveOutAJoinThatEveryListNames) {
   }
 }
 
+TEST(Membership, RestartsKeepTheOrderOfTheQueue) {
+  Scene scene({.followers = 1, .term_epochs = 20, .most_changes = 1});
+  scene.run_epochs(1);
+  Installation& joiners = scene.node(4).installation;
+  const auto add_four = [&] {
+    for (int added = 0; added < 4; ++added) {
+      scene.list(joiners.settings.relays.emplace_back(scene.simulation.population.new_relay(joiners.addresses)));
+    }
+    scene.node(4).restart();
+  };
+  add_four();
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{5});
+  for (Host host = 0; host < 4; ++host) scene.node(host).restart();
+  add_four();
+  scene.run_epochs(3);
+  for (int early = 0; early < 4; ++early)
+    EXPECT_NE(scene.enrolled(joiners.settings.relays[early].description.id), nullptr);
+}
+
 TEST(Membership, FDirectoriesCannotEvictARelayAndAQuorumOfThemDoesAfterADay) {
   Scene scene(seven_nodes());
   const std::string id = scene.state().roster.back().id();

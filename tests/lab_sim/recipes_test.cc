@@ -147,6 +147,20 @@ TEST(AddARelay, ItIsFreedThoughAnotherIsAddedInThatEpoch) {
   EXPECT_FALSE(node.has_quarantine());
 }
 
+TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  scene.run_epochs(1);
+  scene.node(2).kill();
+  scene.list(scene.start_newcomer());
+  scene.simulation.run_for(Seconds{20});
+  scene.node(3).kill();
+  scene.run_epochs(7);
+  ASSERT_EQ(scene.state().committee.size(), 4);
+  scene.run_to_close(Seconds{30});
+  scene.node(3).start();
+  scene.run_epochs(2);
+}
+
 // Three joiners on one node, which would be too many dead seats. They leave in each epoch of a term in turn.
 TEST(Leave, TheLogGoesOnIfTheNodeStopsAsSoonAsItSaysThatItMay) {
   for (std::uint32_t wait = 0; wait < 5; ++wait) {

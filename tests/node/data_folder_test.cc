@@ -76,6 +76,15 @@ TEST(DataFolder, ACopyVotesOnlyOnItsOperatorsWord) {
   EXPECT_FALSE(is_quarantined_after(Origin::kMoved, keys));
 }
 
+TEST(DataFolder, ARecoveryThatFailsSaysThatItIsStillOwed) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const std::set keys{small.genesis.founders.front().entry.key};
+  const auto held = open_data_folder(small.config.data, network, Origin::kNew, keys);
+  EXPECT_THAT(failure_of([&] { open_data_folder(small.config.data, network, Origin::kRecovered, keys); }),
+              AllOf(HasSubstr("another node is using"), HasSubstr("needs --recover too")));
+}
+
 TEST(DataFolder, AStoreThatContradictsItselfIsDamaged) {
   const SmallNetwork small(1);
   const Network network(small.genesis);

@@ -29,17 +29,7 @@ Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const
       opened_at_(outbox.now.steady),
       latest_close_(opened_at_ + planned_length(context, archive)),
       follows_a_punctual_epoch_(last_epoch_was_punctual(context, archive)),
-      last_sealed_at_(archive.load<WallTime>(Table::kSealedAt, context.epoch() - 1)) {
-  const SteadyTime close = announced_close();
-  if (follows_a_punctual_epoch_ && std::chrono::abs(close - latest_close_) <= outbox.timeouts.grace) {
-    close_at_opening_ = close;
-  }
-}
-
-SteadyTime Cutoff::announced_close() const {
-  const SteadyTime by_wall_clock = outbox_.steady_time_of(context_.state.closes_at);
-  return close_at_opening_ && by_wall_clock < *close_at_opening_ - reach() ? *close_at_opening_ : by_wall_clock;
-}
+      last_sealed_at_(archive.load<WallTime>(Table::kSealedAt, context.epoch() - 1)) {}
 
 // The clock that timed the last seal may have been put right since, and the node may have been restarted.
 bool Cutoff::opened_too_late() const {

@@ -12,14 +12,12 @@ namespace driftway {
 // that all whose clocks are right draw the same one, senders included. A close within reach is waited for. One out of
 // reach is given up as soon as a quorum says so, before anybody has measured for it: the epoch ends empty, as after a
 // stall. But clocks that step back only seem to put a sound close out of reach, so that epoch runs its planned length.
-// So does one that opened on time, if clocks step so far forward that its close seems long past.
 class Cutoff {
  public:
   Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
          const Archive& archive);
 
   void advance();
-  void on_wake() { close_at_opening_.reset(); }  // The steady clock may have missed some time.
 
   SteadyTime opened_at() const { return opened_at_; }
 
@@ -42,7 +40,7 @@ class Cutoff {
   WallTime time_to_state() const;
 
  private:
-  SteadyTime announced_close() const;
+  SteadyTime announced_close() const { return outbox_.steady_time_of(context_.state.closes_at); }
   Milliseconds reach() const;
   bool is_too_far() const;
   bool is_given_up() const;
@@ -60,7 +58,6 @@ class Cutoff {
   SteadyTime latest_close_;
   const bool follows_a_punctual_epoch_;
   const std::optional<WallTime> last_sealed_at_;
-  std::optional<SteadyTime> close_at_opening_;  // If the wall clock then agreed with the planned length.
   bool was_within_reach_ = false;
   std::optional<SteadyTime> overdue_since_;
   bool clock_is_fast_ = false;  // A quorum kept the epoch open long after this node's clock had closed it.

@@ -203,7 +203,6 @@ void OpenEpoch::advance_until_decided() {
                              [&](PeerRequest& request) { request.ask(GetDecision{epoch}); });
 
   guard_.advance();
-  if (!local_.caught_up_at || *local_.caught_up_at > cutoff_.opened_at()) cutoff_.on_wake();
   cutoff_.advance();
   if (local_.caught_up_at && !std::exchange(changes_requested_, true)) {
     changes_.publish_requests();
@@ -267,7 +266,7 @@ void OpenEpoch::commit_seal() {
   const Epoch epoch = statement.epoch;
   head.epoch = epoch + 1;
   if (statement.complete) head.last_complete = epoch;
-  end_quarantine_if_served(local_, outbox_, *context_, *final_block_);
+  end_quarantine_if_served(local_, outbox_, context_->state, *final_block_, context_->state);
 
   outbox_.store(write_of(Table::kSeal, epoch, sealer_.seal()));
   outbox_.store(write_of(Table::kOpenings, epoch, sealer_.openings()));

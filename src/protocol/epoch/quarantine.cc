@@ -45,11 +45,24 @@ void store_quarantine(LocalState& local, Outbox& outbox, const Digest& nonce) {
   outbox.store(write_of(Table::kQuarantine, {}, local.quarantine));
 }
 
-bool is_freed_by(const QuarantinedKeys& quarantine, const Context& context, const Body& body,
-                 const HostedRelay& relay) {
+std::optional<RelayIndex> index_of(const HostedRelay& relay, const State& state) {
+  const auto found =
+      std::ranges::find(state.roster, relay.key.public_key(), [](const Relay& each) { return each.entry.key; });
+  if (found == state.roster.end()) return std::nullopt;
+  return RelayIndex{static_cast<std::uint32_t>(found - state.roster.begin())};
+}
+
+bool has_run_elsewhere(const HostedRelay& hosted, Epoch after, const State& newest) {
+  const std::optional<RelayIndex> index = after < newest.epoch ? index_of(hosted, newest) : std::nullopt;
+  if (!index) return false;
+  const Relay& relay = newest.roster[index->value];
+  return relay.last_report > after || relay.entry.description.addresses != hosted.description.addresses;
+}
+
+bool is_freed_by(const QuarantinedKeys& quarantine, const State& state, const Body& body, const HostedRelay& relay) {
   const PublicKey& key = relay.key.public_key();
   if (!std::ranges::binary_search(quarantine.keys, key)) return false;
-  const std::optional<RelayIndex> index = context.relay_with(key);
+  const std::optional<RelayIndex> index = index_of(relay, state);
   const auto is_own_nonce = [&](const Part& nonce) { return body_of<Digest>(nonce.bytes) == quarantine.nonce; };
   const auto is_own_enrolment = [&](const Part& part) {
     const auto change = body_of<Change>(part.bytes);
@@ -129,11 +142,15 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
   begin_quarantine(local, outbox, keys);
 }
 
-void end_quarantine_if_served(LocalState& local, Outbox& outbox, const Context& context, const Block& final_block) {
+void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,
+                              const State& newest) {
   std::vector<PublicKey> freed;
   for (const HostedRelay& relay : local.settings.relays) {
-    const auto frees = [&](const QuarantinedKeys& each) { return is_freed_by(each, context, final_block.body, relay); };
-    if (frees(local.quarantine) || std::ranges::any_of(local.earlier_quarantines, frees)) {
+    const auto frees = [&](const QuarantinedKeys& each) {
+      return is_freed_by(each, its_state, final_block.body, relay);
+    };
+    if ((frees(local.quarantine) || std::ranges::any_of(local.earlier_quarantines, frees)) &&
+        !has_run_elsewhere(relay, its_state.epoch, newest)) {
       freed.push_back(relay.key.public_key());
     }
   }
@@ -141,7 +158,7 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const Context& 
   std::vector<PublicKey>& hosted = local.head.hosted.value();
   hosted.insert(hosted.end(), freed.begin(), freed.end());
   std::ranges::sort(hosted);
-  local.last_measured = std::max(local.last_measured, context.epoch());  // The old disk may have reported in it.
+  local.last_measured = std::max(local.last_measured, its_state.epoch);  // The old disk may have reported in it.
   store_quarantine(local, outbox, local.quarantine.nonce);
 }
 

@@ -10,6 +10,11 @@ constexpr Topic kChanges{Kind::kChange};
 constexpr std::size_t kMostLinksSetAside = 64;  // Guests, as newcomers are, cannot take more than half.
 constexpr std::size_t kLargestChangeBytes = 1024;
 
+struct Waiting {
+  std::string id;
+  Epoch since;
+};
+
 std::string id_of(const Part& change) { return body_of<Change>(change.bytes).id(); }
 
 }  // namespace
@@ -22,6 +27,9 @@ RosterChanges::RosterChanges(const Context& context, LocalState& local, Outbox& 
       pool_(pool),
       publisher_(publisher),
       opened_at_(outbox.now.steady) {
+  for (Waiting& each : local.archive.load<std::vector<Waiting>>(Table::kQueue).value_or(std::vector<Waiting>{})) {
+    local.waiting_changes.emplace(std::move(each.id), each.since);
+  }
   const Epoch epoch = context.epoch();
   if (epoch == Epoch{0} || !context.genesis().ends_term(epoch - 1)) return;
   outgoing_ = local.archive.load<CommitteeKeys>(Table::kCommittee, context.genesis().term_start(epoch - 1))
@@ -210,7 +218,15 @@ void RosterChanges::carry_over(const Body& final_body) {
     const std::string id = id_of(*change);
     waiting.emplace(id, waiting_since(id));
   }
+  // A node that only replays the epoch, or has just started, has not seen all of its requests.
+  if (!local_.caught_up_at || *local_.caught_up_at >= opened_at_) {
+    waiting.insert(local_.waiting_changes.begin(), local_.waiting_changes.end());
+  }
   for (const Part& change : final_body[Section::kChanges]) waiting.erase(id_of(change));
+  if (waiting == local_.waiting_changes) return;
+  std::vector<Waiting> stored;
+  for (const auto& [id, since] : waiting) stored.push_back({id, since});
+  outbox_.store(write_of(Table::kQueue, {}, stored));
   local_.waiting_changes = std::move(waiting);
 }
 

@@ -29,12 +29,17 @@ VoteGuard::VoteGuard(const Context& context, const Roles& roles, LocalState& loc
 }
 
 void VoteGuard::sort_seats() {
-  free_ = {};
+  free_ = held_back_ = {};
   for (const auto& [seat, key] : roles_.seats) {
     (is_in_quarantine(local_, key->public_key()) ? held_back_ : free_).add(seat.value);
   }
   in_quarantine_ |= held_back_;
   nonce_is_due_ = true;
+}
+
+void VoteGuard::free_keys_by(const State& earlier, const Block& its_block) {
+  end_quarantine_if_served(local_, outbox_, earlier, its_block, context_.state);
+  sort_seats();
 }
 
 void VoteGuard::advance() {

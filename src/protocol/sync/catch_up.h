@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch/open_epoch.h"
+#include "protocol/sync/missed_release.h"
 #include "protocol/sync/retention.h"
 #include "protocol/sync/state_sync.h"
 
@@ -41,6 +42,7 @@ class CatchUp {
   Outbox& outbox_;
   Peers& peers_;
   Retention& retention_;
+  MissedRelease missed_release_;
   std::optional<StateSync> state_sync_;
   // An archive node does not skip. It only learns where the keepers are now, since those of its own epoch may be gone.
   std::optional<Keepers> keepers_ahead_;
