@@ -201,6 +201,17 @@ TEST(Quarantine, GoingBackToTheLastReleaseFreesNoKey) {
   EXPECT_FALSE(node.head().quarantine);
 }
 
+TEST(Quarantine, ARelayThatWaitsToEnrolHoldsNoSeatBackInTheLastRelease) {
+  Scene scene({});
+  scene.run_epochs(1);
+  Installation& own = scene.node(0).installation;
+  own.settings.relays.push_back(scene.simulation.population.new_relay(own.addresses));
+  scene.node(0).restart();
+  scene.simulation.run_for(Seconds{10});
+  ASSERT_TRUE(scene.node(0).has_quarantine());
+  EXPECT_FALSE(scene.node(0).head().quarantine);
+}
+
 TEST(Quarantine, AFollowerHasNothingToForget) {
   Scene scene({.followers = 1});
   scene.run_epochs(1);

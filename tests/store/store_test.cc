@@ -12,6 +12,7 @@
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"
 #include "tests/support/fixtures.h"
+#include "tests/support/known_bug.h"
 
 namespace {
 
@@ -389,6 +390,21 @@ TEST_F(StoreTest, ARollbackOfTheWholeFolderIsNoticed) {
     EXPECT_EQ(open_copy(folder)->get(kSecond), Bytes{1});  // As a recovery that is interrupted before it commits.
     EXPECT_THROW(open_store(folder), Copied);
   }
+}
+
+// Like the earlier release's, a store that was never opened has no count, mark or stamp.
+TEST_F(StoreTest, ABackupFromBeforeTheUpgradeIsNoticed) {
+  const fs::path backup = crashed_copy();
+  put(*open_store(folder), kSecond, Bytes{1});
+  fs::remove_all(folder);
+  fs::rename(backup, folder);
+  bool is_noticed = false;
+  try {
+    ASSERT_EQ(open_store(folder)->get(kSecond), std::nullopt);
+  } catch (const Copied&) {
+    is_noticed = true;
+  }
+  KNOWN_BUG("backup-from-before-the-upgrade-votes-again", is_noticed);
 }
 
 TEST_F(StoreTest, NewNamesAndPermissionsMakeNoCopyAndNorDoesAPowerCut) {

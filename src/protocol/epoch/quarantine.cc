@@ -110,8 +110,7 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
   const bool has_other_free_keys = std::exchange(head.hosted, free) != free;
 
   local.last_measured = head.epoch;
-  // The records outlast a quarantine that the earlier release ends, and a backup brings old ones back.
-  if (head.quarantine && !is_lost) {
+  if (!is_lost) {  // A backup brings old nonces back.
     local.quarantine = local.archive.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
     if (const std::optional<Bytes> earlier = local.archive.get(kEarlierQuarantines)) {
       local.earlier_quarantines = decode<std::vector<QuarantinedKeys>>(*earlier);
@@ -160,6 +159,16 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& it
   std::ranges::sort(hosted);
   local.last_measured = std::max(local.last_measured, its_state.epoch);  // The old disk may have reported in it.
   store_quarantine(local, outbox, local.quarantine.nonce);
+}
+
+void spare_free_keys(LocalState& local, Outbox& outbox, const Context& context) {
+  const auto is_known = [&](const PublicKey& key) {
+    return context.relay_with(key) || std::ranges::count(context.keys, key) != 0;
+  };
+  Head& head = local.head;
+  if (!head.quarantine || head.hosted->empty() || std::ranges::any_of(local.quarantine.keys, is_known)) return;
+  head.quarantine.reset();
+  outbox.store(write_of(Table::kHead, {}, head));
 }
 
 Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay) {

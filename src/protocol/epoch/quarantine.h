@@ -41,6 +41,9 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,
                               const State& newest);
 
+// Once the node has caught up. Keys that the log does not know need not hold the free ones back in the earlier release.
+void spare_free_keys(LocalState& local, Outbox& outbox, const Context& context);
+
 Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay);
 
 }  // namespace driftway

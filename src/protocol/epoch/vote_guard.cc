@@ -51,6 +51,7 @@ void VoteGuard::advance() {
 }
 
 void VoteGuard::publish_nonce() {
+  spare_free_keys(local_, outbox_, context_);
   std::map<RelayIndex, const SecretKey*> signers;
   std::size_t keys = 0;
   for (const auto& [relay, key] : roles_.relays) {
