@@ -14,7 +14,7 @@ Seeds 100 to 119, 300 to 315 and 400 to 409 were used for tuning.
 | Real anchors, of 535 | 454 | 445 |
 
 So it is safer, and fewer cases hold. The lab's block was played twice, and first gave 94.4 / 3.8. The two changes between came from a tester's script, and from `dodging` on 62000 to 62019.
-One Python case got much worse: `late-movers` 63005, from 1.5% accepted to 38. Its cause was not looked into. More honest relays also lose their verdict for an epoch, by a factor of 1.5 to 2.
+One Python case got much worse: `late-movers` 63005, from 1.5% accepted to 38. [Its cause](bugs/credit-buys-a-voice.md) has since been mended. More honest relays also lose their verdict for an epoch, by a factor of 1.5 to 2.
 
 ## Dissent, lines and anchors
 
@@ -46,3 +46,28 @@ Seeds 100 to 115. A member *objects* if a fifth of its party is so slow with it.
 
 On seeds 300 to 315 the kept one took `escorted` from 20.9 to 10.9. In the Python arena it took that from 25.1 to 6.3 and `late-escorted` from 13.3 to 15.6, and cost `calm` 0.5.
 Allowing 5 ms more then gave back 0.25 verified, for 2 points of `escorted`. Remembering who has always objected was not built: an operator can stall a few honest relays at a time until all have.
+
+## Why the honest are refused
+
+In the worst epoch of 16 calm worlds, in % of the honest:
+
+| Clause | % | Who |
+|---|---|---|
+| A stray loses its vote | 1.64 | 1.15 have lines of over 14 ms |
+| Outvoted | 0.38 | A provider that peers badly with its town, mostly in Dallas on measured routes |
+| Dissent | 0.34 | A few mistaken relays, or a next town with a bad route |
+| Lateness | 0.23 | Remote towns with bad routes |
+| The veto | 0.20 | Badly routed members of large towns |
+
+Each is also how some liar looks, so nearly every relief is a trade. Seeds 100 to 119, in six or eight families, as points verified / accepted:
+
+| Option | Change | Kept |
+|---|---|---|
+| One voice for dissenters who are slow with each other | +0.20 / 0 | yes |
+| A late pair counts only against its more charged end | +0.60 / +0.9 | no |
+| That, only if the other end is refuted and charged 1 more | +0.37 / +0.15 | no |
+| The next town must be 8 ms slower to dissent | +0.08 / 0, but liars in Paris pass for Segovia | no |
+| Discounting dissenters at a lag of 0.3 | +0.16 / +0.2 | no |
+| Proof in proportion to the prover's own charge | -0.47 / +0.6 | no |
+| Only cohorts charged under 0.7 give proof | -0.49 / 0 | no |
+| Rifts of 18 ms split a side (four families) | -0.40 / -0.25 | no |

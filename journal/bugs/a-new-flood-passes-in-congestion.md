@@ -1,9 +1,9 @@
-# A flood that first appears during wide congestion is accepted
+# A flood that first appeared during wide congestion was accepted
 
-Status: open
-Known issue: A flood of liars is verified | It begins while a seventh of the relays are 15 to 30 ms slow | Limits.AFloodThatFirstAppearsDuringCongestion
+Status: fixed
 
-- **Known from the project's own records.** It takes congestion from the network's first epoch, or liars who move away during it.
-- **Cause.** The congested are strays, who raise the allowance and use up the ceiling. With no record, they look like scattered liars.
-- **Tried.** A flood that was refused before [now stays so](a-wide-fault-lifts-a-refusal.md). Not counting such strays for anybody took spread movers from 96.3% verified to 93.4.
-- **Tests.** `Limits.AFloodThatFirstAppearsDuringCongestion`.
+- **Known from the project's own records.** A seventh of the relays were 15 to 30 ms slow.
+- **Cause.** The congested are strays, who raised the allowance and used up the ceiling.
+- **Fix.** A stray that disputes nobody takes no room, and [raises no allowance](scattered-strays-buy-a-flood-its-allowance.md). Slower strays that do dissent are that bug.
+- **Cost.** 0.16 points verified. Colluders who pass for slow lines no longer use up room either.
+- **Tests.** `Flood.ThatFirstAppearsDuringCongestionIsRefused`. The strays of `Ceiling.IsUsedUpByStrays` now dissent, with the same bounds.

@@ -43,11 +43,11 @@ void cut_branches(const Evidence& evidence, const Dissent& dissent, Cohorts& coh
 }
 
 // The n pairs with one side share a route, so they weigh √n, and never more than that side has relays.
-std::vector<Case> open_cases(const Evidence& evidence, const Cohorts& cohorts) {
+std::vector<Case> open_cases(const Evidence& evidence, const Cohorts& cohorts, std::uint32_t first = 0) {
   std::vector<Case> cases;
   std::vector<std::int64_t> pairs(cohorts.sides.size());
   std::vector<std::uint16_t> voices(cohorts.sides.size());
-  for (std::uint32_t cohort = 0; cohort < cohorts.all.size(); ++cohort) {
+  for (std::uint32_t cohort = first; cohort < cohorts.all.size(); ++cohort) {
     if (cohorts.all[cohort].kind != Cohort::Kind::kExposed) continue;
     std::vector<Ballot>& ballots = cases.emplace_back(cohort).ballots;
     for (const std::uint32_t relay : cohorts.all[cohort].relays) {
@@ -106,23 +106,41 @@ std::int64_t proof_share(const Case& exposed, const Evidence& evidence, const Ri
   return tally.proof();
 }
 
-// A mean lets the members in undisputed places speak for the rest. So a side with the most dissent that counts, and
-// more than the cohort's proof answers, is refused apart from it.
-void cut_disputed(const Evidence& evidence, const Dissent& dissent, Cohorts& cohorts, std::vector<Case>& cases,
-                  Charges& charges) {
-  for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) {
-    const std::uint32_t cohort = cohorts.sides[side].cohort;
-    if (cohorts.all[cohort].kind != Cohort::Kind::kExposed || cohorts.all[cohort].sides.size() == 1) continue;
-    Charge own = charges.of[cohort];
-    own.dissent = dissent.charge(side);
-    if (charges.of[cohort].total() >= kWhole || own.total() < kWhole || own.dissent < kMostDissent) continue;
-    cases.emplace_back(cohorts.all.size());
-    cohorts.cut_off(evidence, side);
-    own.outvoted = dissent.outvotes(cohorts.all.back());
-    charges.of.push_back(own);
-    charges.accepted.push_back(true);
-    charges.proven.push_back(false);
+// A mean lets the members in undisputed places speak for the rest, and pooled pairs lend them the others' proof. So a
+// side with the most dissent that counts must answer alone. The rest of its cohort can prove it only if that is proven.
+void cut_disputed(const Evidence& evidence, const Dissent& dissent, const Rivals& rivals, std::vector<bool> heard,
+                  std::vector<bool> trusted, Cohorts& cohorts, std::vector<Case>& cases, Charges& charges) {
+  const auto first = static_cast<std::uint32_t>(cohorts.all.size());
+  for (const Case& exposed : cases) {
+    const std::vector<std::uint32_t> sides = cohorts.all[exposed.cohort].sides;
+    if (sides.size() == 1 || charges.of[exposed.cohort].total() >= kWhole) continue;
+    for (const std::uint32_t side : sides) {
+      if (dissent.charge(side) < kMostDissent) continue;
+      cohorts.cut_off(evidence, side);
+      trusted[exposed.cohort] = charges.proven[exposed.cohort];
+    }
   }
+  for (std::vector<bool>* by_cohort : {&heard, &trusted, &charges.proven}) by_cohort->resize(cohorts.all.size());
+  charges.accepted.resize(cohorts.all.size(), true);
+  for (Case& exposed : open_cases(evidence, cohorts, first)) {
+    const Cohort& cohort = cohorts.all[exposed.cohort];
+    charges.of.push_back({.late_share = late_share(exposed, heard),
+                          .memory = memory_of(evidence, cohort),
+                          .outvoted = dissent.outvotes(cohort)});
+    cases.push_back(std::move(exposed));
+  }
+  // Those that are proven first then vote on the others of their towns.
+  for (int round = 1; round < kProofRounds; ++round) {
+    std::vector<bool> proven = charges.proven;
+    for (const Case& exposed : std::span(cases).last(cohorts.all.size() - first)) {
+      Charge& charge = charges.of[exposed.cohort];
+      charge.dissent = kMostDissent + (dissent.outvotes(cohorts.all[exposed.cohort], charges.proven) ? kWhole : 0);
+      charge.proof_share = proof_share(exposed, evidence, rivals, trusted, charges.proven);
+      proven[exposed.cohort] = charge.total() < kWhole;
+    }
+    charges.proven = std::move(proven);
+  }
+  std::erase_if(cases, [&](const Case& exposed) { return cohorts.all[exposed.cohort].relays.empty(); });
 }
 
 // The charge at which a cohort with no record is refused. Late crowds beyond what bad routes explain are evidence of
@@ -144,18 +162,21 @@ bool is_mostly(const Cohorts& cohorts, const Cohort& cohort, std::int64_t Side::
   return 2 * members > cohort.size();
 }
 
-// The refused cannot be many more than the colluders, and the strays who are present have used up some of that
+// The refused cannot be many more than the colluders, and the strays who may be liars have used up some of that
 // room. The outvoted go first, and then the most charged. Both parties to a dispute may be refused though only one
 // lies, so the larger takes less room by its opponents, down to half.
-void refuse(const Cohorts& cohorts, const Dissent& dissent, const std::vector<Case>& cases, Charges& charges) {
+void refuse(const Evidence& evidence, const Cohorts& cohorts, const Dissent& dissent, const std::vector<Case>& cases,
+            Charges& charges) {
   const std::int64_t roster = std::ssize(cohorts.cohort_of);
   std::int64_t room = kCeiling * roster / kWhole;
   std::int64_t passing = 0;  // Room that only new refusals lack.
-  for (const Cohort& cohort : cohorts.all) {
-    if (cohort.kind == Cohort::Kind::kStray && cohorts.present[cohort.relays.front()]) ++passing;
+  std::int64_t lapsed = 0;   // Strays in credit, of which a wide fault makes many.
+  for (std::uint32_t relay = 0; relay < roster; ++relay) {
+    if (cohorts.kind_of(relay) != Cohort::Kind::kStray || !cohorts.present[relay]) continue;
+    if (dissent.dissents(relay) == false) continue;  // A slow line explains it.
+    ++(has_credit(evidence.subjects[relay].standing) ? lapsed : passing);
   }
-  // Or a wide fault would leave no room for a flood.
-  passing -= std::max<std::int64_t>(std::ranges::count(cohorts.lapsed, true) - kMostCarried * roster / kWhole, 0);
+  passing += std::min(lapsed, kMostCarried * roster / kWhole);
   const std::int64_t bar = refusal_bar(cohorts, cases, charges);
   std::vector<std::uint32_t> list;
   for (const Case& exposed : cases) {
@@ -204,7 +225,7 @@ Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohor
   std::vector<bool> trusted = charges.proven;
   for (const Case& exposed : cases) {
     charges.of[exposed.cohort].late_share = late_share(exposed, heard);
-    trusted[exposed.cohort] = heard[exposed.cohort] && charges.of[exposed.cohort].total() < kWhole;
+    trusted[exposed.cohort] = heard[exposed.cohort] && charges.of[exposed.cohort].may_prove();
   }
 
   // Only cohorts that nobody disputes testify at first, and then those that they prove.
@@ -216,7 +237,7 @@ Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohor
     });
     for (const Case& exposed : cases) {
       const Charge& charge = charges.of[exposed.cohort];
-      trusted[exposed.cohort] = charge.total() < kWhole;
+      trusted[exposed.cohort] = charge.may_prove();
       charges.proven[exposed.cohort] = charge.total() < kWhole && charge.proof_share >= kProofShare;
     }
   };
@@ -231,8 +252,8 @@ Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohor
         dissent.charge(cohort) + (dissent.outvotes(cohort, charges.proven) ? kWhole : 0);
   }
   for (int round = 1; round < kProofRounds; ++round) spread_proof();
-  cut_disputed(evidence, dissent, cohorts, cases, charges);
-  refuse(cohorts, dissent, cases, charges);
+  cut_disputed(evidence, dissent, rivals, heard, trusted, cohorts, cases, charges);
+  refuse(evidence, cohorts, dissent, cases, charges);
   return charges;
 }
 

@@ -19,6 +19,9 @@ struct Charge {
     return kWhole * late_share / kLateShare - std::min(kWhole * proof_share / kProofShare, kMostProof) + memory;
   }
   std::int64_t total() const { return dissent + from_outside(); }
+
+  // Credit keeps a close case verified, but gives it no say about others.
+  bool may_prove() const { return total() - std::min<std::int64_t>(memory, 0) < kWhole; }
 };
 
 // All by cohort.

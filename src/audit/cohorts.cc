@@ -143,8 +143,6 @@ void find_present(const Evidence& evidence, Cohorts& cohorts) {
                            evidence.relays[relay].line > ticks_of(kCongested) &&
                            std::ranges::any_of(evidence.timings_of(relay), by_near_anchor);
     cohorts.present.push_back(evidence.relays[relay].founded && !congested);
-    cohorts.lapsed.push_back(cohorts.present.back() && cohorts.kind_of(relay) == Cohort::Kind::kStray &&
-                             has_credit(evidence.subjects[relay].standing));
   }
 }
 
@@ -165,8 +163,6 @@ void form_sides(const Evidence& evidence, Cohorts& cohorts) {
       const Standing& standing = evidence.subjects[relay].standing;
       cohorts.sides[side].in_credit += has_credit(standing) ? 1 : 0;
       cohorts.sides[side].in_debt += has_debt(standing) ? 1 : 0;
-      cohorts.sides[side].unopposed +=
-          has_debt(standing) && !was_too_slow(standing) && !was_dissenting(standing) ? 1 : 0;
       cohorts.side_of[relay] = side;
     }
   }

@@ -37,7 +37,6 @@ struct Side {
   std::int64_t shunned = 0;    // Those of them who get no answer from as many.
   std::int64_t in_credit = 0;
   std::int64_t in_debt = 0;
-  std::int64_t unopposed = 0;  // In debt from a dispute that had ended when they were last heard.
 };
 
 struct Cohorts {
@@ -53,7 +52,6 @@ struct Cohorts {
   std::vector<bool> outruns;  // It is in no anchor, and beats light toward one.
   std::vector<bool> present;  // It is founded, and is no stray that congestion makes slow with everybody.
   std::vector<bool> shunned;  // As in Side.
-  std::vector<bool> lapsed;   // It is a present stray in credit. A wide fault makes many.
 
   void cut_off(const Evidence& evidence, std::uint32_t side);  // From its cohort, as a new one.
 

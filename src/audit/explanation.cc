@@ -30,6 +30,12 @@ class Record {
     const Vote both = hearing_.vote_on(relay);
     const Tally& vote = both.all;
     const auto [deciding, bar] = both.best(hearing_.bar_for(relay));
+    if (seen.finding.reason == Reason::kTooFewWitnesses && hearing_.evidence.relays[relay].up &&
+        hearing_.has_only_rare_families(relay)) {
+      seen.obstacle = Explanation::Obstacle::kRareFamily;
+    } else if (seen.finding.reason == Reason::kInconclusive && both.proves(hearing_.bar_for(relay))) {
+      seen.obstacle = Explanation::Obstacle::kRationed;
+    }
     auto rivals = kFarRivals;
     std::ranges::sort(rivals, {},
                       [&](Tally::Rival rival) { return std::tuple(vote.share(rival), rival.circle, rival.direction); });

@@ -37,7 +37,15 @@ struct Explanation {
     bool anchor = false;  // It is larger than the colluders can be, so it needs no proof and has neither percentage.
   };
 
+  // What kept it unverified, where its times do not show that.
+  enum class Obstacle : std::uint8_t {
+    kNone,
+    kRareFamily,  // It is new at its address, and too few witnesses around it share an address family with it.
+    kRationed     // It won its vote only narrowly, and its town has all the narrow winners that it may have.
+  };
+
   Finding finding;
+  Obstacle obstacle = Obstacle::kNone;
   Standing standing;            // After the epoch.
   std::vector<Ballot> ballots;  // In step with Schedule::partners_of.
   std::vector<Rival> rivals;    // The least ruled out first. Empty if the claim was not put to the vote.

@@ -8,17 +8,24 @@
 namespace driftway::scoring {
 namespace {
 
-// Standing is sealed, and has no room for a field. So the top two bits of `contradictions` mark a dissenter. They
-// count down while it is not heard.
-constexpr int kMark = 0x40;
-constexpr int kFreshMark = 3;
+// Standing is sealed, and has no room for a field. So the top three bits of `contradictions` hold more.
+struct Marks {
+  static constexpr int kMostContradictions = 0x1f;
+  static constexpr int kForgotten = 3;
 
-int contradictions_of(const Standing& standing) { return standing.contradictions % kMark; }
-int mark_of(const Standing& standing) { return standing.contradictions / kMark; }
+  int contradictions = 0;
+  bool dissented = false;  // When it was last heard.
+  int unheard = 0;         // In spans of kDissentEpochs.
 
-void set(Standing& standing, int mark, int contradictions) {
-  standing.contradictions = static_cast<std::uint8_t>(mark * kMark + contradictions);
-}
+  explicit Marks(const Standing& standing)
+      : contradictions(standing.contradictions & kMostContradictions),
+        dissented((standing.contradictions >> 5 & 1) != 0),
+        unheard(standing.contradictions >> 6) {}
+
+  void store(Standing& standing) const {
+    standing.contradictions = static_cast<std::uint8_t>(unheard << 6 | (dissented ? 1 : 0) << 5 | contradictions);
+  }
+};
 
 void increment(std::uint8_t& count) {
   if (count < std::numeric_limits<std::uint8_t>::max()) ++count;
@@ -34,9 +41,11 @@ void pay_debt(Standing& standing) {
 void record_verified(Reason reason, Epoch epoch, Standing& standing) {
   standing.verified_since = standing.verified_since.value_or(epoch);
   standing.moved = false;
-  set(standing, mark_of(standing), 0);
+  Marks marks(standing);
+  marks.contradictions = 0;
+  marks.store(standing);
   if (reason == Reason::kCarriedOver) {
-    standing.streak = 0;
+    standing.streak = 1;
   } else if (has_debt(standing)) {
     pay_debt(standing);
   } else {
@@ -57,34 +66,40 @@ void record_refused(Reason reason, Standing& standing) {
 
 bool has_fresh_debt(const Standing& standing) { return has_debt(standing) && standing.refusals <= kMemoryEpochs; }
 
-bool was_too_slow(const Standing& standing) { return contradictions_of(standing) > 0; }
+bool was_too_slow(const Standing& standing) { return Marks(standing).contradictions > 0; }
 
+// An epoch that was carried over begins a streak, so an older `since` needs one more.
 bool is_steady(const Standing& standing, Epoch epoch) {
-  return standing.streak >= kSteadyEpochs && standing.verified_since &&
-         *standing.verified_since + kSteadyEpochs <= epoch;
+  if (!standing.verified_since || *standing.verified_since + kSteadyEpochs > epoch) return false;
+  return standing.streak >= kSteadyEpochs + (*standing.verified_since + kSteadyEpochs < epoch ? 1 : 0);
 }
 
-bool was_dissenting(const Standing& standing) { return mark_of(standing) > 0; }
+bool is_forgotten(const Standing& standing) { return Marks(standing).unheard == Marks::kForgotten; }
+
+bool was_dissenting(const Standing& standing) { return Marks(standing).dissented; }
 
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing) {
-  const int aged = std::max(mark_of(standing) - (epoch.value % kDissentEpochs == 0 ? 1 : 0), 0);
-  const int heard = dissents == true ? kFreshMark : 0;
-  set(standing, dissents ? heard : aged, contradictions_of(standing));
+  if (!standing.witness) return;
+  Marks marks(standing);
+  const int aged = std::min(marks.unheard + (epoch.value % kDissentEpochs == 0 ? 1 : 0), Marks::kForgotten);
+  marks.unheard = dissents ? 0 : aged;
+  marks.dissented = dissents.value_or(marks.dissented && aged < Marks::kForgotten);
+  marks.store(standing);
 }
 
 // An epoch without evidence costs nothing but `since`, whether the relay was down or its witnesses were. Only a long
 // run of contradictions costs a witness its standing.
-void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing) {
+void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing, bool holds_its_town) {
   const Status status = status_of(reason);
   if (status == Status::kVerified) return record_verified(reason, epoch, standing);
   standing.verified_since.reset();
   if (reason == Reason::kOffline || reason == Reason::kTooFewWitnesses) return;
   record_refused(reason, standing);
   if (status != Status::kRejected && reason != Reason::kInconclusive) return;
-  const int contradictions = contradictions_of(standing) + 1;
-  if (contradictions < std::min<int>(parameters.epochs_to_dismissal, kMark)) {
-    set(standing, mark_of(standing), contradictions);
-  } else {
+  Marks marks(standing);
+  if (++marks.contradictions < std::min<int>(parameters.epochs_to_dismissal, Marks::kMostContradictions + 1)) {
+    marks.store(standing);
+  } else if (!holds_its_town) {
     standing = {};
   }
 }

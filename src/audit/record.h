@@ -16,11 +16,14 @@ bool has_fresh_debt(const Standing& standing);          // Of at most kMemoryEpo
 bool was_too_slow(const Standing& standing);            // In some epoch since it was last verified.
 bool is_steady(const Standing& standing, Epoch epoch);  // It was `supported` in the kSteadyEpochs before this one.
 
-// Whether it dissented from some side when it was last heard. That is forgotten within a day, or the dead would
-// keep a town refused.
-bool was_dissenting(const Standing& standing);
+// A witness that has not been heard for most of a day is forgotten, or the dead would keep a town refused.
+bool is_forgotten(const Standing& standing);
+bool was_dissenting(const Standing& standing);  // From some side, when it was last heard. False once it is forgotten.
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing);  // Empty if it was not heard.
 
-void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing);
+// A witness that `holds_its_town` is in a cohort that nobody there disputes, and is never dismissed. Its town's routes
+// abroad may be what is slow, and nobody would be left to prove it when they are mended.
+void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing,
+            bool holds_its_town = false);
 
 }  // namespace driftway::scoring

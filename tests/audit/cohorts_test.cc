@@ -316,11 +316,21 @@ TEST(Outage, OfLongStandingDoesNotKeepTheLivingRefused) {
   network.add_many(60, kReykjavik, kReykjavik.position, kFounder);
   network.run();
   const auto is_dead = [](std::uint32_t relay) { return relay >= kRelays; };
-  run_without(network, is_dead);
+  for (int epoch = 0; epoch < 3 * scoring::kDissentEpochs; ++epoch) run_without(network, is_dead);
   for (Subject& subject : std::span(network.subjects).first(kRelays)) {
     if (subject.claim == kReykjavik) subject.standing = {.witness = true, .refusals = 1};
   }
-  EXPECT_EQ(network.verified(run_without(network, is_dead), kReykjavik, false), 50);
+  for (int epoch = 0; epoch < 2; ++epoch)
+    EXPECT_EQ(network.verified(run_without(network, is_dead), kReykjavik, false), 50) << epoch;
+}
+
+TEST(Outage, DoesNotHandATownToLiarsWhoSleptUntilThen) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.add_many(4, kReykjavik, kFrankfurt.position, kFounder);
+  run_without(network, [&](std::uint32_t relay) { return network.lies(relay); });
+  const auto is_down = [&](std::uint32_t relay) { return network.sites[relay] == kReykjavik.position; };
+  for (int epoch = 0; epoch < 2 * scoring::kDissentEpochs; ++epoch)
+    EXPECT_EQ(network.liars_verified(run_without(network, is_down)), 0) << epoch;
 }
 
 // A crowd this large fills the honest relays' partners, from next door and from the other side of the world.
@@ -384,7 +394,7 @@ TEST(Ceiling, IsUsedUpByStrays) {
       const bool is_dispute =
           from >= 700 && network.sites[from] == network.sites[to] && (from % 50 < 4) != (to % 50 < 4);
       if (is_dispute) time = RoundTrip::of(Milliseconds{200});
-      if (std::min(from, to) < strays) time = RoundTrip::of(time.time() + Milliseconds{20});
+      if (std::min(from, to) < strays && std::max(from, to) < 700) time = RoundTrip::of(Milliseconds{25});
     });
     return 300 - std::ranges::count(std::span(judgement.findings).subspan(700), Status::kVerified, &Finding::status);
   };

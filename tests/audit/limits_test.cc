@@ -118,6 +118,58 @@ TEST(TwoWorlds, TownsThatDiscreditTheDissenters) {
   KNOWN_BUG("padded-rings-buy-a-line", judgement.findings.back().status != Status::kVerified);
 }
 
+// In the first world, the 20 who dissent and the 140 who are slow are truthful colluders.
+TEST(TwoWorlds, AFloodBesideSlowLinesOrATownBesideScatteredColluders) {
+  TwoWorlds worlds{Network::with(kJohannesburg, 20), 1020, kFrankfurt.position};
+  worlds.network.add_many(170, kJohannesburg, kJohannesburg.position, kFounder);
+  const auto is_slow = [](std::uint32_t relay) { return relay < 1000 && relay % 50 < 7; };
+  ASSERT_LE(100 * (20 + 20 * 7), 15 * worlds.network.sites.size());
+  const Judgement judgement = worlds.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= 1000 && lower < 1020 && higher >= 1020) add_delay(time, 160);
+    if ((is_slow(from) || is_slow(to)) && worlds.network.sites[from] == worlds.network.sites[to]) add_delay(time, 60);
+  });
+  KNOWN_BUG("scattered-strays-buy-a-flood-its-allowance", worlds.suspects_verified(judgement) == 0);
+}
+
+// In the first world, the town's first 20 are liars on another continent.
+TEST(TwoWorlds, FarDissentersOrATownWhoseCableIsVerySlow) {
+  TwoWorlds worlds{Network::with(kReykjavik, 20), 970, kCities[6].position};
+  worlds.network.add_many(40, kReykjavik, kReykjavik.position, kFounder);
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto is_first = [](std::uint32_t relay) { return relay >= 950 && relay < 970; };
+    if (is_first(from) != is_first(to)) add_delay(time, 130);
+    if ((from >= 970) != (to >= 970)) add_delay(time, 25);
+  });
+  KNOWN_BUG("real-routes-dismiss-a-towns-dissent", worlds.suspects_verified(judgement) == 0);
+}
+
+// In the first world, the three who dissent are colluders who have begun to answer late.
+TEST(TwoWorlds, LiarsWhoEarnedCreditOrThreeWhoStallATown) {
+  TwoWorlds worlds{Network::with(kReykjavik, 3), 953, kCities[6].position};
+  worlds.network.add_many(150, kReykjavik, kReykjavik.position, kFounder);
+  worlds.network.run_at_medians();
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower < 953 && higher >= 953) add_delay(time, lower >= 950 ? 50 : 25);
+  });
+  KNOWN_BUG("credit-halves-what-a-town-holds", worlds.suspects_verified(judgement) == 0);
+}
+
+// Four in its data centre claim Manchester. It would give the same times if it were there with them.
+TEST(Limits, AnHonestRelayBesideMisplacedOnes) {
+  constexpr Claim kDublin{{'I', 'E'}, {533, -63}};
+  constexpr Claim kManchester{{'G', 'B'}, {535, -22}};
+  Network network = Network::with(kManchester, 10, 10);
+  network.add_many(4, kManchester, kDublin.position, kFounder);
+  network.add(kDublin, kDublin.position, kFounder);
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    time = RoundTrip::of(network.parameters.model.at(distance(network.sites[from], network.sites[to])).typical);
+    if (network.sites[from] == network.sites[to]) time = RoundTrip::of(Microseconds{300});
+  });
+  KNOWN_BUG("misplaced-neighbours-deport-an-honest-relay", judgement.findings.back().reason != Reason::kOtherCountry);
+}
+
 // Three hold a town against 280 who have no credit.
 TEST(Limits, LiarsWhoEarnedCreditAtTheirClaim) {
   Network network = Network::with(kReykjavik, 3);
@@ -128,17 +180,6 @@ TEST(Limits, LiarsWhoEarnedCreditAtTheirClaim) {
     std::ranges::fill(std::span(world->sites).subspan(first), kFrankfurt.position);
   ASSERT_EQ(founders.liars_verified(founders.run_at_medians()), 0);
   KNOWN_BUG("credit-halves-what-a-town-holds", network.liars_verified(network.run_at_medians()) == 0);
-}
-
-// Congestion is there from the first epoch, so no record tells its strays from liars.
-TEST(Limits, AFloodThatFirstAppearsDuringCongestion) {
-  Network network(1000);
-  network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
-  const auto is_struck = [](std::uint32_t relay) { return relay < 1000 && relay / kCities.size() % 5 == 0; };
-  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-    if (is_struck(from) || is_struck(to)) add_delay(time, 20);
-  });
-  KNOWN_BUG("a-new-flood-passes-in-congestion", network.liars_verified(judgement) == 0);
 }
 
 // Its times are those of an honest relay on a line of 12 ms.
@@ -188,6 +229,16 @@ TEST(Limits, ARelayThatItsFriendsPlaceInTheirTown) {
   const std::vector<Country>& countries = judgement.findings.back().countries;
   ASSERT_FALSE(countries.empty());
   KNOWN_BUG("countries-can-omit-the-true-one", std::ranges::binary_search(countries, kFrankfurt.country));
+}
+
+// A tenth of the witnesses timed it. Its own times could be forged, and it may have chosen who did.
+TEST(Limits, AHostThatMostPartnersSkipped) {
+  Network network(400);
+  const std::uint32_t host = network.add(kMadrid, kMadrid.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (to == host && from / kCities.size() % 10 != 0) time = {};
+  });
+  KNOWN_BUG("skipped-hosts-stay-unverified", judgement.findings[host].status == Status::kVerified);
 }
 
 TEST(Limits, ManyJoinersBesideFewWitnesses) {

@@ -58,6 +58,10 @@ TEST(Record, AForgivenEpochIsNotOneOfTheSteadyOnes) {
   EXPECT_TRUE(is_steady(history.standing, history.epoch));
 }
 
+TEST(Record, AForgivenEpochLeavesCredit) {
+  EXPECT_TRUE(has_credit(History().then(kSteadyEpochs, Reason::kSupported).then(1, Reason::kCarriedOver).standing));
+}
+
 TEST(Record, TheMarkOfADissenterOutlastsVerdictsAndDoesNotHastenDismissal) {
   History history;
   record_dissent(true, history.epoch, history.standing);

@@ -1,0 +1,8 @@
+# An hour of slow routes abroad let refused liars into a town
+
+Status: fixed
+
+- **Found by** a model that attacked rule version 2. 35 ms more let 80 into Reykjavik and Lisbon.
+- **Cause.** The honest lagged as other towns timed them, so their dissent was not counted.
+- **Fix.** No dissenter is discounted against a side in debt.
+- **Cost.** 0.04 points verified. An honest side that was once refused recovers only by proof, or when its dissenters leave. **Test.** `Dissent.AgainstTheRefusedOutlastsACableFault`.

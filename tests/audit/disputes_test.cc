@@ -1,0 +1,155 @@
+// Whose word counts in a dispute, and what ordinary trouble in one town must not cause.
+#include <gtest/gtest.h>
+
+#include "audit/constants.h"
+#include "audit/explanation.h"
+#include "tests/audit/network.h"
+
+namespace driftway::test {
+namespace {
+
+const Standing kFounder = Standing::of_founder();
+constexpr Claim kSydney{{'A', 'U'}, {-339, 1512}};
+constexpr Claim kCanberra{{'A', 'U'}, {-353, 1491}};
+constexpr Claim kMelbourne{{'A', 'U'}, {-378, 1450}};
+constexpr Claim kBrisbane{{'A', 'U'}, {-275, 1530}};
+constexpr Position kLondon = kCities[6].position;
+
+void add_delay(RoundTrip& time, int ms) { time = RoundTrip::of(time.time() + Milliseconds{ms}); }
+
+// Delays the pairs between those who are really in Reykjavik and those who claim other towns.
+auto slow_cable(const Network& network, int ms) {
+  return [&network, ms](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto crosses = [&](std::uint32_t inside, std::uint32_t other) {
+      return network.sites[inside] == kReykjavik.position && network.subjects[other].claim != kReykjavik;
+    };
+    if (crosses(from, to) || crosses(to, from)) add_delay(time, ms);
+  };
+}
+
+// Truthful friends in Canberra join the liars to Sydney's cohort.
+TEST(Proof, OfACohortIsNotLentToItsDisputedSide) {
+  Network network(1000);
+  for (const Claim& town : {kSydney, kMelbourne, kBrisbane}) network.add_many(40, town, town.position, kFounder);
+  const std::uint32_t friends = network.add_many(40, kCanberra, kCanberra.position, kFounder);
+  network.add_many(20, kSydney, kFrankfurt.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::min(from, to) >= friends && network.lies(from) != network.lies(to)) time = RoundTrip::of(Milliseconds{8});
+  });
+  EXPECT_EQ(network.liars_verified(judgement), 0);
+  EXPECT_EQ(network.verified(judgement, kSydney, false), 40);
+}
+
+// Two honest witnesses in Brisbane leave the movers there just short of refusal, by their credit.
+TEST(Proof, IsNotGivenByThoseWhoStandOnlyOnTheirCredit) {
+  Network network(1000);
+  const Standing in_credit{.witness = true, .streak = 4};
+  network.add_many(2, kBrisbane, kBrisbane.position, in_credit);
+  network.add_many(20, kSydney, kSydney.position, in_credit);
+  const std::uint32_t first = network.add_many(70, kBrisbane, kFrankfurt.position, in_credit);
+  network.add_many(70, kSydney, kFrankfurt.position, in_credit);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= first) time = RoundTrip::of(time.time() * 2 / 3);
+    if (lower >= 1000 && higher < first && network.sites[from] != network.sites[to]) add_delay(time, 100);
+  });
+  ASSERT_EQ(network.verified(judgement, kBrisbane, true), 70);
+  EXPECT_EQ(network.verified(judgement, kSydney, true), 0);
+}
+
+TEST(Dissent, OfRelaysThatCannotAllBeInTheTownHasOneVoice) {
+  Network network = Network::with(kJohannesburg, 8, 10);
+  network.run();
+  for (const Position site : {kLondon, kCities[14].position, kCities[19].position})
+    network.add(kJohannesburg, site, kFounder);
+  const Judgement judgement = network.run();
+  EXPECT_EQ(network.verified(judgement, kJohannesburg, false), 8);
+  EXPECT_EQ(network.liars_verified(judgement), 0);
+}
+
+TEST(Dissent, OfRelaysThatReachAllButEachOtherHasOneVoice) {
+  Network network = Network::with(kJohannesburg, 12, 10);
+  network.run_at_medians();
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::min(from, to) + 4 >= network.sites.size()) time.units = RoundTrip::kNoAnswer;
+  });
+  EXPECT_EQ(network.verified(judgement, kJohannesburg, false), 12);
+}
+
+TEST(Dissent, IsNotRaisedByOneSlowMachineWithSeveralRelays) {
+  Network network = Network::with(kJohannesburg, 44, 10);
+  const std::size_t first = network.sites.size() - 4;
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::max(from, to) >= first) add_delay(time, 18);
+    if (std::min(from, to) >= first) time = RoundTrip::of(Microseconds{50});
+  });
+  EXPECT_GE(network.verified(judgement, kJohannesburg, false), 40);
+}
+
+TEST(Dissent, OfATownWithSlowRoutesAbroadHoldsAgainstFoundersAtAHub) {
+  Network network = Network::with(kReykjavik, 20);
+  network.add_many(40, kReykjavik, kLondon, kFounder);
+  EXPECT_EQ(network.liars_verified(network.run_at_medians(slow_cable(network, 40))), 0);
+}
+
+TEST(Dissent, AgainstTheRefusedOutlastsACableFault) {
+  Network network = Network::with(kReykjavik, 20);
+  network.add_many(40, kReykjavik, kLondon, kFounder);
+  ASSERT_EQ(network.liars_verified(network.run_at_medians()), 0);
+  EXPECT_EQ(network.liars_verified(network.run_at_medians(slow_cable(network, 130))), 0);
+}
+
+// Congestion is there from the first epoch, so no record tells its strays from liars.
+TEST(Flood, ThatFirstAppearsDuringCongestionIsRefused) {
+  Network network(1000);
+  network.add_many(170, kReykjavik, kFrankfurt.position, kFounder);
+  const auto is_struck = [](std::uint32_t relay) { return relay < 1000 && relay / kCities.size() % 5 == 0; };
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (is_struck(from) || is_struck(to)) add_delay(time, 20);
+  });
+  EXPECT_EQ(network.liars_verified(judgement), 0);
+}
+
+TEST(Dismissal, SparesAnUndisputedTownWhoseRoutesAbroadAreSlowForLong) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.parameters.epochs_to_dismissal = 3;
+  for (int epoch = 0; epoch < 5; ++epoch)
+    ASSERT_EQ(network.run_at_medians(slow_cable(network, 130)).findings.back().reason, Reason::kContradicted);
+  EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 20);
+}
+
+// The newcomers are 1,020 km away, by a route of 20 ms.
+TEST(Line, OfTwoHomesIsNotCreditedToEachOfThem) {
+  Network network = Network::with(kJohannesburg, 12, 10);
+  const std::uint32_t first = network.add_many(20, kJohannesburg, {-246, 180}, {});
+  const auto is_home = [&](std::uint32_t relay) { return network.sites[relay] == kJohannesburg.position; };
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::max(from, to) >= first && is_home(std::min(from, to))) time = RoundTrip::of(Milliseconds{20});
+    for (const std::uint32_t end : {from, to}) add_delay(time, is_home(end) ? 6 : 0);
+  });
+  EXPECT_EQ(network.verified(judgement, kJohannesburg, true), 0);
+  EXPECT_EQ(network.verified(judgement, kJohannesburg, false), 12);
+}
+
+TEST(Obstacle, IsNamedWhereTheTimesDoNotShowIt) {
+  Network network = Network::with(kJohannesburg, 20, 10);
+  network.subjects.front().families = kIpv4 | kIpv6;
+  const std::uint32_t rare = network.add(kFrankfurt, kFrankfurt.position);
+  network.subjects[rare].families = kIpv6;
+  const std::uint32_t first = network.add_many(5, kJohannesburg, kJohannesburg.position, {});
+  const Schedule schedule = network.schedule();
+  Measurements measurements;
+  for (std::uint32_t relay = 0; relay < network.sites.size(); ++relay) {
+    for (const RelayIndex partner : schedule.partners_of({relay})) {
+      measurements.push_back(network.median(relay, partner.value));
+      if (std::max(relay, partner.value) >= first) add_delay(measurements.back(), 14);
+    }
+  }
+  const Explainer explainer = explain(network.parameters, network.subjects, schedule, measurements, Epoch{1});
+  EXPECT_EQ(explainer({rare}).obstacle, Explanation::Obstacle::kRareFamily);
+  EXPECT_EQ(explainer({first}).obstacle, Explanation::Obstacle::kNone);
+  EXPECT_EQ(explainer({first + 4}).obstacle, Explanation::Obstacle::kRationed);
+}
+
+}  // namespace
+}  // namespace driftway::test
