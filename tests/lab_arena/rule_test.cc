@@ -59,6 +59,11 @@ TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
 
 INSTANTIATE_TEST_SUITE_P(Arena, BuiltIn, ::testing::ValuesIn(kPlayed));
 
+TEST(Arena, KeepsThePromiseDuringWideCongestion) {
+  const Settings fault{{"struck", "0.14"}, {"struck-by", "congestion"}, {"struck-ms", "20"}};
+  EXPECT_TRUE(score({.family = "flood", .seed = 0, .settings = fault}, {}).holds());
+}
+
 TEST(Arena, KeepsCalmVerdictsSteady) {
   KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = 0}, {}).flapping < 0.001);
 }
