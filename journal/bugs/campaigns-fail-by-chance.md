@@ -25,11 +25,13 @@ All on a machine whose load was four to seven times its cores.
 | Run | Result |
 |---|---|
 | The campaign's 22 scenarios and two with no fault, at 32e2ee4: 475 epochs, 122 of them whole ones after a fault | No violation |
+| `floods` in both clusters, `third-wide_area`, `liars-upgrade`, `twelve-outages` and `stalling-outages` | No violation |
+| `liars-everything` | One, which is [a bug](new-key-forfeits-a-directory-slip.md). |
 | Planted in the rule: an `offline` epoch wipes a relay's standing (`liars-catching_up`) | Caught in all three whole epochs, and on average. In one, only the count of new errors broke the twin's bounds. |
 | Planted in the nodes: after a restart, times are 25 ms late | Caught likewise |
 | The same with 6 ms | Passed. It cost at most two relays an epoch. |
 
-The twin was shaped on these same records, so they do not measure its false alarms. Three earlier forms each had one. Mended times without noise, and a single twin, verified ten relays that
+The twin was shaped on the records of the campaign and of `outages`, so they do not measure its false alarms. Three earlier forms each had one. Mended times without noise, and a single twin, verified ten relays that
 hang on a millisecond. A twin that judged the run's incomplete epochs met a bad hour of the world that the run had missed. The first planted fault was judged by the form with a single twin.
 `liars` is still held to its own start with no excuse, which chance could break, and did not here.
 

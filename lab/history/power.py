@@ -2,7 +2,6 @@
 
 import time
 
-from actions import killed
 from cluster import Cluster
 from disk import Disk
 
@@ -11,8 +10,10 @@ class Power:
     def __init__(self, cluster: Cluster) -> None:
         """Restarts every node on a disk of its own."""
         self.cluster = cluster
-        with killed(cluster, cluster.nodes):
+        cluster.kill(cluster.nodes)
+        with cluster.fault("down", "moved to new disks", nodes=cluster.nodes):
             self.disks = [Disk(cluster.store(node)) for node in cluster.nodes]
+        cluster.start(cluster.nodes, "--moved")
 
     def cut(self, note: str, nodes: list[int], for_s: float) -> None:
         cluster = self.cluster

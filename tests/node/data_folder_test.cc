@@ -100,6 +100,17 @@ TEST(DataFolder, AStoreThatContradictsItselfIsDamaged) {
   }
 }
 
+TEST(DataFolder, RecoversFromAStoreThatCannotBeRead) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const fs::path& folder = small.config.data;
+  open_data_folder(folder, network, Origin::kNew);
+  fs::remove(folder / "log.sqlite-synced");
+  fs::create_directory(folder / "log.sqlite-synced");
+  EXPECT_THROW(open_data_folder(folder, network, {}), Unreadable);
+  EXPECT_TRUE(open_data_folder(folder, network, Origin::kRecovered)->load<Head>(Table::kHead)->quarantine);
+}
+
 TEST(DataFolder, RecoversFromDamageToTheHeader) {
   const SmallNetwork small(1);
   const Network network(small.genesis);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/roster/founders.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -69,6 +70,16 @@ TEST_F(Changes, AnotherKeyOrClaimGetsNoStandingAndDoesNotDestroyIt) {
   EXPECT_EQ(enrol(7, relay), Standing{});
   EXPECT_EQ(enrol(1, with_other_claim(relay)), Standing{});
   EXPECT_EQ(enrol(1, relay), earned);
+}
+
+// While its change waits, the directory lists its new key, and so not the entry that the roster has.
+TEST_F(Changes, ARelayThatHasJustChangedItsKeyIsLetPassForOneCloseLikeAnyOther) {
+  pass(2, {1});
+  ASSERT_EQ(enrol(7, relay, 1), earned);
+  pass(3);
+  pass(1, {1, 2});
+  ASSERT_FALSE(suspended_relays(roster).has(2));
+  KNOWN_BUG("new-key-forfeits-a-directory-slip", !suspended_relays(roster).has(1));
 }
 
 TEST_F(Changes, EvictionTakesADayOfEpochsInARow) {

@@ -302,6 +302,22 @@ TEST_P(FailedSyncTest, LosesNothingThatACompactionCopiedBesideAReader) {
   EXPECT_EQ(store->get(kSecond), noise(6'000'000));
 }
 
+TEST_F(StoreTest, ACompactionThatAReaderCutsShortSyncsWhatItCopied) {
+  const auto store = open_store(folder);
+  put(*store, kSecond, noise(6'000'000));
+  sqlite::Connection reader(file, SQLITE_OPEN_READONLY);
+  reader.execute("BEGIN; SELECT count(*) FROM entries");
+  put(*store, kFirst, Bytes{1});
+  std::uintmax_t synced_bytes = 0;
+  on_sync = [&](const std::string& path) {
+    if (path.ends_with("log.sqlite")) synced_bytes = fs::file_size(path);
+    return true;
+  };
+  store->compact();
+  on_sync = nullptr;
+  EXPECT_GT(synced_bytes, 6'000'000);
+}
+
 TEST_F(StoreTest, DamageToAnyFrameOfTheLogIsNoticedAndNeverARollback) {
   constexpr std::streamoff kFrameBytes = 24 + (64 << 10);
   const auto store = open_store(folder);
