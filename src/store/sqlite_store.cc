@@ -422,6 +422,7 @@ void check_commits(const fs::path& folder, std::uint8_t format) {
 
 void check_store(const fs::path& folder, LostWrites lost_writes) {
   if (lost_writes == LostWrites::kRefuse) check_commits(folder);
+  read_commit_mark(folder / kMarkFile);  // Whatever it holds, the store cannot be opened unless it can be read.
   const std::unique_ptr<Connection> connection = connect(folder, SQLITE_OPEN_READONLY);
   if (connection->ask("PRAGMA integrity_check(1)") != "ok") connection->damaged("its pages are inconsistent");
   for (Query all(*connection, "SELECT kind, epoch, slot, value FROM entries WHERE kind >= 0"); all.next_row();) {
