@@ -20,13 +20,14 @@ If they last, they now always are, where they were in 51 to 70%. The twin skips 
 
 ## What was run
 
-All on a machine whose load was four to seven times its cores.
+All on a machine whose load was three to seven times its cores.
 
 | Run | Result |
 |---|---|
 | The campaign's 22 scenarios and two with no fault, at 32e2ee4: 475 epochs, 122 of them whole ones after a fault | No violation |
 | `floods` in both clusters, `third-wide_area`, `liars-upgrade`, `twelve-outages` and `stalling-outages` | No violation |
 | `liars-everything` | One, which is [a bug](new-key-forfeits-a-directory-slip.md). |
+| Five scenarios again, after later changes to the store, beside a cluster of 50 nodes that starved them | One, in `liars-bad_disks`: six errors that the twin lacks. The 99th percentile of lateness had gone from 3.1 to 6.6 ms, and mending that epoch alone restores five of them. So it is [starved probes](starved-probes-cost-verdicts.md). |
 | Planted in the rule: an `offline` epoch wipes a relay's standing (`liars-catching_up`) | Caught in all three whole epochs, and on average. In one, only the count of new errors broke the twin's bounds. |
 | Planted in the nodes: after a restart, times are 25 ms late | Caught likewise |
 | The same with 6 ms | Passed. It cost at most two relays an epoch. |
