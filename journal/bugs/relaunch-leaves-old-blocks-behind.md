@@ -8,4 +8,4 @@ Status: fixed
   Each node first fetches the old genesis and last block, which the new genesis names, and the handovers from there. So it checks an old epoch as it would one of its own log.
 - **Cost.** One more message and one more table. Old epochs count toward a node's 16 GB. After a relaunch whose log nobody has inherited, each node sends 32 small requests an epoch in vain. `export --node` does not reach these epochs: `--data` does.
 - **Left.** Logs of format 1: see [old-blocks-are-lost](old-blocks-are-lost.md).
-- **Tests.** `test_old_blocks_outlive_two_relaunches_and_every_folder_that_held_them`. Shares of an earlier log in a network large enough to drop them were not run.
+- **Tests.** `test_old_blocks_outlive_two_relaunches_and_every_folder_that_held_them`. In two runs of 15 real nodes and a follower, the follower alone inherited, handed the epochs on and then dropped them.

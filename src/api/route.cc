@@ -4,6 +4,7 @@
 
 #include "base/quoted_text.h"
 #include "client/served_files.h"
+#include "log/earlier_logs.h"
 
 namespace driftway {
 namespace {
@@ -32,7 +33,11 @@ std::uint32_t Call::number(const char* name) const {
 
 Epoch Call::epoch() const {
   const std::string_view name = text("epoch");
-  if (name != "latest" && name != "held") return {number("epoch")};
+  if (name != "latest" && name != "held") {
+    const Epoch numbered{number("epoch")};
+    if (generation_of(numbered) != 0) missing(numbered, "log");  // The store has an earlier network's there.
+    return numbered;
+  }
   if (name == "latest" && !view.caught_up)
     throw HttpError(HttpStatus::kUnavailable, "epoch", "{}", client::kNotCaughtUp);
   if (!view.last_complete) throw HttpError(HttpStatus::kNotFound, "epoch", "no epoch is complete yet");

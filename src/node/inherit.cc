@@ -55,10 +55,22 @@ std::size_t copy_log(Store& store, Generation generation, const Predecessor& pre
   return epochs;
 }
 
+std::size_t copy_inherited(Store& store, const Archive& old, Generation older_by) {
+  std::size_t epochs = 0;
+  for (Generation generation = 1; generation + older_by <= kOldestGeneration; ++generation) {
+    const std::optional<Predecessor> predecessor = load_predecessor(old, generation);
+    if (!predecessor) break;
+    epochs += copy_log(store, generation + older_by, *predecessor, EarlierLog(old, generation));
+  }
+  return epochs;
+}
+
 }  // namespace
 
 std::size_t inherit(Store& store, const Network& network, const Archive& old, const Network& old_network) {
   if (!network.genesis.predecessor) throw Error("this node's genesis was not made by a relaunch");
+  // A network that decided nothing has no place in the succession.
+  if (network.genesis.predecessor == old_network.genesis.predecessor) return copy_inherited(store, old, 0);
   std::optional<Predecessor> predecessor = load_predecessor(store, 1);
   if (!predecessor) {
     std::optional<Block> last = find_last_block(old, *network.genesis.predecessor);
@@ -71,11 +83,8 @@ std::size_t inherit(Store& store, const Network& network, const Archive& old, co
   }
   if (predecessor->last.header.network != old_network.id) throw Error("this node's genesis continues another network");
 
-  std::size_t epochs = copy_log(store, 1, *predecessor, old);
-  for (Generation older = 1; older < kOldestGeneration && (predecessor = load_predecessor(old, older)); ++older) {
-    epochs += copy_log(store, older + 1, *predecessor, EarlierLog(old, older));
-  }
-  return epochs;
+  const std::size_t epochs = copy_log(store, 1, *predecessor, old);
+  return epochs + copy_inherited(store, old, 1);
 }
 
 std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier) {

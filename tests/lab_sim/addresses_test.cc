@@ -1,5 +1,6 @@
 // A quorum that is up and can talk seals, however its nodes are addressed.
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -19,9 +20,10 @@ void expect_a_seal_soon(Scene& scene) {
   }
 }
 
-void move(Scene& scene, Host host) {
+void move(Scene& scene, Host host, Families families = kIpv4) {
   Installation& moved = scene.node(host).installation;
-  moved.addresses = scene.simulation.population.new_addresses(kIpv4);
+  moved.addresses = scene.simulation.population.new_addresses(families);
+  moved.settings.families = families;
   for (HostedRelay& relay : moved.settings.relays) {
     relay.description.addresses = moved.addresses;
     scene.list(relay);
@@ -61,6 +63,18 @@ INSTANTIATE_TEST_SUITE_P(
         Layout{"one-open-port", seven_nodes_with({kIpv4}, 6)},
         Layout{"closed-bridge", seven_nodes_with({kIpv4, kIpv6, kIpv4, kIpv6, kIpv4, kIpv6, kIpv4 | kIpv6}, 1)}));
 
+TEST(Addresses, MembersOfTwoFamiliesSealThroughANodeWithoutASeat) {
+  Scene scene({.families = {kIpv4, kIpv6}});
+  Installation bridge = scene.simulation.population.empty_node(kIpv4 | kIpv6);
+  scene.simulation.disturb(kUntilHealed);
+  Machine& machine = scene.simulation.add_machine(bridge);
+  machine.start();
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_EQ(machine.view().peers, 4);
+  KNOWN_BUG("members-joined-by-a-non-member-stall",
+            scene.simulation.run_until([&] { return scene.open_epoch() > Epoch{0}; }, Seconds{240}));
+}
+
 TEST(Addresses, TwoNodesKeepOneLinkHoweverManyTheyHave) {
   Scene scene(kManyAddresses);
   scene.run_epochs(1);
@@ -84,6 +98,14 @@ TEST(Addresses, EveryNodeMovesAtOnce) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
   for (Host host = 0; host < 7; ++host) move(scene, host);
+  stop_all_over_a_close(scene);
+  expect_a_seal_soon(scene);
+}
+
+TEST(Addresses, EveryNodeMovesToTheOtherFamily) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (Host host = 0; host < 7; ++host) move(scene, host, kIpv6);
   stop_all_over_a_close(scene);
   expect_a_seal_soon(scene);
 }

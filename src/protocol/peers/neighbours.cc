@@ -49,6 +49,11 @@ std::map<Endpoint, Peers::Neighbour> Peers::neighbours() const {
     const std::optional<Endpoint> listed = overlay_.neighbour_in(*directory_, draw);
     if (listed && listed != endpoint) choose(*listed);
   }
+  if (counting.size() < kNeighbours) {
+    for (const Endpoint& endpoint : overlay_.changed_family_in(*directory_)) {
+      if (counting.size() < kNeighbours) choose(endpoint);
+    }
+  }
   std::ranges::for_each(settings_.seeds, choose);
   return chosen;
 }

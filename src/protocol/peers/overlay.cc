@@ -21,7 +21,9 @@ Overlay::Overlay(std::shared_ptr<const Context> context, const NodeSettings& set
   const SecretKey* identity = roles_.identity();
   for (const RelayIndex relay : draws(identity != nullptr ? identity->public_key() : stand_in)) {
     const auto endpoint = context_->state.roster[relay.value].entry.description.peer_endpoint(families_);
-    if (!endpoint || is_own(*endpoint) || roles_.relays.contains(relay)) continue;
+    if (roles_.relays.contains(relay)) continue;
+    if (!endpoint) drawn_in_vain_.push_back(relay);
+    if (!endpoint || is_own(*endpoint)) continue;
     neighbours_.push_back(*endpoint);
     drawn_.push_back(relay);
   }
@@ -61,6 +63,15 @@ bool Overlay::lists(const PublicKey& key, const Endpoint& endpoint) const {
 
 std::optional<Endpoint> Overlay::endpoint_in(const Directory& directory, Seat seat) const {
   return listed_endpoint(directory, *description_of(context_->keys[seat.value]));
+}
+
+std::vector<Endpoint> Overlay::changed_family_in(const Directory& directory) const {
+  std::vector<Endpoint> endpoints;
+  for (const RelayIndex relay : drawn_in_vain_) {
+    const auto listed = listed_endpoint(directory, context_->state.roster[relay.value].entry.description);
+    if (listed) endpoints.push_back(*listed);
+  }
+  return endpoints;
 }
 
 std::optional<Endpoint> Overlay::neighbour_in(const Directory& directory, std::size_t draw) const {

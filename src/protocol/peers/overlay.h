@@ -32,6 +32,7 @@ class Overlay {
   bool lists(const PublicKey& key, const Endpoint& endpoint) const;
   // Where the directory has the seat's relay now, which is news to the log until the next block.
   std::optional<Endpoint> endpoint_in(const Directory& directory, Seat seat) const;
+  std::vector<Endpoint> changed_family_in(const Directory& directory) const;  // Draws that only it lets this node dial.
   std::optional<Endpoint> neighbour_in(const Directory& directory, std::size_t draw) const;  // Likewise.
 
  private:
@@ -45,7 +46,8 @@ class Overlay {
   std::set<Endpoint> own_;
   std::set<Endpoint> known_at_;
   std::vector<Endpoint> neighbours_;
-  std::vector<RelayIndex> drawn_;  // In step with those.
+  std::vector<RelayIndex> drawn_;          // In step with those.
+  std::vector<RelayIndex> drawn_in_vain_;  // They share no family with this node.
   std::map<Seat, Endpoint> seat_endpoints_;
 };
 

@@ -210,9 +210,9 @@ void Peers::maintain() {
   for (const auto& [link, peer] : peers_) {
     if (peer.progress && knows_us(peer)) linked |= peer.seats;
   }
-  for (const auto& [seat, endpoint] : overlay_.seat_endpoints()) {
-    if (!is_member || linked.has(seat.value)) continue;
-    wanted.insert(endpoint);
+  for (Seat seat; is_member && seat.value < overlay_.context().keys.size(); ++seat.value) {
+    if (linked.has(seat.value) || overlay_.roles().seats.contains(seat)) continue;
+    if (overlay_.seat_endpoints().contains(seat)) wanted.insert(overlay_.seat_endpoints().at(seat));
     if (const std::optional<Endpoint> listed = overlay_.endpoint_in(*directory_, seat)) wanted.insert(*listed);
   }
   dial(wanted);

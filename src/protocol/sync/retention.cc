@@ -160,7 +160,8 @@ void Retention::advance() {
     repair_.reset();
     peers_.seek({}, log_.generation);
   }
-  if ((custody_.surplus.empty() && holdings().lacking.empty()) || !outbox_.due(next_turn_at_)) return;
+  const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
+  if ((is_drawn && custody_.surplus.empty() && holdings().lacking.empty()) || !outbox_.due(next_turn_at_)) return;
   next_turn_at_ = outbox_.now.steady + outbox_.timeouts.epoch / kMostRepairsPerEpoch;
   outbox_.due(next_turn_at_);
   if (left_in_) {
