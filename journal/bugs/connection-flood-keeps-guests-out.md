@@ -1,11 +1,12 @@
-# A flood of connections kept nodes without a place out
+# A flood of connections from many providers keeps new guests out
 
-Status: fixed
+Status: open
+Known issue: a node that hosts no relay keeps losing its new links | a lasting flood of connections from its own provider, or from dozens of others | `PeersTest.AKeylessCrowdFromManyProvidersPushesOutALaterNodeWithoutRelays`
 
 - **Known** from the project's own records.
 - **Cause.** A node turned its guests away at random and cut short its oldest handshake, and 64 sources could fill its listener before any key was shown.
-- **Fix.** Guests whose keys the log or the directory has keep half of the room. Within each kind the older half stays, and otherwise the *provider* (IPv4 /16 or IPv6 /32) with the most guests, or handshakes, loses one.
+- **Mended.** Guests whose keys the log or the directory has keep half of the room. Within each kind the older half stays, and otherwise the *provider* (IPv4 /16 or IPv6 /32) with the most guests, or handshakes, loses one.
   As the listener fills, a source may hold no more connections than are free, and a provider four times that.
 - **Cost.** One provider gets 819 of the 1,024 connections at most.
-- **Limit.** Nothing but its address tells a new node without relays from the flood. So the flood still competes with such a node at its own providers, or everywhere if it has more than about 32 providers, though not for a link in the older half.
-- **Tests.** `PeersTest.AKeylessCrowdDoesNotPushOutANodeThatWasThereBeforeIt`, which was the expected failure, its three neighbours in that file, and `Links.AFloodFromManySourcesLeavesRoomForAnother`. No whole node was flooded.
+- **Left.** Nothing but its address tells a new node without relays from the flood. So the flood still competes with such a node at its own providers, or everywhere if it has more providers than the newer half has guests, which is 64, or 32 beside as many relays, though not for a link in the older half.
+- **Tests.** `PeersTest.AKeylessCrowdDoesNotPushOutANodeThatWasThereBeforeIt`, which was the first expected failure, its neighbours in that file, and `Links.AFloodFromManySourcesLeavesRoomForAnother`.

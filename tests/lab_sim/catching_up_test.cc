@@ -115,7 +115,7 @@ TEST(CatchingUp, APauseCostsNothingBeforeTheCloseAndLittleWhileTheLogIsStalled) 
   for (Host host = 2; host < 7; ++host) scene.node(host).kill();
   scene.run_to_close();
   pause();
-  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{70}));
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{30}));
 }
 
 TEST(CatchingUp, ANodeThatHasLostItsDiskIsNoQuorumForItsOwnEpoch) {

@@ -55,8 +55,10 @@ bool CatchUp::has_outlived_stall(const Context& context) const {
     return peers_.all().at(link).progress->has_reached(context.epoch(), Stage::kSealed);
   };
   const SteadyTime since = stall_ended_->steady;
+  const auto has_spoken = [&](LinkId link) { return peers_.all().at(link).progress_at > since; };
   return outbox_.due(since + outbox_.timeouts.request) && !peers_.most_neighbours(is_ahead) &&
-         (peers_.confirm_epoch(since) || outbox_.due(since + outbox_.timeouts.silence));
+         (peers_.most_neighbours(has_spoken) || peers_.confirm_epoch(since) ||
+          outbox_.due(since + outbox_.timeouts.silence));
 }
 
 void CatchUp::confirm(const Context& context) {

@@ -4,6 +4,7 @@
 
 #include "protocol/sync/ration.h"
 #include "tests/roster/founders.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -124,6 +125,15 @@ TEST_F(PeersTest, AKeylessCrowdThatCameFirstDoesNotKeepOutANodeOfAnotherProvider
     dial_in({guest}, {}, {}, Ipv4{{10, provider, 0, static_cast<std::uint8_t>(guest)}});
   }
   EXPECT_TRUE(peers.all().contains({kHonest}));
+}
+
+// There is nothing to tell it from the crowd.
+TEST_F(PeersTest, AKeylessCrowdFromManyProvidersPushesOutALaterNodeWithoutRelays) {
+  constexpr std::uint64_t kHonest = 200;
+  for (std::uint64_t guest = 0; guest < 3'000; ++guest) {
+    dial_in({guest}, {}, {}, Ipv4{{10, static_cast<std::uint8_t>(guest == kHonest ? 255 : guest % 200), 0, 1}});
+  }
+  KNOWN_BUG("connection-flood-keeps-guests-out", peers.all().contains({kHonest}));
 }
 
 TEST_F(PeersTest, ACrowdThatNeverGreetsDoesNotCutShortTheHandshakeOfAnotherProvider) {
