@@ -36,6 +36,7 @@ struct PastFinding {
 struct Account {
   Audited relay;
   Finding finding;
+  Explanation::Obstacle obstacle{};
   Addresses withheld;    // Those that it lists, and that the verdict does not vouch for.
   bool witness = false;  // After the epoch.
   bool reported = false;

@@ -98,6 +98,7 @@ std::optional<Account> EpochAccounts::account_of(std::string_view id) const {
   };
   Account account{.relay = audited,
                   .finding = verdict_.findings[relay->value],
+                  .obstacle = seen.obstacle,
                   .withheld = listed.only(listed.families() ^ audited.addresses.families()),
                   .witness = seen.standing.witness,
                   .reported = reported_.has(relay->value),

@@ -188,6 +188,14 @@ class Narrator {
   void answer_unproved(const std::string& claim) {
     if (finding_.reason == Reason::kTooFewWitnesses && account_.testimonies.empty()) {
       answer_unpaired(claim);
+    } else if (account_.obstacle == Explanation::Obstacle::kRareFamily) {
+      say("Unverified: too few of the witnesses around its claim, {}, share an address family with it.", claim);
+      advise("Give it both an IPv4 and an IPv6 address if you can.");
+    } else if (account_.obstacle == Explanation::Obstacle::kRationed) {
+      say("Unverified: its answers only just support its claim, {}. A far host with a lucky route looks the same, so a "
+          "town may have only a few such relays, and this one has them.",
+          claim);
+      advise_on_slowness();
     } else if (2 * count(finds_too_fast) > answered()) {
       answer_too_fast("Unverified", claim);
     } else if (was_passed_over()) {

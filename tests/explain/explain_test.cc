@@ -175,6 +175,17 @@ TEST(AccountWords, AClaimThatIsPlacedFarOffIsToBeChecked) {
   }
 }
 
+TEST(AccountWords, NameAnObstacleThatTheTimesDoNotShow) {
+  Account account = unverified_in_frankfurt(Reason::kTooFewWitnesses);
+  account.testimonies = {{.heard = RoundTrip::of(Milliseconds{1}), .believed = true, .weight = 1, .supports = true}};
+  account.obstacle = Explanation::Obstacle::kRareFamily;
+  EXPECT_THAT(words_for(account).summary.at(0), HasSubstr("address family"));
+  EXPECT_THAT(words_for(account).advice, Not(Contains(HasSubstr("`lat`"))));
+  account.finding.reason = Reason::kInconclusive;
+  account.obstacle = Explanation::Obstacle::kRationed;
+  EXPECT_THAT(words_for(account).summary.at(0), HasSubstr("only a few such relays"));
+}
+
 TEST(AccountWords, ALoneFounderIsNotSaidToBeProved) {
   Account account = unverified_in_frankfurt(Reason::kSupported);
   account.finding = {.status = Status::kVerified,
