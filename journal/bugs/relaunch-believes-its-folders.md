@@ -15,5 +15,8 @@ from a copy at the same address after all the given folders have stopped, they h
 with them. The same goes for members that start on the old genesis again. The summary now gives the time of the stalled epoch's
 close, for people to compare.
 
+[The stamp](restored-snapshot-goes-unnoticed.md) makes this rarer: a copy no longer votes without `--moved`, whose recipe deletes
+the original. It cannot help `relaunch` itself, whose folders are all copies, since they are collected and published.
+
 **Tests.** `RelaunchTest.RefusesIfAKeyMovedAfterEveryFolderHadStopped` is an expected failure.
 `RefusesToDropATermWhoseSealAStoreFetchedAhead` shows a mended part.
