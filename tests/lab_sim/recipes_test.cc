@@ -161,6 +161,28 @@ TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
   scene.run_epochs(2);
 }
 
+// Its seats are over f, so it would copy votes, but for the dead seat. Its slow jobs let the first view time out.
+TEST(AddARelay, SeveralVoteThoughTheySkippedTheBlockOfTheirEnrolment) {
+  Scene scene({.followers = 1, .seats = 7, .term_epochs = 8, .recent_epochs = 2});
+  Machine& node = scene.node(4);
+  scene.run_epochs(1);
+  scene.node(3).kill();
+  for (int added = 0; added < 3; ++added) {
+    scene.list(relays_of(node).emplace_back(scene.simulation.population.new_relay(node.installation.addresses)));
+  }
+  node.restart();
+  scene.simulation.run_for(Seconds{20});
+  node.kill();
+  scene.run_epochs(7);
+  ASSERT_EQ(scene.state().committee.size(), 7);
+  scene.run_to_close(Seconds{30});
+  node.extra_job_time = Seconds{30};
+  node.start();
+  scene.simulation.run_for(Seconds{100});
+  node.extra_job_time = {};
+  scene.run_epochs(2);
+}
+
 // Three joiners on one node, which would be too many dead seats. They leave in each epoch of a term in turn.
 TEST(Leave, TheLogGoesOnIfTheNodeStopsAsSoonAsItSaysThatItMay) {
   for (std::uint32_t wait = 0; wait < 5; ++wait) {

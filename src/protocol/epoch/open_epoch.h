@@ -21,7 +21,7 @@ class OpenEpoch {
   void abandon() { journal_.erase(); }  // A later epoch is known to be final.
 
   // By the final block of an earlier epoch, which the node has skipped.
-  bool may_free_keys() const { return stage_ < Stage::kDecided && !guard_.relies_on_copies(); }
+  bool may_free_keys() const { return stage_ < Stage::kDecided; }
   void free_keys_by(const State& its_state, const Block& block) { guard_.free_keys_by(its_state, block); }
 
   const Context& context() const { return *context_; }

@@ -34,8 +34,6 @@ class VoteGuard {
   std::optional<Vote> vote_to_copy(Topic topic) const;  // While there are copying seats.
 
   // A seat that is freed within the epoch has perhaps declared. It then votes by the rules, as its old disk might have.
-  // One that copies has passed over votes of its own, and must go on copying.
-  bool relies_on_copies() const { return need() == Need::kCopies; }
   void free_keys_by(const State& earlier, const Block& its_block);
 
   std::string reason_to_abstain() const;  // Empty if all of the node's seats vote by themselves.

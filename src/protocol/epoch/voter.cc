@@ -60,6 +60,10 @@ void Voter::advance() {
     if (vote.kind == VoteKind::kNotarize) outbox_.note_step("voted");
     publisher_.publish_from(guard_.free_seats(), Topic::of(vote), Purpose::kVote, vote);
   }
+  // For a seat that was freed after that vote. It cannot have finalized a view of which the node has no certificate.
+  if (const Vote nullify{VoteKind::kNullify, view()}; consensus_.has_cast(nullify.kind, nullify.view)) {
+    publisher_.publish_from(guard_.free_seats(), Topic::of(nullify), Purpose::kVote, nullify);
+  }
   copy_votes();
   candidates_.pursue(consensus_.wanted_blocks(), context_.leader(view()));
 }
