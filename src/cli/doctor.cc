@@ -90,6 +90,7 @@ class Doctor {
     }
     if (size > kSlowStoreBytes) tell("reading all {} MB of the store", size / 1'000'000);
     check_store(config_.data);
+    if (!config_.relays.empty()) check_is_no_copy(config_.data);
     const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;
     if (auto state = archive->load<State>(Table::kState, epoch)) roster_ = std::move(state->roster);
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;

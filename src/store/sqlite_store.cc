@@ -228,6 +228,14 @@ void check_nothing_is_lost(Connection& connection, const fs::path& folder) {
   check_open_epoch_is_indexed(connection);
 }
 
+[[noreturn]] void refuse_copy(const fs::path& folder) {
+  throw Copied(
+      "{} is a copy or a restored backup, and its keys may have voted since it was made. Start the node once with "
+      "--recover. Only if you copied it after the node had stopped, and the original will never run again, use "
+      "--moved",
+      folder.string());
+}
+
 // Keeps as many connections as threads have read at once. A thread that cannot open one more waits for another's.
 class SqliteArchive : public Archive {
  public:
@@ -295,11 +303,7 @@ class SqliteStore final : public Store {
     if (!stamp_.emplace(folder / kStampFolder, synced_.commits).shows_a_copy()) {
       stamp_->set(synced_.commits);
     } else if (copies == Copies::kRefuse && lost_writes == LostWrites::kRefuse) {
-      throw Copied(
-          "{} is a copy or a restored backup, and its keys may have voted since it was made. Start the node once with "
-          "--recover. Only if you copied it after the node had stopped, and the original will never run again, use "
-          "--moved",
-          folder.string());
+      refuse_copy(folder);
     }
     mark_.emplace(folder / kMarkFile);
     // What a crash left ahead of the mark is about to be acted on. But a loss must show until the next commit.
@@ -431,6 +435,20 @@ void check_store(const fs::path& folder, LostWrites lost_writes) {
                   static_cast<std::uint32_t>(all.number(2))};
     checked_value(*connection, key, all.bytes(3), kFormatVersion);
   }
+}
+
+// A running node renames the stamp just after it sets the mark, so one look can miss it, or find it ahead.
+void check_is_no_copy(const fs::path& folder) {
+  constexpr int kLooks = 5;
+  for (int look = 0; look < kLooks; ++look) {
+    try {
+      const Synced synced = read_commit_mark(folder / kMarkFile).value_or(Synced{});
+      if (!FolderStamp(folder / kStampFolder, synced.commits).shows_a_copy()) return;
+    } catch (const Error&) {
+      if (look + 1 == kLooks) throw;
+    }
+  }
+  refuse_copy(folder);
 }
 
 fs::path set_store_aside(const fs::path& folder) {

@@ -55,6 +55,9 @@ void check_commits(const std::filesystem::path& folder, std::uint8_t format = kF
 // Also reads every value, and throws Damaged if one is.
 void check_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse);
 
+// Throws Copied if open_store would. Safe beside a running node.
+void check_is_no_copy(const std::filesystem::path& folder);
+
 // Moves the store into a new subfolder, which it returns. Nothing is deleted.
 std::filesystem::path set_store_aside(const std::filesystem::path& folder);
 

@@ -56,6 +56,7 @@ class StoreTest(NetworkTest):
             need(lambda node=node: not node.is_running() or node.epoch() >= 0, "the node to start or stop")
             promise(not node.is_running(), "a node runs on a copy unasked")
             promise("--moved" in node.log.read_text(), "the node does not say what to do")
+            promise("--moved" in node.tool("doctor").stdout, "doctor does not say so")
         restored.start("--recover")
         for node in others:
             promise(node.tool("node", "--moved", "--prepare-only").returncode == 0, "the move is refused")
