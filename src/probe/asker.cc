@@ -37,7 +37,7 @@ Asker::Asker(const ProbePlan& plan, std::span<const ProbePair> pairs, const Paci
                 .needed = Timetable::pacing_for(pairs, window)};
   results_ = {plan.epoch, {}};
   for (const ProbeTask& task : plan.tasks) {
-    hosted_.insert(task.relay);
+    hosted_.emplace(task.relay, results_->relays.size());
     results_->relays.push_back({task.relay, std::vector<RoundTrip>(task.partners.size())});
   }
 }
@@ -129,7 +129,7 @@ std::vector<bool> Asker::connected_tasks() const {
 
 // The slowest address stands for the relay, since clients may use any. Only IPv6 may be left out, or a liar with a
 // machine at each address could choose the nearer for each partner.
-RoundTrip Asker::round_trip_of(std::size_t pair, bool connected) const {
+RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<bool>& connected) const {
   const PairRecord& record = records_[pair];
   if (record.asked < kLeastSamples) return {};
   const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least;
@@ -139,9 +139,10 @@ RoundTrip Asker::round_trip_of(std::size_t pair, bool connected) const {
     if (family_of(pairs_[pair].endpoints[place].ip) != kIpv4 || samples.answered == 0) continue;
     return RoundTrip::over_ipv4_only(std::chrono::ceil<Microseconds>(samples.least));
   }
-  if (!connected) return {};
-  // Many NATs do not turn a packet back to where it came from.
-  return hosted_.contains(pairs_[pair].remote) ? RoundTrip::of({}) : RoundTrip{RoundTrip::kNoAnswer};
+  if (!connected[pairs_[pair].task]) return {};
+  // Many NATs do not turn a packet back to where it came from. But a dead address gets no answers from outside either.
+  const auto sibling = hosted_.find(pairs_[pair].remote);
+  return sibling != hosted_.end() && connected[sibling->second] ? RoundTrip::of({}) : RoundTrip{RoundTrip::kNoAnswer};
 }
 
 // In a short window, a far partner's samples could all still be on their way.
@@ -158,7 +159,7 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   const std::vector<bool> connected = connected_tasks();
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const std::uint32_t task = pairs_[pair].task;
-    results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(pair, connected[task]);
+    results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(pair, connected);
     if (records_[pair].asked < kLeastSamples) ++shortfall_.left_out;
   }
   return std::exchange(results_, std::nullopt);

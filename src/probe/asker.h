@@ -9,7 +9,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "probe/shortfall.h"
 #include "probe/timetable.h"
@@ -62,12 +62,12 @@ class Asker {
   void expire(FineTime now);
   void void_question(Sent& sent);
   std::vector<bool> connected_tasks() const;
-  RoundTrip round_trip_of(std::size_t pair, bool connected) const;
+  RoundTrip round_trip_of(std::size_t pair, const std::vector<bool>& connected) const;
 
   std::span<const ProbePair> pairs_;
   ProbeCounts& counts_;
   bool marks_ipv4_only_;
-  std::set<RelayIndex> hosted_;
+  std::map<RelayIndex, std::size_t> hosted_;  // Their tasks.
   FineTime ends_;
   FineTime overtime_ends_;
   std::optional<ProbeResults> results_;  // All "not asked" until the end.

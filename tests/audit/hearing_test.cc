@@ -158,6 +158,16 @@ TEST_F(Vouching, LeavesOutAnAddressThatItsWitnessesFindDead) { EXPECT_EQ(vouched
 TEST_F(Vouching, LeavesOutAnAddressThatOnlyColludersTimed) { EXPECT_EQ(vouched_for_dead(one_in(7), one_in(7)), kIpv4); }
 TEST_F(Vouching, CoversBothAddressesIfBothAnswer) { EXPECT_EQ(vouched_for_dead(one_in(1), one_in(1)), kIpv4 | kIpv6); }
 
+TEST_F(Vouching, DoesNotHeedWitnessesWhoseOwnIpv6IsBroken) {
+  const auto is_broken = [](std::uint32_t relay) { return relay % 3 == 1; };
+  for (Subject& subject : network.subjects) subject.families = kIpv4 | kIpv6;
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (is_broken(from) || is_broken(to)) time = RoundTrip::over_ipv4_only(time.time());
+  });
+  EXPECT_EQ(judgement.vouched[0], kIpv4 | kIpv6);
+  EXPECT_EQ(judgement.vouched[1], kIpv4);
+}
+
 TEST_F(Vouching, KeepsIpv4IfIpv6IsSilentToAllOrToTheNearWitnesses) {
   for (const Kilometres silent_within : {Kilometres{30'000}, Kilometres{1'500}}) {
     for (Subject& subject : network.subjects) subject.families = kIpv4 | kIpv6;

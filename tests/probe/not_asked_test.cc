@@ -102,6 +102,15 @@ TEST(BrokenIpv6, NeverMakesATimeShorter) {
   }
 }
 
+TEST(Nat, IsNoExcuseForASiblingThatNobodyAnswers) {
+  Exchange exchange(plan_of({0, 1001}, {0, 1000, 1001, 1002}), plan_of({1000}, {0, 1001}));
+  exchange.round_trip = [](const Probe& probe) {
+    return probe.asker.value == 0 ? Exchange::only_first_answers(probe) : std::nullopt;
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.results->relays[0].round_trips, (std::vector{kTrue, kSilent, kSilent}));
+}
+
 TEST(Nat, DoesNotMakeRelaysOfOneNodeSilentToEachOther) {
   Exchange exchange(plan_of({0, 1001}, {0, 1000, 1001, 1002}), plan_of({1000}, {0, 1001}));
   exchange.round_trip = Exchange::only_first_answers;
