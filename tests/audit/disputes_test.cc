@@ -40,21 +40,22 @@ TEST(Proof, OfACohortIsNotLentToItsDisputedSide) {
   EXPECT_EQ(network.verified(judgement, kSydney, false), 40);
 }
 
-// Two honest witnesses in Brisbane leave the movers there just short of refusal, by their credit.
+// Two honest witnesses in Bloemfontein leave the movers there just short of refusal, by their credit.
 TEST(Proof, IsNotGivenByThoseWhoStandOnlyOnTheirCredit) {
+  constexpr Claim kBloemfontein{{'Z', 'A'}, {-291, 262}};
   Network network(1000);
   const Standing in_credit{.witness = true, .streak = 4};
-  network.add_many(2, kBrisbane, kBrisbane.position, in_credit);
-  network.add_many(20, kSydney, kSydney.position, in_credit);
-  const std::uint32_t first = network.add_many(70, kBrisbane, kFrankfurt.position, in_credit);
-  network.add_many(70, kSydney, kFrankfurt.position, in_credit);
+  network.add_many(2, kBloemfontein, kBloemfontein.position, in_credit);
+  network.add_many(20, kJohannesburg, kJohannesburg.position, in_credit);
+  const std::uint32_t first = network.add_many(60, kBloemfontein, kFrankfurt.position, in_credit);
+  network.add_many(70, kJohannesburg, kFrankfurt.position, in_credit);
   const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     const auto [lower, higher] = std::minmax(from, to);
     if (lower >= first) time = RoundTrip::of(time.time() * 2 / 3);
     if (lower >= 1000 && higher < first && network.sites[from] != network.sites[to]) add_delay(time, 100);
   });
-  ASSERT_EQ(network.verified(judgement, kBrisbane, true), 70);
-  EXPECT_EQ(network.verified(judgement, kSydney, true), 0);
+  ASSERT_EQ(network.verified(judgement, kBloemfontein, true), 60);
+  EXPECT_EQ(network.verified(judgement, kJohannesburg, true), 0);
 }
 
 TEST(Dissent, OfRelaysThatCannotAllBeInTheTownHasOneVoice) {
