@@ -14,7 +14,7 @@ Seeds 100 to 119, 300 to 315 and 400 to 409 were used for tuning.
 | Real anchors, of 535 | 454 | 445 |
 
 So it is safer, and fewer cases hold. The lab's block was played twice, and first gave 94.4 / 3.8. The two changes between came from a tester's script, and from `dodging` on 62000 to 62019.
-One Python case got much worse: `late-movers` 63005, from 1.5% accepted to 38. [Its cause](bugs/credit-buys-a-voice.md) has since been mended. More honest relays also lose their verdict for an epoch, by a factor of 1.5 to 2.
+One Python case got much worse: `late-movers` 63005, from 1.5% accepted to 38. [Its cause](bugs/credit-buys-a-voice.md) is half mended, and it now accepts 21%. More honest relays also lose their verdict for an epoch, by a factor of 1.5 to 2.
 
 ## Dissent, lines and anchors
 
@@ -71,3 +71,15 @@ Each is also how some liar looks, so nearly every relief is a trade. Seeds 100 t
 | Proof in proportion to the prover's own charge | -0.47 / +0.6 | no |
 | Only cohorts charged under 0.7 give proof | -0.49 / 0 | no |
 | Rifts of 18 ms split a side (four families) | -0.40 / -0.25 | no |
+
+## After the testers' second attack
+
+The mends in [bugs/](bugs/) close shown holes, and gain nothing in the arenas. On seeds that nothing was tuned on:
+
+| | Before | After |
+|---|---|---|
+| The lab's arena, 64000 to 64019 | 94.64 / 4.34 | 94.50 / 4.25 |
+| Cases that hold, and are safe | 51, 82 | 51, 83 |
+| The arena in Python, five families, 66000 to 66002 | 92.8 / 0.8 | 92.3 / 0.7 |
+
+One case that got worse is `flood` 64018, from 1.3% accepted to 14: liars in a second empty town of Japan pass in its fourth epoch. Which change did that was not found.

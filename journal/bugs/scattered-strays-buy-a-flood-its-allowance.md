@@ -5,6 +5,6 @@ Known issue: A flood of liars is verified | They are founders or movers, and man
 
 - **Found by** a model that attacked rule version 2. 630 who answered 18 ms late let 740 take Reykjavik from 50 witnesses. So did 12% of slow homes, with no helper.
 - **Cause.** A side may have more dissenters, in proportion to its size, if other towns have many relays outside their largest side.
-- **Mended.** The allowance is now also bounded by how many really dissent, in towns outside the anchors. Both scripts pass. That costs 0.5 points of `spread`. Going by real dissent in all towns cost 1.2, and made `mixed` less safe.
-- **Left.** Helpers who are slow enough to dissent still raise it. The same reports come from an honest town among scattered colluders.
+- **Mended.** The allowance is now also bounded by how many really dissent, in towns outside the anchors. Both scripts pass. That costs 0.5 points of `spread`, and up to 2 on three seeds of a separate arena. Going by real dissent in all towns cost 1.2, and made `mixed` less safe.
+- **Left.** Helpers who are slow enough to dissent still raise it, and so do very slow homes and mistaken claims. The same reports come from an honest town among scattered colluders.
 - **Test.** `TwoWorlds.AFloodBesideSlowLinesOrATownBesideScatteredColluders`.
