@@ -1,4 +1,6 @@
+#include "protocol/common/outbox.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -131,6 +133,20 @@ TEST(Membership, ALeaderCannotLeaveOutAJoinThatEveryListNames) {
     scene.run_epochs(1);
     EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
   }
+}
+
+// From the fourth view on, members vote for any valid block.
+TEST(Membership, ABlockThatLeavesOutAJoinIsInvalid) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  const HostedRelay& relay = scene.start_newcomer();
+  scene.list(relay);
+  const EpochRecord& record = scene.simulation.reference.open();
+  scene.run_epochs(1);
+  Body body = record.block->body;
+  ASSERT_EQ(std::exchange(body[Section::kChanges], {}).size(), 1);
+  const Block without = make_block(*record.context, std::move(body));
+  KNOWN_BUG("leader-can-leave-out-a-join", objection_to([&] { check_block(*record.context, without); }).has_value());
 }
 
 TEST(Membership, RestartsKeepTheOrderOfTheQueue) {
