@@ -1,5 +1,6 @@
 #include "cli/free_ports.h"
 
+#include <boost/asio/ip/v6_only.hpp>
 #include <cstring>
 #include <fstream>
 #include <set>
@@ -29,7 +30,9 @@ void add_bound(std::vector<Endpoint>& bound, const char* kernel_table) {
     std::string number;
     std::string local;
     std::istringstream(line) >> number >> local;
-    bound.push_back(endpoint_of<Ip>(local));
+    const Endpoint endpoint = bound.emplace_back(endpoint_of<Ip>(local));
+    // The table does not say whether a wildcard of IPv6 takes IPv4 too, as it does by default.
+    if (endpoint.ip == IpAddress{Ipv6{}}) bound.push_back({Ipv4{}, endpoint.port});
   }
 }
 
@@ -46,6 +49,7 @@ ErrorCode failure_to_bind_tcp(const Endpoint& endpoint) {
   socket.open(to_asio(endpoint).protocol(), failure);
   if (failure) return failure;
   socket.set_option(asio::socket_base::reuse_address(true));
+  if (family_of(endpoint.ip) == kIpv6) socket.set_option(asio::ip::v6_only(true));
   socket.bind(to_asio(endpoint), failure);
   return failure;
 }

@@ -1,6 +1,6 @@
 #include "client/diagnostics.h"
 
-#include "client/hedging.h"
+#include "client/held.h"
 
 namespace driftway::client {
 namespace {
@@ -15,9 +15,10 @@ Verdict download_diagnostics(const Client& client, std::vector<std::string> sour
     sources = draw_mirrors(client.checkpoint().mirrors, random, client.former_mirrors());
   }
   std::optional<Verdict> verdict;
-  const std::vector<Problem> problems = ask_in_turn(
-      sources, transport,
-      {.run = [&](const Source& source) { verdict = client.full_verdict(source); }, .waits = kWaitsForFullVerdict});
+  const Errand errand{.run = [&](const Source& source) { verdict = client.full_verdict(source); },
+                      .waits = kWaitsForFullVerdict};
+  std::vector<Problem> problems = ask_in_turn(sources, transport, errand);
+  if (!verdict) ask_for_held(problems, transport, errand);
   if (verdict) return std::move(*verdict);
   if (problems.empty()) throw Error("no source gave the diagnostics; there is none");
   throw Error("no source gave the diagnostics; {}: {}", problems.back().source, problems.back().cause);

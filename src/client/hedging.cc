@@ -140,6 +140,10 @@ class Hedging {
   void take(Reply reply) {
     const std::size_t source = reply.id;
     if (!errand_.has_fallback()) last_without_fallback_ = transport_.now();
+    // That says nothing of any line, so there is no need to back off. But one such source is tried at a time.
+    if (reply.retry_after && reply.failure.contains(kNotCaughtUp)) {
+      return pass_over(source, reply.failure, *reply.retry_after * std::ssize(sources_));
+    }
     if (reply.retry_after) {
       pass_over(source, reply.failure, reply.retry_after);
       return back_off();

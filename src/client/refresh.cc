@@ -1,25 +1,13 @@
 #include "client/refresh.h"
 
+#include "client/held.h"
+
 namespace driftway::client {
 namespace {
 
 constexpr int kWaitsForWholeBundle = 4;
 constexpr int kPausesAnEpoch = 60;
 constexpr int kPausesAfterLag = 5;
-
-std::vector<std::string> those_not_caught_up(const std::vector<Problem>& problems) {
-  std::vector<std::string> sources;
-  for (const auto& [source, cause] : problems) {
-    if (cause.contains(kNotCaughtUp) && std::ranges::count(sources, source) == 0) sources.push_back(source);
-  }
-  return sources;
-}
-
-std::string with_held_for_latest(std::string path) {
-  constexpr std::string_view kLatest = "/latest/";
-  if (const std::size_t at = path.find(kLatest); at != std::string::npos) path.replace(at, kLatest.size(), "/held/");
-  return path;
-}
 
 }  // namespace
 
@@ -38,17 +26,11 @@ std::vector<Problem> refresh(Client& client, std::span<const std::string> source
   // By the client's own clock, so that no source can buy itself time.
   const bool needs_bundle =
       client.statement() == nullptr || now > client.successor_due() + client.checkpoint().epoch_length;
-  Errand errand{.run = take_verdict, .waits = needs_bundle ? kWaitsForWholeBundle : 1, .has_fallback = [&] {
-                  return has_answer && client.statement()->epoch >= latest_proven;
-                }};
+  const Errand errand{.run = take_verdict, .waits = needs_bundle ? kWaitsForWholeBundle : 1, .has_fallback = [&] {
+                        return has_answer && client.statement()->epoch >= latest_proven;
+                      }};
   std::vector<Problem> problems = ask_in_turn(sources, transport, errand);
-  if (has_answer) return problems;
-
-  // After a restart in a stall no mirror can tell which verdict is the latest, but a valid one is better than none.
-  errand.run = [&](const Source& source) {
-    take_verdict([&](const std::string& path) { return source(with_held_for_latest(path)); });
-  };
-  std::ranges::move(ask_in_turn(those_not_caught_up(problems), transport, errand), std::back_inserter(problems));
+  if (!client.is_current(now + (transport.now() - began_at))) ask_for_held(problems, transport, errand);
   return problems;
 }
 

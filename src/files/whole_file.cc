@@ -121,10 +121,12 @@ UpdateLock::UpdateLock(const std::filesystem::path& path) {
   if (!target) return;
   path_ = target->string() + ".lock";
   for (auto waited = std::chrono::milliseconds{0}; waited < kLongestLockWait; waited += kBetweenLockTries) {
-    File file(std::fopen(path_.c_str(), "ae"));
-    expect(file != nullptr, "write", path);
-    const bool is_locked = flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0;
-    expect(is_locked || errno == EWOULDBLOCK, "lock", path_);
+    File file(std::fopen(path_.c_str(), "wxe"));
+    expect(file || errno == EEXIST, "write", path);
+    // Whoever owns `path` must be able to open what a killed run leaves. It may be gone, or not yet theirs.
+    file ? copy_access(*target, fileno(file.get())) : file.reset(std::fopen(path_.c_str(), "r+e"));
+    const bool is_locked = file && flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0;
+    expect(!file || is_locked || errno == EWOULDBLOCK, "lock", path_);
     if (is_locked && is_open_as(file.get(), path_)) {
       file_ = file.release();
       return;

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include <set>
 
 #include "tests/client/mirror.h"
@@ -24,6 +26,7 @@ struct Server {
   std::size_t bytes_at_once = 0;
   Milliseconds busy_until{};
   Milliseconds more_for_bundle{};
+  bool has_caught_up = true;
 };
 
 class SimulatedTransport : public client::Transport {
@@ -34,8 +37,10 @@ class SimulatedTransport : public client::Transport {
     client::Reply reply{.id = id, .failure = "it fails"};
     if (elapsed < server.busy_until) {
       reply.retry_after = server.busy_until - elapsed;
+    } else if (!server.has_caught_up && path.contains("/latest/")) {
+      reply = {.id = id, .failure = client::kNotCaughtUp, .retry_after = 1s};
     } else if (server.mirror) {
-      reply.file = (*server.mirror)(path);
+      reply.file = (*server.mirror)(boost::replace_first_copy(path, "/held/", "/latest/"));
     }
     EXPECT_TRUE(running
                     .try_emplace(id,
@@ -258,6 +263,14 @@ TEST_F(RefreshTest, OnASlowLineJunkWithAHeadStartLosesTheLeadToASourceThatTellsI
 TEST_F(RefreshTest, AStaleAnswerThatTookLongLeavesTheOthersAsLongAgain) {
   problems_with({{at(6), 40s}, {at(7), 60s}});
   EXPECT_EQ(held(), 7U);
+}
+
+TEST_F(RefreshTest, NodesThatHaveNotCaughtUpAreAskedSoonForWhatTheyHoldThoughAStaleOneAnswered) {
+  std::vector servers(48, Server{.mirror = at(7), .has_caught_up = false});
+  servers.front() = {at(6)};
+  problems_with(servers);
+  EXPECT_EQ(held(), 7U);
+  EXPECT_LT(transport.elapsed, 31s);
 }
 
 TEST_F(RefreshTest, AfterABusyReplyItDoesNotAskForASecondCopySoSoon) {

@@ -28,7 +28,8 @@ class PartitionTest(NetworkTest):
         mirror.start()
         held = need(lambda: mirror.status().get("last_complete"), "the restart")
         promise(mirror.request("/v1/epochs/latest")[0] == 503, "it cannot know which verdict is the latest")
-        done = attempt(PROGRAM, "fetch", "--checkpoint", self.genesis, "--format", "json", "--from", mirror.url)
+        fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--format", "json", "--diagnostics"]
+        done = attempt(*fetch, "--from", mirror.url)
         promise(done.returncode == 0 and int(json.loads(done.stdout)["epoch"]) == held, done.stderr)
 
 

@@ -21,6 +21,8 @@ TEST(WholeFile, KeepsItsOwnerWhenRootReplacesIt) {
   const std::filesystem::path path = scratch / "state";
   write_file_atomically(path, "first");
   if (chown(path.c_str(), kNobody, kNobody) != 0) GTEST_SKIP() << "this user cannot give a file away";
+  const UpdateLock lock(path);
+  EXPECT_EQ(owner_of(scratch / "state.lock"), std::pair(kNobody, kNobody));
   write_file_atomically(path, "second");
   EXPECT_EQ(owner_of(path), std::pair(kNobody, kNobody));
   EXPECT_EQ(read_file(path), "second");

@@ -8,6 +8,7 @@
 #include "http/server/server.h"
 #include "net/acceptor.h"
 #include "tests/support/fixtures.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -97,8 +98,12 @@ TEST(HttpServerTest, KeepsAClientOnASlowLineForAsLongAsItReads) {
   const EchoServer echoing({.response_timeout = Milliseconds{4'000}});
   const RawClient client(echoing.endpoint);
   client.send("GET /large HTTP/1.0\r\n\r\n");
-  const std::string reply = client.read_until_closed(std::chrono::microseconds{6'000'000 / (kLargeBytes >> 16)});
-  EXPECT_GT(reply.size(), kLargeBytes);
+  std::size_t received = 0;
+  for (int step = 0; step < 40; ++step) {
+    received += client.skip(48 << 10);
+    std::this_thread::sleep_for(Milliseconds{250});
+  }
+  EXPECT_GT(received + client.read_until_closed().size(), kLargeBytes);
 }
 
 TEST(HttpServerTest, AsksAgainForAnAnswerThatIsNotReadyAndServesOthersMeanwhile) {
@@ -193,6 +198,15 @@ TEST(HttpServerTest, TheConnectionsOfOneSourceDoNotMakeACrowd) {
               StartsWith("HTTP/1.0 200 "));
 }
 
+// Until each has had a mebibyte, they book as clients do.
+TEST(SendTurns, LeaveRoomForAnUpdateBesideFortyNewAddresses) {
+  SendTurns turns(5'000'000 / 8);
+  const SendTurns::Instant now = std::chrono::steady_clock::now();
+  ASSERT_FALSE(turns.is_crowded(now, 13'000));
+  for (int source = 0; source < 40; ++source) turns.book(now, turns.piece_bytes());
+  KNOWN_BUG("few-sources-crowd-a-mirror", !turns.is_crowded(now, 13'000));
+}
+
 Ipv4 loopback(int host) { return {{127, 0, 1, static_cast<std::uint8_t>(host)}}; }
 
 // They read all that they are sent, for as long as this lives.
@@ -226,6 +240,9 @@ TEST(HttpServerTest, ServesAnUpdateBesideFortyAddressesThatNeverStop) {
   ASSERT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
   EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 13000\r\n\r\n" + std::string(13'000, 'x')),
               StartsWith("HTTP/1.0 200 "));
+  const RawClient one_more(echoing.endpoint, loopback(41));
+  one_more.send("GET /large HTTP/1.0\r\n\r\n");
+  EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") == 1; }));
 }
 
 TEST(HttpServerTest, MakesRoomWhenAFewAddressesHoldEveryConnection) {

@@ -76,16 +76,17 @@ class RawClient {
   ~RawClient() { close(socket_); }
 
   void send(std::string_view bytes) const { ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL); }
+  std::size_t skip(std::size_t bytes) const {
+    std::string unread(bytes, '\0');
+    return std::max<ssize_t>(recv(socket_, unread.data(), bytes, MSG_WAITALL), 0);
+  }
   void hang_up() const { shutdown(socket_, SHUT_RDWR); }
 
-  std::string read_until_closed(std::chrono::microseconds between_reads = {}) const {
+  std::string read_until_closed() const {
     std::string all;
     std::array<char, 1 << 16> buffer{};
     ssize_t size = 0;
-    while ((size = read(socket_, buffer.data(), buffer.size())) > 0) {
-      all.append(buffer.data(), size);
-      std::this_thread::sleep_for(between_reads);
-    }
+    while ((size = read(socket_, buffer.data(), buffer.size())) > 0) all.append(buffer.data(), size);
     EXPECT_TRUE(size == 0 || errno == ECONNRESET) << "the server never closed the connection";
     return all;
   }

@@ -15,6 +15,7 @@ constexpr Milliseconds kBetweenTries{20};  // Of a request whose answer is not r
 constexpr std::uint64_t kMostFilesARefresh = 4;
 constexpr const char* kRetryAfterSeconds = "5";
 constexpr std::size_t kMostHeavyTurns = 4;  // Their pieces take 0.1 s, which makes no crowd.
+constexpr int kMostUnsentBytes = 128 << 10;
 constexpr std::size_t kUsualHeadBytes = 512;
 
 EventLoop::Instant now() { return EventLoop::now(); }
@@ -70,11 +71,10 @@ Session::Session(Sessions& shared, Descriptor socket, const IpAddress& remote, C
       deadline_(now() + shared.limits.request_timeout),
       reader_(shared.limits) {
   if (!shared.limits.connections.exempts(remote)) shared.by_source[source_].insert(this);
-  if (is_limited_) {
-    // Pieces that piled up in the kernel while a client did not read would all leave at once.
-    constexpr int kMostUnsentBytes = 1;
-    setsockopt(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
-  }
+  // What piled up in the kernel would hide a slow reader's progress, and a limited one's pieces would all leave at
+  // once.
+  const int most_unsent_bytes = is_limited_ ? 1 : kMostUnsentBytes;
+  setsockopt(descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &most_unsent_bytes, sizeof most_unsent_bytes);
 }
 
 void Session::resume() { now() >= deadline_ ? close() : (this->*step_)(); }
@@ -125,8 +125,9 @@ void Session::answer() {
 bool Session::admits(std::size_t bytes) {
   if (bytes <= SendTurns::kShortBytes) return true;
   const bool is_under_way = downloads_ > 0 && downloads_ < kMostFilesARefresh;
-  const bool is_crowded = shared_.turns.is_crowded(now(), bytes) ||
-                          (shared_.heavy.size() >= kMostHeavyTurns && shared_.use.is_heavy(now(), source_));
+  const bool will_be_heavy = bytes > RecentUse::kUsualBytes || shared_.use.is_heavy(now(), source_);
+  const bool is_crowded =
+      shared_.turns.is_crowded(now(), bytes) || (will_be_heavy && shared_.heavy.size() >= kMostHeavyTurns);
   if (!is_under_way && is_crowded) return false;
   ++downloads_;
   return true;

@@ -1,0 +1,30 @@
+#include "client/held.h"
+
+namespace driftway::client {
+namespace {
+
+std::vector<std::string> those_not_caught_up(const std::vector<Problem>& problems) {
+  std::vector<std::string> sources;
+  for (const auto& [source, cause] : problems) {
+    if (cause.contains(kNotCaughtUp) && std::ranges::count(sources, source) == 0) sources.push_back(source);
+  }
+  return sources;
+}
+
+std::string with_held_for_latest(std::string path) {
+  constexpr std::string_view kLatest = "/latest/";
+  if (const std::size_t at = path.find(kLatest); at != std::string::npos) path.replace(at, kLatest.size(), "/held/");
+  return path;
+}
+
+}  // namespace
+
+void ask_for_held(std::vector<Problem>& problems, Transport& transport, const Errand& errand) {
+  Errand on_held = errand;
+  on_held.run = [&](const Source& source) {
+    errand.run([&](const std::string& path) { return source(with_held_for_latest(path)); });
+  };
+  std::ranges::move(ask_in_turn(those_not_caught_up(problems), transport, on_held), std::back_inserter(problems));
+}
+
+}  // namespace driftway::client
