@@ -37,3 +37,7 @@ hang on a millisecond. A twin that judged the run's incomplete epochs met a bad 
 `liars` is still held to its own start with no excuse, which chance could break, and did not here.
 
 **Tests.** `TwinTest.MendsLostAndLateTimesFromTheFirstFaultOn`, `TwinTest` in `accuracy_test.py`, and two in `history_test.py`.
+
+## Checked by a model that did not write it
+
+By reading, it is stricter in most ways, and less strict in three. Five lost relays or three liars in one epoch pass. Each finding needs only one of the 32 twins. And the twin inherits the run's pairs and skipped epochs, so harm that came through those cancels out.
