@@ -253,7 +253,7 @@ void demand_recovery(Simulation& simulation) {
     ++simulation.timeline.counts["seen: lists from before the healing cut an epoch short"];
     simulation.run_epochs(1);
   }
-  for (std::uint32_t waited = 0; !demand_completeness(simulation, reference.open_epoch() - 1); ++waited) {
+  for (std::uint32_t waited = 1; !demand_completeness(simulation, reference.open_epoch() - 1); ++waited) {
     demand(waited < kMostEpochsToSettle, "Recovery: {} epochs on, the roster lacks a new address", waited);
     ++simulation.timeline.counts["seen: epochs after healing that sought a relay at its old address"];
     simulation.run_epochs(1);

@@ -2,6 +2,9 @@
 #include <sys/timex.h>
 #include <unistd.h>
 
+#include <future>
+#include <thread>
+
 #include "base/clock.h"
 #include "base/random.h"
 #include "cli/doctor_relays.h"
@@ -11,12 +14,14 @@
 #include "http/client/client.h"
 #include "net/reach.h"
 #include "node/data_folder.h"
+#include "protocol/sync/checkpoint.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
 namespace {
 
 constexpr Seconds kLargestClockError{3};
+constexpr Seconds kLongestRead{10};
 constexpr std::uintmax_t kLeastFreeBytes = 1'000'000'000;
 constexpr std::uintmax_t kFullBytes = 10'000'000;  // Too little for an epoch of a large network.
 constexpr std::uintmax_t kSlowStoreBytes = 100'000'000;
@@ -49,7 +54,7 @@ class Doctor {
     if (running_ && !config_.relays.empty()) check("probes", [&] { return probes(); });
     if (running_ && network_) check("queue", [&] { return queue(); });
     if (network_) check("peers", [&] { return peers(); });
-    return failures_ + check_relays({config_, directory_, roster_, running_});
+    return failures_ + check_relays({config_, directory_, state_.roster, running_});
   }
 
  private:
@@ -66,13 +71,19 @@ class Doctor {
 
   std::string genesis() {
     network_ = read_genesis_file(config_.genesis);
-    roster_ = network_->genesis.founders;
+    state_ = first_state(network_->genesis);
     return fmt::format("network {:?} ({})", network_->genesis.name, to_hex(network_->id));
   }
 
   std::string directory() {
     if (config_.directory.empty()) return "none is needed without relays";
-    directory_ = read_directory_file(config_.directory);
+    std::packaged_task<Directory()> read([file = config_.directory] { return read_directory_file(file); });
+    std::future<Directory> result = read.get_future();
+    std::thread(std::move(read)).detach();
+    if (result.wait_for(kLongestRead) != std::future_status::ready) {
+      throw Error("a read of {} does not return", config_.directory.string());
+    }
+    directory_ = result.get();
     return fmt::format("{} relays", directory_->by_id.size());
   }
 
@@ -92,7 +103,7 @@ class Doctor {
     check_store(config_.data);
     if (!config_.relays.empty()) check_is_no_copy(config_.data);
     const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;
-    if (auto state = archive->load<State>(Table::kState, epoch)) roster_ = std::move(state->roster);
+    if (auto state = archive->load<State>(Table::kState, epoch)) state_ = std::move(*state);
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;
     if (free_bytes < kFullBytes) throw Error("its disk is full");
     if (free_bytes < kLeastFreeBytes) throw Doubt("only {} MB are free on its disk", free_bytes / 1'000'000);
@@ -121,6 +132,7 @@ class Doctor {
     try {
       running_ = LocalNode::at(local_url(config_));
     } catch (const Error& cause) {
+      if (network_) refuse_old_trust(network_->genesis, state_, config_.checkpoint, SystemClock().now().wall);
       throw Doubt("it does not seem to be running: {}", cause.what());
     }
     const Json& status = running_->status;
@@ -193,8 +205,8 @@ class Doctor {
   std::string peers() const {
     const std::set<Endpoint> own = own_endpoints();
     std::set<Endpoint> tried(config_.seeds.begin(), config_.seeds.end());
-    for (const std::uint32_t index : Random(system_entropy(), "doctor").permutation(roster_.size())) {
-      const auto endpoint = roster_[index].entry.description.peer_endpoint(config_.families());
+    for (const std::uint32_t index : Random(system_entropy(), "doctor").permutation(state_.roster.size())) {
+      const auto endpoint = state_.roster[index].entry.description.peer_endpoint(config_.families());
       if (endpoint && !own.contains(*endpoint) && tried.size() < kPeersToTry) tried.insert(*endpoint);
     }
     if (tried.empty()) return "the roster has no other node";
@@ -207,7 +219,7 @@ class Doctor {
   NodeConfig config_;
   std::shared_ptr<const Network> network_;
   std::optional<Directory> directory_;
-  Roster roster_;  // The newest that is known here.
+  State state_;  // The newest that is known here.
   std::optional<LocalNode> running_;
   int failures_ = 0;
 };

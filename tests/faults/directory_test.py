@@ -45,6 +45,7 @@ class DirectoryTest(NetworkTest):
         epoch = node.epoch()
         promise(until(lambda: node.epoch() > epoch + 3, 60), "the node froze")
         promise(until(lambda: "does not return" in node.tool("status").stderr, 60), "status does not say so")
+        self.assertRegex(node.tool("doctor").stdout, "FAIL +directory: .*does not return")
         node.process.terminate()
         promise(until(lambda: not node.is_running(), 60) and node.process.returncode == 0, "it did not stop")
 

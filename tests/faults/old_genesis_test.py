@@ -24,6 +24,7 @@ class OldGenesisTest(NetworkTest):
         node.set("checkpoint", f"720:{'ab' * 32}")
         refused = node.tool("node", "--recover", "--prepare-only")
         promise(refused.returncode != 0 and "is as old" in refused.stderr, "it trusts a committee of 70 days ago")
+        self.assertRegex(node.tool("doctor").stdout, "FAIL +node: .*`checkpoint`")
 
         node.config.write_text(node.config.read_text().replace("ab" * 32, f"{'ab' * 32} {datetime.date.today()}"))
         self.assertEqual(node.tool("node", "--prepare-only").returncode, 0)

@@ -21,6 +21,9 @@ bool has_passed_checkpoint(const LocalState& local) {
 void refuse_old_trust(const Genesis& genesis, const State& open, const std::optional<TrustedCommittee>& checkpoint,
                       WallTime now) {
   if (now <= std::max(open.closes_at, date_by_count(genesis, open.epoch)) + kLongestTrust) return;
+  if (checkpoint && checkpoint->in_office_at > now + std::chrono::days{1}) {
+    throw Error("the date in `checkpoint` lies in the future");
+  }
   const bool is_late_enough =
       checkpoint && genesis.term_start(checkpoint->epoch) + genesis.term_epochs >= genesis.term_start(open.epoch);
   if (is_late_enough &&

@@ -40,6 +40,7 @@ TEST(Checkpoints, ANodeWhoseCommitteeIsOverThirtyDaysOldNeedsOne) {
   state.epoch = {9};
   EXPECT_FALSE(starts(31, {{{3}}}));  // Left over from when the node joined.
   EXPECT_FALSE(starts(31, {{{6}}}));
+  EXPECT_FALSE(starts(31, {{{6}, {}, genesis.first_close + std::chrono::days{365}}}));
   EXPECT_TRUE(starts(31, {{{6}, {}, genesis.first_close + std::chrono::days{30}}}));
   state.closes_at += std::chrono::days{2};  // After a stall.
   EXPECT_TRUE(starts(31, {}));
