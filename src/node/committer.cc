@@ -28,6 +28,7 @@ void Committer::work(const std::stop_token& stop) {
     std::optional<Request> request =
         requests_.receive(stop, head_has_moved ? Time::clock::now() + kIdleBeforeCompaction : Time::max());
     busy_since_ = Time::clock::now();
+    std::exception_ptr failure;
     try {
       if (request) {
         head_has_moved |= std::ranges::count(request->writes, Key{Table::kHead}, &Write::key) != 0;
@@ -38,8 +39,12 @@ void Committer::work(const std::stop_token& stop) {
         store_.compact();
       }
     } catch (...) {
-      if (request) request->done.set_exception(std::current_exception());
-      on_done_(request ? nullptr : std::current_exception());
+      failure = std::current_exception();
+    }
+    // Handed over whole, so that only one thread ever holds it.
+    if (failure) {
+      if (request) request->done.set_exception(std::exchange(failure, nullptr));
+      on_done_(std::move(failure));
     }
     busy_since_ = Time::max();
   }

@@ -55,8 +55,8 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
       directory_thread_(config.directory, config.data / "last-good-directory.csv"),
       directory_{directory_thread_.latest().directory},
       commits_(*environment.store),
-      committer_(*environment.store, [this](const std::exception_ptr& failure) {
-        inbox_.send([failure] {
+      committer_(*environment.store, [this](std::exception_ptr cause) {
+        inbox_.send([failure = std::move(cause)] {
           if (failure) std::rethrow_exception(failure);
         });
       }) {
@@ -186,11 +186,13 @@ void Driver::end_commit() {
 
 void Driver::work(const std::stop_token& stop) {
   while (std::optional<Job> job = jobs_.receive(stop)) {
+    std::exception_ptr cause;
     try {
       post((*job)());
     } catch (...) {
-      inbox_.send([failure = std::current_exception()] { std::rethrow_exception(failure); });
+      cause = std::current_exception();
     }
+    if (cause) inbox_.send([failure = std::move(cause)] { std::rethrow_exception(failure); });
   }
 }
 
