@@ -1,8 +1,10 @@
 #include "geo/zone_map.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <limits>
 
+#include "geo/islands.h"
 #include "geo/map_tables.h"
 
 namespace driftway {
@@ -29,7 +31,7 @@ Country state_of(Country country) {
   return found != kTerritories.end() && found->country == country ? found->state : country;
 }
 
-bool in_country(const Claim& claim) {
+bool in_pinned_map(const Claim& claim) {
   if (!claim.position.on_earth()) return false;
   auto [latitude, longitude] = claim.position;
   if (longitude == 1800) longitude = -1800;
@@ -38,6 +40,14 @@ bool in_country(const Claim& claim) {
   if (after == kRuns.begin()) return false;
   const map_tables::Run& run = *(after - 1);
   return run.country == claim.country && run.latitude_tenths == latitude && longitude <= run.east_tenths;
+}
+
+bool in_country(const Claim& claim) {
+  return in_pinned_map(claim) || std::ranges::any_of(unmapped_islands(), [&](const Claim& island) {
+           return counts_under(island.country, claim.country) &&
+                  std::abs(island.position.latitude_tenths - claim.position.latitude_tenths) <= 1 &&
+                  std::abs(island.position.longitude_tenths - claim.position.longitude_tenths) <= 1;
+         });
 }
 
 const Digest& map_digest() {

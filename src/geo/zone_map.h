@@ -20,6 +20,9 @@ inline bool counts_under(Country place, Country country) { return place == count
 
 // Whether the claimed point is in the claimed country or one of its territories, within about 15 km of it, or at sea
 // within about 80 km of it and no nearer to another. False for any malformed claim.
+bool in_pinned_map(const Claim& claim);
+
+// The same, or within about 15 km of one of the country's islands that the map lacks.
 bool in_country(const Claim& claim);
 
 // Names the borders, territories and places in this program. Country names are not covered, since no verdict reads

@@ -53,7 +53,7 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
   const std::vector<bool> cut_off = find_cut_off(subjects, towns, schedule, measurements, heard);
   for (RelayIndex index; const Subject& subject : subjects) {
     Relay relay{
-        .in_country = in_country(subject.claim),
+        .in_country = in_pinned_map(subject.claim),
         .filed = std::ranges::any_of(schedule.part_of(measurements, index), &RoundTrip::answered),
         .asked = std::ranges::any_of(schedule.part_of(heard, index), &RoundTrip::asked),
         .up = std::ranges::any_of(schedule.part_of(heard, index), &RoundTrip::answered) && !cut_off[index.value],

@@ -247,10 +247,5 @@ TEST(Limits, ManyJoinersBesideFewWitnesses) {
   KNOWN_BUG("joiners-outnumber-their-witnesses", network.verified(network.run_at_medians(), kFrankfurt, false) >= 194);
 }
 
-TEST(Limits, AnIslandThatTheMapLacks) {
-  ASSERT_TRUE(in_country({{'C', 'K'}, {-212, -1598}}));                                           // Rarotonga.
-  KNOWN_BUG("small-islands-are-outside-their-country", in_country({{'C', 'K'}, {-181, -1632}}));  // Palmerston.
-}
-
 }  // namespace
 }  // namespace driftway::test

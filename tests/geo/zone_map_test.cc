@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "geo/islands.h"
 #include "geo/places.h"
 
 namespace driftway {
@@ -76,6 +77,19 @@ TEST(ZoneMap, TellsBordersFromHinterlands) {
   EXPECT_FALSE(inside("LU", 501, 87));
   EXPECT_FALSE(inside("ZA", -296, 283));  // Lesotho is a hole in it.
   EXPECT_FALSE(inside("GH", 0, 0));
+}
+
+TEST(ZoneMap, HasIslandsFarFromOtherLandOrNearerToAnotherCountry) {
+  EXPECT_TRUE(inside("CK", -181, -1632) && inside("NZ", -181, -1632));  // Palmerston.
+  EXPECT_TRUE(inside("VN", 201, 1077) && inside("VN", 93, 1035));       // Bach Long Vi and Tho Chu.
+  EXPECT_TRUE(inside("TW", 264, 1205) && inside("TW", 250, 1195));      // Dongyin and Wuqiu.
+  EXPECT_FALSE(inside("CK", -183, -1632));
+  EXPECT_FALSE(inside("PF", -181, -1632));
+}
+
+// Epochs of rule version 1 must recompute.
+TEST(ZoneMap, LeavesThoseIslandsOutOfThePinnedMap) {
+  for (const Claim& island : unmapped_islands()) EXPECT_TRUE(is_country(island.country) && !in_pinned_map(island));
 }
 
 TEST(ZoneMap, RefusesMalformedClaims) {
