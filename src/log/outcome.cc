@@ -51,7 +51,7 @@ void advance_roster(State& next, const Context& context, const Body& body, const
   }
   std::vector<Change> changes;
   for (const Part& change : body[Section::kChanges]) changes.push_back(body_of<Change>(change.bytes));
-  change_roster(roster, next.former, unlisted, changes, context.genesis().most_changes, context.rules->remember);
+  change_roster(roster, next.former, unlisted, changes, context.genesis().most_changes, context.rules->changes);
   context.rules->expire_stated(roster, context.state.roster, next.epoch);
 }
 

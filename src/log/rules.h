@@ -5,8 +5,8 @@
 
 #include "audit/explanation.h"
 #include "log/table.h"
+#include "roster/change.h"
 #include "roster/committee.h"
-#include "roster/former.h"
 #include "roster/upgrade.h"
 
 namespace driftway {
@@ -19,7 +19,7 @@ struct Rules {
   std::function<decltype(driftway::explain)> explain;  // May be empty: no verdict depends on it.
   decltype(&driftway::draw_committee) draw_committee = driftway::draw_committee;
   decltype(&driftway::suspended_relays) suspended_relays = driftway::suspended_relays;
-  decltype(&driftway::remember) remember = driftway::remember;
+  ChangeRules changes{};
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
   decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;
 };

@@ -3,10 +3,10 @@
 namespace driftway {
 namespace {
 
-void remove(Roster& roster, FormerRelays& former, std::string_view id, decltype(&remember) keep) {
+void remove(Roster& roster, FormerRelays& former, std::string_view id, const ChangeRules& rules) {
   const std::optional<RelayIndex> relay = find_relay(roster, id);
   if (!relay || roster.size() == 1) return;
-  keep(former, roster[relay->value]);
+  rules.remember(former, roster[relay->value]);
   roster.erase(roster.begin() + relay->value);
 }
 
@@ -16,7 +16,7 @@ Digest listing_of(const Entry& entry) {
 
 // An entry that is replaced becomes a former relay, so that one rule says who gets its standing, now or later.
 void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::optional<Succession>& succession,
-           decltype(&remember) keep) {
+           const ChangeRules& rules) {
   const std::string& id = entry.description.id;
   const auto shares_key = [&](const Relay& other) { return other.entry.key == entry.key && other.id() != id; };
   if (std::ranges::any_of(roster, shares_key)) return;
@@ -25,8 +25,11 @@ void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::
     if (roster.size() == kMostRelays) return;
     relay = roster.insert(relay, Relay{entry});
   }
-  if (listing_of(relay->entry) != listing_of(entry)) relay->unlisted_epochs = 0;
-  keep(former, *relay);
+  if (listing_of(relay->entry) != listing_of(entry)) {
+    relay->unlisted_epochs = 0;
+    if (rules.new_listing_clears_arrears) relay->arrears = 0;
+  }
+  rules.remember(former, *relay);
   const std::optional<Standing> own = reclaim(former, entry.description, entry.key);
   const std::optional<Standing> given =
       succession ? reclaim(former, entry.description, succession->old_key) : std::nullopt;
@@ -67,7 +70,7 @@ const PublicKey& signer_of(const Change& change, const Roster& roster) {
 }
 
 void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted, std::span<const Change> changes,
-                   std::uint32_t most_evicted, decltype(&remember) keep) {
+                   std::uint32_t most_evicted, const ChangeRules& rules) {
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     std::uint8_t& epochs = roster[relay].unlisted_epochs;
     epochs = unlisted.has(relay) ? std::min<std::uint8_t>(epochs + 1, kUnlistedEpochsUntilEviction) : 0;
@@ -76,9 +79,9 @@ void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted,
   }
   for (const Change& change : changes) {
     if (const auto* enrolment = std::get_if<Enrolment>(&change.request)) {
-      enrol(roster, former, enrolment->entry, change.succession, keep);
+      enrol(roster, former, enrolment->entry, change.succession, rules);
     } else if (std::holds_alternative<Departure>(change.request)) {
-      remove(roster, former, change.id(), keep);
+      remove(roster, former, change.id(), rules);
     }
   }
   std::vector<std::string> evicted;
@@ -87,7 +90,7 @@ void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted,
       evicted.push_back(relay.id());
     }
   }
-  for (const std::string& id : evicted) remove(roster, former, id, keep);
+  for (const std::string& id : evicted) remove(roster, former, id, rules);
   age(former);
 }
 

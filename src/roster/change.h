@@ -42,10 +42,17 @@ std::optional<Digest> listing_needed(const Change& change, const Roster& roster)
 // The key that must have signed `change`. Throws Invalid if the change cannot apply to `roster`.
 const PublicKey& signer_of(const Change& change, const Roster& roster);
 
+// What differs between versions of the rules.
+struct ChangeRules {
+  decltype(&driftway::remember) remember = driftway::remember;
+  // While a new key or address waits, the directories list that and not the roster's entry, so arrears build up.
+  // Clearing them takes a place in a block, as a join does, which has none either. So it is no new way to swap ids.
+  bool new_listing_clears_arrears = true;
+};
+
 // What a block does to the roster: it counts the epoch against the relays at `unlisted`, applies the checked changes in
 // order, and evicts at most `most_evicted` of those that have been unlisted too long. The last relay is never removed.
-// `keep` is the `remember` of the epoch's rules.
 void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted, std::span<const Change> changes,
-                   std::uint32_t most_evicted, decltype(&remember) keep = remember);
+                   std::uint32_t most_evicted, const ChangeRules& rules = {});
 
 }  // namespace driftway

@@ -37,6 +37,26 @@ TEST(Unlisted, AnOperatorThatSwapsTwoSetsNeverHasBothAsWitnesses) {
   EXPECT_EQ(witnesses_among_first(chain, 6), 3);
 }
 
+TEST(Unlisted, ANewAddressClearsArrearsFromVersion2On) {
+  for (const RuleVersion version : {RuleVersion{1}, RuleVersion{2}}) {
+    Genesis genesis = small_genesis(20, 4);
+    genesis.format = genesis_format(version);
+    Chain chain(genesis);
+    const Change move{Enrolment::of(key_of(0), [] {
+      Description moved = description_of(0);
+      moved.addresses = description_of(99).addresses;
+      return moved;
+    }())};
+    Body body = chain.body([&](std::uint32_t /*seat*/, List& list) {
+      list.listed.remove(0);
+      list.listings = {listing_needed(move, chain.context->state.roster).value()};
+    });
+    body[Section::kChanges] = {chain.change(key_of(0), move)};
+    chain.close(std::move(body));
+    EXPECT_EQ(chain.context->state.roster[0].arrears, version == RuleVersion{1} ? kArrearsOfAnEpoch : 0);
+  }
+}
+
 TEST(Unlisted, DirectoriesThatAreCutShortForOneCloseCostNoWitnessThoughOthersHaveJustComeBack) {
   Chain chain(small_genesis(20, 4));
   close_without(chain, [](std::uint32_t relay) { return relay < 2; });

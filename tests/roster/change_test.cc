@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/roster/founders.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -79,7 +78,15 @@ TEST_F(Changes, ARelayThatHasJustChangedItsKeyIsLetPassForOneCloseLikeAnyOther) 
   pass(3);
   pass(1, {1, 2});
   ASSERT_FALSE(suspended_relays(roster).has(2));
-  KNOWN_BUG("new-key-forfeits-a-directory-slip", !suspended_relays(roster).has(1));
+  EXPECT_FALSE(suspended_relays(roster).has(1));
+}
+
+TEST_F(Changes, OnlyANewListingClearsArrears) {
+  pass(2, {1});
+  enrol(1, with_other_claim(relay));
+  EXPECT_EQ(roster[1].arrears, 2 * kArrearsOfAnEpoch - 1);
+  enrol(1, with_other_address(relay));
+  EXPECT_EQ(roster[1].arrears, 0);
 }
 
 TEST_F(Changes, EvictionTakesADayOfEpochsInARow) {
