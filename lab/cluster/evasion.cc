@@ -1,7 +1,5 @@
 #include "lab/cluster/evasion.h"
 
-#include "lab/wire/odd_key.h"
-
 namespace driftway::lab {
 namespace {
 
@@ -23,7 +21,6 @@ Evasion evasion_of(const Layout& layout, std::uint32_t relay) {
 
 Entry evasive_entry(const Layout& layout, std::uint32_t relay, Entry honest) {
   const Evasion evasion = evasion_of(layout, relay);
-  if (evasion == Evasion::kOddKey) honest.key = with_torsion(honest.key, 1);
   if (evasion == Evasion::kUnsendableAddress) honest.description.addresses = kUnsendable;
   if (evasion == Evasion::kSecondAddress) honest.description.addresses.ipv6 = kDead.ipv6;
   return honest;
@@ -34,7 +31,7 @@ NodeConfig evasive_config(const Layout& layout, NodeIndex node, NodeConfig hones
   std::size_t place = 0;
   for (RelayConfig& relay : std::exchange(honest.relays, {})) {
     const Evasion evasion = place < relays.size() ? evasion_of(layout, relays[place++]) : Evasion::kNone;
-    if (evasion == Evasion::kOddKey || evasion == Evasion::kUnsendableAddress) continue;
+    if (evasion == Evasion::kUnsendableAddress) continue;
     if (evasion == Evasion::kSecondAddress) {
       relay.probe_listen = relay.probe_endpoints();
       relay.description.addresses.ipv6 = kDead.ipv6;

@@ -7,10 +7,9 @@
 
 namespace driftway::lab {
 
-// Colluders with false claims take the first five in turn. Their friends report good times for them regardless.
+// Colluders with false claims take the first four in turn. Their friends report good times for them regardless.
 enum class Evasion : std::uint8_t {
-  kOddKey,             // It is enrolled with a key that has torsion. No node hosts it, so it files no report.
-  kUnsendableAddress,  // Likewise, with an address that the system refuses to send to.
+  kUnsendableAddress,  // The system refuses to send to its address. No node hosts it, so it files no report.
   kDamagedPackets,     // It sends its partners damaged packets and junk, answers none of them, and files no report.
   kSilence,            // It answers nobody, and reports.
   kMute,               // It answers, and files no report.

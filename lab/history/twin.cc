@@ -16,8 +16,7 @@ Twin::Twin(const Layout& layout, const Genesis& genesis, const std::vector<std::
     const Description& listed = founders_[relay].entry.description;
     const Evasion evasion = evasion_of(layout, relay);
     subjects_.push_back({listed.claim, listed.addresses.families(), founders_[relay].standing});
-    runs_.push_back(std::ranges::count(unhosted, relay) == 0 && evasion != Evasion::kOddKey &&
-                    evasion != Evasion::kUnsendableAddress);
+    runs_.push_back(std::ranges::count(unhosted, relay) == 0 && evasion != Evasion::kUnsendableAddress);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/cluster/node_folder.h"
+#include "node/node.h"
 
 namespace driftway::lab {
 namespace {
@@ -15,18 +16,19 @@ TEST(Evasion, GivesColludersEveryMeansAndTheHonestNone) {
                        .epoch_seconds = 10,
                        .addresses = {"127.0.0.1", "127.0.0.2"},
                        .faults = {.evade = true}});
-  const Roster founders = found_network(layout)->genesis.founders;
+  const Genesis genesis = found_network(layout)->genesis;
+  EXPECT_NO_THROW(check_founders_keys(genesis, "genesis"));
+  const Roster& founders = genesis.founders;
   std::set<Evasion> used;
   for (std::uint32_t relay = 0; relay < founders.size(); ++relay) {
     const Evasion evasion = evasion_of(layout, relay);
     const Entry& entry = founders[relay].entry;
     used.insert(evasion);
     EXPECT_EQ(evasion != Evasion::kNone, layout.scenario().cast[relay].colludes);
-    EXPECT_EQ(evasion == Evasion::kOddKey, !has_prime_order(entry.key));
     EXPECT_EQ(evasion == Evasion::kUnsendableAddress, !layout.node_at(*entry.description.addresses.ipv4));
     EXPECT_EQ(evasion == Evasion::kSecondAddress, entry.description.addresses.ipv6.has_value());
   }
-  EXPECT_EQ(used.size(), 7);
+  EXPECT_EQ(used.size(), 6);
 }
 
 }  // namespace
