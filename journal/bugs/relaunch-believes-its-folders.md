@@ -1,22 +1,12 @@
 # `relaunch` cannot see what happened after all its folders had stopped
 
 Status: open
-Known issue: `relaunch` drops sealed epochs unnoticed | It is given a key's old folder, and no given folder ran after the key moved | `RelaunchTest.RefusesIfAKeyMovedAfterEveryFolderHadStopped`
+Known issue: `relaunch` drops sealed epochs, and only `inherit` on a later folder tells | It is given a key's old folder, and no given folder ran after the key moved | `RelaunchTest.RefusesIfAKeyMovedAfterEveryFolderHadStopped`
 
-**Known from** the project's own records.
-
-**How it showed.** A folder that was rolled back or left behind counts toward the seats heard, so a final block can be left out.
-
-**Cause.** A folder cannot prove that its key signed nothing later.
-
-**What was tried.** Every sign that the folders or the directory can hold is [now used](relaunch-counts-retired-folder.md), and so
-are the store's own mark and any seal that a folder fetched ahead of its head. What is left cannot be mended: if a key goes on
-from a copy at the same address after all the given folders have stopped, they hold the same bytes as if the network had stopped
-with them. The same goes for members that start on the old genesis again. The summary now gives the time of the stalled epoch's
-close, for people to compare.
-
-[The stamp](restored-snapshot-goes-unnoticed.md) makes this rarer: a copy no longer votes without `--moved`, whose recipe deletes
-the original. It cannot help `relaunch` itself, whose folders are all copies, since they are collected and published.
-
-**Tests.** `RelaunchTest.RefusesIfAKeyMovedAfterEveryFolderHadStopped` is an expected failure.
-`RefusesToDropATermWhoseSealAStoreFetchedAhead` shows a mended part.
+- **Known from** the project's own records. A folder that was rolled back or left behind counts toward the seats heard, so a final block can be left out.
+- **Mended in part.** Every sign that the folders or the directory can hold is [used](relaunch-counts-retired-folder.md), and the summary gives the time of the stalled epoch's close.
+  The loss also used to become final unseen: `inherit` passed over whatever an operator's folder held beyond the relaunch, and the manual then let the folder go. It now fails, and says to keep it.
+  So one node that saw a dropped block is enough to show the loss, and a second relaunch with its folder brings the epochs back.
+- **Why `relaunch` itself cannot be mended.** Stop a network, and copy its folders. In one history it never runs again, and a relaunch from the copies must succeed. In the other it runs on, and the relaunch must refuse. Both give `relaunch` the same bytes.
+  A closing signature in each folder would not part them: a key that has signed it can still go on from a backup, and dead nodes, which are why a network is relaunched, sign nothing.
+- **Tests.** `RelaunchTest.RefusesIfAKeyMovedAfterEveryFolderHadStopped` is an expected failure. `faults.inheritance.a_folder_that_went_on_after_the_relaunchs_folders_had_stopped_is_not_given_up` and `RefusesToDropATermWhoseSealAStoreFetchedAhead` show the mended parts.

@@ -4,5 +4,8 @@ Status: open
 Known issue: The dropped relays are not verified and do not witness, so their neighbours can suffer | Over a third of the committee have a truncated directory at two closes | `Unlisted.DirectoriesThatAreCutShortForTwoClosesCostNoVerification`
 
 - **Known from** the project's own records. No standing is lost.
-- **Why it stands.** The block's lists are the same as when Driftway bans those relays, and the manual promises that a banned relay is not offered from its second epoch.
-  Holding on to the last long directory would keep a large ban from working for as long as it protected against a slip.
+- **Why no fix is possible.** The directory has no end mark, so a file that is cut short after a row is, byte for byte, the one that Driftway would publish to ban the relays in the missing rows.
+  Nodes read the same files in both histories, and the manual promises that a banned relay is not offered from its second epoch, and is no witness from its third. Whatever mends the one breaks that promise in the other, where it is the worse error.
+- **Also no help.** The size of the drop: the largest bans are those that matter most. That the missing rows are the last: so are the newest relays, or those whose operator chose their ids for it.
+  That some members still list them: so do members whose directories are behind, and colluders.
+- **What would mend it** is an end mark or a signature in Driftway's own format.

@@ -14,6 +14,7 @@
 #include "http/client/client.h"
 #include "net/reach.h"
 #include "node/data_folder.h"
+#include "node/key_marks.h"
 #include "protocol/sync/checkpoint.h"
 #include "store/sqlite_store.h"
 
@@ -91,7 +92,7 @@ class Doctor {
     if (!store_exists(config_.data)) throw Doubt("there is none yet: start the node once with --new or --recover");
     require_writable(config_.data);
     for (const auto& file : std::filesystem::directory_iterator(config_.data)) {
-      if (file.is_regular_file()) require_writable(file);
+      if (file.is_regular_file() || file.path().filename() == "stamp") require_writable(file);
     }
     const std::unique_ptr<Archive> archive = open_archive(config_.data);
     check_network_of(*archive, config_.data, *network_);
@@ -101,7 +102,7 @@ class Doctor {
     }
     if (size > kSlowStoreBytes) tell("reading all {} MB of the store", size / 1'000'000);
     check_store(config_.data);
-    if (!config_.relays.empty()) check_is_no_copy(config_.data);
+    if (!config_.relays.empty()) check_is_no_copy(config_.data, unstamped_store_of(config_));
     const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;
     if (auto state = archive->load<State>(Table::kState, epoch)) state_ = std::move(*state);
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;

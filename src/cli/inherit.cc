@@ -25,9 +25,10 @@ void run_inherit(const InheritOptions& options) {
   const std::shared_ptr<const Network> old_network = read_genesis_file(options.genesis);
   const std::unique_ptr<Archive> old = open_archive(options.data);
   check_network_of(*old, options.data, *old_network);
-  const std::unique_ptr<Store> store = open_data_folder(config.data, *network, std::nullopt);
+  const std::unique_ptr<Store> store = open_data_folder(config, *network, std::nullopt);
   write_output(
       fmt::format("copied {} epochs into {}\n", inherit(*store, *network, *old, *old_network), config.data.string()));
+  check_nothing_is_left_behind(*store, *network, *old, *old_network);
 }
 
 }  // namespace

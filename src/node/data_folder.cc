@@ -3,9 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "config/node_files.h"
 #include "log/memory_archive.h"
+#include "node/key_marks.h"
 #include "protocol/resumption.h"
-#include "store/sqlite_store.h"
 
 namespace driftway {
 namespace {
@@ -45,7 +46,8 @@ void check_network_of(const Archive& archive, const std::filesystem::path& folde
 }
 
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
-                                        std::optional<Origin> origin, const std::set<PublicKey>& keys) try {
+                                        std::optional<Origin> origin, const std::set<PublicKey>& keys,
+                                        Unstamped unstamped) try {
   if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
   const bool existed = store_exists(folder);
   if (!existed && (!origin || origin == Origin::kMoved)) {
@@ -65,11 +67,11 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   std::unique_ptr<Store> store;
   try {
     store = open_store(folder, recovers ? LostWrites::kAccept : LostWrites::kRefuse,
-                       origin ? Copies::kAccept : Copies::kRefuse);
+                       origin ? Copies::kAccept : Copies::kRefuse, existed ? unstamped : Unstamped::kIsOwn);
   } catch (const Copied&) {
     if (!keys.empty()) throw;
     origin = Origin::kRecovered;  // A quarantine costs a follower nothing.
-    store = open_store(folder, LostWrites::kRefuse, Copies::kAccept);
+    store = open_store(folder, LostWrites::kRefuse, Copies::kAccept, unstamped);
   }
   check_resumption_of(*store, folder, network);
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
@@ -77,6 +79,15 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
 } catch (const Error& cause) {
   if (origin != Origin::kRecovered || keys.empty()) throw;
   throw Error("{}. The recovery has not begun, so the next start needs --recover too", cause.what());
+}
+
+std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network,
+                                        std::optional<Origin> origin) {
+  std::set<PublicKey> keys;
+  for (const RelayConfig& relay : config.relays) keys.insert(read_key_file(relay.key_file).public_key());
+  std::unique_ptr<Store> store = open_data_folder(config.data, network, origin, keys, unstamped_store_of(config));
+  mark_keys_as_stamped(config);
+  return store;
 }
 
 }  // namespace driftway

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 
+#include "config/config.h"
 #include "protocol/protocol.h"
+#include "store/sqlite_store.h"
 
 namespace driftway {
 
@@ -11,7 +13,11 @@ namespace driftway {
 // setting a damaged one aside, and the node then abstains until its lost votes cannot matter. kMoved takes a copy
 // as it is.
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
-                                        std::optional<Origin> origin, const std::set<PublicKey>& keys = {});
+                                        std::optional<Origin> origin, const std::set<PublicKey>& keys = {},
+                                        Unstamped unstamped = Unstamped::kIsOwn);
+
+// The same for a node's settings, whose keys it marks (key_marks.h).
+std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network, std::optional<Origin> origin);
 
 // Throws Error unless the store in `folder` is of this network.
 void check_network_of(const Archive& archive, const std::filesystem::path& folder, const Network& network);

@@ -22,6 +22,12 @@ std::optional<Block> find_last_block(const Archive& old, const Digest& hash) {
   return found == blocks.end() ? std::nullopt : std::optional(std::move(*found));
 }
 
+// The relaunch may have kept a block that was only notarized, and that another then beat.
+bool has_rival_of(const Header& last, const Archive& old) {
+  const auto decision = old.load<Decision>(Table::kDecision, last.epoch);
+  return decision && decision->header != last;
+}
+
 std::vector<Write> whole_epoch(const Archive& old, Generation generation, Epoch epoch) try {
   std::vector<Write> writes;
   for (const Table table : {Table::kOpenings, Table::kState, Table::kDecision, Table::kBlock, Table::kSeal}) {
@@ -45,6 +51,7 @@ std::size_t copy_log(Store& store, Generation generation, const Predecessor& pre
   std::size_t bytes = 0;
   for (Epoch epoch; epoch <= last; epoch = epoch + 1) {
     std::vector<Write> whole = whole_epoch(old, generation, epoch);
+    if (epoch == last && !whole.empty() && has_rival_of(predecessor.last.header, old)) whole.clear();
     epochs += whole.empty() ? 0 : 1;
     for (Write& write : whole) bytes += writes.emplace_back(std::move(write)).value->size();
     if (bytes < kCommitBytes && epoch != last) continue;
@@ -85,6 +92,20 @@ std::size_t inherit(Store& store, const Network& network, const Archive& old, co
 
   const std::size_t epochs = copy_log(store, 1, *predecessor, old);
   return epochs + copy_inherited(store, old, 1);
+}
+
+void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
+                                  const Network& old_network) {
+  Epoch first;  // That the new network does not have.
+  if (network.genesis.predecessor != old_network.genesis.predecessor) {
+    const Header last = load_predecessor(store, 1).value().last.header;
+    first = last.epoch + (has_rival_of(last, old) ? 0 : 1);
+  }
+  if (old.load_required<Head>(Table::kHead, {}, "head").epoch <= first && !old.get({Table::kDecision, first})) return;
+  throw Error(
+      "the old folder shows that epoch {} became final, which the relaunch left out. Keep the folder, which may be the "
+      "only copy. Unless that loss was accepted, tell the other operators: a relaunch that includes it would mend it",
+      first.value);
 }
 
 std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier) {

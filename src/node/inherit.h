@@ -9,6 +9,11 @@ namespace driftway {
 // and returns the number of epochs. It may be repeated. Throws Error unless `network` continues `old_network`.
 std::size_t inherit(Store& store, const Network& network, const Archive& old, const Network& old_network);
 
+// After `inherit`. Throws Error if the old folder shows a final block that the relaunch left out, since the folders
+// that it was made from cannot prove that there is none.
+void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
+                                  const Network& old_network);
+
 // The generation under which the archive keeps the log of `earlier`, if it does.
 std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier);
 

@@ -52,9 +52,7 @@ Environment system_environment(const NodeConfig& config, std::optional<Origin> o
   std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
   check_founders_keys(network->genesis, config.genesis);
   std::unique_ptr<Links> links = make_tcp_links(tcp_options(config));  // It may refuse, before --new is used up.
-  std::set<PublicKey> keys;
-  for (const RelayConfig& relay : config.relays) keys.insert(read_key_file(relay.key_file).public_key());
-  std::unique_ptr<Store> store = open_data_folder(config.data, *network, origin, keys);
+  std::unique_ptr<Store> store = open_data_folder(config, *network, origin);
   return {std::move(network), std::move(store), std::make_shared<SystemClock>(), std::move(links)};
 }
 

@@ -31,7 +31,8 @@ void open_and_sync(const fs::path& path, int flags) {
 
 }  // namespace
 
-FolderStamp::FolderStamp(fs::path subfolder, std::uint64_t commits) : subfolder_(std::move(subfolder)) {
+FolderStamp::FolderStamp(fs::path subfolder, std::uint64_t commits, bool is_expected)
+    : subfolder_(std::move(subfolder)) {
   for (const fs::path& file : fs::exists(subfolder_) ? fs::directory_iterator(subfolder_) : fs::directory_iterator()) {
     const std::string name = file.filename();
     std::uint64_t stamped = 0;
@@ -40,7 +41,7 @@ FolderStamp::FolderStamp(fs::path subfolder, std::uint64_t commits) : subfolder_
     own_ = file;
   }
   // A store has neither count nor stamp until a release that keeps them has opened it.
-  shows_a_copy_ |= !own_ && commits != 0;
+  shows_a_copy_ |= !own_ && (commits != 0 || is_expected);
   if (shows_a_copy_) own_.reset();
 }
 

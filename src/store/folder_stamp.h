@@ -14,8 +14,8 @@ namespace driftway {
 
 class FolderStamp {
  public:
-  // `subfolder` belongs to a store that has made so many commits.
-  FolderStamp(std::filesystem::path subfolder, std::uint64_t commits);
+  // `subfolder` belongs to a store that has made so many commits, and that must have a stamp if `is_expected`.
+  FolderStamp(std::filesystem::path subfolder, std::uint64_t commits, bool is_expected);
 
   bool shows_a_copy() const { return shows_a_copy_; }
 

@@ -285,7 +285,7 @@ class StoppedArchive final : public SqliteArchive {
 
 class SqliteStore final : public Store {
  public:
-  SqliteStore(const fs::path& folder, LostWrites lost_writes, Copies copies) : folder_(folder) {
+  SqliteStore(const fs::path& folder, LostWrites lost_writes, Copies copies, Unstamped unstamped) : folder_(folder) {
     folder_.lock();
     rewrite_log(folder);
     writer_ = connect(folder, SQLITE_OPEN_READWRITE);
@@ -300,7 +300,7 @@ class SqliteStore final : public Store {
     synced_.commits = std::max(synced_.commits, counted_commits(*writer_));
     newest_state_ = synced_.newest_state;
     note_state({static_cast<std::uint32_t>(std::max<std::int64_t>(epoch_of_newest_state(*writer_), 0))});
-    if (!stamp_.emplace(folder / kStampFolder, synced_.commits).shows_a_copy()) {
+    if (!stamp_.emplace(folder / kStampFolder, synced_.commits, unstamped == Unstamped::kIsCopy).shows_a_copy()) {
       stamp_->set(synced_.commits);
     } else if (copies == Copies::kRefuse && lost_writes == LostWrites::kRefuse) {
       refuse_copy(folder);
@@ -408,8 +408,8 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
   held.sync();
 }
 
-std::unique_ptr<Store> open_store(const fs::path& folder, LostWrites lost_writes, Copies copies) {
-  return std::make_unique<SqliteStore>(folder, lost_writes, copies);
+std::unique_ptr<Store> open_store(const fs::path& folder, LostWrites lost_writes, Copies copies, Unstamped unstamped) {
+  return std::make_unique<SqliteStore>(folder, lost_writes, copies, unstamped);
 }
 
 std::unique_ptr<Archive> open_archive(const fs::path& folder, std::uint8_t format) {
@@ -438,12 +438,12 @@ void check_store(const fs::path& folder, LostWrites lost_writes) {
 }
 
 // A running node renames the stamp just after it sets the mark, so one look can miss it, or find it ahead.
-void check_is_no_copy(const fs::path& folder) {
+void check_is_no_copy(const fs::path& folder, Unstamped unstamped) {
   constexpr int kLooks = 5;
   for (int look = 0; look < kLooks; ++look) {
     try {
       const Synced synced = read_commit_mark(folder / kMarkFile).value_or(Synced{});
-      if (!FolderStamp(folder / kStampFolder, synced.commits).shows_a_copy()) return;
+      if (!FolderStamp(folder / kStampFolder, synced.commits, unstamped == Unstamped::kIsCopy).shows_a_copy()) return;
     } catch (const Error&) {
       if (look + 1 == kLooks) throw;
     }

@@ -32,6 +32,9 @@ enum class LostWrites : std::uint8_t { kRefuse, kAccept };
 // A copy that is accepted, as it is with lost writes, becomes the node's own folder with the next commit.
 enum class Copies : std::uint8_t { kRefuse, kAccept };
 
+// What to take a store for that has never had a stamp, as those of the release before this one.
+enum class Unstamped : std::uint8_t { kIsOwn, kIsCopy };
+
 bool store_exists(const std::filesystem::path& folder);
 
 // Makes the folder if need be, and a store in it that holds `first`, or else no store at all.
@@ -41,7 +44,7 @@ void create_store(const std::filesystem::path& folder, std::span<const Write> fi
 // For the one process that writes; throws Error if another has the folder, or there is no store.
 // One thread may commit while any others get, and they see a commit only once it is on the disk.
 std::unique_ptr<Store> open_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse,
-                                  Copies copies = Copies::kRefuse);
+                                  Copies copies = Copies::kRefuse, Unstamped unstamped = Unstamped::kIsOwn);
 
 // For any number of processes and threads, beside a running node or on a copy of its folder.
 std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);
@@ -56,7 +59,7 @@ void check_commits(const std::filesystem::path& folder, std::uint8_t format = kF
 void check_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse);
 
 // Throws Copied if open_store would. Safe beside a running node.
-void check_is_no_copy(const std::filesystem::path& folder);
+void check_is_no_copy(const std::filesystem::path& folder, Unstamped unstamped);
 
 // Moves the store into a new subfolder, which it returns. Nothing is deleted.
 std::filesystem::path set_store_aside(const std::filesystem::path& folder);

@@ -1,8 +1,9 @@
+import shutil
 import unittest
 
 import relaunch_test
 from known_bugs import promise
-from network import PROGRAM, NetworkTest, attempt, need, until
+from network import PROGRAM, NetworkTest, attempt, need, run, until
 
 
 class InheritanceTest(NetworkTest):
@@ -40,6 +41,32 @@ class InheritanceTest(NetworkTest):
         ]
         promise(until(lambda: attempt(*check).returncode == 0), "the epoch is not copied")
         promise(nodes[-1].request(f"/v1/epochs/{2**26 + 1}/seal")[0] == 404, "it is served as one of this network")
+
+    def test_a_folder_that_went_on_after_the_relaunchs_folders_had_stopped_is_not_given_up(self):
+        (node,) = nodes = self.launch(1, epoch_seconds=3)
+        need(lambda: node.epoch() > 1, "some epochs")
+        node.stop()
+        run("cp", "-a", node.data, node.folder / "backup")
+        node.start()
+        epoch = need(lambda: max(node.epoch(), 0), "an answer")
+        need(lambda: node.epoch() > epoch + 1, "epochs that the backup lacks")
+        node.stop()
+        node.data.rename(node.folder / "later")
+        (node.folder / "backup").rename(node.data)
+        genesis = self.move_over(nodes, "backup")
+        for folder, is_ahead in (("backup", False), ("later", True)):
+            done = node.tool("inherit", "--genesis", genesis, "--data", node.folder / folder)
+            promise((done.returncode != 0) == is_ahead == ("Keep the folder" in done.stderr), done.stderr)
+
+    def test_a_moved_store_is_refused_and_not_put_into_quarantine(self):
+        (node,) = nodes = self.launch(1, epoch_seconds=3)
+        need(lambda: node.epoch() > 1, "some epochs")
+        inherit = ["inherit", "--genesis", self.move_over(nodes, "old"), "--data", node.folder / "old"]
+        shutil.copytree(node.data, node.folder / "elsewhere")
+        node.set("data", "elsewhere")
+        promise("--moved" in node.tool(*inherit).stderr, "the copy is taken unasked")
+        promise(node.tool("node", "--moved", "--prepare-only").returncode == 0, "the move is refused")
+        promise(node.tool(*inherit).returncode == 0, "the moved store is refused")
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import struct
 import subprocess
 import time
@@ -74,6 +75,22 @@ class ReleasedTest(NetworkTest):
                 PROGRAM, "fetch", "--checkpoint", *trust, "--from", url, "--format", "json", env=self.back_then
             )
             self.assertGreaterEqual(json.loads(fetched)["epoch"], starts)
+
+    def test_a_backup_from_before_the_upgrade_does_not_run_unasked(self):
+        home = self.homes[0]
+
+        def tool(*command):
+            return attempt(PROGRAM, *command, "--config", home / "node.toml", env=self.back_then)
+
+        run("cp", "-a", home / "data", self.folder / "backup")
+        for _ in range(2):
+            promise(tool("node", "--prepare-only").returncode == 0, "the upgrade needs a flag")
+        shutil.rmtree(home / "data")
+        run("cp", "-a", self.folder / "backup", home / "data")
+        promise("restored backup" in tool("node", "--prepare-only").stderr, "the backup is taken for the node's own")
+        promise("restored backup" in tool("doctor").stdout, "doctor does not say so")
+        for flags in (["--recover"], []):
+            promise(tool("node", "--prepare-only", *flags).returncode == 0, "the backup cannot be recovered")
 
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):
         files = ROOT / "tests/format1/fixtures/study"

@@ -12,7 +12,6 @@
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"
 #include "tests/support/fixtures.h"
-#include "tests/support/known_bug.h"
 
 namespace {
 
@@ -414,13 +413,10 @@ TEST_F(StoreTest, ABackupFromBeforeTheUpgradeIsNoticed) {
   put(*open_store(folder), kSecond, Bytes{1});
   fs::remove_all(folder);
   fs::rename(backup, folder);
-  bool is_noticed = false;
-  try {
-    ASSERT_EQ(open_store(folder)->get(kSecond), std::nullopt);
-  } catch (const Copied&) {
-    is_noticed = true;
-  }
-  KNOWN_BUG("backup-from-before-the-upgrade-votes-again", is_noticed);
+  open_store(folder, LostWrites::kRefuse, Copies::kAccept, Unstamped::kIsCopy);  // As an interrupted recovery.
+  EXPECT_THROW(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy), Copied);
+  put(*open_store(folder, LostWrites::kRefuse, Copies::kAccept, Unstamped::kIsCopy), kSecond, Bytes{2});
+  EXPECT_EQ(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy)->get(kSecond), Bytes{2});
 }
 
 TEST_F(StoreTest, NewNamesAndPermissionsMakeNoCopyAndNorDoesAPowerCut) {
