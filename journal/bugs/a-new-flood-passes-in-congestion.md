@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** The congested are strays, who raised the allowance and used up the ceiling.
 - **Fix.** A stray that disputes nobody takes no room, and [raises no allowance](scattered-strays-buy-a-flood-its-allowance.md). Slower strays that do dissent are that bug.
 - **Cost.** 0.16 points verified. Colluders who pass for slow lines no longer use up room either.
-- **Tests.** `Flood.ThatFirstAppearsDuringCongestionIsRefused`. The strays of `Ceiling.IsUsedUpByStrays` now dissent, with the same bounds.
+- **Tests.** `Flood.ThatFirstAppearsDuringCongestionIsRefused`. The strays of `Ceiling.IsUsedUpByStrays` are now of both kinds, with the same bounds.

@@ -4,6 +4,6 @@ Status: fixed
 
 - **Found by** a model that tested the mend for [broken IPv6](broken-ipv6-spoils-ipv4.md), which caused it. Three of ten dual-stack relays were enough.
 - **Cause.** A witness whose own IPv6 was silent now backed a relay in general, and objected to its IPv6 address.
-- **Fix.** A witness that has no IPv6 answer with most of its partners has no say in which addresses of such a partner are offered.
-- **Cost.** Colluders who are over a quarter of a relay's dual-stack witnesses can still have its IPv6 address withheld, if they do that to fewer than half of their partners. Its IPv4 address stays.
+- **Fix.** A witness that has no IPv6 answer at all has no say on such an address. Going by most of its partners [let colluders in](colluders-call-honest-ipv6-broken.md).
+- **Cost.** Colluders who are over a quarter of a relay's dual-stack witnesses can still have its IPv6 address withheld, and so can broken relays that answer each other. Its IPv4 address stays.
 - **Tests.** `Vouching.DoesNotHeedWitnessesWhoseOwnIpv6IsBroken` fails without the fix.

@@ -14,7 +14,7 @@ struct Marks {
   static constexpr int kForgotten = 3;
 
   int contradictions = 0;
-  bool dissented = false;  // When it was last heard.
+  bool dissented = false;  // When it was last heard. For a newcomer, the bit is held_its_town().
   int unheard = 0;         // In spans of kDissentEpochs.
 
   explicit Marks(const Standing& standing)
@@ -76,7 +76,16 @@ bool is_steady(const Standing& standing, Epoch epoch) {
 
 bool is_forgotten(const Standing& standing) { return Marks(standing).unheard == Marks::kForgotten; }
 
-bool was_dissenting(const Standing& standing) { return Marks(standing).dissented; }
+bool was_dissenting(const Standing& standing) { return standing.witness && Marks(standing).dissented; }
+
+bool held_its_town(const Standing& standing) { return !standing.witness && Marks(standing).dissented; }
+
+void admit(Standing& standing) {
+  Marks marks(standing);
+  marks.dissented = false;
+  marks.store(standing);
+  standing.witness = true;
+}
 
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing) {
   if (!standing.witness) return;
@@ -99,7 +108,12 @@ void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Stand
   Marks marks(standing);
   if (++marks.contradictions < std::min<int>(parameters.epochs_to_dismissal, Marks::kMostContradictions + 1)) {
     marks.store(standing);
-  } else if (!holds_its_town) {
+  } else if (holds_its_town || held_its_town(standing)) {
+    Marks dismissed(Standing{});
+    dismissed.dissented = true;
+    standing = {.refusals = standing.refusals, .moved = standing.moved};
+    dismissed.store(standing);
+  } else {
     standing = {};
   }
 }

@@ -18,12 +18,13 @@ bool is_steady(const Standing& standing, Epoch epoch);  // It was `supported` in
 
 // A witness that has not been heard for most of a day is forgotten, or the dead would keep a town refused.
 bool is_forgotten(const Standing& standing);
-bool was_dissenting(const Standing& standing);  // From some side, when it was last heard. False once it is forgotten.
+bool was_dissenting(const Standing& standing);  // On record, when it was last heard. False once it is forgotten.
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing);  // Empty if it was not heard.
 
-// A witness that `holds_its_town` is in a cohort that nobody there disputes, and is never dismissed. Its town's routes
-// abroad may be what is slow, and nobody would be left to prove it when they are mended.
+// A witness that `holds_its_town` is in a cohort that its towns do not dispute. If it is dismissed, it is marked.
 void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing,
             bool holds_its_town = false);
+bool held_its_town(const Standing& standing);  // When it was dismissed. False for a witness.
+void admit(Standing& standing);                // As a witness.
 
 }  // namespace driftway::scoring

@@ -324,6 +324,19 @@ TEST(Outage, OfLongStandingDoesNotKeepTheLivingRefused) {
     EXPECT_EQ(network.verified(run_without(network, is_dead), kReykjavik, false), 50) << epoch;
 }
 
+// The living have the standing of liars who slept until the outage, and were refused in its first hour.
+TEST(Outage, OfAnHourDoesNotKeepTheLivingRefused) {
+  Network network(kRelays);
+  network.add_many(60, kReykjavik, kReykjavik.position, kFounder);
+  network.run();
+  const auto is_dead = [](std::uint32_t relay) { return relay >= kRelays; };
+  run_without(network, is_dead);
+  for (Subject& subject : std::span(network.subjects).first(kRelays)) {
+    if (subject.claim == kReykjavik) subject.standing = {.witness = true, .refusals = 1};
+  }
+  KNOWN_BUG("survivors-wait-for-the-absent", network.verified(run_without(network, is_dead), kReykjavik, false) == 50);
+}
+
 TEST(Outage, DoesNotHandATownToLiarsWhoSleptUntilThen) {
   Network network = Network::with(kReykjavik, 20, 10);
   network.add_many(4, kReykjavik, kFrankfurt.position, kFounder);
@@ -380,26 +393,29 @@ TEST(Ceiling, BoundsRefusalWhenTheWholeNetworkSplitsEvenly) {
 }
 
 // Four witnesses dispute each of six remote towns, of which five fit under the ceiling.
-TEST(Ceiling, IsUsedUpByStrays) {
+std::int64_t refused_beside(std::uint32_t strays, bool dissenting) {
   constexpr std::array<Claim, 6> kRemote = {kJohannesburg,
                                             kCities[16],
                                             kCities[18],
                                             kCities[19],
                                             Claim{{'N', 'Z'}, {-369, 1748}},
                                             Claim{{'B', 'R'}, {-235, -466}}};
-  const auto refused_beside = [&](std::uint32_t strays) {
-    Network network = Network::with(kFrankfurt, 700, 0);
-    for (const Claim& town : kRemote) network.add_many(50, town, town.position, kFounder);
-    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      const bool is_dispute =
-          from >= 700 && network.sites[from] == network.sites[to] && (from % 50 < 4) != (to % 50 < 4);
-      if (is_dispute) time = RoundTrip::of(Milliseconds{200});
-      if (std::min(from, to) < strays && std::max(from, to) < 700) time = RoundTrip::of(Milliseconds{25});
-    });
-    return 300 - std::ranges::count(std::span(judgement.findings).subspan(700), Status::kVerified, &Finding::status);
-  };
-  EXPECT_GT(refused_beside(0), 200);
-  EXPECT_LT(refused_beside(120), 150);
+  Network network = Network::with(kFrankfurt, 700, 0);
+  for (const Claim& town : kRemote) network.add_many(50, town, town.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const bool is_dispute = from >= 700 && network.sites[from] == network.sites[to] && (from % 50 < 4) != (to % 50 < 4);
+    if (is_dispute) time = RoundTrip::of(Milliseconds{200});
+    if (std::min(from, to) >= strays) return;
+    if (!dissenting) time = RoundTrip::of(time.time() + Milliseconds{20});
+    if (dissenting && std::max(from, to) < 700) time = RoundTrip::of(Milliseconds{25});
+  });
+  return 300 - std::ranges::count(std::span(judgement.findings).subspan(700), Status::kVerified, &Finding::status);
+}
+
+TEST(Ceiling, IsUsedUpByStrays) {
+  EXPECT_GT(refused_beside(0, true), 200);
+  EXPECT_LT(refused_beside(120, true), 150);
+  EXPECT_LT(refused_beside(120, false), 150);
 }
 
 }  // namespace

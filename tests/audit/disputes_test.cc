@@ -87,6 +87,40 @@ TEST(Dissent, IsNotRaisedByOneSlowMachineWithSeveralRelays) {
   EXPECT_GE(network.verified(judgement, kJohannesburg, false), 40);
 }
 
+// The liars are 1,050 km away, by a route of 21 ms. Two homes may be all that the room's witnesses can time nearby.
+TEST(Dissent, OfWitnessesWhoShareADataCentreHoldsTheirTown) {
+  for (const std::uint32_t homes : {0, 2}) {
+    Network network = Network::with(kJohannesburg, 20, 20);
+    const std::uint32_t first = network.add_many(60, kJohannesburg, {-330, 204}, kFounder);
+    const auto is_home = [&](std::uint32_t relay) { return relay < first && relay + homes >= first; };
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      const auto [lower, higher] = std::minmax(from, to);
+      if (lower >= first - 20 && lower < first) time = RoundTrip::of(Microseconds{higher < first ? 250 : 21'000});
+      for (const std::uint32_t end : {from, to}) add_delay(time, is_home(end) ? 12 : 0);
+    });
+    EXPECT_EQ(network.liars_verified(judgement), 0) << homes;
+  }
+}
+
+TEST(Dissent, OfFarLiarsDoesNotKeepATownRefusedAfterACableFault) {
+  for (const bool mute : {false, true}) {
+    Network network = Network::with(kReykjavik, 20, 10);
+    network.add_many(4, kReykjavik, kCities[18].position, kFounder);
+    const auto run = [&](int ms) {
+      const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        slow_cable(network, ms)(from, to, time);
+        const std::uint32_t other = std::min(from, to);
+        const bool is_european = network.sites[other] != kReykjavik.position && other < 100;
+        if (mute && is_european && network.lies(std::max(from, to))) time.units = RoundTrip::kNoAnswer;
+      });
+      return network.verified(judgement, kReykjavik, false);
+    };
+    ASSERT_EQ(run(0), 20);
+    for (int epoch = 0; epoch < 3; ++epoch) ASSERT_EQ(run(130), 0);
+    EXPECT_EQ(run(0), 20) << mute;
+  }
+}
+
 TEST(Dissent, OfATownWithSlowRoutesAbroadHoldsAgainstFoundersAtAHub) {
   Network network = Network::with(kReykjavik, 20);
   network.add_many(40, kReykjavik, kLondon, kFounder);
@@ -97,7 +131,8 @@ TEST(Dissent, AgainstTheRefusedOutlastsACableFault) {
   Network network = Network::with(kReykjavik, 20);
   network.add_many(40, kReykjavik, kLondon, kFounder);
   ASSERT_EQ(network.liars_verified(network.run_at_medians()), 0);
-  EXPECT_EQ(network.liars_verified(network.run_at_medians(slow_cable(network, 130))), 0);
+  for (int epoch = 0; epoch < 6; ++epoch)
+    EXPECT_EQ(network.liars_verified(network.run_at_medians(slow_cable(network, 130))), 0) << epoch;
 }
 
 // Congestion is there from the first epoch, so no record tells its strays from liars.
@@ -111,12 +146,27 @@ TEST(Flood, ThatFirstAppearsDuringCongestionIsRefused) {
   EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 
-TEST(Dismissal, SparesAnUndisputedTownWhoseRoutesAbroadAreSlowForLong) {
+TEST(Dismissal, OfAnUndisputedTownEndsWhenItsRoutesAbroadAreMended) {
   Network network = Network::with(kReykjavik, 20, 10);
   network.parameters.epochs_to_dismissal = 3;
-  for (int epoch = 0; epoch < 5; ++epoch)
+  for (int epoch = 0; epoch < 8; ++epoch) {
     ASSERT_EQ(network.run_at_medians(slow_cable(network, 130)).findings.back().reason, Reason::kContradicted);
+    ASSERT_EQ(network.subjects.back().standing.witness, epoch < 2);
+  }
+  network.run_at_medians();
   EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 20);
+}
+
+TEST(Dismissal, OfSquattersGivesTheirTownToItsOnlyWitnessForGood) {
+  Network network = Network::with(kReykjavik, 1, 20);
+  network.parameters.epochs_to_dismissal = 3;
+  const std::uint32_t first = network.add_many(60, kReykjavik, kCities[18].position, kFounder);
+  network.add_many(6, kReykjavik, kReykjavik.position, {});
+  for (int epoch = 0; epoch < 12; ++epoch) network.run_at_medians();
+  EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 7);
+  std::ranges::fill(std::span(network.sites).subspan(first, 60), kLondon);
+  network.run_at_medians();
+  EXPECT_FALSE(network.subjects[first].standing.witness);
 }
 
 // The newcomers are 1,020 km away, by a route of 20 ms.

@@ -168,6 +168,18 @@ TEST_F(Vouching, DoesNotHeedWitnessesWhoseOwnIpv6IsBroken) {
   EXPECT_EQ(judgement.vouched[1], kIpv4);
 }
 
+// The colluders' IPv6 addresses answer only each other, and are most of what the honest there can time.
+TEST_F(Vouching, HeedsWitnessesWhomOnlyColludersLeaveUnanswered) {
+  const std::uint32_t honest = network.add_many(6, kJohannesburg, kJohannesburg.position, kFounder);
+  const std::uint32_t colluders = network.add_many(10, kJohannesburg, kJohannesburg.position, kFounder);
+  for (Subject& subject : std::span(network.subjects).subspan(honest)) subject.families = kIpv4 | kIpv6;
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= honest && lower < colluders && higher >= colluders) time = RoundTrip::over_ipv4_only(time.time());
+  });
+  EXPECT_EQ(std::ranges::count(std::span(judgement.vouched).subspan(colluders), kIpv4), 10);
+}
+
 TEST_F(Vouching, KeepsIpv4IfIpv6IsSilentToAllOrToTheNearWitnesses) {
   for (const Kilometres silent_within : {Kilometres{30'000}, Kilometres{1'500}}) {
     for (Subject& subject : network.subjects) subject.families = kIpv4 | kIpv6;

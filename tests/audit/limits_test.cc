@@ -88,6 +88,17 @@ TEST(TwoWorlds, EitherPartyToADisputeInARemoteTown) {
   KNOWN_BUG("colluders-get-towns-refused", worlds.suspects_verified(judgement) == 100);
 }
 
+// In the first world, the town's first four share a machine on a slow line, and the town has very good cables.
+TEST(TwoWorlds, ASlowMachineOrADataCentreWithFarLiars) {
+  TwoWorlds worlds{Network::with(kJohannesburg, 4), 1004, kWindhoek};
+  worlds.network.add_many(40, kJohannesburg, kJohannesburg.position, kFounder);
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower >= 1000 && lower < 1004) time = RoundTrip::of(Microseconds{higher < 1004 ? 50 : 20'000});
+  });
+  KNOWN_BUG("one-slow-machine-refuses-its-town", worlds.suspects_verified(judgement) == 40);
+}
+
 TEST(TwoWorlds, ASlowLineOrAFarHost) {
   TwoWorlds worlds{Network::with(kJohannesburg, 20), 1020, kWindhoek};
   worlds.network.add(kJohannesburg, kJohannesburg.position);
