@@ -119,6 +119,24 @@ inline skip_epoch() {
 #endif
 }
 
+/* MissedRelease: a block that was skipped frees the node within an epoch. Others still take it to be in quarantine if
+   it has declared, and it votes by the rules as if it had copied nothing. To be freed before the watched epoch is
+   the same as at its start. */
+#define HOLDS_NONCE(earlier, block) ((nonces[BLOCK(earlier, block)] & DISK.nonce) != 0)
+#ifdef FREED_BY_OPEN_EPOCH
+#define FREES(earlier) (earlier == WATCHED && HOLDS_NONCE(earlier, 1))
+#else
+#define FREES(earlier) (earlier < WATCHED && HOLDS_NONCE(earlier, 0))
+#endif
+inline free_by_skipped_block() {
+#ifdef WITNESS_FREED
+  /* Must fail: that can happen to a node that has declared, and has copied a vote. */
+  assert(!DISK.voted);
+#endif
+  DISK.nonce = 0;
+  DISK.voted = false
+}
+
 /* prepare_store with Origin::kRecovered, on an empty store or on a backup from any earlier moment. */
 inline lose_disk() {
   do
@@ -149,6 +167,7 @@ end:
   :: d_step { CAN_SEAL(0) -> seal(0) }
   :: d_step { CAN_SEAL(1) -> seal(1) }
   :: d_step { DISK.epoch + 1 < EPOCHS && HAS_DECISION(DISK.epoch + 1) -> skip_epoch() }
+  :: d_step { SITS && (FREES(0) || FREES(1) || FREES(2) || FREES(3)) -> free_by_skipped_block() }
   :: atomic { losses < LOSSES -> lose_disk() }
   od
 }

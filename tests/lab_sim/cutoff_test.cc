@@ -123,6 +123,21 @@ TEST(Cutoff, ANodeWhoseClockWasBrieflyFastTakesReportsAgain) {
   EXPECT_EQ(scene.last_sealed().block->header.reports, 1);
 }
 
+TEST(Cutoff, ANodeWhoseClockIsFastPassesATimelyReportOn) {
+  for (const Time step : {Time{Seconds{90}}, Time{kYear}}) {
+    Shape shape = seven_nodes();
+    shape.followers = 1;
+    Scene scene(shape);
+    scene.faults.step_clock(scene.node(7), step, kUntilHealed);
+    scene.run_epochs(2);
+    scene.simulation.on_results = [](Machine& /*machine*/, ProbeResults& results) { results.relays.clear(); };
+    scene.run_to_close(Seconds{-30});
+    scene.node(7).submit(report_of_relay_0(scene));
+    scene.run_epochs(1);
+    EXPECT_EQ(scene.last_sealed().block->header.reports, 1);
+  }
+}
+
 // A quorum that gives up a close must have f + 1 honest seats in it.
 TEST(Cutoff, ColludersAndTwoSlowClocksCannotGiveUpAClose) {
   Scene scene(five_and_two_colluders(), {{Trick::kFalseLists, Trick::kLieAboutProgress}});

@@ -161,6 +161,21 @@ TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
   scene.run_epochs(2);
 }
 
+// Two of four seats may be in quarantine, and three may not.
+TEST(AddARelay, ItIsNotCountedAsInQuarantineThoughItSkippedTheBlockOfItsEnrolment) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  scene.run_epochs(1);
+  scene.list(scene.start_newcomer());
+  scene.simulation.run_for(Seconds{20});
+  scene.node(3).kill();
+  scene.run_epochs(7);
+  ASSERT_EQ(scene.state().committee.size(), 4);
+  scene.node(3).start();
+  scene.simulation.run_for(Seconds{20});
+  for (const Host host : {1, 2}) scene.faults.lose_disk(scene.node(host), Loss::kEmptied, {});
+  scene.run_epochs(2);
+}
+
 // Its seats are over f, so it would copy votes, but for the dead seat. Its slow jobs let the first view time out.
 TEST(AddARelay, SeveralVoteThoughTheySkippedTheBlockOfTheirEnrolment) {
   Scene scene({.followers = 1, .seats = 7, .term_epochs = 8, .recent_epochs = 2});

@@ -21,9 +21,10 @@ struct LocalState {
   std::optional<SteadyTime> caught_up_at;
   QuarantinedKeys quarantine;
   std::vector<QuarantinedKeys> earlier_quarantines;  // Each with the keys that have been in ever since.
-  std::string incomplete_because;                    // Of the last epoch, if this run sealed it.
-  std::map<PublicKey, Addresses> enrolled_at;        // The node's free keys, in the last epoch that it entered.
-  Epoch last_measured;  // No later report by a key outside quarantine was made on this node.
+  bool awaits_release = false;     // A block that the node skipped is on its way, and may free some of them.
+  std::string incomplete_because;  // Of the last epoch, if this run sealed it.
+  std::map<PublicKey, Addresses> enrolled_at;  // The node's free keys, in the last epoch that it entered.
+  Epoch last_measured;                         // No later report by a key outside quarantine was made on this node.
 };
 
 }  // namespace driftway

@@ -157,8 +157,8 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
 void OpenEpoch::submit(const Part& report) {
   check_part(*context_, Section::kReports, report);
   // Its members may not have listed yet, if they were down or the epoch opened late. The stage will not do: it stays
-  // closed when a fast clock is put right.
-  if (stage_ >= Stage::kDecided || cutoff_.has_closed()) return;
+  // closed when a fast clock is put right. Nor will this node's clock alone.
+  if (stage_ >= Stage::kDecided || (cutoff_.has_closed() && cutoff_.is_confirmed())) return;
   pool_.add({Kind::kReport}, report);
   reporter_.watch({report.slot});
 }

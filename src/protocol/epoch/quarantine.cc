@@ -52,9 +52,11 @@ std::optional<RelayIndex> index_of(const HostedRelay& relay, const State& state)
   return RelayIndex{static_cast<std::uint32_t>(found - state.roster.begin())};
 }
 
-bool has_run_elsewhere(const HostedRelay& hosted, Epoch after, const State& newest) {
-  const std::optional<RelayIndex> index = after < newest.epoch ? index_of(hosted, newest) : std::nullopt;
-  if (!index) return false;
+// Of a key that has left the roster, nothing would show it. Nor would a restart leave a trace of its declaration.
+bool may_have_run_elsewhere(const HostedRelay& hosted, Epoch after, const State& newest) {
+  if (after >= newest.epoch) return false;
+  const std::optional<RelayIndex> index = index_of(hosted, newest);
+  if (!index) return true;
   const Relay& relay = newest.roster[index->value];
   return relay.last_report > after || relay.entry.description.addresses != hosted.description.addresses;
 }
@@ -149,7 +151,7 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& it
       return is_freed_by(each, its_state, final_block.body, relay);
     };
     if ((frees(local.quarantine) || std::ranges::any_of(local.earlier_quarantines, frees)) &&
-        !has_run_elsewhere(relay, its_state.epoch, newest)) {
+        !may_have_run_elsewhere(relay, its_state.epoch, newest)) {
       freed.push_back(relay.key.public_key());
     }
   }

@@ -37,7 +37,7 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context);
 
 // As the node leaves the block's epoch, or finds the block after it has skipped to `newest`. A key that has run
-// elsewhere in between stays in quarantine.
+// elsewhere in between, or is no longer in the roster, stays in quarantine.
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,
                               const State& newest);
 

@@ -33,6 +33,7 @@ void VoteGuard::sort_seats() {
   for (const auto& [seat, key] : roles_.seats) {
     (is_in_quarantine(local_, key->public_key()) ? held_back_ : free_).add(seat.value);
   }
+  in_quarantine_ = census_.declared();
   in_quarantine_ |= held_back_;
   nonce_is_due_ = true;
 }
@@ -42,10 +43,13 @@ void VoteGuard::free_keys_by(const State& earlier, const Block& its_block) {
   sort_seats();
 }
 
+// A declaration counts for the rest of the epoch, so a key that is about to be freed makes none. Until the node has
+// declared, it neither answers nor copies.
 void VoteGuard::advance() {
-  if (local_.caught_up_at && std::exchange(nonce_is_due_, false)) publish_nonce();
+  const bool may_declare = local_.caught_up_at && !local_.awaits_release;
+  if (may_declare && std::exchange(nonce_is_due_, false)) publish_nonce();
   in_quarantine_ |= census_.declared();
-  if (!local_.caught_up_at || !roles_.is_member()) return;
+  if (!may_declare || !roles_.is_member()) return;
   if (need() == Need::kCopies) census_.answer(in_quarantine_);
   census_.spread(need() != Need::kCopies);
 }
@@ -97,7 +101,7 @@ Bitmap VoteGuard::acting_seats() const {
 }
 
 Bitmap VoteGuard::copying_seats() const {
-  if (held_back_.empty() || need() != Need::kCopies) return {};
+  if (held_back_.empty() || local_.awaits_release || need() != Need::kCopies) return {};
   const Bitmap sources = census_.that_remember_and_name(in_quarantine_) - in_quarantine_;
   return sources.count() + in_quarantine_.count() == context_.keys.size() ? held_back_ : Bitmap{};
 }
@@ -121,7 +125,7 @@ std::string VoteGuard::reason_to_abstain() const {
 }
 
 std::string VoteGuard::reason_to_pause() const {
-  if (need() == Need::kNone) return {};
+  if (need() == Need::kNone || local_.awaits_release) return {};
   return fmt::format("{} of the {} seats are in quarantine, {}", in_quarantine_.count(), context_.keys.size(),
                      need() == Need::kCopies
                          ? "so every other seat must be up, and on this release or a later one"

@@ -30,6 +30,7 @@ void MissedRelease::on_message(LinkId link, const Message& message) {
 void MissedRelease::advance(OpenEpoch& open, const Keepers& keepers) {
   if (!asked_in_ || !local_.caught_up_at) return;
   if (!local_.quarantine.keys.empty()) {
+    local_.awaits_release = !outbox_.due(*local_.caught_up_at + outbox_.timeouts.silence);
     if (!fetch_) fetch_.emplace(outbox_, peers_, local_.archive, *asked_in_, true);
     if (!fetch_->advance(keepers, local_.settings.families) || !open.may_free_keys()) return;
     MemoryArchive fetched;
@@ -40,6 +41,7 @@ void MissedRelease::advance(OpenEpoch& open, const Keepers& keepers) {
   }
   fetch_.reset();
   asked_in_.reset();
+  local_.awaits_release = false;
   outbox_.store({kAskedIn});
 }
 
