@@ -73,7 +73,7 @@ int refresh_client(driftway_client* handle, From from, driftway_download downloa
       loaded(handle).verdict(time_of(now) + (transport->now() - began_at));
     } catch (const Error& failure) {
       std::string text = failure.what();
-      for (const auto& [source, cause] : problems) text += fmt::format("; {}: {}", source, cause);
+      for (const auto& problem : problems) text += fmt::format("; {}: {}", problem.source, problem.cause);
       throw Error("{}", text);
     }
   });

@@ -104,7 +104,7 @@ void refresh_and_tell(client::Client& client, const FetchOptions& options, Rando
                                                     ? client::refresh(client, random, *transport, now)
                                                     : client::refresh(client, options.sources, *transport, now);
   const std::size_t told = std::min(problems.size(), std::max(options.sources.size(), kMostProblemsTold));
-  for (const auto& [source, cause] : std::span(problems).first(told)) tell("passed over {}: {}", source, cause);
+  for (const auto& each : std::span(problems).first(told)) tell("passed over {}: {}", each.source, each.cause);
   if (told < problems.size()) tell("passed over {} more", problems.size() - told);
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
 namespace driftway::client {
 namespace {
@@ -140,8 +141,10 @@ class Hedging {
   void take(Reply reply) {
     const std::size_t source = reply.id;
     if (!errand_.has_fallback()) last_without_fallback_ = transport_.now();
+    const bool is_behind = reply.failure.contains(kNotCaughtUp);
+    if (is_behind || reply.cause_is_lost) maybe_behind_.insert(source);
     // That says nothing of any line, so there is no need to back off. But one such source is tried at a time.
-    if (reply.retry_after && reply.failure.contains(kNotCaughtUp)) {
+    if (reply.retry_after && is_behind) {
       return pass_over(source, reply.failure, *reply.retry_after * std::ssize(sources_));
     }
     if (reply.retry_after) {
@@ -219,7 +222,7 @@ class Hedging {
 
   void pass_over(std::size_t source, std::string cause, std::optional<Milliseconds> retry_after = {}) {
     attempts_.erase(source);
-    problems_.push_back({sources_[source], std::move(cause)});
+    problems_.push_back({sources_[source], std::move(cause), maybe_behind_.contains(source)});
     const SteadyTime now = transport_.now();
     hedge_at_ = now;
     if (retry_after && now + *retry_after <= began_at_ + kLastRetry) queue_.emplace(now + *retry_after, source);
@@ -236,6 +239,7 @@ class Hedging {
   std::multimap<SteadyTime, std::size_t> queue_;  // Sources, by when they may be asked. Retries are after began_at_.
   std::map<std::size_t, Attempt> attempts_;       // By source. Each awaits one download.
   std::map<std::size_t, Attempt> set_aside_;
+  std::set<std::size_t> maybe_behind_;
   std::size_t hedges_ = 0;
   int busy_replies_ = 0;
   Milliseconds back_off_{};

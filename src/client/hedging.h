@@ -9,6 +9,7 @@ namespace driftway::client {
 struct Problem {
   std::string source;
   std::string cause;
+  bool may_be_behind = false;  // It has not caught up with its peers, or its reply does not rule that out.
 };
 
 struct Errand {

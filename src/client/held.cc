@@ -3,10 +3,10 @@
 namespace driftway::client {
 namespace {
 
-std::vector<std::string> those_not_caught_up(const std::vector<Problem>& problems) {
+std::vector<std::string> those_maybe_behind(const std::vector<Problem>& problems) {
   std::vector<std::string> sources;
-  for (const auto& [source, cause] : problems) {
-    if (cause.contains(kNotCaughtUp) && std::ranges::count(sources, source) == 0) sources.push_back(source);
+  for (const Problem& problem : problems) {
+    if (problem.may_be_behind && std::ranges::count(sources, problem.source) == 0) sources.push_back(problem.source);
   }
   return sources;
 }
@@ -24,7 +24,7 @@ void ask_for_held(std::vector<Problem>& problems, Transport& transport, const Er
   on_held.run = [&](const Source& source) {
     errand.run([&](const std::string& path) { return source(with_held_for_latest(path)); });
   };
-  std::ranges::move(ask_in_turn(those_not_caught_up(problems), transport, on_held), std::back_inserter(problems));
+  std::ranges::move(ask_in_turn(those_maybe_behind(problems), transport, on_held), std::back_inserter(problems));
 }
 
 }  // namespace driftway::client

@@ -5,7 +5,7 @@
 
 namespace driftway::client {
 
-// Runs the errand again with the sources that `problems` show not to have caught up, on their held files. Adds to
+// Runs the errand again with the sources that may not have caught up, on their held files. Adds to
 // `problems`.
 void ask_for_held(std::vector<Problem>& problems, Transport& transport, const Errand& errand);
 

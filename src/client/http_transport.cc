@@ -16,8 +16,12 @@ constexpr Milliseconds kLongestPoll{1000};
 
 client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) {
   try {
-    if (transfer.status(result) != std::to_underlying(HttpStatus::kOk)) {
-      return {.id = id, .failure = transfer.cause(), .retry_after = transfer.retry_after()};
+    if (const auto status = transfer.status(result); status != std::to_underlying(HttpStatus::kOk)) {
+      return {
+          .id = id,
+          .failure = transfer.cause(),
+          .retry_after = transfer.retry_after(),
+          .cause_is_lost = status == std::to_underlying(HttpStatus::kUnavailable) && transfer.stated_cause().empty()};
     }
     return {.id = id, .file = Bytes(transfer.body().begin(), transfer.body().end())};
   } catch (const Error& cause) {

@@ -18,6 +18,7 @@ struct Reply {
   std::optional<Bytes> file;
   std::string failure;                      // If there is no file.
   std::optional<Milliseconds> retry_after;  // The source is busy, and asks for this much peace.
+  bool cause_is_lost = false;               // The source may have refused, but why was lost on the way.
 
   Bytes required() && {
     if (!file) throw Error("{}", failure);
@@ -55,7 +56,7 @@ class BlockingTransport : public Transport {
     try {
       reply_ = {.id = id, .file = get_(source, path)};
     } catch (const Error& cause) {
-      reply_ = {.id = id, .failure = cause.what()};
+      reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = true};
     }
   }
   void cancel(std::size_t /*id*/) override { reply_.reset(); }

@@ -1,6 +1,7 @@
 #include <driftway_audit.h>
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
 #include "tests/client/mirror.h"
@@ -18,13 +19,31 @@ struct Transport {
 int download(void* user, const char* source, const char* path, driftway_bytes* file) {
   auto& transport = *static_cast<Transport*>(user);
   if (std::string_view(source) == "down") return 1;
-  transport.file = transport.mirror(path);
+  std::string asked = path;
+  if (std::string_view(source) == "behind") {
+    if (asked.contains("/latest/")) return 1;
+    boost::replace_first(asked, "/held/", "/latest/");
+  }
+  transport.file = transport.mirror(asked);
   *file = {transport.file.data(), transport.file.size()};
   return 0;
 }
 
 void collect(void* user, const driftway_relay* relay) {
   static_cast<std::vector<std::string>*>(user)->emplace_back(relay->id);
+}
+
+TEST(CInterface, GetsWhatAMirrorHoldsThoughTheCallersTransportGivesNoCause) {
+  Chain chain(small_genesis(30, 4));
+  for (int epoch = 0; epoch < 4; ++epoch) chain.close();
+  Transport transport{{chain, {3}}};
+  const std::int64_t now = transport.mirror.bundle.seal.statement.closed_at.time_since_epoch() / Seconds{1};
+  const std::unique_ptr<driftway_client, void (*)(driftway_client*)> client(driftway_new(), driftway_free);
+  const std::array sources{"down", "behind"};
+  const Bytes genesis = encode(chain.network->genesis);
+  ASSERT_EQ(driftway_load(client.get(), {genesis.data(), genesis.size()}), 0);
+  EXPECT_EQ(driftway_refresh(client.get(), sources.data(), 2, download, &transport, now), 0);
+  EXPECT_EQ(driftway_add_diagnostics(client.get(), sources.data(), 2, download, &transport), 0);
 }
 
 TEST(CInterface, RefreshesThroughTheCallersTransportAndSelects) {

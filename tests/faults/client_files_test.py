@@ -57,6 +57,15 @@ class ClientFilesTest(MirrorsTest):
             client.send_signal(signal.SIGCONT)
         self.assertEqual(client.returncode, 0)
 
+    def test_a_held_verdict_is_found_behind_a_proxy_with_its_own_error_page(self):
+        def answer(exchange):
+            if "latest" in exchange.path:
+                exchange.reply(b"<h1>Service Unavailable</h1>", status=503)
+            else:
+                exchange.reply(self.file(exchange.path))
+
+        self.assertEqual(self.shown("--from", self.serve(answer)), self.last)
+
     def test_slow_diagnostics_do_not_go_back_on_a_later_run(self):
         asked, release = threading.Event(), threading.Event()
 

@@ -123,15 +123,19 @@ long HttpTransfer::status(CURLcode result) const {
 }
 
 // Whatever the server says is quoted, since it goes to a terminal.
+std::string HttpTransfer::stated_cause() const {
+  const Json::json_pointer where("/error/cause");
+  const Json json = Json::parse(body_.substr(0, 2 * kLongestCauseBytes), nullptr, false);
+  return json.contains(where) && json[where].is_string() ? json[where].get<std::string>() : "";
+}
+
 std::string HttpTransfer::cause() const {
   if (curl_header* moved = nullptr;
       answered() / 100 == 3 && curl_easy_header(curl_.get(), "Location", 0, CURLH_HEADER, 0, &moved) == CURLHE_OK) {
     return fmt::format("{} has moved to {:?}. If you trust that address, give it instead", url_,
                        std::string_view(moved->value).substr(0, kLongestCauseBytes));
   }
-  const Json::json_pointer where("/error/cause");
-  const Json json = Json::parse(body_.substr(0, 2 * kLongestCauseBytes), nullptr, false);
-  const std::string said = json.contains(where) && json[where].is_string() ? json[where].get<std::string>() : "";
+  const std::string said = stated_cause();
   return fmt::format("{} answered {}{}", url_, answered(), said.empty() ? "" : fmt::format(": {:?}", said));
 }
 

@@ -33,6 +33,7 @@ class HttpTransfer {
                 std::size_t largest_bytes = kLargestDownloadBytes);
 
   long status(CURLcode result) const;  // Of the finished request. Throws Error, naming the URL, if it got no answer.
+  std::string stated_cause() const;    // In a node's error body. Empty if the body is another's.
   std::string cause() const;           // Of a status other than 200.
   std::optional<Seconds> retry_after() const;  // If the server is busy, and says for how long.
   std::optional<WallTime> date() const;
