@@ -41,7 +41,7 @@ driftway_folders(
   src/base src/net src/http
   src/geo src/beacon src/audit src/roster src/rule1 src/probe src/log
   src/client src/capi
-  src/protocol src/format1 src/store
+  src/format1 src/protocol src/store
   src/files src/study src/config src/explain web src/api
   src/node src/cli
   lab packaging)

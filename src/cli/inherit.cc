@@ -17,18 +17,21 @@ struct InheritOptions {
   std::filesystem::path data;
 };
 
-void run_inherit(const InheritOptions& options) {
-  log_to_standard_error();
-  if (read_format1_genesis_file(options.genesis)) throw Error("a log of format 1 cannot be copied: keep its folder");
+void inherit_from(const InheritOptions& options, const auto& old_network, std::uint8_t format) {
   const NodeConfig config = read_config(options.config);
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
-  const std::shared_ptr<const Network> old_network = read_genesis_file(options.genesis);
-  const std::unique_ptr<Archive> old = open_archive(options.data);
-  check_network_of(*old, options.data, *old_network);
+  const std::unique_ptr<Archive> old = open_archive(options.data, format);
+  check_network_of(*old, options.data, old_network.id);
   const std::unique_ptr<Store> store = open_data_folder(config, *network, std::nullopt);
   write_output(
-      fmt::format("copied {} epochs into {}\n", inherit(*store, *network, *old, *old_network), config.data.string()));
-  check_nothing_is_left_behind(*store, *network, *old, *old_network);
+      fmt::format("copied {} epochs into {}\n", inherit(*store, *network, *old, old_network), config.data.string()));
+  check_nothing_is_left_behind(*store, *network, *old, old_network);
+}
+
+void run_inherit(const InheritOptions& options) {
+  log_to_standard_error();
+  if (const auto old = read_format1_genesis_file(options.genesis)) return inherit_from(options, *old, format1::kFormat);
+  inherit_from(options, *read_genesis_file(options.genesis), kFormatVersion);
 }
 
 }  // namespace

@@ -49,8 +49,13 @@ struct Inherited final : Archive {
 template <typename AnyHead>
 Source open_folder(const LogOptions& options, const NetworkId& network, std::uint8_t format) {
   std::optional<Epoch> epoch = named_epoch(options);
-  std::unique_ptr<Archive> archive = open_archive(options.data, format);
-  if (const auto generation = format == kFormatVersion ? find_earlier_log(*archive, network) : std::nullopt) {
+  std::unique_ptr<Archive> archive;
+  try {
+    archive = open_archive(options.data, format);
+  } catch (const OfLaterFormat&) {  // It may have inherited the log.
+    archive = open_archive(options.data);
+  }
+  if (const auto generation = find_earlier_log(*archive, network)) {
     if (!epoch)
       throw Error("{} holds that log from before a relaunch: name an epoch with --epoch", options.data.string());
     return {std::make_unique<Inherited>(std::move(archive), *generation), *epoch};

@@ -1,1 +1,1 @@
-driftway_library(format1 driftway_protocol)
+driftway_library(format1 driftway_log)

@@ -14,23 +14,11 @@ struct ReleasedExport {
   Seal seal;
 };
 
-StoredEpoch load_epoch(const Archive& archive, Epoch epoch) {
-  StoredEpoch stored{.seal = archive.load_required<Seal>(Table::kSeal, epoch, "seal"),
-                     .state = archive.load<State>(Table::kState, epoch),
-                     .verdict = archive.get({Table::kVerdict, epoch})};
-  stored.decision = archive.load_required<Decision>(Table::kDecision, epoch, "decision");
-  if (std::optional<Block> block = archive.load<Block>(Table::kBlock, epoch)) {
-    stored.contents = {std::move(block->body), archive.load_required<Openings>(Table::kOpenings, epoch, "openings")};
-  }
-  return stored;
-}
-
-std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch epoch) {
-  std::vector<Handover> handovers;
-  for (std::uint32_t term = 1; term <= epoch.value / genesis.term_epochs; ++term) {
-    const Epoch first{term * genesis.term_epochs};
-    handovers.push_back({archive.load_required<Seal>(Table::kSeal, first - 1, "seal"),
-                         archive.load_required<CommitteeKeys>(Table::kCommittee, first, "committee")});
+std::vector<Handover> handovers_up_to(const Genesis& genesis, const Archive& archive, Epoch epoch) {
+  std::vector<Handover> handovers = load_handovers(genesis.term_epochs, archive, {}, epoch);
+  if (handovers.size() != epoch.value / genesis.term_epochs) {
+    throw Error("this copy of the log does not hold the seal of epoch {}, or the committee after it",
+                (handovers.size() + 1) * genesis.term_epochs - 1);
   }
   return handovers;
 }
@@ -40,6 +28,8 @@ class Follower {
  public:
   Follower(const Network& network, std::vector<Handover> handovers)
       : network_(network), handovers_(std::move(handovers)), committee_(network.first_committee()) {}
+  Follower(const Network& network, CommitteeKeys committee, Epoch its_epoch)
+      : network_(network), term_(its_epoch.value / network.genesis.term_epochs), committee_(std::move(committee)) {}
 
   CheckedEpoch check(Epoch epoch, StoredEpoch stored) {
     const Header& header = stored.decision.header;
@@ -79,10 +69,9 @@ class Follower {
     for (; term_ < term; ++term_) {
       const Handover& handover = handovers_.at(term_);
       const Statement& statement = handover.seal.statement;
-      network_.check(committee_, handover.seal);
-      require(statement.epoch.value + 1 == (term_ + 1) * network_.genesis.term_epochs &&
-                  statement.next_committee == committee_hash(handover.successor),
-              "a handover is not from the end of its term, or names another successor");
+      network_.check(committee_, handover);
+      require(statement.epoch.value + 1 == (term_ + 1) * network_.genesis.term_epochs,
+              "a handover is not from the end of its term");
       committee_ = handover.successor;
     }
   }
@@ -108,7 +97,7 @@ Export Export::from_file(ByteView bytes) {
 
 CheckedEpoch check_log(const Network& network, const Archive& archive, Epoch epoch, const AfterEachEpoch& progress) {
   archive.load_required<Seal>(Table::kSeal, epoch, "seal");
-  Follower follower(network, load_handovers(network.genesis, archive, epoch));
+  Follower follower(network, handovers_up_to(network.genesis, archive, epoch));
   Epoch next = epoch;
   while (next != Epoch{0} && archive.get({Table::kOpenings, next - 1})) next = next - 1;
   for (;; next = next + 1) {
@@ -130,11 +119,50 @@ CheckedEpoch check_export(const Network& network, Export exported) {
   return Follower(network, std::move(exported.handovers)).check(exported.epoch, std::move(exported.stored));
 }
 
+CheckedEpoch check_epoch(const Network& network, const CommitteeKeys& committee, Epoch epoch, StoredEpoch stored) {
+  require(stored.contents.has_value(), "it lacks its block");
+  return Follower(network, committee, epoch).check(epoch, std::move(stored));
+}
+
+StoredEpoch load_epoch(const Archive& archive, Epoch epoch) {
+  StoredEpoch stored{.seal = archive.load_required<Seal>(Table::kSeal, epoch, "seal"),
+                     .state = archive.load<State>(Table::kState, epoch),
+                     .verdict = archive.get({Table::kVerdict, epoch})};
+  stored.decision = archive.load_required<Decision>(Table::kDecision, epoch, "decision");
+  if (std::optional<Block> block = archive.load<Block>(Table::kBlock, epoch)) {
+    stored.contents = {std::move(block->body), archive.load_required<Openings>(Table::kOpenings, epoch, "openings")};
+  }
+  return stored;
+}
+
+std::vector<Write> writes_of(Generation generation, const StoredEpoch& stored) {
+  const Epoch filed = filed_under(generation, stored.seal.statement.epoch);
+  const auto& [body, openings] = stored.contents.value();
+  std::vector<Write> writes{
+      write_of(Table::kDecision, filed, stored.decision), write_of(Table::kSeal, filed, stored.seal),
+      write_of(Table::kBlock, filed, Block{stored.decision.header, body}), write_of(Table::kOpenings, filed, openings)};
+  if (stored.state) writes.push_back({key_of_filed(Table::kState, filed), encode(*stored.state)});
+  if (stored.verdict) writes.push_back({{Table::kVerdict, filed}, stored.verdict});
+  return writes;
+}
+
+std::vector<Handover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to) {
+  std::vector<Handover> handovers;
+  for (std::uint32_t term = from.value / term_epochs + 1; term <= to.value / term_epochs; ++term) {
+    const Epoch first{term * term_epochs};
+    std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, first - 1);
+    std::optional<CommitteeKeys> successor = archive.load<CommitteeKeys>(Table::kCommittee, first);
+    if (!seal || !successor) break;
+    handovers.push_back({std::move(*seal), std::move(*successor)});
+  }
+  return handovers;
+}
+
 Export export_of(const Network& network, const Archive& archive, Epoch epoch) {
   StoredEpoch stored = load_epoch(archive, epoch);
   return {.network = network.id,
           .epoch = epoch,
-          .handovers = load_handovers(network.genesis, archive, epoch),
+          .handovers = handovers_up_to(network.genesis, archive, epoch),
           .stored = std::move(stored)};
 }
 

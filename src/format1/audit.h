@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "format1/network.h"
+#include "log/earlier_logs.h"
 
 namespace driftway::format1 {
 
@@ -46,7 +47,17 @@ CheckedEpoch check_log(const Network& network, const Archive& archive, Epoch epo
                        const AfterEachEpoch& progress = {});
 CheckedEpoch check_export(const Network& network, Export exported);
 
+// By its own committee. It must have its block.
+CheckedEpoch check_epoch(const Network& network, const CommitteeKeys& committee, Epoch epoch, StoredEpoch stored);
+
 // Unchecked. Throws Error if the archive has not sealed the epoch.
 Export export_of(const Network& network, const Archive& archive, Epoch epoch);
+StoredEpoch load_epoch(const Archive& archive, Epoch epoch);
+
+// Files one that has its block among a node's earlier logs.
+std::vector<Write> writes_of(Generation generation, const StoredEpoch& stored);
+
+// Unchecked. Those from the term of `from` to that of `to`, as far as the archive has them.
+std::vector<Handover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to);
 
 }  // namespace driftway::format1

@@ -68,6 +68,12 @@ void Network::check(const CommitteeKeys& committee, const Decision& decision) co
                              encode(Vote{VoteKind::kFinalize, decision.view, decision.header.hash()}));
 }
 
+void Network::check(const CommitteeKeys& outgoing, const Handover& handover) const {
+  check(outgoing, handover.seal);
+  require(handover.seal.statement.next_committee == committee_hash(handover.successor),
+          "a handover names another successor");
+}
+
 void Network::check(const CommitteeKeys& committee, const Block& block, const std::optional<Roster>& roster) const {
   require(body_matches_header(block), "the block's parts are not those that its header names");
   const auto check_part = [&]<typename Content>(const Signed<Content>& part, const PublicKey& key, Purpose purpose) {

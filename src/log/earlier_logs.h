@@ -22,22 +22,6 @@ constexpr Key key_of_filed(Table table, Epoch filed) {
   return {table == Table::kState && generation_of(filed) != 0 ? Table::kEarlierState : table, filed};
 }
 
-// Ties an earlier log to the genesis after it, which names only its last block. That block may never have been sealed,
-// so every node keeps it.
-struct Predecessor {
-  Block last;
-  Genesis genesis;
-
-  // It is filed as a state, and so is served in pages.
-  static Key key(Generation generation) {
-    return key_of_filed(Table::kState, filed_under(generation, {kEpochsAGeneration - 1}));
-  }
-  bool is_named_by(const Digest& last_block) const;
-  std::vector<Write> writes(Generation generation) const;
-};
-
-std::optional<Predecessor> load_predecessor(const Archive& archive, Generation generation);
-
 // One generation's log, under its own numbers. It has no journal, and an earlier one has no head.
 class EarlierLog final : public Archive {
  public:
@@ -49,7 +33,10 @@ class EarlierLog final : public Archive {
   Generation generation_;
 };
 
-// The writes for a handover of that generation.
-std::array<Write, 2> writes_of(Generation generation, const Handover& handover);
+// The writes for a handover of that generation, in either format.
+std::array<Write, 2> writes_of_handover(Generation generation, const auto& handover) {
+  const Epoch last = filed_under(generation, handover.seal.statement.epoch);
+  return {write_of(Table::kSeal, last, handover.seal), write_of(Table::kCommittee, last + 1, handover.successor)};
+}
 
 }  // namespace driftway

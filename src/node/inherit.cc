@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format1/audit.h"
 #include "log/replay.h"
 #include "protocol/epoch/journal.h"
+#include "protocol/format1_salvage.h"
+#include "protocol/sync/predecessor.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
@@ -11,24 +14,71 @@ namespace {
 
 constexpr std::size_t kCommitBytes = 16 << 20;
 
+Epoch open_epoch_of(const Archive& old) {
+  struct Start {  // Of a head, in every format.
+    NetworkId network;
+    Epoch epoch;
+  };
+  return Reader(old.get({Table::kHead}).value()).get<Start>().epoch;
+}
+
 // A folder that stopped earlier lacks it, and so may a follower's if it was never decided.
-std::optional<Block> find_last_block(const Archive& old, const Digest& hash) {
-  const Epoch open = old.load_required<Head>(Table::kHead, {}, "head").epoch;
-  std::vector<Block> blocks = read_journal(old, open).blocks;
+template <typename AnyBlock>
+std::optional<Predecessor> find_last_block(const Archive& old, std::vector<AnyBlock> blocks, const auto& genesis,
+                                           const Digest& hash) {
+  const Epoch open = open_epoch_of(old);
   for (const Epoch epoch : {open, open - std::min(open.value, 1U)}) {
-    if (std::optional<Block> block = old.load<Block>(Table::kBlock, epoch)) blocks.push_back(std::move(*block));
+    if (std::optional<AnyBlock> block = old.load<AnyBlock>(Table::kBlock, epoch)) blocks.push_back(std::move(*block));
   }
-  const auto found = std::ranges::find(blocks, hash, [](const Block& block) { return block.header.hash(); });
-  return found == blocks.end() ? std::nullopt : std::optional(std::move(*found));
+  const auto found = std::ranges::find(blocks, hash, [](const AnyBlock& block) { return block.header.hash(); });
+  return found == blocks.end() ? std::nullopt : std::optional(Predecessor(*found, genesis));
+}
+
+std::optional<Predecessor> predecessor_in(const Archive& old, const Network& network, const Digest& last_block) {
+  return find_last_block(old, read_journal(old, open_epoch_of(old)).blocks, network.genesis, last_block);
+}
+
+std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network,
+                                          const Digest& last_block) {
+  return find_last_block(old, format1::journaled_blocks(old, open_epoch_of(old)), network.genesis, last_block);
+}
+
+// Where an old network comes in this one's succession.
+struct Place {
+  Generation generation = 1;
+  std::optional<Predecessor> predecessor;  // Empty if it decided nothing: the one before it then has the generation.
+};
+
+Place place_of(const Archive& store, const Network& network, const Archive& old, const auto& old_network) {
+  std::optional<Digest> sought = network.genesis.predecessor;
+  if (!sought) throw Error("this node's genesis was not made by a relaunch");
+  for (Generation generation = 1; sought && generation <= kOldestGeneration; ++generation) {
+    if (sought == old_network.genesis.predecessor) return {generation};
+    std::optional<Predecessor> predecessor = load_predecessor(store, generation);
+    if (!predecessor) predecessor = predecessor_in(old, old_network, *sought);
+    if (!predecessor) {
+      throw Error(
+          "the old folder lacks the block that this node's genesis continues. If it is the right folder, try again "
+          "once the node has run for an epoch, and has had that block from another");
+    }
+    if (predecessor->network == old_network.id) return {generation, std::move(predecessor)};
+    sought = predecessor->before;
+  }
+  throw Error("this node's genesis continues another network");
 }
 
 // The relaunch may have kept a block that was only notarized, and that another then beat.
-bool has_rival_of(const Header& last, const Archive& old) {
-  const auto decision = old.load<Decision>(Table::kDecision, last.epoch);
-  return decision && decision->header != last;
+bool has_rival_of(const Predecessor& log, const Archive& old) {
+  const auto is_rival = [&](const auto& decision) { return decision && decision->header.hash() != log.last_block; };
+  return log.format1 ? is_rival(old.load<format1::Decision>(Table::kDecision, log.last))
+                     : is_rival(old.load<Decision>(Table::kDecision, log.last));
 }
 
-std::vector<Write> whole_epoch(const Archive& old, Generation generation, Epoch epoch) try {
+std::vector<Write> whole_epoch(const Predecessor& log, const Archive& old, Generation generation, Epoch epoch) try {
+  if (log.format1) {
+    return old.get({Table::kOpenings, epoch}) ? writes_of(generation, format1::load_epoch(old, epoch))
+                                              : std::vector<Write>{};
+  }
   std::vector<Write> writes;
   for (const Table table : {Table::kOpenings, Table::kState, Table::kDecision, Table::kBlock, Table::kSeal}) {
     writes.push_back({key_of_filed(table, filed_under(generation, epoch)), old.get({table, epoch})});
@@ -40,21 +90,24 @@ std::vector<Write> whole_epoch(const Archive& old, Generation generation, Epoch 
   return {};
 }
 
-// Each commit erases the node's account of that log, which it then takes afresh.
-std::size_t copy_log(Store& store, Generation generation, const Predecessor& predecessor, const Archive& old) {
-  const Epoch last = predecessor.last.header.epoch;
-  std::vector<Write> writes = predecessor.writes(generation);
-  for (const Handover& handover : load_handovers(predecessor.genesis, old, {}, last)) {
-    std::ranges::move(writes_of(generation, handover), std::back_inserter(writes));
-  }
+// Each commit erases the node's account of that log, which it then takes afresh. A relaunch keeps the length of terms.
+std::size_t copy_log(Store& store, const Genesis& genesis, Generation generation, const Predecessor& log,
+                     const Archive& old) {
+  std::vector<Write> writes = log.writes(generation);
+  const auto add = [&](const auto& handovers) {
+    for (const auto& each : handovers)
+      std::ranges::move(writes_of_handover(generation, each), std::back_inserter(writes));
+  };
+  log.format1 ? add(format1::load_handovers(genesis.term_epochs, old, {}, log.last))
+              : add(load_handovers(genesis, old, {}, log.last));
   std::size_t epochs = 0;
   std::size_t bytes = 0;
-  for (Epoch epoch; epoch <= last; epoch = epoch + 1) {
-    std::vector<Write> whole = whole_epoch(old, generation, epoch);
-    if (epoch == last && !whole.empty() && has_rival_of(predecessor.last.header, old)) whole.clear();
+  for (Epoch epoch; epoch <= log.last; epoch = epoch + 1) {
+    std::vector<Write> whole = whole_epoch(log, old, generation, epoch);
+    if (epoch == log.last && !whole.empty() && has_rival_of(log, old)) whole.clear();
     epochs += whole.empty() ? 0 : 1;
     for (Write& write : whole) bytes += writes.emplace_back(std::move(write)).value->size();
-    if (bytes < kCommitBytes && epoch != last) continue;
+    if (bytes < kCommitBytes && epoch != log.last) continue;
     writes.push_back({{Table::kCustody, filed_under(generation, {})}});
     store.commit(std::exchange(writes, {}));
     bytes = 0;
@@ -62,57 +115,52 @@ std::size_t copy_log(Store& store, Generation generation, const Predecessor& pre
   return epochs;
 }
 
-std::size_t copy_inherited(Store& store, const Archive& old, Generation older_by) {
-  std::size_t epochs = 0;
+std::size_t copy_logs(Store& store, const Genesis& genesis, const Place& place, const Archive& old) {
+  std::size_t epochs = place.predecessor ? copy_log(store, genesis, place.generation, *place.predecessor, old) : 0;
+  const Generation older_by = place.generation - (place.predecessor ? 0 : 1);
   for (Generation generation = 1; generation + older_by <= kOldestGeneration; ++generation) {
-    const std::optional<Predecessor> predecessor = load_predecessor(old, generation);
-    if (!predecessor) break;
-    epochs += copy_log(store, generation + older_by, *predecessor, EarlierLog(old, generation));
+    const std::optional<Predecessor> inherited = load_predecessor(old, generation);
+    if (!inherited) break;
+    epochs += copy_log(store, genesis, generation + older_by, *inherited, EarlierLog(old, generation));
   }
   return epochs;
 }
 
-}  // namespace
-
-std::size_t inherit(Store& store, const Network& network, const Archive& old, const Network& old_network) {
-  if (!network.genesis.predecessor) throw Error("this node's genesis was not made by a relaunch");
-  // A network that decided nothing has no place in the succession.
-  if (network.genesis.predecessor == old_network.genesis.predecessor) return copy_inherited(store, old, 0);
-  std::optional<Predecessor> predecessor = load_predecessor(store, 1);
-  if (!predecessor) {
-    std::optional<Block> last = find_last_block(old, *network.genesis.predecessor);
-    if (!last) {
-      throw Error(
-          "the old folder lacks the block that this node's genesis continues. If it is the right folder, try again "
-          "once the node has run for an epoch, and has had that block from another");
-    }
-    predecessor = {std::move(*last), old_network.genesis};
-  }
-  if (predecessor->last.header.network != old_network.id) throw Error("this node's genesis continues another network");
-
-  const std::size_t epochs = copy_log(store, 1, *predecessor, old);
-  return epochs + copy_inherited(store, old, 1);
-}
-
-void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
-                                  const Network& old_network) {
+void check_nothing_is_left_behind(const Place& place, const Archive& old) {
   Epoch first;  // That the new network does not have.
-  if (network.genesis.predecessor != old_network.genesis.predecessor) {
-    const Header last = load_predecessor(store, 1).value().last.header;
-    first = last.epoch + (has_rival_of(last, old) ? 0 : 1);
-  }
-  if (old.load_required<Head>(Table::kHead, {}, "head").epoch <= first && !old.get({Table::kDecision, first})) return;
+  if (place.predecessor) first = place.predecessor->last + (has_rival_of(*place.predecessor, old) ? 0 : 1);
+  if (open_epoch_of(old) <= first && !old.get({Table::kDecision, first})) return;
   throw Error(
       "the old folder shows that epoch {} became final, which the relaunch left out. Keep the folder, which may be the "
       "only copy. Unless that loss was accepted, tell the other operators: a relaunch that includes it would mend it",
       first.value);
 }
 
+}  // namespace
+
+std::size_t inherit(Store& store, const Network& network, const Archive& old, const Network& old_network) {
+  return copy_logs(store, network.genesis, place_of(store, network, old, old_network), old);
+}
+
+std::size_t inherit(Store& store, const Network& network, const Archive& old, const format1::Network& old_network) {
+  return copy_logs(store, network.genesis, place_of(store, network, old, old_network), old);
+}
+
+void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
+                                  const Network& old_network) {
+  check_nothing_is_left_behind(place_of(store, network, old, old_network), old);
+}
+
+void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
+                                  const format1::Network& old_network) {
+  check_nothing_is_left_behind(place_of(store, network, old, old_network), old);
+}
+
 std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier) {
   for (Generation generation = 1; generation <= kOldestGeneration; ++generation) {
     const std::optional<Predecessor> predecessor = load_predecessor(archive, generation);
     if (!predecessor) break;
-    if (predecessor->last.header.network == earlier) return generation;
+    if (predecessor->network == earlier) return generation;
   }
   return std::nullopt;
 }

@@ -1,18 +1,23 @@
 #pragma once
 
+#include "format1/network.h"
 #include "log/context.h"
 #include "log/earlier_logs.h"
 
 namespace driftway {
 
 // Copies into a node's store what its folder from before a relaunch holds whole, with what that had inherited itself,
-// and returns the number of epochs. It may be repeated. Throws Error unless `network` continues `old_network`.
+// and returns the number of epochs. It may be repeated. Throws Error unless `network` continues `old_network`,
+// directly or through logs that the store has.
 std::size_t inherit(Store& store, const Network& network, const Archive& old, const Network& old_network);
+std::size_t inherit(Store& store, const Network& network, const Archive& old, const format1::Network& old_network);
 
 // After `inherit`. Throws Error if the old folder shows a final block that the relaunch left out, since the folders
 // that it was made from cannot prove that there is none.
 void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
                                   const Network& old_network);
+void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
+                                  const format1::Network& old_network);
 
 // The generation under which the archive keeps the log of `earlier`, if it does.
 std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier);

@@ -26,6 +26,12 @@ class Copied : public Error {
   using Error::Error;
 };
 
+// The store is of today's format, and an earlier one was asked for.
+class OfLaterFormat : public Error {
+ public:
+  using Error::Error;
+};
+
 // Whoever accepts them must record in the next commit that votes may be lost, since the loss then shows no more.
 enum class LostWrites : std::uint8_t { kRefuse, kAccept };
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from operators import PATIENCE_S, PROGRAM, PUBLIC_PORT, SEED, attempt, failure, run
 
 FIXTURES = Path(__file__).resolve().parent / "fixtures"
+EPOCHS = 8
 MEMBERS = ("ada", "ben", "cy", "eve")
 
 
@@ -77,13 +78,22 @@ class Format1(unittest.TestCase):
             message = failure("fetch", option, self.folder / name, "--from", f"http://{address}:{PUBLIC_PORT}")
             self.assertIn("a checkpoint of the new network", message)
 
-    def test_the_relaunched_network_seals_with_the_same_keys_and_settings(self) -> None:
+    def summaries_in(self, member: str) -> bytes:
+        """Of the old epochs that its new store holds."""
+        log = ("--genesis", self.genesis, "--data", self.folder / member / "data", "--format", "summary")
+        return b"".join(attempt("recompute", *log, "--epoch", epoch).stdout for epoch in range(EPOCHS))
+
+    def test_the_relaunched_network_seals_with_the_same_keys_and_settings_and_keeps_the_old_epochs(self) -> None:
         successor = self.relaunch()
-        (self.folder / "ada/data").rename(self.folder / "ada/old-data")
+        old_data = (self.folder / "ada/data").rename(self.folder / "ada/old-data")
         shutil.rmtree(self.folder / "ben/data")
         for member in MEMBERS:
             shutil.copy(successor, self.folder / member / "genesis.bin")
-            node = subprocess.Popen([PROGRAM, "node", "--config", self.folder / member / "node.toml", "--new"])
+            settings = ("--config", self.folder / member / "node.toml")
+            run("node", *settings, "--new", "--prepare-only")
+            if member == "ada":
+                run("inherit", *settings, "--genesis", self.genesis, "--data", old_data)
+            node = subprocess.Popen([PROGRAM, "node", *settings])
             self.addCleanup(node.wait)
             self.addCleanup(node.kill)
         deadline = time.monotonic() + PATIENCE_S
@@ -91,7 +101,17 @@ class Format1(unittest.TestCase):
         while (done := attempt(*latest)).returncode != 0 and time.monotonic() < deadline:
             time.sleep(0.5)
         self.assertEqual(tuple(relay["id"] for relay in json.loads(done.stdout)["relays"]), MEMBERS)
-        run("recompute", "--genesis", self.genesis, "--data", self.folder / "ada/old-data")
+        run("recompute", "--genesis", self.genesis, "--data", old_data)
+
+        expected = (FIXTURES / "summaries.txt").read_bytes()
+        for member in MEMBERS:
+            deadline = time.monotonic() + PATIENCE_S
+            while (found := self.summaries_in(member)) != expected and time.monotonic() < deadline:
+                time.sleep(0.5)
+            self.assertEqual(found, expected)
+        copy = ("--genesis", self.genesis, "--data", self.folder / "eve/data", "--epoch", EPOCHS - 1)
+        self.assertEqual(run("recompute", *copy, "--format", "csv"), (FIXTURES / "verdict.csv").read_bytes())
+        run("export", *copy, "--out", self.folder / "exported")
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "format1/salvage.h"
+#include "protocol/format1_salvage.h"
 #include "study/state.h"
 #include "tests/format1/fixtures.h"
 

@@ -96,6 +96,7 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         sample.emplace_back(moment, Subscribe{outline->header.epoch});
         sample.emplace_back(moment, Holdings{{{0b101}}, {{0b010}}});
         sample.emplace_back(moment, EarlierHoldings{1, {{{0b101}}, {{0b010}}}});
+        sample.emplace_back(moment, Format1Handovers{1, {{}}});
         sample.emplace_back(moment, Listening{{Endpoint{}}});
       }
       sample.emplace_back(moment, std::move(message));

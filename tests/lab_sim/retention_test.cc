@@ -120,6 +120,18 @@ TEST(Retention, ANodeThatBecomesAKeeperFetchesWhatItHadDroppedThoughColludersWit
   }
 }
 
+TEST(Retention, ANodeThatBecomesAnArchiveGetsTheVerdictsOfWhatItHadDropped) {
+  Scene scene(with_follower(16));
+  Machine& node = scene.node(16);
+  scene.run_epochs(12);
+  ASSERT_FALSE(node.disk.has(Table::kVerdict, {1}));
+  node.installation.settings.archive = true;
+  node.restart();
+  scene.run_epochs(2);
+  ASSERT_TRUE(can_check(scene, node, {1}));
+  EXPECT_EQ(node.disk.get({Table::kVerdict, {1}}), scene.node(0).disk.get({Table::kVerdict, {1}}));
+}
+
 // Each newcomer skips ahead before it has a relay, and so at first takes no old block.
 TEST(Retention, OldEpochsOutliveEveryNodeThatSealedThem) {
   constexpr Host kFounders = 15;

@@ -1,6 +1,7 @@
 // All that nodes say to each other. Everything that matters is signed, so links are neither encrypted nor trusted.
 #pragma once
 
+#include "format1/structures.h"
 #include "log/earlier_logs.h"
 #include "protocol/common/epoch_set.h"
 #include "protocol/events.h"
@@ -219,6 +220,10 @@ struct Handovers {
   std::vector<Handover> handovers;
   std::optional<Decision> recent;  // Once the handovers reach its committee.
 };
+struct Format1Handovers {  // In its place, for an earlier log of that format.
+  Generation generation = 0;
+  std::vector<format1::Handover> handovers;
+};
 struct GetState {
   Epoch epoch;
   std::uint32_t page = 0;
@@ -257,7 +262,7 @@ struct Unavailable {
 using Message =
     std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
                  Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
-                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings>;
+                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Format1Handovers>;
 
 // Salted with the block's hash, so that nobody can prepare two parts with one tag.
 inline std::uint64_t part_tag(const Digest& block, const Part& part) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format1/network.h"
 #include "protocol/peers/block_fetch.h"
 #include "protocol/sync/keepers.h"
 #include "protocol/sync/state_pages.h"
@@ -9,6 +10,7 @@ namespace driftway {
 struct LogName {
   Generation generation = 0;
   NetworkId network;
+  std::shared_ptr<const format1::Network> format1;  // Null if it is of today's format.
 };
 
 // Fetches and checks one sealed epoch: its certificates and, if it is wanted whole, its block, state and openings.

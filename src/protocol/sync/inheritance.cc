@@ -14,6 +14,16 @@ std::optional<NetworkId> network_named_in(const Message& message) {
   return reply->handovers.front().seal.statement.network;
 }
 
+void check(const LogName& log, const CommitteeKeys& outgoing, const Handover& handover) {
+  require(!log.format1, "the handover is of another format");
+  handover.check(log.network, outgoing);
+}
+
+void check(const LogName& log, const CommitteeKeys& outgoing, const format1::Handover& handover) {
+  require(log.format1 != nullptr, "the handover is of another format");
+  log.format1->check(outgoing, handover);
+}
+
 }  // namespace
 
 Inheritance::Inheritance(const LocalState& local, Outbox& outbox, Peers& peers)
@@ -27,9 +37,9 @@ Inheritance::Inheritance(const LocalState& local, Outbox& outbox, Peers& peers)
 
 void Inheritance::add(const Predecessor& predecessor) {
   const Generation generation = next_generation();
-  const Header& last = predecessor.last.header;
-  Log& log = logs_.emplace_back(last.network, last.epoch, Epoch{0}, keys_of(first_state(predecessor.genesis).committee),
-                                Retention(local_, outbox_, peers_, {generation, last.network}));
+  Log& log =
+      logs_.emplace_back(predecessor.last, Epoch{0}, predecessor.first_committee(),
+                         Retention(local_, outbox_, peers_, {generation, predecessor.network, predecessor.format1}));
   const EarlierLog stored(local_.archive, generation);
   for (Epoch next{genesis().term_epochs}; next <= log.last; next = next + genesis().term_epochs) {
     std::optional<CommitteeKeys> committee = stored.load<CommitteeKeys>(Table::kCommittee, next);
@@ -37,7 +47,7 @@ void Inheritance::add(const Predecessor& predecessor) {
     log.term = next;
     log.committee = std::move(*committee);
   }
-  sought_ = generation < kOldestGeneration ? predecessor.genesis.predecessor : std::nullopt;
+  sought_ = generation < kOldestGeneration ? predecessor.before : std::nullopt;
 }
 
 std::uint32_t Inheritance::epochs() const {
@@ -54,11 +64,16 @@ void Inheritance::enter(const Context& context) {
 }
 
 bool Inheritance::is_about_earlier_log(const Message& message) const {
-  return std::ranges::any_of(logs_, [&](const Log& log) { return log.network == network_named_in(message); });
+  return std::ranges::any_of(logs_,
+                             [&](const Log& log) { return log.retention.log().network == network_named_in(message); });
 }
 
 const Holdings* Inheritance::holdings(Generation generation) const {
   return generation - 1 < logs_.size() ? &logs_[generation - 1].retention.holdings() : nullptr;
+}
+
+bool Inheritance::is_of_format1(Generation generation) const {
+  return generation - 1 < logs_.size() && logs_[generation - 1].retention.log().format1;
 }
 
 std::size_t Inheritance::epochs_to_hand_over() const {
@@ -80,12 +95,12 @@ void Inheritance::advance() {
   std::vector<LinkId> links = peers_.that_reached({}, Stage::kOpen);
   std::erase_if(links, [this](LinkId link) { return !peers_.all().at(link).proves_keys; });
   if (!request_.choose(links)) return;
-  if (log != nullptr) return request_.ask(GetHandovers{filed_under(log->retention.generation(), log->term)});
+  if (log != nullptr) return request_.ask(GetHandovers{filed_under(log->retention.log().generation, log->term)});
 
   // The founders and the former relays are the old roster's, so twice their bound leaves room for the block.
   const std::size_t most_bytes = 2 * largest_state_bytes(genesis().founders.size() + genesis().former.size());
   pages_.expect(Predecessor::key(next_generation()).epoch, most_bytes, *sought_, [last = *sought_](ByteView bytes) {
-    return !objection_to([&] { require(decode<Predecessor>(bytes).is_named_by(last), "it is another log's"); });
+    return !objection_to([&] { require(Predecessor(bytes).last_block == last, "it is another log's"); });
   });
   request_.ask(pages_.request(request_.link()));
 }
@@ -99,6 +114,9 @@ void Inheritance::on_message(LinkId link, const Message& message) {
     if (pages_.is_next(link, *page)) on_page(link, *page);
   } else if (const auto* reply = std::get_if<Handovers>(&message); reply != nullptr && log != nullptr) {
     if (!reply->handovers.empty()) on_handovers(link, *log, reply->handovers);
+  } else if (const auto* old = std::get_if<Format1Handovers>(&message); old != nullptr && log != nullptr) {
+    const bool is_asked_for = old->generation == log->retention.log().generation;
+    if (is_asked_for && !old->handovers.empty()) on_handovers(link, *log, old->handovers);
   }
 }
 
@@ -111,24 +129,25 @@ void Inheritance::on_page(LinkId link, const StatePage& page) {
     case StatePages::Result::kWhole:
       break;
   }
-  const auto predecessor = decode<Predecessor>(std::exchange(pages_, {}).bytes());
+  const Predecessor predecessor(std::exchange(pages_, {}).bytes());
   for (Write& write : predecessor.writes(next_generation())) outbox_.store(std::move(write));
   add(predecessor);
   request_.restart();
 }
 
-void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<Handover>& handovers) {
+template <typename AnyHandover>
+void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<AnyHandover>& handovers) {
   checking_ = true;
   request_.give_up_on(link);
   outbox_.run(
       lifetime_,
-      [handovers, network = log.network, last = log.last, term = log.term, committee = log.committee,
+      [handovers, name = log.retention.log(), last = log.last, term = log.term, committee = log.committee,
        term_epochs = genesis().term_epochs]() mutable {
         return objection_to([&] {
-          for (const Handover& handover : handovers) {
+          for (const AnyHandover& handover : handovers) {
             term = term + term_epochs;
             require(handover.seal.statement.epoch + 1 == term && term <= last, "the handover is out of turn");
-            handover.check(network, committee);
+            check(name, committee, handover);
             committee = handover.successor;
           }
         });
@@ -136,8 +155,10 @@ void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<Handover
       [this, &log, handovers](const std::optional<std::string>& objection) {
         checking_ = false;
         if (objection) return;
-        for (const Handover& handover : handovers) {
-          for (Write& write : writes_of(log.retention.generation(), handover)) outbox_.store(std::move(write));
+        for (const AnyHandover& handover : handovers) {
+          for (Write& write : writes_of_handover(log.retention.log().generation, handover)) {
+            outbox_.store(std::move(write));
+          }
         }
         log.term = handovers.back().seal.statement.epoch + 1;
         log.committee = handovers.back().successor;

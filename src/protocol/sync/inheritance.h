@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "protocol/sync/predecessor.h"
 #include "protocol/sync/retention.h"
 
 namespace driftway {
@@ -22,11 +23,11 @@ class Inheritance {
 
   bool is_about_earlier_log(const Message& message) const;  // Then its epoch is not this network's.
   const Holdings* holdings(Generation generation) const;    // Null if it does not know that log.
+  bool is_of_format1(Generation generation) const;
   std::size_t epochs_to_hand_over() const;
 
  private:
   struct Log {
-    NetworkId network;
     Epoch last;
     Epoch term;  // The last whose committee is known,
     CommitteeKeys committee;
@@ -38,7 +39,8 @@ class Inheritance {
   void add(const Predecessor& predecessor);
   Log* lacking_handovers();
   void on_page(LinkId link, const StatePage& page);
-  void on_handovers(LinkId link, Log& log, const std::vector<Handover>& handovers);
+  template <typename AnyHandover>
+  void on_handovers(LinkId link, Log& log, const std::vector<AnyHandover>& handovers);
 
   const LocalState& local_;
   Outbox& outbox_;

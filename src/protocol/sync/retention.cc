@@ -93,6 +93,7 @@ void Retention::note_what_most_hold() {
 
 void Retention::on_message(LinkId link, const Message& message) {
   if (repair_) repair_->on_message(link, message);
+  if (format1_repair_) format1_repair_->on_message(link, message);
   const Peer& peer = peers_.all().at(link);
   if (log_.generation == 0 && std::holds_alternative<GetHoldings>(message) && peer.proves_keys &&
       peers_.may_serve(link)) {
@@ -145,21 +146,28 @@ bool Retention::wants(Epoch epoch) const {
   return epoch + local_.settings.recent_epochs > local_.head.epoch + 1 || custody_.is_to_keep(epoch);
 }
 
-void Retention::store(const Backfill& finished) {
-  for (Write& write : finished.writes()) outbox_.store(std::move(write));
-  if (!finished.is_whole()) return;
-  custody_.on_fetched(finished.epoch());
+void Retention::store(const Backfill& finished) { store(finished.epoch(), finished.is_whole(), finished.writes()); }
+
+void Retention::store(Epoch epoch, bool is_whole, std::vector<Write> writes) {
+  for (Write& write : writes) outbox_.store(std::move(write));
+  if (!is_whole) return;
+  custody_.on_fetched(epoch);
   store_account();
+}
+
+void Retention::end_repair(const auto& finished) {
+  store(finished.epoch(), finished.is_whole(), finished.writes());
+  if (finished.is_whole()) outbox_.count("epochs_repaired");
+  repair_.reset();
+  format1_repair_.reset();
+  peers_.seek({}, log_.generation);
 }
 
 void Retention::advance() {
   if (!keepers_) return;
-  if (repair_ && repair_->advance(*keepers_, local_.settings.families)) {
-    store(*repair_);
-    if (repair_->is_whole()) outbox_.count("epochs_repaired");
-    repair_.reset();
-    peers_.seek({}, log_.generation);
-  }
+  const bool needs_verdict = local_.settings.archive && log_.generation == 0 && repair_ && repair_->is_whole();
+  if (repair_ && repair_->advance(*keepers_, local_.settings.families, needs_verdict)) end_repair(*repair_);
+  if (format1_repair_ && format1_repair_->advance()) end_repair(*format1_repair_);
   const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
   if ((is_drawn && custody_.surplus.empty() && holdings().lacking.empty()) || !outbox_.due(next_turn_at_)) return;
   next_turn_at_ = outbox_.now.steady + outbox_.timeouts.epoch / kMostRepairsPerEpoch;
@@ -169,7 +177,7 @@ void Retention::advance() {
     peers_.seek(to_hand_over().empty() ? std::vector<Endpoint>{} : peers_.overlay().neighbours(), log_.generation);
   }
   ask_neighbours();
-  if (!repair_) start_repair();
+  if (!repair_ && !format1_repair_) start_repair();
 }
 
 void Retention::ask_neighbours() {
@@ -203,7 +211,11 @@ void Retention::start_repair() {
   for (const auto& [link, theirs] : offered_) add(link, theirs.held);
   if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
-  repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder, log_);
+  if (log_.format1) {
+    format1_repair_.emplace(outbox_, peers_, local_.archive, epoch, holder, log_);
+  } else {
+    repair_.emplace(outbox_, peers_, local_.archive, epoch, true, holder, log_);
+  }
   outbox_.effects.wake_at = outbox_.now.steady;
 }
 

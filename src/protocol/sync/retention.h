@@ -9,6 +9,7 @@
 #include "protocol/common/local_state.h"
 #include "protocol/sync/backfill.h"
 #include "protocol/sync/custody.h"
+#include "protocol/sync/format1_fetch.h"
 
 namespace driftway {
 
@@ -27,7 +28,7 @@ class Retention {
   // Only while the node has nothing more urgent to do, and has every certificate.
   void advance();
 
-  Generation generation() const { return log_.generation; }
+  const LogName& log() const { return log_; }
   const Keepers& keepers() const { return *keepers_; }
   const Holdings& holdings() const { return custody_.holdings; }
 
@@ -38,7 +39,9 @@ class Retention {
   void store(const Backfill& finished);
 
  private:
+  void store(Epoch epoch, bool is_whole, std::vector<Write> writes);
   void store_account();
+  void end_repair(const auto& finished);
   Epoch first_kept_anyway(Epoch end) const;
   const Holdings* holdings_in(const Message& message) const;
   void hear(LinkId link, const Listening& listening);
@@ -60,7 +63,8 @@ class Retention {
   std::map<LinkId, EpochSet> volunteered_;
   std::optional<Epoch> left_in_;  // Later epochs are not for it to hand over.
   EpochSet held_by_most_;
-  std::optional<Backfill> repair_;
+  std::optional<Backfill> repair_;  // The one for the log's format.
+  std::optional<Format1Fetch> format1_repair_;
   SteadyTime next_turn_at_;
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/sync/sync_server.h"
 
+#include "format1/audit.h"
 #include "log/replay.h"
 
 namespace driftway {
@@ -44,6 +45,7 @@ void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& ope
 }
 
 std::optional<Message> SyncServer::answer(const GetDecision& request, const OpenEpoch& /*open*/) {
+  if (is_of_format1(request.epoch)) return std::nullopt;
   return local_.archive.load<Decision>(Table::kDecision, request.epoch);
 }
 
@@ -80,6 +82,7 @@ std::optional<Message> SyncServer::answer(const GetParts& request, const OpenEpo
 }
 
 std::optional<Message> SyncServer::answer(const GetSeal& request, const OpenEpoch& /*open*/) {
+  if (is_of_format1(request.epoch)) return std::nullopt;
   std::optional<Seal> seal = local_.archive.load<Seal>(Table::kSeal, request.epoch);
   std::optional<Openings> openings =
       request.with_openings ? local_.archive.load<Openings>(Table::kOpenings, request.epoch) : Openings{};
@@ -96,9 +99,14 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
   if (const Generation generation = generation_of(request.epoch); generation != 0) {
     if (inheritance_.holdings(generation) == nullptr) return std::nullopt;
     const Epoch from = own_number_of(request.epoch);
-    Handovers reply{load_handovers(genesis, EarlierLog(local_.archive, generation), from,
-                                   from + most_handovers * genesis.term_epochs)};
-    return reply.handovers.empty() ? std::nullopt : std::optional<Message>(std::move(reply));
+    const Epoch to = from + most_handovers * genesis.term_epochs;
+    const EarlierLog log(local_.archive, generation);
+    const auto unless_empty = [](auto reply) {
+      return reply.handovers.empty() ? std::nullopt : std::optional<Message>(std::move(reply));
+    };
+    return is_of_format1(request.epoch)
+               ? unless_empty(Format1Handovers{generation, format1::load_handovers(genesis.term_epochs, log, from, to)})
+               : unless_empty(Handovers{load_handovers(genesis, log, from, to)});
   }
   const Head& head = local_.head;
   if (head.epoch <= request.epoch) return std::nullopt;
@@ -111,9 +119,16 @@ std::optional<Message> SyncServer::answer(const GetHandovers& request, const Ope
   return reply;
 }
 
+std::optional<Bytes> SyncServer::filed_as_state(Epoch filed) const {
+  if (!is_of_format1(filed) || !local_.archive.get({Table::kOpenings, filed})) {
+    return local_.archive.get(key_of_filed(Table::kState, filed));
+  }
+  return encode(format1::load_epoch(EarlierLog(local_.archive, generation_of(filed)), own_number_of(filed)));
+}
+
 std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpoch& /*open*/) {
   if (!paged_state_ || paged_state_->first != request.epoch) {
-    std::optional<Bytes> stored = local_.archive.get(key_of_filed(Table::kState, request.epoch));
+    std::optional<Bytes> stored = filed_as_state(request.epoch);
     if (!stored) return std::nullopt;
     work_bytes_ += stored->size();
     paged_state_.emplace(request.epoch, std::move(*stored));
@@ -136,6 +151,7 @@ std::optional<Message> SyncServer::answer(const GetHoldings& request, const Open
 
 std::shared_ptr<const Block> SyncServer::find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open) {
   if (std::shared_ptr<const Block> candidate = open.find_block(hash)) return candidate;
+  if (is_of_format1(epoch)) return nullptr;
   if (!last_read_ || last_read_from_ != epoch) {
     const std::optional<Bytes> bytes = local_.archive.get({Table::kBlock, epoch});
     if (!bytes) return nullptr;

@@ -25,6 +25,8 @@ class SyncServer {
   std::optional<Message> answer(const GetHandovers& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetState& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetHoldings& request, const OpenEpoch& open);
+  bool is_of_format1(Epoch filed) const { return inheritance_.is_of_format1(generation_of(filed)); }
+  std::optional<Bytes> filed_as_state(Epoch filed) const;  // An epoch of format 1 is served whole, as if it were one.
   std::shared_ptr<const Block> find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open);
 
   const LocalState& local_;

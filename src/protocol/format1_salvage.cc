@@ -1,4 +1,4 @@
-#include "format1/salvage.h"
+#include "protocol/format1_salvage.h"
 
 #include "format1/audit.h"
 #include "format1/upgrade.h"
@@ -157,6 +157,14 @@ std::optional<Block> highest_notarized_block(const Network& network, const Commi
 }
 
 }  // namespace
+
+std::vector<Block> journaled_blocks(const Archive& store, Epoch open) {
+  Journals journal;
+  journal.read(store, open, [](const Notarization& /*unused*/) {});
+  std::vector<Block> blocks;
+  for (auto& [hash, block] : journal.blocks) blocks.push_back(std::move(block));
+  return blocks;
+}
 
 Salvage salvage(const Network& network, std::span<const OldFolder> folders, const SalvageOptions& options) {
   auto survivors = Survivors::of<Head>(folders, options, [](const Head& head) { return head.quarantine.has_value(); });

@@ -9,4 +9,6 @@ namespace driftway::format1 {
 // standing is as the last sealed epoch left it.
 Salvage salvage(const Network& network, std::span<const OldFolder> folders, const SalvageOptions& options = {});
 
+std::vector<Block> journaled_blocks(const Archive& store, Epoch open);
+
 }  // namespace driftway::format1
