@@ -83,4 +83,4 @@ The mends in [bugs/](bugs/) close shown holes, and gain nothing in the arenas. O
 | The arena in Python, five families, 66000 to 66002 | 92.8 / 0.8 | 92.3 / 0.7 |
 
 One case that got worse is `flood` 64018, from 1.3% accepted to 14: liars in a second town of Japan pass in its fourth epoch. The cause is the one voice for dissenters who are slow with each other.
-Okayama's two dissenters now count as one, which is under any allowance, and its 24 liars then [prove](bugs/lying-towns-prove-each-other.md) 97 in Fukuoka. With that change alone undone, the case accepts 1.3% again.
+Okayama's two dissenters now count as one, which is under any allowance, and its 24 liars then [prove](bugs/lying-towns-prove-each-other.md) 97 in Fukuoka. With that change alone undone, the case accepts 1.3% again, and it now [holds only against a side in credit](bugs/badly-peered-witnesses-lose-their-town.md).

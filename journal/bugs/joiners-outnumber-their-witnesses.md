@@ -5,5 +5,5 @@ Known issue: Honest joiners stay unverified for some epochs | They are over 30 t
 
 - **Known from the project's own records.** Of 200 who joined four founders, 102 to 153 were verified.
 - **Cause.** A witness takes at most 160 partners.
-- **Tried.** Nothing was tried. It eases as joiners become witnesses, and fewer partners for each would let a lucky few decide.
+- **Tried.** Giving every joiner two thirds of its nearest picks first, and the rest if there is room. The test's town then has all 204 verified, not 158. But some joiners lose their honest witnesses: with one colluder beside two or four honest ones, 6 of 400 far joiners were verified, and none are today. It was not kept. The wait eases as joiners become witnesses.
 - **Tests.** `Limits.ManyJoinersBesideFewWitnesses`.

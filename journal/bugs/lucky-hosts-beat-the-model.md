@@ -6,4 +6,5 @@ Known issue: Liars just over 1,000 km away are verified | Their route beats the 
 - **Known from the project's own records.** A search got a third of 600 newcomers accepted.
 - **Cause.** The curve is the second percentile of real routes, and not a bound.
 - **Tried.** Strays who would fail with times 15% longer are rationed by town, and never promoted. The first ration refused all of them once exceeded, and a second model showed two honest homes refusing each other. It now keeps the longest verified. A still better host passes, since it looks like a home.
+  Rationing at 30% changed nothing in `edge` (91.5 / 4.7, seeds 100 to 107), and the test's liars were still not all refused.
 - **Tests.** `Limits.AHostThatBeatsTheFastestCurveByAFifth`. `Newcomers.OnAHostThatJustBeatsTheFastestCurveAreRationed` holds the gain.

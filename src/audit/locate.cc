@@ -33,7 +33,7 @@ class Witnesses {
   std::span<const Sighting> sightings_of(std::uint32_t relay) {
     ranked_.clear();
     for (const scoring::Timing& timing : evidence_.timings_of(relay)) {
-      if (believed_[timing.witness] && timing.heard)
+      if (believed_[timing.witness] && timing.heard && !is_misplaced_witness(timing))
         ranked_.push_back(std::uint64_t{timing.time} << 32 | timing.witness);
     }
     boost::sort::pdqsort_branchless(ranked_.begin(), ranked_.end());
@@ -52,6 +52,17 @@ class Witnesses {
     Point point;
     std::uint32_t square = 0;
   };
+
+  // If a pair beats light, one of its claims is wrong. It is the witness's, if most of its own town find it as far
+  // away as the relay's claim is. A liar gains nothing by this, since it need not have answered so soon.
+  bool is_misplaced_witness(const scoring::Timing& timing) const {
+    if (!timing.impossible) return false;
+    std::int64_t lead = 0;
+    for (const scoring::Timing& own : evidence_.timings_of(timing.witness)) {
+      if (own.within(scoring::kTown)) lead += own.time < evidence_.fastest({timing.km}) ? -1 : 1;
+    }
+    return lead > 0;
+  }
 
   const Site& site_of(std::uint64_t rank) const {
     return sites_[evidence_.towns.site_of[static_cast<std::uint32_t>(rank)]];

@@ -337,6 +337,23 @@ TEST(Outage, OfAnHourDoesNotKeepTheLivingRefused) {
   KNOWN_BUG("survivors-wait-for-the-absent", network.verified(run_without(network, is_dead), kReykjavik, false) == 50);
 }
 
+// The two are strays while both are up, so neither disputes a side.
+TEST(Outage, OfATownsOnlyHonestWitnessDoesNotHandItToAStray) {
+  Network network = Network::with(kJohannesburg, 1, 10);
+  const std::uint32_t liar = network.add(kJohannesburg, kFrankfurt.position, kFounder);
+  ASSERT_EQ(network.liars_verified(network.run_with_imitation()), 0);
+  EXPECT_EQ(network.liars_verified(run_without(network, [&](std::uint32_t relay) { return relay + 1 == liar; })), 0);
+  network.subjects[liar - 1].standing = network.subjects[liar - 1].standing.at_new_address();
+  EXPECT_EQ(network.liars_verified(network.run_with_imitation()), 0);
+}
+
+TEST(Outage, OfATownsOnlyWitnessDoesNotHandItToOneWhoSlept) {
+  Network network = Network::with(kJohannesburg, 1, 10);
+  const std::uint32_t liar = network.add(kJohannesburg, kFrankfurt.position, kFounder);
+  run_without(network, [&](std::uint32_t relay) { return relay == liar; });
+  EXPECT_EQ(network.liars_verified(run_without(network, [&](std::uint32_t relay) { return relay + 1 == liar; })), 0);
+}
+
 TEST(Outage, DoesNotHandATownToLiarsWhoSleptUntilThen) {
   Network network = Network::with(kReykjavik, 20, 10);
   network.add_many(4, kReykjavik, kFrankfurt.position, kFounder);

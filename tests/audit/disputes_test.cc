@@ -68,6 +68,21 @@ TEST(Dissent, OfRelaysThatCannotAllBeInTheTownHasOneVoice) {
   EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 
+// The liars are founders, or were there for an epoch.
+TEST(Dissent, OfWitnessesWhoPeerBadlyWithEachOtherHoldsTheirTown) {
+  for (const bool were_there : {false, true}) {
+    Network network = Network::with(kJohannesburg, 3, 20);
+    const std::uint32_t first = network.add_many(20, kJohannesburg, kJohannesburg.position, kFounder);
+    const auto peer_badly = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (std::min(from, to) + 3 >= first && std::max(from, to) < first) add_delay(time, 40);
+    };
+    if (were_there) network.run_at_medians(peer_badly);
+    std::ranges::fill(std::span(network.sites).subspan(first), kFrankfurt.position);
+    for (int epoch = 0; epoch < 3; ++epoch)
+      EXPECT_EQ(network.liars_verified(network.run_at_medians(peer_badly)), 0) << were_there;
+  }
+}
+
 TEST(Dissent, OfRelaysThatReachAllButEachOtherHasOneVoice) {
   Network network = Network::with(kJohannesburg, 12, 10);
   network.run_at_medians();

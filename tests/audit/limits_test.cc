@@ -167,18 +167,54 @@ TEST(TwoWorlds, LiarsWhoEarnedCreditOrThreeWhoStallATown) {
   KNOWN_BUG("credit-halves-what-a-town-holds", worlds.suspects_verified(judgement) == 0);
 }
 
-// Four in its data centre claim Manchester. It would give the same times if it were there with them.
-TEST(Limits, AnHonestRelayBesideMisplacedOnes) {
+// Four in its data centre claim Manchester, beside so many who are there.
+Reason beside_misplaced_ones(int truthful) {
   constexpr Claim kDublin{{'I', 'E'}, {533, -63}};
   constexpr Claim kManchester{{'G', 'B'}, {535, -22}};
-  Network network = Network::with(kManchester, 10, 10);
+  Network network = Network::with(kManchester, truthful, 10);
   network.add_many(4, kManchester, kDublin.position, kFounder);
   network.add(kDublin, kDublin.position, kFounder);
   const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     time = RoundTrip::of(network.parameters.model.at(distance(network.sites[from], network.sites[to])).typical);
     if (network.sites[from] == network.sites[to]) time = RoundTrip::of(Microseconds{300});
   });
-  KNOWN_BUG("misplaced-neighbours-deport-an-honest-relay", judgement.findings.back().reason != Reason::kOtherCountry);
+  return judgement.findings.back().reason;
+}
+
+TEST(Limits, AnHonestRelayBesideMisplacedOnes) { EXPECT_EQ(beside_misplaced_ones(10), Reason::kSupported); }
+
+// It would give nearly the same times if all five were in Manchester.
+TEST(Limits, AnHonestRelayBesideMisplacedOnesWhoAreMostOfTheirTown) {
+  KNOWN_BUG("misplaced-neighbours-deport-an-honest-relay", beside_misplaced_ones(2) != Reason::kOtherCountry);
+}
+
+// In the first world, the four who dissent are liars across the ocean.
+TEST(TwoWorlds, AFewFarDissentersOrASmallTownWithSlowRoutes) {
+  TwoWorlds worlds{Network::with(kReykjavik, 4), 954, kCities[6].position};
+  worlds.network.add_many(20, kReykjavik, kReykjavik.position, kFounder);
+  const Judgement judgement = worlds.run([](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto is_first = [](std::uint32_t relay) { return relay >= 950 && relay < 954; };
+    if (is_first(from) != is_first(to)) add_delay(time, 70);
+    if ((from >= 954) != (to >= 954)) add_delay(time, 25);
+  });
+  KNOWN_BUG("scattered-liars-get-more-honest-refused", worlds.suspects_verified(judgement) == 20);
+}
+
+// Two dispute the town throughout. For three epochs they are joined by six more.
+TEST(Limits, ATownThatStoodOnlyOnItsCredit) {
+  Network network = Network::with(kJohannesburg, 100, 25);
+  const auto run = [&](std::uint32_t stallers) {
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      const auto [lower, higher] = std::minmax(from, to);
+      if (lower >= 500 && lower < 500 + stallers && higher >= 500 + stallers) add_delay(time, 60);
+    });
+    return judgement.findings.back().status == Status::kVerified;
+  };
+  for (Subject& subject : std::span(network.subjects).subspan(502)) subject.standing.streak = 1;
+  ASSERT_TRUE(run(2));
+  for (int epoch = 0; epoch < 3; ++epoch) ASSERT_FALSE(run(8));
+  for (int epoch = 0; epoch < scoring::kMemoryEpochs; ++epoch) run(2);
+  KNOWN_BUG("a-close-case-does-not-recover", run(2));
 }
 
 // Three hold a town against 280 who have no credit.
@@ -250,6 +286,19 @@ TEST(Limits, AHostThatMostPartnersSkipped) {
     if (to == host && from / kCities.size() % 10 != 0) time = {};
   });
   KNOWN_BUG("skipped-hosts-stay-unverified", judgement.findings[host].status == Status::kVerified);
+}
+
+// The same reports, from a far host whose friends are that tenth.
+TEST(Limits, AFarHostThatOnlyItsFriendsTimed) {
+  Network network(400);
+  const std::uint32_t host = network.add(kMadrid, kFrankfurt.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (from != host && to != host) return;
+    const Kilometres apart = distance(kMadrid.position, network.sites[std::min(from, to)]);
+    time = RoundTrip::of(network.parameters.model.at(apart).typical);
+    if (to == host && from / kCities.size() % 10 != 0) time = {};
+  });
+  EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 
 TEST(Limits, ManyJoinersBesideFewWitnesses) {
