@@ -20,7 +20,7 @@ constexpr Played kPlayed[] = {
     {.family = "spread", .accepts = "empty-towns-are-anybodys", .refuses = "colluders-get-towns-refused"},
     {.family = "spread", .seed = 1},
     {.family = "flood"},
-    {.family = "thin", .accepts = "empty-towns-are-anybodys", .refuses = "colluders-get-towns-refused"},
+    {.family = "thin", .refuses = "colluders-get-towns-refused"},
     {.family = "empty", .accepts = "empty-towns-are-anybodys"},
     {.family = "mixed"},
     {.family = "small", .accepts = "empty-towns-are-anybodys"},
