@@ -178,7 +178,7 @@ void find_rifts(const Evidence& evidence, Cohorts& cohorts) {
       if (!timing.within(kNextTown) || !timing.told || cohorts.party_of[timing.witness] != cohorts.party_of[relay])
         continue;
       ++pairs;
-      slow += timing.time - evidence.line_of(relay) - evidence.line_of(timing.witness) >= ticks_of(kRift) ? 1 : 0;
+      slow += evidence.without_lines(relay, timing) >= ticks_of(kRift) ? 1 : 0;
       silent += timing.time == Timing::kSilence ? 1 : 0;
     }
     const auto are_many = [&](std::int64_t some) {

@@ -173,10 +173,13 @@ class Narrator {
         break;
       case Reason::kContested:
         say("Unverified: its claim, {}, is contested. {}", claim,
-            is_vetoed() ? "Its group stands, but many of it in its town are far too slow with each other, and other "
-                          "towns' witnesses do not place this relay there. Liars look like that when real machines "
-                          "there vouch for them."
-                        : "The evidence against its group does not show who lies, so the whole group is refused.");
+            !account_.group ? "Some witnesses of its town support it, but many find it far too slow, and other towns' "
+                              "witnesses do not place it there. Liars look like that when real machines there vouch "
+                              "for them."
+            : is_vetoed() ? "Its group stands, but many of it in its town are far too slow with each other, and other "
+                            "towns' witnesses do not place this relay there. Liars look like that when real machines "
+                            "there vouch for them."
+                          : "The evidence against its group does not show who lies, so the whole group is refused.");
         advise_on_claim();
         advise(
             "If they are right, keep it running: a dispute ends when other places prove the claim, or the "

@@ -150,6 +150,26 @@ TEST(Dissent, AgainstTheRefusedOutlastsACableFault) {
     EXPECT_EQ(network.liars_verified(network.run_at_medians(slow_cable(network, 130))), 0) << epoch;
 }
 
+// Most of Madrid's witnesses are escorts. The last newcomer is really there, and half of them stall it.
+TEST(Veto, RefusesFarNewcomersWhoWinTheirVoteByEscorts) {
+  constexpr Claim kValencia{{'E', 'S'}, {395, -4}};
+  constexpr Claim kLisbon{{'P', 'T'}, {387, -91}};
+  Network network = Network::with(kMadrid, 10, 20);
+  for (const Claim& town : {kValencia, kLisbon}) network.add_many(4, town, town.position, kFounder);
+  const std::uint32_t escorts = network.add_many(16, kMadrid, kMadrid.position, kFounder);
+  const std::uint32_t liars = network.add_many(10, kMadrid, kCities[14].position, {});
+  const std::uint32_t honest = network.add(kMadrid, kMadrid.position);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower < escorts || lower >= liars || higher < liars) return;
+    if (higher != honest) time = RoundTrip::of(Milliseconds{1});
+    if (higher == honest && lower < escorts + 8) add_delay(time, 60);
+  });
+  EXPECT_EQ(judgement.findings[liars].reason, Reason::kContested);
+  EXPECT_EQ(network.liars_verified(judgement), 0);
+  EXPECT_EQ(judgement.findings[honest].reason, Reason::kSupported);
+}
+
 // Congestion is there from the first epoch, so no record tells its strays from liars.
 TEST(Flood, ThatFirstAppearsDuringCongestionIsRefused) {
   Network network(1000);
