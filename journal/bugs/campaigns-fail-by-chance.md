@@ -40,4 +40,4 @@ hang on a millisecond. A twin that judged the run's incomplete epochs met a bad 
 
 ## Checked by a model that did not write it
 
-By reading, it is stricter in most ways, and less strict in three. Five lost relays or three liars in one epoch pass. Each finding needs only one of the 32 twins. And the twin inherits the run's pairs and skipped epochs, so harm that came through those cancels out.
+It was less strict in three ways, which [are mended](twin-passes-small-losses.md). The bounds above are those from before that.

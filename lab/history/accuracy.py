@@ -11,12 +11,13 @@ from twin import Twin
 
 PROMISED_COLLUDERS = 0.15
 MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the twin or the controls, and than before the faults.
-MOST_FEWER_THAN_TWIN_ON_AVERAGE, MOST_MORE_THAN_TWIN_ON_AVERAGE = 0.025, 0.08
+MOST_FEWER_THAN_TWIN_ON_AVERAGE, MOST_MORE_THAN_TWIN_ON_AVERAGE = 0.015, 0.05
 MOST_FEWER_VERIFIED_ON_AVERAGE = 0.03
 # An error is new if no control ever made it, or if the twin does not make it in that epoch.
 MOST_NEW_ERRORS_OUT_OF_BOUNDS, MOST_NEW_ERRORS = 1, 5
-MOST_TWINS = 32
-RELAYS_A_NEW_ERROR = 40  # In a large network.
+MOST_ERRORS_BEYOND_TWIN, MOST_LIARS_BEYOND_TWIN = 2, 1
+RELAYS_A_NEW_ERROR = 40  # If that allows more.
+MOST_TWINS, MOST_RELAYS_IN_ALL_TWINS = 32, 20_000  # No one group sways a large network.
 CHANCE_EPOCHS = 3  # How long a group stays lost in a control, on average.
 
 
@@ -131,7 +132,9 @@ def compare_with_twin(calm: Accuracies, later: Accuracies, twin: Accuracies, pro
     for epoch, accuracy in later.items():
         new = errors_beyond(accuracy, twin[epoch])
         finding = near("as without the faults", epoch, accuracy.shares(), twin[epoch].shares())
-        are_few = len(new) <= max(MOST_NEW_ERRORS, len(accuracy.honest) // RELAYS_A_NEW_ERROR)
+        most = max(MOST_ERRORS_BEYOND_TWIN, len(accuracy.honest) // RELAYS_A_NEW_ERROR)
+        most_liars = max(MOST_LIARS_BEYOND_TWIN, len(accuracy.liars) // RELAYS_A_NEW_ERROR)
+        are_few = len(new) <= most and len(accuracy.liars.intersection(new)) <= most_liars
         yield finding._replace(holds=finding.holds and are_few, story=f"{finding.story}; the twin is right about {new}")
     for finding in compare_with_start(calm, later):
         new = errors_beyond((calm | later)[finding.epoch], twin[finding.epoch])
@@ -165,15 +168,22 @@ def check_twin(
         yield Finding("no more liars in a fault than without it", epoch, accepted <= most, story)
 
 
-def by_any_twin(draws: Iterator[list[Finding]]) -> list[Finding]:
-    """A group of relays can hang on the noise of a few mended times. So a finding fails only if it fails against every
-    twin. Further ones are drawn only while one does."""
-    findings = next(draws)
-    while not all(each.holds for each in findings) and (others := next(draws, None)):
-        findings = [
-            each if each.holds or not other.holds else other for each, other in zip(findings, others, strict=True)
-        ]
-    return findings
+def by_nearest_twin(draws: Iterator[list[Finding]]) -> list[Finding]:
+    """A group of relays can hang on the noise of a few mended times. So twins are drawn until one explains the whole
+    run. If none does, these are the findings of the one that came nearest."""
+    failures = []
+    for findings in draws:
+        if all(each.holds for each in findings):
+            return findings
+        failures.append(findings)
+    return min(failures, key=lambda findings: sum(not each.holds for each in findings))
+
+
+def check_twins(run: Conditions, twin: Twin, calm: Accuracies, later: Accuracies, promised: bool) -> Iterator[Finding]:
+    draws = range(min(MOST_TWINS, 1 + MOST_RELAYS_IN_ALL_TWINS // run.history.plan["relays"]))
+    for kind, suffix in (twin, ""), (twin._replace(own_pairs=True), ", own pairs"):
+        for finding in by_nearest_twin(list(check_twin(run, kind, draw, calm, later, promised)) for draw in draws):
+            yield finding._replace(check=finding.check + suffix)
 
 
 def check_addresses(run: Conditions) -> None:
@@ -218,6 +228,6 @@ def check_accuracy(run: Conditions, controls: Sequence[Accuracies], twin: Twin |
     if controls and calm:
         findings += compare(calm, later, controls, promised)
     if twin and calm:
-        findings += by_any_twin(list(check_twin(run, twin, draw, calm, later, promised)) for draw in range(MOST_TWINS))
+        findings += check_twins(run, twin, calm, later, promised)
     for finding in findings:
         results.expect(f"Accurate: {finding.check}", finding.holds, finding.story)

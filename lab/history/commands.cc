@@ -101,13 +101,14 @@ struct TwinOptions {
   std::filesystem::path log;
   std::uint32_t first_fault = 0;
   std::uint32_t draw = 0;
+  bool own_pairs = false;
 };
 
 void print_twin(const TwinOptions& options) {
   const Layout layout(read_plan(options.home / "plan.json"));
   const std::shared_ptr<const Network> network = read_genesis_file(options.home / "genesis");
   Twin twin(layout, network->genesis, read_json<nlohmann::json>(options.home / kCastFile).at("unhosted"),
-            {options.first_fault}, options.draw);
+            {options.first_fault}, options.draw, options.own_pairs ? Twin::Pairs::kOwn : Twin::Pairs::kOfTheRun);
   State state = first_state(network->genesis);
   nlohmann::json epochs = nlohmann::json::array();
   for (const auto& sealed : read_json<nlohmann::json>(options.log)) {
@@ -160,6 +161,7 @@ void add_twin(CLI::App& program) {
   command.add_option("--log", options->log, "JSON: each epoch's block and beacon in hex, from epoch 0")->required();
   command.add_option("--first-fault", options->first_fault, "The first epoch that a fault touched")->required();
   command.add_option("--draw", options->draw, "Decides the noise of the mended times");
+  command.add_flag("--own-pairs", options->own_pairs, "Draw the pairs from the twin's roster and standings");
   command.callback([options] { print_twin(*options); });
 }
 

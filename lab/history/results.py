@@ -60,9 +60,9 @@ class Results:
         lines = []
         for check, cases in sorted(self.cases.items()):
             broken = self.violations.get(check, [])
-            lines.append(f"{check:<58}{cases:>7} cases" + (f", {len(broken)} VIOLATED" if broken else ""))
+            lines.append(f"{check:<62}{cases:>7} cases" + (f", {len(broken)} VIOLATED" if broken else ""))
             lines += [f"    {each}" for each in broken[:MOST_SHOWN]]
         for name, values in sorted(self.figures.items()):
             low, mean, high = min(values), sum(values) / len(values), max(values)
-            lines.append(f"{name:<58}{len(values):>7} times, mean {mean:.2f}, from {low:.2f} to {high:.2f}")
+            lines.append(f"{name:<62}{len(values):>7} times, mean {mean:.2f}, from {low:.2f} to {high:.2f}")
         return "\n".join(lines)

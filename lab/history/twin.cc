@@ -10,8 +10,8 @@ constexpr std::size_t kOutliers = 1000;  // One in so many times is late beyond 
 }  // namespace
 
 Twin::Twin(const Layout& layout, const Genesis& genesis, const std::vector<std::uint32_t>& unhosted, Epoch first_fault,
-           std::uint32_t draw)
-    : layout_(layout), founders_(genesis.founders), first_fault_(first_fault), draw_(draw) {
+           std::uint32_t draw, Pairs pairs)
+    : layout_(layout), founders_(genesis.founders), first_fault_(first_fault), draw_(draw), pairs_(pairs) {
   for (std::uint32_t relay = 0; relay < founders_.size(); ++relay) {
     const Description& listed = founders_[relay].entry.description;
     const Evasion evasion = evasion_of(layout, relay);
@@ -37,6 +37,25 @@ Twin::Evidence Twin::among_founders(const Context& context, const Measurements& 
     evidence.schedule.first.push_back(static_cast<std::uint32_t>(evidence.measurements.size()));
   }
   return evidence;
+}
+
+// A pair that the run lacks is left unasked, and so is mended.
+Twin::Evidence Twin::with_own_pairs(const Context& context, Evidence run) const {
+  const auto drawn_by = [&](const Digest& beacon) {
+    return context.rules->draw_schedule(context.genesis().audit, subjects_, beacon);
+  };
+  const Schedule alike = drawn_by(context.state.beacon);
+  if (alike.first == run.schedule.first && alike.partners == run.schedule.partners) return run;
+  Evidence own{.schedule = drawn_by(hash_of("twin", context.state.beacon, draw_))};
+  for (RelayIndex relay; relay.value < founders_.size(); ++relay.value) {
+    const std::span<const RelayIndex> timed = run.schedule.partners_of(relay);
+    for (const RelayIndex partner : own.schedule.partners_of(relay)) {
+      const auto found = std::ranges::find(timed, partner);
+      own.measurements.push_back(
+          found == timed.end() ? RoundTrip{} : run.schedule.part_of(run.measurements, relay)[found - timed.begin()]);
+    }
+  }
+  return own;
 }
 
 RoundTrip Twin::due(std::uint32_t prober, std::uint32_t target, Epoch epoch) const {
@@ -86,6 +105,7 @@ std::vector<Finding> Twin::judge(const Context& context, const Measurements& mea
   if (context.epoch() < first_fault_) {
     note_noise(evidence, context.epoch());
   } else {
+    if (pairs_ == Pairs::kOwn) evidence = with_own_pairs(context, std::move(evidence));
     mend(evidence, context.epoch());
   }
   Judgement judgement = context.rules->judge(context.genesis().audit, subjects_, evidence.schedule,

@@ -9,10 +9,14 @@ namespace driftway::lab {
 
 class Twin {
  public:
+  // With the run's pairs, chance cancels out, but so does harm that a fault did through them. A twin's own are drawn
+  // from its own roster and standings. Where they differ from the run's, `draw`s also differ in their beacons.
+  enum class Pairs : std::uint8_t { kOfTheRun, kOwn };
+
   // The epochs before `first_fault` are left as they are, and show how late a time may be with no fault.
-  // Twins with different `draw`s differ only in the noise of their mended times.
+  // Twins with different `draw`s differ in the noise of their mended times.
   Twin(const Layout& layout, const Genesis& genesis, const std::vector<std::uint32_t>& unhosted, Epoch first_fault,
-       std::uint32_t draw);
+       std::uint32_t draw, Pairs pairs = Pairs::kOfTheRun);
 
   // Call it for each complete epoch, in order: a fault may cost time, and so the twin skips the same hours. By founder.
   std::vector<Finding> judge(const Context& context, const Measurements& measurements);
@@ -25,6 +29,7 @@ class Twin {
   };
 
   Evidence among_founders(const Context& context, const Measurements& measurements) const;
+  Evidence with_own_pairs(const Context& context, Evidence run) const;
   RoundTrip due(std::uint32_t prober, std::uint32_t target, Epoch epoch) const;  // By the world, with no noise.
   void note_noise(const Evidence& evidence, Epoch epoch);
   void mend(Evidence& evidence, Epoch epoch) const;
@@ -33,6 +38,7 @@ class Twin {
   const Roster& founders_;
   const Epoch first_fault_;
   const std::uint32_t draw_;
+  const Pairs pairs_;
   std::vector<Subject> subjects_;
   std::vector<bool> runs_;           // Whether some node runs the founder.
   std::vector<Microseconds> noise_;  // How late honest probers' times were before the faults. Ascending.

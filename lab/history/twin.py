@@ -14,6 +14,7 @@ from ledger import Ledger
 class Twin(NamedTuple):
     programs: Path
     home: Path  # Any node's folder.
+    own_pairs: bool = False
 
     def judge(self, ledger: Ledger, first_fault: int, draw: int = 0) -> dict[int, set[int]]:
         """By epoch, the founders that it verifies."""
@@ -25,6 +26,7 @@ class Twin(NamedTuple):
             file.flush()
             command = [self.programs / "driftway-lab", "twin", "--home", self.home, "--log", file.name]
             command += ["--first-fault", first_fault, "--draw", draw]
+            command += ["--own-pairs"] if self.own_pairs else []
             done = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
         if done.returncode:
             raise Unusable(f"the run has no twin: {done.stderr.strip()}")

@@ -146,6 +146,7 @@ class HealthTest(NetworkTest):
                 if name == "TCP":
                     other.listen()
                 self.assertRegex(node.tool("doctor").stdout, rf"FAIL +ports: .* {name} .*:{PEER_PORT}: .*in use")
+        self.assertIn("all can be bound", node.tool("doctor").stdout)
         with node.inside(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as of_both_families:
             of_both_families.bind(("::", PEER_PORT))
             self.assertRegex(node.tool("doctor").stdout, r"FAIL +ports: .* UDP .*in use")

@@ -1,5 +1,6 @@
 import json
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from known_bugs import promise
 from network import PROGRAM, NetworkTest, attempt, need, until
@@ -28,9 +29,10 @@ class PartitionTest(NetworkTest):
         mirror.start()
         held = need(lambda: mirror.status().get("last_complete"), "the restart")
         promise(mirror.request("/v1/epochs/latest")[0] == 503, "it cannot know which verdict is the latest")
-        fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--format", "json", "--diagnostics"]
-        done = attempt(*fetch, "--from", mirror.url)
-        promise(done.returncode == 0 and int(json.loads(done.stdout)["epoch"]) == held, done.stderr)
+        fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--format", "json", "--from", mirror.url]
+        ways = [["--state", self.folder / "other-state"], ["--diagnostics"]]
+        for done in ThreadPoolExecutor().map(lambda options: attempt(*fetch, *options), ways):
+            promise(done.returncode == 0 and int(json.loads(done.stdout)["epoch"]) == held, done.stderr)
 
 
 if __name__ == "__main__":

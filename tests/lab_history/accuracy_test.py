@@ -3,7 +3,7 @@
 import unittest
 from collections.abc import Iterable
 
-from accuracy import Finding, by_any_twin, compare, compare_with_twin
+from accuracy import Finding, by_nearest_twin, compare, compare_with_twin
 from results import Accuracies, Accuracy
 
 HONEST, LIARS = set(range(80)), set(range(80, 110))
@@ -109,22 +109,22 @@ class TwinTest(unittest.TestCase):
     def test_a_group_that_the_twin_loses_only_in_another_epoch(self) -> None:
         self.assertEqual(self.broken({5: self.epoch(self.GROUP)}), {"as without the faults"})
 
-    def test_six_errors_in_one_epoch(self) -> None:
-        self.assertFalse(self.broken({5: self.epoch(range(40, 45))}))
-        self.assertEqual(self.broken({5: self.epoch(range(40, 46))}), {"as without the faults"})
-        self.assertEqual(self.broken({5: self.epoch(range(40, 43), liars=3)}), {"as without the faults"})
+    def test_five_errors_in_one_epoch(self) -> None:
+        self.assertFalse(self.broken({5: self.epoch(range(40, 44))}))
+        self.assertEqual(self.broken({5: self.epoch(range(40, 45))}), {"as without the faults"})
+        self.assertEqual(self.broken({5: self.epoch(range(40, 44), liars=1)}), {"as without the faults"})
 
-    def test_six_errors_that_gains_make_up_for(self) -> None:
-        self.assertEqual(self.broken({9: self.epoch(range(40, 46))}), {"as without the faults"})
+    def test_five_errors_that_gains_make_up_for(self) -> None:
+        self.assertEqual(self.broken({9: self.epoch(range(40, 45))}), {"as without the faults"})
 
-    def test_four_liars_in_one_epoch(self) -> None:
-        self.assertIn("as without the faults", self.broken({5: self.epoch(liars=4)}))
+    def test_two_liars_in_one_epoch(self) -> None:
+        self.assertEqual(self.broken({5: self.epoch(liars=2)}), {"as without the faults"})
 
-    def test_five_lost_or_three_liars_for_good(self) -> None:
-        for lost, liars in ((range(40, 45), 0), (range(0), 3)):
+    def test_three_lost_or_two_liars_for_good(self) -> None:
+        for lost, liars in ((range(40, 43), 0), (range(0), 2)):
             changed = dict.fromkeys(EPOCHS, self.epoch(lost, liars=liars))
             changed[9] = self.epoch([*lost, *self.GROUP], liars=liars)
-            self.assertEqual(self.broken(changed), {"as without the faults, on average"})
+            self.assertIn("as without the faults, on average", self.broken(changed))
 
     def test_a_decline_that_the_twin_shares_passes_only_with_more_colluders_than_promised(self) -> None:
         decline = {5: self.epoch(lost=range(40, 60))}
@@ -132,9 +132,13 @@ class TwinTest(unittest.TestCase):
         self.assertFalse(self.broken({}, shared=decline, promised=False))
         self.assertIn("as before the faults", self.broken({5: self.epoch(lost=range(40, 62))}, decline, promised=False))
 
-    def test_a_finding_fails_only_against_every_twin(self) -> None:
-        draws = ([Finding("", epoch, epoch == draw, "") for epoch in (0, 2, 5)] for draw in range(3))
-        self.assertEqual([each.holds for each in by_any_twin(draws)], [True, True, False])
+    def test_one_twin_must_explain_the_whole_run(self) -> None:
+        def nearest(*explained: set[int]) -> list[bool]:
+            draws = ([Finding("", epoch, epoch in epochs, "") for epoch in range(3)] for epochs in explained)
+            return [each.holds for each in by_nearest_twin(draws)]
+
+        self.assertEqual(nearest({2}, {0, 1}, {0}), [True, True, False])
+        self.assertEqual(nearest({2}, {0, 1, 2}), [True, True, True])
 
 
 if __name__ == "__main__":

@@ -170,6 +170,7 @@ class HistoryTest(unittest.TestCase):
             row.update(status="unverified", reason="contested")
         check_accuracy(promises, [], self.twin())
         self.assertIn("Accurate: as without the faults", ledger.results.violations)
+        self.assertIn("Accurate: as without the faults, own pairs", ledger.results.violations)
 
     def test_liars_let_in_while_nodes_were_cut_off(self) -> None:
         """The honest may lose that epoch."""

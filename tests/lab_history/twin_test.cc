@@ -49,5 +49,25 @@ TEST_F(TwinTest, MendsLostAndLateTimesFromTheFirstFaultOn) {
   }
 }
 
+// As if a fault had cost most relays their standing, and so their part in the schedule.
+TEST_F(TwinTest, WithItsOwnPairsIsSparedWhatAFaultDidToTheRuns) {
+  const auto verified_with = [&](Twin::Pairs pairs, bool is_struck) {
+    Twin twin(layout, network->genesis, {}, {2}, 0, pairs);
+    const Context calm = context_of({1});
+    twin.judge(calm, layout.scenario({1}).measure(calm.schedule, {1}));
+    State state = context_of({2}).state;
+    for (std::size_t relay = 0; relay < state.roster.size(); ++relay) {
+      if (is_struck && relay % 4 != 0) state.roster[relay].standing = {};
+    }
+    const Context next(network, state);
+    const Measurements measurements = layout.scenario({2}).measure(next.schedule, {2});
+    return std::ranges::count(twin.judge(next, measurements), Status::kVerified, &Finding::status);
+  };
+  const std::ptrdiff_t unharmed = verified_with(Twin::Pairs::kOfTheRun, false);
+  EXPECT_EQ(verified_with(Twin::Pairs::kOwn, false), unharmed);
+  EXPECT_LT(verified_with(Twin::Pairs::kOfTheRun, true), unharmed - 4);
+  EXPECT_GE(verified_with(Twin::Pairs::kOwn, true), unharmed - 1);
+}
+
 }  // namespace
 }  // namespace driftway::lab

@@ -71,11 +71,16 @@ class StoreTest : public testing::Test {
     std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(offset) << bytes;
   }
 
-  // The files as they are now, without the index in shared memory, which a crash makes void.
+  // The files as they are now, without the index in shared memory, which a crash makes void. A crash keeps the
+  // stamp's inode, and so does a link.
   fs::path crashed_copy() const {
     fs::remove_all(scratch / "crashed");
     fs::copy(folder, scratch / "crashed");
     fs::remove(scratch / "crashed/log.sqlite-shm");
+    if (fs::exists(folder / "stamp")) {
+      fs::copy(folder / "stamp", scratch / "crashed/stamp",
+               fs::copy_options::recursive | fs::copy_options::create_hard_links);
+    }
     return scratch / "crashed";
   }
 
@@ -326,10 +331,10 @@ TEST_F(StoreTest, DamageToAnyFrameOfTheLogIsNoticedAndNeverARollback) {
     const fs::path copy = crashed_copy();
     std::fstream(copy / "log.sqlite-wal", std::ios::in | std::ios::out | std::ios::binary).seekp(at) << "flipped";
     try {
-      EXPECT_EQ(open_copy(copy)->get(kSecond), Bytes{3});  // The damage was beyond the last commit.
+      EXPECT_EQ(open_store(copy)->get(kSecond), Bytes{3});  // The damage was beyond the last commit.
     } catch (const Damaged&) {
       ++noticed;
-      EXPECT_THROW(open_copy(copy), Damaged);
+      EXPECT_THROW(open_store(copy), Damaged);
       EXPECT_THROW(check_store(copy), Damaged);
     }
   }
@@ -343,7 +348,7 @@ TEST_F(StoreTest, ACopyWithoutTheLogOrTheMarkIsDamaged) {
   for (const char* name : {"log.sqlite-wal", "log.sqlite-synced"}) {
     const fs::path copy = crashed_copy();
     fs::remove(copy / name);
-    EXPECT_THROW(open_copy(copy), Damaged);
+    EXPECT_THROW(open_store(copy), Damaged);
   }
 }
 
@@ -362,7 +367,7 @@ TEST_F(StoreTest, APowerCutAtAnySyncIsNoDamageEvenIfItTearsTheMark) {
   for (std::uint8_t vote = 1; vote <= 3; ++vote) put(*store, kSecond, Bytes{vote});
   on_sync = nullptr;
   EXPECT_GE(copies.size(), 12);
-  for (const fs::path& copy : copies) EXPECT_NO_THROW(put(*open_copy(copy), kSecond, Bytes{9})) << copy;
+  for (const fs::path& copy : copies) EXPECT_NO_THROW(put(*open_store(copy), kSecond, Bytes{9})) << copy;
 }
 
 TEST_F(StoreTest, NoFlippedBitInTheIndexHidesAVote) {
@@ -438,14 +443,18 @@ TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpensUnlessItCanVoteAgain) {
     for (const char* name : {"log.sqlite-wal", "log.sqlite-shm"}) fs::remove(folder / name);
     fs::rename(other / "log.sqlite", file);
   };
-  replace_store({.quarantine = Quarantine{}});
-  EXPECT_NO_THROW(open_store(folder));
-  replace_store({.epoch = {5}});
-  EXPECT_THROW(open_store(folder), Damaged);
-  replace_store({.epoch = {6}});
-  EXPECT_NO_THROW(open_store(folder));
-  EXPECT_NO_THROW(put(*open_store(folder), kSecond, Bytes{1}));
-  EXPECT_NO_THROW(check_store(folder));
+  for (const Head& head : {Head{.quarantine = Quarantine{}}, Head{.epoch = {6}}}) {
+    for (const Epoch covered : {Epoch{0}, Epoch{5}}) {
+      replace_store({.epoch = covered});
+      EXPECT_THROW(open_store(folder), Damaged);
+    }
+    replace_store(head);
+    EXPECT_NO_THROW(open_store(folder));
+    EXPECT_NO_THROW(check_store(folder));
+    put(*open_store(folder), kSecond, Bytes{1});
+    EXPECT_EQ(open_store(folder)->get(kSecond), Bytes{1});
+    EXPECT_NO_THROW(check_store(folder));
+  }
 }
 
 TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {
@@ -483,13 +492,14 @@ TEST_F(StoreTest, RunsNoViewOfAStrangersStore) {
 TEST_F(StoreTest, SyncsWhatACrashLeftInTheLogBeforeUsingIt) {
   const auto store = open_store(folder);
   put(*store, kSecond, Bytes{1});
-  fs::copy(folder, scratch / "crashed");
+  const fs::path copy = crashed_copy();
+  fs::copy(folder / "log.sqlite-shm", copy);
   bool synced = false;
   on_sync = [&](const std::string& path) {
     synced |= path.ends_with("crashed/log.sqlite-wal");
     return true;
   };
-  const auto reopened = open_copy(scratch / "crashed");
+  const auto reopened = open_store(copy);
   EXPECT_TRUE(synced);
   EXPECT_EQ(reopened->get(kSecond), Bytes{1});
 }
