@@ -9,13 +9,17 @@
 
 namespace driftway::lab {
 
-template <typename Value>
-Value read_json(const std::filesystem::path& file) {
+auto naming_file(const std::filesystem::path& file, const auto& read) {
   try {
-    return nlohmann::json::parse(read_text_file(file)).get<Value>();
+    return read();
   } catch (const nlohmann::json::exception& cause) {
     throw Error("{}: {}", file.string(), cause.what());
   }
+}
+
+template <typename Value>
+Value read_json(const std::filesystem::path& file) {
+  return naming_file(file, [&] { return nlohmann::json::parse(read_text_file(file)).get<Value>(); });
 }
 
 inline void write_json(const std::filesystem::path& file, const nlohmann::json& value) {

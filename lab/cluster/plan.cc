@@ -24,7 +24,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settin
                                    faults, downloads)
 
 Plan read_plan(const std::filesystem::path& file) {
-  const auto given = read_json<nlohmann::json>(file);
+  auto given = read_json<nlohmann::json>(file);
+  if (given.is_object()) given.emplace("more_addresses", nlohmann::json::array());  // 0.2.0 wrote none.
   const auto fail = [&](const std::string& key, std::string_view cause) {
     throw Error("{}: {} {}", file.string(), quoted_text(key), cause);
   };
@@ -38,7 +39,7 @@ Plan read_plan(const std::filesystem::path& file) {
     }
   }
   // The conversion would take -1 or 2.5 for a count, and pass over a key that it does not know.
-  const auto plan = read_json<Plan>(file);
+  const auto plan = naming_file(file, [&] { return given.get<Plan>(); });
   for (const nlohmann::json& difference : nlohmann::json::diff(given, plan)) {
     fail(difference.at("path"),
          difference.at("op") == "remove" ? "is not a key of a plan" : "is out of range, or not a whole number");

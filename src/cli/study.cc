@@ -73,8 +73,8 @@ void run_judge(const StudyOptions& options) {
   AuditParameters parameters = parameters_of(options);
   const StudyRoster roster = read_study_roster(options.roster, note);
   std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
-  check_physics(roster, samples);
-  const std::unique_ptr<UpdateLock> lock = options.state.empty() ? nullptr : StudyState::lock(options.state);
+  std::optional<StudyLock> lock;
+  if (!options.state.empty()) lock.emplace(options.state);
   StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
   if (state.is_of_older_rule()) {
     note(fmt::format(
@@ -83,16 +83,15 @@ void run_judge(const StudyOptions& options) {
   }
   const std::vector<Subject> subjects = state.subjects_of(roster);
 
-  Schedule schedule;
-  Measurements measurements;
+  const Schedule schedule = options.any_pairs ? schedule_sampled(subjects.size(), samples)
+                                              : draw_schedule(parameters, subjects, parse_beacon(options.beacon));
+  Measurements measurements =
+      measurements_of(schedule, samples, options.any_pairs ? Missing::kNotAsked : Missing::kNoAnswer, note);
+  keep_counted(samples, schedule, measurements);
+  check_physics(roster, samples);
   if (options.any_pairs) {
-    schedule = schedule_sampled(subjects.size(), samples);
-    measurements = measurements_of(schedule, samples, Missing::kNotAsked, note);
     fill_in_missing_directions(schedule, measurements, note);
     parameters.least_asked_percent = parameters.least_answered_percent = 0;
-  } else {
-    schedule = draw_schedule(parameters, subjects, parse_beacon(options.beacon));
-    measurements = measurements_of(schedule, samples, Missing::kNoAnswer, note);
   }
   samples = std::vector<LatencySample>();  // Frees them.
 

@@ -123,8 +123,13 @@ UpdateLock::UpdateLock(const std::filesystem::path& path) {
   for (auto waited = std::chrono::milliseconds{0}; waited < kLongestLockWait; waited += kBetweenLockTries) {
     File file(std::fopen(path_.c_str(), "wxe"));
     expect(file || errno == EEXIST, "write", path);
-    // Whoever owns `path` must be able to open what a killed run leaves. It may be gone, or not yet theirs.
-    file ? copy_access(*target, fileno(file.get())) : file.reset(std::fopen(path_.c_str(), "r+e"));
+    if (file) {
+      // Whoever may replace `path` must be able to open what a killed run leaves, and its owner to remove it.
+      copy_access(*target, fileno(file.get()));
+      fchmod(fileno(file.get()), DEFFILEMODE);
+    } else {
+      file.reset(std::fopen(path_.c_str(), "r+e"));  // It may be gone, or not yet open to all.
+    }
     const bool is_locked = file && flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0;
     expect(!file || is_locked || errno == EWOULDBLOCK, "lock", path_);
     if (is_locked && is_open_as(file.get(), path_)) {
@@ -133,7 +138,8 @@ UpdateLock::UpdateLock(const std::filesystem::path& path) {
     }
     std::this_thread::sleep_for(kBetweenLockTries);
   }
-  throw Error("another run has held {} for {} s. It may be stopped", path_.string(), kLongestLockWait.count());
+  throw Error("another run has held {} for {} s. It may be stopped. If there is none, delete that file", path_.string(),
+              kLongestLockWait.count());
 }
 
 UpdateLock::~UpdateLock() {

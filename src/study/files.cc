@@ -173,6 +173,13 @@ Measurements measurements_of(const Schedule& schedule, std::span<const LatencySa
   return measurements;
 }
 
+void keep_counted(std::vector<LatencySample>& samples, const Schedule& schedule, const Measurements& measurements) {
+  std::erase_if(samples, [&](const LatencySample& sample) {
+    const std::optional<std::uint32_t> entry = entry_of(schedule, {sample.from}, {sample.to});
+    return !entry || measurements[*entry].units != RoundTrip::of(sample.time).units;
+  });
+}
+
 void fill_in_missing_directions(const Schedule& schedule, Measurements& measurements, const Notice& notice) {
   const Measurements given = measurements;
   const Measurements heard = incoming(schedule, given);

@@ -40,6 +40,8 @@ enum class Missing : std::uint8_t { kNoAnswer, kNotAsked };
 // Unscheduled samples are ignored, and of repeated ones the least is taken. A notice counts each kind.
 Measurements measurements_of(const Schedule& schedule, std::span<const LatencySample> samples, Missing missing,
                              const Notice& notice);
+// Drops the samples that those measurements ignore.
+void keep_counted(std::vector<LatencySample>& samples, const Schedule& schedule, const Measurements& measurements);
 // Only for a mesh that gives most pairs once. A host that nobody timed still gets no time on its own word.
 void fill_in_missing_directions(const Schedule& schedule, Measurements& measurements, const Notice& notice);
 void keep_least_of_repeats(std::vector<LatencySample>& samples, const Notice& notice);

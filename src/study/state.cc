@@ -38,10 +38,16 @@ std::filesystem::path file_in(const std::filesystem::path& folder) {
 
 }  // namespace
 
-std::unique_ptr<UpdateLock> StudyState::lock(const std::filesystem::path& folder) {
+StudyLock::StudyLock(const std::filesystem::path& folder) {
   const std::filesystem::path path = file_in(folder);
-  create_directories(folder);
-  return std::make_unique<UpdateLock>(path);
+  if (create_directories(folder)) made_ = folder;
+  lock_.emplace(path);
+}
+
+StudyLock::~StudyLock() {
+  lock_.reset();
+  std::error_code not_empty;
+  std::filesystem::remove(made_, not_empty);
 }
 
 StudyState StudyState::load(const std::filesystem::path& folder) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,8 +17,6 @@ class StudyState {
   // A folder that is absent or has no state file means the first epoch. A damaged file is an Error.
   static StudyState load(const std::filesystem::path& folder);
   void save(const std::filesystem::path& folder) const;
-  // To hold from `load` to `save`, so that runs at once take turns and no epoch is lost. It makes the folder.
-  static std::unique_ptr<UpdateLock> lock(const std::filesystem::path& folder);
 
   Epoch next_epoch() const { return last_epoch_ + 1; }
   bool is_of_older_rule() const { return is_of_older_rule_; }  // Such a rule judged the last epoch.
@@ -40,6 +38,20 @@ class StudyState {
   bool is_of_older_rule_ = false;
   Epoch last_epoch_;
   std::vector<Entry> entries_;  // Sorted by id.
+};
+
+// To hold from `load` to `save`, so that runs at once take turns and no epoch is lost. It makes the folder, and takes
+// that back if nothing is saved.
+class StudyLock {
+ public:
+  explicit StudyLock(const std::filesystem::path& folder);
+  StudyLock(const StudyLock&) = delete;
+  StudyLock& operator=(const StudyLock&) = delete;
+  ~StudyLock();
+
+ private:
+  std::filesystem::path made_;  // Empty if it was there.
+  std::optional<UpdateLock> lock_;
 };
 
 }  // namespace driftway

@@ -28,6 +28,16 @@ TEST(WholeFile, KeepsItsOwnerWhenRootReplacesIt) {
   EXPECT_EQ(read_file(path), "second");
 }
 
+TEST(WholeFile, ALockThatAKilledRunLeavesCanBeTakenByWhoeverMayReplaceTheFile) {
+  using std::filesystem::perms;
+  const Scratch scratch;
+  const std::filesystem::path path = scratch.write("state", "");
+  std::filesystem::permissions(path, perms::owner_read);
+  const UpdateLock lock(path);
+  const perms writable = perms::owner_write | perms::group_write | perms::others_write;
+  EXPECT_EQ(std::filesystem::status(scratch / "state.lock").permissions() & writable, writable);
+}
+
 TEST(WholeFile, HeedsNothingThatAStrangerHasLeftInASharedFolder) {
   const Scratch scratch;
   const std::filesystem::path victim = scratch.write("victim", "mine");

@@ -224,24 +224,48 @@ struct Downloaders {
   std::deque<std::jthread> readers;
 };
 
+const std::string kSmallFile = "POST / HTTP/1.1\r\nContent-Length: 5000\r\n\r\n" + std::string(5'000, 'x');
+
+// These many addresses, all at once, get under way with a large file. It returns when each has had over a mebibyte.
+void start_heavy_downloads(const EchoServer& echoing, Downloaders& downloaders, int hosts) {
+  for (int host = 1; host <= hosts; ++host) {
+    const std::uint64_t before = echoing.server.counters().at("http_requests");
+    downloaders.add(echoing.endpoint, host, kSmallFile);
+    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") > before; }));
+  }
+  for (const RawClient& client : downloaders.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
+  for (std::uint64_t quarters = 1; std::cmp_less_equal(quarters, 5 * hosts); ++quarters) {
+    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > quarters << 18; }));
+  }
+  ASSERT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
+}
+
 TEST(HttpServerTest, ServesAnUpdateBesideFortyAddressesThatNeverStop) {
   const EchoServer echoing(limited_to(4'000'000));
   Downloaders forty;
-  // The later files of a connection are not refused, so each gets under way.
-  const std::string first = "POST / HTTP/1.1\r\nContent-Length: 5000\r\n\r\n" + std::string(5'000, 'x');
-  for (int host = 1; host <= 40; ++host) {
-    forty.add(echoing.endpoint, host, first);
-    ASSERT_TRUE(eventually([&] { return std::cmp_equal(echoing.server.counters().at("http_requests"), host); }));
-  }
-  for (const RawClient& client : forty.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
-  for (std::uint64_t mebibytes = 1; mebibytes <= 48; ++mebibytes) {
-    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > mebibytes << 20; }));
-  }
-  ASSERT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, forty, 40));
   EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 13000\r\n\r\n" + std::string(13'000, 'x')),
               StartsWith("HTTP/1.0 200 "));
   const RawClient one_more(echoing.endpoint, loopback(41));
   one_more.send("GET /large HTTP/1.0\r\n\r\n");
+  EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") == 1; }));
+}
+
+TEST(HttpServerTest, ServesALargeFileToANewAddressBesideFourThatNeverStop) {
+  const EchoServer echoing(limited_to(4'000'000));
+  Downloaders four;
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, four, 4));
+  four.add(echoing.endpoint, 5, "GET /large HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 9; }));
+  ASSERT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));  // So it has been answered.
+  EXPECT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
+}
+
+TEST(HttpServerTest, ASmallFileFirstBuysALargeOneNoPlaceInAFullQueue) {
+  const EchoServer echoing(limited_to(4'000'000));
+  Downloaders ten;
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, ten, 10));
+  ten.add(echoing.endpoint, 11, kSmallFile + "GET /large HTTP/1.0\r\n\r\n");
   EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") == 1; }));
 }
 

@@ -1,10 +1,12 @@
 """The nginx configuration of docs/clients.md, in front of a live node."""
 
 import http.client
+import http.server
 import re
 import shutil
 import socket
 import subprocess
+import threading
 import time
 import unittest
 from collections import Counter
@@ -24,7 +26,7 @@ class Proxy(OperatorTest):
         for founder in founders:
             founder.start("--new")
         self.node = founders[0]
-        self.start_proxy(self.node)
+        self.start_proxy(self.node, self.node.public_url)
         self.node.wait_for("/v1/status", lambda status: status["last_complete"])
         self.repeats_do_not_reach_the_node()
         self.an_error_is_not_kept()
@@ -33,9 +35,28 @@ class Proxy(OperatorTest):
             founder.stop()
         self.outlive_the_last_verdict()
 
-    def start_proxy(self, node: Operator) -> None:
+    def test_a_cache_does_not_hide_that_its_node_has_not_caught_up(self) -> None:
+        statuses = [200, 503]
+
+        class Node(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_response(statuses.pop(0))
+                self.send_header("Cache-Control", "max-age=1")
+                self.end_headers()
+
+        upstream = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Node))
+        threading.Thread(target=upstream.serve_forever, daemon=True).start()
+        self.addCleanup(upstream.shutdown)
+        self.node = self.found("ada", "ben", "cy")[0]
+        self.start_proxy(self.node, f"http://127.0.0.1:{upstream.server_port}")
+        while statuses:
+            answer = self.ask("/v1/epochs/latest/update")
+            time.sleep(0.2)
+        self.assertEqual(answer.status, 503)
+
+    def start_proxy(self, node: Operator, upstream: str) -> None:
         (recipe,) = re.findall(r"(?s)```nginx\n(.*?)```", (DOCS / "clients.md").read_text())
-        recipe = recipe.replace("/var/cache/nginx", "cache").replace("http://127.0.0.1:7401", node.public_url)
+        recipe = recipe.replace("/var/cache/nginx", "cache").replace("http://127.0.0.1:7401", upstream)
         listen = f"listen {node.address}:{PROXY_PORT}"
         recipe = recipe.replace("listen 80", listen).replace("listen [::]:80;", "")
         recipe += f"server {{ {listen} default_server; return 404; }}"  # As Debian's default site.

@@ -68,6 +68,13 @@ refuses "in microseconds" judge --roster roster.csv --beacon "$beacon" --state u
 refuses "in microseconds" fit --hosts roster.csv --rtts <(scaled 1000)
 [[ ! -e unit ]]
 
+# Ignored rows say nothing of the unit, though they are most: unscheduled pairs, and all but the least of repeats.
+awk -F, 'FNR == 1 { next } NR == FNR { scheduled[$1, $2]; next } { ids[$1] }
+  END { for (a in ids) for (b in ids) if (a != b && !((a, b) in scheduled)) print a "," b ",9999" }' rtts.csv truth.csv >filler.csv
+scaled 1000 | tail -n +2 >late.csv
+cat rtts.csv filler.csv late.csv late.csv >padded.csv
+"$audit" judge --roster roster.csv --beacon "$beacon" --state padded --rtts padded.csv | cmp - verdict.csv
+
 # A mesh that gives each pair once has the same verdict, but for the host that nobody timed.
 "$audit" judge --any-pairs --roster roster.csv --rtts rtts.csv >both.csv
 LC_ALL=C awk -F, 'NR == 1 || $1 < $2' rtts.csv >once.csv

@@ -121,14 +121,14 @@ void Session::answer() {
   then(&Session::answer, Readiness::kNone, now() + kBetweenTries);
 }
 
-// A client that is refused the later files of its refresh must download the first again elsewhere.
+// A client that is refused the later files of its refresh must download the first again elsewhere. Sources that keep
+// downloading can fill only half of the queue for heavy turns, so the rest stays open to others.
 bool Session::admits(std::size_t bytes) {
   if (bytes <= SendTurns::kShortBytes) return true;
   const bool is_under_way = downloads_ > 0 && downloads_ < kMostFilesARefresh;
-  const bool will_be_heavy = bytes > RecentUse::kUsualBytes || shared_.use.is_heavy(now(), source_);
-  const bool is_crowded =
-      shared_.turns.is_crowded(now(), bytes) || (will_be_heavy && shared_.heavy.size() >= kMostHeavyTurns);
-  if (!is_under_way && is_crowded) return false;
+  if (bytes > RecentUse::kUsualBytes && shared_.heavy.size() >= 2 * kMostHeavyTurns) return false;
+  const bool has_had_its_share = shared_.use.is_heavy(now(), source_) && shared_.heavy.size() >= kMostHeavyTurns;
+  if (!is_under_way && (has_had_its_share || shared_.turns.is_crowded(now(), bytes))) return false;
   ++downloads_;
   return true;
 }
