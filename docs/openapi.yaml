@@ -223,6 +223,7 @@ components:
       properties:
         network: *hash
         name: {type: string}
+        settings: *hash
         time_ms: {type: integer}
         epoch: *whole
         stage: {enum: [open, closed, decided, sealed]}
@@ -251,7 +252,7 @@ components:
         waiting_changes: *whole
         probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
-      minProperties: 30
+      minProperties: 31
     HostedRelays:
       type: object
       required: [relays]

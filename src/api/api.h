@@ -28,6 +28,7 @@ struct ApiSources {
   std::function<std::shared_ptr<const NodeView>()> view;  // May lag behind the archive, and never leads it.
   std::function<std::optional<Admission>(Bytes)> submit;  // Waits for the node. Empty if it is too busy.
   std::function<std::vector<RelayHealth>()> hosted = [] { return std::vector<RelayHealth>(); };
+  Digest settings;
 };
 
 // One epoch's accounts, which are made on a thread of its own.

@@ -68,6 +68,7 @@ HttpResponse status(const Call& call) {
   return json_response({
       {"network", call.sources.network->id},
       {"name", call.genesis().name},
+      {"settings", call.sources.settings},
       {"time_ms", unix_ms(call.sources.clock.now().wall)},
       {"epoch", view.epoch},
       {"stage", kStageNames.at(static_cast<std::size_t>(view.stage))},

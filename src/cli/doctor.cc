@@ -47,6 +47,7 @@ class Doctor {
   int examine() {
     check("genesis", [&] { return genesis(); });
     check("directory", [&] { return directory(); });
+    if (config_.relays.size() > 1) check("keys", [&] { return keys(); });
     if (network_) check("store", [&] { return store(); });
     check("clock", [&] { return clock(); });
     check("node", [&] { return node(); });
@@ -88,6 +89,8 @@ class Doctor {
     return fmt::format("{} relays", directory_->by_id.size());
   }
 
+  std::string keys() const { return fmt::format("{} different ones", read_keys_of(config_).size()); }
+
   std::string store() {
     if (!store_exists(config_.data)) throw Doubt("there is none yet: start the node once with --new or --recover");
     require_writable(config_.data);
@@ -105,6 +108,10 @@ class Doctor {
     if (!config_.relays.empty()) check_is_no_copy(config_.data, unstamped_store_of(config_));
     const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;
     if (auto state = archive->load<State>(Table::kState, epoch)) state_ = std::move(*state);
+    if (const std::optional<TrustedCommittee>& trusted = config_.checkpoint) {
+      const auto stored = archive->load<CommitteeKeys>(Table::kCommittee, network_->genesis.term_start(trusted->epoch));
+      if (stored) trusted->check(committee_hash(*stored));
+    }
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;
     if (free_bytes < kFullBytes) throw Error("its disk is full");
     if (free_bytes < kLeastFreeBytes) throw Doubt("only {} MB are free on its disk", free_bytes / 1'000'000);
@@ -139,6 +146,7 @@ class Doctor {
     const Json& status = running_->status;
     if (network_) running_->require_network(network_->id);
     running_->require_no_trouble();
+    running_->require_file_of(config_);
     if (status.at("caught_up") != true) throw Doubt("it is running, and has not caught up with its peers");
     if (!status.at("seats").empty() && status.at("voting") != true) {
       throw Doubt("its seats do not vote: {}", status.at("abstains_because").get<std::string>());
@@ -205,11 +213,12 @@ class Doctor {
 
   std::string peers() const {
     const std::set<Endpoint> own = own_endpoints();
-    std::set<Endpoint> tried(config_.seeds.begin(), config_.seeds.end());
+    std::set<Endpoint> tried;
     for (const std::uint32_t index : Random(system_entropy(), "doctor").permutation(state_.roster.size())) {
       const auto endpoint = state_.roster[index].entry.description.peer_endpoint(config_.families());
       if (endpoint && !own.contains(*endpoint) && tried.size() < kPeersToTry) tried.insert(*endpoint);
     }
+    tried.insert(config_.seeds.begin(), config_.seeds.end());
     if (tried.empty()) return "the roster has no other node";
     const std::size_t reached = reachable(tried).size();
     if (reached == 0) throw Error("none of {} accepts a connection. Check the firewall, or add `seeds`", tried.size());

@@ -48,8 +48,14 @@ void LocalNode::require_network(const NetworkId& network) const {
   if (status.at("network") != to_hex(network)) throw Error("the node at {} is running with another genesis", url);
 }
 
+void LocalNode::require_file_of(const NodeConfig& config) const {
+  if (status.at("settings") == to_hex(config.file_digest)) return;
+  throw Error("the settings have changed since the node at {} started: restart it", url);
+}
+
 void LocalNode::require_no_trouble() const {
-  if (!status.contains("troubles")) throw Error("the node is of an older release than this program: restart it");
+  if (!status.contains("troubles") || !status.contains("settings"))
+    throw Error("the node is of an older release than this program: restart it");
   const auto troubles = status.at("troubles").get<std::vector<std::string>>();
   if (!troubles.empty()) throw Error("{}", fmt::join(troubles, "; "));
   if (awaits_assessment(*this)) throw Error("the node cannot tell whether its relays are verified: see its log");

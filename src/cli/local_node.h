@@ -15,6 +15,7 @@ struct LocalNode {
   const Json* find(const NodeConfig& config,
                    const RelayConfig& relay) const;      // Null unless it runs with these settings.
   void require_network(const NetworkId& network) const;  // Throws Error if it is of another.
+  void require_file_of(const NodeConfig& config) const;  // Throws Error if that was edited since its start.
   void require_no_trouble() const;  // Throws Error with what its operator must see to, apart from failing relays.
 };
 

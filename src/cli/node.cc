@@ -48,7 +48,7 @@ void run_node_command(const NodeOptions& options) {
 
   const NodeConfig config = read_config(options.config);
   // A slip in a key file would otherwise show only after --new has been used up.
-  for (const RelayConfig& relay : config.relays) read_key_file(relay.key_file);
+  read_keys_of(config);
   for (const RelayConfig& relay : config.relays) {
     const std::optional<std::string> problem = binding_problem(config, relay);
     if (problem) spdlog::warn("relay {:?}: {}", relay.description.id, *problem);

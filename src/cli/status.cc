@@ -94,6 +94,7 @@ void run_status(const HealthOptions& options) {
   write_output(options.json ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
   if (config) require_settings(node, *config);
   node.require_no_trouble();
+  if (config) node.require_file_of(*config);
   if (node.status.at("caught_up") != true) throw Error("the node has not caught up with its peers");
   const auto failing = std::count_if(node.relays.begin(), node.relays.end(),
                                      [](const Json& relay) { return relay.at("failing") == true; });

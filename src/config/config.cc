@@ -1,5 +1,7 @@
 #include "config/config.h"
 
+#include <fmt/ostream.h>
+
 #include <set>
 
 #include "base/loopback.h"
@@ -181,6 +183,7 @@ NodeConfig read_config(const fs::path& file) {
   }
   read_relays(top, file, config);
   name_mirror(config);
+  config.file_digest = hash_bytes("node settings", bytes_of(fmt::to_string(fmt::streamed(document))));
   return config;
 }
 

@@ -36,6 +36,7 @@ struct NodeConfig {
   std::uint32_t http_mbit = 5;  // Half of the slowest line that is planned for. 0: no limit.
   std::optional<TrustedCommittee> checkpoint;
   std::vector<RelayConfig> relays;
+  Digest file_digest;  // Of the keys and values that it was read from, whatever their order, spaces and comments.
 
   bool operator==(const NodeConfig&) const = default;
   Families families() const;  // That the node has an address of, and so can dial.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "base/quoted_text.h"
 #include "files/content.h"
 #include "files/csv_reader.h"
@@ -36,6 +38,18 @@ SecretKey read_key_file(const fs::path& file) {
   } catch (const Invalid&) {  // Its message might quote the secret.
     throw Error("{} is not a key file, which is one line of 64 hex digits", file.string());
   }
+}
+
+std::vector<SecretKey> read_keys_of(const NodeConfig& config) {
+  std::vector<SecretKey> keys;
+  std::set<PublicKey> seen;
+  for (const RelayConfig& relay : config.relays) {
+    keys.push_back(read_key_file(relay.key_file));
+    if (!seen.insert(keys.back().public_key()).second) {
+      throw Error("two relays have the key in {}", relay.key_file.string());
+    }
+  }
+  return keys;
 }
 
 void write_key_file(const fs::path& file, const SecretKey& key) {

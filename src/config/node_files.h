@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "config/config.h"
 #include "format1/network.h"
 #include "log/context.h"
 #include "roster/directory.h"
@@ -12,6 +13,7 @@ namespace driftway {
 // The seed in hex, on one line. A file that anyone but its owner may read or write is refused.
 SecretKey read_key_file(const std::filesystem::path& file);
 void write_key_file(const std::filesystem::path& file, const SecretKey& key);  // Never over another.
+std::vector<SecretKey> read_keys_of(const NodeConfig& config);                 // By relay. No two may be the same.
 
 std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);           // Holds encode(genesis).
 std::optional<format1::Network> read_format1_genesis_file(const std::filesystem::path& file);  // Empty if it is newer.

@@ -36,14 +36,12 @@ NodeSettings settings_of(const NodeConfig& config) {
                         .archive = config.archive,
                         .recent_epochs = config.recent_epochs,
                         .checkpoint = config.checkpoint};
-  std::set<PublicKey> keys;
+  const std::vector<SecretKey> keys = read_keys_of(config);
   for (const RelayConfig& relay : config.relays) {
-    const SecretKey key = read_key_file(relay.key_file);
-    if (!keys.insert(key.public_key()).second) throw Error("two relays have the key in {}", relay.key_file.string());
     if (const auto problem = claim_problem(relay.description.claim)) {
       spdlog::warn("relay {:?} cannot be verified: {}", relay.description.id, *problem);
     }
-    settings.relays.push_back({key, relay.description, relay.leaving});
+    settings.relays.push_back({keys[settings.relays.size()], relay.description, relay.leaving});
   }
   return settings;
 }

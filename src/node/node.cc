@@ -65,7 +65,8 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            *environment.clock,
                            view,
                            [&driver](Bytes report) { return driver.submit(std::move(report)); },
-                           [&monitor] { return monitor.relays(); }};
+                           [&monitor] { return monitor.relays(); },
+                           config.file_digest};
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};
   if (const std::size_t percent = connections_percent(config); percent < 100) {

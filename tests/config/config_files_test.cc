@@ -90,7 +90,9 @@ TEST(Config, ReadsBackWhatItWrites) {
   config.relays[1].leaving = true;
   config.public_page = true;
   config.relays[2].probe_listen = {parse_endpoint("127.0.0.1:9")};
-  EXPECT_EQ(read_config(network.scratch.write("node.toml", config_text(config))), config);
+  const NodeConfig read = read_config(network.scratch.write("node.toml", config_text(config)));
+  config.file_digest = read.file_digest;
+  EXPECT_EQ(read, config);
 }
 
 TEST(Config, AFollowerNeedsOnlyGenesisAndData) {

@@ -72,6 +72,30 @@ class HealthTest(NetworkTest):
         shutil.copy(self.genesis, node.folder)
         promise(fails_with(node, "status", "another genesis"), "status answers for another network")
 
+    def test_any_edit_that_the_node_does_not_run_with(self):
+        (node,) = self.launch(1)
+        node.edit("archive = false", "archive=false  # Only the form differs.")
+        self.assertNotIn("restart it", node.tool("status").stderr.lower())
+        node.edit("archive=false", "archive = true")
+        for command in ("status", "doctor"):
+            promise(fails_with(node, command, "settings have changed"), f"{command} is content")
+
+    def test_slips_that_stop_a_node_at_its_start(self):
+        (node,) = self.launch(1)
+        node.stop()
+        node.edit("archive =", f'checkpoint = "1:{"ab" * 32}"\narchive =')
+        promise(fails_with(node, "doctor", "checkpoint"), "doctor passes a checkpoint that the store contradicts")
+        relay = "[[relay]]" + node.config.read_text().split("[[relay]]")[1]
+        second = re.sub(r"(?m)^(id = .*)\"$", r'\1-2"', re.sub(r"(?m)^probe_port = \d+", "probe_port = 7777", relay))
+        node.config.write_text(node.config.read_text() + second)
+        promise(fails_with(node, "doctor", "two relays have the key"), "doctor passes one key for two relays")
+
+    def test_seeds_that_have_gone_are_no_fault(self):
+        node, _ = self.launch(2)
+        gone = ", ".join(f'"127.0.0.1:{port}"' for port in range(1, 9))
+        node.edit("seeds = []", f"seeds = [{gone}]")
+        self.assertRegex(node.tool("doctor").stdout, r"(?m)^ok +peers")
+
     def test_a_store_that_the_node_cannot_write(self):
         (node,) = self.launch(1)
         node.stop()

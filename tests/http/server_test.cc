@@ -20,8 +20,10 @@ using testing::Not;
 using testing::StartsWith;
 
 constexpr std::size_t kLargeBytes = 32 << 20;
+constexpr std::size_t kMediumBytes = 256 << 10;
 
 HttpResponse echo(const HttpRequest& request) {
+  if (request.target == "/medium") return response_of(kBinaryType, std::string(kMediumBytes, 'x'));
   if (request.target == "/large") {
     const auto file = std::make_shared<MemoryFile>(std::string(kLargeBytes, 'x') + ".");
     HttpResponse response = response_of(kBinaryType, "");
@@ -259,6 +261,17 @@ TEST(HttpServerTest, ServesALargeFileToANewAddressBesideFourThatNeverStop) {
   ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 9; }));
   ASSERT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));  // So it has been answered.
   EXPECT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
+}
+
+TEST(HttpServerTest, LetsAnExportFinishBesideFourAddressesThatNeverStop) {
+  const EchoServer echoing(limited_to(4'000'000));
+  Downloaders four;
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, four, 4));
+  std::string files;
+  for (int file = 0; file < 8; ++file) files += "GET /medium HTTP/1.1\r\n\r\n";
+  const RawClient auditor(echoing.endpoint, loopback(5));
+  auditor.send(files + "GET / HTTP/1.0\r\n\r\n");
+  EXPECT_GT(auditor.read_until_closed().size(), 8 * kMediumBytes);
 }
 
 TEST(HttpServerTest, ASmallFileFirstBuysALargeOneNoPlaceInAFullQueue) {

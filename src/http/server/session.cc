@@ -13,6 +13,7 @@ constexpr Milliseconds kLinger{1'000};
 constexpr std::size_t kBytesAReceive = 4096;
 constexpr Milliseconds kBetweenTries{20};  // Of a request whose answer is not ready.
 constexpr std::uint64_t kMostFilesARefresh = 4;
+constexpr std::uint64_t kMostFilesAnExport = 16;
 constexpr const char* kRetryAfterSeconds = "5";
 constexpr std::size_t kMostHeavyTurns = 4;  // Their pieces take 0.1 s, which makes no crowd.
 constexpr int kMostUnsentBytes = 128 << 10;
@@ -125,10 +126,11 @@ void Session::answer() {
 // downloading can fill only half of the queue for heavy turns, so the rest stays open to others.
 bool Session::admits(std::size_t bytes) {
   if (bytes <= SendTurns::kShortBytes) return true;
-  const bool is_under_way = downloads_ > 0 && downloads_ < kMostFilesARefresh;
+  const auto is_within = [&](std::uint64_t files) { return downloads_ > 0 && downloads_ < files; };
   if (bytes > RecentUse::kUsualBytes && shared_.heavy.size() >= 2 * kMostHeavyTurns) return false;
   const bool has_had_its_share = shared_.use.is_heavy(now(), source_) && shared_.heavy.size() >= kMostHeavyTurns;
-  if (!is_under_way && (has_had_its_share || shared_.turns.is_crowded(now(), bytes))) return false;
+  if (has_had_its_share && !is_within(kMostFilesAnExport)) return false;
+  if (shared_.turns.is_crowded(now(), bytes) && !is_within(kMostFilesARefresh)) return false;
   ++downloads_;
   return true;
 }
