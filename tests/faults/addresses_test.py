@@ -43,6 +43,14 @@ class AddressesTest(NetworkTest):
         self.stop_all_over_a_close()
         self.expect_to_resume()
 
+    def test_two_families_with_only_a_follower_that_has_both(self):
+        for address in 3 * ["10.0.{k}.1"] + 3 * ["fd00:{k}::1"]:
+            self.machine(1, [address])
+        self.machine(0, ["10.0.{k}.1 fd00:{k}::1"]).set("peer_listen", ["0.0.0.0:7400", "[::]:7400"])
+        self.begin()
+        self.stop_all_over_a_close()
+        self.expect_to_resume()
+
     def test_the_largest_node_comes_back_at_another_address(self):
         mover, *_ = [self.machine(relays) for relays in (3, 1, 1, 1)]
         self.begin()

@@ -1,6 +1,5 @@
 // A quorum that is up and can talk seals, however its nodes are addressed.
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -71,8 +70,26 @@ TEST(Addresses, MembersOfTwoFamiliesSealThroughANodeWithoutASeat) {
   machine.start();
   scene.simulation.run_for(Seconds{20});
   ASSERT_EQ(machine.view().peers, 4);
-  KNOWN_BUG("members-joined-by-a-non-member-stall",
-            scene.simulation.run_until([&] { return scene.open_epoch() > Epoch{0}; }, Seconds{240}));
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > Epoch{0}; }, Seconds{240}));
+}
+
+// Each half has links to members enough of its own, and the bridge is also needed for the reports and after a restart.
+TEST(Addresses, AGoBetweenCarriesWholeEpochs) {
+  Scene scene({.honest_nodes = 8, .honest_relays = 8, .seats = 8, .families = {kIpv4, kIpv6}});
+  scene.simulation.disturb(kUntilHealed);
+  scene.simulation.add_machine(scene.simulation.population.empty_node(kIpv4 | kIpv6)).start();
+  scene.run_epochs(2);
+  EXPECT_EQ(scene.record({1}).block->header.reports, 8);
+  scene.run_to_close(Seconds{9});
+  scene.node(8).restart();
+  expect_a_seal_soon(scene);
+}
+
+TEST(Addresses, NobodyIsAGoBetweenWhileMembersCanLink) {
+  Scene scene({.followers = 1});
+  scene.node(0).kill();
+  scene.run_epochs(3);
+  for (Host host = 1; host < 5; ++host) EXPECT_EQ(scene.node(host).view().counters["epochs_with_go_betweens"], 0);
 }
 
 TEST(Addresses, TwoNodesKeepOneLinkHoweverManyTheyHave) {

@@ -80,10 +80,11 @@ struct Progress {
   Epoch epoch;
   Stage stage{};
   bool member = false;
-  bool overlay = false;                // The sender wants reports, dealings and changes to flow over this link.
-  View view;                           // Between members only.
-  std::vector<Digest> blocks;          // Likewise: the latest proposed blocks that it can serve.
-  bool needs_dealings = false;         // Likewise: invalid dealings have taken slots that others may count as valid.
+  bool overlay = false;         // The sender wants reports, dealings and changes to flow over this link.
+  View view;                    // Between members only.
+  std::vector<Digest> blocks;   // Likewise: the latest proposed blocks that it can serve.
+  bool needs_dealings = false;  // Likewise: invalid dealings have taken slots that others may count as valid.
+  // To others, since older releases take no new field: go-betweens are needed.
   bool close_is_out_of_reach = false;  // Likewise: by the sender's clock, no epoch lasts until the logged close.
   bool catching_up = false;            // The sender has no reason to think that its epoch is the network's.
 

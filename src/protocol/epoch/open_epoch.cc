@@ -66,7 +66,7 @@ Progress OpenEpoch::progress() const {
   const std::vector<Digest>& blocks = candidates_.held();
   return {.epoch = context_->epoch(),
           .stage = stage_,
-          .member = roles_.is_member(),
+          .member = follows_votes(),
           .view = voter_.view(),
           .blocks = {blocks.end() - std::min<std::ptrdiff_t>(std::ssize(blocks), kMostBlocksNamed), blocks.end()},
           .needs_dealings = dealer_.is_in_need(),
@@ -138,7 +138,7 @@ void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {
   const Topic topic = items.topic;
-  if (topic == Census::kAnswers && roles_.is_member()) return census_.on_answers(items.parts);
+  if (topic == Census::kAnswers && follows_votes()) return census_.on_answers(items.parts);
   if (!takes_topic(progress(), topic)) return;
   for (const Part& item : items.parts) {
     if (pool_.held(topic).has(item.slot)) continue;
@@ -171,6 +171,7 @@ void OpenEpoch::advance() {
     if (stage_ == Stage::kDecided) sealer_.advance();
     if (stage_ == Stage::kDecided && sealer_.is_done()) commit_seal();
   }
+  if (peers_.begin_to_use_go_betweens(stage_)) gossip_.on_peer_progress();
   if (stage_ != Stage::kSealed) gossip_.advance(progress());
   if (next_epoch_at_ && outbox_.due(*next_epoch_at_)) {
     next_epoch_at_.reset();
@@ -223,7 +224,10 @@ void OpenEpoch::advance_until_decided() {
     publish_lists(unlisted);
     outbox_.note_step("listed");
   }
-  if (roles_.is_member()) voter_.advance();
+  if (follows_votes()) voter_.advance();
+  if (follows_votes() && !guard_.votes()) {  // Others may be able to get the block only through this node.
+    candidates_.pursue(voter_.consensus().wanted_blocks(), context_->leader(voter_.view()));
+  }
   if (!candidates_.held().empty()) speculation_.on_valid_proposal(candidates_.find(candidates_.held().back()));
   speculation_.advance();
 }

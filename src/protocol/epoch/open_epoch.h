@@ -33,6 +33,7 @@ class OpenEpoch {
   }
 
  private:
+  bool follows_votes() const { return roles_.is_member() || peers_.uses_go_betweens(); }
   void on_items(LinkId link, const Items& items);
   void offer_listed_reports(LinkId link, const Part& list);
   bool may_push_blocks(LinkId link) const;

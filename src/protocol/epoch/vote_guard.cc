@@ -49,7 +49,7 @@ void VoteGuard::advance() {
   const bool may_declare = local_.caught_up_at && !local_.awaits_release;
   if (may_declare && std::exchange(nonce_is_due_, false)) publish_nonce();
   in_quarantine_ |= census_.declared();
-  if (!may_declare || !roles_.is_member()) return;
+  if (!may_declare) return;
   if (need() == Need::kCopies) census_.answer(in_quarantine_);
   census_.spread(need() != Need::kCopies);
 }

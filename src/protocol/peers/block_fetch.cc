@@ -127,7 +127,8 @@ std::optional<Block> BlockFetch::ask_for_the_rest(Attempt& attempt) {
   require(!attempt.tagged, "the parts are not those of the block");
   outbox_.count("blocks_fetched_by_tags");
   needs_tags_since_ = outbox_.now.steady;
-  turn_ = outbox_.random.below(peers_.where([](const Progress& theirs) { return theirs.member; }).size() + 1);
+  const std::size_t members = peers_.where([](const Progress& theirs) { return theirs.member; }).size();
+  turn_ = outbox_.random.below(std::min(members, peers_.overlay().context().keys.size()) + 1);
   fetched_without_tags_ = std::move(attempt.fetched);
   attempts_.restart();
   return std::nullopt;

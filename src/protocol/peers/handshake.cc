@@ -143,7 +143,7 @@ void Peers::recognise(Peer& peer) {
     if (!peer.proof && peer.endpoints.contains(endpoint)) peer.seats.add(seat.value);
   }
   ever_linked_ |= peer.seats;
-  if (peer.progress) peer.progress->member = peer.says_member && !peer.seats.empty();
+  note_membership(peer);
 }
 
 // Whether the far end can tell from this link which seats this node holds.

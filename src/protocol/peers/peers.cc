@@ -38,6 +38,8 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   member_shortcuts_.clear();
   let_us_down_.clear();
   ever_linked_ = {};
+  closed_at_.reset();
+  uses_go_betweens_ = false;
   roll_call_.forget();
   for (auto& [link, peer] : peers_) {
     peer.drawn_place = peer.key ? overlay_.place_here(*peer.key) : std::nullopt;
@@ -135,7 +137,7 @@ void Peers::on_progress(LinkId link, Peer& peer, const Progress& progress) {
   if (progress.has_reached(furthest_.epoch, furthest_.stage)) furthest_ = {progress.epoch, progress.stage};
   peer.says_member = progress.member;
   peer.progress_at = peer.heard_at = outbox_.now.steady;
-  peer.progress->member = progress.member && !peer.seats.empty();
+  note_membership(peer);
   tell(link, peer);
   if (is_new && !peer.dialled) make_room();
 }
@@ -182,7 +184,7 @@ void Peers::make_room() {
 
 void Peers::advance(const Progress& own) {
   const bool changed = std::exchange(own_, own) != own;
-  if (own.member && (own.stage == Stage::kClosed || own.close_is_out_of_reach)) call_roll();
+  if (overlay_.roles().is_member() && (own.stage == Stage::kClosed || own.close_is_out_of_reach)) call_roll();
   roll_call_.advance(own);
   const bool maintaining = outbox_.due(maintain_at_);
   if (maintaining) maintain();
@@ -286,6 +288,8 @@ void Peers::tell(LinkId link, Peer& peer) {
     progress.blocks = own_.blocks;
     progress.needs_dealings = own_.needs_dealings;
     progress.close_is_out_of_reach = own_.close_is_out_of_reach;
+  } else {
+    progress.needs_dealings = uses_go_betweens_;
   }
   if (peer.told == progress && outbox_.now.steady < peer.told_at + outbox_.timeouts.heartbeat) return;
   outbox_.send(link, progress);

@@ -19,7 +19,8 @@ struct Peer {
 
   std::optional<std::size_t> place;  // 0 between members, or as Overlay draws. Without one, it dialled as a guest.
   bool overlay = false;              // This node wants reports to flow over the link.
-  std::optional<Progress> progress;  // Empty until the handshake ends. `member` is set only if it has a seat.
+  std::optional<Progress> progress;  // Empty until the handshake ends. `member` is set only if it has a seat,
+  // or is taken for a go-between.
   bool says_member = false;
   bool is_relay = false;  // It dialled with a key that the log or the directory has.
 
@@ -103,6 +104,10 @@ class Peers {
   bool quorum_says(const std::function<bool(const Progress&)>& holds, SteadyTime since = {}) const;
   void call_roll() { roll_call_.call(); }  // In every step in which the node waits for a quorum's word.
 
+  // See go_betweens.cc. The first is for every step, and says whether it has begun in this one.
+  bool begin_to_use_go_betweens(Stage own);
+  bool uses_go_betweens() const { return uses_go_betweens_; }
+
   // Each link may be served so much a second, and much less while all of them together take too much.
   bool may_serve(LinkId link) const { return peers_.at(link).allowance.available(outbox_.now.steady); }
   void charge(LinkId link, std::size_t bytes);
@@ -142,6 +147,9 @@ class Peers {
   void recognise(Peer& peer);
   bool knows_us(const Peer& peer) const;
 
+  void note_membership(Peer& peer) const;
+  bool needs_go_betweens() const;
+
   void on_progress(LinkId link, Peer& peer, const Progress& progress);
   void assign_places();
   void make_room();
@@ -165,8 +173,10 @@ class Peers {
   std::shared_ptr<const Directory> directory_ = std::make_shared<const Directory>();
   Dialler dialler_;
   std::map<LinkId, Peer> peers_;
-  std::map<Endpoint, Answer> answers_;  // While some link has that session.
-  Bitmap ever_linked_;                  // Seats, in this epoch.
+  std::map<Endpoint, Answer> answers_;   // While some link has that session.
+  Bitmap ever_linked_;                   // Seats, in this epoch.
+  std::optional<SteadyTime> closed_at_;  // Likewise.
+  bool uses_go_betweens_ = false;
   RollCall roll_call_{outbox_, *this};
   std::set<Endpoint> overlay_endpoints_;  // As last chosen.
   std::set<PeerName> let_us_down_;
