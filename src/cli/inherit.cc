@@ -1,5 +1,7 @@
 #include "node/inherit.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cli/commands.h"
 #include "cli/operator_commands.h"
 #include "config/config.h"
@@ -17,15 +19,39 @@ struct InheritOptions {
   std::filesystem::path data;
 };
 
+// Takes a damaged value for a missing one. No node may start on this folder again, so --recover is no advice here.
+class OldStore final : public Archive {
+ public:
+  OldStore(const std::filesystem::path& folder, std::uint8_t format) try
+      : folder_(folder.string()), store_(open_archive(folder, format)) {
+    store_->get({Table::kHead});
+  } catch (const Damaged&) {
+    throw Error("{} is too damaged to be read", folder.string());
+  }
+
+  std::optional<Bytes> get(const Key& key) const override try { return store_->get(key); } catch (const Damaged&) {
+    if (damaged_.insert(key).second) {
+      spdlog::warn("table {}, epoch {} of {} is damaged, and is left out: other folders must supply it",
+                   static_cast<int>(key.table), own_number_of(key.epoch).value, folder_);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::string folder_;
+  std::unique_ptr<Archive> store_;
+  mutable std::set<Key> damaged_;
+};
+
 void inherit_from(const InheritOptions& options, const auto& old_network, std::uint8_t format) {
   const NodeConfig config = read_config(options.config);
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
-  const std::unique_ptr<Archive> old = open_archive(options.data, format);
-  check_network_of(*old, options.data, old_network.id);
+  const OldStore old(options.data, format);
+  check_network_of(old, options.data, old_network.id);
   const std::unique_ptr<Store> store = open_data_folder(config, *network, std::nullopt);
   write_output(
-      fmt::format("copied {} epochs into {}\n", inherit(*store, *network, *old, old_network), config.data.string()));
-  check_nothing_is_left_behind(*store, *network, *old, old_network);
+      fmt::format("copied {} epochs into {}\n", inherit(*store, *network, old, old_network), config.data.string()));
+  check_nothing_is_left_behind(*store, *network, old, old_network);
 }
 
 void run_inherit(const InheritOptions& options) {

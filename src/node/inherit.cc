@@ -1,13 +1,10 @@
 #include "node/inherit.h"
 
-#include <spdlog/spdlog.h>
-
 #include "format1/audit.h"
 #include "log/replay.h"
 #include "protocol/epoch/journal.h"
 #include "protocol/format1_salvage.h"
 #include "protocol/sync/predecessor.h"
-#include "store/sqlite_store.h"
 
 namespace driftway {
 namespace {
@@ -74,10 +71,12 @@ bool has_rival_of(const Predecessor& log, const Archive& old) {
                      : is_rival(old.load<Decision>(Table::kDecision, log.last));
 }
 
-std::vector<Write> whole_epoch(const Predecessor& log, const Archive& old, Generation generation, Epoch epoch) try {
+std::vector<Write> whole_epoch(const Predecessor& log, const Archive& old, Generation generation, Epoch epoch) {
   if (log.format1) {
-    return old.get({Table::kOpenings, epoch}) ? writes_of(generation, format1::load_epoch(old, epoch))
-                                              : std::vector<Write>{};
+    const auto is_there = [&](Table table) { return old.get({table, epoch}).has_value(); };
+    if (!std::ranges::all_of(std::array{Table::kOpenings, Table::kDecision, Table::kBlock, Table::kSeal}, is_there))
+      return {};
+    return writes_of(generation, format1::load_epoch(old, epoch));
   }
   std::vector<Write> writes;
   for (const Table table : {Table::kOpenings, Table::kState, Table::kDecision, Table::kBlock, Table::kSeal}) {
@@ -85,9 +84,6 @@ std::vector<Write> whole_epoch(const Predecessor& log, const Archive& old, Gener
     if (!writes.back().value) return {};
   }
   return writes;
-} catch (const Damaged& cause) {
-  spdlog::warn("leaving out epoch {}: {}", epoch.value, cause.what());
-  return {};
 }
 
 // Each commit erases the node's account of that log, which it then takes afresh. A relaunch keeps the length of terms.
@@ -98,8 +94,10 @@ std::size_t copy_log(Store& store, const Genesis& genesis, Generation generation
     for (const auto& each : handovers)
       std::ranges::move(writes_of_handover(generation, each), std::back_inserter(writes));
   };
-  log.format1 ? add(format1::load_handovers(genesis.term_epochs, old, {}, log.last))
-              : add(load_handovers(genesis, old, {}, log.last));
+  for (Epoch term; term + genesis.term_epochs <= log.last; term = term + genesis.term_epochs) {  // Past any gap.
+    log.format1 ? add(format1::load_handovers(genesis.term_epochs, old, term, term + genesis.term_epochs))
+                : add(load_handovers(genesis, old, term, term + genesis.term_epochs));
+  }
   std::size_t epochs = 0;
   std::size_t bytes = 0;
   for (Epoch epoch; epoch <= log.last; epoch = epoch + 1) {

@@ -51,6 +51,24 @@ class AddressesTest(NetworkTest):
         self.stop_all_over_a_close()
         self.expect_to_resume()
 
+    def change_ports(self, ports):
+        for _ in ports:
+            self.machine()
+        self.begin()
+        self.stop_all_over_a_close()
+        for node, port in zip(self.machines, ports, strict=True):
+            node.set("peer_listen", [f"0.0.0.0:{port}"])
+
+    def test_all_move_to_one_new_port(self):
+        self.change_ports(4 * [7300])
+        self.expect_to_resume()
+
+    def test_all_move_to_different_ports_and_one_is_named_as_a_seed(self):
+        self.change_ports([7301, 7302, 7303, 7304])
+        for node in self.machines[1:]:
+            node.set("seeds", ["10.0.1.1:7301"])
+        self.expect_to_resume()
+
     def test_the_largest_node_comes_back_at_another_address(self):
         mover, *_ = [self.machine(relays) for relays in (3, 1, 1, 1)]
         self.begin()

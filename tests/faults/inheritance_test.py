@@ -1,9 +1,13 @@
+import contextlib
 import shutil
+import sqlite3
 import unittest
 
 import relaunch_test
 from known_bugs import promise
 from network import PROGRAM, NetworkTest, attempt, need, run, until
+
+SEALS = 7  # The table's number.
 
 
 class InheritanceTest(NetworkTest):
@@ -57,6 +61,22 @@ class InheritanceTest(NetworkTest):
         for folder, is_ahead in (("backup", False), ("later", True)):
             done = node.tool("inherit", "--genesis", genesis, "--data", node.folder / folder)
             promise((done.returncode != 0) == is_ahead == ("Keep the folder" in done.stderr), done.stderr)
+
+    def test_a_damaged_handover_costs_one_epoch_of_a_folder_from_two_relaunches_ago(self):
+        (node,) = nodes = self.launch(1, "--term-epochs", 2, epoch_seconds=3)
+        need(lambda: node.epoch() > 4, "two handovers")
+        first = self.move_over(nodes, "first")
+        node.start()
+        need(lambda: node.epoch() > 0, "a block of the second network")
+        second = self.move_over(nodes, "second")
+        with contextlib.closing(sqlite3.connect(node.folder / "first/log.sqlite")) as store, store:
+            damage = store.execute("UPDATE entries SET value = zeroblob(64) WHERE kind = ? AND epoch = 1", [SEALS])
+            assert damage.rowcount == 1
+        for genesis in second, first:
+            done = node.tool("inherit", "--genesis", genesis, "--data", node.folder / genesis.stem)
+            promise(done.returncode == 0 and "--recover" not in done.stderr, done.stderr)
+        promise("epoch 1 of" in done.stderr, "the damage is not named")
+        promise(int(done.stdout.split()[1]) >= 4, done.stdout)
 
     def test_a_moved_store_is_refused_and_not_put_into_quarantine(self):
         (node,) = nodes = self.launch(1, epoch_seconds=3)

@@ -262,6 +262,15 @@ TEST(Cutoff, ClocksThatAllStepForwardForAWhileCostNoEpoch) {
   scene.run_to_close(Seconds{-200});
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{30});
   scene.run_epochs(1);
+  EXPECT_TRUE(scene.record({2}).statement->complete);
+}
+
+TEST(Cutoff, ClocksThatAllStepForwardForMinutesCostNoEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-200});
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{150});
+  scene.run_epochs(1);
   KNOWN_BUG("wrong-clocks-empty-an-epoch", scene.record({2}).statement->complete);
 }
 

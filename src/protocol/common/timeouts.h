@@ -17,8 +17,9 @@ struct Timeouts {
   Milliseconds report_slack = std::max(share(8, Seconds{150}), share(3, Seconds{5}));
   Milliseconds ample_probing = share(3, Seconds{300});  // Enough for a node of some hundred relays.
   Milliseconds probing_ends_before_close = report_release + report_slack;
-  Milliseconds earliest_list = report_release / 8;  // Before the close, however fast a member's clock is.
-  Milliseconds grace = probing_ends_before_close;   // How much longer than planned an epoch may stay open.
+  Milliseconds earliest_list = report_release / 8;   // Before the close, however fast a member's clock is.
+  Milliseconds grace = probing_ends_before_close;    // How much longer than planned an epoch may stay open.
+  Milliseconds clock_doubt = share(4, Seconds{60});  // Half of the time in which an overdue epoch must be sealed.
   Milliseconds announce = share(400, Seconds{1}, Milliseconds{40});
   Milliseconds announce_after_close = std::min(announce, Milliseconds{500});
   Milliseconds request = share(8, Seconds{2}, Seconds{1});  // Then another peer is asked.

@@ -37,9 +37,23 @@ bool Cutoff::opened_too_late() const {
          (!last_sealed_at_ || *last_sealed_at_ >= context_.state.closes_at);
 }
 
+// A clock that leaps far past the close may have gone wrong, or have been put right. Only time tells which, and there
+// is little to spare if the epoch is really overdue.
+void Cutoff::follow_wall_clock() {
+  const SteadyTime now = outbox_.now.steady;
+  const bool is_far_past = close_by_wall_clock() + outbox_.timeouts.grace < now;
+  if (is_far_past && !doubts_until_ && believed_close_ > now) {
+    doubts_until_ = std::min(now + outbox_.timeouts.clock_doubt, believed_close_);
+  }
+  if (doubts_until_ && is_far_past && !outbox_.due(*doubts_until_)) return;
+  doubts_until_.reset();
+  believed_close_ = close_by_wall_clock();
+}
+
 void Cutoff::advance() {
+  follow_wall_clock();
   was_within_reach_ |= !is_too_far();
-  if (!roles_.is_member() || outbox_.now.wall < context_.state.closes_at + outbox_.timeouts.grace) {
+  if (!roles_.is_member() || doubts_until_ || outbox_.now.wall < context_.state.closes_at + outbox_.timeouts.grace) {
     return overdue_since_.reset();
   }
   if (!overdue_since_) overdue_since_ = outbox_.now.steady;

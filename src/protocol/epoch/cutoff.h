@@ -40,7 +40,9 @@ class Cutoff {
   WallTime time_to_state() const;
 
  private:
-  SteadyTime announced_close() const { return outbox_.steady_time_of(context_.state.closes_at); }
+  SteadyTime close_by_wall_clock() const { return outbox_.steady_time_of(context_.state.closes_at); }
+  SteadyTime announced_close() const { return doubts_until_ ? believed_close_ : close_by_wall_clock(); }
+  void follow_wall_clock();
   Milliseconds reach() const;
   bool is_too_far() const;
   bool is_given_up() const;
@@ -58,6 +60,8 @@ class Cutoff {
   SteadyTime latest_close_;
   const bool follows_a_punctual_epoch_;
   const std::optional<WallTime> last_sealed_at_;
+  SteadyTime believed_close_ = close_by_wall_clock();  // As of the last step in which that clock was not in doubt.
+  std::optional<SteadyTime> doubts_until_;
   bool was_within_reach_ = false;
   std::optional<SteadyTime> overdue_since_;
   bool clock_is_fast_ = false;  // A quorum kept the epoch open long after this node's clock had closed it.

@@ -16,6 +16,10 @@ Overlay::Overlay(std::shared_ptr<const Context> context, const NodeSettings& set
   };
   for (const HostedRelay& relay : settings.relays) add(own_, relay.description);
   known_at_ = own_;
+  for (const HostedRelay& relay : settings.relays) {
+    const Description* logged = description_of(relay.key.public_key());
+    if (logged != nullptr && logged->peer_port != relay.description.peer_port) new_port_ = relay.description.peer_port;
+  }
   for (const auto& [relay, key] : roles_.relays) add(known_at_, *description_of(key->public_key()));
   for (const auto& [seat, key] : roles_.seats) add(known_at_, *description_of(key->public_key()));
   const SecretKey* identity = roles_.identity();
@@ -81,6 +85,7 @@ std::optional<Endpoint> Overlay::neighbour_in(const Directory& directory, std::s
 std::optional<Endpoint> Overlay::listed_endpoint(const Directory& directory, Description description) const {
   const auto listed = directory.by_id.find(description.id);
   if (listed == directory.by_id.end()) return std::nullopt;
+  if (new_port_ && description.addresses == listed->second.addresses) description.peer_port = *new_port_;
   description.addresses = listed->second.addresses;
   const std::optional<Endpoint> endpoint = description.peer_endpoint(families_);
   return endpoint && !is_own(*endpoint) ? endpoint : std::nullopt;

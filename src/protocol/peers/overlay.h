@@ -45,6 +45,8 @@ class Overlay {
   Roles roles_;
   std::set<Endpoint> own_;
   std::set<Endpoint> known_at_;
+  // This node's, until the log has it. A directory has no ports, so a peer that is gone from its own is tried at this.
+  std::optional<std::uint16_t> new_port_;
   std::vector<Endpoint> neighbours_;
   std::vector<RelayIndex> drawn_;          // In step with those.
   std::vector<RelayIndex> drawn_in_vain_;  // They share no family with this node.
