@@ -1,11 +1,20 @@
 # A node that is short of time or CPU leaves honest relays unverified
 
 Status: open
-Known issue: Partners go unasked, or look far away, so honest relays lose that hour's verdict | A node restarts late in the epoch, lacks CPU, or hosts more than `probes_per_second` covers | `LateStart.LeavesEveryPartnerATime`
+Known issue: Partners go unasked, or look far away, so honest relays lose that hour's verdict | A node starts in the last seconds of the probing, or lacks CPU | `LateStart.InTheLastSecondsLeavesEveryPartnerATime`
 
 - **Known from** the project's own records ([starved-probes.md](../starved-probes.md)): mass restarts with no spare cores verified 58 to 69%.
-- **Cause.** A time needs 12 turns, a relay asks at most 400 questions a second, and an answer that waits for CPU cannot be told from a far one.
-- **Tried.** Overtime and later dealing reduced it. A build that takes 6 turns for a time in place of 12 was then run against this one: 900 relays on 12 nodes and two shared cores, 16 s epochs, one run for each of three seeds.
-  At worst it verified 96.2, 93.5 and 86.7%, against 94.2%, 91.8% and two incomplete epochs. It accepted 5.1, 0 and 0%, against 4.4 and 1.4%. The machine's other load varied widely between the runs.
-- **Not kept.** Six turns for all would lengthen the times of every healthy node, and the test's late start leaves time for under five. The runs do suggest the next step, which was not built: fewer turns for all partners, only on a node that cannot give all of them 12.
+- **Cause.** A time needed 12 turns, a relay asks at most 400 questions a second, and an answer that waits for CPU cannot be told from a far one.
+- **Mended.** A node that has no time for 12 turns gives every partner what fits, and reports a pair from 4 on. No partner has a say in that, so none can make itself "not asked". `LateStart.LeavesEveryPartnerATime` was the expected failure.
+- **Measured** with `driftway-lab run --family spread --seats 16 --epochs 3`, in epochs too short for the large nodes' `probes_per_second`, once for each seed, on a busy machine:
+
+  | Cluster | Seed | Verified before | After | Accepted before | After |
+  |---|---|---|---|---|---|
+  | `--relays 900 --nodes 12 --uneven --epoch-seconds 20` | 1 | 94.0 to 95.0% | 94.6 to 95.0% | 6.6% | 5.1% |
+  | The same | 2 | 88.0 to 91.6% | 92.2 to 93.4% | Up to 1.4% | 0% |
+  | `--relays 800 --nodes 5 --epoch-seconds 16` | 1 | All incomplete | 88.4 to 89.6% | | 0% |
+
+  With no shortage those worlds verify 92.4 to 95.5%, and the first accepts 5.1%.
+- **Cost.** Such a node's times are a little longer, and a partner that misses 4 turns is silent for it. It probes on into the overtime, so its reports leave later. A node with time enough is unchanged.
+- **Left.** With no time for 4 turns, some partners still go unasked. And an answerer that lacks CPU still looks far away. Only it could say how long it held a question, and a liar would use that to look near.
   Taking a short series only if its quickest answers agree would let a partner make itself "not asked".

@@ -117,12 +117,14 @@ void Asker::expire(FineTime now) {
   }
 }
 
-// A partner on this node answers without crossing the line, and so says nothing about it.
+// A relay was cut off unless some partner answered half of its turns: then losses at its own end are too few to account
+// for many partners' silence. A partner on this node answers without crossing the line, and so says nothing about it.
 std::vector<bool> Asker::connected_tasks() const {
   std::vector<bool> connected(results_->relays.size());
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const int most = std::ranges::max(records_[pair].samples, {}, &PairRecord::Samples::answered).answered;
-    if (most >= kAnswersIfConnected && !hosted_.contains(pairs_[pair].remote)) connected[pairs_[pair].task] = true;
+    const int turns = std::clamp(records_[pair].asked, kLeastSamplesIfShort, kLeastSamples);
+    if (2 * most >= turns && !hosted_.contains(pairs_[pair].remote)) connected[pairs_[pair].task] = true;
   }
   return connected;
 }
@@ -131,7 +133,7 @@ std::vector<bool> Asker::connected_tasks() const {
 // machine at each address could choose the nearer for each partner.
 RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<bool>& connected) const {
   const PairRecord& record = records_[pair];
-  if (record.asked < kLeastSamples) return {};
+  if (record.asked < kLeastSamplesIfShort) return {};
   const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least;
   if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
   for (std::size_t place = 0; marks_ipv4_only_ && place < record.samples.size(); ++place) {
@@ -160,7 +162,8 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const std::uint32_t task = pairs_[pair].task;
     results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(pair, connected);
-    if (records_[pair].asked < kLeastSamples) ++shortfall_.left_out;
+    const int asked = records_[pair].asked;
+    if (asked < kLeastSamples) ++(asked < kLeastSamplesIfShort ? shortfall_.left_out : shortfall_.hurried);
   }
   return std::exchange(results_, std::nullopt);
 }

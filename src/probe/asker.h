@@ -18,10 +18,6 @@ namespace driftway {
 
 inline constexpr Milliseconds kAnswerWait{1500};
 
-// A relay was cut off if no partner on another node gave it this many answers. If one did, losses at the relay's own
-// end are too few to account for many partners' silence.
-inline constexpr int kAnswersIfConnected = kLeastSamples / 2;
-
 class Asker {
  public:
   struct Question {

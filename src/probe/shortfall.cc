@@ -30,10 +30,11 @@ std::string cause_of_leaving_out(const Pacing& allowed, const Pacing& needed) {
 
 std::string Shortfall::warning() const {
   std::vector<std::string> parts;
-  if (left_out * kPairsPerLeftOut > pairs) {
-    parts.push_back(fmt::format(
-        "left {} of its relays' {} partners unasked in the {:.1f} s that it had, which can leave them unverified. {}",
-        left_out, pairs, window.count(), cause_of_leaving_out(allowed, needed)));
+  if ((left_out + hurried) * kPairsPerLeftOut > pairs) {
+    parts.push_back(
+        fmt::format("left {} of its relays' {} partners unasked, and timed {} in haste, in the {:.1f} s that it had, "
+                    "which can leave them unverified. {}",
+                    left_out, pairs, hurried, window.count(), cause_of_leaving_out(allowed, needed)));
   }
   if ((sent - answered) * kSentPerLost > sent) {
     parts.push_back(

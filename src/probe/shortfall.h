@@ -11,6 +11,7 @@ namespace driftway {
 struct Shortfall {
   std::size_t pairs = 0;
   std::size_t left_out = 0;  // Those that got too few turns to be reported.
+  std::size_t hurried = 0;   // Those that are reported, with fewer than the usual turns.
   std::size_t sent = 0;
   std::size_t answered = 0;
   std::chrono::duration<double> window{};

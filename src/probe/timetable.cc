@@ -45,18 +45,20 @@ Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, con
   for (const Batches& batches : batches_) batch_times_.emplace_back(batches.count, FineTime::min());
   std::vector<std::int64_t> booked(tasks);
   std::int64_t all_booked = 0;
+  std::vector<Turn> first;
   for (const std::uint32_t pair : random_.permutation(pairs.size())) {
     const std::uint32_t task = pairs[pair].task;
     // Room for the most questions, so that a second address does not make a partner likelier to be left out.
     const Nanoseconds needed = std::max(time_for(booked[task] + kFamilies, pacing.relay_questions_per_second),
                                         time_for(all_booked + kFamilies, pacing.machine_questions_per_second));
-    if (needed > usual_round_) continue;
+    if (needed * kLeastSamplesIfShort > window.ends - window.starts) continue;
     const auto questions = static_cast<std::uint32_t>(pairs[pair].endpoints.size());
     booked[task] += questions;
     all_booked += questions;
     shortest_round_ = std::max(shortest_round_, needed);
-    book({.round_ends = window.starts, .pair = pair, .task = task, .questions = questions}, 0, window.starts);
+    first.push_back({.round_ends = window.starts, .pair = pair, .task = task, .questions = questions});
   }
+  for (const Turn& turn : first) book(turn, 0, window.starts);
 }
 
 Nanoseconds Timetable::round_for(int lacking, FineTime starts, FineTime limit) const {
@@ -73,7 +75,7 @@ FineTime Timetable::time_in_round(const Turn& turn, int asked) {
   return shared;
 }
 
-// A pair that can no longer get its samples leaves the time to those that can.
+// A pair that can no longer get the fewest samples leaves the time to those that can.
 void Timetable::book(Turn turn, int asked, FineTime now) {
   const FineTime starts = std::max(turn.round_ends, now);
   const int lacking = kLeastSamples - asked;
@@ -81,7 +83,7 @@ void Timetable::book(Turn turn, int asked, FineTime now) {
   const FineTime limit = has_lost_time ? window_.overtime_ends : window_.ends;
   turn.round = std::max(lacking > 0 ? round_for(lacking, starts, limit) : std::min(turn.round, usual_round_ / 2),
                         shortest_round_);
-  if (asked == kProbeRounds || starts + std::max(lacking, 1) * turn.round > limit) return;
+  if (asked == kProbeRounds || starts + std::max(kLeastSamplesIfShort - asked, 1) * turn.round > limit) return;
   turn.round_ends = starts + turn.round;
   turn.due = time_in_round(turn, asked);
   queue(turn, turn.due);

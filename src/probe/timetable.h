@@ -26,6 +26,8 @@
 namespace driftway {
 
 inline constexpr int kLeastSamples = 12;
+inline constexpr int kLeastSamplesIfShort =
+    4;  // Of time. The quickest of so few is a little longer, but better than none.
 inline constexpr int kProbeRounds = 16;
 
 inline constexpr Milliseconds kLongestDelay{250};  // Anything later than this is a pause, not a busy moment.
@@ -51,11 +53,11 @@ class Timetable {
     FineTime overtime_ends;  // For pairs that have fallen behind.
   };
 
-  // If `pacing` cannot fit all the pairs into the window, a random choice of them is never due.
+  // If `pacing` cannot fit even the fewest turns of all pairs into the window, a random choice of them is never due.
   Timetable(std::span<const ProbePair> pairs, const Window& window, const Pacing& pacing, const Digest& entropy,
             ProbeCounts& counts);
 
-  // The least with which every pair is due.
+  // The least with which every pair gets its samples.
   static Pacing pacing_for(std::span<const ProbePair> pairs, const Window& window);
 
   // A pair whose turn it is now, if any. `records` are by pair.

@@ -104,13 +104,15 @@ TEST(Asker, CatchesUpAfterAPauseWithoutFiringItsBacklog) {
   EXPECT_LT(exchange.busiest(Seconds{1}), 800 * 12 / 44 * 5 / 2);
 }
 
-TEST(Asker, SaysNotAskedIfItsRatesDoNotFitWhatIsLeftAfterAPause) {
-  Exchange exchange(1, 80, kStart, {.relay_questions_per_second = 100});
-  exchange.round_trip = Exchange::only_first_answers;
-  exchange.run(kStart + Seconds{10});
-  exchange.now += Seconds{44};
-  exchange.run();
-  EXPECT_EQ(exchange.count(kNotAsked), 80);
+TEST(Asker, SaysNotAskedOnlyIfItsRatesDoNotFitTheFewestTurnsIntoWhatIsLeftAfterAPause) {
+  for (const Seconds pause : {Seconds{44}, Seconds{48}}) {
+    Exchange exchange(1, 80, kStart, {.relay_questions_per_second = 100});
+    exchange.round_trip = Exchange::only_first_answers;
+    exchange.run(kStart + Seconds{10});
+    exchange.now += pause;
+    exchange.run();
+    EXPECT_EQ(exchange.count(pause == Seconds{48} ? kNotAsked : kSilent), pause == Seconds{48} ? 80 : 79);
+  }
 }
 
 TEST(Asker, AfterSleepingThroughMostOfTheWindowAsksNoFasterThanALateStarter) {

@@ -122,13 +122,27 @@ TEST(LateStart, LeavesEveryPartnerATime) {
   Exchange exchange(1, 160, kStart + Seconds{57});
   exchange.run();
   ASSERT_GT(exchange.count(kTrue), 0);
+  EXPECT_EQ(exchange.count(kNotAsked), 0);
+}
+
+TEST(LateStart, DoesNotLetASilentPartnerPassForNotAsked) {
+  Exchange exchange(1, 160, kStart + Seconds{57});
+  exchange.round_trip = Exchange::only_first_answers;
+  exchange.run();
+  EXPECT_EQ(exchange.count(kSilent), 159);
+}
+
+TEST(LateStart, InTheLastSecondsLeavesEveryPartnerATime) {
+  Exchange exchange(1, 160, kStart + Seconds{58});
+  exchange.run();
+  ASSERT_GT(exchange.count(kTrue), 0);
   KNOWN_BUG("starved-probes-cost-verdicts", exchange.count(kNotAsked) == 0);
 }
 
 TEST(NotAsked, IsNotWonByASecondAddressWhenTimeIsShort) {
   std::array<int, 2> left_out{};  // With one address, and with two.
   for (std::uint32_t seed = 0; seed < 10; ++seed) {
-    Exchange exchange = dual_stack_exchange(160, kStart + Seconds{40}, {.relay_questions_per_second = 100}, seed);
+    Exchange exchange = dual_stack_exchange(160, kStart + Seconds{53}, {.relay_questions_per_second = 100}, seed);
     exchange.run();
     EXPECT_LE(exchange.busiest(Seconds{1}), 100 + kRelayClump + 1);
     const std::vector<RoundTrip>& reported = exchange.results->relays[0].round_trips;
@@ -156,9 +170,9 @@ RC_GTEST_PROP(NotAsked, IsOnlyForPartnersThatGotTooFewTurns, (std::uint32_t seed
   }
   std::array<int, 8> turns{};
   for (const auto& [at, probe, family] : exchange.asked) turns[probe.answerer.value - 1000] += family == kIpv4 ? 1 : 0;
-  RC_PRE(turns[0] >= kLeastSamples);
+  RC_PRE(turns[0] >= kLeastSamplesIfShort);
   for (std::size_t partner = 0; partner < turns.size(); ++partner) {
-    RC_ASSERT(exchange.results->relays[0].round_trips[partner].asked() == (turns[partner] >= kLeastSamples));
+    RC_ASSERT(exchange.results->relays[0].round_trips[partner].asked() == (turns[partner] >= kLeastSamplesIfShort));
   }
 }
 
