@@ -92,7 +92,7 @@ class Witnesses {
 
 std::vector<Location> locate(const LatencyModel& model, const Evidence& evidence, const std::vector<bool>& believed) {
   const PositionEstimator estimator(model);
-  const RegionFinder finder(model);
+  const RegionFinder finder(model, RegionFinder::Search::kTownsAndOutskirts);
   const Witnesses prepared(evidence, believed);
   std::vector<Location> locations(evidence.size());
   in_batches(evidence.size(), [&](std::uint32_t first, std::uint32_t end) {

@@ -24,12 +24,18 @@ class Land {
            std::views::transform([this](std::uint32_t place) -> const Patch& { return patches_[place]; });
   }
 
+  // The patches that a country needs where it has no town: along its borders, and on its unmapped islands. A region
+  // that holds one country's towns and another's empty land holds some of the border between them.
+  std::vector<const Patch*> outskirts_touching(const Point& centre, Kilometres radius) const;
+
  private:
   Land(Spacing spacing, Kilometres patch_radius);
+  void add_outskirts();
 
   PlaceIndex index_;
   Kilometres patch_radius_;
   std::vector<Patch> patches_;
+  std::vector<Patch> outskirts_;  // From south to north, each of one country.
 };
 
 }  // namespace driftway

@@ -119,7 +119,7 @@ class CountrySet {
 
 }  // namespace
 
-RegionFinder::RegionFinder(const LatencyModel& model) {
+RegionFinder::RegionFinder(const LatencyModel& model, Search search) : search_(search) {
   std::vector<RoundTrip> typical_by_km;
   for (Kilometres km; km <= kFarthest; ++km.value) {
     const LatencyModel::Knot knot = model.at(km);
@@ -164,6 +164,14 @@ Location RegionFinder::around(Position estimate, std::span<const Sighting> sight
     }
     for (const Country country : patch.countries) countries.add(country);
     if (away > farthest.first) farthest = {away, &patch.centre};
+  }
+  if (search_ == Search::kTownsAndOutskirts && !everywhere) {
+    for (const Land::Patch* patch : land.outskirts_touching(centre, bound)) {
+      if (countries.has(patch->countries.front()) || jury.rules_out(patch->centre)) continue;
+      countries.add(patch->countries.front());
+      if (const std::int64_t away = chord_squared(centre, patch->centre); away > farthest.first)
+        farthest = {away, &patch->centre};
+    }
   }
   if (everywhere) return {Estimate{estimate, kFarthest.value}, all_countries()};
   const Kilometres radius = std::min(bound, distance(centre, *farthest.second) + land.patch_radius().value);

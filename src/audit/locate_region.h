@@ -15,12 +15,14 @@ namespace driftway {
 
 class RegionFinder {
  public:
-  explicit RegionFinder(const LatencyModel& model);
+  enum class Search : std::uint8_t { kTowns, kTownsAndOutskirts };  // Version 1 of the rule knows only towns.
+  explicit RegionFinder(const LatencyModel& model, Search search = Search::kTowns);
 
   // The countries of the region, and the radius around `estimate` that holds all of it.
   Location around(Position estimate, std::span<const Sighting> sightings) const;
 
  private:
+  Search search_;
   std::vector<std::int16_t> reach_km_by_units_;  // The farthest that an answer so fast can have come from.
   std::vector<std::int16_t> usual_reach_km_by_km_;
 };

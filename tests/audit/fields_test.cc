@@ -97,6 +97,25 @@ TEST(Countries, ThatAreEmptyRuleOutNoCountry) {
   EXPECT_EQ(network.verified(judgement, radisson, false), 8);
 }
 
+// Each place is far from any town of its own country, and near one of the next.
+TEST(Countries, IncludeOneThatHasNoTownInTheRegion) {
+  constexpr std::array<std::pair<Claim, Claim>, 3> kPlaceAndNextDoor = {{
+      {{{'S', 'A'}, {225, 540}}, {{'A', 'E'}, {231, 538}}},
+      {{{'F', 'I'}, {690, 208}}, {{'N', 'O'}, {694, 203}}},
+      {{{'T', 'W'}, {250, 1195}}, {{'C', 'N'}, {254, 1190}}},
+  }};
+  for (const auto& [place, next_door] : kPlaceAndNextDoor) {
+    Network network = Network::with(next_door, 10, 5);
+    network.add_many(3, place, place.position, kFounder);
+    network.add(next_door, place.position, kFounder);
+    const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      time = RoundTrip::of(network.parameters.model.at(distance(network.sites[from], network.sites[to])).typical);
+    });
+    EXPECT_EQ(network.verified(judgement, place, false), 3) << place.country.text();
+    EXPECT_TRUE(std::ranges::binary_search(judgement.findings.back().countries, place.country)) << place.country.text();
+  }
+}
+
 TEST(Outrun, IsNotHeldAgainstATownWhereAFewOfAnAnchorReallyAre) {
   const Claim edinburgh{{'G', 'B'}, {559, -32}};
   const Claim& london = kCities[6];
