@@ -14,5 +14,5 @@ These are new runs, so they show that a cause is possible, and not that it was t
 |---|---|---|
 | `liars-slow_disks`: seven relays `contested` from epoch 11 | Version 1 loses ten in epoch 11 that three mended twins keep. Version 2 loses none. | Version 1's record |
 | `third-power_cuts`: epoch 27 verified fewer, and three liars more | Version 1 loses eight in epoch 26, and version 2 one. The world has a bad hour in epoch 25, after which a run with no fault also verifies 57 to 61 of 80, for 73 or 74. | That hour, which runs meet at different points, and version 1's record. The liars did not come back. |
-| `liars-membership`: four liars got in and stayed | Neither version differs from its twins. | Not reproduced. Version 1's record remains the suspect. |
-| 9,000 relays: 1.10% accepted in an epoch with a fault | Not run. | Its other epochs accepted up to 0.96%, so two claims of 1,361 made the difference. Why they got in is not known. |
+| `liars-membership`: four liars got in and stayed | In a later run both versions let liar 129 in, in the same epoch 11, and keep it. | [Its town's only witness changed address](absent-witness-hands-its-town-to-a-stray.md). |
+| 9,000 relays: 1.10% accepted in an epoch with a fault | In `fifty-outages`, version 1 accepts 0.5% before the partitions, 2.4% and 2.1% in a lopsided and a one-way one, and 0.9% ever after. Version 2 accepts at most 0.15%. | Version 1 lets liars in during a partition, and keeps some. Which claims got in then cannot be found out, since that record is gone. |

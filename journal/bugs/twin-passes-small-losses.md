@@ -12,18 +12,19 @@ Percent caught, by controls and by twins, in 1,000 trials each:
 
 | Planted | `liars`, one epoch | For good | `third`, one epoch | For good |
 |---|---|---|---|---|
-| 2 relays lost | **2, 0** | **12, 0** | **5, 0** | 25, 100 |
-| 3 | 4, 20 | 16, 56 | 9, 100 | 53, 100 |
-| 5 | 22, 99 | 58, 100 | 79, 100 | 95, 100 |
-| 7 | 85, 100 | 92, 100 | 98, 100 | 100, 100 |
-| 10 | 100, 100 | 100, 100 | 99, 100 | 100, 100 |
-| 1 liar let in | 0, 0 | 0, 0 | **1, 0** | **1, 0** |
-| 2 | 32, 100 | 44, 100 | 3, 100 | 22, 100 |
-| 3 | 35, 100 | 58, 100 | 4, 100 | 21, 100 |
-| 4 | 100, 100 | 100, 100 | 93, 100 | 96, 100 |
+| 2 relays lost | **2, 0** | **15, 8** | **5, 0** | 24, 100 |
+| 3 | 3, 16 | 20, 55 | 9, 92 | 52, 100 |
+| 5 | 18, 82 | 58, 100 | 78, 100 | 95, 100 |
+| 7 | 87, 100 | 93, 100 | 98, 100 | 100, 100 |
+| 10 | 99, 100 | 100, 100 | 100, 100 | 100, 100 |
+| 1 liar let in | 0, 1 | 0, 6 | **1, 0** | **1, 0** |
+| 2 | 30, 98 | 45, 99 | 3, 99 | 21, 98 |
+| 3 | 33, 100 | 62, 100 | 4, 100 | 21, 100 |
+| 4 | 100, 100 | 100, 100 | 94, 100 | 97, 100 |
 
 In the bold cells the loss is far inside the controls' bounds too, and they trip only together with chance. The twin still skips the epochs that the run left incomplete.
 
-**False alarms.** Of those 24 records, three fail in their whole epochs. Two show bugs in the rule. The third is `liars-control`, which has no fault of its own: five relays of a disputed town were lost for one epoch,
-in which the nodes were short of CPU and skipped 19,163 bursts, and a seventh relay dissented. That is [starved probes](starved-probes-cost-verdicts.md), and it passed the earlier bounds.
-Controls fail two `third` runs that no twin differs from, its `control` among them. The new bounds were chosen on these records, so only later campaigns measure their false alarms.
+**False alarms.** None in 30 records, but the bounds were shaped on those, so only later campaigns measure them. Controls fail two `third` runs that no twin differs from, its `control` among them.
+
+A first form held every relay to the tighter bounds, and failed two runs, each for one epoch of the same disputed town of five. One was `liars-control`, which has no fault, in an epoch short of CPU.
+The other was `liars-everything`, with a charge of 1.006 and joiners that the twin lacks. Twins lose that town in other epochs, so relays that twins judge now one way and now the other kept the bound of five, as controls excused them too.

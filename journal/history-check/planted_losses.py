@@ -10,7 +10,7 @@ from multiprocessing import Pool
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "lab/history"))
-from accuracy import MOST_TWINS, accuracy_of, compare, compare_with_twin  # noqa: E402
+from accuracy import MOST_TWINS, accuracy_of, compare, compare_with_twin, unsteady_in  # noqa: E402
 from faults import Conditions, read_faults  # noqa: E402
 from history import History  # noqa: E402
 from ledger import Ledger  # noqa: E402
@@ -42,6 +42,7 @@ def read(folder: Path) -> Run:
 
 def fails(run: Run, runs: list[Run], promised: bool, loss: tuple[int, int], lasting: bool) -> tuple[bool, bool]:
     calm, later, twins = run
+    unsteady = unsteady_in({epoch: each.verified | each.accepted for epoch, each in twin.items()} for twin in twins)
     controls = [each[2][0] for each in dice.sample([each for each in runs if each is not run], 7 if promised else 3)]
     struck = list(later) if lasting else [dice.choice(list(later))]
     gone = set(dice.sample(sorted(later[struck[0]].verified), loss[0]))
@@ -53,7 +54,7 @@ def fails(run: Run, runs: list[Run], promised: bool, loss: tuple[int, int], last
     }
     return (
         not all(each.holds for each in compare(calm, later, controls, promised)),
-        not any(all(each.holds for each in compare_with_twin(calm, later, twin, promised)) for twin in twins),
+        not any(all(each.holds for each in compare_with_twin(calm, later, twin, promised, unsteady)) for twin in twins),
     )
 
 

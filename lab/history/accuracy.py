@@ -1,13 +1,14 @@
 """Accurate: whole epochs meet the plan's bounds, and faults let no liars in and leave no penalty."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
+from functools import cache
 from statistics import fmean, median
 from typing import NamedTuple
 
 from faults import Conditions
 from history import Unusable, number_of
 from results import Accuracies, Accuracy
-from twin import Twin
+from twin import Twin, Verified
 
 PROMISED_COLLUDERS = 0.15
 MOST_FEWER_VERIFIED, MOST_MORE_ACCEPTED = 0.05, 0.1  # Than in the twin or the controls, and than before the faults.
@@ -15,7 +16,7 @@ MOST_FEWER_THAN_TWIN_ON_AVERAGE, MOST_MORE_THAN_TWIN_ON_AVERAGE = 0.015, 0.05
 MOST_FEWER_VERIFIED_ON_AVERAGE = 0.03
 # An error is new if no control ever made it, or if the twin does not make it in that epoch.
 MOST_NEW_ERRORS_OUT_OF_BOUNDS, MOST_NEW_ERRORS = 1, 5
-MOST_ERRORS_BEYOND_TWIN, MOST_LIARS_BEYOND_TWIN = 2, 1
+MOST_STEADY_ERRORS, MOST_STEADY_LIARS = 2, 1  # Beyond the twin's, about relays that all twins always judge alike.
 RELAYS_A_NEW_ERROR = 40  # If that allows more.
 MOST_TWINS, MOST_RELAYS_IN_ALL_TWINS = 32, 20_000  # No one group sways a large network.
 CHANCE_EPOCHS = 3  # How long a group stays lost in a control, on average.
@@ -126,16 +127,34 @@ def errors_beyond(accuracy: Accuracy, twin: Accuracy) -> list[int]:
     return sorted((twin.verified - accuracy.verified) | (accuracy.accepted - twin.accepted))
 
 
-def compare_with_twin(calm: Accuracies, later: Accuracies, twin: Accuracies, promised: bool) -> Iterator[Finding]:
+def unsteady_in(twins: Iterable[Verified]) -> set[int]:
+    """The relays that come and go with no fault."""
+    epochs = [verified for twin in twins for verified in twin.values()]
+    return set.union(*epochs) - set.intersection(*epochs)
+
+
+def are_few(errors: set[int], accuracy: Accuracy, unsteady: Set[int]) -> bool:
+    def allowed(relays: set[int], least: int) -> int:
+        return max(least, len(relays) // RELAYS_A_NEW_ERROR)
+
+    steady = errors - unsteady
+    return (
+        len(errors) <= allowed(accuracy.honest, MOST_NEW_ERRORS)
+        and len(steady) <= allowed(accuracy.honest, MOST_STEADY_ERRORS)
+        and len(steady & accuracy.liars) <= allowed(accuracy.liars, MOST_STEADY_LIARS)
+    )
+
+
+def compare_with_twin(
+    calm: Accuracies, later: Accuracies, twin: Accuracies, promised: bool, unsteady: Set[int] = frozenset()
+) -> Iterator[Finding]:
     """The twin has the run's own luck, so each epoch is held against the same one. With more colluders than `promised`,
     a run strays from its own start with no fault, and may do so as its twin does."""
     for epoch, accuracy in later.items():
         new = errors_beyond(accuracy, twin[epoch])
         finding = near("as without the faults", epoch, accuracy.shares(), twin[epoch].shares())
-        most = max(MOST_ERRORS_BEYOND_TWIN, len(accuracy.honest) // RELAYS_A_NEW_ERROR)
-        most_liars = max(MOST_LIARS_BEYOND_TWIN, len(accuracy.liars) // RELAYS_A_NEW_ERROR)
-        are_few = len(new) <= most and len(accuracy.liars.intersection(new)) <= most_liars
-        yield finding._replace(holds=finding.holds and are_few, story=f"{finding.story}; the twin is right about {new}")
+        holds = finding.holds and are_few(set(new), accuracy, unsteady)
+        yield finding._replace(holds=holds, story=f"{finding.story}; the twin is right about {new}")
     for finding in compare_with_start(calm, later):
         new = errors_beyond((calm | later)[finding.epoch], twin[finding.epoch])
         yield finding._replace(holds=finding.holds or (not promised and len(new) <= MOST_NEW_ERRORS_OUT_OF_BOUNDS))
@@ -145,12 +164,15 @@ def compare_with_twin(calm: Accuracies, later: Accuracies, twin: Accuracies, pro
         yield within("as without the faults, on average", max(later), mean_shares(list(later.values())), *bounds)
 
 
+def touched_epochs(run: Conditions) -> set[int]:
+    return {epoch for epoch in run.ledger.statements if run.close(epoch) >= run.first_fault}
+
+
 def check_twin(
-    run: Conditions, twin: Twin, draw: int, calm: Accuracies, later: Accuracies, promised: bool
+    run: Conditions, verified: Verified, calm: Accuracies, later: Accuracies, promised: bool, unsteady: set[int]
 ) -> Iterator[Finding]:
     sealed = {epoch: accuracy_of(run, epoch) for epoch, verdict in run.ledger.verdicts.items() if verdict.complete}
-    touched = {epoch for epoch in run.ledger.statements if run.close(epoch) >= run.first_fault}
-    verified = twin.judge(run.ledger, min(touched, default=max(run.ledger.statements) + 1), draw)
+    touched = touched_epochs(run)
     if unjudged := sorted((calm | later).keys() - verified.keys()):
         raise Unusable(f"the record lacks a block that the twin needs for epoch {unjudged[0]}")
     unharmed = {
@@ -161,7 +183,7 @@ def check_twin(
     for epoch in sorted(unharmed.keys() - touched):
         story = f"epoch {epoch}, before the faults, differs"
         yield Finding("the twin starts as the run does", epoch, unharmed[epoch] == sealed[epoch], story)
-    yield from compare_with_twin(calm, later, unharmed, promised)
+    yield from compare_with_twin(calm, later, unharmed, promised, unsteady)
     for epoch in sorted(unharmed.keys() & touched - later.keys()):
         accepted, most = sealed[epoch].share_accepted(), unharmed[epoch].share_accepted() + MOST_MORE_ACCEPTED
         story = f"epoch {epoch}: {accepted:.1%} accepted (most {most:.1%})"
@@ -179,11 +201,26 @@ def by_nearest_twin(draws: Iterator[list[Finding]]) -> list[Finding]:
     return min(failures, key=lambda findings: sum(not each.holds for each in findings))
 
 
-def check_twins(run: Conditions, twin: Twin, calm: Accuracies, later: Accuracies, promised: bool) -> Iterator[Finding]:
+def check_twins(run: Conditions, twin: Twin, calm: Accuracies, later: Accuracies, promised: bool) -> list[Finding]:
+    """Finding the unsteady relays takes every twin, so that is left until a run fails without the excuse."""
+    kinds = {"": twin, ", own pairs": twin._replace(own_pairs=True)}
     draws = range(min(MOST_TWINS, 1 + MOST_RELAYS_IN_ALL_TWINS // run.history.plan["relays"]))
-    for kind, suffix in (twin, ""), (twin._replace(own_pairs=True), ", own pairs"):
-        for finding in by_nearest_twin(list(check_twin(run, kind, draw, calm, later, promised)) for draw in draws):
-            yield finding._replace(check=finding.check + suffix)
+    first = min(touched_epochs(run), default=max(run.ledger.statements) + 1)
+    drawn = cache(lambda kind, draw: kinds[kind].judge(run.ledger, first, draw))
+
+    def excusing(unsteady: set[int]) -> list[Finding]:
+        return [
+            finding._replace(check=finding.check + kind)
+            for kind in kinds
+            for finding in by_nearest_twin(
+                list(check_twin(run, drawn(kind, draw), calm, later, promised, unsteady)) for draw in draws
+            )
+        ]
+
+    findings = excusing(set())
+    if all(each.holds for each in findings):
+        return findings
+    return excusing(unsteady_in(drawn(kind, draw) for kind in kinds for draw in draws))
 
 
 def check_addresses(run: Conditions) -> None:

@@ -10,14 +10,15 @@ from typing import NamedTuple
 from history import Unusable
 from ledger import Ledger
 
+Verified = dict[int, set[int]]  # By epoch, the founders that a twin verifies.
+
 
 class Twin(NamedTuple):
     programs: Path
     home: Path  # Any node's folder.
     own_pairs: bool = False
 
-    def judge(self, ledger: Ledger, first_fault: int, draw: int = 0) -> dict[int, set[int]]:
-        """By epoch, the founders that it verifies."""
+    def judge(self, ledger: Ledger, first_fault: int, draw: int = 0) -> Verified:
         blocks = {each.epoch: ledger.history.bodies[each.body] for each in ledger.distinct("block")}
         epochs = takewhile(lambda epoch: epoch in blocks and epoch in ledger.statements, count())
         log = [{"block": blocks[epoch].hex(), "beacon": ledger.statements[epoch].beacon.hex()} for epoch in epochs]

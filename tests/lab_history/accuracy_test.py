@@ -3,7 +3,7 @@
 import unittest
 from collections.abc import Iterable
 
-from accuracy import Finding, by_nearest_twin, compare, compare_with_twin
+from accuracy import Finding, by_nearest_twin, compare, compare_with_twin, unsteady_in
 from results import Accuracies, Accuracy
 
 HONEST, LIARS = set(range(80)), set(range(80, 110))
@@ -113,6 +113,15 @@ class TwinTest(unittest.TestCase):
         self.assertFalse(self.broken({5: self.epoch(range(40, 44))}))
         self.assertEqual(self.broken({5: self.epoch(range(40, 45))}), {"as without the faults"})
         self.assertEqual(self.broken({5: self.epoch(range(40, 44), liars=1)}), {"as without the faults"})
+
+    def test_five_pass_if_twins_lose_them_at_other_times_but_not_six_or_for_good(self) -> None:
+        unsteady = unsteady_in([{1: set(range(196)), 2: set(range(196))}, {1: set(range(10, 196))}])
+        self.assertEqual(unsteady, set(self.GROUP))
+        twin = dict.fromkeys([1, *EPOCHS], self.epoch())
+        for lost, epochs, holds in ((5, [5], True), (6, [5], False), (5, EPOCHS, False)):
+            later = dict.fromkeys(EPOCHS, self.epoch()) | dict.fromkeys(epochs, self.epoch(range(lost)))
+            findings = compare_with_twin({1: self.epoch()}, later, twin, True, unsteady)
+            self.assertEqual(all(each.holds for each in findings), holds)
 
     def test_five_errors_that_gains_make_up_for(self) -> None:
         self.assertEqual(self.broken({9: self.epoch(range(40, 45))}), {"as without the faults"})
