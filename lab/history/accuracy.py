@@ -130,7 +130,7 @@ def errors_beyond(accuracy: Accuracy, twin: Accuracy) -> list[int]:
 def unsteady_in(twins: Iterable[Verified]) -> set[int]:
     """The relays that come and go with no fault."""
     epochs = [verified for twin in twins for verified in twin.values()]
-    return set.union(*epochs) - set.intersection(*epochs)
+    return epochs[0].union(*epochs) - epochs[0].intersection(*epochs)
 
 
 def are_few(errors: set[int], accuracy: Accuracy, unsteady: Set[int]) -> bool:
