@@ -264,6 +264,8 @@ def check_accuracy(run: Conditions, controls: Sequence[Accuracies], twin: Twin |
         results.expect("Record: a whole epoch precedes the faults", calm, "there is none to compare with")
     if controls and calm:
         findings += compare(calm, later, controls, promised)
+    # A whole epoch with no verdict has failed its bounds above, and the twin skips it.
+    calm, later = ({e: each[e] for e in each if run.ledger.verdicts[e].complete} for each in (calm, later))
     if twin and calm:
         findings += check_twins(run, twin, calm, later, promised)
     for finding in findings:

@@ -7,6 +7,7 @@ import unittest
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
 import scenarios
 from accuracy import check_accuracy, check_addresses, check_false_claims
@@ -171,6 +172,17 @@ class HistoryTest(unittest.TestCase):
         check_accuracy(promises, [], self.twin())
         self.assertIn("Accurate: as without the faults", ledger.results.violations)
         self.assertIn("Accurate: as without the faults, own pairs", ledger.results.violations)
+
+    def test_a_whole_epoch_with_no_verdict_is_a_violation_and_hides_no_other(self) -> None:
+        ledger = Ledger(self.history, Results())
+        promises = Promises(ledger, self.faults, slack=0)
+        promises.check([])
+        last, judge = max(ledger.results.accuracies), self.twin().judge
+        ledger.verdicts[last].complete, ledger.verdicts[last].rows = False, []
+        self.history.plan.update(least_verified=0.01)
+        with patch.object(Twin, "judge", lambda _, *given: {e: v for e, v in judge(*given).items() if e != last}):
+            check_accuracy(promises, [], self.twin())
+        self.assertIn(f"epoch {last}: 0.0% verified", str(ledger.results.violations))
 
     def test_liars_let_in_while_nodes_were_cut_off(self) -> None:
         """The honest may lose that epoch."""
