@@ -84,3 +84,15 @@ The mends in [bugs/](bugs/) close shown holes, and gain nothing in the arenas. O
 
 One case that got worse is `flood` 64018, from 1.3% accepted to 14: liars in a second town of Japan pass in its fourth epoch. The cause is the one voice for dissenters who are slow with each other.
 Okayama's two dissenters now count as one, which is under any allowance, and its 24 liars then [prove](bugs/lying-towns-prove-each-other.md) 97 in Fukuoka. With that change alone undone, the case accepts 1.3% again, and it now [holds only against a side in credit](bugs/badly-peered-witnesses-lose-their-town.md).
+
+## After the third attack
+
+These mends also close shown holes at a small cost. Seeds that nothing was tuned on:
+
+| | Before | After |
+|---|---|---|
+| The lab's arena, 68000 to 68019 | 94.16 / 3.37 | 94.03 / 3.37 |
+| Cases that hold, and are safe | 50, 83 | 48, 83 |
+| The arena in Python, four families, 67000 to 67004, three more epochs | 96.1 / 3.4 | 96.0 / 3.4 |
+
+So the fall from 4.2% accepted to 3.6 in the manual comes from its new seeds, and not from the rule.

@@ -5,6 +5,7 @@ Known issue: An honest town with liars in it stays `contested` | It stood only o
 
 - **Found by** the history check on 5784e13, in `third-partitions`, which has 26% colluders. A model replayed the record.
 - **How it showed.** Five honest relays of one town were `contested` from epoch 6 to the run's end in 17. The twin verifies them in every epoch.
+  In the arena's `late` 69003, over 15 epochs, California's 900 relays come and go in the same way, beside a few dissenters.
 - **Cause.** Three liars dissent throughout, for a charge of 1.23 that credit brought under 1. A partition lowered the allowance for four epochs, and the credit was used up. A side in debt also has a smaller allowance.
 - **Tried.** Counting verified dissenters of long standing toward that allowance. Replayed, the town was still refused in every epoch, since its charge is over 1 without credit. Giving credit back would verify every flood with such a charge.
 - **Test.** `Limits.ATownThatStoodOnlyOnItsCredit`.

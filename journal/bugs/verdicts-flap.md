@@ -1,7 +1,7 @@
 # Too many honest relays lose their verdict for an epoch
 
 Status: open
-Known issue: 0.1 to 0.8% of honest relays lose their verdict in each epoch | Plain use, with churn | Arena.KeepsCalmVerdictsSteady
+Known issue: 0.1 to 0.7% of honest relays lose their verdict in each epoch | Plain use, with churn | Arena.KeepsCalmVerdictsSteady
 
 - **Known from the project's own records.** The target is 0.1%, and version 1 had 0.04 to 0.28. Version 2 had 1.5 and 2.1 times as many on two seeds.
 - **Cause.** In the 30th calm epoch, half are members of split sides, whose veto comes and goes with the draw. That is new in version 2. The rest are marginal lines, congested hours and disputes.
