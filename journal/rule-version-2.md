@@ -31,6 +31,8 @@ It ran without controls, so accuracy was held only to the plan's wide bounds.
 | Verified | 96.4 to 97.0% | 96.2 to 96.3% |
 | Accepted | 0.29 to 0.96% | 0.22% |
 
-The machine's 13% more is not explained.
+Most of the machine's 13% more is spent once, at start-up, where each node now checks all 9,000 founders' keys. In one later pair of runs under `perf`, on a busy machine,
+libsodium took 145 s in the first 20 s against 4 s, and about as much as before from then on. Our own code took about 30 s more, most of it around the close. Traffic was lower.
+Four nodes with 40 addresses each held 45 links while they started, and then one for each pair.
 
 On disks of 20 IOPS, with 0af6ee2, the median wait was 4.77 s against 4.52, inside the release's range, for 10% more CPU. It verified 95.9 to 96.7% and accepted 0.15 to 0.22%, against 96.9 to 97.1 and 0.96 to 1.03.
