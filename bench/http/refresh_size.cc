@@ -59,7 +59,7 @@ class Publisher {
       verdict.findings.push_back(round.findings[listed[row]]);
     }
     roster_ = std::move(roster);
-    Verdict table = table_of(std::move(verdict), roster_);
+    Verdict table = table_of(std::move(verdict), roster_, kNewestRules);
     remember_table(roster_, table);
     return table;
   }

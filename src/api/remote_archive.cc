@@ -47,8 +47,18 @@ std::optional<Bytes> RemoteArchive::get(const Key& key) const {
   return body ? std::optional(Bytes(body->begin(), body->end())) : std::nullopt;
 }
 
-Epoch RemoteArchive::last_complete() const {
-  return decoded<Seal>(node_.get("/v1/epochs/latest/seal").required(), url_, "seal").statement.epoch;
+Epoch RemoteArchive::epoch_named(std::string_view name) const {
+  return decoded<Seal>(node_.get(fmt::format("/v1/epochs/{}/seal", name)).required(), url_, "seal").statement.epoch;
+}
+
+Epoch RemoteArchive::last_complete() const { return epoch_named("latest"); }
+
+Epoch RemoteArchive::last_held() const {
+  try {
+    return epoch_named("held");
+  } catch (const Error&) {  // A node of 0.2.0 has no such name.
+    return last_complete();
+  }
 }
 
 }  // namespace driftway

@@ -14,12 +14,14 @@ class RemoteArchive final : public Archive {
 
   std::optional<Bytes> get(const Key& key) const override;
   Epoch last_complete() const;  // Throws Error if it has none.
+  Epoch last_held() const;      // The same, though the node may not have caught up.
   // Throws Error unless genuine handovers lead to the term of `epoch`. Do this before walking the log up to an epoch
   // that the node has named, or it could make that walk as long as it liked.
   void check_reaches(const Network& network, Epoch epoch) const;
 
  private:
   Bytes file_at(const std::string& path) const;
+  Epoch epoch_named(std::string_view name) const;
   void fetch_handovers(Epoch from) const;
 
   std::string url_;

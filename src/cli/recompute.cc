@@ -70,14 +70,13 @@ Source open_source(const LogOptions& options, const std::shared_ptr<const Networ
   if (options.node.empty()) return open_folder<Head>(options, network->id, kFormatVersion);
   const std::optional<Epoch> named = named_epoch(options);
   auto remote = std::make_unique<RemoteArchive>(options.node, network->genesis.term_epochs);
-  const auto last_complete = [&] {
-    const Epoch claimed = remote->last_complete();
+  const auto checked = [&](Epoch claimed) {
     remote->check_reaches(*network, claimed);
     return claimed;
   };
-  const Epoch epoch = named ? *named : last_complete();
+  const Epoch epoch = named ? *named : checked(remote->last_complete());
   if (remote->get({Table::kOpenings, epoch})) return {std::move(remote), epoch};
-  const Epoch latest = last_complete();
+  const Epoch latest = checked(remote->last_held());
   if (epoch >= latest) return {std::move(remote), epoch};
   tell("{} does not keep epoch {}: asking the nodes that do", options.node, epoch.value);
   return {with_epoch_from_keepers(network, std::move(remote), latest, epoch), epoch};

@@ -38,7 +38,7 @@ Bytes compressed(const std::vector<Bytes>& sections, int level) {
 
 std::optional<Verdict> load_table(const Archive& archive, const std::optional<State>& state) {
   std::optional<Verdict> verdict = state ? archive.load<Verdict>(Table::kVerdict, state->epoch) : std::nullopt;
-  return verdict ? std::optional(table_of(std::move(*verdict), state->roster)) : std::nullopt;
+  return verdict ? std::optional(table_of(std::move(*verdict), state->roster, state->rules)) : std::nullopt;
 }
 
 }  // namespace

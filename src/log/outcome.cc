@@ -121,7 +121,7 @@ Ruling rule_on(const Context& context, const Block& block, Judgement judgement) 
   withhold_unlisted(judgement, state.roster, unlisted);
   Verdict verdict = make_verdict(context, block.header, judgement);
   Bytes verdict_bytes = encode(verdict);
-  Verdict table = table_of(std::move(verdict), state.roster);
+  Verdict table = table_of(std::move(verdict), state.roster, state.rules);
   const Digest table_hash = verdict_hash(encode(table));
   remember_table(next.roster, std::move(table));
   advance_roster(next, context, block.body, judgement, unlisted);

@@ -9,8 +9,9 @@ bool starts_afresh(const Relay& relay, Epoch epoch) {
   return (epoch.value + relay.entry.key.bytes[0]) % kEpochsBetweenFreshStarts == 0;
 }
 
-void steady(Finding& finding, const Stated& earlier) {
+void steady(Finding& finding, const Stated& earlier, RuleVersion rules) {
   finding.margin = std::min(finding.margin, earlier.margin);
+  if (earlier.countries.empty() && rules > RuleVersion{1}) finding.countries.clear();
   if (finding.countries.empty()) return;  // It rules out no country already.
   std::vector<Country> either;
   std::ranges::set_union(finding.countries, earlier.countries, std::back_inserter(either));
@@ -19,7 +20,7 @@ void steady(Finding& finding, const Stated& earlier) {
 
 }  // namespace
 
-Verdict table_of(Verdict verdict, const Roster& roster) {
+Verdict table_of(Verdict verdict, const Roster& roster, RuleVersion rules) {
   require(!verdict.complete || verdict.findings.size() == roster.size(), "the verdict is not that of the roster");
   verdict.has_diagnostics = false;
   for (std::size_t row = 0; verdict.complete && row < roster.size(); ++row) {
@@ -30,7 +31,7 @@ Verdict table_of(Verdict verdict, const Roster& roster) {
     if (finding.status != Status::kVerified) {
       finding.countries.clear();
     } else if (relay.stated && !starts_afresh(relay, verdict.epoch)) {
-      steady(finding, *relay.stated);
+      steady(finding, *relay.stated, rules);
     }
   }
   return verdict;

@@ -8,14 +8,15 @@
 
 #include "log/verdict.h"
 #include "roster/entry.h"
+#include "roster/upgrade.h"
 
 namespace driftway {
 
 // Each relay starts afresh once in so many epochs, and its key says in which.
 inline constexpr std::uint32_t kEpochsBetweenFreshStarts = 12;
 
-// `roster` is that of the verdict's epoch. Throws Invalid if they are not in step.
-Verdict table_of(Verdict verdict, const Roster& roster);
+// `roster` and `rules` are those of the verdict's epoch. Throws Invalid if the rows are not in step.
+Verdict table_of(Verdict verdict, const Roster& roster, RuleVersion rules);
 
 // Keeps in the roster what the next epoch's table is steadied against.
 void remember_table(Roster& roster, Verdict table);

@@ -65,7 +65,7 @@ struct ServedLog {
               .verdict = verdict_hash(encode(table)),
               .closed_at = view.closes_at,
               .beacon = hash_of("beacon", epoch),
-              .table = verdict_hash(encode(table_of(table, state.roster)))}});
+              .table = verdict_hash(encode(table_of(table, state.roster, state.rules)))}});
     if (complete) view.last_complete = epoch;
     clock.time.wall = view.closes_at + Seconds{5};
     view.closes_at += network->genesis.epoch_length;

@@ -2,6 +2,7 @@ import json
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
+import mirrors
 from known_bugs import promise
 from network import PROGRAM, NetworkTest, attempt, need, until
 
@@ -33,6 +34,25 @@ class PartitionTest(NetworkTest):
         ways = [["--state", self.folder / "other-state"], ["--diagnostics"]]
         for done in ThreadPoolExecutor().map(lambda options: attempt(*fetch, *options), ways):
             promise(done.returncode == 0 and int(json.loads(done.stdout)["epoch"]) == held, done.stderr)
+
+    def test_export_asks_the_keepers_through_a_node_that_restarted_in_a_stall(self):
+        keeper = self.launch(4, epoch_seconds=2)[0]
+        need(lambda: keeper.epoch() > 3, "some epochs")
+
+        def lack_an_epoch_and_the_latest(exchange):
+            if "/latest/" in exchange.path:
+                exchange.reply(b"", status=503)
+            elif exchange.path in ("/v1/epochs/1/openings", "/v1/epochs/1/block"):
+                exchange.reply(b"", status=404)
+            else:
+                status, body = keeper.request(exchange.path)
+                exchange.reply(body, status=status)
+
+        node = mirrors.MirrorsTest.serve(self, lack_an_epoch_and_the_latest)
+        done = attempt(
+            PROGRAM, "export", "--genesis", self.genesis, "--node", node, "--epoch", 1, "--out", self.folder / "epoch"
+        )
+        promise(done.returncode == 0 and "asking the nodes that do" in done.stderr, done.stderr)
 
 
 if __name__ == "__main__":

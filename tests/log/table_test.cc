@@ -24,12 +24,14 @@ Finding verified(std::uint16_t margin, std::vector<Country> countries) {
 // One relay, whose key of zeros starts it afresh in the multiples of the period.
 struct TableTest : ::testing::Test {
   Finding row(std::uint32_t epoch, const Finding& finding) {
-    const Verdict table = table_of({.epoch = {epoch}, .complete = true, .relays = {{}}, .findings = {finding}}, roster);
+    const Verdict table =
+        table_of({.epoch = {epoch}, .complete = true, .relays = {{}}, .findings = {finding}}, roster, rules);
     remember_table(roster, table);
     return table.findings.at(0);
   }
 
   Roster roster = Roster(1);
+  RuleVersion rules = kNewestRules;
 };
 
 TEST_F(TableTest, WorsensAtOnceAndImprovesAtTheFreshStart) {
@@ -52,6 +54,14 @@ TEST_F(TableTest, RulesOutNoCountryWhereTheVerdictDoesNotOrTheRelayIsNotVerified
   row(1, verified(6, {kGermany}));
   EXPECT_THAT(row(2, verified(6, {})).countries, IsEmpty());
   EXPECT_THAT(row(3, {.reason = Reason::kInconclusive, .countries = {kFrance}}).countries, IsEmpty());
+}
+
+TEST_F(TableTest, RemembersAnEpochThatRuledOutNoCountry) {
+  row(1, verified(6, {kGermany, kFrance}));
+  row(2, verified(6, {}));
+  EXPECT_THAT(row(3, verified(6, {kGermany})).countries, IsEmpty());
+  rules = {1};  // Its epochs must recompute.
+  EXPECT_THAT(row(4, verified(6, {kGermany})).countries, ElementsAre(kGermany));
 }
 
 TEST_F(TableTest, NeverStatesMoreThanItsEpochsVerdict) {
