@@ -15,7 +15,10 @@ void Consensus::on_certificate(const Vote& vote) {
 
 void Consensus::on_block_held(const Digest& block) { held_.insert(block); }
 
-void Consensus::remember(const Vote& own_vote) { cast_.emplace(own_vote.kind, own_vote.view); }
+void Consensus::remember(const Vote& own_vote) {
+  cast_.emplace(own_vote.kind, own_vote.view);
+  if (own_vote.kind == VoteKind::kNotarize) voted_for_.emplace(own_vote.view, own_vote.block);
+}
 
 std::vector<Vote> Consensus::cast_votes() {
   std::vector<Vote> votes = permitted_block_votes();
@@ -35,10 +38,26 @@ std::vector<Digest> Consensus::wanted_blocks() const {
   return wanted;
 }
 
+bool Consensus::is_given_up(View view) const { return view + kViewsABlockIsKept < view_ && nullified_.contains(view); }
+
+std::set<Digest> Consensus::blocks_to_keep() const {
+  std::set<Digest> blocks;
+  for (const auto* by_view : {&proposed_, &notarized_, &voted_for_}) {
+    for (const auto& [view, block] : *by_view) {
+      if (!is_given_up(view)) blocks.insert(block);
+    }
+  }
+  if (const std::optional<Mandate> next = mandate(); next && next->block) blocks.insert(*next->block);
+  return blocks;
+}
+
+// Colluders may show a notarization only after everybody has given its block up.
 std::optional<Consensus::Mandate> Consensus::mandate() const {
   for (View view = view_; view != View{0};) {
     view = view - 1;
-    if (const auto found = notarized_.find(view); found != notarized_.end()) return Mandate{found->second};
+    const auto found = notarized_.find(view);
+    if (found != notarized_.end() && (held_.contains(found->second) || !is_given_up(view)))
+      return Mandate{found->second};
     if (!nullified_.contains(view)) return std::nullopt;
   }
   return Mandate{};

@@ -38,9 +38,13 @@ struct Proposal {
 
 class Consensus {
  public:
+  // A nullified view finalizes nothing, and any leader may pass over it. So its block is given up after this many more.
+  static constexpr std::uint32_t kViewsABlockIsKept = 16;
+
   void on_proposal(const Proposal& proposal);  // Signed by its view's leader.
   void on_certificate(const Vote& vote);
   void on_block_held(const Digest& block);  // Valid, and on disk.
+  void on_block_dropped(const Digest& block) { held_.erase(block); }
   void on_timeout() { timed_out_ = view_; }
   void remember(const Vote& own_vote);
 
@@ -54,6 +58,9 @@ class Consensus {
   // The blocks that this seat could vote for if it held them.
   std::vector<Digest> wanted_blocks() const;
 
+  // Those that it must go on holding, if it does: others may need them to finalize, or to get past a view.
+  std::set<Digest> blocks_to_keep() const;
+
   // What a leader of the current view may propose. Empty while certificates are missing.
   struct Mandate {
     std::optional<Digest> block;  // Empty: any valid block.
@@ -61,6 +68,7 @@ class Consensus {
   std::optional<Mandate> mandate() const;
 
  private:
+  bool is_given_up(View view) const;
   bool justified(const Digest& block) const;
   std::vector<Vote> permitted_block_votes() const;
 
@@ -68,6 +76,7 @@ class Consensus {
   std::optional<View> timed_out_;
   std::map<View, Digest> proposed_;
   std::map<View, Digest> notarized_;
+  std::map<View, Digest> voted_for_;  // A restart forgets the proposal.
   std::set<View> nullified_;
   std::set<Digest> held_;
   std::set<std::pair<VoteKind, View>> cast_;

@@ -75,5 +75,31 @@ TEST(Consensus, ASeatThatSkippedViewsWaitsForTheirCertificates) {
   EXPECT_THAT(seat.cast_votes(), ElementsAre(notarize(2, kB)));
 }
 
+TEST(Consensus, KeepsABlockUntilItsViewIsOldAndNullified) {
+  Consensus seat = holding_both();
+  seat.remember(notarize(0, kA));
+  seat.on_proposal({{1}, kB});
+  for (std::uint32_t view = 1; view <= Consensus::kViewsABlockIsKept; ++view) seat.on_certificate(nullify(view));
+  EXPECT_EQ(seat.blocks_to_keep(), std::set({kA, kB}));
+  seat.on_certificate(nullify(Consensus::kViewsABlockIsKept + 1));
+  EXPECT_THAT(seat.blocks_to_keep(), ElementsAre(kA));  // View 0 may have finalized it.
+  seat.on_certificate(nullify(0));
+  EXPECT_THAT(seat.blocks_to_keep(), IsEmpty());
+}
+
+TEST(Consensus, ALeaderPassesOverANotarizedBlockThatWasGivenUp) {
+  Consensus seat = holding_both();
+  seat.on_certificate(notarize(0, kA));
+  for (std::uint32_t view = 1; view <= Consensus::kViewsABlockIsKept; ++view) seat.on_certificate(nullify(view));
+  seat.on_block_dropped(kA);
+  EXPECT_EQ(seat.mandate().value().block, kA);
+  seat.on_certificate(nullify(0));
+  EXPECT_FALSE(seat.mandate().value().block);
+  seat.on_proposal({seat.view(), kB});
+  EXPECT_THAT(seat.cast_votes(), ::testing::Contains(notarize(seat.view().value, kB)));
+  seat.on_block_held(kA);
+  EXPECT_THAT(seat.blocks_to_keep(), ::testing::Contains(kA));
+}
+
 }  // namespace
 }  // namespace driftway

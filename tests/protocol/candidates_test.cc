@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/log/chain.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -19,12 +18,25 @@ TEST(Candidates, DoNotPileUpWhileAnEpochStaysUndecided) {
   Journal journal(outbox, pool, {});
   const Bitmap valid_dealings;
   Candidates candidates(chain.context, outbox, peers, pool, journal, valid_dealings);
+  Consensus consensus;
   Block block = make_block(*chain.context, chain.body());
-  for (std::size_t view = 0; view < kViews; ++view) {
+  for (std::uint32_t view = 0; view < kViews; ++view) {
     block.header.cutoff += Milliseconds{1};
-    candidates.hold(block);
+    consensus.on_proposal({{view}, candidates.hold(block)});
+    consensus.on_certificate({VoteKind::kNullify, {view}});
+    candidates.drop_all_but(consensus.blocks_to_keep());
   }
-  KNOWN_BUG("long-indecision-runs-out-of-views", candidates.held().size() < kViews);
+  EXPECT_EQ(candidates.held().size(), Consensus::kViewsABlockIsKept);
+
+  MemoryArchive disk;
+  disk.commit(outbox.end().writes);
+  Journal restarted(outbox, pool, {});
+  const std::vector<Block> stored = restarted.restore(disk);
+  ASSERT_EQ(stored.size(), Consensus::kViewsABlockIsKept);
+  EXPECT_EQ(stored.back().header, block.header);
+  restarted.drop_block(stored.front().header.hash());
+  disk.commit(outbox.end().writes);
+  EXPECT_EQ(read_journal(disk, {}).blocks.size(), stored.size() - 1);
 }
 
 }  // namespace

@@ -11,6 +11,17 @@ Digest Candidates::hold(Block valid_block) {
   return hash;
 }
 
+std::vector<Digest> Candidates::drop_all_but(const std::set<Digest>& kept) {
+  std::vector<Digest> dropped = order_;
+  std::erase_if(dropped, [&](const Digest& hash) { return kept.contains(hash); });
+  for (const Digest& hash : dropped) {
+    held_.erase(hash);
+    std::erase(order_, hash);
+    journal_.drop_block(hash);
+  }
+  return dropped;
+}
+
 void Candidates::remember(std::shared_ptr<const Block> block) {
   const Digest hash = block->header.hash();
   if (held_.emplace(hash, std::move(block)).second) order_.push_back(hash);

@@ -19,6 +19,7 @@ class Candidates {
 
   void restore(Block block);
   Digest hold(Block valid_block);
+  std::vector<Digest> drop_all_but(const std::set<Digest>& kept);  // Returns those that it dropped.
 
   // Each gives up on any other block. A final one was checked by a quorum, and is not checked again.
   void pursue(const std::vector<Digest>& wanted, Seat leader);

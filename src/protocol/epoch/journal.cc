@@ -28,11 +28,12 @@ JournalContents read_journal(const Archive& archive, Epoch epoch) {
     auto record = decode<JournalRecord>(*bytes);
     if (auto* items = std::get_if<Items>(&record)) {
       for (Part& part : items->parts) contents.items.add(items->topic, std::move(part));
-    } else if (auto* abridged = std::get_if<AbridgedBlock>(&record)) {
-      contents.blocks.push_back(whole(std::move(*abridged), contents.items));
-    } else {
-      contents.blocks.push_back(std::get<Block>(std::move(record)));
+      continue;
     }
+    auto* abridged = std::get_if<AbridgedBlock>(&record);
+    contents.blocks.push_back(abridged != nullptr ? whole(std::move(*abridged), contents.items)
+                                                  : std::get<Block>(std::move(record)));
+    contents.record_of_block.emplace(contents.blocks.back().header.hash(), contents.records);
   }
   return contents;
 }
@@ -40,6 +41,7 @@ JournalContents read_journal(const Archive& archive, Epoch epoch) {
 std::vector<Block> Journal::restore(const Archive& archive) {
   JournalContents contents = read_journal(archive, epoch_);
   size_ = contents.records;
+  record_of_block_ = std::move(contents.record_of_block);
   pool_ = std::move(contents.items);
   for (const auto& [topic, slots] : pool_.topics()) kept_[topic] = slots.held;
   for (const Section section : kSections) kept_as_pooled_[section] = pool_.held(Topic::of(section));
@@ -76,7 +78,16 @@ void Journal::keep(const Block& block) {
     std::ranges::copy_if(block.body[section], std::back_inserter(abridged.rest.body[section]),
                          [&](const Part& part) { return !left_out.has(part.slot); });
   }
+  record_of_block_.emplace(block.header.hash(), size_);
   append(std::move(abridged));
+}
+
+// A gap would end the journal, so an empty record takes the block's place.
+void Journal::drop_block(const Digest& hash) {
+  while (const auto dropped = record_of_block_.extract(hash)) {
+    const JournalRecord empty = Items{epoch_, {Kind::kReport}};
+    if (!erased_) outbox_.store({{Table::kJournal, epoch_, dropped.mapped()}, encode(empty)});
+  }
 }
 
 void Journal::append(const JournalRecord& record) {

@@ -17,6 +17,7 @@ using JournalRecord = std::variant<Items, Block, AbridgedBlock>;
 struct JournalContents {
   Pool items;
   std::vector<Block> blocks;
+  std::multimap<Digest, std::uint32_t> record_of_block;
   std::uint32_t records = 0;
 };
 
@@ -36,6 +37,7 @@ class Journal {
   void keep_pooled(Section section, const Bitmap& slots);
   void keep(const Block& block);
 
+  void drop_block(const Digest& hash);
   void erase();  // For good: a job that finishes late can add nothing more.
 
  private:
@@ -47,6 +49,7 @@ class Journal {
   Epoch epoch_;
   std::uint32_t size_ = 0;
   bool erased_ = false;
+  std::multimap<Digest, std::uint32_t> record_of_block_;
   std::map<Topic, Bitmap> kept_;
   BySection<Bitmap> kept_as_pooled_;  // The pool may have another report than one that this node signed and kept.
 };

@@ -47,6 +47,7 @@ void Voter::advance() {
     timer_.restart();
     pool_.drop_votes_before(oldest_view_kept(view()));
     collectors_.erase(collectors_.begin(), collectors_.lower_bound(oldest_view_kept(view())));
+    drop_old_blocks();
   }
   if (!guard_.votes()) return;
   if (timer_.has_run_out(view())) consensus_.on_timeout();
@@ -66,6 +67,14 @@ void Voter::advance() {
   }
   copy_votes();
   candidates_.pursue(consensus_.wanted_blocks(), context_.leader(view()));
+}
+
+void Voter::drop_old_blocks() {
+  if (candidates_.held().size() <= Consensus::kViewsABlockIsKept) return;
+  for (const Digest& block : candidates_.drop_all_but(consensus_.blocks_to_keep())) {
+    consensus_.on_block_dropped(block);
+    outbox_.count("blocks_dropped");
+  }
 }
 
 // Members' queues can differ, so an unfair block is still valid. Holding a vote back is always safe, and here costs a

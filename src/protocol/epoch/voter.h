@@ -31,6 +31,7 @@ class Voter {
 
  private:
   void on_vote(Seat seat, const Signed<Vote>& vote);
+  void drop_old_blocks();
   bool objects_to(const Digest& block);
   void copy_votes();
 
