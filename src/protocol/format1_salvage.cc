@@ -162,6 +162,7 @@ std::vector<Block> journaled_blocks(const Archive& store, Epoch open) {
   Journals journal;
   journal.read(store, open, [](const Notarization& /*unused*/) {});
   std::vector<Block> blocks;
+  blocks.reserve(journal.blocks.size());
   for (auto& [hash, block] : journal.blocks) blocks.push_back(std::move(block));
   return blocks;
 }
