@@ -5,13 +5,14 @@ import json
 import os
 import re
 import shutil
+import sqlite3
 import struct
 import subprocess
 import time
 import unittest
 import urllib.request
 
-from known_bugs import promise
+from known_bugs import known_bug, promise
 from network import PROGRAM, PROGRAMS, ROOT, NetworkTest, attempt, need, run, until
 
 
@@ -91,6 +92,18 @@ class ReleasedTest(NetworkTest):
         promise("restored backup" in tool("doctor").stdout, "doctor does not say so")
         for flags in (["--recover"], []):
             promise(tool("node", "--prepare-only", *flags).returncode == 0, "the backup cannot be recovered")
+
+    @known_bug("backup-before-going-back-votes-again")
+    def test_a_backup_is_noticed_though_only_the_release_has_run_since(self):
+        data, backup = self.homes[0] / "data", self.folder / "backup"
+        prepare = [PROGRAM, "node", "--prepare-only", "--config", self.homes[0] / "node.toml"]
+        run(*prepare, env=self.back_then)
+        run("cp", "-a", data, backup)
+        # As the release commits: it neither counts that, nor renames the stamp.
+        with contextlib.closing(sqlite3.connect(data / "log.sqlite")) as store, store:
+            store.execute("INSERT INTO entries SELECT kind, epoch, slot + 1000, value FROM entries LIMIT 1")
+        run("cp", "-a", f"{backup}/.", data)
+        promise("restored backup" in attempt(*prepare, env=self.back_then).stderr, "it is taken for the node's own")
 
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):
         files = ROOT / "tests/format1/fixtures/study"
