@@ -8,3 +8,4 @@ Status: fixed
   A folder from before an earlier relaunch is now taken too.
 - **Cost.** One more message. Release 0.1.0 kept few states, and no verdict of an epoch that it fetched late, so a copy has those only if its source had. A copy counts as held once it has the reports.
 - **Test.** `test_the_relaunched_network_seals_with_the_same_keys_and_settings_and_keeps_the_old_epochs`, on files that 0.1.0 wrote. Before, `inherit` failed there.
+  The first version turned to other peers when the only holder took over 2 s, and so never finished: `PeersTest.AnEpochOfFormat1ComesWholeFromItsOnlyHolderThoughThatIsSlow`. No log of full size was copied.

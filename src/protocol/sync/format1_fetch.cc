@@ -6,7 +6,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostBytes = 1536 * format1::kLargestRoster;  // A report, an entry and a finding for each.
-constexpr int kMostAttempts = 16;                                   // Retention then draws another offer.
+constexpr int kMostAttempts = 16;  // Each is longer, and goes on where the last left off.
 
 }  // namespace
 
@@ -47,15 +47,15 @@ void Format1Fetch::check(Bytes stored) {
         return writes;
       },
       [this](std::vector<Write> writes) {
-        checking_ = false;
+        is_checked_ = true;
         writes_ = std::move(writes);
       });
 }
 
 bool Format1Fetch::advance() {
-  if (checking_) return false;
-  if (is_whole() || request_.attempts() > kMostAttempts) return true;
-  if (request_.choose(peers_.that_reached({}, Stage::kOpen), holder_)) request_.ask(pages_.request(request_.link()));
+  if (checking_) return is_checked_;
+  if (!peers_.all().contains(holder_) || request_.attempts() > kMostAttempts) return true;
+  if (request_.choose({holder_})) request_.ask(pages_.request(request_.link()));
   return false;
 }
 

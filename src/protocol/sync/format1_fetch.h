@@ -8,7 +8,7 @@ namespace driftway {
 // state, with the roster and the verdict if the peer has them.
 class Format1Fetch {
  public:
-  // `archive` has the epoch's committee. `holder` is asked first.
+  // `archive` has the epoch's committee. Only `holder` is asked: if it fails, the caller draws another offer.
   Format1Fetch(Outbox& outbox, Peers& peers, const Archive& archive, Epoch epoch, LinkId holder, const LogName& log);
 
   void on_message(LinkId link, const Message& message);
@@ -30,6 +30,7 @@ class Format1Fetch {
   LinkId holder_;
   StatePages pages_;
   bool checking_ = false;
+  bool is_checked_ = false;
   std::vector<Write> writes_;
   Lifetime lifetime_;
 };
