@@ -15,4 +15,4 @@ or past that epoch, since it can then repeat no vote that the mark covers. A sto
 
 **Cost.** None.
 
-**Tests.** `StoreTest.AStoreThatAnEarlierReleaseMadeAnewOpensUnlessItCanVoteAgain`.
+**Tests.** `StoreTest.AStoreThatAnEarlierReleaseMadeAnewOpensAsMovedUnlessItCanVoteAgain`. Such a store is kept, but [needs `--moved`](backup-over-a-fresh-store-votes-again.md) once.

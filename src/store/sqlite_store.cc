@@ -9,6 +9,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/random.h"
 #include "format1/structures.h"
 #include "store/commit_mark.h"
 #include "store/folder_stamp.h"
@@ -33,6 +34,8 @@ constexpr const char* kStampFolder = "stamp";
 constexpr std::array kFiles{kFile, kLogFile, kIndexFile, kMarkFile};
 // Holds the number of commits. It sorts just before the journal, on pages that a commit writes anyway.
 constexpr Key kCommits{Table::kHead, {UINT32_MAX}};
+// Drawn as the store is made, so that its stamp vouches for no other. Earlier releases draw none.
+constexpr Key kStoreId{Table::kHead, {UINT32_MAX}, 1};
 constexpr std::size_t kRewrittenBytes = 1 << 20;
 // The largest there is. SQLite reuses freed pages in any order, so a value may take one disk operation for each.
 constexpr int kPageBytes = 64 << 10;
@@ -205,6 +208,11 @@ std::uint32_t counted_commits(Connection& connection) {
   return counted ? static_cast<std::uint32_t>(decode<std::uint64_t>(*counted)) : 0;
 }
 
+std::uint64_t id_of(Connection& connection) {
+  const std::optional<Bytes> id = value_of(connection, kStoreId);
+  return id ? decode<std::uint64_t>(*id) : 0;
+}
+
 // An earlier release leaves the mark beside a store that it makes anew, and a backup from before the upgrade looks the
 // same. But only the backup can vote again in an epoch that the mark covers.
 bool is_past_or_in_quarantine(Connection& connection, const Synced& mark) {
@@ -301,7 +309,8 @@ class SqliteStore final : public Store {
     synced_.commits = std::max(synced_.commits, counted_commits(*writer_));
     newest_state_ = synced_.newest_state;
     note_state({static_cast<std::uint32_t>(std::max<std::int64_t>(epoch_of_newest_state(*writer_), 0))});
-    if (!stamp_.emplace(folder / kStampFolder, synced_.commits, unstamped == Unstamped::kIsCopy).shows_a_copy()) {
+    if (!stamp_.emplace(folder / kStampFolder, id_of(*writer_), synced_.commits, unstamped == Unstamped::kIsCopy)
+             .shows_a_copy()) {
       stamp_->set(synced_.commits);
     } else if (copies == Copies::kRefuse && lost_writes == LostWrites::kRefuse) {
       refuse_copy(folder);
@@ -403,6 +412,7 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
                            .c_str());
     connection.execute("BEGIN IMMEDIATE");
     write_all(connection, first);
+    write_all(connection, std::array{Write{kStoreId, encode(Random(system_entropy(), "store").below(UINT64_MAX))}});
     connection.execute("COMMIT");
   }
   fs::rename(draft, folder / kFile);
@@ -441,10 +451,12 @@ void check_store(const fs::path& folder, LostWrites lost_writes) {
 // A running node renames the stamp just after it sets the mark, so one look can miss it, or find it ahead.
 void check_is_no_copy(const fs::path& folder, Unstamped unstamped) {
   constexpr int kLooks = 5;
+  const std::uint64_t store_id = id_of(*connect(folder, SQLITE_OPEN_READONLY));
   for (int look = 0; look < kLooks; ++look) {
     try {
       const Synced synced = read_commit_mark(folder / kMarkFile).value_or(Synced{});
-      if (!FolderStamp(folder / kStampFolder, synced.commits, unstamped == Unstamped::kIsCopy).shows_a_copy()) return;
+      if (!FolderStamp(folder / kStampFolder, store_id, synced.commits, unstamped == Unstamped::kIsCopy).shows_a_copy())
+        return;
     } catch (const Error&) {
       if (look + 1 == kLooks) throw;
     }

@@ -7,6 +7,12 @@ namespace {
 
 std::vector<HostedRelay>& relays_of(Machine& machine) { return machine.installation.settings.relays; }
 
+void renumber(Scene& scene, Machine& machine, const Addresses& addresses) {
+  HostedRelay& relay = relays_of(machine).front();
+  machine.installation.addresses = relay.description.addresses = addresses;
+  scene.list(relay);
+}
+
 bool is_removable(const Machine& machine, const PublicKey& key) { return machine.view().leaving.at(key).empty(); }
 
 TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
@@ -158,6 +164,38 @@ TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolment) {
   ASSERT_EQ(scene.state().committee.size(), 4);
   scene.run_to_close(Seconds{30});
   scene.node(3).start();
+  scene.run_epochs(2);
+}
+
+TEST(AddARelay, ItVotesThoughItSkippedTheBlockOfItsEnrolmentAndHasANewAddress) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  scene.run_epochs(1);
+  scene.node(2).kill();
+  scene.list(scene.start_newcomer());
+  scene.simulation.run_for(Seconds{20});
+  scene.node(3).kill();
+  scene.run_epochs(7);
+  ASSERT_EQ(scene.state().committee.size(), 4);
+  renumber(scene, scene.node(3), scene.simulation.population.new_addresses(kIpv4));
+  scene.node(3).start();
+  scene.run_epochs(2);
+}
+
+TEST(ChangeAnAddress, AMemberThatSkipsTheBlockOfItsMoveAndGoesBackVotes) {
+  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  Machine& mover = scene.node(3);
+  const Addresses first = mover.installation.addresses;
+  scene.run_epochs(1);
+  mover.kill();
+  renumber(scene, mover, scene.simulation.population.new_addresses(kIpv4));
+  mover.start();
+  scene.simulation.run_for(Seconds{20});
+  mover.kill();
+  scene.run_epochs(6);
+  ASSERT_NE(scene.enrolled(relays_of(mover).front().description.id)->entry.description.addresses, first);
+  scene.node(2).kill();
+  renumber(scene, mover, first);
+  mover.start();
   scene.run_epochs(2);
 }
 

@@ -424,6 +424,18 @@ TEST_F(StoreTest, ABackupFromBeforeTheUpgradeIsNoticed) {
   EXPECT_EQ(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy)->get(kSecond), Bytes{2});
 }
 
+TEST_F(StoreTest, TheStampOfAFreshStoreDoesNotVouchForABackup) {
+  put(*open_store(folder), kSecond, Bytes{1});
+  const fs::path backup = crashed_copy();
+  fs::remove_all(folder);
+  create_store(folder, {});
+  open_store(folder);
+  fs::remove_all(backup / "stamp");
+  fs::copy(backup, folder, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  EXPECT_THROW(check_is_no_copy(folder, Unstamped::kIsOwn), Copied);
+  EXPECT_THROW(open_store(folder), Copied);
+}
+
 TEST_F(StoreTest, NewNamesAndPermissionsMakeNoCopyAndNorDoesAPowerCut) {
   put(*open_store(folder), kSecond, Bytes{1});
   const fs::path synced = *fs::directory_iterator(folder / "stamp");
@@ -435,7 +447,7 @@ TEST_F(StoreTest, NewNamesAndPermissionsMakeNoCopyAndNorDoesAPowerCut) {
 }
 
 // An earlier release sets a store aside without its mark and stamp, and makes another.
-TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpensUnlessItCanVoteAgain) {
+TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpensAsMovedUnlessItCanVoteAgain) {
   put(*open_store(folder), {Table::kState, {5}}, Bytes{});
   const auto replace_store = [&](const Head& head) {
     const fs::path other = scratch / "other";
@@ -449,9 +461,9 @@ TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpensUnlessItCanVoteAgain) {
       EXPECT_THROW(open_store(folder), Damaged);
     }
     replace_store(head);
-    EXPECT_NO_THROW(open_store(folder));
+    EXPECT_THROW(open_store(folder), Copied);  // It may as well be a backup.
     EXPECT_NO_THROW(check_store(folder));
-    put(*open_store(folder), kSecond, Bytes{1});
+    put(*open_copy(folder), kSecond, Bytes{1});
     EXPECT_EQ(open_store(folder)->get(kSecond), Bytes{1});
     EXPECT_NO_THROW(check_store(folder));
   }

@@ -24,6 +24,7 @@ struct LocalState {
   bool awaits_release = false;     // A block that the node skipped is on its way, and may free some of them.
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
   std::map<PublicKey, Addresses> enrolled_at;  // The node's free keys, in the last epoch that it entered.
+  std::vector<Part> requests_before_skip;      // The changes that it signed in the epoch that it is leaving so.
   Epoch last_measured;                         // No later report by a key outside quarantine was made on this node.
 };
 

@@ -52,13 +52,29 @@ std::optional<RelayIndex> index_of(const HostedRelay& relay, const State& state)
   return RelayIndex{static_cast<std::uint32_t>(found - state.roster.begin())};
 }
 
-// Of a key that has left the roster, nothing would show it. Nor would a restart leave a trace of its declaration.
-bool may_have_run_elsewhere(const HostedRelay& hosted, Epoch after, const State& newest) {
-  if (after >= newest.epoch) return false;
+std::map<PublicKey, Addresses> addresses_asked_for(std::span<const Part> changes) {
+  std::map<PublicKey, Addresses> addresses;
+  for (const Part& part : changes) {
+    const auto change = body_of<Change>(part.bytes);
+    const auto* enrolment = std::get_if<Enrolment>(&change.request);
+    if (enrolment != nullptr) addresses[enrolment->entry.key] = enrolment->entry.description.addresses;
+  }
+  return addresses;
+}
+
+// Since the block. Of a key that has left the roster, nothing would show it. Nor would a restart leave a trace of its
+// declaration.
+bool may_have_run_elsewhere(const HostedRelay& hosted, const State& its_state, const Body& body, const State& newest) {
+  if (its_state.epoch >= newest.epoch) return false;
   const std::optional<RelayIndex> index = index_of(hosted, newest);
   if (!index) return true;
   const Relay& relay = newest.roster[index->value];
-  return relay.last_report > after || relay.entry.description.addresses != hosted.description.addresses;
+  std::map<PublicKey, Addresses> then = addresses_asked_for(body[Section::kChanges]);
+  if (const std::optional<RelayIndex> before = index_of(hosted, its_state)) {
+    then.emplace(relay.entry.key, its_state.roster[before->value].entry.description.addresses);
+  }
+  const Addresses& now = relay.entry.description.addresses;
+  return relay.last_report > its_state.epoch || (now != hosted.description.addresses && now != then[relay.entry.key]);
 }
 
 bool is_freed_by(const QuarantinedKeys& quarantine, const State& state, const Body& body, const HostedRelay& relay) {
@@ -128,6 +144,7 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context) {
   std::vector<PublicKey> keys;
   const auto enrolled_before = std::exchange(local.enrolled_at, {});
+  auto requested = addresses_asked_for(std::exchange(local.requests_before_skip, {}));
   for (const HostedRelay& hosted : local.settings.relays) {
     const PublicKey& key = hosted.key.public_key();
     const std::optional<RelayIndex> index = context.relay_with(key);
@@ -135,7 +152,7 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
     const Relay& relay = context.state.roster[index->value];
     const Addresses& addresses = local.enrolled_at[key] = relay.entry.description.addresses;
     const bool has_moved = addresses != hosted.description.addresses && enrolled_before.contains(key) &&
-                           addresses != enrolled_before.at(key);
+                           addresses != enrolled_before.at(key) && addresses != requested[key];
     if (relay.last_report > local.last_measured || (has_moved && context.epoch() > local.last_measured + 1)) {
       keys.push_back(key);
     }
@@ -151,7 +168,7 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& it
       return is_freed_by(each, its_state, final_block.body, relay);
     };
     if ((frees(local.quarantine) || std::ranges::any_of(local.earlier_quarantines, frees)) &&
-        !may_have_run_elsewhere(relay, its_state.epoch, newest)) {
+        !may_have_run_elsewhere(relay, its_state, final_block.body, newest)) {
       freed.push_back(relay.key.public_key());
     }
   }

@@ -15,8 +15,9 @@ MissedRelease::MissedRelease(LocalState& local, Outbox& outbox, Peers& peers)
 }
 
 void MissedRelease::before_skip() {
-  if (local_.quarantine.keys.empty()) return;
   const Pool kept = read_journal(local_.archive, local_.head.epoch).items;
+  local_.requests_before_skip = kept.copy({Kind::kChange}, kept.held({Kind::kChange}));
+  if (local_.quarantine.keys.empty()) return;
   if (kept.held({Kind::kNonce}).empty() && kept.held({Kind::kChange}).empty()) return;
   fetch_.reset();
   asked_in_ = local_.head.epoch;
