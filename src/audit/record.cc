@@ -88,11 +88,11 @@ void admit(Standing& standing) {
 }
 
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing) {
-  if (!standing.witness) return;
+  if (!standing.witness && !held_its_town(standing)) return;
   Marks marks(standing);
   const int aged = std::min(marks.unheard + (epoch.value % kDissentEpochs == 0 ? 1 : 0), Marks::kForgotten);
   marks.unheard = dissents ? 0 : aged;
-  marks.dissented = dissents.value_or(marks.dissented && aged < Marks::kForgotten);
+  if (standing.witness) marks.dissented = dissents.value_or(marks.dissented && aged < Marks::kForgotten);
   marks.store(standing);
 }
 
@@ -108,7 +108,8 @@ void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Stand
   Marks marks(standing);
   if (++marks.contradictions < std::min<int>(parameters.epochs_to_dismissal, Marks::kMostContradictions + 1)) {
     marks.store(standing);
-  } else if (holds_its_town || held_its_town(standing)) {
+  } else if (held_its_town(standing) || (holds_its_town && standing.refusals < marks.contradictions)) {
+    // Credit takes the first refusals, so fewer of those than contradictions show that it had some.
     Marks dismissed(Standing{});
     dismissed.dissented = true;
     standing = {.refusals = standing.refusals, .moved = standing.moved};

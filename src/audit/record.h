@@ -21,7 +21,8 @@ bool is_forgotten(const Standing& standing);
 bool was_dissenting(const Standing& standing);  // On record, when it was last heard. False once it is forgotten.
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing);  // Empty if it was not heard.
 
-// A witness that `holds_its_town` is in a cohort that its towns do not dispute. If it is dismissed, it is marked.
+// A witness that `holds_its_town` is in a cohort that its towns do not dispute. If it is dismissed, and had credit
+// until it became slow, it is marked.
 void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing,
             bool holds_its_town = false);
 bool held_its_town(const Standing& standing);  // When it was dismissed. False for a witness.

@@ -68,6 +68,18 @@ TEST(Dissent, OfRelaysThatCannotAllBeInTheTownHasOneVoice) {
   EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 
+TEST(Dissent, OfCongestedHomesDoesNotRefuseTheirTown) {
+  Network network = Network::with(kSydney, 30, 10);
+  const std::size_t first = network.sites.size() - 3;
+  network.run_at_medians();
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      for (const std::uint32_t end : {from, to}) add_delay(time, end >= first ? 40 : 0);
+    });
+    EXPECT_EQ(network.verified(judgement, kSydney, false), 27) << epoch;
+  }
+}
+
 // The liars are founders, or were there for an epoch.
 TEST(Dissent, OfWitnessesWhoPeerBadlyWithEachOtherHoldsTheirTown) {
   for (const bool were_there : {false, true}) {
@@ -184,6 +196,7 @@ TEST(Flood, ThatFirstAppearsDuringCongestionIsRefused) {
 TEST(Dismissal, OfAnUndisputedTownEndsWhenItsRoutesAbroadAreMended) {
   Network network = Network::with(kReykjavik, 20, 10);
   network.parameters.epochs_to_dismissal = 3;
+  network.run_at_medians();
   for (int epoch = 0; epoch < 8; ++epoch) {
     ASSERT_EQ(network.run_at_medians(slow_cable(network, 130)).findings.back().reason, Reason::kContradicted);
     ASSERT_EQ(network.subjects.back().standing.witness, epoch < 2);
@@ -192,16 +205,34 @@ TEST(Dismissal, OfAnUndisputedTownEndsWhenItsRoutesAbroadAreMended) {
   EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 20);
 }
 
-TEST(Dismissal, OfSquattersGivesTheirTownToItsOnlyWitnessForGood) {
+// The liar wakes when the honest have been dismissed.
+TEST(Dismissal, OfATownDoesNotLeaveItToALiarWhoSlept) {
+  Network network = Network::with(kReykjavik, 40, 10);
+  network.parameters.epochs_to_dismissal = 3;
+  const std::uint32_t liar = network.add(kReykjavik, kLondon, kFounder);
+  for (int epoch = 0; epoch < 7; ++epoch) {
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      slow_cable(network, epoch == 0 ? 0 : 130)(from, to, time);
+      if (epoch < 5 && std::max(from, to) == liar) time.units = RoundTrip::kNoAnswer;
+    });
+    EXPECT_EQ(network.liars_verified(judgement), 0) << epoch;
+  }
+  ASSERT_FALSE(network.subjects[liar - 1].standing.witness);
+  network.run_at_medians();
+  const Judgement judgement = network.run_at_medians();
+  EXPECT_EQ(network.verified(judgement, kReykjavik, false), 40);
+  EXPECT_EQ(network.liars_verified(judgement), 0);
+}
+
+TEST(Dismissal, OfSquattersGivesTheirTownToItsOnlyWitness) {
   Network network = Network::with(kReykjavik, 1, 20);
   network.parameters.epochs_to_dismissal = 3;
   const std::uint32_t first = network.add_many(60, kReykjavik, kCities[18].position, kFounder);
   network.add_many(6, kReykjavik, kReykjavik.position, {});
   for (int epoch = 0; epoch < 12; ++epoch) network.run_at_medians();
   EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 7);
-  std::ranges::fill(std::span(network.sites).subspan(first, 60), kLondon);
-  network.run_at_medians();
-  EXPECT_FALSE(network.subjects[first].standing.witness);
+  for (const Subject& squatter : std::span(network.subjects).subspan(first, 60))
+    EXPECT_FALSE(squatter.standing.witness);
 }
 
 // The newcomers are 1,020 km away, by a route of 20 ms.
