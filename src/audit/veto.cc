@@ -18,7 +18,7 @@ std::vector<bool> find_vetoed(const Evidence& evidence, const Cohorts& cohorts, 
       ++pairs;
       slow += evidence.without_lines(stray, timing) >= ticks_of(kRift) ? 1 : 0;
     }
-    return slow >= kLeastRifts && kWhole * slow >= kRiftShare * pairs;
+    return slow >= kLeastRifts && kWhole * slow >= kStrayRiftShare * pairs;
   };
   std::vector<bool> vetoed(evidence.size());
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {

@@ -162,11 +162,23 @@ TEST(Dissent, AgainstTheRefusedOutlastsACableFault) {
     EXPECT_EQ(network.liars_verified(network.run_at_medians(slow_cable(network, 130))), 0) << epoch;
 }
 
-// Most of Madrid's witnesses are escorts. The last newcomer is really there, and half of them stall it.
+// Its routes to other towns are too slow to prove anybody.
+TEST(Veto, OfANewcomerTakesMoreThanAFewSlanderers) {
+  Network network = Network::with(kCities[6], 15, 20);
+  const std::uint32_t newcomer = network.add(kCities[6], kLondon);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::max(from, to) != newcomer) return;
+    if (network.sites[from] != network.sites[to]) add_delay(time, 15);
+    if (std::min(from, to) + 4 >= newcomer) add_delay(time, 60);
+  });
+  EXPECT_EQ(judgement.findings[newcomer].reason, Reason::kSupported);
+}
+
+// Most of Madrid's witnesses are escorts. The last newcomer is really there, and most of them stall it.
 TEST(Veto, RefusesFarNewcomersWhoWinTheirVoteByEscorts) {
   constexpr Claim kValencia{{'E', 'S'}, {395, -4}};
   constexpr Claim kLisbon{{'P', 'T'}, {387, -91}};
-  Network network = Network::with(kMadrid, 10, 20);
+  Network network = Network::with(kMadrid, 12, 20);
   for (const Claim& town : {kValencia, kLisbon}) network.add_many(4, town, town.position, kFounder);
   const std::uint32_t escorts = network.add_many(16, kMadrid, kMadrid.position, kFounder);
   const std::uint32_t liars = network.add_many(10, kMadrid, kCities[14].position, {});
@@ -175,7 +187,7 @@ TEST(Veto, RefusesFarNewcomersWhoWinTheirVoteByEscorts) {
     const auto [lower, higher] = std::minmax(from, to);
     if (lower < escorts || lower >= liars || higher < liars) return;
     if (higher != honest) time = RoundTrip::of(Milliseconds{1});
-    if (higher == honest && lower < escorts + 8) add_delay(time, 60);
+    if (higher == honest && lower < escorts + 12) add_delay(time, 60);
   });
   EXPECT_EQ(judgement.findings[liars].reason, Reason::kContested);
   EXPECT_EQ(network.liars_verified(judgement), 0);
@@ -207,10 +219,10 @@ TEST(Dismissal, OfAnUndisputedTownEndsWhenItsRoutesAbroadAreMended) {
 
 // The liar wakes when the honest have been dismissed.
 TEST(Dismissal, OfATownDoesNotLeaveItToALiarWhoSlept) {
-  Network network = Network::with(kReykjavik, 40, 10);
+  Network network = Network::with(kReykjavik, 20, 10);
   network.parameters.epochs_to_dismissal = 3;
   const std::uint32_t liar = network.add(kReykjavik, kLondon, kFounder);
-  for (int epoch = 0; epoch < 7; ++epoch) {
+  for (int epoch = 0; epoch < 16; ++epoch) {
     const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
       slow_cable(network, epoch == 0 ? 0 : 130)(from, to, time);
       if (epoch < 5 && std::max(from, to) == liar) time.units = RoundTrip::kNoAnswer;
@@ -220,7 +232,7 @@ TEST(Dismissal, OfATownDoesNotLeaveItToALiarWhoSlept) {
   ASSERT_FALSE(network.subjects[liar - 1].standing.witness);
   network.run_at_medians();
   const Judgement judgement = network.run_at_medians();
-  EXPECT_EQ(network.verified(judgement, kReykjavik, false), 40);
+  EXPECT_EQ(network.verified(judgement, kReykjavik, false), 20);
   EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 

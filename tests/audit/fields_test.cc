@@ -87,6 +87,20 @@ TEST(Rejected, IsNotSaidOfASlowLineOnTheWordOfLiars) {
   EXPECT_EQ(judgement.findings[home].reason, Reason::kInconclusive);
 }
 
+TEST(CarriedOver, IsNotARelayWhoseTimesPlaceItElsewhere) {
+  constexpr Claim kToronto{{'C', 'A'}, {437, -794}};
+  constexpr Claim kChicago{{'U', 'S'}, {419, -876}};
+  Network network = Network::with(kChicago, 30, 15);
+  const std::uint32_t mover = network.add_many(12, kToronto, kToronto.position, kFounder);
+  for (int epoch = 0; epoch < scoring::kSteadyEpochs; ++epoch) network.run_at_medians();
+  network.sites[mover] = kChicago.position;
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    time = RoundTrip::of(network.parameters.model.at(distance(network.sites[from], network.sites[to])).typical);
+    if (std::min(from, to) == mover) time = RoundTrip::of(time.time() + Milliseconds{6});
+  });
+  EXPECT_EQ(judgement.findings[mover].reason, Reason::kInconclusive);
+}
+
 TEST(Countries, ThatAreEmptyRuleOutNoCountry) {
   const Claim radisson{{'C', 'A'}, {538, -776}};
   Network network = Network::with(radisson, 8);

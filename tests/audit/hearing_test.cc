@@ -3,6 +3,7 @@
 
 #include "audit/constants.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -166,6 +167,18 @@ TEST_F(Vouching, DoesNotHeedWitnessesWhoseOwnIpv6IsBroken) {
   });
   EXPECT_EQ(judgement.vouched[0], kIpv4 | kIpv6);
   EXPECT_EQ(judgement.vouched[1], kIpv4);
+}
+
+TEST_F(Vouching, DoesNotHeedBrokenWitnessesWhoAnswerEachOther) {
+  const std::uint32_t healthy = network.add_many(7, kJohannesburg, kJohannesburg.position, kFounder);
+  const std::uint32_t broken = network.add_many(3, kJohannesburg, kJohannesburg.position, kFounder);
+  for (Subject& subject : network.subjects) subject.families = kIpv4 | kIpv6;
+  const Judgement judgement = network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if ((from >= broken) != (to >= broken)) time = RoundTrip::over_ipv4_only(time.time());
+    if (std::min(from, to) >= broken) time = RoundTrip::of(Microseconds{50});
+  });
+  ASSERT_EQ(judgement.findings[healthy].status, Status::kVerified);
+  KNOWN_BUG("one-machine-with-broken-ipv6-strips-its-town", judgement.vouched[healthy] == (kIpv4 | kIpv6));
 }
 
 // The colluders' IPv6 addresses answer only each other, and are most of what the honest there can time.
