@@ -67,7 +67,7 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   std::unique_ptr<Store> store;
   try {
     store = open_store(folder, recovers ? LostWrites::kAccept : LostWrites::kRefuse,
-                       origin ? Copies::kAccept : Copies::kRefuse, existed ? unstamped : Unstamped::kIsOwn);
+                       origin ? Copies::kAccept : Copies::kRefuse, unstamped);
   } catch (const Copied&) {
     if (!keys.empty()) throw;
     origin = Origin::kRecovered;  // A quarantine costs a follower nothing.

@@ -402,6 +402,7 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
   const fs::path draft = folder / "draft.sqlite";
   fs::remove(draft);
   fs::remove_all(folder / kStampFolder);
+  const std::uint64_t id = Random(system_entropy(), "store").below(UINT64_MAX);
   {
     Connection connection(draft, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
     connection.execute(fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = FULL;"
@@ -412,9 +413,10 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
                            .c_str());
     connection.execute("BEGIN IMMEDIATE");
     write_all(connection, first);
-    write_all(connection, std::array{Write{kStoreId, encode(Random(system_entropy(), "store").below(UINT64_MAX))}});
+    write_all(connection, std::array{Write{kStoreId, encode(id)}});
     connection.execute("COMMIT");
   }
+  FolderStamp(folder / kStampFolder, id, 0, false).set(0);  // First, or a crash would leave what looks like a copy.
   fs::rename(draft, folder / kFile);
   held.sync();
 }

@@ -4,7 +4,7 @@ import struct
 import unittest
 
 from known_bugs import promise
-from network import PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
+from network import PROGRAM, PROGRAMS, ROOT, NetworkTest, attempt, need, run, until
 
 
 class StoreTest(NetworkTest):
@@ -65,6 +65,14 @@ class StoreTest(NetworkTest):
         voting = until(lambda: all(node.epoch() > epoch and node.status().get("voting") for node in nodes))
         promise(voting, "the nodes do not vote again")
         promise(not any("abstain" in node.log.read_text() for node in others), "a move began a quarantine")
+
+    def test_the_packaged_service_may_write_the_marks_of_the_keys_that_init_makes(self):
+        (node,) = self.launch(1, epoch_seconds=3)
+        mark = need(lambda: next(node.folder.rglob("*.mark"), None), "the key's mark")
+        packaged = f"/etc/driftway-audit/{mark.parent.relative_to(node.folder)}"
+        promise(f"d {packaged} " in (ROOT / "packaging/tmpfiles.conf").read_text(), "the package does not make it")
+        unit = (ROOT / "packaging/driftway-audit.service.in").read_text()
+        promise(f"-{packaged}" in unit.partition("ReadWritePaths=")[2].splitlines()[0].split(), "it is read-only")
 
     def test_status_names_a_disk_that_hangs(self):
         (node,) = self.launch(1, epoch_seconds=3)

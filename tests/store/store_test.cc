@@ -412,8 +412,12 @@ TEST_F(StoreTest, ARollbackOfTheWholeFolderIsNoticed) {
   }
 }
 
-// Like the earlier release's, a store that was never opened has no count, mark or stamp.
+TEST_F(StoreTest, ANewStoreIsNoCopyThoughItWasNeverOpened) {
+  EXPECT_NO_THROW(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy));
+}
+
 TEST_F(StoreTest, ABackupFromBeforeTheUpgradeIsNoticed) {
+  fs::remove_all(folder / "stamp");  // Like the earlier release's, the store now has no count, mark or stamp.
   const fs::path backup = crashed_copy();
   put(*open_store(folder), kSecond, Bytes{1});
   fs::remove_all(folder);
