@@ -23,13 +23,17 @@ struct InheritOptions {
 class OldStore final : public Archive {
  public:
   OldStore(const std::filesystem::path& folder, std::uint8_t format) try
-      : folder_(folder.string()), store_(open_archive(folder, format)) {
+      : folder_(folder.string()), format_(format), store_(open_archive(folder, format)) {
     store_->get({Table::kHead});
   } catch (const Damaged&) {
     throw Error("{} is too damaged to be read", folder.string());
   }
 
-  std::optional<Bytes> get(const Key& key) const override try { return store_->get(key); } catch (const Damaged&) {
+  std::optional<Bytes> get(const Key& key) const override try {
+    // Its openings stand for a whole epoch, and a verdict of format 1 cannot be made again.
+    if (format_ == format1::kFormat && key.table == Table::kOpenings) store_->get({Table::kVerdict, key.epoch});
+    return store_->get(key);
+  } catch (const Damaged&) {
     if (damaged_.insert(key).second) {
       spdlog::warn("table {}, epoch {} of {} is damaged, and is left out: other folders must supply it",
                    static_cast<int>(key.table), own_number_of(key.epoch).value, folder_);
@@ -39,6 +43,7 @@ class OldStore final : public Archive {
 
  private:
   std::string folder_;
+  std::uint8_t format_;
   std::unique_ptr<Archive> store_;
   mutable std::set<Key> damaged_;
 };

@@ -1,7 +1,9 @@
 """The upgrade steps of CHANGELOG.md, followed on the files that release 0.1.0 wrote."""
 
+import contextlib
 import json
 import shutil
+import sqlite3
 import subprocess
 import tempfile
 import time
@@ -12,6 +14,7 @@ from operators import PATIENCE_S, PROGRAM, PUBLIC_PORT, SEED, attempt, failure, 
 
 FIXTURES = Path(__file__).resolve().parent / "fixtures"
 EPOCHS = 8
+VERDICTS = 8  # The table's number.
 MEMBERS = ("ada", "ben", "cy", "eve")
 
 
@@ -77,6 +80,17 @@ class Format1(unittest.TestCase):
         ):
             message = failure("fetch", option, self.folder / name, "--from", f"http://{address}:{PUBLIC_PORT}")
             self.assertIn("a checkpoint of the new network", message)
+
+    def test_an_epoch_whose_verdict_is_damaged_is_left_for_other_folders_to_supply(self) -> None:
+        shutil.copy(self.relaunch(), self.folder / "ada/genesis.bin")
+        old_data = (self.folder / "ada/data").rename(self.folder / "ada/old-data")
+        with contextlib.closing(sqlite3.connect(old_data / "log.sqlite")) as store, store:
+            damage = store.execute("UPDATE entries SET value = zeroblob(64) WHERE kind = ? AND epoch = 3", [VERDICTS])
+            self.assertEqual(damage.rowcount, 1)
+        settings = ("--config", self.folder / "ada/node.toml")
+        run("node", *settings, "--new", "--prepare-only")
+        done = run("inherit", *settings, "--genesis", self.genesis, "--data", old_data)
+        self.assertIn(f"copied {EPOCHS - 1} epochs".encode(), done)
 
     def summaries_in(self, member: str) -> bytes:
         """Of the old epochs that its new store holds."""
