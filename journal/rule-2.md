@@ -91,8 +91,8 @@ These mends also close shown holes at a small cost. Seeds that nothing was tuned
 
 | | Before | After |
 |---|---|---|
-| The lab's arena, 68000 to 68019 | 94.16 / 3.37 | 94.03 / 3.37 |
+| The lab's arena, 68000 to 68019 | 94.16 / 3.37 | 94.13 / 3.33 |
 | Cases that hold, and are safe | 50, 83 | 48, 83 |
-| The arena in Python, four families, 67000 to 67004, three more epochs | 96.1 / 3.4 | 96.0 / 3.4 |
+| The arena in Python, four families, 67000 to 67004, three more epochs, before the last five mends | 96.1 / 3.4 | 96.0 / 3.4 |
 
-So the fall from 4.2% accepted to 3.6 in the manual comes from its new seeds, and not from the rule.
+So the fall from 4.2% accepted to 3.5 in the manual comes from its new seeds, and not from the rule. Its tables on wide faults, on countries but for the second row, and over time were taken before those five mends too.

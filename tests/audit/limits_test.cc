@@ -254,6 +254,22 @@ TEST(Limits, AnUndisputedTownBesideManyBadlyRoutedOnes) {
   KNOWN_BUG("undisputed-towns-contested-on-real-times", judgement.findings[remote].status == Status::kVerified);
 }
 
+// The town's routes abroad are slow from the start, so that its witnesses earn no credit. The liar sleeps until then.
+TEST(Limits, ATownWhoseWitnessesAreDismissedBeforeTheyHaveCredit) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.parameters.epochs_to_dismissal = 3;
+  const std::uint32_t liar = network.add(kReykjavik, kCities[6].position, kFounder);
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (network.subjects[from].claim != network.subjects[to].claim && std::max(from, to) >= liar - 20)
+        add_delay(time, 130);
+      if (std::max(from, to) == liar) time.units = RoundTrip::kNoAnswer;
+    });
+  }
+  ASSERT_FALSE(network.subjects[liar - 1].standing.witness);
+  KNOWN_BUG("real-routes-dismiss-a-towns-dissent", network.liars_verified(network.run_at_medians()) == 0);
+}
+
 TEST(Limits, AWitnessThatAnswersOnlyItsFriend) {
   Network network(200);
   network.parameters.epochs_to_dismissal = 3;
