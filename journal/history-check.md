@@ -594,3 +594,30 @@ One case is narrower: a sync that is under way at the signal now ends before the
 We then read the reasons that the relays in question had in the epochs before, without judging again. In `third-power_cuts` and `liars-slow_disks`, none had been `too-few-witnesses` in the six before,
 so the last change to the rule is an unlikely cause there. In `liars-membership` it may be the cause: liar 129 had that reason for ten epochs, and so had no refusal on its record when it got in.
 Three other liars got in with it in epoch 11, and all four were still accepted in epoch 14. So **what a disturbance lets in can stay in**, in spite of the epoch without credit.
+
+## The check of rule version 2
+
+Each part ran once, with seed 1, on one machine of 32 cores that other work shared, at a load of 40 to 120. No scenario, limit or seed was changed. **It did not pass.**
+No record shows a fork, a second verdict or a lost `saved`.
+
+| Part | Commit | Minutes | Result |
+|---|---|---|---|
+| `full-everything` | 5784e13 | 0 | **No node started.** The lab's evaders had a key that nodes now refuse in a genesis. |
+| The same, with that mended | 409cddd | 11 | **Failed.** It [starved](bugs/full-everything-starves.md) from before its first fault, and stopped in its second step. |
+| The campaign: 24 runs, 472 epochs | 5784e13 | 13 | **Three runs failed**, with 10 violations of accuracy. |
+| `fifty-outages`: 24 epochs | 5784e13 | 34 | Passed. Whole epochs verified 95.3 to 96.9%, and no epoch accepted over 0.15%. The slowest agreement took 34 s. |
+| `twelve-outages` and `stalling-outages` | 5784e13 | 14 | Passed. |
+| `spec/check --deep` | 5784e13 | 24 | Passed. |
+| The planted bugs | 5784e13 | 19 | All 27 were caught, the last at seed 138. |
+| The sweep, with 4 seats: 3,000 seeds, 40,964 epochs | 5784e13 | 18 | Passed. 71 seeds ended in a pause, with too many seats in quarantine. |
+| With 4 to 13 seats: 6,000 seeds, 81,540 epochs | 5784e13 | 52 | **One seed failed**: [a needless quarantine](bugs/skip-quarantines-a-sound-node.md). 133 ended in a pause. |
+| With 64 and 256 seats | 5784e13 | 6 | Not finished. The first was stopped with no failure so far, and the second never started. |
+
+| Failed run | What the record shows | Cause |
+|---|---|---|
+| `liars-membership` | Two liars got in when their towns' only witnesses changed address, and stayed. | [Mended](bugs/absent-witness-hands-its-town-to-a-stray.md) |
+| `third-power_cuts` | Four liars got into an epoch in which their towns' witnesses were down. | The same |
+| `third-partitions` | Five honest relays were `contested` from a partition to the run's end. | [Open](bugs/a-close-case-does-not-recover.md) |
+
+After that mend, on 5bdc50f, the first two passed. `liars-everything` ran with them, and failed only a bound that had just been tightened, [by chance](bugs/twin-passes-small-losses.md).
+Under the tighter bounds the runs that had passed still do. The four failures on 4aae634 [now each have a likely cause](bugs/faults-leave-lasting-verdicts.md), shown on new runs.
