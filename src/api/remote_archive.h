@@ -13,8 +13,8 @@ class RemoteArchive final : public Archive {
       : url_(std::move(url)), node_(url_, kDefaultSourcePatience, WhenBusy::kWait), term_epochs_(term_epochs) {}
 
   std::optional<Bytes> get(const Key& key) const override;
-  Epoch last_complete() const;  // Throws Error if it has none.
-  Epoch last_held() const;      // The same, though the node may not have caught up.
+  Epoch last_complete() const;               // Throws Error if it has none.
+  Epoch last_held_after(Epoch epoch) const;  // The same, but it need not have caught up if it has one after that.
   // Throws Error unless genuine handovers lead to the term of `epoch`. Do this before walking the log up to an epoch
   // that the node has named, or it could make that walk as long as it liked.
   void check_reaches(const Network& network, Epoch epoch) const;

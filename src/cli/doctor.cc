@@ -56,7 +56,7 @@ class Doctor {
     if (running_ && !config_.relays.empty()) check("probes", [&] { return probes(); });
     if (running_ && network_) check("queue", [&] { return queue(); });
     if (network_) check("peers", [&] { return peers(); });
-    return failures_ + check_relays({config_, directory_, state_.roster, running_});
+    return failures_ + check_relays({config_, directory_, state_.roster, running_, state_.rules});
   }
 
  private:

@@ -5,6 +5,7 @@
 #include "explain/relay_health.h"
 #include "files/claim_csv.h"
 #include "files/whole_file.h"
+#include "geo/zone_map.h"
 #include "http/client/client.h"
 #include "http/client/url_text.h"
 
@@ -65,6 +66,9 @@ class RelayChecks {
 
   Result claim(const RelayConfig& relay) const {
     if (const auto problem = claim_problem(relay.description.claim)) return result(Mark::kFail, "{}", *problem);
+    if (facts_.rules == RuleVersion{1} && !in_pinned_map(relay.description.claim)) {
+      return result(Mark::kFail, "the point is on an island that the map lacks until the network moves to version 2");
+    }
     if (!facts_.running) return result(Mark::kOk, "the point is in its country");
     const Json* hosted = as_running(relay);
     if (hosted == nullptr) return result(Mark::kFail, "the node is running with other settings for it. Restart it");

@@ -3,6 +3,7 @@
 
 #include "cli/local_node.h"
 #include "roster/directory.h"
+#include "roster/upgrade.h"
 
 namespace driftway {
 
@@ -15,6 +16,7 @@ struct RelayFacts {
   const std::optional<Directory>& directory;
   const Roster& roster;  // The newest that is known here.
   const std::optional<LocalNode>& running;
+  RuleVersion rules;
 };
 
 // Prints one result for all the relays that share it. Returns how many are failures.

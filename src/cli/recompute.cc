@@ -76,7 +76,7 @@ Source open_source(const LogOptions& options, const std::shared_ptr<const Networ
   };
   const Epoch epoch = named ? *named : checked(remote->last_complete());
   if (remote->get({Table::kOpenings, epoch})) return {std::move(remote), epoch};
-  const Epoch latest = checked(remote->last_held());
+  const Epoch latest = checked(remote->last_held_after(epoch));
   if (epoch >= latest) return {std::move(remote), epoch};
   tell("{} does not keep epoch {}: asking the nodes that do", options.node, epoch.value);
   return {with_epoch_from_keepers(network, std::move(remote), latest, epoch), epoch};

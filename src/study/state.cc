@@ -40,8 +40,14 @@ std::filesystem::path file_in(const std::filesystem::path& folder) {
 
 StudyLock::StudyLock(const std::filesystem::path& folder) {
   const std::filesystem::path path = file_in(folder);
-  if (create_directories(folder)) made_ = folder;
-  lock_.emplace(path);
+  while (!lock_) {
+    if (create_directories(folder)) made_ = folder;
+    try {
+      lock_.emplace(path);
+    } catch (const Error&) {
+      if (exists(folder)) throw;  // Otherwise the run that this one waited for has taken it back.
+    }
+  }
 }
 
 StudyLock::~StudyLock() {

@@ -397,7 +397,7 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   Random random({}, "test");
   client::refresh(client, random, all_down, genesis.first_close + 3h);
   const auto address = [&](int relay) { return to_string(Endpoint{mirror(relay).addresses.all().at(0), 7401}); };
-  EXPECT_THAT(asked, ElementsAre(address(4), address(3)));
+  EXPECT_THAT(asked, ElementsAre(address(4), address(3), address(4), address(3)));  // Latest, then held.
 }
 
 TEST(Mirrors, AreAskedAtBothTheirAddresses) {

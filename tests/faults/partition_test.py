@@ -54,6 +54,25 @@ class PartitionTest(NetworkTest):
         )
         promise(done.returncode == 0 and "asking the nodes that do" in done.stderr, done.stderr)
 
+    def test_export_waits_for_a_node_that_is_catching_up(self):
+        node = self.launch(4, epoch_seconds=2)[0]
+        need(lambda: node.epoch() > 3, "some epochs")
+        asked_for_latest = []
+
+        def be_behind_until_asked(exchange):
+            if "/latest/" in exchange.path:
+                asked_for_latest.append(True)
+            elif not asked_for_latest and exchange.path.startswith("/v1/epochs/2/"):
+                return exchange.reply(b"", status=404)
+            status, body = node.request(exchange.path.replace("held", "1"))
+            return exchange.reply(body, status=status)
+
+        url = mirrors.MirrorsTest.serve(self, be_behind_until_asked)
+        done = attempt(
+            PROGRAM, "export", "--genesis", self.genesis, "--node", url, "--epoch", 2, "--out", self.folder / "epoch"
+        )
+        promise(done.returncode == 0, done.stderr)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -105,6 +105,14 @@ class ReleasedTest(NetworkTest):
         run("cp", "-a", f"{backup}/.", data)
         promise("restored backup" in attempt(*prepare, env=self.back_then).stderr, "it is taken for the node's own")
 
+    def test_doctor_names_an_island_that_version_1_lacks(self):
+        settings = self.homes[0] / "node.toml"
+        text = settings.read_text()
+        for key, value in {"country": '"US"', "lat": 24.6, "lon": -82.9}.items():
+            text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text, count=1)
+        settings.write_text(text)
+        self.assertIn("on an island", attempt(PROGRAM, "doctor", "--config", settings, env=self.back_then).stdout)
+
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):
         files = ROOT / "tests/format1/fixtures/study"
         command = [PROGRAM, "judge", "--roster", files / "roster.csv", "--any-pairs", "--rtts", files / "rtts.csv"]

@@ -274,6 +274,29 @@ TEST(HttpServerTest, LetsAnExportFinishBesideFourAddressesThatNeverStop) {
   EXPECT_GT(auditor.read_until_closed().size(), 8 * kMediumBytes);
 }
 
+TEST(HttpServerTest, ServesALargeFileBesideTwelveKeptConnections) {
+  const EchoServer echoing(limited_to(4'000'000));
+  Downloaders twelve;
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, twelve, 12));
+  twelve.add(echoing.endpoint, 13, "GET /large HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 25; }));
+  ASSERT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
+  KNOWN_BUG("keep-alive-loops-fill-all-eight", echoing.server.counters().at("http_requests_deferred") == 0);
+}
+
+TEST(HttpServerTest, RefusesSomeOfABurstOfLargeFilesAfterSmallOnes) {
+  const EchoServer echoing(limited_to(100'000));
+  Downloaders twenty;
+  for (int host = 1; host <= 20; ++host) {
+    twenty.add(echoing.endpoint, host, kSmallFile);
+    ASSERT_TRUE(
+        eventually([&] { return std::cmp_greater(echoing.server.counters().at("http_bytes_sent"), host * 5'000); }));
+  }
+  for (const RawClient& client : twenty.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 40; }));
+  KNOWN_BUG("small-file-first-in-a-burst", echoing.server.counters().at("http_requests_deferred") > 0);
+}
+
 TEST(HttpServerTest, ASmallFileFirstBuysALargeOneNoPlaceInAFullQueue) {
   const EchoServer echoing(limited_to(4'000'000));
   Downloaders ten;

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "audit/pairs.h"
 #include "files/whole_file.h"
 #include "study/files.h"
@@ -123,6 +125,16 @@ TEST_F(Study, ADamagedStateIsNeverTakenForAFirstEpoch) {
       EXPECT_THROW(StudyState::load(folder), Error);
     }
   }
+}
+
+TEST_F(Study, ARunGetsItsTurnThoughTheOneBeforeTakesTheFolderBack) {
+  const std::filesystem::path study = std::filesystem::temp_directory_path() / fmt::format("study-turn-{}", getpid());
+  std::optional<StudyLock> refused(std::in_place, study);
+  std::future<void> sound = std::async(std::launch::async, [&] { const StudyLock lock(study); });
+  const std::future_status while_held = sound.wait_for(Milliseconds{110});
+  refused.reset();
+  EXPECT_EQ(while_held, std::future_status::timeout);
+  EXPECT_NO_THROW(sound.get());
 }
 
 TEST_F(Study, AModelSurvivesItsFile) {
