@@ -38,6 +38,18 @@ TEST(RemoteArchiveTest, WaitsForABusyNodeWhereAClientMovesOn) {
   EXPECT_EQ(RemoteArchive(to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
 }
 
+// At a node's own pause of 5 s, that many refusals take two minutes.
+TEST(RemoteArchiveTest, OutwaitsAFullQueueOfOtherExports) {
+  const Endpoint endpoint = unused_endpoint();
+  const HttpServer server({endpoint}, [requests = 0](const HttpRequest&) mutable {
+    if (++requests > 24) return response_of(kBinaryType, "x");
+    HttpResponse busy = response_of(HttpError(HttpStatus::kUnavailable, "node", "busy"));
+    busy.headers.set("Retry-After", "1");
+    return busy;
+  });
+  EXPECT_EQ(RemoteArchive(to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
+}
+
 TEST(HttpServerTest, TheLocalRoutesRefuseANameThatAWebPageCouldPointAtThem) {
   ServedLog log(2);
   const auto reply = [&](Audience audience, std::string_view host) {

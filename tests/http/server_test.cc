@@ -21,9 +21,12 @@ using testing::StartsWith;
 
 constexpr std::size_t kLargeBytes = 32 << 20;
 constexpr std::size_t kMediumBytes = 256 << 10;
+constexpr std::size_t kBlockBytes = RecentUse::kUsualBytes + kMediumBytes;
 
 HttpResponse echo(const HttpRequest& request) {
   if (request.target == "/medium") return response_of(kBinaryType, std::string(kMediumBytes, 'x'));
+  if (request.target == "/usual") return response_of(kBinaryType, std::string(RecentUse::kUsualBytes, 'x'));
+  if (request.target == "/block") return response_of(kBinaryType, std::string(kBlockBytes, 'x'));
   if (request.target == "/large") {
     const auto file = std::make_shared<MemoryFile>(std::string(kLargeBytes, 'x') + ".");
     HttpResponse response = response_of(kBinaryType, "");
@@ -228,14 +231,19 @@ struct Downloaders {
 
 const std::string kSmallFile = "POST / HTTP/1.1\r\nContent-Length: 5000\r\n\r\n" + std::string(5'000, 'x');
 
-// These many addresses, all at once, get under way with a large file. It returns when each has had over a mebibyte.
-void start_heavy_downloads(const EchoServer& echoing, Downloaders& downloaders, int hosts) {
+std::string requests_for(std::string_view target, int times) {
+  return fmt::to_string(fmt::join(std::vector(times, fmt::format("GET {} HTTP/1.1\r\n\r\n", target)), ""));
+}
+
+// These many addresses, all at once, get under way with the requests. It returns when each has had over a mebibyte.
+void start_heavy_downloads(const EchoServer& echoing, Downloaders& downloaders, int hosts,
+                           std::string_view requests = "GET /large HTTP/1.0\r\n\r\n") {
   for (int host = 1; host <= hosts; ++host) {
     const std::uint64_t before = echoing.server.counters().at("http_requests");
     downloaders.add(echoing.endpoint, host, kSmallFile);
     ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") > before; }));
   }
-  for (const RawClient& client : downloaders.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
+  for (const RawClient& client : downloaders.clients) client.send(requests);
   for (std::uint64_t quarters = 1; std::cmp_less_equal(quarters, 5 * hosts); ++quarters) {
     ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > quarters << 18; }));
   }
@@ -245,7 +253,7 @@ void start_heavy_downloads(const EchoServer& echoing, Downloaders& downloaders, 
 TEST(HttpServerTest, ServesAnUpdateBesideFortyAddressesThatNeverStop) {
   const EchoServer echoing(limited_to(4'000'000));
   Downloaders forty;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, forty, 40));
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, forty, 40, requests_for("/usual", 15)));
   EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 13000\r\n\r\n" + std::string(13'000, 'x')),
               StartsWith("HTTP/1.0 200 "));
   const RawClient one_more(echoing.endpoint, loopback(41));
@@ -274,14 +282,25 @@ TEST(HttpServerTest, LetsAnExportFinishBesideFourAddressesThatNeverStop) {
   EXPECT_GT(auditor.read_until_closed().size(), 8 * kMediumBytes);
 }
 
+TEST(HttpServerTest, LetsAnExportHaveItsBlockAndStateBesideFourAddressesThatNeverStop) {
+  const EchoServer echoing(limited_to(8'000'000));
+  Downloaders four;
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, four, 4));
+  const RawClient auditor(echoing.endpoint, loopback(5));
+  auditor.send(kSmallFile + requests_for("/block", 2) + requests_for("/medium", 2) + "GET / HTTP/1.0\r\n\r\n");
+  EXPECT_GT(auditor.read_until_closed().size(), 2 * kBlockBytes + 2 * kMediumBytes);
+}
+
 TEST(HttpServerTest, ServesALargeFileBesideTwelveKeptConnections) {
-  const EchoServer echoing(limited_to(4'000'000));
+  const EchoServer echoing(limited_to(8'000'000));
   Downloaders twelve;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, twelve, 12));
-  twelve.add(echoing.endpoint, 13, "GET /large HTTP/1.0\r\n\r\n");
-  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 25; }));
-  ASSERT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
-  KNOWN_BUG("keep-alive-loops-fill-all-eight", echoing.server.counters().at("http_requests_deferred") == 0);
+  for (int host = 1; host <= 12; ++host) twelve.add(echoing.endpoint, host, requests_for("/block", 40));
+  for (std::uint64_t blocks = 1; blocks <= 24; ++blocks) {
+    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > blocks * kBlockBytes; }));
+  }
+  const RawClient auditor(echoing.endpoint, loopback(13));
+  auditor.send(requests_for("/block", 2) + "GET / HTTP/1.0\r\n\r\n");
+  EXPECT_GT(auditor.read_until_closed().size(), 2 * kBlockBytes);
 }
 
 TEST(HttpServerTest, RefusesSomeOfABurstOfLargeFilesAfterSmallOnes) {
@@ -294,13 +313,27 @@ TEST(HttpServerTest, RefusesSomeOfABurstOfLargeFilesAfterSmallOnes) {
   }
   for (const RawClient& client : twenty.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
   ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 40; }));
-  KNOWN_BUG("small-file-first-in-a-burst", echoing.server.counters().at("http_requests_deferred") > 0);
+  EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") > 0; }));
+}
+
+TEST(HttpServerTest, ServesAnUpdateBesideABurstOfLargeFilesAfterSmallOnes) {
+  const EchoServer echoing(limited_to(625'000));
+  Downloaders sixty;
+  for (int host = 1; host <= 60; ++host) {
+    sixty.add(echoing.endpoint, host, kSmallFile);
+    ASSERT_TRUE(
+        eventually([&] { return std::cmp_greater(echoing.server.counters().at("http_bytes_sent"), host * 5'000); }));
+  }
+  for (const RawClient& client : sixty.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 120; }));
+  EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 13000\r\n\r\n" + std::string(13'000, 'x')),
+              StartsWith("HTTP/1.0 200 "));
 }
 
 TEST(HttpServerTest, ASmallFileFirstBuysALargeOneNoPlaceInAFullQueue) {
   const EchoServer echoing(limited_to(4'000'000));
   Downloaders ten;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, ten, 10));
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, ten, 10, requests_for("/usual", 15)));
   ten.add(echoing.endpoint, 11, kSmallFile + "GET /large HTTP/1.0\r\n\r\n");
   EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") == 1; }));
 }

@@ -9,6 +9,7 @@ namespace driftway {
 namespace {
 
 constexpr int kMostAttempts = 20;
+constexpr int kMostAttemptsWhenWaiting = 60;  // A full queue of other exports takes a node two minutes.
 constexpr Seconds kLongestPause{10};
 
 }  // namespace
@@ -24,11 +25,12 @@ HttpClient::HttpClient(std::string_view base, Milliseconds patience, WhenBusy wh
 Download HttpClient::get(std::string_view path) {
   long status = 0;
   const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
+  const int most_attempts = when_busy_ == WhenBusy::kWait ? kMostAttemptsWhenWaiting : kMostAttempts;
   for (int attempt = 1;; ++attempt) {
     status = transfer_->status(curl_easy_perform(transfer_->prepare(base_, path, deadline)));
     const std::optional<Seconds> pause = transfer_->retry_after();
     const bool waits = when_busy_ == WhenBusy::kWait || status == std::to_underlying(HttpStatus::kTooManyRequests);
-    if (!pause || !waits || attempt == kMostAttempts) break;
+    if (!pause || !waits || attempt == most_attempts) break;
     std::this_thread::sleep_for(std::min(*pause, kLongestPause));
   }
 

@@ -14,12 +14,15 @@ constexpr std::size_t kBytesAReceive = 4096;
 constexpr Milliseconds kBetweenTries{20};  // Of a request whose answer is not ready.
 constexpr std::uint64_t kMostFilesARefresh = 4;
 constexpr std::uint64_t kMostFilesAnExport = 16;
+constexpr std::uint64_t kMostLargeFilesAnExport = 2;  // Its block and its state.
 constexpr const char* kRetryAfterSeconds = "5";
 constexpr std::size_t kMostHeavyTurns = 4;  // Their pieces take 0.1 s, which makes no crowd.
 constexpr int kMostUnsentBytes = 128 << 10;
 constexpr std::size_t kUsualHeadBytes = 512;
 
 EventLoop::Instant now() { return EventLoop::now(); }
+
+bool is_large(std::size_t bytes) { return bytes > RecentUse::kUsualBytes; }
 
 const std::string& date_line() {
   thread_local std::pair<std::time_t, std::string> last;
@@ -123,15 +126,21 @@ void Session::answer() {
 }
 
 // A client that is refused the later files of its refresh must download the first again elsewhere. Sources that keep
-// downloading can fill only half of the queue for heavy turns, so the rest stays open to others.
+// downloading, beyond what an export needs, can fill only half of the queue for heavy turns, so the rest stays open.
 bool Session::admits(std::size_t bytes) {
   if (bytes <= SendTurns::kShortBytes) return true;
   const auto is_within = [&](std::uint64_t files) { return downloads_ > 0 && downloads_ < files; };
-  if (bytes > RecentUse::kUsualBytes && shared_.heavy.size() >= 2 * kMostHeavyTurns) return false;
-  const bool has_had_its_share = shared_.use.is_heavy(now(), source_) && shared_.heavy.size() >= kMostHeavyTurns;
-  if (has_had_its_share && !is_within(kMostFilesAnExport)) return false;
+  // Refusals wait in that queue too, but hold nobody up.
+  const std::size_t queued = std::ranges::count_if(
+      shared_.heavy, [](const Session* each) { return each->body_bytes_ > SendTurns::kShortBytes; });
+  if (is_large(bytes) && queued >= 2 * kMostHeavyTurns) return false;
+  const bool has_had_its_share = shared_.use.is_heavy(now(), source_) && queued >= kMostHeavyTurns;
+  const bool may_be_export =
+      is_within(kMostFilesAnExport) && (!is_large(bytes) || large_downloads_ < kMostLargeFilesAnExport);
+  if (has_had_its_share && !may_be_export) return false;
   if (shared_.turns.is_crowded(now(), bytes) && !is_within(kMostFilesARefresh)) return false;
   ++downloads_;
+  if (is_large(bytes)) ++large_downloads_;
   return true;
 }
 
@@ -147,6 +156,7 @@ void Session::respond(HttpResponse response) {
   body_ = std::move(response.body);
   body_file_ = sends_body && !is_limited_ ? response.body_file : std::nullopt;
   rest_ = sends_body ? *body_ : "";
+  body_bytes_ = rest_.size();
   close_after(shared_.limits.response_timeout);
   if (is_limited_) return join_queue();
   piece_ = std::exchange(rest_, {});
@@ -169,9 +179,10 @@ void Session::join_queue() {
   if (is_first) ask_for_turn();
 }
 
-// All heavy sources together book only a few turns, so that they cannot crowd clients out.
+// All heavy sources together book only a few turns, so that they cannot crowd clients out. A large file will make its
+// source heavy, so it counts from its start.
 void Session::ask_for_turn() {
-  if (shared_.use.is_heavy(now(), source_)) {
+  if (is_large(body_bytes_) || shared_.use.is_heavy(now(), source_)) {
     shared_.heavy.push_back(this);
     if (shared_.heavy.size() > kMostHeavyTurns) return;
   }

@@ -74,6 +74,7 @@ class Session final : public EventLoop::Waiter {
   Step step_ = &Session::receive;
   EventLoop::Instant deadline_;
   std::uint64_t downloads_ = 0;
+  std::uint64_t large_downloads_ = 0;
 
   RequestReader reader_;
   bool stream_has_ended_ = false;
@@ -81,6 +82,7 @@ class Session final : public EventLoop::Waiter {
 
   std::shared_ptr<const std::string_view> body_;
   std::optional<int> body_file_;
+  std::size_t body_bytes_ = 0;          // To send in all.
   std::string head_;                    // What is not yet sent of it,
   std::string_view piece_;              // of the part of the body that has this turn,
   std::string_view rest_;               // and of the body after that.
