@@ -18,7 +18,7 @@ nonce would put the original into quarantine. The time of a file's last change: 
 and the device's number: a reboot or a new container image can change them.
 
 **Cost.** A move needs `--moved` once. Each commit renames a file, without a sync. A file system that keeps no inodes across a mount
-looks like a copy each time. By reading, one without birth times can miss a restore that is given the deleted stamp's inode.
+looks like a copy each time. One [without birth times](restore-without-birth-times-votes-again.md) does after a `chown -R`.
 
 **What is left** is [a snapshot of the whole disk](cloned-node-votes-until-noticed.md).
 

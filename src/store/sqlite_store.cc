@@ -34,7 +34,8 @@ constexpr const char* kStampFolder = "stamp";
 constexpr std::array kFiles{kFile, kLogFile, kIndexFile, kMarkFile};
 // Holds the number of commits. It sorts just before the journal, on pages that a commit writes anyway.
 constexpr Key kCommits{Table::kHead, {UINT32_MAX}};
-// Drawn as the store is made, so that its stamp vouches for no other. Earlier releases draw none.
+// Drawn as the store is made, recovered or moved, so that its stamp vouches for no other, nor for a later backup of the
+// one that it was copied from. Earlier releases draw none.
 constexpr Key kStoreId{Table::kHead, {UINT32_MAX}, 1};
 constexpr std::size_t kRewrittenBytes = 1 << 20;
 // The largest there is. SQLite reuses freed pages in any order, so a value may take one disk operation for each.
@@ -208,9 +209,11 @@ std::uint32_t counted_commits(Connection& connection) {
   return counted ? static_cast<std::uint32_t>(decode<std::uint64_t>(*counted)) : 0;
 }
 
-std::uint64_t id_of(Connection& connection) {
+std::uint64_t new_store_id() { return Random(system_entropy(), "store").below(UINT64_MAX); }
+
+StampedStore stamped_store(Connection& connection, const fs::path& folder) {
   const std::optional<Bytes> id = value_of(connection, kStoreId);
-  return id ? decode<std::uint64_t>(*id) : 0;
+  return {id ? decode<std::uint64_t>(*id) : 0, folder / kFile, folder / kLogFile};
 }
 
 // An earlier release leaves the mark beside a store that it makes anew, and a backup from before the upgrade looks the
@@ -309,12 +312,14 @@ class SqliteStore final : public Store {
     synced_.commits = std::max(synced_.commits, counted_commits(*writer_));
     newest_state_ = synced_.newest_state;
     note_state({static_cast<std::uint32_t>(std::max<std::int64_t>(epoch_of_newest_state(*writer_), 0))});
-    if (!stamp_.emplace(folder / kStampFolder, id_of(*writer_), synced_.commits, unstamped == Unstamped::kIsCopy)
+    const StampedStore stamped = stamped_store(*writer_, folder);
+    if (!stamp_.emplace(folder / kStampFolder, stamped, synced_.commits, unstamped == Unstamped::kIsCopy)
              .shows_a_copy()) {
       stamp_->set(synced_.commits);
     } else if (copies == Copies::kRefuse && lost_writes == LostWrites::kRefuse) {
       refuse_copy(folder);
     }
+    if (stamp_->shows_a_copy() || lost_writes == LostWrites::kAccept) next_id_ = new_store_id();
     mark_.emplace(folder / kMarkFile);
     // What a crash left ahead of the mark is about to be acted on. But a loss must show until the next commit.
     if (lost_writes == LostWrites::kRefuse) mark_->set(synced_);
@@ -369,8 +374,10 @@ class SqliteStore final : public Store {
       if (sqlite3_total_changes64(writer_->handle()) == changes_before) return writer_->execute("COMMIT");
       synced_ = {synced_.commits + 1, newest_state_};
       write_all(*writer_, std::array{Write{kCommits, encode(std::uint64_t{synced_.commits})}});
+      if (next_id_) write_all(*writer_, std::array{Write{kStoreId, encode(*next_id_)}});
       writer_->execute("COMMIT");
       mark_->set(synced_);
+      if (const auto id = std::exchange(next_id_, std::nullopt)) stamp_->change_id(*id);
       stamp_->set(synced_.commits);
     });
   }
@@ -379,6 +386,7 @@ class SqliteStore final : public Store {
   std::unique_ptr<Connection> writer_;
   std::optional<CommitMark> mark_;
   std::optional<FolderStamp> stamp_;
+  std::optional<std::uint64_t> next_id_;
   std::optional<SqliteArchive> readers_;
   Synced synced_;
   Epoch newest_state_;
@@ -402,7 +410,7 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
   const fs::path draft = folder / "draft.sqlite";
   fs::remove(draft);
   fs::remove_all(folder / kStampFolder);
-  const std::uint64_t id = Random(system_entropy(), "store").below(UINT64_MAX);
+  const std::uint64_t id = new_store_id();
   {
     Connection connection(draft, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
     connection.execute(fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = FULL;"
@@ -416,7 +424,8 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
     write_all(connection, std::array{Write{kStoreId, encode(id)}});
     connection.execute("COMMIT");
   }
-  FolderStamp(folder / kStampFolder, id, 0, false).set(0);  // First, or a crash would leave what looks like a copy.
+  // First, or a crash would leave what looks like a copy.
+  FolderStamp(folder / kStampFolder, {id, draft, folder / kLogFile}, 0, false).set(0);
   fs::rename(draft, folder / kFile);
   held.sync();
 }
@@ -453,11 +462,11 @@ void check_store(const fs::path& folder, LostWrites lost_writes) {
 // A running node renames the stamp just after it sets the mark, so one look can miss it, or find it ahead.
 void check_is_no_copy(const fs::path& folder, Unstamped unstamped) {
   constexpr int kLooks = 5;
-  const std::uint64_t store_id = id_of(*connect(folder, SQLITE_OPEN_READONLY));
+  const StampedStore store = stamped_store(*connect(folder, SQLITE_OPEN_READONLY), folder);
   for (int look = 0; look < kLooks; ++look) {
     try {
       const Synced synced = read_commit_mark(folder / kMarkFile).value_or(Synced{});
-      if (!FolderStamp(folder / kStampFolder, store_id, synced.commits, unstamped == Unstamped::kIsCopy).shows_a_copy())
+      if (!FolderStamp(folder / kStampFolder, store, synced.commits, unstamped == Unstamped::kIsCopy).shows_a_copy())
         return;
     } catch (const Error&) {
       if (look + 1 == kLooks) throw;

@@ -93,17 +93,32 @@ class ReleasedTest(NetworkTest):
         for flags in (["--recover"], []):
             promise(tool("node", "--prepare-only", *flags).returncode == 0, "the backup cannot be recovered")
 
-    @known_bug("backup-before-going-back-votes-again")
-    def test_a_backup_is_noticed_though_only_the_release_has_run_since(self):
+    def notices_backup_after_the_release(self, restore):
         data, backup = self.homes[0] / "data", self.folder / "backup"
         prepare = [PROGRAM, "node", "--prepare-only", "--config", self.homes[0] / "node.toml"]
         run(*prepare, env=self.back_then)
         run("cp", "-a", data, backup)
-        # As the release commits: it neither counts that, nor renames the stamp.
-        with contextlib.closing(sqlite3.connect(data / "log.sqlite")) as store, store:
-            store.execute("INSERT INTO entries SELECT kind, epoch, slot + 1000, value FROM entries LIMIT 1")
-        run("cp", "-a", f"{backup}/.", data)
-        promise("restored backup" in attempt(*prepare, env=self.back_then).stderr, "it is taken for the node's own")
+        # As the release commits: it neither counts that, nor renames the stamp, and it keeps the log's file.
+        insert = "INSERT INTO entries SELECT kind, epoch, slot + 1000, value FROM entries LIMIT 1"
+        with contextlib.closing(sqlite3.connect(f"file:{data}/log.sqlite?mode=ro", uri=True)) as reader:
+            reader.execute("PRAGMA schema_version").fetchall()
+            with contextlib.closing(sqlite3.connect(data / "log.sqlite")) as store, store:
+                store.execute(insert)
+        restore(backup, data)
+        return "restored backup" in attempt(*prepare, env=self.back_then).stderr
+
+    def test_a_backup_is_noticed_though_only_the_release_has_run_since(self):
+        def copy(backup, data):
+            run("cp", "-a", f"{backup}/.", data)
+
+        promise(self.notices_backup_after_the_release(copy), "it is taken for the node's own")
+
+    @known_bug("backup-before-going-back-votes-again")
+    def test_a_backup_is_noticed_though_only_the_releases_files_are_written_over(self):
+        def copy_in_place(backup, data):
+            run("cp", "-a", *backup.glob("log.sqlite*"), data)
+
+        promise(self.notices_backup_after_the_release(copy_in_place), "it is taken for the node's own")
 
     def test_doctor_names_an_island_that_version_1_lacks(self):
         settings = self.homes[0] / "node.toml"

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -6,6 +8,7 @@
 #include <ranges>
 #include <set>
 #include <sstream>
+#include <thread>
 
 #include "store/commit_mark.h"
 #include "store/sqlite.h"
@@ -16,6 +19,8 @@
 namespace {
 
 std::function<bool(const std::string& path)> on_sync;  // Returns false to fail it.
+// Then there are no birth times, and each new file gets the inode of the one whose place it takes.
+bool is_old_file_system = false;
 
 int observed_sync(int descriptor) {
   if (on_sync && !on_sync(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)))) {
@@ -30,6 +35,15 @@ int observed_sync(int descriptor) {
 // These replace the C library's, for SQLite too.
 extern "C" int fsync(int descriptor) { return observed_sync(descriptor); }
 extern "C" int fdatasync(int descriptor) { return observed_sync(descriptor); }
+extern "C" int statx(int folder, const char* path, int flags, unsigned mask, struct statx* found) {
+  const auto result = static_cast<int>(syscall(SYS_statx, folder, path, flags, mask, found));
+  if (result == 0 && is_old_file_system) {
+    found->stx_ino = 1;
+    found->stx_mask &= ~STATX_BTIME;
+    found->stx_btime = {};
+  }
+  return result;
+}
 
 namespace driftway::test {
 namespace {
@@ -46,11 +60,28 @@ Bytes noise(std::size_t size) {
   return bytes;
 }
 
+std::string identity_of(const fs::path& file) {
+  struct statx found{};
+  statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &found);
+  return fmt::format("_{}-{}.{}", found.stx_ino, found.stx_btime.tv_sec, found.stx_btime.tv_nsec);
+}
+
+fs::path stamp_in(const fs::path& folder) {
+  for (const fs::path& each : fs::directory_iterator(folder / "stamp")) {
+    if (std::isdigit(each.filename().string().front()) != 0) return each;
+  }
+  return {};
+}
+
+// File times move in ticks of up to 10 ms.
+void let_time_pass() { std::this_thread::sleep_for(std::chrono::milliseconds(25)); }
+
 class StoreTest : public testing::Test {
  protected:
   StoreTest() { create_store(folder, std::array{Write{kFirst, noise(20'000)}}); }
   ~StoreTest() override {
     on_sync = nullptr;
+    is_old_file_system = false;
     replace_call<void>(nullptr, nullptr);
   }
 
@@ -71,15 +102,23 @@ class StoreTest : public testing::Test {
     std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(offset) << bytes;
   }
 
-  // The files as they are now, without the index in shared memory, which a crash makes void. A crash keeps the
-  // stamp's inode, and so does a link.
+  // The files as they are now, without the index in shared memory, which a crash makes void. A crash keeps inodes. So
+  // the stamp's files are linked, and where its name has those of the store's files, it gets their copies'.
   fs::path crashed_copy() const {
     fs::remove_all(scratch / "crashed");
     fs::copy(folder, scratch / "crashed");
     fs::remove(scratch / "crashed/log.sqlite-shm");
-    if (fs::exists(folder / "stamp")) {
-      fs::copy(folder / "stamp", scratch / "crashed/stamp",
-               fs::copy_options::recursive | fs::copy_options::create_hard_links);
+    if (!fs::exists(folder / "stamp")) return scratch / "crashed";
+    fs::create_directory(scratch / "crashed/stamp");
+    for (const fs::path& each : fs::directory_iterator(folder / "stamp")) {
+      std::string name = each.filename();
+      for (const char* copied : {"log.sqlite", "log.sqlite-wal"}) {
+        const std::string identity = identity_of(folder / copied);
+        if (const std::size_t at = name.rfind(identity); at != std::string::npos) {
+          name.replace(at, identity.size(), identity_of(scratch / "crashed" / copied));
+        }
+      }
+      fs::create_hard_link(each, scratch / "crashed/stamp" / name);
     }
     return scratch / "crashed";
   }
@@ -412,6 +451,49 @@ TEST_F(StoreTest, ARollbackOfTheWholeFolderIsNoticed) {
   }
 }
 
+TEST_F(StoreTest, ARestoreIsNoticedWithoutBirthTimes) {
+  is_old_file_system = true;
+  put(*open_copy(folder), kSecond, Bytes{1});
+  fs::copy(folder, scratch / "backup", fs::copy_options::recursive | fs::copy_options::copy_symlinks);
+  let_time_pass();
+  put(*open_store(folder), kSecond, Bytes{2});
+  fs::remove_all(folder);
+  fs::rename(scratch / "backup", folder);
+  EXPECT_THROW(open_store(folder), Copied);
+}
+
+// The stamp is then just as in the backup, and a tool such as rsync replaces only what has changed.
+TEST_F(StoreTest, ARestoredFileIsNoticedThoughNoCommitWasCounted) {
+  for (const char* name : {"log.sqlite", "log.sqlite-wal"}) {
+    put(*open_copy(folder), kSecond, Bytes{1});
+    let_time_pass();
+    fs::copy(folder / name, scratch / "backup");
+    fs::last_write_time(scratch / "backup", fs::last_write_time(folder / name));
+    fs::rename(scratch / "backup", folder / name);
+    EXPECT_THROW(check_is_no_copy(folder, Unstamped::kIsOwn), Copied) << name;
+    for (int start = 0; start < 2; ++start) EXPECT_THROW(open_store(folder), Copied) << name;
+  }
+}
+
+TEST_F(StoreTest, ALogThatAnotherProgramDeletedMakesNoCopy) {
+  put(*open_store(folder), kSecond, Bytes{1});
+  sqlite::Connection(file, SQLITE_OPEN_READWRITE).ask("PRAGMA integrity_check");
+  ASSERT_FALSE(fs::exists(folder / "log.sqlite-wal"));
+  let_time_pass();
+  check_is_no_copy(folder, Unstamped::kIsOwn);
+  const auto store = open_store(folder);
+  put(*store, kSecond, Bytes{2});
+  EXPECT_EQ(open_store(crashed_copy())->get(kSecond), Bytes{2});
+}
+
+TEST_F(StoreTest, AStampThatNamesNoOtherFileStillHolds) {
+  put(*open_store(folder), kSecond, Bytes{1});
+  const std::string name = stamp_in(folder).filename();
+  fs::rename(stamp_in(folder), folder / "stamp" / name.substr(0, name.find('_')));
+  for (const char* later : {"stamp/link", "stamp/anchor"}) fs::remove(folder / later);
+  for (int start = 0; start < 2; ++start) EXPECT_NO_THROW(open_store(folder));
+}
+
 TEST_F(StoreTest, ANewStoreIsNoCopyThoughItWasNeverOpened) {
   EXPECT_NO_THROW(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy));
 }
@@ -440,11 +522,28 @@ TEST_F(StoreTest, TheStampOfAFreshStoreDoesNotVouchForABackup) {
   EXPECT_THROW(open_store(folder), Copied);
 }
 
+TEST_F(StoreTest, TheStampOfARecoveredOrMovedStoreDoesNotVouchForALaterBackup) {
+  const fs::path older = scratch / "older";
+  for (const LostWrites lost_writes : {LostWrites::kAccept, LostWrites::kRefuse}) {
+    put(*open_store(folder), kSecond, Bytes{1});
+    fs::remove_all(older);
+    fs::copy(folder, older, fs::copy_options::recursive);
+    for (std::uint8_t vote = 2; vote <= 4; ++vote) put(*open_store(folder), kSecond, Bytes{vote});
+    put(*open_store(older, lost_writes, Copies::kAccept), kSecond, Bytes{5});
+    EXPECT_EQ(open_store(older)->get(kSecond), Bytes{5});
+    for (const char* name : {"log.sqlite", "log.sqlite-wal", "log.sqlite-synced"}) {
+      fs::copy(folder / name, older / name, fs::copy_options::overwrite_existing);
+    }
+    EXPECT_THROW(check_is_no_copy(older, Unstamped::kIsOwn), Copied);
+    EXPECT_THROW(open_store(older), Copied);
+  }
+}
+
 TEST_F(StoreTest, NewNamesAndPermissionsMakeNoCopyAndNorDoesAPowerCut) {
   put(*open_store(folder), kSecond, Bytes{1});
-  const fs::path synced = *fs::directory_iterator(folder / "stamp");
+  const fs::path synced = stamp_in(folder);
   put(*open_store(folder), kSecond, Bytes{2});
-  fs::rename(*fs::directory_iterator(folder / "stamp"), synced);
+  fs::rename(stamp_in(folder), synced);
   for (const fs::path& each : fs::recursive_directory_iterator(folder)) fs::permissions(each, fs::perms::owner_all);
   fs::rename(folder, scratch / "renamed");
   EXPECT_EQ(open_store(scratch / "renamed")->get(kSecond), Bytes{2});
