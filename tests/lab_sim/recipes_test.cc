@@ -199,6 +199,26 @@ TEST(ChangeAnAddress, AMemberThatSkipsTheBlockOfItsMoveAndGoesBackVotes) {
   scene.run_epochs(2);
 }
 
+TEST(ChangeAnAddress, AMemberThatSkipsTheBlockOfItsMoveAndMovesAgainLosesNoVote) {
+  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  Machine& mover = scene.node(3);
+  const std::string id = relays_of(mover).front().description.id;
+  const auto move = [&] {
+    renumber(scene, mover, scene.simulation.population.new_addresses(kIpv4));
+    mover.start();
+  };
+  scene.run_epochs(1);
+  mover.kill();
+  move();
+  scene.simulation.run_for(Seconds{20});
+  mover.kill();
+  scene.run_epochs(6);
+  ASSERT_EQ(scene.enrolled(id)->entry.description.addresses, mover.installation.addresses);
+  move();
+  scene.run_epochs(3);
+  EXPECT_EQ(scene.enrolled(id)->entry.description.addresses, mover.installation.addresses);
+}
+
 // Two of four seats may be in quarantine, and three may not.
 TEST(AddARelay, ItIsNotCountedAsInQuarantineThoughItSkippedTheBlockOfItsEnrolment) {
   Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
