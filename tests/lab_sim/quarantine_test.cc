@@ -171,6 +171,57 @@ TEST(Quarantine, ASeatWhoseRelayHasLeftDoesNotTakeAFreeOneWithIt) {
   EXPECT_NO_THROW(scene.run_epochs(6));
 }
 
+// Node 0's old key has a seat and no slot, so a nonce in the new key's slot frees it.
+PublicKey replace_key(Scene& scene) {
+  scene.run_epochs(1);
+  std::vector<HostedRelay>& relays = scene.node(0).installation.settings.relays;
+  const HostedRelay old = relays.front();
+  relays.front().leaving = true;
+  scene.list(relays.emplace_back(scene.simulation.population.new_key(old.description.id), old.description));
+  scene.node(0).restart();
+  scene.run_epochs(2);
+  return old.key.public_key();
+}
+
+// It replays the block of the other disk's nonce, or skips it.
+TEST(Quarantine, ADiskThatComesBackAbstainsWithASeatWhoseRelayHasLeft) {
+  for (const auto& [recent_epochs, epochs_away] : {std::pair{48U, 1}, std::pair{2U, 5}}) {
+    Scene scene({.term_epochs = 20, .recent_epochs = recent_epochs});
+    const PublicKey old = replace_key(scene);
+    Machine& node = scene.node(0);
+    node.kill();
+    const Disk first = node.disk;
+    empty_disk(scene, 0);
+    scene.run_epochs(epochs_away);
+    scene.simulation.run_for(Seconds{10});
+    ASSERT_FALSE(node.holds_back(old));
+    scene.faults.lose_disk(node, Loss::kRolledBack, first);
+    ASSERT_TRUE(scene.simulation.run_until([&] { return node.has_quarantine(); }, Seconds{60}));
+    EXPECT_TRUE(node.holds_back(old)) << "away for " << epochs_away;
+    scene.run_epochs(3);
+    EXPECT_FALSE(node.has_quarantine());
+  }
+}
+
+TEST(Quarantine, TwoNodesThatShareTheirSlotsDoNotBothFreeASeatWhoseRelayHasLeft) {
+  Scene scene({.honest_nodes = 6, .honest_relays = 7, .seats = 7, .term_epochs = 20});
+  const PublicKey old = replace_key(scene);
+  Machine& node = scene.node(0);
+  ASSERT_EQ(node.installation.settings.relays.size(), 3);
+  Installation copy = node.installation;
+  copy.accepts_links = false;
+  copy.settings.relays.pop_back();
+  Machine& twin = scene.simulation.add_machine(copy);
+  node.kill();
+  twin.prepare(Origin::kRecovered);
+  twin.start();
+  scene.simulation.run_for(Seconds{10});
+  empty_disk(scene, 0);
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  EXPECT_TRUE(node.holds_back(old) || twin.holds_back(old));
+}
+
 TEST(Quarantine, ANodeThatCopiesVotesSaysSo) {
   Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7});
   scene.run_epochs(2);

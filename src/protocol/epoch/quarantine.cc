@@ -77,7 +77,19 @@ bool may_have_run_elsewhere(const HostedRelay& hosted, const State& its_state, c
   return relay.last_report > its_state.epoch || (now != hosted.description.addresses && now != then[relay.entry.key]);
 }
 
-bool is_freed_by(const QuarantinedKeys& quarantine, const State& state, const Body& body, const HostedRelay& relay) {
+bool holds_foreign_nonce(const LocalState& local, const State& state, const Body& body) {
+  return std::ranges::any_of(local.settings.relays, [&](const HostedRelay& relay) {
+    const std::optional<RelayIndex> index = index_of(relay, state);
+    const Part* part = index ? find_part(body[Section::kNonces], index->value) : nullptr;
+    if (part == nullptr) return false;
+    const auto nonce = body_of<Digest>(part->bytes);
+    return nonce != local.quarantine.nonce &&
+           std::ranges::count(local.earlier_quarantines, nonce, &QuarantinedKeys::nonce) == 0;
+  });
+}
+
+bool is_freed_by(const LocalState& local, const QuarantinedKeys& quarantine, const State& state, const Body& body,
+                 const HostedRelay& relay) {
   const PublicKey& key = relay.key.public_key();
   if (!std::ranges::binary_search(quarantine.keys, key)) return false;
   const std::optional<RelayIndex> index = index_of(relay, state);
@@ -92,7 +104,7 @@ bool is_freed_by(const QuarantinedKeys& quarantine, const State& state, const Bo
     const Part* nonce = find_part(body[Section::kNonces], index->value);
     return nonce != nullptr && is_own_nonce(*nonce);
   }
-  return std::ranges::any_of(body[Section::kNonces], is_own_nonce) ||
+  return (std::ranges::any_of(body[Section::kNonces], is_own_nonce) && !holds_foreign_nonce(local, state, body)) ||
          std::ranges::any_of(body[Section::kChanges], is_own_enrolment);
 }
 
@@ -112,6 +124,12 @@ void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicK
   if (std::erase_if(local.head.hosted.value(), is_named) == 0) return;
   store_quarantine(local, outbox, outbox.random.digest());
   outbox.commit(Urgency::kBeforeSends);
+}
+
+std::vector<PublicKey> free_keys_without_slots(const LocalState& local, const Context& context) {
+  std::vector<PublicKey> keys = local.head.hosted.value();
+  std::erase_if(keys, [&](const PublicKey& key) { return context.relay_with(key).has_value(); });
+  return keys;
 }
 
 void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& context) {
@@ -157,6 +175,8 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
       keys.push_back(key);
     }
   }
+  if (keys.empty()) return;
+  std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));
   begin_quarantine(local, outbox, keys);
 }
 
@@ -165,7 +185,7 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& it
   std::vector<PublicKey> freed;
   for (const HostedRelay& relay : local.settings.relays) {
     const auto frees = [&](const QuarantinedKeys& each) {
-      return is_freed_by(each, its_state, final_block.body, relay);
+      return is_freed_by(local, each, its_state, final_block.body, relay);
     };
     if ((frees(local.quarantine) || std::ranges::any_of(local.earlier_quarantines, frees)) &&
         !may_have_run_elsewhere(relay, its_state, final_block.body, newest)) {

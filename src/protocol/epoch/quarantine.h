@@ -8,7 +8,8 @@
 // be on its way, and frees the keys that have been in since it was drawn.
 //
 // The nonce must be in the key's own slot if it has one, and another node's nonce there puts the key back into
-// quarantine. So once two nodes with one key have noticed each other, only one of them is free in any epoch.
+// quarantine. A key without a slot goes by all of the node's: a sign of another node in any of them holds it back. So
+// once two nodes with one key have noticed each other, only one of them is free in any epoch.
 //
 // The release before this one knows only Head::quarantine, which holds back all the keys. So that going back to it
 // frees none, that is set while any key is in quarantine, to a nonce that this release can tell from every other.
@@ -28,6 +29,9 @@ bool is_in_quarantine(const LocalState& local, const PublicKey& key);
 
 // Does nothing to those that are in it already. Holds back the step's messages until it is on the disk.
 void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicKey> keys);
+
+// Whoever has run one of the node's other keys may have freed these through its slot.
+std::vector<PublicKey> free_keys_without_slots(const LocalState& local, const Context& context);
 
 // At each start, with the state that the store ends in.
 void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& context);

@@ -145,8 +145,10 @@ void VoteGuard::on_forgotten_signature(std::string_view what) {
 void VoteGuard::on_foreign_nonce(RelayIndex relay) {
   if (!roles_.relays.contains(relay)) return;
   const PublicKey& key = roles_.relays.at(relay)->public_key();
-  if (is_in_quarantine(local_, key)) return;
-  begin_quarantine(local_, outbox_, std::span(&key, 1));
+  std::vector<PublicKey> keys = free_keys_without_slots(local_, context_);
+  if (!is_in_quarantine(local_, key)) keys.push_back(key);
+  if (keys.empty()) return;
+  begin_quarantine(local_, outbox_, keys);
   sort_seats();
   outbox_.count("forgotten_signatures");
   outbox_.warn(fmt::format("epoch {}: relay {:?} has been started on another node. Make sure that it runs only on one.",
