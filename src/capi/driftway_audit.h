@@ -68,8 +68,9 @@ const char* driftway_error(const driftway_client* client); /* Lasts until the ne
 /* Starts from a checkpoint, from a genesis file under 30 days old, or from what driftway_save gave. */
 int driftway_load(driftway_client* client, driftway_bytes trusted);
 
-/* After driftway_load, goes on from what driftway_save gave in an earlier run. It keeps the later committee and the
- * later verdict of the two, so it never goes back, and may be called at any time. It fails if the state is damaged. */
+/* After driftway_load, goes on from what driftway_save gave in an earlier run. It keeps the later committee of
+ * the two, and that committee's later verdict, so it never goes back, and may be called at any time. After a checkpoint
+ * of a later term there is no verdict until a refresh. It fails if the state is damaged. */
 int driftway_resume(driftway_client* client, driftway_bytes state, int64_t now);
 
 /* Keep this between runs: it is what refuses a rollback, and what keeps the checkpoint young.

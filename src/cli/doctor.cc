@@ -14,6 +14,7 @@
 #include "http/client/client.h"
 #include "net/reach.h"
 #include "node/data_folder.h"
+#include "node/dialled_families.h"
 #include "node/key_marks.h"
 #include "protocol/sync/checkpoint.h"
 #include "store/sqlite_store.h"
@@ -213,9 +214,10 @@ class Doctor {
 
   std::string peers() const {
     const std::set<Endpoint> own = own_endpoints();
+    const Families families = dialled_families(config_, network_->genesis.founders);
     std::set<Endpoint> tried;
     for (const std::uint32_t index : Random(system_entropy(), "doctor").permutation(state_.roster.size())) {
-      const auto endpoint = state_.roster[index].entry.description.peer_endpoint(config_.families());
+      const auto endpoint = state_.roster[index].entry.description.peer_endpoint(families);
       if (endpoint && !own.contains(*endpoint) && tried.size() < kPeersToTry) tried.insert(*endpoint);
     }
     tried.insert(config_.seeds.begin(), config_.seeds.end());

@@ -32,7 +32,8 @@ void Checkpoint::check_age(WallTime now) const {
 }
 
 void Checkpoint::learn_mirrors(const Verdict& checked) {
-  if (std::vector<MirrorAddress> named = mirrors_of(checked); !named.empty()) mirrors = std::move(named);
+  std::vector<MirrorAddress> named = mirrors_of(checked);
+  if (!named.empty()) mirrors = with_second_addresses(std::move(named), mirrors);
 }
 
 std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked) {

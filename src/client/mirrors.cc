@@ -67,6 +67,19 @@ std::vector<MirrorAddress> mirrors_of(const Roster& founders) {
   return named_among(std::move(all));
 }
 
+std::vector<MirrorAddress> with_second_addresses(std::vector<MirrorAddress> named,
+                                                 std::span<const MirrorAddress> known) {
+  std::map<MirrorAddress, MirrorAddress> whole_by_half;
+  for (const MirrorAddress& mirror : known) {
+    if (mirror.addresses.families() != (kIpv4 | kIpv6)) continue;
+    for (const Families family : {kIpv4, kIpv6}) whole_by_half[{mirror.addresses.only(family), mirror.port}] = mirror;
+  }
+  for (MirrorAddress& mirror : named) {
+    if (const auto found = whole_by_half.find(mirror); found != whole_by_half.end()) mirror = found->second;
+  }
+  return named_among(std::move(named));
+}
+
 std::vector<std::string> draw_mirrors(std::span<const MirrorAddress> mirrors, Random& random,
                                       std::span<const MirrorAddress> former) {
   std::vector<std::string> drawn = draw(mirrors, kMostDrawn, random);

@@ -122,9 +122,7 @@ std::vector<Endpoint> RelayConfig::probe_endpoints() const {
 Families NodeConfig::families() const {
   Families hosted = 0;
   for (const RelayConfig& relay : relays) hosted |= relay.description.addresses.families();
-  if (hosted != 0) return hosted;
-  const Families named = families_of(peer_listen) | families_of(seeds);
-  return named != 0 ? named : kIpv4;
+  return hosted != 0 ? hosted : families_of(peer_listen) | families_of(seeds);
 }
 
 std::vector<Endpoint> NodeConfig::probe_sockets(const RelayConfig& relay) const {

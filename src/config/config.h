@@ -39,7 +39,7 @@ struct NodeConfig {
   Digest file_digest;  // Of the keys and values that it was read from, whatever their order, spaces and comments.
 
   bool operator==(const NodeConfig&) const = default;
-  Families families() const;  // That the node has an address of, and so can dial.
+  Families families() const;  // That the node has an address of, and so can dial. It may be none.
   // What to bind for the relay. It shares another relay's wildcard socket on the same port, as both cannot be bound.
   std::vector<Endpoint> probe_sockets(const RelayConfig& relay) const;
 };

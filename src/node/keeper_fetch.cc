@@ -4,6 +4,7 @@
 #include "log/memory_archive.h"
 #include "net/tcp_links.h"
 #include "node/channel.h"
+#include "node/dialled_families.h"
 #include "node/epoch_export.h"
 #include "protocol/sync/backfill.h"
 
@@ -16,7 +17,8 @@ constexpr Seconds kLongestFetch{600};
 class Guest final : private LinkHandler {
  public:
   Guest(const std::shared_ptr<const Context>& recent, const Archive& archive, Epoch epoch)
-      : own_{recent->epoch()},
+      : settings_{.families = reaches_only_over_ipv6(recent->state.roster) ? kIpv6 : Families{kIpv4 | kIpv6}},
+        own_{recent->epoch()},
         keepers_(recent->state.roster, usual_log_bytes(*recent)),
         outbox_(Timeouts(recent->genesis().epoch_length), system_entropy()),
         peers_(outbox_, settings_, recent),
@@ -63,7 +65,7 @@ class Guest final : private LinkHandler {
     });
   }
 
-  const NodeSettings settings_{.families = kIpv4 | kIpv6};
+  const NodeSettings settings_;
   const Progress own_;
   const Keepers keepers_;
   SystemClock clock_;

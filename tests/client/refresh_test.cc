@@ -400,6 +400,15 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   EXPECT_THAT(asked, ElementsAre(address(4), address(3), address(4), address(3)));  // Latest, then held.
 }
 
+TEST(Mirrors, KeepASecondAddressThatTheVerdictLeavesOut) {
+  const auto mirror = [](const char* addresses) { return client::MirrorAddress{parse_addresses(addresses), 80}; };
+  const std::vector known{mirror("192.0.2.1 2001:db8::1"), mirror("192.0.2.2 2001:db8::2"),
+                          mirror("192.0.2.3 2001:db8::3"), mirror("192.0.2.4 2001:db8::4")};
+  const std::vector named{mirror("192.0.2.1"), mirror("2001:db8::2"), mirror("192.0.2.3 2001:db8::9"),
+                          mirror("192.0.2.5")};
+  EXPECT_THAT(client::with_second_addresses(named, known), ElementsAre(known[0], known[1], named[2], named[3]));
+}
+
 TEST(Mirrors, AreAskedAtBothTheirAddresses) {
   const std::vector<client::MirrorAddress> mirrors{{parse_addresses("192.0.2.1 2001:db8::1"), 80}};
   Random random({}, "test");

@@ -4,7 +4,7 @@ import time
 import unittest
 
 from known_bugs import promise
-from network import NetworkTest, need, run, until
+from network import PROGRAM, NetworkTest, attempt, need, run, until
 
 EPOCH_S = 6
 
@@ -50,6 +50,41 @@ class AddressesTest(NetworkTest):
         self.begin()
         self.stop_all_over_a_close()
         self.expect_to_resume()
+
+    def test_a_client_with_only_ipv6_starts_from_a_checkpoint_where_few_have_both(self):
+        for address in 2 * ["10.0.{k}.1 fd00:{k}::1"] + 6 * ["10.0.{k}.1"]:
+            self.machine(2, [address])
+        node = self.launch(0, epoch_seconds=4)[0]
+        need(lambda: node.latest() >= 3, "some epochs")
+        checkpoint = self.folder / "checkpoint"
+        run(PROGRAM, "checkpoint", "--genesis", self.genesis, "--node", node.url, "--out", checkpoint)
+        with self.machine(0, ["fd00:{k}::1"]).inside():
+            done = attempt(PROGRAM, "fetch", "--no-state", "--checkpoint", checkpoint)
+        promise(done.returncode == 0, done.stderr)
+
+    def test_an_auditor_with_only_ipv6_exports_from_keepers_that_have_both(self):
+        for _ in range(4):  # With under 12 addresses, every node keeps every epoch.
+            self.machine(4, [f"10.0.{{k}}.{host} fd00:{{k}}::{host}" for host in range(1, 5)])
+        keeper = self.launch(0, "--term-epochs", 3, epoch_seconds=2)[0]
+        need(lambda: keeper.latest() >= 7, "some epochs")
+        follower = self.machine(0, ["10.0.{k}.1 fd00:{k}::1"])
+        follower.set("recent_epochs", 2)
+        follower.set("public_http", "[fd00:5::1]:7401")
+        follower.start("--new")
+        need(lambda: follower.latest() >= 7 and follower.request("/v1/epochs/2/seal")[0] == 200, "the follower")
+        export = [PROGRAM, "export", "--genesis", self.genesis, "--node", "[fd00:5::1]:7401", "--epoch", 2]
+        with self.machine(0, ["fd00:{k}::1"]).inside():
+            done = attempt(*export, "--out", self.folder / "epoch")
+        promise(done.returncode == 0 and "asking the nodes that do" in done.stderr, done.stderr)
+
+    def test_a_follower_with_only_ipv6_reaches_nodes_that_have_both(self):
+        for _ in range(4):
+            self.machine(1, ["10.0.{k}.1 fd00:{k}::1"])
+        self.launch(0, epoch_seconds=2)
+        follower = self.machine(0, ["fd00:{k}::1"])
+        follower.start("--new")
+        promise(until(lambda: follower.latest() >= 1, 40), "it reaches no peer")
+        promise("4 of 4 tried accept a connection" in follower.tool("doctor").stdout, "doctor reaches no peer")
 
     def change_ports(self, ports):
         for _ in ports:
