@@ -137,18 +137,26 @@ class Doctor {
     return fmt::format("within {} s of {}", kLargestClockError.count(), options_.node);
   }
 
+  void require_due_checkpoint() const {
+    if (network_) check_checkpoint_is_due(network_->genesis, config_.checkpoint, SystemClock().now().wall);
+  }
+
   std::string node() {
     try {
       running_ = LocalNode::at(local_url(config_));
     } catch (const Error& cause) {
       if (network_) refuse_old_trust(network_->genesis, state_, config_.checkpoint, SystemClock().now().wall);
+      require_due_checkpoint();
       throw Doubt("it does not seem to be running: {}", cause.what());
     }
     const Json& status = running_->status;
     if (network_) running_->require_network(network_->id);
     running_->require_no_trouble();
     running_->require_file_of(config_);
-    if (status.at("caught_up") != true) throw Doubt("it is running, and has not caught up with its peers");
+    if (status.at("caught_up") != true) {
+      require_due_checkpoint();
+      throw Doubt("it is running, and has not caught up with its peers");
+    }
     if (!status.at("seats").empty() && status.at("voting") != true) {
       throw Doubt("its seats do not vote: {}", status.at("abstains_because").get<std::string>());
     }

@@ -90,6 +90,15 @@ class HealthTest(NetworkTest):
         node.config.write_text(node.config.read_text() + second)
         promise(fails_with(node, "doctor", "two relays have the key"), "doctor passes one key for two relays")
 
+    def test_a_checkpoint_that_lies_beyond_the_log(self):
+        (node,) = self.launch(1)
+        node.stop()
+        node.edit("archive =", f'checkpoint = "720:{"ab" * 32}"\narchive =')
+        promise(fails_with(node, "doctor", "yet to come"), "doctor passes a node that would never vote")
+        node.start()
+        need(node.status, "the node to answer")
+        promise(fails_with(node, "doctor", "yet to come"), "doctor passes a node that never votes")
+
     def test_seeds_that_have_gone_are_no_fault(self):
         node, _ = self.launch(2)
         gone = ", ".join(f'"127.0.0.1:{port}"' for port in range(1, 9))

@@ -39,6 +39,14 @@ void refuse_old_trust(const Genesis& genesis, const State& open, const std::opti
                      : "");
 }
 
+void check_checkpoint_is_due(const Genesis& genesis, const std::optional<TrustedCommittee>& checkpoint, WallTime now) {
+  if (!checkpoint || checkpoint->epoch == Epoch{0} || date_by_count(genesis, checkpoint->epoch - 1) <= now) return;
+  throw Error(
+      "`checkpoint` names epoch {}, which by this machine's clock has yet to come, and the node does not vote until "
+      "then. If it is from before a relaunch, remove it",
+      checkpoint->epoch.value);
+}
+
 void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox& outbox) {
   const Genesis& genesis = context.genesis();
   const Epoch term_start = genesis.term_start(context.epoch());

@@ -18,4 +18,7 @@ void hold_to_checkpoint(const LocalState& local, const Context& context, Outbox&
 void refuse_old_trust(const Genesis& genesis, const State& open, const std::optional<TrustedCommittee>& checkpoint,
                       WallTime now);
 
+// Throws Error if the checkpoint's epoch cannot have begun, as after a relaunch. The node would wait for it.
+void check_checkpoint_is_due(const Genesis& genesis, const std::optional<TrustedCommittee>& checkpoint, WallTime now);
+
 }  // namespace driftway
