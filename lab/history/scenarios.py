@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import time
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -256,12 +257,18 @@ def slow_disks(cluster: Cluster, _: Namespace) -> Steps:
 
 def catch_up_together(cluster: Cluster, namespace: Namespace, most: int, down_s: float, apart_s: float) -> None:
     """For `apart_s` after their start, the nodes that are behind hear only from each other."""
-    missed = cluster.await_fresh_epoch().number
+    missed = cluster.await_fresh_epoch()
     behind = spare_nodes(cluster, most)
     sides = [behind, [node for node in cluster.nodes if node not in behind]]
-    with killed(cluster, behind):
+    # Evaders file nothing, so the epoch has a verdict to miss only if some of these report before they go.
+    reporting = behind[len(behind) // 2 :] if cluster.plan["faults"]["evade"] else []
+    with ExitStack() as down:
+        down.enter_context(killed(cluster, [node for node in behind if node not in reporting]))
+        if reporting:
+            sleep_until(missed.closes_at - 0.2)
+            down.enter_context(killed(cluster, reporting))
         time.sleep(down_s)
-        if (cluster.status(sides[1][0]).get("last_complete") or 0) < missed:
+        if (cluster.status(sides[1][0]).get("last_complete") or 0) < missed.number:
             raise Stuck("the nodes that were down missed no verdict")
         if apart_s:
             namespace.partition([cluster.addresses_of(side) for side in sides], one_way=False)
