@@ -7,3 +7,4 @@ Status: fixed
 - **Fix.** It is forgiven only if its radius reaches its claim, and its country is possible. Congestion only widens a region.
 - **Cost.** A relay whose cable beats the model may not be forgiven a congested hour.
 - **Test.** `CarriedOver.IsNotARelayWhoseTimesPlaceItElsewhere`.
+  It fails without both conditions, but passes with either alone.

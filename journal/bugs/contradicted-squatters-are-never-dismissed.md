@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** A cohort with dissent under its allowance was never dismissed.
 - **Fix.** Every witness is dismissed after 24 such epochs. Those of such a cohort who had credit get their standing back only if they become punctual while no witness of their town is proven.
 - **Cost.** A town is served again one epoch later after a long fault. Squatters who once were there [can still keep a lone witness refused](one-sleeper-keeps-a-dismissed-town.md).
-- **Test.** `Dismissal.OfSquattersGivesTheirTownToItsOnlyWitness`.
+- **Test.** `Dismissal.OfSquattersGivesTheirTownToItsOnlyWitnessForGood`.

@@ -10,3 +10,4 @@ Known issue: Far liars are verified | Colluders also have real machines at the c
   Promoting only newcomers who are quick with four fifths of their town gave 26.8 on the first. Refusing such strays outright gave 14.0, and verified 1.2 points fewer. Neither was kept.
   The worst cases are movers whose escorts stay behind, and are nearly all of their town. What remains gives the reports of a provider that peers badly.
 - **Tests.** `TwoWorlds.ABadlyPeeredProviderOrEscortedLiars`, and the arena's cases. `Veto.IsNotEscapedByIgnoringTheHonestWhereNoOtherTownCanTell` and `Veto.RefusesFarNewcomersWhoWinTheirVoteByEscorts` hold the gains.
+  The second had 10 honest witnesses until the bar rose to 40%, and needs 12 since. With 10, all ten liars are verified: `Veto.RefusesThemWhereTenWitnessesFaceSixteenEscorts` is that expected failure.

@@ -27,3 +27,5 @@ Known issue: Partners go unasked, or look far away, so honest relays lose that h
 - **Cost.** Such a node's times are a little longer, and a partner that misses 4 turns is silent for it. It probes on into the overtime, so its reports leave later. A node with time enough is unchanged.
 - **Left.** With no time for 4 turns, some partners still go unasked. And an answerer that lacks CPU still looks far away. Only it could say how long it held a question, and a liar would use that to look near.
   Taking a short series only if its quickest answers agree would let a partner make itself "not asked".
+- **Three tests changed with the mend,** and their older forms fail. They demanded "not asked" after 4 to 11 turns, which is this bug. They now demand it under 4.
+  Their workloads still run, the late start at 40 s in `NotAsked.IsSaidOfNobodyWhileTheFewestTurnsFitTheRate`. `Asker.TakesTwelveFreshSamplesAcrossTheWindow` holds a node with time enough to 12.

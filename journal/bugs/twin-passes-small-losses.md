@@ -28,3 +28,4 @@ In the bold cells the loss is far inside the controls' bounds too, and they trip
 
 A first form held every relay to the tighter bounds, and failed two runs, each for one epoch of the same disputed town of five. One was `liars-control`, which has no fault, in an epoch short of CPU.
 The other was `liars-everything`, with a charge of 1.006 and joiners that the twin lacks. Twins lose that town in other epochs, so relays that twins judge now one way and now the other kept the bound of five, as controls excused them too.
+That excuse at first covered liars too, which neither alarm called for. They have the tighter bound again. The table was taken with the excuse, and no campaign was judged again.

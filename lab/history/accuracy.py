@@ -16,7 +16,8 @@ MOST_FEWER_THAN_TWIN_ON_AVERAGE, MOST_MORE_THAN_TWIN_ON_AVERAGE = 0.015, 0.05
 MOST_FEWER_VERIFIED_ON_AVERAGE = 0.03
 # An error is new if no control ever made it, or if the twin does not make it in that epoch.
 MOST_NEW_ERRORS_OUT_OF_BOUNDS, MOST_NEW_ERRORS = 1, 5
-MOST_STEADY_ERRORS, MOST_STEADY_LIARS = 2, 1  # Beyond the twin's, about relays that all twins always judge alike.
+MOST_STEADY_ERRORS = 2  # Beyond the twin's, about relays that all twins always judge alike.
+MOST_LIARS_BEYOND_TWIN = 1
 RELAYS_A_NEW_ERROR = 40  # If that allows more.
 MOST_TWINS, MOST_RELAYS_IN_ALL_TWINS = 32, 20_000  # No one group sways a large network.
 CHANCE_EPOCHS = 3  # How long a group stays lost in a control, on average.
@@ -137,11 +138,11 @@ def are_few(errors: set[int], accuracy: Accuracy, unsteady: Set[int]) -> bool:
     def allowed(relays: set[int], least: int) -> int:
         return max(least, len(relays) // RELAYS_A_NEW_ERROR)
 
-    steady = errors - unsteady
+    steady = errors - (unsteady - accuracy.liars)
     return (
         len(errors) <= allowed(accuracy.honest, MOST_NEW_ERRORS)
         and len(steady) <= allowed(accuracy.honest, MOST_STEADY_ERRORS)
-        and len(steady & accuracy.liars) <= allowed(accuracy.liars, MOST_STEADY_LIARS)
+        and len(errors & accuracy.liars) <= allowed(accuracy.liars, MOST_LIARS_BEYOND_TWIN)
     )
 
 

@@ -4,6 +4,7 @@
 #include "audit/constants.h"
 #include "audit/explanation.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -174,11 +175,11 @@ TEST(Veto, OfANewcomerTakesMoreThanAFewSlanderers) {
   EXPECT_EQ(judgement.findings[newcomer].reason, Reason::kSupported);
 }
 
-// Most of Madrid's witnesses are escorts. The last newcomer is really there, and most of them stall it.
-TEST(Veto, RefusesFarNewcomersWhoWinTheirVoteByEscorts) {
+// Most of Madrid's witnesses are escorts. The last newcomer is really there, and so many of them stall it.
+std::int64_t escorted_liars_verified(int honest_witnesses, std::uint32_t stalling) {
   constexpr Claim kValencia{{'E', 'S'}, {395, -4}};
   constexpr Claim kLisbon{{'P', 'T'}, {387, -91}};
-  Network network = Network::with(kMadrid, 12, 20);
+  Network network = Network::with(kMadrid, honest_witnesses, 20);
   for (const Claim& town : {kValencia, kLisbon}) network.add_many(4, town, town.position, kFounder);
   const std::uint32_t escorts = network.add_many(16, kMadrid, kMadrid.position, kFounder);
   const std::uint32_t liars = network.add_many(10, kMadrid, kCities[14].position, {});
@@ -187,11 +188,18 @@ TEST(Veto, RefusesFarNewcomersWhoWinTheirVoteByEscorts) {
     const auto [lower, higher] = std::minmax(from, to);
     if (lower < escorts || lower >= liars || higher < liars) return;
     if (higher != honest) time = RoundTrip::of(Milliseconds{1});
-    if (higher == honest && lower < escorts + 12) add_delay(time, 60);
+    if (higher == honest && lower < escorts + stalling) add_delay(time, 60);
   });
-  EXPECT_EQ(judgement.findings[liars].reason, Reason::kContested);
-  EXPECT_EQ(network.liars_verified(judgement), 0);
+  const std::int64_t verified = network.liars_verified(judgement);
+  EXPECT_EQ(judgement.findings[liars].reason, verified == 0 ? Reason::kContested : Reason::kSupported);
   EXPECT_EQ(judgement.findings[honest].reason, Reason::kSupported);
+  return verified;
+}
+
+TEST(Veto, RefusesFarNewcomersWhoWinTheirVoteByEscorts) { EXPECT_EQ(escorted_liars_verified(12, 12), 0); }
+
+TEST(Veto, RefusesThemWhereTenWitnessesFaceSixteenEscorts) {
+  KNOWN_BUG("escorts-vouch-for-far-machines", escorted_liars_verified(10, 8) == 0);
 }
 
 // Congestion is there from the first epoch, so no record tells its strays from liars.
@@ -217,6 +225,26 @@ TEST(Dismissal, OfAnUndisputedTownEndsWhenItsRoutesAbroadAreMended) {
   EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 20);
 }
 
+// How many of its 20 witnesses are verified in each epoch after the fault. A calm epoch before it gives them credit.
+std::vector<std::int64_t> verified_after_a_dismissal(bool with_credit, int epochs) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.parameters.epochs_to_dismissal = 3;
+  if (with_credit) network.run_at_medians();
+  for (int epoch = 0; epoch < 5; ++epoch)
+    EXPECT_EQ(network.run_at_medians(slow_cable(network, 130)).findings.back().reason, Reason::kContradicted);
+  std::vector<std::int64_t> verified(epochs);
+  for (std::int64_t& count : verified) count = network.verified(network.run_at_medians(), kReykjavik, false);
+  return verified;
+}
+
+TEST(Dismissal, OfAnUndisputedTownWithoutCreditEndsToo) {
+  KNOWN_BUG("dismissed-town-stays-unverified", verified_after_a_dismissal(false, 8).back() == 20);
+}
+
+TEST(Dismissal, OfAnUndisputedTownCostsNoEpochAfterTheFault) {
+  KNOWN_BUG("dismissed-town-stays-unverified", verified_after_a_dismissal(true, 1).back() == 20);
+}
+
 // The liar wakes when the honest have been dismissed.
 TEST(Dismissal, OfATownDoesNotLeaveItToALiarWhoSlept) {
   Network network = Network::with(kReykjavik, 20, 10);
@@ -236,15 +264,18 @@ TEST(Dismissal, OfATownDoesNotLeaveItToALiarWhoSlept) {
   EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 
-TEST(Dismissal, OfSquattersGivesTheirTownToItsOnlyWitness) {
+TEST(Dismissal, OfSquattersGivesTheirTownToItsOnlyWitnessForGood) {
   Network network = Network::with(kReykjavik, 1, 20);
   network.parameters.epochs_to_dismissal = 3;
   const std::uint32_t first = network.add_many(60, kReykjavik, kCities[18].position, kFounder);
   network.add_many(6, kReykjavik, kReykjavik.position, {});
   for (int epoch = 0; epoch < 12; ++epoch) network.run_at_medians();
   EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 7);
-  for (const Subject& squatter : std::span(network.subjects).subspan(first, 60))
-    EXPECT_FALSE(squatter.standing.witness);
+  const auto is_witness = [](const Subject& subject) { return subject.standing.witness; };
+  EXPECT_EQ(std::ranges::count_if(std::span(network.subjects).subspan(first, 60), is_witness), 0);
+  std::ranges::fill(std::span(network.sites).subspan(first, 60), kLondon);
+  network.run_at_medians();
+  EXPECT_EQ(std::ranges::count_if(std::span(network.subjects).subspan(first, 60), is_witness), 0);
 }
 
 // The newcomers are 1,020 km away, by a route of 20 ms.

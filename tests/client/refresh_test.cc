@@ -390,14 +390,16 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   EXPECT_THAT(client.checkpoint().mirrors, ElementsAre(mirror(4)));
 
   std::vector<std::string> asked;
-  client::BlockingTransport all_down([&](const std::string& source, const std::string& /*path*/) -> Bytes {
-    asked.push_back(source);
+  std::vector<std::string> asked_for_held;  // Such a transport cannot tell a dead source from one that is behind.
+  client::BlockingTransport all_down([&](const std::string& source, const std::string& path) -> Bytes {
+    (path.contains("/held/") ? asked_for_held : asked).push_back(source);
     throw Error("it is down");
   });
   Random random({}, "test");
   client::refresh(client, random, all_down, genesis.first_close + 3h);
   const auto address = [&](int relay) { return to_string(Endpoint{mirror(relay).addresses.all().at(0), 7401}); };
-  EXPECT_THAT(asked, ElementsAre(address(4), address(3), address(4), address(3)));  // Latest, then held.
+  EXPECT_THAT(asked, ElementsAre(address(4), address(3)));
+  EXPECT_EQ(asked_for_held, asked);
 }
 
 TEST(Mirrors, KeepASecondAddressThatTheVerdictLeavesOut) {

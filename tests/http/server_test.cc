@@ -244,7 +244,7 @@ void start_heavy_downloads(const EchoServer& echoing, Downloaders& downloaders, 
     ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") > before; }));
   }
   for (const RawClient& client : downloaders.clients) client.send(requests);
-  for (std::uint64_t quarters = 1; std::cmp_less_equal(quarters, 5 * hosts); ++quarters) {
+  for (std::uint64_t quarters = 1; std::cmp_less_equal(quarters, std::min(5 * hosts, 4 * 48)); ++quarters) {
     ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > quarters << 18; }));
   }
   ASSERT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);

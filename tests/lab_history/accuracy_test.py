@@ -123,6 +123,12 @@ class TwinTest(unittest.TestCase):
             findings = compare_with_twin({1: self.epoch()}, later, twin, True, unsteady)
             self.assertEqual(all(each.holds for each in findings), holds)
 
+    def test_two_liars_fail_though_twins_let_them_in_at_other_times(self) -> None:
+        twin = dict.fromkeys([1, *EPOCHS], self.epoch())
+        later = dict.fromkeys(EPOCHS, self.epoch()) | {5: self.epoch(liars=2)}
+        findings = compare_with_twin({1: self.epoch()}, later, twin, True, unsteady={200, 201})
+        self.assertEqual({each.check for each in findings if not each.holds}, {"as without the faults"})
+
     def test_five_errors_that_gains_make_up_for(self) -> None:
         self.assertEqual(self.broken({9: self.epoch(range(40, 45))}), {"as without the faults"})
 

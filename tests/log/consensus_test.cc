@@ -87,6 +87,13 @@ TEST(Consensus, KeepsABlockUntilItsViewIsOldAndNullified) {
   EXPECT_THAT(seat.blocks_to_keep(), IsEmpty());
 }
 
+TEST(Consensus, KeepsEveryNotarizedBlockThatMayBeFinal) {
+  Consensus seat = holding_both();
+  seat.on_certificate(notarize(0, kA));
+  seat.on_certificate(notarize(1, kB));
+  EXPECT_EQ(seat.blocks_to_keep(), std::set({kA, kB}));
+}
+
 TEST(Consensus, ALeaderPassesOverANotarizedBlockThatWasGivenUp) {
   Consensus seat = holding_both();
   seat.on_certificate(notarize(0, kA));

@@ -139,6 +139,15 @@ TEST(LateStart, InTheLastSecondsLeavesEveryPartnerATime) {
   KNOWN_BUG("starved-probes-cost-verdicts", exchange.count(kNotAsked) == 0);
 }
 
+TEST(NotAsked, IsSaidOfNobodyWhileTheFewestTurnsFitTheRate) {
+  for (std::uint32_t seed = 0; seed < 10; ++seed) {
+    Exchange exchange = dual_stack_exchange(160, kStart + Seconds{40}, {.relay_questions_per_second = 100}, seed);
+    exchange.run();
+    EXPECT_LE(exchange.busiest(Seconds{1}), 100 + kRelayClump + 1);
+    EXPECT_EQ(exchange.count(kNotAsked), 0);
+  }
+}
+
 TEST(NotAsked, IsNotWonByASecondAddressWhenTimeIsShort) {
   std::array<int, 2> left_out{};  // With one address, and with two.
   for (std::uint32_t seed = 0; seed < 10; ++seed) {

@@ -494,6 +494,18 @@ TEST_F(StoreTest, AStampThatNamesNoOtherFileStillHolds) {
   for (int start = 0; start < 2; ++start) EXPECT_NO_THROW(open_store(folder));
 }
 
+TEST_F(StoreTest, ANewStoreHasItsStampSyncedBeforeItTakesItsName) {
+  const fs::path fresh = scratch / "fresh";
+  bool is_stamped = false;
+  on_sync = [&](const std::string& path) {
+    is_stamped |= path.ends_with("fresh/stamp") && !fs::exists(fresh / "log.sqlite");
+    return true;
+  };
+  create_store(fresh, {});
+  on_sync = nullptr;
+  EXPECT_TRUE(is_stamped);
+}
+
 TEST_F(StoreTest, ANewStoreIsNoCopyThoughItWasNeverOpened) {
   EXPECT_NO_THROW(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy));
 }
