@@ -38,12 +38,14 @@ void pay_debt(Standing& standing) {
   standing.refusals = static_cast<std::uint8_t>(left == 0 ? 0 : floor + left);
 }
 
+// Credit takes the first refusals, so fewer of those than contradictions show that it had some.
+bool had_credit(const Standing& standing, const Marks& marks) { return standing.refusals < marks.contradictions; }
+
 void record_verified(Reason reason, Epoch epoch, Standing& standing) {
   standing.verified_since = standing.verified_since.value_or(epoch);
   standing.moved = false;
   Marks marks(standing);
-  marks.contradictions = 0;
-  marks.store(standing);
+  const bool fell_from_credit = standing.witness && had_credit(standing, marks);
   if (reason == Reason::kCarriedOver) {
     standing.streak = 1;
   } else if (has_debt(standing)) {
@@ -51,6 +53,9 @@ void record_verified(Reason reason, Epoch epoch, Standing& standing) {
   } else {
     increment(standing.streak);
   }
+  // A good hour in a long fault must not erase that.
+  marks.contradictions = fell_from_credit && has_debt(standing) ? standing.refusals + 1 : 0;
+  marks.store(standing);
 }
 
 // A newcomer's credit counts toward standing, so it loses all of it. A witness keeps its last while a congested line
@@ -87,6 +92,13 @@ void admit(Standing& standing) {
   standing.witness = true;
 }
 
+void reinstate(Standing& standing) {
+  standing.witness = true;
+  standing.streak = std::max<std::uint8_t>(standing.streak, 1);
+  standing.refusals = 0;
+  Marks(Standing{}).store(standing);
+}
+
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing) {
   if (!standing.witness && !held_its_town(standing)) return;
   Marks marks(standing);
@@ -108,8 +120,7 @@ void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Stand
   Marks marks(standing);
   if (++marks.contradictions < std::min<int>(parameters.epochs_to_dismissal, Marks::kMostContradictions + 1)) {
     marks.store(standing);
-  } else if (held_its_town(standing) || (holds_its_town && standing.refusals < marks.contradictions)) {
-    // Credit takes the first refusals, so fewer of those than contradictions show that it had some.
+  } else if (held_its_town(standing) || (holds_its_town && had_credit(standing, marks))) {
     Marks dismissed(Standing{});
     dismissed.dissented = true;
     standing = {.refusals = standing.refusals, .moved = standing.moved};

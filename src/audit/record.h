@@ -27,5 +27,6 @@ void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Stand
             bool holds_its_town = false);
 bool held_its_town(const Standing& standing);  // When it was dismissed. False for a witness.
 void admit(Standing& standing);                // As a witness.
+void reinstate(Standing& standing);            // One that held its town, with the last of the credit that it had.
 
 }  // namespace driftway::scoring

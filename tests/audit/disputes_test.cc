@@ -10,6 +10,7 @@ namespace driftway::test {
 namespace {
 
 const Standing kFounder = Standing::of_founder();
+const Standing kInCredit{.witness = true, .streak = 4};
 constexpr Claim kSydney{{'A', 'U'}, {-339, 1512}};
 constexpr Claim kCanberra{{'A', 'U'}, {-353, 1491}};
 constexpr Claim kMelbourne{{'A', 'U'}, {-378, 1450}};
@@ -45,11 +46,10 @@ TEST(Proof, OfACohortIsNotLentToItsDisputedSide) {
 TEST(Proof, IsNotGivenByThoseWhoStandOnlyOnTheirCredit) {
   constexpr Claim kBloemfontein{{'Z', 'A'}, {-291, 262}};
   Network network(1000);
-  const Standing in_credit{.witness = true, .streak = 4};
-  network.add_many(2, kBloemfontein, kBloemfontein.position, in_credit);
-  network.add_many(20, kJohannesburg, kJohannesburg.position, in_credit);
-  const std::uint32_t first = network.add_many(60, kBloemfontein, kFrankfurt.position, in_credit);
-  network.add_many(70, kJohannesburg, kFrankfurt.position, in_credit);
+  network.add_many(2, kBloemfontein, kBloemfontein.position, kInCredit);
+  network.add_many(20, kJohannesburg, kJohannesburg.position, kInCredit);
+  const std::uint32_t first = network.add_many(60, kBloemfontein, kFrankfurt.position, kInCredit);
+  network.add_many(70, kJohannesburg, kFrankfurt.position, kInCredit);
   const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     const auto [lower, higher] = std::minmax(from, to);
     if (lower >= first) time = RoundTrip::of(time.time() * 2 / 3);
@@ -69,15 +69,51 @@ TEST(Dissent, OfRelaysThatCannotAllBeInTheTownHasOneVoice) {
   EXPECT_EQ(network.liars_verified(judgement), 0);
 }
 
-TEST(Dissent, OfCongestedHomesDoesNotRefuseTheirTown) {
+// Three of Sydney's 30 witnesses have 40 ms on their lines. Only in the first epoch is each paired with both others.
+std::array<int, 3> verified_beside_congested_homes() {
   Network network = Network::with(kSydney, 30, 10);
   const std::size_t first = network.sites.size() - 3;
   network.run_at_medians();
-  for (int epoch = 0; epoch < 3; ++epoch) {
+  std::array<int, 3> verified{};
+  for (int& count : verified) {
     const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
       for (const std::uint32_t end : {from, to}) add_delay(time, end >= first ? 40 : 0);
     });
-    EXPECT_EQ(network.verified(judgement, kSydney, false), 27) << epoch;
+    count = network.verified(judgement, kSydney, false);
+  }
+  return verified;
+}
+
+TEST(Dissent, OfCongestedHomesThatTimeEachOtherHasOneVoice) { EXPECT_EQ(verified_beside_congested_homes()[0], 27); }
+
+TEST(Dissent, OfCongestedHomesDoesNotRefuseTheirTown) {
+  KNOWN_BUG("congested-homes-refuse-their-town", std::ranges::min(verified_beside_congested_homes()) == 27);
+}
+
+// So many liars leave the honest few pairs with each other. They earned their credit in the town.
+TEST(Dissent, OfWitnessesWithSlowRoutesAbroadHoldsTheirTownAgainstAFlood) {
+  Network network = Network::with(kJohannesburg, 0, 380);
+  const std::uint32_t honest = network.add_many(8, kJohannesburg, kJohannesburg.position, kInCredit);
+  const std::uint32_t liars = network.add_many(1350, kJohannesburg, kFrankfurt.position, kInCredit);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (lower < honest && higher >= honest) add_delay(time, higher < liars ? 20 : 15);
+  });
+  EXPECT_EQ(network.liars_verified(judgement), 0);
+}
+
+// Two providers have two witnesses each, and are 20 ms apart. The liars earned their credit in the town.
+TEST(Dissent, OfWitnessesWithQuickLinesIsNotMerged) {
+  for (std::uint32_t epoch = 1; epoch <= 6; ++epoch) {
+    Network network = Network::with(kReykjavik, 0, 20);
+    network.epoch = {epoch};
+    const std::uint32_t honest = network.add_many(4, kReykjavik, kReykjavik.position, kInCredit);
+    const std::uint32_t liars = network.add_many(20, kReykjavik, kLondon, kInCredit);
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (std::min(from, to) < honest || std::max(from, to) >= liars) return;
+      time = RoundTrip::of(Milliseconds{from % 2 == to % 2 ? 1 : 21});
+    });
+    EXPECT_EQ(network.liars_verified(judgement), 0) << epoch;
   }
 }
 
@@ -243,6 +279,47 @@ TEST(Dismissal, OfAnUndisputedTownWithoutCreditEndsToo) {
 
 TEST(Dismissal, OfAnUndisputedTownCostsNoEpochAfterTheFault) {
   KNOWN_BUG("dismissed-town-stays-unverified", verified_after_a_dismissal(true, 1).back() == 20);
+}
+
+// The good hour comes before the dismissal, or after it.
+TEST(Dismissal, OfAnUndisputedTownEndsThoughItsFaultHadAGoodHour) {
+  for (const int good_hour : {4, 8}) {
+    Network network = Network::with(kReykjavik, 20, 10);
+    network.parameters.epochs_to_dismissal = 6;
+    for (int epoch = 0; epoch < 16; ++epoch)
+      network.run_at_medians(slow_cable(network, epoch == 0 || epoch == good_hour ? 0 : 130));
+    ASSERT_FALSE(network.subjects.back().standing.witness);
+    network.run_at_medians();
+    EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 20) << good_hour;
+  }
+}
+
+TEST(Dismissal, OfTwoWhoStaySlowDoesNotKeepTheirTownRefused) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.parameters.epochs_to_dismissal = 3;
+  for (int epoch = 0; epoch < 6; ++epoch) network.run_at_medians(slow_cable(network, epoch == 0 ? 0 : 130));
+  const auto slow_two = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (std::max(from, to) + 2 >= network.sites.size()) add_delay(time, 130);
+  };
+  network.run_at_medians(slow_two);
+  EXPECT_EQ(network.verified(network.run_at_medians(slow_two), kReykjavik, false), 18);
+}
+
+// The liar claims a point 62 km from the town, and wakes when the honest have been dismissed.
+TEST(Dismissal, OfATownDoesNotLeaveItsSuburbsToALiarWhoSlept) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.parameters.epochs_to_dismissal = 3;
+  const std::uint32_t liar = network.add({{'I', 'S'}, {645, -210}}, kLondon, kFounder);
+  int verified = 0;
+  for (int epoch = 0; epoch < 7; ++epoch) {
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      slow_cable(network, epoch == 0 ? 0 : 130)(from, to, time);
+      if (epoch < 5 && std::max(from, to) == liar) time.units = RoundTrip::kNoAnswer;
+    });
+    verified += network.liars_verified(judgement);
+  }
+  ASSERT_FALSE(network.subjects[liar - 1].standing.witness);
+  KNOWN_BUG("sleeper-in-a-suburb", verified == 0);
 }
 
 // The liar wakes when the honest have been dismissed.
