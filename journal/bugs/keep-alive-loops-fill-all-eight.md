@@ -8,4 +8,5 @@ Status: fixed
 - **Measured** with the server alone at the default rate, and scripts that kept asking for 3.3 MB. Files of an export's sizes came after 124 s beside eight addresses, 138 to 166 s beside twelve, and 235 s beside sixty. Before, the block had not come in 300 s.
 - **Rejected.** An export repeats paths, and its bytes grow with the network's age and size, so neither can end the excuse.
 - **Cost.** Beside four heavy sources, an export that must replay earlier epochs waits for a free turn from its third large file on. On a node that has not caught up, `export` fails after 60 s and not 20. [Dozens of new addresses](few-sources-crowd-a-mirror.md) can still outlast it.
-- **Tests.** `HttpServerTest.ServesALargeFileBesideTwelveKeptConnections` and `RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports` fail without the fix. The first now plays the loops. As an expected failure it demanded a place beside twelve unfinished downloads, which `ASmallFileFirstBuysALargeOneNoPlaceInAFullQueue` forbids beside ten.
+- **Tests.** `HttpServerTest.ServesALargeFileBesideTwelveKeptConnections` and `RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports` fail without the fix. The first now plays the loops. As an expected failure it demanded a place beside twelve unfinished downloads, which `ASmallFileFirstBuysALargeOneNoPlaceInAFullQueue` forbids beside ten. A model that checked it found it less strict: its files are smaller, and it asks only once the loops have used their excuse.
+- **Left.** By reading, a loop that reconnects and asks for a small file first regains its excuse.

@@ -411,6 +411,27 @@ TEST(Mirrors, KeepASecondAddressThatTheVerdictLeavesOut) {
   EXPECT_THAT(client::with_second_addresses(named, known), ElementsAre(known[0], known[1], named[2], named[3]));
 }
 
+TEST(Mirrors, KeepASecondAddressThroughAnOutage) {
+  client::Checkpoint checkpoint;
+  const client::MirrorAddress both{parse_addresses("192.0.2.1 2001:db8::1"), 80};
+  checkpoint.mirrors = {both};
+  Verdict verdict;
+  for (const char* address : {"192.0.2.1", "192.0.2.2"}) {
+    Audited& relay = verdict.relays.emplace_back();
+    relay.addresses = parse_addresses(address);
+    relay.mirror_port = 80;
+    verdict.findings.emplace_back().status = Status::kVerified;
+  }
+  checkpoint.learn_mirrors(verdict);
+  ASSERT_THAT(checkpoint.mirrors, ::testing::Contains(both));
+  for (const Status status : {Status::kUnverified, Status::kVerified}) {
+    verdict.findings[0].status = status;
+    checkpoint.learn_mirrors(verdict);
+  }
+  ASSERT_EQ(checkpoint.mirrors.size(), 2U);
+  KNOWN_BUG("outage-loses-second-address", std::ranges::count(checkpoint.mirrors, both) == 1);
+}
+
 TEST(Mirrors, AreAskedAtBothTheirAddresses) {
   const std::vector<client::MirrorAddress> mirrors{{parse_addresses("192.0.2.1 2001:db8::1"), 80}};
   Random random({}, "test");

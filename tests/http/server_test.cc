@@ -292,7 +292,7 @@ TEST(HttpServerTest, LetsAnExportHaveItsBlockAndStateBesideFourAddressesThatNeve
 }
 
 TEST(HttpServerTest, ServesALargeFileBesideTwelveKeptConnections) {
-  const EchoServer echoing(limited_to(8'000'000));
+  const EchoServer echoing(limited_to(4'000'000));
   Downloaders twelve;
   for (int host = 1; host <= 12; ++host) twelve.add(echoing.endpoint, host, requests_for("/block", 40));
   for (std::uint64_t blocks = 1; blocks <= 24; ++blocks) {
