@@ -106,7 +106,8 @@ class DriverTest : public testing::Test {
   RecordingStore* store = new RecordingStore(record);
   RecordingLinks* links = new RecordingLinks(record);
   std::shared_ptr<SkippingClock> clock = std::make_shared<SkippingClock>();
-  Environment environment{nullptr, std::unique_ptr<Store>(store), clock, std::unique_ptr<Links>(links)};
+  Environment environment{std::make_shared<const Network>(network.genesis), std::unique_ptr<Store>(store), clock,
+                          std::unique_ptr<Links>(links)};
   std::optional<Driver> driver;
   std::jthread thread;
 };
