@@ -17,7 +17,9 @@ struct CheckpointOptions {
 };
 
 void run_checkpoint(const CheckpointOptions& options) {
-  const client::Checkpoint start = read_client_file(options.genesis).checkpoint();
+  const client::Client earlier = read_client_file(options.genesis);
+  client::Checkpoint start = earlier.checkpoint();
+  start.mirrors = earlier.known_mirrors();
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
   const client::Checkpoint fresh =
       client::renewed(start, options.nodes, *options.http.transport(), options.http.proxy, now);

@@ -32,8 +32,7 @@ void Checkpoint::check_age(WallTime now) const {
 }
 
 void Checkpoint::learn_mirrors(const Verdict& checked) {
-  std::vector<MirrorAddress> named = mirrors_of(checked);
-  if (!named.empty()) mirrors = with_second_addresses(std::move(named), mirrors);
+  if (!mirrors_of(checked).empty()) mirrors = mirrors_to_hand_on(checked, mirrors);
 }
 
 std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked) {

@@ -30,6 +30,7 @@ struct Checkpoint {
   void check_age(WallTime now) const;  // Throws Error, which says what to do, if it is too old.
   bool serves(Epoch epoch) const { return epoch >= term_start && epoch.value - term_start.value < term_epochs; }
 
+  // For a checkpoint file, which has no list of former mirrors from which a second address could come back.
   void learn_mirrors(const Verdict& checked);
 
   // Moves on through the handovers, but not past the committee of `epoch`. Those already passed are ignored.

@@ -95,6 +95,12 @@ Bytes Client::saved() const {
   return state;
 }
 
+std::vector<MirrorAddress> Client::known_mirrors() const {
+  std::vector<MirrorAddress> known = checkpoint().mirrors;
+  std::ranges::copy(past_.mirrors, std::back_inserter(known));
+  return known;
+}
+
 bool Client::descends_from(const Checkpoint& start) const {
   const Digest id = start.committee_id();
   return id == checkpoint().committee_id() || std::ranges::find(past_.committees, id) != past_.committees.end();
@@ -161,7 +167,8 @@ void Client::refresh(const Source& source, WallTime now, const std::function<voi
     if (bundle.seal.statement != announced) check(bundle, false);
   }
   Bytes table = bundle.unpack(memory_.held ? memory_.held->table : ByteView{});
-  checkpoint.learn_mirrors(decode<Verdict>(table));
+  std::vector<MirrorAddress> named = mirrors_of(decode<Verdict>(table));
+  if (!named.empty()) checkpoint.mirrors = with_second_addresses(std::move(named), known_mirrors());
 
   const Past just_now{std::exchange(memory_.checkpoint, std::move(checkpoint)).mirrors,
                       {passed.rbegin(), passed.rend()}};

@@ -17,6 +17,7 @@ class Client {
   const Checkpoint& checkpoint() const { return memory_.checkpoint; }
 
   const std::vector<MirrorAddress>& former_mirrors() const { return past_.mirrors; }
+  std::vector<MirrorAddress> known_mirrors() const;   // The checkpoint's, and then the former.
   bool descends_from(const Checkpoint& start) const;  // Its committee is that one, or followed it by handovers.
 
   // Keeps the later of what this client and an earlier run know, so it never goes back. A committee that is too old to

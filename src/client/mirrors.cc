@@ -72,12 +72,26 @@ std::vector<MirrorAddress> with_second_addresses(std::vector<MirrorAddress> name
   std::map<MirrorAddress, MirrorAddress> whole_by_half;
   for (const MirrorAddress& mirror : known) {
     if (mirror.addresses.families() != (kIpv4 | kIpv6)) continue;
-    for (const Families family : {kIpv4, kIpv6}) whole_by_half[{mirror.addresses.only(family), mirror.port}] = mirror;
+    for (const Families family : {kIpv4, kIpv6}) {
+      whole_by_half.try_emplace({mirror.addresses.only(family), mirror.port}, mirror);
+    }
   }
   for (MirrorAddress& mirror : named) {
     if (const auto found = whole_by_half.find(mirror); found != whole_by_half.end()) mirror = found->second;
   }
   return named_among(std::move(named));
+}
+
+std::vector<MirrorAddress> mirrors_to_hand_on(const Verdict& verdict, std::span<const MirrorAddress> known) {
+  std::vector<MirrorAddress> enrolled(verdict.relays.size());
+  std::ranges::transform(verdict.relays, enrolled.begin(),
+                         [](const Audited& relay) { return MirrorAddress{relay.addresses, relay.mirror_port}; });
+  const std::set was_known(known.begin(), known.end());
+  std::vector<MirrorAddress> kept = with_second_addresses(mirrors_of(verdict), known);
+  for (const MirrorAddress& mirror : with_second_addresses(std::move(enrolled), known)) {
+    if (mirror.addresses.families() == (kIpv4 | kIpv6) && was_known.contains(mirror)) kept.push_back(mirror);
+  }
+  return named_among(std::move(kept));
 }
 
 std::vector<std::string> draw_mirrors(std::span<const MirrorAddress> mirrors, Random& random,

@@ -19,9 +19,12 @@ std::vector<MirrorAddress> mirrors_of(const Verdict& verdict);
 std::vector<MirrorAddress> mirrors_of(const Roster& founders);
 
 // A verdict lists only the addresses whose location is proven, but a mirror serves at its other one too. So one that
-// is named with a single address keeps the second with which it was known.
+// is named with a single address keeps the second with which it was known. `known` has the latest first.
 std::vector<MirrorAddress> with_second_addresses(std::vector<MirrorAddress> named,
                                                  std::span<const MirrorAddress> known);
+
+// The verdict's mirrors, and those of the `known` that have two addresses and are still enrolled, verified or not.
+std::vector<MirrorAddress> mirrors_to_hand_on(const Verdict& verdict, std::span<const MirrorAddress> known);
 
 // As many ADDRESS:PORT as one refresh may need. Each address block (IPv4 /24, IPv6 /48) is equally likely to come
 // first, and none comes twice before all have come once, so more keys, ports or neighbouring addresses win no more

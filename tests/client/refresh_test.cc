@@ -365,6 +365,19 @@ TEST_F(RefreshTest, SpreadsTheNextRefreshOverTheNextEpochOrRetriesSooner) {
   EXPECT_EQ(minutes_drawn(client), std::tuple(61, 118, 58));
 }
 
+Body with_slow_relay(Chain& chain, std::uint32_t relay) {
+  Body body = chain.body();
+  for (Part& part : body[Section::kReports]) {
+    auto report = body_of<Report>(part.bytes);
+    const auto partners = chain.context->schedule.partners_of({part.slot});
+    for (std::size_t at = 0; at < partners.size(); ++at) {
+      if (part.slot == relay || partners[at] == RelayIndex{relay}) report.round_trips[at] = RoundTrip::of(300ms);
+    }
+    part = chain.sign(key_of(part.slot), Purpose::kReport, part.slot, report);
+  }
+  return body;
+}
+
 TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   Genesis genesis = small_genesis(30, 4);
   for (const int relay : {3, 4}) genesis.founders[relay].entry.description.mirror_port = 7401;
@@ -375,16 +388,7 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   Chain chain(genesis);
   chain.close();
   chain.close();
-  Body body = chain.body();
-  for (Part& part : body[Section::kReports]) {
-    auto report = body_of<Report>(part.bytes);
-    const auto partners = chain.context->schedule.partners_of({part.slot});
-    for (std::size_t at = 0; at < partners.size(); ++at) {
-      if (part.slot == 3 || partners[at] == RelayIndex{3}) report.round_trips[at] = RoundTrip::of(300ms);
-    }
-    part = chain.sign(key_of(part.slot), Purpose::kReport, part.slot, report);
-  }
-  chain.close(body);
+  chain.close(with_slow_relay(chain, 3));
   client.refresh(Mirror(chain, {2}), genesis.first_close + 2h);
   client = Client::open(client.saved());
   EXPECT_THAT(client.checkpoint().mirrors, ElementsAre(mirror(4)));
@@ -405,7 +409,8 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
 TEST(Mirrors, KeepASecondAddressThatTheVerdictLeavesOut) {
   const auto mirror = [](const char* addresses) { return client::MirrorAddress{parse_addresses(addresses), 80}; };
   const std::vector known{mirror("192.0.2.1 2001:db8::1"), mirror("192.0.2.2 2001:db8::2"),
-                          mirror("192.0.2.3 2001:db8::3"), mirror("192.0.2.4 2001:db8::4")};
+                          mirror("192.0.2.3 2001:db8::3"), mirror("192.0.2.4 2001:db8::4"),
+                          mirror("192.0.2.1 2001:db8::8")};
   const std::vector named{mirror("192.0.2.1"), mirror("2001:db8::2"), mirror("192.0.2.3 2001:db8::9"),
                           mirror("192.0.2.5")};
   EXPECT_THAT(client::with_second_addresses(named, known), ElementsAre(known[0], known[1], named[2], named[3]));
@@ -429,7 +434,42 @@ TEST(Mirrors, KeepASecondAddressThroughAnOutage) {
     checkpoint.learn_mirrors(verdict);
   }
   ASSERT_EQ(checkpoint.mirrors.size(), 2U);
-  KNOWN_BUG("outage-loses-second-address", std::ranges::count(checkpoint.mirrors, both) == 1);
+  EXPECT_EQ(std::ranges::count(checkpoint.mirrors, both), 1);
+}
+
+TEST(Mirrors, ThatAreNotVerifiedAreHandedOnOnlyForASecondAddressThatIsKnownAndEnrolled) {
+  const auto mirror = [](const char* addresses) { return client::MirrorAddress{parse_addresses(addresses), 80}; };
+  const std::vector known{mirror("192.0.2.1 2001:db8::1"), mirror("192.0.2.2"), mirror("192.0.2.3 2001:db8::3"),
+                          mirror("192.0.2.4 2001:db8::4")};
+  Verdict verdict;
+  for (const char* addresses :
+       {"192.0.2.1 2001:db8::1", "192.0.2.2", "192.0.2.3 2001:db8::9", "192.0.2.5 2001:db8::5", "192.0.2.6"}) {
+    verdict.relays.push_back({.addresses = parse_addresses(addresses), .mirror_port = 80});
+    verdict.findings.emplace_back().status = Status::kUnverified;
+  }
+  verdict.findings.back().status = Status::kVerified;
+  EXPECT_THAT(client::mirrors_to_hand_on(verdict, known), ElementsAre(known[0], mirror("192.0.2.6")));
+}
+
+TEST(Mirrors, RegainTheirSecondAddressInAStateAfterAnOutage) {
+  Genesis genesis = small_genesis(30, 4);
+  for (const int relay : {3, 4}) genesis.founders[relay].entry.description.mirror_port = 7401;
+  Chain chain(genesis);
+  client::Checkpoint start = client::Checkpoint::of(*chain.network);
+  ASSERT_EQ(start.mirrors.size(), 2U);
+  start.mirrors[0].addresses.ipv6 = parse_addresses("2001:db8::3").ipv6;
+  Client client(start);
+
+  chain.close();
+  chain.close();
+  chain.close(with_slow_relay(chain, 3));
+  client.refresh(Mirror(chain, {2}), genesis.first_close + 2h);
+  client = Client::open(client.saved());
+  ASSERT_THAT(client.checkpoint().mirrors, ElementsAre(start.mirrors[1]));
+  chain.close();
+  client.refresh(Mirror(chain, {3}), genesis.first_close + 3h);
+  EXPECT_EQ(client.checkpoint().mirrors, start.mirrors);
+  EXPECT_THAT(client.former_mirrors(), ::testing::IsEmpty());
 }
 
 TEST(Mirrors, AreAskedAtBothTheirAddresses) {
