@@ -294,6 +294,15 @@ TEST(HttpServerTest, LetsAnExportHaveItsBlockAndStateBesideFourAddressesThatNeve
 TEST(HttpServerTest, ServesALargeFileBesideTwelveKeptConnections) {
   const EchoServer echoing(limited_to(4'000'000));
   Downloaders twelve;
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, twelve, 12, requests_for("/usual", 15)));
+  twelve.add(echoing.endpoint, 13, "GET /large HTTP/1.0\r\n\r\n");
+  const bool is_refused = eventually([&] { return echoing.server.counters().at("http_requests_deferred") > 0; });
+  KNOWN_BUG("keep-alive-loops-fill-all-eight", !is_refused);
+}
+
+TEST(HttpServerTest, ServesALargeFileOnceTwelveKeptConnectionsHaveHadTwoEach) {
+  const EchoServer echoing(limited_to(4'000'000));
+  Downloaders twelve;
   for (int host = 1; host <= 12; ++host) twelve.add(echoing.endpoint, host, requests_for("/block", 40));
   for (std::uint64_t blocks = 1; blocks <= 24; ++blocks) {
     ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > blocks * kBlockBytes; }));
