@@ -48,7 +48,7 @@ struct Finding {
   std::vector<Country> countries;  // Sorted. Empty if there is no estimate, which rules out no country.
   std::optional<Epoch> since;
   std::uint16_t margin = 0;
-  std::uint16_t within_km = 0;  // Every place beyond it is ruled out: 250, 500 or 1,000. 0 if that is not proven.
+  std::uint16_t within_km = 0;  // No place beyond is possible: 250, 500, 1,000 or kFarthest. 0 unless verified.
   Basis basis = Basis::kNone;
   bool operator==(const Finding&) const = default;
 };

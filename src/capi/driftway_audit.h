@@ -46,7 +46,7 @@ typedef struct {
   double radius_km;
   int64_t verified_since_epoch; /* Or -1. */
   uint16_t margin;
-  uint16_t within_km; /* Every place farther than this from the claim is ruled out. 0 if nothing is proven. */
+  uint16_t within_km; /* It is no farther from its claim. 20015 if nothing is proven, 0 unless verified. */
   const char* basis;  /* Who vouches for the claim: "other-places", only its "own-town", or "none". */
 } driftway_relay;
 

@@ -20,6 +20,7 @@ struct Strength {
 
 // It never depends on how many relays share it, since claims are free and liars can outnumber any country.
 Strength strength_of(const Finding& finding, Country country) {
+  if (finding.basis == Basis::kNone) return {};
   const bool nowhere_else = !finding.countries.empty() && std::ranges::all_of(finding.countries, [&](Country possible) {
     return counts_under(possible, country);
   });

@@ -287,7 +287,7 @@ class Narrator {
   void describe_proof() {
     if (finding_.status != Status::kVerified) return;
     const bool is_proved = has_proof(account_);
-    if (is_proved && finding_.within_km > 0) {
+    if (is_proved) {
       say("It is held to be within {} km of the claim, {}.", finding_.within_km,
           finding_.basis == Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone");
     }
@@ -436,7 +436,7 @@ class Narrator {
 bool has_proof(const Account& account) {
   const Finding& finding = account.finding;
   const auto backs = [](const Testimony& each) { return votes(each) && each.supports; };
-  return finding.status == Status::kVerified && finding.reason != Reason::kCarriedOver &&
+  return finding.basis != Basis::kNone && finding.reason != Reason::kCarriedOver &&
          (finding.basis == Basis::kOtherPlaces || std::ranges::any_of(account.testimonies, backs));
 }
 

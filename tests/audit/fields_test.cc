@@ -11,7 +11,7 @@ const Standing kFounder = Standing::of_founder();
 
 void expect_no_proof(const Finding& finding) {
   EXPECT_EQ(finding.status, Status::kVerified);
-  EXPECT_EQ(finding.within_km, 0);
+  EXPECT_EQ(finding.within_km, kFarthest.value);  // Clients of 0.2.0 take it for a distance.
   EXPECT_EQ(finding.basis, Basis::kNone);
   EXPECT_EQ(finding.margin, 0);
 }

@@ -82,7 +82,8 @@ TEST(OddNetworks, AreJudgedConsistently) {
       ASSERT_EQ(judgement.findings.size(), network.subjects.size());
       for (const Finding& finding : judgement.findings) {
         ASSERT_LE(finding.score_percent, 100);
-        ASSERT_EQ(finding.within_km > 0, finding.basis != Basis::kNone);
+        ASSERT_EQ(finding.within_km > 0, finding.status == Status::kVerified);
+        ASSERT_EQ(finding.within_km > 0 && finding.within_km <= 1000, finding.basis != Basis::kNone);
         ASSERT_TRUE(finding.margin == 0 || finding.basis != Basis::kNone);
         ASSERT_TRUE(finding.basis == Basis::kNone || finding.reason == Reason::kSupported);
         ASSERT_EQ(finding.since.has_value(), finding.status == Status::kVerified);

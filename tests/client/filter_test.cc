@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "files/claim_csv.h"
+#include "geo/sphere.h"
 #include "tests/support/known_bug.h"
 
 namespace driftway::client {
@@ -34,6 +35,12 @@ class Choice : public ::testing::Test {
 
   Verdict verdict;
 };
+
+TEST_F(Choice, RanksAllWithoutAProofAlike) {
+  add("a", "LU", kNone, kFarthest.value, "LU").status = Status::kVerified;
+  add("b", "LU", kNone, kFarthest.value, "DE,LU").status = Status::kVerified;
+  EXPECT_THAT(in("LU"), ElementsAre("a", "b"));
+}
 
 TEST_F(Choice, ExcludesWhateverTheEvidenceLeavesPossible) {
   Finding& finding = add("a", "LU", kOtherPlaces, 250, "DE,LU");

@@ -201,6 +201,15 @@ TEST(AccountWords, ALoneFounderIsNotSaidToBeProved) {
   EXPECT_THAT(words.summary, Not(Contains(::testing::ContainsRegex("too fast|within 1000|would have to be lying"))));
 }
 
+TEST(AccountWords, ABackerAloneIsNoProof) {
+  Account account = unverified_in_frankfurt(Reason::kSupported);
+  account.finding = {.status = Status::kVerified, .reason = Reason::kSupported, .within_km = kFarthest.value};
+  account.testimonies = {{.heard = RoundTrip::of(Milliseconds{1}), .believed = true, .weight = 1, .supports = true}};
+  EXPECT_FALSE(has_proof(account));
+  account.finding.basis = Basis::kOwnTown;
+  EXPECT_TRUE(has_proof(account));
+}
+
 TEST(AccountWords, APairIsQuotedAtBothItsReportsAndAVastEstimateNotAtAll) {
   Account account = unverified_in_frankfurt(Reason::kContradicted);
   account.rivals.emplace_back();

@@ -50,13 +50,6 @@ TEST_F(TableTest, RecoversWithItsVerdict) {
   KNOWN_BUG("table-ranks-honest-below-newcomer", row(2, verified(6, {kGermany})).margin == 6);
 }
 
-// A client of 0.2.0 prints any verified relay's `within_km` as a distance.
-TEST_F(TableTest, GivesAnUnprovenRelayNoDistanceThatMisleadsOldClients) {
-  const Finding unproven = row(1, {.status = Status::kVerified, .reason = Reason::kSupported, .since = Epoch{1}});
-  ASSERT_EQ(unproven.basis, Basis::kNone);
-  KNOWN_BUG("old-client-says-0-km", unproven.within_km != 0);
-}
-
 TEST_F(TableTest, RulesOutNoCountryWhereTheVerdictDoesNotOrTheRelayIsNotVerified) {
   row(1, verified(6, {kGermany}));
   EXPECT_THAT(row(2, verified(6, {})).countries, IsEmpty());
