@@ -322,6 +322,24 @@ TEST(Dismissal, OfATownDoesNotLeaveItsSuburbsToALiarWhoSlept) {
   KNOWN_BUG("sleeper-in-a-suburb", verified == 0);
 }
 
+// Twelve witnesses move far away and keep their claim. Then a short fault uses up the credit of the next town.
+TEST(Dismissal, OfMoversDoesNotKeepTheNextTownRefused) {
+  Network network = Network::with(kReykjavik, 12, 10);
+  network.parameters.epochs_to_dismissal = 8;
+  const Claim suburb{{'I', 'S'}, {645, -210}};
+  const std::uint32_t honest = network.add_many(4, suburb, suburb.position, kFounder);
+  for (int epoch = 0; epoch < 4; ++epoch) network.run_at_medians();
+  std::ranges::fill(std::span(network.sites).subspan(honest - 12, 12), kCities[18].position);
+  for (int epoch = 0; epoch < 10; ++epoch) network.run_at_medians();
+  ASSERT_FALSE(network.subjects[honest - 1].standing.witness);
+  for (int epoch = 0; epoch < 5; ++epoch) {
+    network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if ((from >= honest) != (to >= honest)) add_delay(time, 130);
+    });
+  }
+  EXPECT_EQ(network.run_at_medians().findings[honest].reason, Reason::kSupported);
+}
+
 // The liar wakes when the honest have been dismissed.
 TEST(Dismissal, OfATownDoesNotLeaveItToALiarWhoSlept) {
   Network network = Network::with(kReykjavik, 20, 10);
