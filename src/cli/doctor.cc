@@ -14,7 +14,6 @@
 #include "http/client/client.h"
 #include "net/reach.h"
 #include "node/data_folder.h"
-#include "node/dialled_families.h"
 #include "node/key_marks.h"
 #include "protocol/sync/checkpoint.h"
 #include "store/sqlite_store.h"
@@ -220,17 +219,26 @@ class Doctor {
         waiting, most);
   }
 
-  std::string peers() const {
+  std::set<Endpoint> some_peers(Families families) const {
     const std::set<Endpoint> own = own_endpoints();
-    const Families families = dialled_families(config_, network_->genesis.founders);
     std::set<Endpoint> tried;
     for (const std::uint32_t index : Random(system_entropy(), "doctor").permutation(state_.roster.size())) {
       const auto endpoint = state_.roster[index].entry.description.peer_endpoint(families);
       if (endpoint && !own.contains(*endpoint) && tried.size() < kPeersToTry) tried.insert(*endpoint);
     }
     tried.insert(config_.seeds.begin(), config_.seeds.end());
+    return tried;
+  }
+
+  std::string peers() const {
+    const Families named = config_.families();
+    std::set<Endpoint> tried = some_peers(named != 0 ? named : kIpv4);
+    std::size_t reached = reachable(tried).size();
+    if (const std::set<Endpoint> others = some_peers(kIpv6); named == 0 && reached == 0 && !others.empty()) {
+      tried = others;
+      reached = reachable(tried).size();
+    }
     if (tried.empty()) return "the roster has no other node";
-    const std::size_t reached = reachable(tried).size();
     if (reached == 0) throw Error("none of {} accepts a connection. Check the firewall, or add `seeds`", tried.size());
     return fmt::format("{} of {} tried accept a connection", reached, tried.size());
   }

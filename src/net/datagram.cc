@@ -239,10 +239,4 @@ std::unique_ptr<DatagramSockets> open_datagram_sockets(const std::vector<Endpoin
   return sockets;
 }
 
-bool has_route_to(const Endpoint& remote) {
-  const SocketAddress address = address_of(remote);
-  const int opened = socket(address.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  return opened >= 0 && connect(Descriptor(opened), &address.any, sizeof address) == 0;
-}
-
 }  // namespace driftway

@@ -53,6 +53,4 @@ class DatagramSockets {
 using DatagramFactory = std::function<std::unique_ptr<DatagramSockets>(const std::vector<Endpoint>&)>;
 std::unique_ptr<DatagramSockets> open_datagram_sockets(const std::vector<Endpoint>& endpoints);
 
-bool has_route_to(const Endpoint& remote);  // It sends nothing.
-
 }  // namespace driftway

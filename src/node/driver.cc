@@ -8,7 +8,6 @@
 #include "base/random.h"
 #include "config/node_files.h"
 #include "files/claim_csv.h"
-#include "node/dialled_families.h"
 
 namespace driftway {
 namespace {
@@ -31,9 +30,10 @@ Milliseconds time_since_boot() {
   return Seconds{time.tv_sec} + std::chrono::floor<Milliseconds>(std::chrono::nanoseconds{time.tv_nsec});
 }
 
-NodeSettings settings_of(const NodeConfig& config, const Genesis& genesis) {
+NodeSettings settings_of(const NodeConfig& config) {
   NodeSettings settings{.seeds = config.seeds,
-                        .families = dialled_families(config, genesis.founders),
+                        .families = config.families() != 0 ? config.families() : kIpv4,
+                        .may_need_ipv6 = config.families() == 0,
                         .archive = config.archive,
                         .recent_epochs = config.recent_epochs,
                         .checkpoint = config.checkpoint};
@@ -59,7 +59,7 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
           if (failure) std::rethrow_exception(failure);
         });
       }) {
-  NodeSettings settings = settings_of(config, environment.network->genesis);
+  NodeSettings settings = settings_of(config);
   std::vector<ProbeHost> hosts;
   hosts.reserve(config.relays.size());
   for (std::size_t index = 0; index < config.relays.size(); ++index) {

@@ -4,7 +4,6 @@
 #include "log/memory_archive.h"
 #include "net/tcp_links.h"
 #include "node/channel.h"
-#include "node/dialled_families.h"
 #include "node/epoch_export.h"
 #include "protocol/sync/backfill.h"
 
@@ -17,8 +16,7 @@ constexpr Seconds kLongestFetch{600};
 class Guest final : private LinkHandler {
  public:
   Guest(const std::shared_ptr<const Context>& recent, const Archive& archive, Epoch epoch)
-      : settings_{.families = reaches_only_over_ipv6(recent->state.roster) ? kIpv6 : Families{kIpv4 | kIpv6}},
-        own_{recent->epoch()},
+      : own_{recent->epoch()},
         keepers_(recent->state.roster, usual_log_bytes(*recent)),
         outbox_(Timeouts(recent->genesis().epoch_length), system_entropy()),
         peers_(outbox_, settings_, recent),
@@ -32,7 +30,7 @@ class Guest final : private LinkHandler {
       const auto task = tasks_.receive({}, std::min(wake_at, until));
       outbox_.begin(clock_.now());
       if (task) (*task)();
-      if (backfill_.advance(keepers_, settings_.families)) return backfill_.writes();
+      if (backfill_.advance(keepers_)) return backfill_.writes();
       peers_.advance(own_);
       Effects effects = outbox_.end();
       for (Send& send : effects.sends) links_->send(send.link, std::move(send.message));
@@ -65,7 +63,7 @@ class Guest final : private LinkHandler {
     });
   }
 
-  const NodeSettings settings_;
+  const NodeSettings settings_{.families = kIpv4 | kIpv6, .may_need_ipv6 = true};
   const Progress own_;
   const Keepers keepers_;
   SystemClock clock_;

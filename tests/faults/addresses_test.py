@@ -4,7 +4,7 @@ import time
 import unittest
 
 from known_bugs import promise
-from network import PROGRAM, NetworkTest, attempt, need, run, until
+from network import PEER_PORT, PROGRAM, NetworkTest, attempt, need, run, until
 
 EPOCH_S = 6
 
@@ -73,9 +73,13 @@ class AddressesTest(NetworkTest):
         follower.start("--new")
         need(lambda: follower.latest() >= 7 and follower.request("/v1/epochs/2/seal")[0] == 200, "the follower")
         export = [PROGRAM, "export", "--genesis", self.genesis, "--node", "[fd00:5::1]:7401", "--epoch", 2]
-        with self.machine(0, ["fd00:{k}::1"]).inside():
-            done = attempt(*export, "--out", self.folder / "epoch")
-        promise(done.returncode == 0 and "asking the nodes that do" in done.stderr, done.stderr)
+        without_route, with_dead_route = self.machine(0, ["fd00:{k}::1"]), self.machine(0, ["fd00:{k}::1 172.17.0.2"])
+        with with_dead_route.inside():
+            run("ip", "route", "add", "default", "via", "172.17.0.1")
+        for auditor in (without_route, with_dead_route):
+            with auditor.inside():
+                done = attempt(*export, "--out", auditor.folder / "epoch")
+            promise(done.returncode == 0 and "asking the nodes that do" in done.stderr, done.stderr)
 
     def test_a_follower_with_only_ipv6_reaches_nodes_that_have_both(self):
         for _ in range(4):
@@ -85,6 +89,22 @@ class AddressesTest(NetworkTest):
         follower.start("--new")
         promise(until(lambda: follower.latest() >= 1, 40), "it reaches no peer")
         promise("4 of 4 tried accept a connection" in follower.tool("doctor").stdout, "doctor reaches no peer")
+
+    def test_a_follower_takes_each_family_whose_address_comes_late(self):
+        self.machine(1, ["10.0.{k}.1 fd00:{k}::1"])
+        has_both, keeper, *_ = self.launch(4, epoch_seconds=2)
+        follower = self.machine(0, ["172.17.0.2"])
+        follower.start("--new")
+        need(lambda: follower.epoch() >= 0, "the follower")
+        follower.add_address("fd00:6::1")
+        promise(until(lambda: follower.latest() >= 1, 40), "it reaches no peer over IPv6")
+        follower.add_address("10.0.6.1")
+        links = ["ss", "--tcp", "--numeric", "state", "established"]
+        with follower.inside():
+            promise(until(lambda: f"10.0.2.1:{PEER_PORT}" in run(*links), 40), "it stays with its one peer")
+        has_both.stop()
+        goal = keeper.latest() + 2
+        promise(until(lambda: follower.latest() >= goal, 40), "it does not follow over IPv4")
 
     def change_ports(self, ports):
         for _ in ports:

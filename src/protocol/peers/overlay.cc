@@ -7,8 +7,9 @@ constexpr std::size_t kDraws = 64;
 
 }  // namespace
 
-Overlay::Overlay(std::shared_ptr<const Context> context, const NodeSettings& settings, const PublicKey& stand_in)
-    : context_(std::move(context)), families_(settings.families), roles_(*context_, settings) {
+Overlay::Overlay(std::shared_ptr<const Context> context, const NodeSettings& settings, Families families,
+                 const PublicKey& stand_in)
+    : context_(std::move(context)), families_(families), roles_(*context_, settings) {
   const auto add = [](std::set<Endpoint>& endpoints, const Description& description) {
     for (const Families family : {kIpv4, kIpv6}) {
       if (const std::optional<Endpoint> endpoint = description.peer_endpoint(family)) endpoints.insert(*endpoint);
@@ -24,8 +25,10 @@ Overlay::Overlay(std::shared_ptr<const Context> context, const NodeSettings& set
   for (const auto& [seat, key] : roles_.seats) add(known_at_, *description_of(key->public_key()));
   const SecretKey* identity = roles_.identity();
   for (const RelayIndex relay : draws(identity != nullptr ? identity->public_key() : stand_in)) {
-    const auto endpoint = context_->state.roster[relay.value].entry.description.peer_endpoint(families_);
+    const Description& description = context_->state.roster[relay.value].entry.description;
+    const auto endpoint = description.peer_endpoint(families_);
     if (roles_.relays.contains(relay)) continue;
+    if (const auto over_ipv4 = description.peer_endpoint(kIpv4)) draws_over_ipv4_.push_back(*over_ipv4);
     if (!endpoint) drawn_in_vain_.push_back(relay);
     if (!endpoint || is_own(*endpoint)) continue;
     neighbours_.push_back(*endpoint);

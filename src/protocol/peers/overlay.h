@@ -12,12 +12,16 @@ namespace driftway {
 class Overlay {
  public:
   // `stand_in` draws the links of a node that hosts no relay.
-  Overlay(std::shared_ptr<const Context> context, const NodeSettings& settings, const PublicKey& stand_in);
+  Overlay(std::shared_ptr<const Context> context, const NodeSettings& settings, Families families,
+          const PublicKey& stand_in);
 
   const Context& context() const { return *context_; }
+  const std::shared_ptr<const Context>& shared_context() const { return context_; }
+  Families families() const { return families_; }  // That it dials.
   const Roles& roles() const { return roles_; }
   // The nodes of the relays drawn, in order of preference. A node is named once for each draw.
   const std::vector<Endpoint>& neighbours() const { return neighbours_; }
+  const std::vector<Endpoint>& draws_over_ipv4() const { return draws_over_ipv4_; }  // Whatever it dials.
   // Where to dial the seats of other nodes. Which of them a link leads to is for Peers to say.
   const std::map<Seat, Endpoint>& seat_endpoints() const { return seat_endpoints_; }
 
@@ -50,6 +54,7 @@ class Overlay {
   std::vector<Endpoint> neighbours_;
   std::vector<RelayIndex> drawn_;          // In step with those.
   std::vector<RelayIndex> drawn_in_vain_;  // They share no family with this node.
+  std::vector<Endpoint> draws_over_ipv4_;
   std::map<Seat, Endpoint> seat_endpoints_;
 };
 

@@ -12,6 +12,7 @@ constexpr std::size_t kMostHandshakes = 256;
 constexpr std::size_t kMostPlaces = 576;  // With the guests and the handshakes, fewer than the listener takes.
 constexpr std::size_t kCongestionCharge = 16;
 constexpr Seconds kHandshakeLimit{10};
+constexpr Seconds kPatienceWithAFamily{10};
 
 PublicKey random_key(Random& random) { return {random.digest().bytes}; }
 
@@ -28,13 +29,13 @@ Peers::Peers(Outbox& outbox, const NodeSettings& settings, std::shared_ptr<const
     : outbox_(outbox),
       settings_(settings),
       session_(outbox.random.next()),
-      overlay_(std::move(context), settings, random_key(outbox.random)),
+      overlay_(std::move(context), settings, settings.families, random_key(outbox.random)),
       dialler_(outbox) {}
 
 void Peers::enter(std::shared_ptr<const Context> context) {
   heard_before_ = newest_heard();
   entered_at_ = outbox_.now.steady;
-  overlay_ = Overlay(std::move(context), settings_, random_key(outbox_.random));
+  overlay_ = Overlay(std::move(context), settings_, overlay_.families(), random_key(outbox_.random));
   member_shortcuts_.clear();
   let_us_down_.clear();
   ever_linked_ = {};
@@ -192,6 +193,31 @@ void Peers::advance(const Progress& own) {
   for (auto& [link, peer] : peers_) tell(link, peer);
 }
 
+// Routes come late or lead nowhere, so only a link shows that a family works. IPv4 reaches more nodes, so it is
+// taken again as soon as it does.
+void Peers::choose_families() {
+  const auto answers_over = [this](Families family) {
+    return std::ranges::any_of(std::views::values(peers_), [&](const Peer& peer) {
+      return peer.dialled && peer.progress && family_of(peer.via->ip) == family;
+    });
+  };
+  const auto has_ipv6 = [](const Relay& relay) { return relay.entry.description.addresses.ipv6.has_value(); };
+  const SteadyTime now = outbox_.now.steady;
+  const bool uses_ipv6 = overlay_.families() == kIpv6;
+  bool needs_ipv6 = uses_ipv6 && !answers_over(kIpv4);
+  if (answers_over(kIpv4) || (uses_ipv6 && answers_over(kIpv6))) {
+    unanswered_since_.reset();
+  } else if (!unanswered_since_) {
+    unanswered_since_ = now;
+  } else if (now >= *unanswered_since_ + kPatienceWithAFamily) {
+    unanswered_since_ = now;
+    needs_ipv6 = !uses_ipv6 && std::ranges::any_of(overlay_.context().state.roster, has_ipv6);
+  }
+  if (needs_ipv6 == uses_ipv6) return;
+  overlay_ = Overlay(overlay_.shared_context(), settings_, needs_ipv6 ? kIpv6 : settings_.families,
+                     random_key(outbox_.random));
+}
+
 void Peers::maintain() {
   const SteadyTime now = outbox_.now.steady;
   maintain_at_ = now + outbox_.timeouts.announce * 2;
@@ -203,10 +229,14 @@ void Peers::maintain() {
   for (const auto& [link, peer] : peers_) sessions.insert(peer.session);
   std::erase_if(answers_, [&](const auto& answer) { return !sessions.contains(answer.second.session); });
 
+  if (settings_.may_need_ipv6) choose_families();
   overlay_endpoints_ = {member_shortcuts_.begin(), member_shortcuts_.end()};
   for (const auto& [endpoint, neighbour] : neighbours()) overlay_endpoints_.insert(endpoint);
   std::set<Endpoint> wanted = overlay_endpoints_;
   for (const auto& [log, endpoints] : sought_) wanted.insert(endpoints.begin(), endpoints.end());
+  if (overlay_.families() != settings_.families) {
+    for (const Endpoint& endpoint : overlay_.draws_over_ipv4() | std::views::take(kNeighbours)) wanted.insert(endpoint);
+  }
   const bool is_member = overlay_.roles().is_member();
   Bitmap linked;
   for (const auto& [link, peer] : peers_) {

@@ -155,6 +155,7 @@ class Peers {
   void make_room();
   std::vector<LinkId> most_crowded(std::span<const LinkId> links) const;
   void maintain();
+  void choose_families();
   void dial(const std::set<Endpoint>& wanted);
   PeerNode node_at(const Endpoint& endpoint) const;
   std::map<Endpoint, Neighbour> neighbours() const;
@@ -188,6 +189,7 @@ class Peers {
   Epoch heard_before_;  // From the last epoch's neighbours.
   SteadyTime entered_at_;
   SteadyTime maintain_at_;
+  std::optional<SteadyTime> unanswered_since_;  // In the families that it dials now.
 };
 
 }  // namespace driftway

@@ -94,7 +94,7 @@ void Backfill::judge() {
       [this](std::optional<Bytes> verdict) { verdict_ = std::move(verdict); });
 }
 
-bool Backfill::advance(const Keepers& keepers, Families families, bool needs_verdict) {
+bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
   const bool must_judge = needs_verdict && is_complete_ && !verdict_;
   if (sealed_ && must_judge && !whole_) {
     whole_ = true;
@@ -106,7 +106,7 @@ bool Backfill::advance(const Keepers& keepers, Families families, bool needs_ver
   const int attempts = request_.attempts() + (fetch_ ? fetch_->attempts() : 0);
   if (whole_ && attempts >= attempts_at_search_ + kAttemptsBetweenSearches) {
     attempts_at_search_ = attempts;
-    peers_.seek(keepers.some(epoch_, families, outbox_.random), log_.generation);
+    peers_.seek(keepers.some(epoch_, peers_.overlay().families(), outbox_.random), log_.generation);
   }
   if (whole_ && !checking_ && !must_judge && attempts >= kAttemptsBeforeDoingWithout) {
     outbox_.warn(fmt::format("no peer supplied the block of epoch {}; going on without it", epoch_.value));

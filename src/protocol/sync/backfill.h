@@ -25,7 +25,7 @@ class Backfill {
   // Whether it has finished. If nobody can supply the whole epoch, it makes do with the certificates, or with
   // nothing of an earlier log.
   // With `needs_verdict`, an epoch that turns out to be complete is fetched whole however long that takes, and judged.
-  bool advance(const Keepers& keepers, Families families, bool needs_verdict = false);
+  bool advance(const Keepers& keepers, bool needs_verdict = false);
 
   Epoch epoch() const { return epoch_; }
   bool is_whole() const { return whole_; }

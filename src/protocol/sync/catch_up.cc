@@ -86,7 +86,7 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
       state_sync_.reset();
       keepers_ahead_.reset();
     } else if (keepers_ahead_) {
-      peers_.seek(keepers_ahead_->some(head.epoch, local_.settings.families, outbox_.random));
+      peers_.seek(keepers_ahead_->some(head.epoch, peers_.overlay().families(), outbox_.random));
     } else if (!state_sync_) {
       state_sync_.emplace(outbox_, peers_, open.context(), local_.settings.checkpoint);
     }
@@ -125,7 +125,7 @@ void CatchUp::fill_in_old_epochs() {
   if (!head.skipped) return retention_.advance();
   const Epoch epoch = head.skipped->end - 1;
   if (!backfill_) backfill_.emplace(outbox_, peers_, local_.archive, epoch, retention_.wants(epoch));
-  if (!backfill_->advance(retention_.keepers(), local_.settings.families, !knows_latest())) return;
+  if (!backfill_->advance(retention_.keepers(), !knows_latest())) return;
   retention_.store(*backfill_);
   if (backfill_->is_judged() && !knows_latest()) head.last_complete = epoch;
   backfill_.reset();

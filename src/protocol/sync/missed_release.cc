@@ -33,7 +33,7 @@ void MissedRelease::advance(OpenEpoch& open, const Keepers& keepers) {
   if (!local_.quarantine.keys.empty()) {
     local_.awaits_release = !outbox_.due(*local_.caught_up_at + outbox_.timeouts.silence);
     if (!fetch_) fetch_.emplace(outbox_, peers_, local_.archive, *asked_in_, true);
-    if (!fetch_->advance(keepers, local_.settings.families) || !open.may_free_keys()) return;
+    if (!fetch_->advance(keepers) || !open.may_free_keys()) return;
     MemoryArchive fetched;
     fetched.commit(fetch_->writes());
     if (const auto block = fetched.load<Block>(Table::kBlock, *asked_in_)) {

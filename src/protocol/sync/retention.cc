@@ -166,7 +166,7 @@ void Retention::end_repair(const auto& finished) {
 void Retention::advance() {
   if (!keepers_) return;
   const bool needs_verdict = local_.settings.archive && log_.generation == 0 && repair_ && repair_->is_whole();
-  if (repair_ && repair_->advance(*keepers_, local_.settings.families, needs_verdict)) end_repair(*repair_);
+  if (repair_ && repair_->advance(*keepers_, needs_verdict)) end_repair(*repair_);
   if (format1_repair_ && format1_repair_->advance()) end_repair(*format1_repair_);
   const bool is_drawn = !peers_.overlay().roles().relays.empty();  // Otherwise it must offer what it holds.
   if ((is_drawn && custody_.surplus.empty() && holdings().lacking.empty()) || !outbox_.due(next_turn_at_)) return;
