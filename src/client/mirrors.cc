@@ -11,10 +11,28 @@ constexpr std::size_t kMostFormerDrawn = 16;
 constexpr std::size_t kIpv4BlockBytes = 3;
 constexpr std::size_t kIpv6BlockBytes = 6;
 
-Bytes block_of(const Addresses& addresses) {
-  if (addresses.ipv4) return {addresses.ipv4->bytes.begin(), addresses.ipv4->bytes.begin() + kIpv4BlockBytes};
-  const Ipv6 ipv6 = addresses.ipv6.value();
-  return {ipv6.bytes.begin(), ipv6.bytes.begin() + kIpv6BlockBytes};
+std::vector<Bytes> blocks_of(const Addresses& addresses) {
+  std::vector<Bytes> blocks;
+  if (const auto& ipv4 = addresses.ipv4)
+    blocks.emplace_back(ipv4->bytes.begin(), ipv4->bytes.begin() + kIpv4BlockBytes);
+  if (const auto& ipv6 = addresses.ipv6)
+    blocks.emplace_back(ipv6->bytes.begin(), ipv6->bytes.begin() + kIpv6BlockBytes);
+  return blocks;
+}
+
+// Either address may be an unproven second one, so a mirror counts in the more crowded of its blocks.
+std::map<Bytes, std::vector<MirrorAddress>> by_block(std::span<const MirrorAddress> mirrors) {
+  std::map<Bytes, std::size_t> crowds;
+  for (const MirrorAddress& mirror : mirrors) {
+    for (const Bytes& block : blocks_of(mirror.addresses)) ++crowds[block];
+  }
+  std::map<Bytes, std::vector<MirrorAddress>> members;
+  for (const MirrorAddress& mirror : mirrors) {
+    const std::vector<Bytes> blocks = blocks_of(mirror.addresses);
+    const bool by_second = crowds.at(blocks.at(0)) < crowds.at(blocks.back());
+    members[by_second ? blocks.back() : blocks.front()].push_back(mirror);
+  }
+  return members;
 }
 
 std::vector<MirrorAddress> named_among(std::vector<MirrorAddress> all) {
@@ -24,10 +42,8 @@ std::vector<MirrorAddress> named_among(std::vector<MirrorAddress> all) {
 }
 
 std::vector<std::string> draw(std::span<const MirrorAddress> mirrors, std::size_t most, Random& random) {
-  std::map<Bytes, std::vector<MirrorAddress>> by_block;
-  for (const MirrorAddress& mirror : mirrors) by_block[block_of(mirror.addresses)].push_back(mirror);
   std::vector<std::vector<MirrorAddress>> blocks;
-  for (auto& [block, members] : by_block) {
+  for (auto& [block, members] : by_block(mirrors)) {
     random.shuffle(members);
     blocks.push_back(std::move(members));
   }

@@ -496,6 +496,19 @@ TEST(Mirrors, ManyInOneAddressBlockGetNoMoreClientsThanOne) {
   for (const char block : {'2', '8', '0'}) EXPECT_NEAR(firsts[block], 300, 50);
 }
 
+// Such an address may be one that was given up, and that no verdict lists.
+TEST(Mirrors, InOneAddressBlockGainNoClientsByScatteredSecondAddresses) {
+  std::vector<client::MirrorAddress> mirrors{{parse_addresses("198.51.100.1 2001:db8:ffff::1"), 80}};
+  for (int host = 1; host <= 100; ++host) {
+    mirrors.push_back({parse_addresses(fmt::format("10.0.{0}.1 2001:db8::{0}", host)), 81});
+    mirrors.push_back({parse_addresses(fmt::format("192.0.2.{0} 2001:db8:{0}::1", host)), 82});
+  }
+  Random random({}, "test");
+  std::map<char, int> firsts;
+  for (int draw = 0; draw < 900; ++draw) ++firsts[client::draw_mirrors(mirrors, random).front().back()];
+  for (const char port : {'0', '1', '2'}) EXPECT_NEAR(firsts[port], 300, 50);
+}
+
 TEST(Mirrors, CannotBeAtAnotherSystemServicesPort) {
   Description description = description_of(0);
   description.mirror_port = 25;
