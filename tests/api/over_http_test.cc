@@ -50,6 +50,15 @@ TEST(RemoteArchiveTest, OutwaitsAFullQueueOfOtherExports) {
   EXPECT_EQ(RemoteArchive(to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
 }
 
+TEST(RemoteArchiveTest, OutwaitsARationThatOtherExportsUseUpForOverAMinute) {
+  const Endpoint endpoint = unused_endpoint();
+  const HttpServer server({endpoint}, [requests = 0](const HttpRequest&) mutable {
+    if (++requests > 60) return response_of(kBinaryType, "x");
+    return response_of(HttpError(HttpStatus::kTooManyRequests, "epoch", "busy"));
+  });
+  EXPECT_EQ(RemoteArchive(to_string(endpoint), 2).get({Table::kBlock, {0}}), Bytes{'x'});
+}
+
 TEST(HttpServerTest, TheLocalRoutesRefuseANameThatAWebPageCouldPointAtThem) {
   ServedLog log(2);
   const auto reply = [&](Audience audience, std::string_view host) {

@@ -291,6 +291,23 @@ TEST(HttpServerTest, LetsAnExportHaveItsBlockAndStateBesideFourAddressesThatNeve
   EXPECT_GT(auditor.read_until_closed().size(), 2 * kBlockBytes + 2 * kMediumBytes);
 }
 
+TEST(HttpServerTest, LetsALongExportGoOnBesideFiveAddressesThatNeverStopIfItWaitsAsTold) {
+  const EchoServer echoing(limited_to(4'000'000));
+  Downloaders all;
+  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, all, 5));
+  all.add(echoing.endpoint, 6, "");
+  const auto is_admitted = [&] {
+    const auto before = echoing.server.counters();
+    all.clients.back().send(requests_for("/block", 1));
+    EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") > before.at("http_requests"); }));
+    EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));  // So it has been answered.
+    return echoing.server.counters().at("http_requests_deferred") == before.at("http_requests_deferred");
+  };
+  for (int files = 0; is_admitted(); ++files) ASSERT_LT(files, 15);
+  std::this_thread::sleep_for(Seconds{5});
+  EXPECT_TRUE(is_admitted());
+}
+
 TEST(HttpServerTest, ServesALargeFileBesideTwelveKeptConnections) {
   const EchoServer echoing(limited_to(4'000'000));
   Downloaders twelve;

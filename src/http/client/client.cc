@@ -11,6 +11,7 @@ namespace {
 constexpr int kMostAttempts = 20;
 constexpr int kMostAttemptsWhenWaiting = 60;  // A full queue of other exports takes a node two minutes.
 constexpr Seconds kLongestPause{10};
+constexpr Seconds kLongestWait{300};
 
 }  // namespace
 
@@ -26,11 +27,16 @@ Download HttpClient::get(std::string_view path) {
   long status = 0;
   const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
   const int most_attempts = when_busy_ == WhenBusy::kWait ? kMostAttemptsWhenWaiting : kMostAttempts;
-  for (int attempt = 1;; ++attempt) {
+  Seconds waited{};
+  for (int attempts = 0;;) {
     status = transfer_->status(curl_easy_perform(transfer_->prepare(base_, path, deadline)));
     const std::optional<Seconds> pause = transfer_->retry_after();
-    const bool waits = when_busy_ == WhenBusy::kWait || status == std::to_underlying(HttpStatus::kTooManyRequests);
-    if (!pause || !waits || attempt == most_attempts) break;
+    const bool is_rationed = status == std::to_underlying(HttpStatus::kTooManyRequests);
+    if (!pause || (when_busy_ != WhenBusy::kWait && !is_rationed)) break;
+    // Other exports can use up the ration for as long as they fill the queue, though its pause is shorter.
+    if (when_busy_ != WhenBusy::kWait || !is_rationed) ++attempts;
+    if (attempts == most_attempts || waited >= kLongestWait) break;
+    waited += std::min(*pause, kLongestPause);
     std::this_thread::sleep_for(std::min(*pause, kLongestPause));
   }
 

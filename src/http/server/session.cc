@@ -15,8 +15,9 @@ constexpr Milliseconds kBetweenTries{20};  // Of a request whose answer is not r
 constexpr std::uint64_t kMostFilesARefresh = 4;
 constexpr std::uint64_t kMostFilesAnExport = 16;
 constexpr std::uint64_t kMostLargeFilesAnExport = 2;  // Its block and its state.
-constexpr const char* kRetryAfterSeconds = "5";
+constexpr Seconds kRetryAfter{5};
 constexpr std::size_t kMostHeavyTurns = 4;  // Their pieces take 0.1 s, which makes no crowd.
+constexpr std::size_t kPlacesForThePatient = 2;
 constexpr int kMostUnsentBytes = 128 << 10;
 constexpr std::size_t kUsualHeadBytes = 512;
 
@@ -127,6 +128,8 @@ void Session::answer() {
 
 // A client that is refused the later files of its refresh must download the first again elsewhere. Sources that keep
 // downloading, beyond what an export needs, can fill only half of the queue for heavy turns, so the rest stays open.
+// An export grows with the log's age, and would then lose every race for a place to those who ask again at once. So a
+// few more places are for connections that have waited as they were told.
 bool Session::admits(std::size_t bytes) {
   if (bytes <= SendTurns::kShortBytes) return true;
   const auto is_within = [&](std::uint64_t files) { return downloads_ > 0 && downloads_ < files; };
@@ -137,8 +140,10 @@ bool Session::admits(std::size_t bytes) {
   const bool has_had_its_share = shared_.use.is_heavy(now(), source_) && queued >= kMostHeavyTurns;
   const bool may_be_export =
       is_within(kMostFilesAnExport) && (!is_large(bytes) || large_downloads_ < kMostLargeFilesAnExport);
-  if (has_had_its_share && !may_be_export) return false;
+  const bool has_waited = now() >= retry_at_ && queued < kMostHeavyTurns + kPlacesForThePatient;
+  if (has_had_its_share && !may_be_export && !has_waited) return false;
   if (shared_.turns.is_crowded(now(), bytes) && !is_within(kMostFilesARefresh)) return false;
+  retry_at_ = EventLoop::kNever;
   ++downloads_;
   if (is_large(bytes)) ++large_downloads_;
   return true;
@@ -150,7 +155,8 @@ void Session::respond(HttpResponse response) {
   if (is_limited_ && sends_body && !admits(response.body->size())) {
     ++shared_.deferred;
     response = response_of({HttpStatus::kUnavailable, "node", "its line is busy: try later, or another node"});
-    response.headers.set("Retry-After", kRetryAfterSeconds);
+    response.headers.set("Retry-After", std::to_string(kRetryAfter.count()));
+    retry_at_ = now() + kRetryAfter;
   }
   head_ = head_of(response, reader_.style());
   body_ = std::move(response.body);

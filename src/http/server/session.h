@@ -75,6 +75,7 @@ class Session final : public EventLoop::Waiter {
   EventLoop::Instant deadline_;
   std::uint64_t downloads_ = 0;
   std::uint64_t large_downloads_ = 0;
+  EventLoop::Instant retry_at_ = EventLoop::kNever;  // If its last download was refused.
 
   RequestReader reader_;
   bool stream_has_ended_ = false;
