@@ -1,7 +1,7 @@
 # Three congested homes get their remote town refused
 
 Status: open
-Known issue: An honest remote town is `contested` | A few of its witnesses have 30 ms or more on their lines, and are not all paired with each other | Dissent.OfCongestedHomesDoesNotRefuseTheirTown
+Known issue: An honest remote town is `contested` | A few of its witnesses have over 22 ms on their lines, and are not all paired with each other | Dissent.OfCongestedHomesDoesNotRefuseTheirTown
 
 - **Found by** a model that tested the mend for [badly peered witnesses](badly-peered-witnesses-lose-their-town.md), which made it worse. With 40 ms on two lines, the other 12 in Sydney were `contested`.
 - **Cause.** Each dissenter in credit has a voice of its own, and a congested witness keeps its credit.

@@ -133,10 +133,11 @@ void find_anchors(const Evidence& evidence, Cohorts& cohorts) {
 }
 
 // The line is a least time, which liars cannot lengthen if an anchor has timed the relay from nearby. From afar, an
-// ordinary route can look like congestion.
+// ordinary route can look like congestion. Its outlying towns may be a chain of colluders.
 void find_present(const Evidence& evidence, Cohorts& cohorts) {
   const auto by_near_anchor = [&](const Timing& timing) {
-    return timing.within(kFalse) && cohorts.kind_of(timing.witness) == Cohort::Kind::kAnchor;
+    return timing.within(kFalse) && cohorts.kind_of(timing.witness) == Cohort::Kind::kAnchor &&
+           !cohorts.sides[cohorts.side_of[timing.witness]].outlying;
   };
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const bool congested = cohorts.kind_of(relay) == Cohort::Kind::kStray &&
@@ -211,12 +212,12 @@ Cohorts::Cohorts(const Evidence& evidence) {
   form_cohorts(evidence, *this);
   form_parties(evidence, *this);
   find_anchors(evidence, *this);
-  find_present(evidence, *this);
   form_sides(evidence, *this);
   find_rifts(evidence, *this);
   for (const Cohort& cohort : all) {
     if (cohort.kind == Cohort::Kind::kAnchor) find_outlying(evidence.towns, cohort, sides);
   }
+  find_present(evidence, *this);
 }
 
 void Cohorts::cut_off(const Evidence& evidence, std::uint32_t side) {

@@ -22,6 +22,9 @@ struct Marks {
         dissented((standing.contradictions >> 5 & 1) != 0),
         unheard(standing.contradictions >> 6) {}
 
+  // Credit takes the first refusals, so fewer of those than contradictions show that it had some.
+  bool show_former_credit(const Standing& standing) const { return standing.refusals < contradictions; }
+
   void store(Standing& standing) const {
     standing.contradictions = static_cast<std::uint8_t>(unheard << 6 | (dissented ? 1 : 0) << 5 | contradictions);
   }
@@ -38,14 +41,10 @@ void pay_debt(Standing& standing) {
   standing.refusals = static_cast<std::uint8_t>(left == 0 ? 0 : floor + left);
 }
 
-// Credit takes the first refusals, so fewer of those than contradictions show that it had some.
-bool had_credit(const Standing& standing, const Marks& marks) { return standing.refusals < marks.contradictions; }
-
 void record_verified(Reason reason, Epoch epoch, Standing& standing) {
   standing.verified_since = standing.verified_since.value_or(epoch);
   standing.moved = false;
-  Marks marks(standing);
-  const bool fell_from_credit = standing.witness && had_credit(standing, marks);
+  const bool had_fallen = fell_from_credit(standing);
   if (reason == Reason::kCarriedOver) {
     standing.streak = 1;
   } else if (has_debt(standing)) {
@@ -53,8 +52,10 @@ void record_verified(Reason reason, Epoch epoch, Standing& standing) {
   } else {
     increment(standing.streak);
   }
-  // A good hour in a long fault must not erase that.
-  marks.contradictions = fell_from_credit && has_debt(standing) ? standing.refusals + 1 : 0;
+  // Good hours in a long fault must not erase that, so it keeps the sign until it has credit again.
+  if (had_fallen && !has_debt(standing)) standing.streak = std::max<std::uint8_t>(standing.streak, 1);
+  Marks marks(standing);
+  marks.contradictions = had_fallen && has_debt(standing) ? standing.refusals + 1 : 0;
   marks.store(standing);
 }
 
@@ -73,6 +74,10 @@ bool has_fresh_debt(const Standing& standing) { return has_debt(standing) && sta
 
 bool was_too_slow(const Standing& standing) { return Marks(standing).contradictions > 0; }
 
+bool fell_from_credit(const Standing& standing) {
+  return standing.witness && Marks(standing).show_former_credit(standing);
+}
+
 // An epoch that was carried over begins a streak, so an older `since` needs one more.
 bool is_steady(const Standing& standing, Epoch epoch) {
   if (!standing.verified_since || *standing.verified_since + kSteadyEpochs > epoch) return false;
@@ -88,6 +93,7 @@ bool held_its_town(const Standing& standing) { return !standing.witness && Marks
 void admit(Standing& standing) {
   Marks marks(standing);
   marks.dissented = false;
+  marks.unheard = 0;
   marks.store(standing);
   standing.witness = true;
 }
@@ -100,11 +106,15 @@ void reinstate(Standing& standing) {
 }
 
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing) {
-  if (!standing.witness && !held_its_town(standing)) return;
+  if (!standing.witness && (!held_its_town(standing) || is_forgotten(standing))) return;
   Marks marks(standing);
   const int aged = std::min(marks.unheard + (epoch.value % kDissentEpochs == 0 ? 1 : 0), Marks::kForgotten);
   marks.unheard = dissents ? 0 : aged;
-  if (standing.witness) marks.dissented = dissents.value_or(marks.dissented && aged < Marks::kForgotten);
+  if (standing.witness) {
+    marks.dissented = dissents.value_or(marks.dissented && aged < Marks::kForgotten);
+  } else if (dissents == true) {
+    marks.unheard = Marks::kForgotten;
+  }
   marks.store(standing);
 }
 
@@ -120,11 +130,11 @@ void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Stand
   Marks marks(standing);
   if (++marks.contradictions < std::min<int>(parameters.epochs_to_dismissal, Marks::kMostContradictions + 1)) {
     marks.store(standing);
-  } else if (held_its_town(standing) || (holds_its_town && had_credit(standing, marks))) {
-    Marks dismissed(Standing{});
-    dismissed.dissented = true;
+  } else if (held_its_town(standing) || (holds_its_town && marks.show_former_credit(standing))) {
+    marks.contradictions = 0;
+    marks.dissented = true;
     standing = {.refusals = standing.refusals, .moved = standing.moved};
-    dismissed.store(standing);
+    marks.store(standing);
   } else {
     standing = {};
   }

@@ -13,13 +13,16 @@ namespace driftway::scoring {
 inline bool has_credit(const Standing& standing) { return standing.streak > 0; }
 inline bool has_debt(const Standing& standing) { return standing.refusals > 0; }
 bool has_fresh_debt(const Standing& standing);          // Of at most kMemoryEpochs.
-bool was_too_slow(const Standing& standing);            // In some epoch since it was last verified.
+bool was_too_slow(const Standing& standing);            // Since it was last verified, or since it fell from credit.
+bool fell_from_credit(const Standing& standing);        // It is a witness that had credit until it became slow.
 bool is_steady(const Standing& standing, Epoch epoch);  // It was `supported` in the kSteadyEpochs before this one.
 
 // A witness that has not been heard for most of a day is forgotten, or the dead would keep a town refused.
 bool is_forgotten(const Standing& standing);
 bool was_dissenting(const Standing& standing);  // On record, when it was last heard. False once it is forgotten.
-void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing);  // Empty if it was not heard.
+
+// Empty if it was not heard. One that held its town is forgotten if it dissents, and until it is a witness again.
+void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing);
 
 // A witness that `holds_its_town` is in a cohort that its towns do not dispute. If it is dismissed, and had credit
 // until it became slow, it is marked.

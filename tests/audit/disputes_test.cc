@@ -4,6 +4,7 @@
 #include "audit/constants.h"
 #include "audit/explanation.h"
 #include "tests/audit/network.h"
+#include "tests/audit/slow_cable.h"
 #include "tests/support/known_bug.h"
 
 namespace driftway::test {
@@ -15,19 +16,6 @@ constexpr Claim kSydney{{'A', 'U'}, {-339, 1512}};
 constexpr Claim kCanberra{{'A', 'U'}, {-353, 1491}};
 constexpr Claim kMelbourne{{'A', 'U'}, {-378, 1450}};
 constexpr Claim kBrisbane{{'A', 'U'}, {-275, 1530}};
-constexpr Position kLondon = kCities[6].position;
-
-void add_delay(RoundTrip& time, int ms) { time = RoundTrip::of(time.time() + Milliseconds{ms}); }
-
-// Delays the pairs between those who are really in Reykjavik and those who claim other towns.
-auto slow_cable(const Network& network, int ms) {
-  return [&network, ms](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-    const auto crosses = [&](std::uint32_t inside, std::uint32_t other) {
-      return network.sites[inside] == kReykjavik.position && network.subjects[other].claim != kReykjavik;
-    };
-    if (crosses(from, to) || crosses(to, from)) add_delay(time, ms);
-  };
-}
 
 // Truthful friends in Canberra join the liars to Sydney's cohort.
 TEST(Proof, OfACohortIsNotLentToItsDisputedSide) {
@@ -88,6 +76,18 @@ TEST(Dissent, OfCongestedHomesThatTimeEachOtherHasOneVoice) { EXPECT_EQ(verified
 
 TEST(Dissent, OfCongestedHomesDoesNotRefuseTheirTown) {
   KNOWN_BUG("congested-homes-refuse-their-town", std::ranges::min(verified_beside_congested_homes()) == 27);
+}
+
+// Three of Sydney's 13 witnesses have 25 ms on their lines, and good cables hide that on their long routes.
+TEST(Dissent, OfHomesWithLinesUnderCongestionHasOneVoice) {
+  Network network = Network::with(kSydney, 13, 10);
+  const std::size_t first = network.sites.size() - 3;
+  network.run_at_medians();
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (network.sites[from] != network.sites[to]) return;
+    for (const std::uint32_t end : {from, to}) add_delay(time, end >= first ? 25 : 0);
+  });
+  EXPECT_EQ(network.verified(judgement, kSydney, false), 10);
 }
 
 // So many liars leave the honest few pairs with each other. They earned their credit in the town.
@@ -247,130 +247,6 @@ TEST(Flood, ThatFirstAppearsDuringCongestionIsRefused) {
     if (is_struck(from) || is_struck(to)) add_delay(time, 20);
   });
   EXPECT_EQ(network.liars_verified(judgement), 0);
-}
-
-TEST(Dismissal, OfAnUndisputedTownEndsWhenItsRoutesAbroadAreMended) {
-  Network network = Network::with(kReykjavik, 20, 10);
-  network.parameters.epochs_to_dismissal = 3;
-  network.run_at_medians();
-  for (int epoch = 0; epoch < 8; ++epoch) {
-    ASSERT_EQ(network.run_at_medians(slow_cable(network, 130)).findings.back().reason, Reason::kContradicted);
-    ASSERT_EQ(network.subjects.back().standing.witness, epoch < 2);
-  }
-  network.run_at_medians();
-  EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 20);
-}
-
-// How many of its 20 witnesses are verified in each epoch after the fault. A calm epoch before it gives them credit.
-std::vector<std::int64_t> verified_after_a_dismissal(bool with_credit, int epochs) {
-  Network network = Network::with(kReykjavik, 20, 10);
-  network.parameters.epochs_to_dismissal = 3;
-  if (with_credit) network.run_at_medians();
-  for (int epoch = 0; epoch < 5; ++epoch)
-    EXPECT_EQ(network.run_at_medians(slow_cable(network, 130)).findings.back().reason, Reason::kContradicted);
-  std::vector<std::int64_t> verified(epochs);
-  for (std::int64_t& count : verified) count = network.verified(network.run_at_medians(), kReykjavik, false);
-  return verified;
-}
-
-TEST(Dismissal, OfAnUndisputedTownWithoutCreditEndsToo) {
-  KNOWN_BUG("dismissed-town-stays-unverified", verified_after_a_dismissal(false, 8).back() == 20);
-}
-
-TEST(Dismissal, OfAnUndisputedTownCostsNoEpochAfterTheFault) {
-  KNOWN_BUG("dismissed-town-stays-unverified", verified_after_a_dismissal(true, 1).back() == 20);
-}
-
-// The good hour comes before the dismissal, or after it.
-TEST(Dismissal, OfAnUndisputedTownEndsThoughItsFaultHadAGoodHour) {
-  for (const int good_hour : {4, 8}) {
-    Network network = Network::with(kReykjavik, 20, 10);
-    network.parameters.epochs_to_dismissal = 6;
-    for (int epoch = 0; epoch < 16; ++epoch)
-      network.run_at_medians(slow_cable(network, epoch == 0 || epoch == good_hour ? 0 : 130));
-    ASSERT_FALSE(network.subjects.back().standing.witness);
-    network.run_at_medians();
-    EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 20) << good_hour;
-  }
-}
-
-TEST(Dismissal, OfTwoWhoStaySlowDoesNotKeepTheirTownRefused) {
-  Network network = Network::with(kReykjavik, 20, 10);
-  network.parameters.epochs_to_dismissal = 3;
-  for (int epoch = 0; epoch < 6; ++epoch) network.run_at_medians(slow_cable(network, epoch == 0 ? 0 : 130));
-  const auto slow_two = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-    if (std::max(from, to) + 2 >= network.sites.size()) add_delay(time, 130);
-  };
-  network.run_at_medians(slow_two);
-  EXPECT_EQ(network.verified(network.run_at_medians(slow_two), kReykjavik, false), 18);
-}
-
-// The liar claims a point 62 km from the town, and wakes when the honest have been dismissed.
-TEST(Dismissal, OfATownDoesNotLeaveItsSuburbsToALiarWhoSlept) {
-  Network network = Network::with(kReykjavik, 20, 10);
-  network.parameters.epochs_to_dismissal = 3;
-  const std::uint32_t liar = network.add({{'I', 'S'}, {645, -210}}, kLondon, kFounder);
-  int verified = 0;
-  for (int epoch = 0; epoch < 7; ++epoch) {
-    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      slow_cable(network, epoch == 0 ? 0 : 130)(from, to, time);
-      if (epoch < 5 && std::max(from, to) == liar) time.units = RoundTrip::kNoAnswer;
-    });
-    verified += network.liars_verified(judgement);
-  }
-  ASSERT_FALSE(network.subjects[liar - 1].standing.witness);
-  KNOWN_BUG("sleeper-in-a-suburb", verified == 0);
-}
-
-// Twelve witnesses move far away and keep their claim. Then a short fault uses up the credit of the next town.
-TEST(Dismissal, OfMoversDoesNotKeepTheNextTownRefused) {
-  Network network = Network::with(kReykjavik, 12, 10);
-  network.parameters.epochs_to_dismissal = 8;
-  const Claim suburb{{'I', 'S'}, {645, -210}};
-  const std::uint32_t honest = network.add_many(4, suburb, suburb.position, kFounder);
-  for (int epoch = 0; epoch < 4; ++epoch) network.run_at_medians();
-  std::ranges::fill(std::span(network.sites).subspan(honest - 12, 12), kCities[18].position);
-  for (int epoch = 0; epoch < 10; ++epoch) network.run_at_medians();
-  ASSERT_FALSE(network.subjects[honest - 1].standing.witness);
-  for (int epoch = 0; epoch < 5; ++epoch) {
-    network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      if ((from >= honest) != (to >= honest)) add_delay(time, 130);
-    });
-  }
-  EXPECT_EQ(network.run_at_medians().findings[honest].reason, Reason::kSupported);
-}
-
-// The liar wakes when the honest have been dismissed.
-TEST(Dismissal, OfATownDoesNotLeaveItToALiarWhoSlept) {
-  Network network = Network::with(kReykjavik, 20, 10);
-  network.parameters.epochs_to_dismissal = 3;
-  const std::uint32_t liar = network.add(kReykjavik, kLondon, kFounder);
-  for (int epoch = 0; epoch < 16; ++epoch) {
-    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      slow_cable(network, epoch == 0 ? 0 : 130)(from, to, time);
-      if (epoch < 5 && std::max(from, to) == liar) time.units = RoundTrip::kNoAnswer;
-    });
-    EXPECT_EQ(network.liars_verified(judgement), 0) << epoch;
-  }
-  ASSERT_FALSE(network.subjects[liar - 1].standing.witness);
-  network.run_at_medians();
-  const Judgement judgement = network.run_at_medians();
-  EXPECT_EQ(network.verified(judgement, kReykjavik, false), 20);
-  EXPECT_EQ(network.liars_verified(judgement), 0);
-}
-
-TEST(Dismissal, OfSquattersGivesTheirTownToItsOnlyWitnessForGood) {
-  Network network = Network::with(kReykjavik, 1, 20);
-  network.parameters.epochs_to_dismissal = 3;
-  const std::uint32_t first = network.add_many(60, kReykjavik, kCities[18].position, kFounder);
-  network.add_many(6, kReykjavik, kReykjavik.position, {});
-  for (int epoch = 0; epoch < 12; ++epoch) network.run_at_medians();
-  EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 7);
-  const auto is_witness = [](const Subject& subject) { return subject.standing.witness; };
-  EXPECT_EQ(std::ranges::count_if(std::span(network.subjects).subspan(first, 60), is_witness), 0);
-  std::ranges::fill(std::span(network.sites).subspan(first, 60), kLondon);
-  network.run_at_medians();
-  EXPECT_EQ(std::ranges::count_if(std::span(network.subjects).subspan(first, 60), is_witness), 0);
 }
 
 // The newcomers are 1,020 km away, by a route of 20 ms.

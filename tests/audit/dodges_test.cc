@@ -101,6 +101,29 @@ TEST(Dodging, ByAChainOfClaimsIntoTheAnchorGainsNothing) {
   }
 }
 
+// The chain's end is the only part of the anchor within 1,000 km of the town, whose routes abroad are slow. The flood
+// leaves the honest few pairs with each other.
+TEST(Dodging, ByAnOutpostOfTheAnchorDoesNotMakeWitnessesLookCongested) {
+  Network network(0);
+  network.add_many(6000, kFrankfurt, kFrankfurt.position, kFounder);
+  for (const Claim& link : std::to_array<Claim>({{{'B', 'E'}, {507, 50}},
+                                                 {{'G', 'B'}, {513, 11}},
+                                                 {{'G', 'B'}, {528, -15}},
+                                                 {{'G', 'B'}, {551, -27}},
+                                                 {{'G', 'B'}, {575, -42}},
+                                                 {{'G', 'B'}, {584, -65}}}))
+    network.add_many(20, link, link.position, kFounder);
+  constexpr Claim kEgilsstadir{{'I', 'S'}, {653, -144}};
+  const std::uint32_t honest = network.add_many(8, kEgilsstadir, kEgilsstadir.position, kFounder);
+  const std::uint32_t liars = network.add_many(1000, kEgilsstadir, kFrankfurt.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [lower, higher] = std::minmax(from, to);
+    if (higher >= honest && (lower < honest || (lower < liars && higher >= liars)))
+      time = RoundTrip::of(time.time() + Milliseconds{25});
+  });
+  EXPECT_EQ(network.liars_verified(judgement), 0);
+}
+
 TEST(Dodging, ByOutnumberingTheirDisputedSideInAnEmptyPlaceGainsItNothing) {
   Network network = Network::with(kReykjavik, 20);
   network.add_many(70, kReykjavik, kFrankfurt.position, kFounder);
