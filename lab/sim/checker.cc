@@ -102,12 +102,23 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
   if (std::ranges::any_of(writes, is_about_keys)) check_keys(honest);
 }
 
+// Whether the node has just skipped epochs whose states would not show if the key had run elsewhere.
+bool Checker::has_lost_sight_of(const PublicKey& key, const Head& head) const {
+  if (!head.skipped || head.skipped->end != head.epoch) return false;
+  for (Epoch epoch = head.skipped->first; epoch <= head.epoch; epoch = epoch + 1) {
+    const Context& context = *reference_[epoch].context;
+    const std::optional<RelayIndex> index = context.relay_with(key);
+    if (!index || context.state.roster[index->value].arrears != 0) return true;
+  }
+  return false;
+}
+
 void Checker::check_keys(const Machine& machine) {
   const bool has_forgotten = std::ranges::any_of(machine.installation.settings.relays, [&](const HostedRelay& relay) {
     return amnesia_[relay.key.public_key()].has_forgotten;
   });
   for (const PublicKey& key : std::exchange(free_keys_[machine.host], machine.head().hosted.value())) {
-    demand(has_forgotten || !machine.holds_back(key),
+    demand(has_forgotten || !machine.holds_back(key) || has_lost_sight_of(key, machine.head()),
            "Abstention: node {} has lost nothing, and yet believes that it has", machine.host);
   }
   const auto stored = machine.disk.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});

@@ -53,6 +53,7 @@ class Checker {
   void on_signed(const Machine& machine, const Items& items, const Part& part);
   void check_lock(const Machine& machine, Epoch epoch, const Vote& vote);
   const PublicKey& signer_of(const Items& items, std::uint32_t slot) const;
+  bool has_lost_sight_of(const PublicKey& key, const Head& head) const;
   void check_keys(const Machine& machine);
   bool is_in_quarantine(const PublicKey& key, Epoch epoch);
   void check_echo(const Machine& machine, Epoch epoch, const Vote& vote);

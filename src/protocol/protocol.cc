@@ -159,7 +159,10 @@ void Node::enter(std::shared_ptr<const Context> context) {
 void Node::advance() {
   catch_up_.confirm(*context_);
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
-  if (auto destination = catch_up_.skip_if_far_behind(*open_)) enter(std::move(destination));
+  if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
+    quarantine_keys_that_a_skip_hides(local_, outbox_, *context_, *destination);
+    enter(std::move(destination));
+  }
   open_->advance();
   if (open_->progress().stage == Stage::kOpen || !catch_up_.knows_latest()) catch_up_.fill_in_old_epochs();
   if (open_->progress().stage == Stage::kOpen && local_.caught_up_at) inheritance_.advance();

@@ -203,6 +203,101 @@ TEST(Quarantine, ADiskThatComesBackAbstainsWithASeatWhoseRelayHasLeft) {
   }
 }
 
+// Node 0 runs on another disk for five epochs, and then its first disk is back, and skips them.
+void bring_back_a_disk_that_skips(Scene& scene, const PublicKey& key) {
+  Machine& node = scene.node(0);
+  node.kill();
+  const Disk first = node.disk;
+  empty_disk(scene, 0);
+  scene.run_epochs(5);
+  scene.simulation.run_for(Seconds{10});
+  ASSERT_FALSE(node.holds_back(key));
+  const Epoch left = first.load<Head>(Table::kHead)->epoch;
+  scene.faults.lose_disk(node, Loss::kRolledBack, first);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return node.head().epoch > left + 2; }, Seconds{60}));
+}
+
+void unlist(Scene& scene, const HostedRelay& relay) {
+  for (Machine& machine : scene.simulation.machines) {
+    auto directory = std::make_shared<Directory>(*machine.installation.directory);
+    directory->by_id.erase(relay.description.id);
+    machine.set_directory(directory);
+  }
+}
+
+TEST(Quarantine, ADiskThatSkipsTheDepartureOfItsRelayAbstainsWithItsSeat) {
+  for (const bool has_new_key : {false, true}) {
+    Scene scene({.term_epochs = 20, .recent_epochs = 2});
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{10});
+    std::vector<HostedRelay>& relays = scene.node(0).installation.settings.relays;
+    const HostedRelay old = relays.front();
+    relays.front().leaving = true;
+    if (has_new_key) {
+      scene.list(relays.emplace_back(scene.simulation.population.new_key(old.description.id), old.description));
+    }
+    bring_back_a_disk_that_skips(scene, old.key.public_key());
+    EXPECT_TRUE(scene.node(0).holds_back(old.key.public_key())) << has_new_key;
+    scene.run_epochs(3);
+    EXPECT_EQ(scene.node(0).has_quarantine(), !has_new_key);
+  }
+}
+
+// The state does not show such a relay's reports. It is in arrears at one end of the skip, or at both.
+TEST(Quarantine, ADiskThatSkipsAbstainsWithARelayInArrears) {
+  for (const std::uint32_t unlisted_epochs : {0U, 1U, 2U}) {
+    Scene scene({.term_epochs = 20, .recent_epochs = 2});
+    const HostedRelay relay = scene.node(0).installation.settings.relays.front();
+    scene.run_epochs(1);
+    unlist(scene, relay);
+    scene.run_epochs(unlisted_epochs);
+    scene.simulation.run_for(Seconds{10});
+    if (unlisted_epochs != 0) scene.list(relay);  // Otherwise the arrears begin while the disk is away.
+    bring_back_a_disk_that_skips(scene, relay.key.public_key());
+    EXPECT_TRUE(scene.node(0).holds_back(relay.key.public_key())) << unlisted_epochs;
+    scene.run_epochs(3);
+    EXPECT_FALSE(scene.node(0).has_quarantine());
+  }
+}
+
+TEST(Quarantine, ANodeWhoseRelaysHadAllLeftSkipsAndVotesOn) {
+  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  scene.run_epochs(1);
+  scene.node(0).installation.settings.relays.front().leaving = true;
+  scene.node(0).restart();
+  scene.run_epochs(2);
+  scene.node(0).kill();
+  scene.run_epochs(5);
+  scene.node(1).kill();
+  scene.node(0).start();
+  EXPECT_NO_THROW(scene.run_epochs(2));
+  EXPECT_FALSE(scene.node(0).has_quarantine());
+}
+
+// Its enrolment frees a key that has no slot, so the other disk needs no nonce.
+TEST(Quarantine, ADiskThatComesBackAbstainsWithAKeyThatAnotherHasEnrolledAgain) {
+  Scene scene({.term_epochs = 20});
+  Machine& node = scene.node(0);
+  HostedRelay& relay = node.installation.settings.relays.front();
+  scene.run_epochs(1);
+  relay.leaving = true;
+  node.restart();
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  node.kill();
+  const Disk first = node.disk;
+  relay.leaving = false;
+  empty_disk(scene, 0);
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  ASSERT_FALSE(node.has_quarantine());
+  scene.faults.lose_disk(node, Loss::kRolledBack, first);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return node.head().epoch == scene.open_epoch(); }, Seconds{60}));
+  EXPECT_TRUE(node.has_quarantine());
+  scene.run_epochs(3);
+  EXPECT_FALSE(node.has_quarantine());
+}
+
 TEST(Quarantine, TwoNodesThatShareTheirSlotsDoNotBothFreeASeatWhoseRelayHasLeft) {
   Scene scene({.honest_nodes = 6, .honest_relays = 7, .seats = 7, .term_epochs = 20});
   const PublicKey old = replace_key(scene);

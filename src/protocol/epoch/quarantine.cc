@@ -62,12 +62,16 @@ std::map<PublicKey, Addresses> addresses_asked_for(std::span<const Part> changes
   return addresses;
 }
 
-// Since the block. Of a key that has left the roster, nothing would show it. Nor would a restart leave a trace of its
-// declaration.
+bool shows_reports_of(const State& state, std::optional<RelayIndex> index) {
+  return index && state.roster[index->value].arrears == 0;
+}
+
+// Since the block. Of a key that has left the roster or is in arrears, nothing would show it. Nor would a restart leave
+// a trace of its declaration.
 bool may_have_run_elsewhere(const HostedRelay& hosted, const State& its_state, const Body& body, const State& newest) {
   if (its_state.epoch >= newest.epoch) return false;
   const std::optional<RelayIndex> index = index_of(hosted, newest);
-  if (!index) return true;
+  if (!shows_reports_of(newest, index)) return true;
   const Relay& relay = newest.roster[index->value];
   std::map<PublicKey, Addresses> then = addresses_asked_for(body[Section::kChanges]);
   if (const std::optional<RelayIndex> before = index_of(hosted, its_state)) {
@@ -178,6 +182,36 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
   if (keys.empty()) return;
   std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));
   begin_quarantine(local, outbox, keys);
+}
+
+void quarantine_keys_that_a_skip_hides(LocalState& local, Outbox& outbox, const Context& left, const Context& reached) {
+  std::vector<PublicKey> keys;
+  bool has_slot = false;
+  for (const HostedRelay& relay : local.settings.relays) {
+    const PublicKey& key = relay.key.public_key();
+    for (const Context* end : {&left, &reached}) {
+      has_slot |= end->relay_with(key).has_value();
+      if (!shows_reports_of(end->state, end->relay_with(key))) keys.push_back(key);
+    }
+  }
+  if (has_slot) begin_quarantine(local, outbox, keys);
+}
+
+std::vector<PublicKey> free_keys_enrolled_elsewhere(const LocalState& local, const Context& context, const Body& body) {
+  std::vector<PublicKey> keys;
+  for (const HostedRelay& relay : local.settings.relays) {
+    const PublicKey& key = relay.key.public_key();
+    if (context.relay_with(key) || is_in_quarantine(local, key)) continue;
+    for (const Part& part : body[Section::kChanges]) {
+      const auto change = body_of<Change>(part.bytes);
+      const auto* enrolment = std::get_if<Enrolment>(&change.request);
+      if (enrolment != nullptr && enrolment->entry.key == key &&
+          enrolment->possession != salted_enrolment(local, relay).possession) {
+        keys.push_back(key);
+      }
+    }
+  }
+  return keys;
 }
 
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,

@@ -40,8 +40,15 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
 // while it was away.
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context);
 
+// The skipped blocks may have freed any key on another node. The state shows that only by the key's reports, so this
+// holds back those that lack a slot or are in arrears at either end. A node with no slot at all could sign no nonce.
+void quarantine_keys_that_a_skip_hides(LocalState& local, Outbox& outbox, const Context& left, const Context& reached);
+
+// Those that the final block frees on another node, without a nonce.
+std::vector<PublicKey> free_keys_enrolled_elsewhere(const LocalState& local, const Context& context, const Body& body);
+
 // As the node leaves the block's epoch, or finds the block after it has skipped to `newest`. A key that has run
-// elsewhere in between, or is no longer in the roster, stays in quarantine.
+// elsewhere in between, or is in arrears or no longer in the roster, stays in quarantine.
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,
                               const State& newest);
 

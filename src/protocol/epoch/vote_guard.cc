@@ -170,6 +170,10 @@ void VoteGuard::check_certificate(const CertifiedVote& certified, const Consensu
 }
 
 void VoteGuard::check_final_parts(const Body& body, const BySection<Bitmap>& pooled) {
+  if (const std::vector<PublicKey> keys = free_keys_enrolled_elsewhere(local_, context_, body); !keys.empty()) {
+    begin_quarantine(local_, outbox_, keys);
+    sort_seats();
+  }
   const auto unknown = [&](Section section) { return slots_of(body[section]) - pooled[section]; };
   for (const std::uint32_t relay : unknown(Section::kNonces).members()) on_foreign_nonce({relay});
   if (!(free_ & unknown(Section::kLists)).empty()) on_forgotten_signature("a list");
