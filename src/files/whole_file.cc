@@ -122,6 +122,9 @@ UpdateLock::UpdateLock(const std::filesystem::path& path) {
   path_ = target->string() + ".lock";
   for (auto waited = std::chrono::milliseconds{0}; waited < kLongestLockWait; waited += kBetweenLockTries) {
     File file(std::fopen(path_.c_str(), "wxe"));
+    if (!file && errno == ENOENT) {
+      throw NoSuchFolder("cannot write {}: {}", path.string(), std::generic_category().message(ENOENT));
+    }
     expect(file || errno == EEXIST, "write", path);
     if (file) {
       // Whoever may replace `path` must be able to open what a killed run leaves, and its owner to remove it.

@@ -6,7 +6,13 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
+
 namespace driftway {
+
+struct NoSuchFolder : Error {  // For an UpdateLock.
+  using Error::Error;
+};
 
 std::string read_file(const std::filesystem::path& path);
 

@@ -32,7 +32,8 @@ struct Saved {
 };
 
 std::filesystem::path file_in(const std::filesystem::path& folder) {
-  if (exists(folder) && !is_directory(folder)) throw Error("--state: {} is not a folder", folder.string());
+  const std::filesystem::file_status found = status(folder);
+  if (exists(found) && !is_directory(found)) throw Error("--state: {} is not a folder", folder.string());
   return folder / kFileName;
 }
 
@@ -40,12 +41,16 @@ std::filesystem::path file_in(const std::filesystem::path& folder) {
 
 StudyLock::StudyLock(const std::filesystem::path& folder) {
   const std::filesystem::path path = file_in(folder);
-  while (!lock_) {
-    if (create_directories(folder)) made_ = folder;
+  // Another run may take the folder back at any step, and a third make it again.
+  constexpr int kMostTries = 1000;
+  for (int tries = 1; !lock_; ++tries) {
     try {
+      if (create_directories(folder)) made_ = folder;
       lock_.emplace(path);
-    } catch (const Error&) {
-      if (exists(folder)) throw;  // Otherwise the run that this one waited for has taken it back.
+    } catch (const NoSuchFolder&) {
+      if (tries == kMostTries) throw;
+    } catch (const std::filesystem::filesystem_error&) {
+      if (tries == kMostTries) throw;
     }
   }
 }

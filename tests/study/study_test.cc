@@ -137,6 +137,17 @@ TEST_F(Study, ARunGetsItsTurnThoughTheOneBeforeTakesTheFolderBack) {
   EXPECT_NO_THROW(sound.get());
 }
 
+TEST_F(Study, NoRunFailsBecauseAnotherTakesTheFolderBack) {
+  const std::filesystem::path study = folder / "contended";
+  std::vector<std::future<void>> runs(4);
+  for (std::future<void>& run : runs) {
+    run = std::async(std::launch::async, [&] {
+      for (int turn = 0; turn < 300; ++turn) const StudyLock lock(study);
+    });
+  }
+  for (std::future<void>& run : runs) EXPECT_NO_THROW(run.get());
+}
+
 TEST_F(Study, AModelSurvivesItsFile) {
   EXPECT_EQ(read_model(file(model_csv(LatencyModel::built_in()))), LatencyModel::built_in());
   EXPECT_THAT([&] { read_model(file("km,fastest_ms,typical_ms,slow_ms\n0,1,2,3\n50,1,1,3\n")); },
