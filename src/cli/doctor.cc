@@ -56,7 +56,8 @@ class Doctor {
     if (running_ && !config_.relays.empty()) check("probes", [&] { return probes(); });
     if (running_ && network_) check("queue", [&] { return queue(); });
     if (network_) check("peers", [&] { return peers(); });
-    return failures_ + check_relays({config_, directory_, state_.roster, running_, state_.rules});
+    const bool is_behind = network_ && SystemClock().now().wall > state_.closes_at + network_->genesis.epoch_length;
+    return failures_ + check_relays({config_, directory_, state_.roster, running_, state_.rules, is_behind});
   }
 
  private:
@@ -154,6 +155,14 @@ class Doctor {
     running_->require_file_of(config_);
     if (status.at("caught_up") != true) {
       require_due_checkpoint();
+      // After a stall or a late start the count of epochs lags the calendar.
+      const Epoch open{status.at("epoch").get<std::uint32_t>()};
+      if (config_.checkpoint && config_.checkpoint->epoch > open && status.at("time_ms") < status.at("closes_at_ms")) {
+        throw Error(
+            "`checkpoint` names epoch {}, but the open one is {}, and the node does not vote until then. If it is "
+            "from before a relaunch, remove it",
+            config_.checkpoint->epoch.value, open.value);
+      }
       throw Doubt("it is running, and has not caught up with its peers");
     }
     if (!status.at("seats").empty() && status.at("voting") != true) {

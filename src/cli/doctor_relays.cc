@@ -67,7 +67,8 @@ class RelayChecks {
   Result claim(const RelayConfig& relay) const {
     if (const auto problem = claim_problem(relay.description.claim)) return result(Mark::kFail, "{}", *problem);
     if (facts_.rules == RuleVersion{1} && !in_pinned_map(relay.description.claim)) {
-      return result(Mark::kFail, "the point is on an island that the map lacks until the network moves to version 2");
+      return result(facts_.is_behind ? Mark::kWarn : Mark::kFail,
+                    "the point is on an island that the map lacks until the network moves to version 2");
     }
     if (!facts_.running) return result(Mark::kOk, "the point is in its country");
     const Json* hosted = as_running(relay);

@@ -99,6 +99,14 @@ class HealthTest(NetworkTest):
         need(node.status, "the node to answer")
         promise(fails_with(node, "doctor", "yet to come"), "doctor passes a node that never votes")
 
+    def test_a_checkpoint_beyond_a_log_that_lags_the_calendar(self):
+        *others, node = [self.machine() for _ in range(4)]
+        self.make_genesis("--valid-epochs", 1000, epoch_seconds=6, first_close_in=-3600)
+        node.edit("archive =", f'checkpoint = "240:{"ab" * 32}"\narchive =')
+        for each in (*others, node):
+            each.start("--new")
+        promise(until(lambda: fails_with(node, "doctor", "but the open one is"), 60), "doctor does not name it")
+
     def test_seeds_that_have_gone_are_no_fault(self):
         node, _ = self.launch(2)
         gone = ", ".join(f'"127.0.0.1:{port}"' for port in range(1, 9))

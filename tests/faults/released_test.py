@@ -126,7 +126,12 @@ class ReleasedTest(NetworkTest):
         for key, value in {"country": '"US"', "lat": 24.6, "lon": -82.9}.items():
             text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text, count=1)
         settings.write_text(text)
-        self.assertIn("on an island", attempt(PROGRAM, "doctor", "--config", settings, env=self.back_then).stdout)
+        doctor = [PROGRAM, "doctor", "--config", settings]
+        self.assertIn("on an island", attempt(*doctor, env=self.back_then).stdout)
+        # A day later the network may be on version 2.
+        shift = self.folder / "clock"
+        shift.write_bytes(struct.pack("q", struct.unpack("q", shift.read_bytes())[0] + 86_400 * 10**9))
+        self.assertRegex(attempt(*doctor, env=self.back_then).stdout, r"(?m)^warn .*on an island")
 
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):
         files = ROOT / "tests/format1/fixtures/study"
