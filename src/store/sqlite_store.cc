@@ -124,7 +124,8 @@ std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint
       throw Error(
           "{} holds a store of format 1, which only `recompute`, `export`, `relaunch` and `inherit` read, with its own "
           "genesis. "
-          "For a node of the relaunched network, move the folder aside and start once with --new",
+          "For a node of the relaunched network, move the folder aside and start once with --new, or with --recover "
+          "if its keys have already run there",
           folder.string());
     }
     if (found == std::to_string(kFormatVersion)) {

@@ -68,7 +68,9 @@ class Format1(unittest.TestCase):
         self.assertIn("driftway-audit relaunch", failure(*node))
         shutil.copy(self.relaunch(), self.folder / "ada/genesis.bin")
         for options in ((), ("--new",), ("--recover",)):
-            self.assertIn("move the folder aside and start once with --new", failure(*node, *options))
+            advice = failure(*node, *options)
+            self.assertIn("move the folder aside and start once with --new", advice)
+            self.assertIn("--recover if its keys have already run there", advice)
         self.assert_unaltered(self.folder / "ada/data")
 
     def test_a_client_names_the_step_to_take(self) -> None:
