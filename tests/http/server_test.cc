@@ -23,12 +23,20 @@ constexpr std::size_t kLargeBytes = 32 << 20;
 constexpr std::size_t kMediumBytes = 256 << 10;
 constexpr std::size_t kBlockBytes = RecentUse::kUsualBytes + kMediumBytes;
 
+// Making one for each of many requests would hold the server's thread past its timeouts. Only responses keep it alive.
+std::shared_ptr<MemoryFile> large_file() {
+  thread_local std::weak_ptr<MemoryFile> last;
+  std::shared_ptr<MemoryFile> file = last.lock();
+  if (!file) last = file = std::make_shared<MemoryFile>(std::string(kLargeBytes, 'x') + ".");
+  return file;
+}
+
 HttpResponse echo(const HttpRequest& request) {
   if (request.target == "/medium") return response_of(kBinaryType, std::string(kMediumBytes, 'x'));
   if (request.target == "/usual") return response_of(kBinaryType, std::string(RecentUse::kUsualBytes, 'x'));
   if (request.target == "/block") return response_of(kBinaryType, std::string(kBlockBytes, 'x'));
   if (request.target == "/large") {
-    const auto file = std::make_shared<MemoryFile>(std::string(kLargeBytes, 'x') + ".");
+    const std::shared_ptr<MemoryFile> file = large_file();
     HttpResponse response = response_of(kBinaryType, "");
     response.body = {file, &file->content()};
     response.body_file = file->descriptor();
