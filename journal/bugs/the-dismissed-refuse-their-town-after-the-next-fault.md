@@ -4,6 +4,7 @@ Status: fixed
 
 - **Found by** a model that tested the mend for [the like](dismissed-stand-in-against-their-own-town.md). Once a fault of four hours had used up the credit of the 18 others, they were `contested` without end.
 - **Cause.** The dismissed disputed every side without credit that they were slow with, for as long as they were up.
-- **Fix.** One that is slow with a side in credit, which it has timed, is forgotten until it is a witness again. It can still regain its standing.
+- **Fix.** One that a side in credit shows no good time ages as the absent do, and is forgotten at once if that side outnumbers the dismissed. It can still regain its standing.
 - **Cost.** One that was off for a day stays forgotten too. Sleepers could take its town in that day anyway.
-- **Tests.** `Dismissal.OfTwoWhoStaySlowDoesNotRefuseTheirTownAfterItsNextFault`. `Dismissal.OfAllButOneWitnessDoesNotLeaveTheTownToAFlood` guards against forgetting too many.
+- **Left.** By reading, a side that the dismissed outnumber still stays refused if it loses its credit within that first day.
+- **Tests.** `Dismissal.OfTwoWhoStaySlowDoesNotRefuseTheirTownAfterItsNextFault` and `Dismissal.OfMoversDoesNotRefuseTheirTownAfterAFaultADayLater`.

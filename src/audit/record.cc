@@ -120,7 +120,7 @@ void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standin
 
 // An epoch without evidence costs nothing but `since`, whether the relay was down or its witnesses were. Only a long
 // run of contradictions costs a witness its standing.
-void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing, bool holds_its_town) {
+void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing) {
   const Status status = status_of(reason);
   if (status == Status::kVerified) return record_verified(reason, epoch, standing);
   standing.verified_since.reset();
@@ -130,7 +130,7 @@ void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Stand
   Marks marks(standing);
   if (++marks.contradictions < std::min<int>(parameters.epochs_to_dismissal, Marks::kMostContradictions + 1)) {
     marks.store(standing);
-  } else if (held_its_town(standing) || (holds_its_town && marks.show_former_credit(standing))) {
+  } else if (held_its_town(standing) || (standing.witness && marks.show_former_credit(standing))) {
     marks.contradictions = 0;
     marks.dissented = true;
     standing = {.refusals = standing.refusals, .moved = standing.moved};

@@ -24,11 +24,8 @@ bool was_dissenting(const Standing& standing);  // On record, when it was last h
 // Empty if it was not heard. One that held its town is forgotten if it dissents, and until it is a witness again.
 void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing);
 
-// A witness that `holds_its_town` is in a cohort that its towns do not dispute. If it is dismissed, and had credit
-// until it became slow, it is marked.
-void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing,
-            bool holds_its_town = false);
-bool held_its_town(const Standing& standing);  // When it was dismissed. False for a witness.
+void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing);
+bool held_its_town(const Standing& standing);  // It fell from credit, and was dismissed.
 void admit(Standing& standing);                // As a witness.
 void reinstate(Standing& standing);            // One that held its town, with the last of the credit that it had.
 

@@ -152,6 +152,22 @@ TEST(Dismissal, OfAnUndisputedTownEndsThoughGoodHoursHadJustPaidItsDebt) {
   }
 }
 
+// The liars are up only in the hour of the dismissal.
+TEST(Dismissal, OfATownEndsThoughLiarsDisputedItMeanwhile) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.parameters.epochs_to_dismissal = 3;
+  const std::uint32_t liars = network.add_many(3, kReykjavik, kLondon, kFounder);
+  Judgement judgement;
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    ASSERT_EQ(network.subjects[liars - 1].standing.witness, epoch != 4) << epoch;
+    judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      slow_cable(network, epoch >= 1 && epoch <= 3 ? 130 : 0)(from, to, time);
+      if (epoch != 3 && std::max(from, to) >= liars) time = {RoundTrip::kNoAnswer};
+    });
+  }
+  EXPECT_EQ(network.verified(judgement, kReykjavik, false), 20);
+}
+
 // The two are dismissed a second time in the calm between the faults.
 TEST(Dismissal, OfTwoWhoStaySlowDoesNotRefuseTheirTownAfterItsNextFault) {
   Network network = Network::with(kReykjavik, 20, 10);
@@ -170,7 +186,37 @@ TEST(Dismissal, OfTwoWhoStaySlowDoesNotRefuseTheirTownAfterItsNextFault) {
   EXPECT_EQ(network.verified(run(0), kReykjavik, false), 18);
 }
 
-// One witness has a route of its own, and keeps its credit. The liars leave most of the dismissed no pair with it.
+TEST(Dismissal, OfThreeWhoThenFileNothingDoesNotRefuseTheirTownAfterAFault) {
+  Network network = Network::with(kReykjavik, 20, 10);
+  network.parameters.epochs_to_dismissal = 6;
+  run_for(network, 1);
+  const std::size_t first = network.sites.size() - 3;
+  const auto run = [&](int cable_ms) {
+    return network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      slow_cable(network, cable_ms)(from, to, time);
+      if (std::max(from, to) >= first) add_delay(time, 130);
+      if (from >= first) time = {};
+    });
+  };
+  for (int epoch = 0; epoch < 8; ++epoch) run(0);
+  ASSERT_FALSE(network.subjects.back().standing.witness);
+  for (int epoch = 0; epoch < scoring::kDeepestRecord; ++epoch) run(130);
+  EXPECT_EQ(network.verified(run(0), kReykjavik, false), 17);
+}
+
+// Twelve of the town's 16 witnesses move far away and keep their claim.
+TEST(Dismissal, OfMoversDoesNotRefuseTheirTownAfterAFaultADayLater) {
+  Network network = Network::with(kReykjavik, 16, 10);
+  network.parameters.epochs_to_dismissal = 8;
+  run_for(network, 4);
+  std::ranges::fill(std::span(network.sites).last(12), kCities[18].position);
+  run_for(network, 8 + 3 * scoring::kDissentEpochs);
+  ASSERT_FALSE(network.subjects.back().standing.witness);
+  run_for(network, scoring::kDeepestRecord, 130);
+  EXPECT_EQ(network.verified(network.run_at_medians(), kReykjavik, false), 4);
+}
+
+// One witness has a route of its own, and keeps its credit. It has one slow hour before the liars come.
 TEST(Dismissal, OfAllButOneWitnessDoesNotLeaveTheTownToAFlood) {
   Network network = Network::with(kReykjavik, 20, 100);
   network.parameters.epochs_to_dismissal = 3;
@@ -178,12 +224,14 @@ TEST(Dismissal, OfAllButOneWitnessDoesNotLeaveTheTownToAFlood) {
   run_for(network, 3, 130);
   ASSERT_FALSE(network.subjects.back().standing.witness);
   const std::uint32_t spared = network.add(kReykjavik, kReykjavik.position, {.witness = true, .streak = 4});
-  const auto run = [&] {
+  const auto run = [&](int line_ms = 0) {
     return network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      if (from != spared && to != spared) slow_cable(network, 130)(from, to, time);
+      if (from == spared || to == spared) return add_delay(time, line_ms);
+      slow_cable(network, 130)(from, to, time);
     });
   };
   ASSERT_EQ(run().findings[spared].reason, Reason::kSupported);
+  run(35);
   network.add_many(300, kReykjavik, kLondon, kFounder);
   for (int epoch = 0; epoch < 4; ++epoch) EXPECT_EQ(network.liars_verified(run()), 0) << epoch;
 }

@@ -67,6 +67,16 @@ TEST(Record, TheMarkOfADissenterOutlastsVerdictsAndDoesNotHastenDismissal) {
   record_dissent(true, history.epoch, history.standing);
   history.then(1, Reason::kSupported).then(AuditParameters::built_in().epochs_to_dismissal - 1, Reason::kContradicted);
   EXPECT_TRUE(history.standing.witness && was_dissenting(history.standing));
+  const Standing dismissed = history.then(1, Reason::kContradicted).standing;
+  EXPECT_FALSE(dismissed.witness || was_dissenting(dismissed) || has_credit(dismissed) || was_too_slow(dismissed));
+  EXPECT_TRUE(held_its_town(dismissed));
+}
+
+TEST(Record, ADissenterThatNeverHadCreditIsDismissedAsANewcomer) {
+  History history;
+  record_dissent(true, history.epoch, history.standing);
+  history.then(AuditParameters::built_in().epochs_to_dismissal - 1, Reason::kContradicted);
+  EXPECT_TRUE(history.standing.witness && was_dissenting(history.standing));
   EXPECT_EQ(history.then(1, Reason::kContradicted).standing, Standing{});
 }
 
