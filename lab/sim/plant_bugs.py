@@ -55,8 +55,8 @@ BUGS = [
     Bug(
         "beacon-before-finality",
         "protocol/epoch/open_epoch.cc",
-        "if (roles_.is_member()) voter_.advance();",
-        "if (roles_.is_member()) voter_.advance();"
+        "if (follows_votes()) voter_.advance();",
+        "if (follows_votes()) voter_.advance();"
         "if (voter_.view() > View{0} && !candidates_.held().empty() && !final_block_)"
         "  final_block_ = candidates_.find(candidates_.held().back()),"
         "  sealer_.begin(final_block_, speculation_.results_for(final_block_, {}), {});",
@@ -89,7 +89,7 @@ BUGS = [
         "protocol/epoch/quarantine.cc",
         "head.hosted ? !is_in_quarantine(local, key) :",
         "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
-        removed="begin_quarantine(local, outbox, keys);",
+        removed="\n  begin_quarantine(local, outbox, keys);",
     ),
     Bug("colluders-not-counted", "protocol/epoch/vote_guard.cc", " + most_colluding_ <", " <"),
     Bug(
