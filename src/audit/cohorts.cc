@@ -192,7 +192,8 @@ void find_rifts(const Evidence& evidence, Cohorts& cohorts) {
   }
 }
 
-// The middle is the town from which the anchor's members are nearest in sum.
+// The middle is the town from which the anchor's members are nearest in sum. Colluders can be most of them, so a core
+// counts only if it is itself too large to be all liars.
 void find_outlying(const Towns& towns, const Cohort& anchor, std::vector<Side>& sides) {
   const auto apart = [&](std::uint32_t from, std::uint32_t to) {
     return distance(towns.centres[sides[from].town], towns.centres[sides[to].town]);
@@ -203,7 +204,11 @@ void find_outlying(const Towns& towns, const Cohort& anchor, std::vector<Side>& 
     for (const std::uint32_t other : anchor.sides) sum += sides[other].size * apart(side, other).value;
     middle = std::min(middle, {sum, side});
   }
-  for (const std::uint32_t side : anchor.sides) sides[side].outlying = apart(middle.second, side) >= kCore;
+  const auto is_near = [&](std::uint32_t side) { return apart(middle.second, side) < kCore; };
+  std::int64_t core = 0;
+  for (const std::uint32_t side : anchor.sides) core += is_near(side) ? sides[side].size : 0;
+  const bool has_core = kWhole * core > kAnchorShare * std::ssize(towns.town_of);
+  for (const std::uint32_t side : anchor.sides) sides[side].outlying = !has_core || !is_near(side);
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ struct Side {
   std::uint32_t cohort = 0;
   std::uint32_t town = 0;
   std::uint32_t party = 0;
-  bool outlying = false;  // It is in an anchor, but over kCore from its middle.
+  bool outlying = false;  // It is in an anchor, but not in its core.
   std::int64_t size = 0;
   std::int64_t outrunners = 0;
   std::int64_t objectors = 0;  // Those who are far too slow with many of their own party.

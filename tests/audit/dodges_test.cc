@@ -3,6 +3,7 @@
 
 #include "audit/constants.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -99,6 +100,40 @@ TEST(Dodging, ByAChainOfClaimsIntoTheAnchorGainsNothing) {
     const Judgement judgement = network.run_at_medians();
     EXPECT_EQ(network.verified(judgement, kHelsinki, true), 0) << host.longitude_tenths << ", " << on_the_way;
   }
+}
+
+// Of 1,000 founders, 150 collude. Eight really are near Sydney's 25 honest relays, and a chain of claims from Frankfurt
+// joins them to a town with 20. So they are an anchor, whose middle is wherever they put their crowd.
+int liars_verified_up_the_coast(std::span<const Position> links, Position crowd, Position town) {
+  constexpr Country kAustralia{'A', 'U'};
+  constexpr Position kSydney{-339, 1512};
+  constexpr Position kNewcastle{-329, 1517};
+  Network network(805);
+  network.add_many(25, {kAustralia, kSydney}, kSydney, kFounder);
+  network.add_many(20, {kAustralia, town}, town, kFounder);
+  const std::uint32_t first = network.add_many(8, {kAustralia, kNewcastle}, kNewcastle, kFounder);
+  for (const Position link : links) network.add_many(4, {kAustralia, link}, kFrankfurt.position, kFounder);
+  network.add_many(40, {kAustralia, town}, kFrankfurt.position, kFounder);
+  network.add_many(1000 - static_cast<int>(network.sites.size()), {kAustralia, crowd}, kFrankfurt.position, kFounder);
+  const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const Kilometres apart = distance(network.subjects[from].claim.position, network.subjects[to].claim.position);
+    if (std::min(from, to) >= first) time = RoundTrip::of(network.parameters.model.at(apart).typical);
+  });
+  return network.verified(judgement, {kAustralia, town}, true);
+}
+
+constexpr std::array<Position, 7> kCoast = {
+    {{-314, 1528}, {-295, 1532}, {-275, 1530}, {-255, 1526}, {-238, 1512}, {-223, 1495}, {-206, 1483}}};
+
+TEST(Dodging, ByBecomingTheMiddleOfAnAnchorGainsNothing) {
+  constexpr Position kTownsville{-193, 1468};
+  EXPECT_EQ(liars_verified_up_the_coast(kCoast, kTownsville, kTownsville), 0);
+}
+
+TEST(Dodging, ByAMiddleBetweenHonestRelaysAndTheTownGainsNothing) {
+  constexpr Position kRockhampton{-234, 1505};
+  KNOWN_BUG("colluders-fill-a-small-anchor",
+            liars_verified_up_the_coast(std::span(kCoast).first(5), {-283, 1533}, kRockhampton) == 0);
 }
 
 // The chain's end is the only part of the anchor within 1,000 km of the town, whose routes abroad are slow. The flood
