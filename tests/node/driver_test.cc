@@ -94,6 +94,19 @@ class DriverTest : public testing::Test {
     prepare(script);
     thread = std::jthread([this](const std::stop_token& stop) { driver->run(stop); });
   }
+  // ThreadSanitizer cannot see an exception's reference count, so it is read only when the driver's threads have ended.
+  std::string failure_of_run() {
+    std::exception_ptr cause;
+    try {
+      driver->run({});
+    } catch (const Error&) {
+      cause = std::current_exception();
+    }
+    driver.reset();
+    return failure_of([&] {
+      if (cause) std::rethrow_exception(cause);
+    });
+  }
   static void promise(Effects& effects) {
     effects.writes.resize(1);
     effects.urgency = Urgency::kBeforeSends;
@@ -195,13 +208,13 @@ TEST_F(DriverTest, TakesNoStepWhileTooMuchWaitsForTheDisk) {
 TEST_F(DriverTest, AFailedCheckpointStopsTheNode) {
   store->checkpoints_fail = true;
   prepare([](Now, const Event&, Effects& effects) { promise(effects); });
-  EXPECT_EQ(failure_of([&] { driver->run({}); }), "the checkpoint failed");
+  EXPECT_EQ(failure_of_run(), "the checkpoint failed");
 }
 
 TEST_F(DriverTest, AFailedCommitStopsTheNodeBeforeAnythingLeaves) {
   store->fails = true;
   prepare([](Now, const Event&, Effects& effects) { promise(effects); });
-  EXPECT_EQ(failure_of([&] { driver->run({}); }), "the disk is full");
+  EXPECT_EQ(failure_of_run(), "the disk is full");
   EXPECT_THAT(record.lines(), testing::IsEmpty());
 }
 
@@ -219,7 +232,7 @@ TEST_F(DriverTest, RunsJobsElsewhereAndResumesThemOnItsOwnThread) {
 TEST_F(DriverTest, AJobThatThrowsStopsTheNode) {
   prepare(
       [](Now, const Event&, Effects& effects) { effects.jobs.emplace_back([]() -> Finished { throw Error("bug"); }); });
-  EXPECT_EQ(failure_of([&] { driver->run({}); }), "bug");
+  EXPECT_EQ(failure_of_run(), "bug");
 }
 
 TEST_F(DriverTest, EndlessTicksDoNotStarveASubmission) {
