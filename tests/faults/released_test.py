@@ -127,7 +127,7 @@ class ReleasedTest(NetworkTest):
             text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text, count=1)
         settings.write_text(text)
         doctor = [PROGRAM, "doctor", "--config", settings]
-        self.assertIn("on an island", attempt(*doctor, env=self.back_then).stdout)
+        self.assertRegex(attempt(*doctor, env=self.back_then).stdout, r"(?m)^FAIL .*on an island")
         # A day later the network may be on version 2.
         shift = self.folder / "clock"
         shift.write_bytes(struct.pack("q", struct.unpack("q", shift.read_bytes())[0] + 86_400 * 10**9))

@@ -1,4 +1,5 @@
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -260,7 +261,8 @@ TEST(Quarantine, ADiskThatSkipsAbstainsWithARelayInArrears) {
   }
 }
 
-TEST(Quarantine, ANodeWhoseRelaysHadAllLeftSkipsAndVotesOn) {
+// Another disk may have enrolled it and left again.
+TEST(Quarantine, ANodeWhoseRelaysHadAllLeftAbstainsAfterASkip) {
   Scene scene({.term_epochs = 20, .recent_epochs = 2});
   scene.run_epochs(1);
   scene.node(0).installation.settings.relays.front().leaving = true;
@@ -268,10 +270,78 @@ TEST(Quarantine, ANodeWhoseRelaysHadAllLeftSkipsAndVotesOn) {
   scene.run_epochs(2);
   scene.node(0).kill();
   scene.run_epochs(5);
-  scene.node(1).kill();
   scene.node(0).start();
-  EXPECT_NO_THROW(scene.run_epochs(2));
+  scene.run_epochs(2);
+  EXPECT_TRUE(scene.node(0).has_quarantine());
+}
+
+// Three sound seats of four are up. The first has left the roster, or is in arrears.
+TEST(Quarantine, AfterASkipDoesNotStallTheLog) {
+  for (const bool has_left : {false, true}) {
+    Scene scene({.term_epochs = 20, .recent_epochs = 2});
+    HostedRelay& relay = scene.node(0).installation.settings.relays.front();
+    scene.run_epochs(1);
+    relay.leaving = has_left;
+    if (!has_left) unlist(scene, relay);
+    scene.node(0).restart();
+    scene.run_epochs(2);
+    scene.node(0).kill();
+    scene.run_epochs(5);
+    scene.node(1).kill();
+    scene.node(0).start();
+    const Epoch open = scene.open_epoch();
+    scene.run_to_close(std::chrono::minutes{10});
+    ASSERT_EQ(scene.node(0).head().epoch, scene.open_epoch());
+    KNOWN_BUG("skip-pauses-the-log", scene.open_epoch() > open);
+  }
+}
+
+// Node 0 is killed with its nonce on the way into a block. Returns its disk.
+Disk lose_a_disk_in_quarantine(Scene& scene) {
+  empty_disk(scene, 0);
+  scene.simulation.run_for(Seconds{20});
+  scene.node(0).kill();
+  return scene.node(0).disk;
+}
+
+void expect_to_stay_in_quarantine(Scene& scene, const Disk& first) {
+  const Epoch open = scene.open_epoch();
+  scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, first);
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_EQ(scene.node(0).head().epoch, open);
+  ASSERT_TRUE(scene.node(0).view().caught_up);
+  EXPECT_TRUE(scene.node(0).has_quarantine());
+  scene.run_epochs(3);
   EXPECT_FALSE(scene.node(0).has_quarantine());
+}
+
+// The other disk's nonce is in the open epoch, or in the block before it. That disk has saved no report.
+TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatAnotherDiskHasAskedForSince) {
+  for (const std::uint32_t sealed : {0U, 1U}) {
+    SCOPED_TRACE(sealed);
+    Scene scene({.term_epochs = 20, .recent_epochs = 2});
+    scene.run_epochs(1);
+    const Disk first = lose_a_disk_in_quarantine(scene);
+    scene.run_epochs(6);
+    lose_a_disk_in_quarantine(scene);
+    scene.run_epochs(sealed);
+    expect_to_stay_in_quarantine(scene, first);
+  }
+}
+
+// The arrears hide the other disk's reports, and end just as the first disk is back.
+TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatWasInArrears) {
+  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  const HostedRelay relay = scene.node(0).installation.settings.relays.front();
+  scene.run_epochs(1);
+  unlist(scene, relay);
+  scene.run_epochs(2);
+  scene.list(relay);
+  const Disk first = lose_a_disk_in_quarantine(scene);
+  scene.run_epochs(1);
+  empty_disk(scene, 0);
+  while (scene.enrolled(relay.description.id)->arrears != 0) scene.run_epochs(1);
+  expect_to_stay_in_quarantine(scene, first);
 }
 
 // Its enrolment frees a key that has no slot, so the other disk needs no nonce.

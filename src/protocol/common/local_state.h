@@ -21,8 +21,9 @@ struct LocalState {
   std::optional<SteadyTime> caught_up_at;
   QuarantinedKeys quarantine;
   std::vector<QuarantinedKeys> earlier_quarantines;  // Each with the keys that have been in ever since.
-  bool awaits_release = false;     // A block that the node skipped is on its way, and may free some of them.
-  std::string incomplete_because;  // Of the last epoch, if this run sealed it.
+  std::optional<Epoch> asked_for_release_in;   // An epoch that it skipped, whose block may hold its nonce or enrolment.
+  bool awaits_release = false;                 // That block is on its way.
+  std::string incomplete_because;              // Of the last epoch, if this run sealed it.
   std::map<PublicKey, Addresses> enrolled_at;  // The node's free keys, in the last epoch that it entered.
   std::vector<Part> requests_before_skip;      // The changes that it signed in the epoch that it is leaving so.
   Epoch last_measured;                         // No later report by a key outside quarantine was made on this node.

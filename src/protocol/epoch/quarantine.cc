@@ -75,6 +75,7 @@ bool may_have_run_elsewhere(const HostedRelay& hosted, const State& its_state, c
   const Relay& relay = newest.roster[index->value];
   std::map<PublicKey, Addresses> then = addresses_asked_for(body[Section::kChanges]);
   if (const std::optional<RelayIndex> before = index_of(hosted, its_state)) {
+    if (!shows_reports_of(its_state, before)) return true;
     then.emplace(relay.entry.key, its_state.roster[before->value].entry.description.addresses);
   }
   const Addresses& now = relay.entry.description.addresses;
@@ -186,22 +187,25 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
 
 void quarantine_keys_that_a_skip_hides(LocalState& local, Outbox& outbox, const Context& left, const Context& reached) {
   std::vector<PublicKey> keys;
-  bool has_slot = false;
   for (const HostedRelay& relay : local.settings.relays) {
     const PublicKey& key = relay.key.public_key();
     for (const Context* end : {&left, &reached}) {
-      has_slot |= end->relay_with(key).has_value();
       if (!shows_reports_of(end->state, end->relay_with(key))) keys.push_back(key);
     }
   }
-  if (has_slot) begin_quarantine(local, outbox, keys);
+  begin_quarantine(local, outbox, keys);
 }
 
-std::vector<PublicKey> free_keys_enrolled_elsewhere(const LocalState& local, const Context& context, const Body& body) {
+void give_up_missed_release(LocalState& local, Outbox& outbox) {
+  local.awaits_release = false;
+  if (std::exchange(local.asked_for_release_in, std::nullopt)) outbox.store({kAskedForReleaseIn});
+}
+
+std::vector<PublicKey> keys_enrolled_elsewhere(const LocalState& local, const Context& context, const Body& body) {
   std::vector<PublicKey> keys;
   for (const HostedRelay& relay : local.settings.relays) {
     const PublicKey& key = relay.key.public_key();
-    if (context.relay_with(key) || is_in_quarantine(local, key)) continue;
+    if (context.relay_with(key)) continue;
     for (const Part& part : body[Section::kChanges]) {
       const auto change = body_of<Change>(part.bytes);
       const auto* enrolment = std::get_if<Enrolment>(&change.request);

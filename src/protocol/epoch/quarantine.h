@@ -22,6 +22,8 @@
 
 namespace driftway {
 
+inline constexpr Key kAskedForReleaseIn{Table::kQuarantine, {}, 2};
+
 // Whether all the keys are in quarantine, whatever Head::hosted says.
 bool has_lost_votes(const Head& head);
 
@@ -41,14 +43,17 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context);
 
 // The skipped blocks may have freed any key on another node. The state shows that only by the key's reports, so this
-// holds back those that lack a slot or are in arrears at either end. A node with no slot at all could sign no nonce.
+// holds back those that lack a slot or are in arrears at either end.
 void quarantine_keys_that_a_skip_hides(LocalState& local, Outbox& outbox, const Context& left, const Context& reached);
 
+// Once another node has asked for a key's release, no skipped block may free it here.
+void give_up_missed_release(LocalState& local, Outbox& outbox);
+
 // Those that the final block frees on another node, without a nonce.
-std::vector<PublicKey> free_keys_enrolled_elsewhere(const LocalState& local, const Context& context, const Body& body);
+std::vector<PublicKey> keys_enrolled_elsewhere(const LocalState& local, const Context& context, const Body& body);
 
 // As the node leaves the block's epoch, or finds the block after it has skipped to `newest`. A key that has run
-// elsewhere in between, or is in arrears or no longer in the roster, stays in quarantine.
+// elsewhere in between, or was or is in arrears, or is no longer in the roster, stays in quarantine.
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,
                               const State& newest);
 

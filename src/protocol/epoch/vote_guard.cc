@@ -144,6 +144,7 @@ void VoteGuard::on_forgotten_signature(std::string_view what) {
 
 void VoteGuard::on_foreign_nonce(RelayIndex relay) {
   if (!roles_.relays.contains(relay)) return;
+  give_up_missed_release(local_, outbox_);
   const PublicKey& key = roles_.relays.at(relay)->public_key();
   std::vector<PublicKey> keys = free_keys_without_slots(local_, context_);
   if (!is_in_quarantine(local_, key)) keys.push_back(key);
@@ -170,7 +171,8 @@ void VoteGuard::check_certificate(const CertifiedVote& certified, const Consensu
 }
 
 void VoteGuard::check_final_parts(const Body& body, const BySection<Bitmap>& pooled) {
-  if (const std::vector<PublicKey> keys = free_keys_enrolled_elsewhere(local_, context_, body); !keys.empty()) {
+  if (const std::vector<PublicKey> keys = keys_enrolled_elsewhere(local_, context_, body); !keys.empty()) {
+    give_up_missed_release(local_, outbox_);
     begin_quarantine(local_, outbox_, keys);
     sort_seats();
   }

@@ -1,17 +1,14 @@
 #include "protocol/sync/missed_release.h"
 
 #include "log/memory_archive.h"
+#include "protocol/epoch/quarantine.h"
 
 namespace driftway {
-namespace {
-
-constexpr Key kAskedIn{Table::kQuarantine, {}, 2};
-
-}  // namespace
 
 MissedRelease::MissedRelease(LocalState& local, Outbox& outbox, Peers& peers)
     : local_(local), outbox_(outbox), peers_(peers) {
-  if (const std::optional<Bytes> stored = local.archive.get(kAskedIn)) asked_in_ = decode<Epoch>(*stored);
+  if (const std::optional<Bytes> stored = local.archive.get(kAskedForReleaseIn))
+    local.asked_for_release_in = decode<Epoch>(*stored);
 }
 
 void MissedRelease::before_skip() {
@@ -20,8 +17,8 @@ void MissedRelease::before_skip() {
   if (local_.quarantine.keys.empty()) return;
   if (kept.held({Kind::kNonce}).empty() && kept.held({Kind::kChange}).empty()) return;
   fetch_.reset();
-  asked_in_ = local_.head.epoch;
-  outbox_.store({kAskedIn, encode(*asked_in_)});
+  local_.asked_for_release_in = local_.head.epoch;
+  outbox_.store({kAskedForReleaseIn, encode(local_.head.epoch)});
 }
 
 void MissedRelease::on_message(LinkId link, const Message& message) {
@@ -29,21 +26,21 @@ void MissedRelease::on_message(LinkId link, const Message& message) {
 }
 
 void MissedRelease::advance(OpenEpoch& open, const Keepers& keepers) {
-  if (!asked_in_ || !local_.caught_up_at) return;
+  if (!local_.asked_for_release_in) return fetch_.reset();
+  if (!local_.caught_up_at) return;
+  const Epoch asked_in = *local_.asked_for_release_in;
   if (!local_.quarantine.keys.empty()) {
     local_.awaits_release = !outbox_.due(*local_.caught_up_at + outbox_.timeouts.silence);
-    if (!fetch_) fetch_.emplace(outbox_, peers_, local_.archive, *asked_in_, true);
+    if (!fetch_) fetch_.emplace(outbox_, peers_, local_.archive, asked_in, true);
     if (!fetch_->advance(keepers) || !open.may_free_keys()) return;
     MemoryArchive fetched;
     fetched.commit(fetch_->writes());
-    if (const auto block = fetched.load<Block>(Table::kBlock, *asked_in_)) {
-      open.free_keys_by(fetched.load<State>(Table::kState, *asked_in_).value(), *block);
+    if (const auto block = fetched.load<Block>(Table::kBlock, asked_in)) {
+      open.free_keys_by(fetched.load<State>(Table::kState, asked_in).value(), *block);
     }
   }
   fetch_.reset();
-  asked_in_.reset();
-  local_.awaits_release = false;
-  outbox_.store({kAskedIn});
+  give_up_missed_release(local_, outbox_);
 }
 
 }  // namespace driftway

@@ -19,7 +19,6 @@ class MissedRelease {
   LocalState& local_;
   Outbox& outbox_;
   Peers& peers_;
-  std::optional<Epoch> asked_in_;
   std::optional<Backfill> fetch_;
 };
 
