@@ -621,3 +621,20 @@ No record shows a fork, a second verdict or a lost `saved`.
 
 After that mend, on 5bdc50f, the first two passed. `liars-everything` ran with them, and failed only a bound that had just been tightened, [by chance](bugs/twin-passes-small-losses.md).
 Under the tighter bounds the runs that had passed still do. The four failures on 4aae634 [now each have a likely cause](bugs/faults-leave-lasting-verdicts.md), shown on new runs.
+
+## The check of release 0.3.0
+
+Seed 1, on one machine of 32 cores that other work shared. **It did not pass, and is incomplete.**
+
+| Part | Commit | Result |
+|---|---|---|
+| `full-everything` | 100dd74 | **Stopped in its second step**, which [asked for an impossible verdict](bugs/full-everything-asks-for-an-impossible-verdict.md). No promise was broken. |
+| The same, with the scenario corrected | 100dd74 | Passed. No epoch accepted over 0.5%. |
+| The same | 5ec90db | Passed. The slowest agreement took 16 s. |
+| The sweep with 256 seats: 16 seeds, 217 epochs | 100dd74 | Passed. The one with 64 seats was stopped unfinished. |
+| The campaign, at a load of up to 260 | 5ec90db | **Three runs failed**: `third-crashes`, `third-bad_disks` and `third-partitions`. Each lost the same five honest relays from a fault to its end. |
+| The campaign, at a load of up to 100 | db5ae9f | **Two runs failed.** `third-partitions` lost those five again, and `third-bad_disks` five others from its first fault on. |
+| The sweep: seeds 100001 to 101000, and 110001 to 111000 with 4 seats | db5ae9f | Passed. 31 and 21 seeds ended in a pause. |
+
+Judged again under the rule of 100dd74, those records lose the same relays in the same epochs, so no later change to the rule is the cause. They look like [the close case](bugs/a-close-case-does-not-recover.md), but their charges were not examined.
+The outages, the deep models and the planted bugs were not run again.
