@@ -89,7 +89,9 @@ BUGS = [
         "protocol/epoch/quarantine.cc",
         "head.hosted ? !is_in_quarantine(local, key) :",
         "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
-        removed="\n  begin_quarantine(local, outbox, keys);",
+        removed="\n  if (keys.empty()) return;\n"
+        "  std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));\n"
+        "  begin_quarantine(local, outbox, keys);",
     ),
     Bug("colluders-not-counted", "protocol/epoch/vote_guard.cc", " + most_colluding_ <", " <"),
     Bug(

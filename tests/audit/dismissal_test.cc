@@ -204,6 +204,26 @@ TEST(Dismissal, OfThreeWhoThenFileNothingDoesNotRefuseTheirTownAfterAFault) {
   EXPECT_EQ(network.verified(run(0), kReykjavik, false), 17);
 }
 
+// A cable fault uses up the town's credit just as three relays with slow lines are dismissed.
+TEST(Dismissal, OfThreeDuringAFaultDoesNotKeepTheirTownRefused) {
+  const auto verified = [](int fault_from) {
+    Network network = Network::with(kReykjavik, 20, 10);
+    network.parameters.epochs_to_dismissal = 8;
+    run_for(network, 4);
+    Judgement judgement;
+    for (int epoch = 0; epoch < 16; ++epoch) {
+      const bool is_slow = epoch >= fault_from && epoch < fault_from + scoring::kDeepestRecord;
+      judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        slow_cable(network, is_slow ? 130 : 0)(from, to, time);
+        if (std::max(from, to) + 3 >= network.sites.size()) add_delay(time, 130);
+      });
+    }
+    return network.verified(judgement, kReykjavik, false);
+  };
+  ASSERT_EQ(verified(0), 17);
+  KNOWN_BUG("dismissal-during-a-fault-refuses-a-town", verified(4) == 17);
+}
+
 // Twelve of the town's 16 witnesses move far away and keep their claim.
 TEST(Dismissal, OfMoversDoesNotRefuseTheirTownAfterAFaultADayLater) {
   Network network = Network::with(kReykjavik, 16, 10);

@@ -136,6 +136,35 @@ TEST(Dodging, ByAMiddleBetweenHonestRelaysAndTheTownGainsNothing) {
             liars_verified_up_the_coast(std::span(kCoast).first(5), {-283, 1533}, kRockhampton) == 0);
 }
 
+// Four colluders in Frankfurt answer its honest relays late. The anchor reaches to Poland, and its core is over 17% of
+// the roster only without the crowd in Tokyo.
+TEST(Dodging, ByShrinkingAnAnchorsCoreGetsNoTownRefused) {
+  const auto verified = [](int in_tokyo) {
+    Network network(0);
+    network.add_many(35, kFrankfurt, kFrankfurt.position, kFounder);
+    for (const Claim& town : std::to_array<Claim>({kCities[3],
+                                                   {{'D', 'E'}, {512, 68}},
+                                                   {{'B', 'E'}, {508, 44}},
+                                                   {{'D', 'E'}, {495, 111}},
+                                                   {{'C', 'Z'}, {501, 144}},
+                                                   kCities[8],
+                                                   {{'P', 'L'}, {501, 199}},
+                                                   {{'H', 'U'}, {475, 190}},
+                                                   kCities[11]}))
+      network.add_many(20, town, town.position, kFounder);
+    for (const std::size_t city : {2, 9, 14, 16, 18})
+      network.add_many(135, kCities[city], kCities[city].position, kFounder);
+    network.add_many(in_tokyo, kCities[19], kCities[19].position, kFounder);
+    const std::uint32_t first = network.add_many(4, kFrankfurt, kFrankfurt.position, kFounder);
+    const Judgement judgement = network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (std::max(from, to) >= first && std::min(from, to) < 35) time = RoundTrip::of(time.time() + Milliseconds{25});
+    });
+    return std::ranges::count(std::span(judgement.findings).first(35), Status::kVerified, &Finding::status);
+  };
+  ASSERT_EQ(verified(0), 35);
+  KNOWN_BUG("anchor-without-a-core-loses-towns", verified(330) == 35);
+}
+
 // The chain's end is the only part of the anchor within 1,000 km of the town, whose routes abroad are slow. The flood
 // leaves the honest few pairs with each other.
 TEST(Dodging, ByAnOutpostOfTheAnchorDoesNotMakeWitnessesLookCongested) {
