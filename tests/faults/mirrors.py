@@ -32,6 +32,8 @@ class MirrorsTest(NetworkTest):
 
     def setUp(self) -> None:
         super().setUp()
+        # libfaketime names its shared memory by process id, and other tests have the same ids.
+        run("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
         run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released/rule1.tar.xz")
         settings = self.folder / "node-0/node.toml"
         settings.write_text(re.sub(r'"/tmp/[^"]*/node-\d/', '"', settings.read_text()))

@@ -344,6 +344,24 @@ TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatWasInArrears) {
   expect_to_stay_in_quarantine(scene, first);
 }
 
+// The arrears begin and end within the skip, so only the last block shows the other disk, by its list.
+TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatHasSignedAListSince) {
+  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  const HostedRelay relay = scene.node(0).installation.settings.relays.front();
+  scene.run_epochs(1);
+  const Disk first = lose_a_disk_in_quarantine(scene);
+  scene.run_epochs(1);
+  unlist(scene, relay);
+  empty_disk(scene, 0);
+  scene.run_epochs(2);
+  scene.list(relay);
+  while (scene.enrolled(relay.description.id)->arrears > 1) scene.run_epochs(1);
+  scene.node(1).kill();
+  scene.run_epochs(1);
+  scene.node(1).start();
+  expect_to_stay_in_quarantine(scene, first);
+}
+
 // Its enrolment frees a key that has no slot, so the other disk needs no nonce.
 TEST(Quarantine, ADiskThatComesBackAbstainsWithAKeyThatAnotherHasEnrolledAgain) {
   Scene scene({.term_epochs = 20});

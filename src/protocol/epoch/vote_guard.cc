@@ -178,6 +178,7 @@ void VoteGuard::check_final_parts(const Body& body, const BySection<Bitmap>& poo
   }
   const auto unknown = [&](Section section) { return slots_of(body[section]) - pooled[section]; };
   for (const std::uint32_t relay : unknown(Section::kNonces).members()) on_foreign_nonce({relay});
+  if (!(held_back_ & unknown(Section::kLists)).empty()) give_up_missed_release(local_, outbox_);
   if (!(free_ & unknown(Section::kLists)).empty()) on_forgotten_signature("a list");
 }
 
