@@ -11,7 +11,7 @@ constexpr std::uint32_t kPopularNodes = 3;
 constexpr double kPopularShare = 0.8;  // Of the first tries.
 constexpr int kTries = 8;
 constexpr Milliseconds kBetweenTries{250};
-constexpr Seconds kLongestDownload{10};
+constexpr Seconds kLongestClientDownload{10};
 
 }  // namespace
 
@@ -30,7 +30,7 @@ Surge run_clients(const Layout& layout, NodeIndex node, Epoch epoch, std::string
       if (tried > 0) std::this_thread::sleep_for(kBetweenTries);
       const bool popular = tried == 0 && dice.chance(kPopularShare);
       const NodeIndex server = dice.below(popular ? std::min(kPopularNodes, plan.nodes()) : plan.nodes());
-      body = try_download(layout.public_http(server), verdict_path(epoch), kLongestDownload);
+      body = try_download(layout.public_http(server), verdict_path(epoch), kLongestClientDownload);
     }
     if (!body) {
       ++surge.failed;

@@ -3,7 +3,6 @@
 #include <csignal>
 #include <deque>
 
-#include "base/clock.h"
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
 #include "lab/cluster/calibration.h"
@@ -20,8 +19,6 @@ constexpr long kLookNanoseconds = 100'000'000;
 constexpr Seconds kBetweenProgressLines{10};
 
 using Crew = std::deque<Supervisor>;
-
-WallTime now() { return SystemClock().now().wall; }
 
 // Takes SIGINT and SIGTERM away from this thread and from those that it starts.
 class Interruption {

@@ -2,7 +2,6 @@
 
 #include <csignal>
 
-#include "base/clock.h"
 #include "files/whole_file.h"
 #include "lab/cluster/download.h"
 #include "lab/cluster/failed_epoch.h"
@@ -20,7 +19,6 @@ constexpr Seconds kLongestDownload{5};
 constexpr Seconds kLongestShutdown{20};
 constexpr std::uint32_t kMostCrashes = 3;
 
-WallTime now() { return SystemClock().now().wall; }
 Milliseconds time_of(double seconds) { return Milliseconds{std::llround(seconds * 1000)}; }
 
 NodeRecord record_so_far(const Network& network, NodeIndex node, const NodePaths& paths) {

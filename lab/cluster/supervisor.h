@@ -7,12 +7,15 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.h"
 #include "lab/cluster/clients.h"
 #include "lab/cluster/inspector.h"
 #include "lab/cluster/node_status.h"
 #include "lab/cluster/process.h"
 
 namespace driftway::lab {
+
+inline WallTime now() { return SystemClock().now().wall; }
 
 // How far a supervisor has got.
 struct Sighting {

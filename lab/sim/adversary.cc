@@ -6,21 +6,21 @@ namespace driftway::sim {
 namespace {
 
 constexpr std::size_t kEpochsRemembered = 3;
-constexpr std::array kNames{"stall",        "echo-votes",   "false-lists",        "equivocate",     "drop-country",
-                            "slip-in-late", "hide-block",   "false-dealings",     "false-openings", "two-reports",
-                            "fill-queue",   "false-nonces", "lie-about-progress", "never-deliver",  "reconnect",
-                            "garbage",      "replay",       "request-flood",      "guests"};
-static_assert(kNames.size() == static_cast<std::size_t>(Trick::kLast) + 1);
+constexpr std::array kTrickNames{"stall",        "echo-votes",   "false-lists",        "equivocate",     "drop-country",
+                                 "slip-in-late", "hide-block",   "false-dealings",     "false-openings", "two-reports",
+                                 "fill-queue",   "false-nonces", "lie-about-progress", "never-deliver",  "reconnect",
+                                 "garbage",      "replay",       "request-flood",      "guests"};
+static_assert(kTrickNames.size() == static_cast<std::size_t>(Trick::kLast) + 1);
 
 }  // namespace
 
 std::vector<Trick> all_tricks() {
-  std::vector<Trick> tricks(kNames.size());
+  std::vector<Trick> tricks(kTrickNames.size());
   for (std::size_t trick = 0; trick < tricks.size(); ++trick) tricks[trick] = static_cast<Trick>(trick);
   return tricks;
 }
 
-std::string_view to_string(Trick trick) { return kNames.at(static_cast<std::size_t>(trick)); }
+std::string_view to_string(Trick trick) { return kTrickNames.at(static_cast<std::size_t>(trick)); }
 
 Adversary::Adversary(Simulation& its_simulation, TrickMix its_mix)
     : simulation(its_simulation), mix(std::move(its_mix)), secret_(simulation.timeline.dice.next()) {

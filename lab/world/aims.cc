@@ -11,7 +11,7 @@ namespace {
 
 using Odds = std::vector<double>;  // By site.
 
-constexpr double kNeighbourKm = 300;
+constexpr double kCrowdKm = 300;
 constexpr double kFewestInTarget = 5;  // Honest relays of a country that is worth claiming.
 constexpr double kFewestInProven = 30;
 constexpr std::size_t kLoneliest = 80;
@@ -30,7 +30,7 @@ class Planner {
       if (crowd[site] == 0) continue;
       in_country_[country(site)] += crowd[site];
       for (SiteIndex other = 0; other < world.size(); ++other) {
-        if (world.km(site, other) < kNeighbourKm) neighbours_[other] += crowd[site];
+        if (world.km(site, other) < kCrowdKm) neighbours_[other] += crowd[site];
       }
     }
   }
@@ -174,7 +174,7 @@ class Planner {
   Choices& choices_;
   Dice& dice_;
   const double honest_;
-  Odds neighbours_;  // The honest within kNeighbourKm.
+  Odds neighbours_;  // The honest within kCrowdKm.
   std::map<Country, double> in_country_;
 };
 

@@ -20,9 +20,9 @@ struct InheritOptions {
 };
 
 // Takes a damaged value for a missing one. No node may start on this folder again, so --recover is no advice here.
-class OldStore final : public Archive {
+class InheritedStore final : public Archive {
  public:
-  OldStore(const std::filesystem::path& folder, std::uint8_t format) try
+  InheritedStore(const std::filesystem::path& folder, std::uint8_t format) try
       : folder_(folder.string()), format_(format), store_(open_archive(folder, format)) {
     store_->get({Table::kHead});
   } catch (const Damaged&) {
@@ -51,7 +51,7 @@ class OldStore final : public Archive {
 void inherit_from(const InheritOptions& options, const auto& old_network, std::uint8_t format) {
   const NodeConfig config = read_config(options.config);
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
-  const OldStore old(options.data, format);
+  const InheritedStore old(options.data, format);
   check_network_of(old, options.data, old_network.id);
   const std::unique_ptr<Store> store = open_data_folder(config, *network, std::nullopt);
   write_output(

@@ -11,14 +11,14 @@ namespace {
 
 // Counts go to two pages in turn, so a write that is cut short leaves the one before. Each is written whole, so that
 // the kernel need not read it first.
-constexpr std::size_t kPageBytes = 4096;
+constexpr std::size_t kMarkBytes = 4096;
 
 Bytes page_of(const Synced& synced) {
   Writer writer;
   writer.put(synced);
   writer.put(hash_of("commits", synced));
   Bytes page = writer.take();
-  page.resize(kPageBytes);
+  page.resize(kMarkBytes);
   return page;
 }
 
@@ -29,8 +29,8 @@ std::optional<Synced> read_commit_mark(const std::filesystem::path& file) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(std::fopen(file.c_str(), "re"), std::fclose);
   expect(stream != nullptr, "open", file);
   std::optional<Synced> highest;
-  for (const std::size_t offset : {std::size_t{0}, kPageBytes}) {
-    Bytes page(kPageBytes);
+  for (const std::size_t offset : {std::size_t{0}, kMarkBytes}) {
+    Bytes page(kMarkBytes);
     if (pread(fileno(stream.get()), page.data(), page.size(), static_cast<off_t>(offset)) < 0) {
       throw Unreadable("cannot read {}: {}", file.string(), std::generic_category().message(errno));
     }
@@ -49,7 +49,7 @@ CommitMark::~CommitMark() { close(descriptor_); }
 
 void CommitMark::set(const Synced& synced) const {
   const Bytes page = page_of(synced);
-  const auto offset = static_cast<off_t>(synced.commits % 2 * kPageBytes);
+  const auto offset = static_cast<off_t>(synced.commits % 2 * kMarkBytes);
   expect(pwrite(descriptor_, page.data(), page.size(), offset) == std::ssize(page), "write", file_);
   expect(fdatasync(descriptor_) == 0, "sync", file_);
 }

@@ -31,19 +31,19 @@ const MemoryArchive& store() {
   return longest;
 }
 
-void run_genesis(ByteView input) {
+void run_old_genesis(ByteView input) {
   const format1::Network old(input);
   old.first_committee();
   relaunched(format1::upgraded(old.genesis), {.roster = format1::upgraded(old.genesis.founders)}, {}, {});
 }
 
-void run_export(ByteView input) {
+void run_old_export(ByteView input) {
   const format1::Export exported = format1::Export::from_file(input);
   const std::optional<Bytes> verdict = format1::check_export(network(), exported).stored.verdict;
   expect(!verdict || verdict == store().get({Table::kVerdict, exported.epoch}), "an export gave another verdict");
 }
 
-void run_table(ByteView input) {
+void run_old_table(ByteView input) {
   static const MemoryArchive other = format1::store_of("ben", 0);
   MemoryArchive altered = store();
   const auto key = take_head<Key>(input);
@@ -52,7 +52,7 @@ void run_table(ByteView input) {
                    {.accept_loss_from = format1::last_sealed(store()) + 1});
 }
 
-std::vector<Bytes> table_seeds() {
+std::vector<Bytes> old_table_seeds() {
   std::vector<Bytes> seeds;
   for (const auto& [key, value] : store().values) {
     if (key.table == Table::kHead || key.epoch >= format1::last_sealed(store())) seeds.push_back(with_head(key, value));
@@ -60,11 +60,11 @@ std::vector<Bytes> table_seeds() {
   return seeds;
 }
 
-std::vector<Bytes> export_seeds() {
+std::vector<Bytes> old_export_seeds() {
   return {fixture("exported.epoch"), encode(format1::export_of(network(), store(), format1::last_sealed(store())))};
 }
 
-void run_verdict(ByteView input) {
+void run_old_verdict(ByteView input) {
   for (const std::string_view format : {"csv", "json", "geojson"}) format1::verdict_as(format, input);
 }
 
@@ -72,10 +72,10 @@ void run_verdict(ByteView input) {
 
 void add_format1_targets(Targets& targets) {
   const auto file = [](const char* name) { return [=] { return std::vector<Bytes>{fixture(name)}; }; };
-  targets.push_back({"format1_genesis", file("genesis.bin"), run_genesis, Mutator::mutated<format1::Genesis>});
-  targets.push_back({"format1_export", export_seeds, run_export, Mutator::mutated<format1::Export>});
-  targets.push_back({"format1_table", table_seeds, run_table});
-  targets.push_back({"format1_verdict", file("verdict.bytes"), run_verdict, Mutator::mutated<format1::Verdict>});
+  targets.push_back({"format1_genesis", file("genesis.bin"), run_old_genesis, Mutator::mutated<format1::Genesis>});
+  targets.push_back({"format1_export", old_export_seeds, run_old_export, Mutator::mutated<format1::Export>});
+  targets.push_back({"format1_table", old_table_seeds, run_old_table});
+  targets.push_back({"format1_verdict", file("verdict.bytes"), run_old_verdict, Mutator::mutated<format1::Verdict>});
 }
 
 }  // namespace driftway::fuzz

@@ -1,9 +1,10 @@
 #include "protocol/epoch/dealer.h"
 
+#include "protocol/epoch/topics.h"
+
 namespace driftway {
 namespace {
 
-constexpr Topic kDealings{Kind::kDealing};
 // Jobs wait in one queue, and after a stall every seat deals at once: seconds of work that a vote must not wait behind.
 constexpr std::size_t kMostVerifiedAtOnce = 2;
 

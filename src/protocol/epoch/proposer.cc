@@ -1,11 +1,11 @@
 #include "protocol/epoch/proposer.h"
 
 #include "log/inclusion.h"
+#include "protocol/epoch/topics.h"
 
 namespace driftway {
 namespace {
 
-constexpr Topic kProposals{Kind::kProposal};
 constexpr Milliseconds kBetweenTriesToPropose{50};
 constexpr std::size_t kLeastPercentSaved = 95;  // Of the leader's reports. A few always come just at the cutoff.
 // By then, what a list names and nobody has delivered may have gone with its member's disk.

@@ -1,9 +1,9 @@
 #include "protocol/epoch/reporter.h"
 
+#include "protocol/epoch/topics.h"
+
 namespace driftway {
 namespace {
-
-constexpr Topic kReports{Kind::kReport};
 
 ProbeTask task_of(const Context& context, RelayIndex relay) {
   const Entry& own = context.state.roster[relay.value].entry;

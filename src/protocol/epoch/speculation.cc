@@ -1,10 +1,10 @@
 #include "protocol/epoch/speculation.h"
 
+#include "protocol/epoch/topics.h"
+
 namespace driftway {
 namespace {
 
-constexpr Topic kReports{Kind::kReport};
-constexpr Topic kDealings{Kind::kDealing};
 constexpr int kMostProposalsPrepared = 2;  // Faulty leaders can propose blocks that never become final.
 
 bool matches(Section section, const Bitmap& expected, const Block& block, const BySection<Bitmap>& pooled) {

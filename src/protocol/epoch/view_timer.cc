@@ -1,9 +1,10 @@
 #include "protocol/epoch/view_timer.h"
 
+#include "protocol/epoch/topics.h"
+
 namespace driftway {
 namespace {
 
-constexpr Topic kProposals{Kind::kProposal};
 constexpr Topic kLists{Kind::kList};
 constexpr Seconds kLongestListLag{1};
 
