@@ -10,6 +10,7 @@
 namespace driftway {
 
 // Calls work(0) to work(count - 1) on up to `threads` threads, this one among them, and passes on an exception.
+// Under a limit on tasks it goes on with the threads that it gets.
 template <typename Work>
 void in_parallel(std::size_t count, std::size_t threads, const Work& work) {
   std::atomic<std::size_t> next = 0;
@@ -17,7 +18,8 @@ void in_parallel(std::size_t count, std::size_t threads, const Work& work) {
     for (std::size_t index = next++; index < count; index = next++) work(index);
   };
   std::vector<std::future<void>> others;
-  while (others.size() + 1 < std::min(threads, count)) others.push_back(std::async(std::launch::async, take_turns));
+  constexpr std::launch kOnAThreadIfOneIsLeft = std::launch::async | std::launch::deferred;
+  while (others.size() + 1 < std::min(threads, count)) others.push_back(std::async(kOnAThreadIfOneIsLeft, take_turns));
   take_turns();
   for (std::future<void>& other : others) other.get();
 }

@@ -1,6 +1,8 @@
 #include "base/parallel.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <latch>
 #include <numeric>
@@ -36,6 +38,21 @@ TEST(Parallel, PassesOnWhatAnyThreadThrows) {
     };
     EXPECT_THROW(in_parallel(2, 2, work), std::bad_alloc);
   }
+}
+
+[[noreturn]] void exit_with_calls_made_where_no_thread_can_start() {
+  constexpr uid_t kNobody = 65534;
+  std::ignore = setuid(kNobody);  // Root is exempt from the limit.
+  const rlimit none{};
+  setrlimit(RLIMIT_NPROC, &none);
+  std::atomic<int> calls = 0;
+  in_parallel(42, 8, [&](std::size_t /*index*/) { ++calls; });
+  std::_Exit(calls);
+}
+
+TEST(ParallelDeathTest, DoesTheWorkAloneUnderALimitOnTasks) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_with_calls_made_where_no_thread_can_start(), testing::ExitedWithCode(42), "");
 }
 
 }  // namespace
