@@ -23,7 +23,7 @@ struct Options {
   Case first{.seed = 0};
   MeshFiles mesh;
   RuleChoice rule;
-  std::vector<std::string> families;
+  std::vector<std::string> families{std::string(kUsualGroup)};
   std::uint32_t seeds = 20;
   std::uint32_t jobs = std::thread::hardware_concurrency();
   std::uint32_t more_epochs = 0;
@@ -36,7 +36,8 @@ struct Options {
   std::vector<Case> cases() const {
     std::vector<Case> all;
     for (const Family& family : driftway::families()) {
-      if (families.empty() ? !family.usual : std::ranges::count(families, family.name) == 0) continue;
+      const auto names_it = [&](const std::string& name) { return name == family.name || name == family.group; };
+      if (std::ranges::none_of(families, names_it)) continue;
       for (std::uint32_t number = 0; number < seeds; ++number) {
         all.push_back(first);
         all.back().family = family.name;
@@ -123,15 +124,20 @@ void check_long_run(const Options& options) {
 }
 
 void list_choices() {
-  std::string text = "--family: the operator\n";
-  for (const Family& family : families()) {
-    text += fmt::format("  {:15}{}{}\n", family.name, family.meaning, family.usual ? "" : " (only when named)");
+  std::string text = "--family: the operator. The name of a group stands for all of its families.\n";
+  for (std::string_view group; const Family& family : families()) {
+    if (std::exchange(group, family.group) != family.group) text += fmt::format("{}\n", group);
+    text += fmt::format("  {:15}{}\n", family.name, family.meaning);
   }
-  text += "\n--set NAME=VALUE\n";
+  text += "\n--set NAME=VALUE, or NAME=VALUE/VALUE for the seed to draw one\n";
   for (const Choice& choice : vocabulary()) {
     const std::string values =
         choice.least == choice.most ? std::string(choice.values) : fmt::format("{} to {}", choice.least, choice.most);
     text += fmt::format("  {:15}{}{}{}\n", choice.name, choice.meaning, values.empty() ? "" : ": ", values);
+  }
+  text += '\n';
+  for (const Preset& preset : presets()) {
+    if (!preset.settings.empty()) text += fmt::format("{}={} sets {}\n", preset.choice, preset.value, preset.settings);
   }
   write_output(text);
 }
@@ -161,7 +167,7 @@ void add_jobs(CLI::App& command, Options& options) {
 }
 
 void add_many_cases(CLI::App& command, Options& options) {
-  command.add_option("--family", options.families, "By default, the 14 usual ones")->check(is_family());
+  command.add_option("--family", options.families, "Families, or groups of them")->check(is_family_or_group());
   command.add_option("--first-seed", options.first.seed);
   command.add_option("--seeds", options.seeds, "Cases in each family")->check(CLI::Range(1, 100'000));
   add_jobs(command, options);

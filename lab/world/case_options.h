@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <set>
 
 #include "lab/world/plot.h"
 
@@ -19,6 +20,12 @@ inline CLI::Validator between(double least, double most) {
 inline CLI::Validator is_family() {
   std::vector<std::string> names(families().size());
   std::ranges::transform(families(), names.begin(), &Family::name);
+  return CLI::IsMember(names);
+}
+
+inline CLI::Validator is_family_or_group() {
+  std::set<std::string> names;
+  for (const Family& family : families()) names.insert({std::string(family.name), std::string(family.group)});
   return CLI::IsMember(names);
 }
 

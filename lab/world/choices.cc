@@ -12,7 +12,11 @@
 namespace driftway {
 namespace {
 
+constexpr char kOr = '/';
+
 constexpr Choice kVocabulary[] = {
+    {"world", "World: how hard the Internet is. Each value stands for several of the settings below",
+     "kind rough wild varied"},
     {"routes", "World: delays are drawn, or come from the measured hosts", "drawn measured"},
     {"stretch", "World: multiplies each route's excess over light in fibre", "", 0.1, 10},
     {"detoured", "World: the share of provider pairs that meet far away", "", 0, 1},
@@ -22,20 +26,39 @@ constexpr Choice kVocabulary[] = {
     {"mistaken", "World: the share of the honest whose claim is wrong", "", 0, 1},
     {"churn", "World: the share of the honest who are replaced in each epoch", "", 0, 1},
     {"outages", "World: 0 keeps every relay up and reporting", "", 0, 1},
+    {"transit", "World: the share of the providers that reach most others through a distant carrier", "", 0, 1},
+    {"backhauled", "World: the share of the providers that meet many others in another town", "", 0, 1},
+    {"slowed", "World: the share of the countries whose routes abroad are slow, for four epochs at a time", "", 0, 1},
+    {"evening", "World: the share of the homes that are busy in the evening", "", 0, 1},
+    {"starved", "World: the share of the providers whose machines are 20 to 200 ms slow in an epoch", "", 0, 1},
+    {"rerouted", "World: the share of the routes that change in each epoch", "", 0, 1},
+    {"drift", "World: the ms by which a usual provider's delay rises and falls over days", "", 0, 100},
+    {"rehomed", "World: the share of the honest who change provider in each epoch, and keep key and claim", "", 0, 1},
+    {"next-town", "World: the share of the honest who name a town up to 80 km away", "", 0, 1},
+    {"remote", "World: a country's size is its census to this power, so less means more remote relays", "", 0, 2},
+    {"history", "World: only this share of the relays that were there before the launch have standing", "", 0, 1},
     {"struck", "World: the share of the relays that one wide fault strikes", "", 0, 1},
     {"struck-from", "World: that fault's first epoch", "", 1, 1e6},
+    {"struck-for", "World: the epochs that it lasts, if it ends", "", 1, 1e6},
     {"struck-in", "World: it strikes relays anywhere, or those nearest to one", "anywhere region"},
-    {"struck-by", "World: they answer only each other, file no report, or are congested", "partition mute congestion"},
+    {"struck-by", "World: they answer only each other, file no report, are congested or are down",
+     "partition mute congestion down"},
     {"struck-pairs", "World: the share of their pairs with the rest that a partition spoils", "", 0, 1},
     {"struck-ms", "World: what congestion adds to each of their round trips", "", 0, 1000},
     {"hub", "World: one town holds this share of the relays", "", 0, 0.99},
     {"cities", "World: all relays are in so many towns", "", 1, 50},
 
+    {"colluding", "The share of the relays that collude, in place of 15%", "", 0, 0.99},
     {"aim", "Which towns the operator claims, and why",
      "none spread flood thin empty mixed lone easy escorted bait denial"},
     {"then", "The aim behind the liars who are spread out, if it is mixed", "flood thin empty"},
-    {"start", "How it begins", "founders newcomers changers learners movers"},
+    {"start", "How it begins", "founders newcomers changers learners movers siege sleepers visitors claimers"},
     {"calm", "Epochs before it begins, unless it is by founders", "", 1, 1e6},
+    {"after", "Epochs that are played after the one in which it begins", "", 0, 1e6},
+    {"pace", "The share of the liars who begin in each epoch", "0.1 0.3 1", 0.001, 1},
+    {"dark", "The share of the honest near its towns who go dark", "0 0.5 1", 0, 1},
+    {"dark-after", "Epochs from its beginning to that outage", "0 1 2", 0, 1e6},
+    {"dark-for", "Epochs that the outage lasts, in place of three", "", 1, 1e6},
     {"lasts", "Epochs after which those who take part leave", "", 1, 1e6},
     {"share", "The share of the colluders who take part", "0.02 0.04 0.1 0.25 0.6 1", 0, 1},
     {"count", "Their number, in place of that share", "", 0, 1e6},
@@ -50,8 +73,13 @@ constexpr Choice kVocabulary[] = {
     {"region", "The radius of the region that it baits, in km", "100 300 700 2500", 1, 20100},
     {"draw", "Draws the towns and machines afresh", "0 1 2 3 4 5 6 7 8 9", 0, 1e9},
 
+    {"liars", "Careful liars answer every probe, pad fully and take the best host", "any careful"},
     {"rent", "Where liars can rent a host: at 120 sites, or at all", "some all"},
     {"hosts", "Which they take: the one that imitates the claim best, the nearest, or any", "best edge any"},
+    {"peered", "1: liars avoid providers that have a distant carrier or are backhauled", "0 1", 0, 1},
+    {"luck", "The share of its routes' excess over light that a liar's host saves", "", 0, 1},
+    {"padded", "1: before they move, liars show other towns the times that they will have", "0 1", 0, 1},
+    {"creep", "Before they move, liars near those times by so many ms in each epoch, toward all", "1 2 3 6", 0, 1000},
     {"least-km", "From the claim to the host", "", 0, 20100},
     {"most-km", "From the claim to the host", "", 0, 20100},
     {"foreign", "1: the host is in another country", "", 0, 1},
@@ -65,11 +93,13 @@ constexpr Choice kVocabulary[] = {
     {"groups", "They split into so many groups, which forge times only within each", "1 4 30", 1, 1000},
     {"outposts", "The share who claim the nearest site that is 100 to 400 km from their town", "0 0.05 0.3", 0, 1},
     {"helped", "1: colluders who take no part still vouch for them", "0 1", 0, 1},
+    {"stall", "Colluders who take no part delay partners over 500 km away by so many ms", "", 0, 1000},
     {"scatter", "Their claims are moved by up to so many degrees", "0 0.1 0.25", 0, 1},
 
     {"victims", "The share of the honest near its towns whom it slanders", "0 0.12 0.4 1", 0, 1},
     {"reach", "Only colluders within so many km of a victim do", "300 1500 20100", 0, 20100},
-    {"slander", "They delay the victim, ignore it, or time it as if it were elsewhere", "slow silent decoy"},
+    {"slander", "They delay the victim, ignore it, time it as if it were elsewhere, or report that it beat light",
+     "slow silent decoy hasty"},
     {"delay", "How long they delay it, in ms", "5 15 40 200", 0, 1000},
 };
 
@@ -109,7 +139,9 @@ Settings parse_settings(std::span<const std::string> assignments) {
       const std::string name = assignment.substr(0, equals);
       const Choice* choice = std::ranges::find(kVocabulary, name, &Choice::name);
       require(choice != std::end(kVocabulary), "there is no such choice; `driftway-lab choices` lists them");
-      check(*choice, settings[name] = assignment.substr(equals + 1));
+      const std::vector<std::string> values = split(settings[name] = assignment.substr(equals + 1), kOr);
+      require(!values.empty(), "it has no value");
+      for (const std::string& value : values) check(*choice, value);
     } catch (const Invalid& cause) {
       throw Error("--set {}: {}", quoted_text(assignment), cause.what());
     }
@@ -125,8 +157,9 @@ std::string to_string(const Settings& settings) {
 
 std::string Choices::word(std::string_view name, std::span<const std::string> options) {
   const auto set = settings_.find(name);
-  return made_[std::string(name)] =
-             set != settings_.end() ? set->second : options[Dice{key_, key_of_name(name)}.below(options.size())];
+  const std::vector<std::string> given = set == settings_.end() ? std::vector<std::string>{} : split(set->second, kOr);
+  if (!given.empty()) options = given;
+  return made_[std::string(name)] = options[Dice{key_, key_of_name(name)}.below(options.size())];
 }
 
 double Choices::between(std::string_view name, double least, double most) {

@@ -30,7 +30,7 @@ class Choices {
  public:
   Choices(std::uint64_t key, Settings settings) : key_(key), settings_(std::move(settings)) {}
 
-  // Each gives the setting if there is one, and else draws evenly.
+  // Each draws evenly from the setting, which may list values as in 1/2/3, or else from the options.
   std::string word(std::string_view name, std::span<const std::string> options);
   std::string word(std::string_view name, std::string_view options) { return word(name, split(options, ' ')); }
   double number(std::string_view name, std::string_view options) { return std::stod(word(name, options)); }

@@ -4,15 +4,23 @@
 
 namespace driftway {
 
+std::vector<Subject> BuiltInRule::subjects_of(const StudyRoster& roster) const {
+  std::vector<Subject> subjects = state_.subjects_of(roster);
+  for (std::size_t row = 0; row < has_history_.size(); ++row) {
+    if (!has_history_[row]) subjects[row].standing = {};
+  }
+  return subjects;
+}
+
 Schedule BuiltInRule::schedule(const StudyRoster& roster, const Digest& beacon) {
-  return draw_schedule(parameters_, state_.subjects_of(roster), beacon);
+  return draw_schedule(parameters_, subjects_of(roster), beacon);
 }
 
 std::vector<Finding> BuiltInRule::judge(const StudyRoster& roster, const Schedule& schedule,
                                         const Measurements& measurements) {
-  Judgement judgement =
-      driftway::judge(parameters_, state_.subjects_of(roster), schedule, measurements, state_.next_epoch());
+  Judgement judgement = driftway::judge(parameters_, subjects_of(roster), schedule, measurements, state_.next_epoch());
   state_.record(roster, judgement.standings);
+  has_history_.clear();
   return std::move(judgement.findings);
 }
 
@@ -32,6 +40,11 @@ std::vector<Finding> play(Plot& plot, Rule& rule, Epoch last, const std::functio
     const Scenario& scenario = plot.advance(findings);
     const std::vector<std::uint32_t> listed = scenario.listed();
     const StudyRoster roster = roster_of(scenario);
+    if (epoch == Epoch{1} && scenario.world->habits().history < 1) {
+      std::vector<bool> has_history;
+      for (const std::uint32_t relay : listed) has_history.push_back(scenario.cast[relay].veteran);
+      rule.launch(has_history);
+    }
     const Digest beacon = hash_of("lab beacon", scenario.world->key(), epoch);
     const Schedule schedule = rule.schedule(roster, beacon);
     const Measurements measurements = scenario.measure(schedule, epoch);

@@ -12,6 +12,9 @@ class Rule {
  public:
   virtual ~Rule() = default;
 
+  // Comes before the first schedule, by row of the first roster. Only those with a history start with standing.
+  virtual void launch(const std::vector<bool>& /*has_history*/) {}
+
   virtual Schedule schedule(const StudyRoster& roster, const Digest& beacon) = 0;
 
   // In step with the roster. Empty if the epoch is incomplete.
@@ -22,12 +25,16 @@ class Rule {
 // The rule of this build, as `driftway-audit schedule` and `judge` run it.
 class BuiltInRule final : public Rule {
  public:
+  void launch(const std::vector<bool>& has_history) override { has_history_ = has_history; }
   Schedule schedule(const StudyRoster& roster, const Digest& beacon) override;
   std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
                              const Measurements& measurements) override;
   const StudyState& state() const { return state_; }
 
  private:
+  std::vector<Subject> subjects_of(const StudyRoster& roster) const;
+
+  std::vector<bool> has_history_;  // Empty after the first epoch.
   const AuditParameters parameters_ = AuditParameters::built_in();
   StudyState state_;
 };

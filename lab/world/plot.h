@@ -2,34 +2,26 @@
 #pragma once
 
 #include "lab/world/aims.h"
+#include "lab/world/families.h"
 #include "lab/world/scenario.h"
 
 namespace driftway {
 
-struct Family {
-  std::string_view name;
-  std::string_view meaning;
-  std::string_view aims;  // The options of three choices.
-  std::string_view starts = "founders";
-  std::string_view shares = "1 1 1 0.6";
-  std::string_view settings;
-  bool usual = true;  // The others are played only when named.
+// Where a colluder who will take part is before the attack begins.
+enum class Waiting : std::uint8_t {
+  kElsewhere,  // Truthful, wherever it was drawn. It then takes a new key.
+  kUnlisted,
+  kInTown,
+  kInTownSoon,  // It joins there in the second epoch.
+  kAtHost,      // Truthful, at the host from which it will lie. It keeps its key.
 };
 
-std::span<const Family> families();
-
-// All that defines a world and a plot.
-struct Case {
-  std::string family = "spread";
-  std::uint64_t seed = 1;
-  std::uint32_t relays = 9000;
-  std::optional<double> colluding_share;  // By default kPromisedColludingShare, or none if the operator has no aim.
-  Settings settings;
-  std::shared_ptr<const Routes> mesh;
-  bool fixed_roster = false;  // Nobody joins, leaves, changes a claim or is down, so a late attack is by movers.
+// A value of the choice `start`.
+struct Start {
+  std::string_view name = "founders";
+  Waiting liars = Waiting::kElsewhere;
+  Waiting escorts = Waiting::kElsewhere;
 };
-
-Settings settings_of(const Case& which);  // With those of its family.
 
 class Plot {
  public:
@@ -39,7 +31,7 @@ class Plot {
 
   Epoch begins() const { return begins_; }
   std::optional<Epoch> ends() const { return ends_; }  // The first epoch without those who took part.
-  Epoch usual_last_epoch() const { return begins_ + (start_ == "founders" ? 3 : 4); }
+  Epoch usual_last_epoch() const;
   const Settings& choices() const { return choices_.made(); }
   std::size_t helpers() const;  // The colluders who take part, or vouch for those who do.
 
@@ -53,14 +45,21 @@ class Plot {
     SiteIndex town = 0;
     std::int32_t squad = 0;
     bool lies = false;
+    Waiting waiting = Waiting::kElsewhere;
   };
 
   void choose_victims(bool denial);
   SiteIndex outpost_of(SiteIndex town) const;
+  std::vector<bool> sites_near_its_towns() const;
+  void renew_the_honest();
   void open();
-  void begin();
-  void settle(const Member& member);
-  void hide(std::uint32_t relay, SiteIndex town, bool keep_claim);
+  void rehearse(const Member& member);
+  void proceed(const Member& member);
+  void begin(const Member& member);
+  void darken();
+  void settle(std::uint32_t relay, SiteIndex town);
+  Placement host_at(const Hideout& hideout);
+  void hide(std::uint32_t relay, SiteIndex town, Waiting waited);
   void retry(std::span<const Finding> last);
   Placement scattered(Placement machine);
 
@@ -70,7 +69,7 @@ class Plot {
   std::vector<double> crowd_;  // By site: the honest relays at the start.
   Hideouts hideouts_;
   std::vector<Member> members_;
-  std::string start_ = "founders";
+  Start start_;
   Epoch begins_{1};
   std::optional<Epoch> ends_;
   Epoch epoch_;
@@ -86,6 +85,16 @@ class Plot {
   double groups_ = choices_.number("groups", "1");
   double outposts_ = choices_.number("outposts", "0");
   bool helped_ = choices_.number("helped", "0 0 1") > 0;
+  std::optional<double> after_ = choices_.if_set("after");
+  double pace_ = choices_.if_set("pace").value_or(1);
+  bool peered_ = choices_.if_set("peered") > 0;
+  double luck_ = choices_.if_set("luck").value_or(0);
+  bool padded_ = choices_.if_set("padded") > 0;
+  double creep_ms_ = choices_.if_set("creep").value_or(0);
+  double stall_ms_ = choices_.if_set("stall").value_or(0);
+  double dark_ = choices_.if_set("dark").value_or(0);
+  double dark_after_ = choices_.if_set("dark-after").value_or(0);
+  double dark_for_ = choices_.if_set("dark-for").value_or(3);
 };
 
 inline Scenario first_scenario(const Case& which) { return Plot(which).advance(); }

@@ -12,6 +12,10 @@ constexpr double kLost = 0.01;       // Every sample that one relay takes of ano
 constexpr double kDelayed = 0.01;
 
 constexpr std::int32_t kNeighbourKm = 100;
+constexpr double kStalledBeyondKm = 500;
+constexpr double kNextTownKm = 80;
+constexpr int kNextTownTries = 200;
+constexpr double kHastyShareOfLight = 0.3;
 
 constexpr double kCongestionMs = 10;
 constexpr double kDelayMs = 3;
@@ -31,8 +35,10 @@ double congestion_ms(const World& world, std::uint32_t a, std::uint32_t b, Epoch
   return of_line(a) + of_line(b);
 }
 
-Act slandered(const Scenario& scenario, const Actor& own, double real_ms, std::optional<double> seen, Epoch epoch) {
+Act slandered(const Scenario& scenario, const Actor& own, const Actor& victim, double real_ms,
+              std::optional<double> seen, Epoch epoch) {
   const Slander& slander = scenario.slander;
+  if (slander.hasty) return {kHastyShareOfLight * scenario.world->light_ms(own.face.site, victim.face.site), seen};
   if (slander.decoy) {
     const double told = scenario.world->rtt_ms(own.face, *slander.decoy, epoch);
     return {told, std::max(told, real_ms)};
@@ -42,6 +48,16 @@ Act slandered(const Scenario& scenario, const Actor& own, double real_ms, std::o
   return {stalled, stalled};
 }
 
+// The soonest that a colluder lets an honest partner have an answer.
+double soonest_ms(const World& world, const Actor& own, const Actor& other, Epoch epoch) {
+  const double real = world.rtt_ms(own.body, other.body, epoch);
+  if (!own.rehearsal) return real;
+  const Rehearsal& rehearsal = *own.rehearsal;
+  if (rehearsal.spares_neighbours && world.km(own.body.site, other.body.site) <= kNeighbourKm) return real;
+  const double coming = std::max(real + rehearsal.line_ms, world.rtt_ms(rehearsal.host, other.body, epoch));
+  return std::min(coming, real + rehearsal.most_ms);
+}
+
 Act act(const Scenario& scenario, std::uint32_t colluder, std::uint32_t partner, Epoch epoch) {
   const World& world = *scenario.world;
   if (scenario.cast[partner].colludes && partner < colluder) std::swap(colluder, partner);  // They agree on one time.
@@ -49,21 +65,23 @@ Act act(const Scenario& scenario, std::uint32_t colluder, std::uint32_t partner,
   const Actor& other = scenario.cast[partner];
   const double queue_ms = congestion_ms(world, colluder, partner, epoch);
   const double least = world.light_ms(own.face.site, other.face.site) + own.face.line_ms + other.face.line_ms;
-  const double forged =
-      std::lerp(least, world.rtt_ms(own.face, other.face, epoch), std::max(own.haste, 0.5)) + queue_ms;
+  const double stall_ms = std::max(own.stall_ms, other.stall_ms);
+  const bool stalls = stall_ms > 0 && world.km(own.face.site, other.face.site) > kStalledBeyondKm;
+  const double forged = std::lerp(least, world.rtt_ms(own.face, other.face, epoch), std::max(own.haste, 0.5)) +
+                        queue_ms + (stalls ? stall_ms : 0);
   const double wanted = forged + own.feigned_ms + other.feigned_ms;
   if (other.colludes && own.circle == other.circle) return {forged};
   if (other.colludes) {  // Each shows the other what an honest relay would see.
     return {std::max({wanted, world.rtt_ms(own.body, other.face, epoch), world.rtt_ms(own.face, other.body, epoch)})};
   }
 
-  const double real = world.rtt_ms(own.body, other.body, epoch) + queue_ms;
+  const double real = soonest_ms(world, own, other, epoch) + queue_ms;
   const bool too_far = real > 1.1 * wanted + 1;
   std::optional<double> seen = own.haste < 0 ? real : std::max(wanted, real);
   if (own.shy && too_far) seen.reset();
   if (own.slanders && other.victim &&
       distance(own.claim.position, other.claim.position).value < scenario.slander.reach_km) {
-    return slandered(scenario, own, real, seen, epoch);
+    return slandered(scenario, own, other, real, seen, epoch);
   }
   if (own.tale == Tale::kBoast) return {wanted, seen};
   return {own.tale == Tale::kWithhold && too_far ? std::nullopt : seen, seen};
@@ -102,6 +120,17 @@ std::vector<Dodge> dodges_under(const Scenario& scenario, std::span<const std::u
   return dodges;
 }
 
+// The relay's own claim, if no site of its country is found nearby.
+Claim next_town_of(const World& world, const Actor& actor, Dice& dice) {
+  for (int tries = 0; tries < kNextTownTries; ++tries) {
+    const SiteIndex site = dice.below(world.size());
+    if (world.km(site, actor.body.site) <= kNextTownKm && world.place(site).country == actor.claim.country) {
+      return world.place(site);
+    }
+  }
+  return actor.claim;
+}
+
 }  // namespace
 
 Scenario Scenario::of(std::shared_ptr<const World> world, const std::vector<bool>& colludes, Dice& dice) {
@@ -112,6 +141,9 @@ Scenario Scenario::of(std::shared_ptr<const World> world, const std::vector<bool
     sides[colludes[relay] ? 1 : 0].push_back(relay);
   }
   for (const std::vector<std::uint32_t>& side : sides) scenario.volunteer(side, dice);
+  for (std::uint32_t relay = 0; relay < colludes.size(); ++relay) {
+    scenario.cast[relay].veteran = Dice{scenario.world->key(), 'H', relay}.chance(scenario.world->habits().history);
+  }
   return scenario;
 }
 
@@ -130,6 +162,11 @@ void Scenario::pose(std::uint32_t relay, const Placement& face) {
   cast[relay].claim = {world->place(face.site).country, face.position};
 }
 
+void Scenario::rehome(std::uint32_t relay, Dice& dice) {
+  Actor& actor = cast[relay];
+  actor.face = actor.body = world->machine_at(actor.body.site, actor.body.home, dice);
+}
+
 void Scenario::volunteer(std::span<const std::uint32_t> relays, Dice& dice) {
   const std::vector<Placement> bodies = world->volunteers(relays.size(), dice);
   const Lottery towns(world->shares());
@@ -138,6 +175,8 @@ void Scenario::volunteer(std::span<const std::uint32_t> relays, Dice& dice) {
     Actor& actor = cast[relays[number]];
     actor.mistaken = !actor.colludes && dice.chance(world->habits().mistaken);
     if (actor.mistaken) actor.claim = world->place(towns.draw(dice));
+    const double next_town = actor.colludes || actor.mistaken ? 0 : world->habits().next_town;
+    if (next_town > 0 && dice.chance(next_town)) actor.claim = next_town_of(*world, actor, dice);
   }
 }
 
@@ -158,6 +197,7 @@ std::vector<Subject> Scenario::founders() const {
 }
 
 bool Scenario::is_up(std::uint32_t relay, Epoch epoch) const {
+  if (cast[relay].dark || (world->wide_fault().kind == WideFault::Kind::kDown && is_struck(relay, epoch))) return false;
   const double outages = world->habits().outages;
   Dice hour{world->key(), 'o', epoch.value};
   if (hour.chance(outages * kHallOutage) && cast[hour.below(cast.size())].body.hall == cast[relay].body.hall) {

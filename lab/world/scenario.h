@@ -2,6 +2,7 @@
 // The wire injects these delays into real packets, and `measure` computes the same in one process.
 #pragma once
 
+#include <limits>
 #include <memory>
 
 #include "audit/audit.h"
@@ -21,9 +22,19 @@ enum class Tale : std::uint8_t { kEcho, kBoast, kWithhold };
 // What a liar does in an epoch in which it has drawn an honest neighbour: nothing, file no report, or go offline.
 enum class Dodge : std::uint8_t { kNone, kMute, kOffline };
 
+// Before a liar moves, it slows its answers to the honest toward those that it will give from its host.
+struct Rehearsal {
+  Placement host;
+  double line_ms = 0;                                        // That it will feign.
+  double most_ms = std::numeric_limits<double>::infinity();  // That it adds in this epoch.
+  bool spares_neighbours = false;
+};
+
 struct Actor {
   std::uint32_t generation = 0;  // How many relays have had this place in the cast, this one included.
   bool listed = true;
+  bool dark = false;     // It is listed, but down.
+  bool veteran = false;  // It has a history that is older than the audit.
   bool colludes = false;
   bool mistaken = false;  // It is honest, but its claim is another town's.
   Claim claim;
@@ -36,17 +47,20 @@ struct Actor {
   Tale tale = Tale::kEcho;
   Dodge dodge = Dodge::kNone;  // Only without packets.
   std::int32_t circle = 0;     // Colluders forge times only within one.
+  double stall_ms = 0;         // Toward every partner that is over 500 km away.
+  std::optional<Rehearsal> rehearsal;
   bool slanders = false;
   bool victim = false;
 
   double lie_km() const { return distance(claim.position, body.position).value; }
 };
 
-// What those who slander do to victims within reach. With neither a delay nor a decoy, they ignore them.
+// What those who slander do to victims within reach. With no delay, decoy or haste, they ignore them.
 struct Slander {
   double reach_km = 0;
   std::optional<double> delay_ms;
   std::optional<Placement> decoy;  // They time the victim as if it were here.
+  bool hasty = false;              // They report a time that beats light.
 };
 
 // Relays are indices into the cast. Toward an honest prober, a colluder can only add delay or stay silent.
@@ -59,6 +73,7 @@ struct Scenario {
   static Scenario of(std::shared_ptr<const World> world, const std::vector<bool>& colludes, Dice& dice);
   void join(std::uint32_t relay, const Placement& body);  // A new and truthful relay, on the side of the last one.
   void pose(std::uint32_t relay, const Placement& face);
+  void rehome(std::uint32_t relay, Dice& dice);                       // To another provider of its site.
   void volunteer(std::span<const std::uint32_t> relays, Dice& dice);  // New relays, anywhere. A few are mistaken.
 
   const Claim& claim(std::uint32_t relay) const { return cast[relay].claim; }
@@ -68,8 +83,10 @@ struct Scenario {
   bool is_up(std::uint32_t relay, Epoch epoch) const;
   bool is_struck(std::uint32_t relay, Epoch epoch) const;  // By the world's wide fault, which spares the colluders.
 
-  // The least round trip that the network ever allows. Symmetric.
-  double path_ms(std::uint32_t a, std::uint32_t b) const { return world->path_ms(cast[a].body, cast[b].body); }
+  // The least round trip that their route allows. Symmetric.
+  double path_ms(std::uint32_t a, std::uint32_t b, Epoch epoch = {}) const {
+    return world->path_ms(cast[a].body, cast[b].body, epoch);
+  }
 
   // The least round trip of a probe in this epoch, with what a colluding target adds. Empty if no answer comes.
   std::optional<double> probe_ms(std::uint32_t prober, std::uint32_t target, Epoch epoch) const;

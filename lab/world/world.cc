@@ -9,9 +9,7 @@ namespace driftway {
 namespace {
 
 constexpr double kSameSiteMs = 0.5;
-constexpr double kSameHallMs = 0.05;
 constexpr double kLeastExcessMs = 0.2;
-constexpr double kRoughEpochs = 0.08;  // The share in which a pair of halls gets no packet through at its best.
 
 constexpr std::uint32_t kDataCentres = 60;  // At one site, as is the next.
 constexpr std::uint32_t kHomeProviders = 4;
@@ -33,8 +31,6 @@ void normalise(std::vector<double>& shares) {
   for (double& share : shares) share /= total;
 }
 
-bool in_one_hall(const Placement& a, const Placement& b) { return a.hall == b.hall && !a.home; }
-
 }  // namespace
 
 World::World(std::uint64_t key, const Settings& settings, const Routes* mesh)
@@ -47,9 +43,21 @@ World::World(std::uint64_t key, const Settings& settings, const Routes* mesh)
               .slow_homes = choices_.between("slow-homes", 0.15, 0.5),
               .mistaken = choices_.between("mistaken", 0, 0.015),
               .churn = choices_.between("churn", 0, 0.005),
-              .outages = choices_.if_set("outages").value_or(1)} {
+              .outages = choices_.if_set("outages").value_or(1),
+              .transit = choices_.if_set("transit").value_or(0),
+              .backhauled = choices_.if_set("backhauled").value_or(0),
+              .slowed = choices_.if_set("slowed").value_or(0),
+              .evening = choices_.if_set("evening").value_or(0),
+              .starved = choices_.if_set("starved").value_or(0),
+              .rerouted = choices_.if_set("rerouted").value_or(0),
+              .drift = choices_.if_set("drift").value_or(0),
+              .rehomed = choices_.if_set("rehomed").value_or(0),
+              .next_town = choices_.if_set("next-town").value_or(0),
+              .history = choices_.if_set("history").value_or(1)} {
   const bool measured = choices_.word("routes", mesh != nullptr ? "drawn measured" : "drawn") == "measured";
-  if (measured && mesh == nullptr) throw Error("routes=measured needs --hosts and --rtts");
+  if (measured && mesh == nullptr) {
+    throw Error("this world has measured routes: give --hosts and --rtts, or --set routes=drawn");
+  }
   Dice dice{key, 'w'};
   routes_ = measured ? settle_on(*mesh, dice) : draw_routes(dice);
   for (SiteIndex a = 0; a < size(); ++a) {
@@ -91,7 +99,7 @@ void World::draw_shares(Dice& dice) {
     totals.homes += home_shares_.back();
   }
   const double spread = dice.between(0.2, 0.7);
-  const double power = dice.between(0.9, 1.05);
+  const double power = choices_.if_set("remote").value_or(dice.between(0.9, 1.05));
   for (auto& [country, totals] : countries) {
     totals.grown = dice.lognormal(std::pow(totals.census, power), spread);
     if (country.text() == "US") totals.grown *= dice.between(1, 3);  // Tor has fewer there than most networks do.
@@ -133,9 +141,13 @@ void World::draw_wide_fault() {
                  .regional = choices_.word("struck-in", "anywhere") == "region",
                  .kind = kind == "mute"         ? kMute
                          : kind == "congestion" ? kCongestion
+                         : kind == "down"       ? kDown
                                                 : kPartition,
                  .pairs = choices_.if_set("struck-pairs").value_or(1),
                  .congestion_ms = kind == "congestion" ? choices_.if_set("struck-ms").value_or(kUsualCongestionMs) : 0};
+  if (const auto lasts = choices_.if_set("struck-for")) {
+    wide_fault_.until = wide_fault_.from + static_cast<std::uint32_t>(*lasts);
+  }
   Dice dice{key_, 'r'};
   const SiteIndex centre = Lottery(shares_).draw(dice);
   std::vector<SiteIndex> sites(size());
@@ -150,6 +162,7 @@ void World::draw_wide_fault() {
 
 bool World::strikes(std::uint32_t relay, SiteIndex site, Epoch epoch) const {
   if (wide_fault_.share == 0 || epoch < wide_fault_.from) return false;
+  if (wide_fault_.until && epoch >= *wide_fault_.until) return false;
   return wide_fault_.regional ? struck_sites_[site] : Dice{key_, 's', relay}.chance(wide_fault_.share);
 }
 
@@ -180,22 +193,6 @@ std::vector<Placement> World::volunteers(std::size_t count, Dice& dice) const {
   }
   dice.shuffle(machines);
   return machines;
-}
-
-double World::path_ms(const Placement& a, const Placement& b) const {
-  const double lines_ms = a.line_ms + b.line_ms;
-  if (in_one_hall(a, b)) return kSameHallMs + lines_ms;
-  Dice lasting{key_, 'p', std::min(a.hall, b.hall), std::max(a.hall, b.hall)};
-  const double light = light_ms(a.site, b.site);
-  const double detour_ms = lasting.chance(habits_.detoured) ? lasting.between(4, 28) : 0;
-  return light + lasting.lognormal(route_ms(a.site, b.site) - light, 0.17) + detour_ms + lines_ms;
-}
-
-double World::rtt_ms(const Placement& a, const Placement& b, Epoch epoch) const {
-  const double path = path_ms(a, b);
-  Dice hour{key_, 'e', epoch.value, std::min(a.hall, b.hall), std::max(a.hall, b.hall)};
-  if (in_one_hall(a, b) || !hour.chance(kRoughEpochs)) return path;
-  return path + hour.exponential(2.5) * std::clamp((path - (a.line_ms + b.line_ms)) / 20, 0.1, 1.5);
 }
 
 }  // namespace driftway

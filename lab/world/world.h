@@ -24,6 +24,8 @@ struct Placement {
   Position position;
   double line_ms = 0;
   bool home = false;
+  bool peered = false;  // Its provider is known to have no distant carrier and no backhaul.
+  double luck = 0;      // The share of its routes' excess over light that this host saves.
 };
 
 // The choices of the same names. Their ranges are assumptions, wider than any one year of a real network.
@@ -36,14 +38,25 @@ struct Habits {
   double mistaken = 0;
   double churn = 0;
   double outages = 0;
+  double transit = 0;
+  double backhauled = 0;
+  double slowed = 0;
+  double evening = 0;
+  double starved = 0;
+  double rerouted = 0;
+  double drift = 0;
+  double rehomed = 0;
+  double next_town = 0;
+  double history = 1;
 };
 
 // One fault that strikes many relays at once: the choices that begin with `struck`.
 struct WideFault {
-  enum class Kind : std::uint8_t { kPartition, kMute, kCongestion };
+  enum class Kind : std::uint8_t { kPartition, kMute, kCongestion, kDown };
 
   double share = 0;
   Epoch from;
+  std::optional<Epoch> until;  // The first epoch without it.
   bool regional = false;
   Kind kind = Kind::kPartition;
   double pairs = 1;
@@ -71,14 +84,19 @@ class World {
   Placement machine_at(SiteIndex site, bool home, Dice& dice) const;
   std::vector<Placement> volunteers(std::size_t count, Dice& dice) const;  // In no order. Some share a rack.
 
-  // The least round trip between two machines: ever, and in one epoch. Both are symmetric.
-  double path_ms(const Placement& a, const Placement& b) const;
+  // The least round trip between two machines in one epoch: what their route allows, and with that hour's troubles.
+  // Both are symmetric.
+  double path_ms(const Placement& a, const Placement& b, Epoch epoch = {}) const;
   double rtt_ms(const Placement& a, const Placement& b, Epoch epoch) const;
 
  private:
   void draw_shares(Dice& dice);
   void concentrate(Dice& dice);
   void draw_wide_fault();
+  double carrier_ms(const Placement& machine) const;
+  double backhaul_ms(const Placement& machine, const Placement& other) const;
+  double slowed_ms(SiteIndex site, Epoch epoch) const;
+  double busy_ms(const Placement& machine, Epoch epoch) const;
 
   std::uint64_t key_;
   Choices choices_;

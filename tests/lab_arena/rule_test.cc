@@ -70,7 +70,8 @@ TEST(Arena, KeepsCalmVerdictsSteady) {
 
 TEST(Arena, PlaysEveryUsualFamily) {
   for (const Family& family : families()) {
-    EXPECT_TRUE(!family.usual || std::ranges::count(kPlayed, family.name, &Played::family) > 0) << family.name;
+    EXPECT_TRUE(family.group != kUsualGroup || std::ranges::count(kPlayed, family.name, &Played::family) > 0)
+        << family.name;
   }
 }
 
