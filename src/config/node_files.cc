@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/quoted_text.h"
+#include "files/access.h"
 #include "files/content.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
@@ -30,7 +31,7 @@ auto column(const CsvRow& row, std::string_view name, Parse parse) {
 
 SecretKey read_key_file(const fs::path& file) {
   const std::string text = visible_part(read_text_file(file));
-  if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
+  if (!is_private(file)) {
     throw Error("{0} is open to users other than its owner: run chmod 600 {0}", file.string());
   }
   try {

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "files/access.h"
 
 namespace driftway {
 namespace {
@@ -51,13 +52,8 @@ bool may_be_planted(const fs::path& path) {
          (folder.st_mode & S_IWOTH) != 0 && entry.st_uid != geteuid() && entry.st_uid != folder.st_uid;
 }
 
-// As far as this user and the file system allow. There may be no old file.
-void copy_access(const fs::path& from, int to) {
-  struct stat old{};
-  if (stat(from.c_str(), &old) != 0 || may_be_planted(from)) return;
-  std::ignore = fchown(to, -1, old.st_gid);
-  std::ignore = fchown(to, old.st_uid, -1);
-  fchmod(to, old.st_mode & ACCESSPERMS);
+void keep_access(const fs::path& old, std::FILE* file) {
+  if (!may_be_planted(old)) copy_access(old, fileno(file));
 }
 
 // The plain file, present or not, that `path` leads to. Empty if it leads to a stream.
@@ -103,7 +99,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
   const File file(std::fopen(draft.c_str(), "wbxe"));
   expect(file != nullptr, "write", path);
   try {
-    copy_access(*target, fileno(file.get()));
+    keep_access(*target, file.get());
     expect(write_all(file.get(), content) && fsync(fileno(file.get())) == 0 &&
                std::rename(draft.c_str(), target->c_str()) == 0,
            "write", path);
@@ -128,8 +124,8 @@ UpdateLock::UpdateLock(const std::filesystem::path& path) {
     expect(file || errno == EEXIST, "write", path);
     if (file) {
       // Whoever may replace `path` must be able to open what a killed run leaves, and its owner to remove it.
-      copy_access(*target, fileno(file.get()));
-      fchmod(fileno(file.get()), DEFFILEMODE);
+      keep_access(*target, file.get());
+      open_to_all(fileno(file.get()));
     } else {
       file.reset(std::fopen(path_.c_str(), "r+e"));  // It may be gone, or not yet open to all.
     }

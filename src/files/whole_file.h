@@ -16,8 +16,8 @@ struct NoSuchFolder : Error {  // For an UpdateLock.
 
 std::string read_file(const std::filesystem::path& path);
 
-// After a crash or a power cut, the file is either as it was or all of `content`. It keeps its owner, its mode, and any
-// links that lead to it. A pipe, a terminal or an open descriptor is written into, and never replaced.
+// After a crash or a power cut, the file is either as it was or all of `content`. It keeps its owner, its users'
+// access, and any links that lead to it. A pipe, a terminal or an open descriptor is written into, and never replaced.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content);
 
 // Held from the reading of a file to its replacing, so that no other process's update is lost. It waits for its turn,

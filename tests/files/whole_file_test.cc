@@ -1,8 +1,12 @@
 #include "files/whole_file.h"
 
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include "files/access.h"
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
@@ -36,6 +40,66 @@ TEST(WholeFile, ALockThatAKilledRunLeavesCanBeTakenByWhoeverMayReplaceTheFile) {
   const UpdateLock lock(path);
   const perms writable = perms::owner_write | perms::group_write | perms::others_write;
   EXPECT_EQ(std::filesystem::status(scratch / "state.lock").permissions() & writable, writable);
+}
+
+constexpr const char* kAccessList = "system.posix_acl_access";
+
+// As `setfacl -m u:READER:r` on a file of mode 600, or 640 if its group reads. False if the file system has no lists.
+bool let_read(const std::filesystem::path& path, uid_t reader, bool group_reads = false,
+              const char* list = kAccessList) {
+  struct {
+    posix_acl_xattr_header header;
+    std::array<posix_acl_xattr_entry, 5> entries;
+  } const value{{POSIX_ACL_XATTR_VERSION},
+                {{{ACL_USER_OBJ, ACL_READ | ACL_WRITE},
+                  {ACL_USER, ACL_READ, reader},
+                  {ACL_GROUP_OBJ, static_cast<std::uint16_t>(group_reads ? ACL_READ : 0)},
+                  {ACL_MASK, ACL_READ},
+                  {ACL_OTHER, 0}}}};
+  return setxattr(path.c_str(), list, &value, sizeof value, 0) == 0;
+}
+
+std::string list_of(const std::filesystem::path& path) {
+  std::string list(100, '\0');
+  list.resize(std::max<ssize_t>(getxattr(path.c_str(), kAccessList, list.data(), list.size()), 0));
+  return list;
+}
+
+TEST(WholeFile, KeepsItsAccessControlListAndLeavesItsLockOpenToAll) {
+  const Scratch scratch;
+  const std::filesystem::path path = scratch.write("state", "");
+  if (!let_read(path, kNobody)) GTEST_SKIP() << "this file system has no lists";
+  const std::string before = list_of(path);
+  const UpdateLock lock(path);
+  write_file_atomically(path, "second");
+  EXPECT_EQ(list_of(path), before);
+  EXPECT_EQ(list_of(scratch / "state.lock"), "");
+}
+
+TEST(WholeFile, GainsNoReaderFromItsFoldersDefaultList) {
+  const Scratch scratch;
+  const std::filesystem::path path = scratch.write("state", "");
+  if (!let_read(scratch / ".", kNobody, false, "system.posix_acl_default")) GTEST_SKIP() << "it has no lists";
+  const UpdateLock lock(path);
+  write_file_atomically(path, "second");
+  EXPECT_EQ(list_of(path), "");
+  EXPECT_EQ(list_of(scratch / "state.lock"), "");
+  write_file_atomically(scratch / "new", "first");
+  EXPECT_NE(list_of(scratch / "new"), "");
+}
+
+// systemd hands a credential to a service in this way.
+TEST(Access, AFileIsPrivateIfItsListNamesOnlyThisUser) {
+  const Scratch scratch;
+  const std::filesystem::path path = scratch.write("key", "");
+  if (!let_read(path, geteuid())) GTEST_SKIP() << "this file system has no lists";
+  EXPECT_TRUE(is_private(path));
+  let_read(path, geteuid(), true);
+  EXPECT_FALSE(is_private(path));
+  let_read(path, geteuid() + 1);
+  EXPECT_FALSE(is_private(path));
+  chmod(path.c_str(), S_IRUSR);  // The mask now shuts every entry out.
+  EXPECT_TRUE(is_private(path));
 }
 
 TEST(WholeFile, HeedsNothingThatAStrangerHasLeftInASharedFolder) {
