@@ -126,8 +126,10 @@ class Doctor {
       if (condition >= 0 && condition != TIME_ERROR) return "synchronised";
       throw Doubt("the kernel does not say that it is synchronised. Run an NTP client, or compare with --node URL");
     }
+    // A cache keeps the date of a stored answer, so this asks for a path that nobody has asked for. A 404 will do.
+    const std::string path = "/v1/clock-" + to_hex(system_entropy());
     const WallTime before = SystemClock().now().wall;
-    const std::optional<WallTime> theirs = download(options_.node, "/v1/epochs/0").date;
+    const std::optional<WallTime> theirs = download(options_.node, path).date;
     const WallTime after = SystemClock().now().wall;
     if (!theirs) throw Doubt("{} did not give its time", options_.node);
     if (*theirs < before - kLargestClockError || *theirs > after + kLargestClockError) {
