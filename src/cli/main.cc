@@ -1,12 +1,37 @@
+#include <fcntl.h>
 #include <fmt/format.h>
-
-#include <thread>
+#include <sched.h>
+#include <unistd.h>
 
 #include "base/parallel.h"
 #include "cli/commands.h"
 #include "files/whole_file.h"
 
+namespace {
+
+// The next file to be opened would take the number of a closed stream, and get what is printed. Writes to a stream that
+// was closed still fail.
+void fill_closed_streams() {
+  int descriptor = open("/dev/null", O_RDONLY);
+  while (descriptor >= 0 && descriptor <= STDERR_FILENO) descriptor = dup(descriptor);
+  if (descriptor >= 0) close(descriptor);
+}
+
+std::size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+std::string cause_of(const std::exception& error) {
+  const auto* failure = dynamic_cast<const std::system_error*>(&error);
+  if (failure == nullptr || failure->code() != std::errc::resource_unavailable_try_again) return error.what();
+  return "cannot start a thread: raise the limit on tasks (ulimit -u, or TasksMax) or on memory (ulimit -v)";
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
+  fill_closed_streams();
   CLI::App program("Checks where Driftway's relays are, from the round trips that they measure to each other.",
                    "driftway-audit");
   program.set_version_flag("--version", DRIFTWAY_VERSION);
@@ -31,7 +56,7 @@ int main(int argc, char** argv) {
     }
   }
 
-  driftway::loop_threads = std::thread::hardware_concurrency();
+  driftway::loop_threads = usable_cores();
   try {
     program.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -40,7 +65,7 @@ int main(int argc, char** argv) {
     std::fputs("driftway-audit: out of memory. Free some, or raise this process's limit\n", stderr);
     return 1;
   } catch (const std::exception& error) {
-    driftway::write_notice(fmt::format("driftway-audit: {}\n", error.what()));
+    driftway::write_notice(fmt::format("driftway-audit: {}\n", cause_of(error)));
     return 1;
   }
   return 0;

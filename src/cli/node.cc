@@ -10,6 +10,7 @@
 #include "config/node_files.h"
 #include "node/descriptors.h"
 #include "node/logging.h"
+#include "node/signals.h"
 #include "protocol/sync/checkpoint.h"
 
 namespace driftway {
@@ -44,6 +45,7 @@ Environment trusted_environment(const NodeConfig& config, std::optional<Origin> 
 }  // namespace
 
 void run_node_command(const NodeOptions& options) {
+  outlive_stray_signals();
   log_to_standard_error();
 
   const NodeConfig config = read_config(options.config);

@@ -5,37 +5,92 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <condition_variable>
+#include <csignal>
 #include <mutex>
+#include <thread>
 
 namespace driftway {
 namespace {
 
-constexpr int kLongestWaitMs = 100;
-constexpr std::size_t kLongestLineBytes = 3'800;  // A pipe that polls as writable takes 4,096 bytes at once.
+constexpr std::chrono::milliseconds kLongestLogWait{100};
+constexpr std::size_t kMostUnwrittenBytes = 64 << 10;
 
-class DroppingSink final : public spdlog::sinks::ansicolor_stderr_sink_mt {
- public:
-  void log(const spdlog::details::log_msg& line) override {
-    const std::lock_guard lock(mutex_);
+void write_to_descriptor(std::string_view text) {
+  while (!text.empty()) {
     pollfd output{STDERR_FILENO, POLLOUT, 0};
-    if (poll(&output, 1, dropped_ == 0 ? kLongestWaitMs : 0) == 0) {
+    poll(&output, 1, -1);  // Another program may have made a shared terminal non-blocking.
+    const ssize_t size = write(STDERR_FILENO, text.data(), text.size());
+    if (size < 0 && errno != EAGAIN && errno != EINTR) return;
+    text.remove_prefix(std::max<ssize_t>(size, 0));
+  }
+}
+
+// No call tells whether a write to a terminal or a file will block, so only this thread ever makes one.
+class LogWriter {
+ public:
+  LogWriter() {
+    // The thread takes no signal. With SIGTTOU blocked, a terminal also lets a job in the background write.
+    sigset_t all;
+    sigset_t before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, &before);
+    std::thread([this] { run(); }).detach();
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  }
+
+  // Waits until the line is written, so that a crash loses none, unless the writer is known to be stuck.
+  void add(std::string_view line) {
+    std::unique_lock lock(mutex_);
+    if (dropped_ != 0 || unwritten_.size() > kMostUnwrittenBytes) {
       ++dropped_;
       return;
     }
-    if (dropped_ != 0) {
-      const std::string note =
-          fmt::format("{} lines were dropped, since nothing read the log", std::exchange(dropped_, 0));
-      ansicolor_sink::log({line.logger_name, spdlog::level::warn, note});
-    }
-    spdlog::details::log_msg cut = line;
-    cut.payload = {line.payload.data(), std::min(line.payload.size(), kLongestLineBytes)};
-    ansicolor_sink::log(cut);
+    unwritten_ += line;
+    const std::uint64_t number = ++added_;
+    changed_.notify_all();
+    if (!is_stuck_) is_stuck_ = !changed_.wait_for(lock, kLongestLogWait, [&] { return written_ >= number; });
   }
 
  private:
+  [[noreturn]] void run() {
+    std::unique_lock lock(mutex_);
+    for (;;) {
+      changed_.wait(lock, [this] { return written_ != added_; });
+      std::string text = std::exchange(unwritten_, {});
+      if (dropped_ != 0) {
+        text += fmt::format("{} lines were dropped, since nothing read the log\n", std::exchange(dropped_, 0));
+      }
+      const std::uint64_t taken = added_;
+      lock.unlock();
+      write_to_descriptor(text);
+      lock.lock();
+      written_ = taken;
+      if (written_ == added_) is_stuck_ = false;
+      changed_.notify_all();
+    }
+  }
+
   std::mutex mutex_;
-  std::size_t dropped_ = 0;
+  std::condition_variable changed_;
+  std::string unwritten_;
+  std::uint64_t added_ = 0;  // These three count lines.
+  std::uint64_t written_ = 0;
+  std::uint64_t dropped_ = 0;
+  bool is_stuck_ = false;
 };
+
+// The stream and its writer last until the process ends, which then does not wait for them.
+std::FILE* stream_that_never_blocks() {
+  const auto add = [](void* writer, const char* bytes, std::size_t size) {
+    static_cast<LogWriter*>(writer)->add({bytes, size});
+    return static_cast<ssize_t>(size);
+  };
+  std::FILE* stream = fopencookie(new LogWriter, "w", {.write = add});
+  if (stream == nullptr) throw std::bad_alloc();
+  setvbuf(stream, nullptr, _IOLBF, BUFSIZ);
+  return stream;
+}
 
 [[noreturn]] void stop_with_cause() {
   if (const std::exception_ptr failure = std::current_exception()) {
@@ -52,7 +107,11 @@ class DroppingSink final : public spdlog::sinks::ansicolor_stderr_sink_mt {
 }  // namespace
 
 void log_to_standard_error() {
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("node", std::make_shared<DroppingSink>()));
+  const bool has_colour = spdlog::sinks::ansicolor_stderr_sink_mt().should_color();
+  stderr = stream_that_never_blocks();
+  const auto sink = std::make_shared<spdlog::sinks::ansicolor_stderr_sink_mt>(has_colour ? spdlog::color_mode::always
+                                                                                         : spdlog::color_mode::never);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("node", sink));
   spdlog::set_pattern("%Y-%m-%dT%T.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
   std::set_terminate(stop_with_cause);
 }

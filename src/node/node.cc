@@ -3,8 +3,6 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
 #include "api/api.h"
 #include "config/node_files.h"
 #include "http/server/server.h"
@@ -12,6 +10,7 @@
 #include "node/descriptors.h"
 #include "node/driver.h"
 #include "node/health_monitor.h"
+#include "node/signals.h"
 
 namespace driftway {
 namespace {
@@ -21,7 +20,7 @@ constexpr std::uint64_t kBytesPerMegabit = 125'000;
 // glibc would raise this threshold after the first freed block, and then keep each thread's megabytes for good.
 void give_large_buffers_back() {
   constexpr int kLargeBufferBytes = 256 << 10;
-  mallopt(M_MMAP_THRESHOLD, kLargeBufferBytes);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet.
+  mallopt(M_MMAP_THRESHOLD, kLargeBufferBytes);  // NOLINT(concurrency-mt-unsafe): no other thread is at work yet.
 }
 
 }  // namespace
@@ -99,24 +98,8 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
 void run_node_until_signalled(const NodeConfig& config, const std::function<Environment()>& make_environment) {
   allow_many_descriptors();
   give_large_buffers_back();
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, with a message.
-
-  // Every later thread inherits the mask, so only the listener takes these.
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-
-  std::stop_source stop;
-  const std::jthread listener([&](const std::stop_token& finished) {
-    const std::stop_callback wake(finished, [self = pthread_self()] { pthread_kill(self, SIGINT); });
-    int signal = 0;
-    sigwait(&signals, &signal);
-    stop.request_stop();
-  });
-  run_node(config, make_environment(), stop.get_token());
+  const SignalListener signals;
+  run_node(config, make_environment(), signals.stop());
 }
 
 }  // namespace driftway

@@ -46,7 +46,7 @@ Environment system_environment(const NodeConfig& config, std::optional<Origin> o
 // Returns after a clean shutdown once `stop` is requested. Throws Error if the node cannot start, or must stop.
 void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop);
 
-// The same, until SIGTERM or SIGINT. Call it before the process starts any thread.
+// The same, until SIGTERM or SIGINT. Call it before the process starts any thread but the log's.
 void run_node_until_signalled(const NodeConfig& config, const std::function<Environment()>& make_environment);
 
 }  // namespace driftway

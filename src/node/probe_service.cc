@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "node/channel.h"
 #include "probe/prober.h"
 
 namespace driftway {
@@ -33,18 +34,24 @@ class ProbeService::Loop {
     for (const ProbeHost& host : hosts) add_host(host);
     sockets_ = open(endpoints_);
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+    // One for good: under a limit on tasks, a thread for each plan might not start.
+    preparer_ = std::jthread([this](const std::stop_token& stop) {
+      while (auto order = orders_.receive(stop)) {
+        const std::stop_callback cancel(stop, [&] { order->cancelled.request_stop(); });
+        prepare(order->plan, order->cancelled.get_token());
+      }
+    });
   }
 
   void start(ProbePlan plan) {
+    const std::scoped_lock lock(prepared_mutex_);
     if (plan.shortens_last) {
-      const std::scoped_lock lock(prepared_mutex_);
       shortened_ = std::move(plan);
       return sockets_->wake();
     }
-    const std::scoped_lock lock(preparer_mutex_);
-    preparer_ = {};
-    if (const std::scoped_lock other(prepared_mutex_); shortened_) shortened_.reset();
-    preparer_ = std::jthread([this, taken = std::move(plan)](const std::stop_token& stop) { prepare(taken, stop); });
+    shortened_.reset();
+    std::exchange(last_order_, {}).request_stop();
+    orders_.send({std::move(plan), last_order_});
   }
 
   const ProbeCounts& counts() const { return counts_; }
@@ -56,6 +63,11 @@ class ProbeService::Loop {
 
  private:
   using SocketByFamily = std::array<std::optional<std::size_t>, kFamilies>;
+
+  struct Order {
+    ProbePlan plan;
+    std::stop_source cancelled;  // By the next order.
+  };
 
   void add_host(const ProbeHost& host) {
     SocketByFamily& sockets = sockets_of_host_.emplace_back();
@@ -72,6 +84,7 @@ class ProbeService::Loop {
     if (stop.stop_requested()) return;
     auto prober = std::make_unique<Prober>(plan, std::move(pairs), pacing_, fine_now(), system_entropy(), counts_);
     const std::scoped_lock lock(prepared_mutex_);
+    if (stop.stop_requested()) return;
     prepared_ = std::move(prober);
     sockets_->wake();
   }
@@ -150,9 +163,10 @@ class ProbeService::Loop {
   std::mutex prepared_mutex_;
   std::optional<ProbePlan> shortened_;
   std::unique_ptr<Prober> prepared_;
+  std::stop_source last_order_;
+  Channel<Order> orders_;
 
   std::jthread thread_;
-  std::mutex preparer_mutex_;
   std::jthread preparer_;
 };
 

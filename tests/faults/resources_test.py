@@ -1,11 +1,30 @@
 import contextlib
+import fcntl
 import os
+import pty
+import signal
 import socket
 import subprocess
+import termios
 import unittest
 
 from known_bugs import promise
 from network import PROGRAM, PUBLIC_PORT, NetworkTest, need, until
+
+
+def fill(stream):
+    """Returns how many bytes it took."""
+    size = 0
+    os.set_blocking(stream, False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            size += os.write(stream, bytes(4096))
+    os.set_blocking(stream, True)
+    return size
+
+
+def take_terminal():
+    fcntl.ioctl(2, termios.TIOCSCTTY, 0)
 
 
 class ResourcesTest(NetworkTest):
@@ -28,21 +47,61 @@ class ResourcesTest(NetworkTest):
         promise(until(lambda: node.latest() > sealed), "the node does not go on")
         promise("limit on open files" in node.log.read_text(), "the operator is not told")
 
+    def start_logging_to(self, node, log, **options):
+        (node.folder / "genesis.bin").write_bytes(self.genesis.read_bytes())
+        with node.inside():
+            node.process = subprocess.Popen([PROGRAM, "node", "--config", node.config, "--new"], stderr=log, **options)
+
     def test_a_log_that_nobody_reads_does_not_stop_the_node(self):
         node = self.machine()
         self.make_genesis(epoch_seconds=3)
-        (node.folder / "genesis.bin").write_bytes(self.genesis.read_bytes())
         reader, writer = os.pipe()
-        os.set_blocking(writer, False)
-        with contextlib.suppress(BlockingIOError):
-            while True:
-                os.write(writer, bytes(4096))
-        os.set_blocking(writer, True)
-        with node.inside():
-            node.process = subprocess.Popen([PROGRAM, "node", "--config", node.config, "--new"], stderr=writer)
+        fill(writer)
+        self.start_logging_to(node, writer)
         promise(until(lambda: node.latest() >= 1, 60), "the node waits for its log")
-        while b"lines were dropped" not in os.read(reader, 1 << 16):
+        while b"relays hosted" not in os.read(reader, 1 << 16):
             pass
+
+    def test_a_terminal_that_nobody_reads_and_that_then_closes_does_not_stop_the_node(self):
+        node = self.machine()
+        self.make_genesis(epoch_seconds=3)
+        reader, writer = pty.openpty()
+        # It then polls as writable, but has no room for a line.
+        size = fill(writer)
+        termios.tcflush(reader, termios.TCIFLUSH)
+        os.write(writer, bytes(size - 200))
+        self.start_logging_to(node, writer, start_new_session=True, preexec_fn=take_terminal)
+        promise(until(lambda: node.latest() >= 1, 60), "the node waits for its terminal")
+        os.close(reader)
+        sealed = node.latest()
+        promise(until(lambda: node.latest() > sealed, 60), "the node ended with its terminal")
+
+    def test_a_node_that_cannot_start_exits_though_nobody_reads_why(self):
+        node = self.machine()
+        self.make_genesis()
+        node.config.write_text("nonsense")
+        _, writer = os.pipe()
+        fill(writer)
+        self.start_logging_to(node, writer)
+        promise(until(lambda: node.process.poll() == 1, 20), "the node hangs")
+
+    def test_no_file_takes_the_place_of_a_closed_log(self):
+        node = self.machine()
+        self.make_genesis()
+        self.start_logging_to(node, None, preexec_fn=lambda: os.closerange(0, 3))
+        need(lambda: node.epoch() >= 0, "the node")
+        for stream in range(3):
+            self.assertEqual(os.readlink(f"/proc/{node.process.pid}/fd/{stream}"), "/dev/null")
+
+    def test_only_a_signal_to_stop_ends_the_node(self):
+        (node,) = self.launch(1, epoch_seconds=3)
+        for count, stray in enumerate((signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2), 1):
+            node.process.send_signal(stray)
+            promise(
+                until(lambda n=count: node.log.read_text().count("ignoring signal") == n, 20), f"{stray!r} ended it"
+            )
+        node.stop()
+        self.assertEqual(node.process.returncode, 0)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,10 @@
 #include "node/logging.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <array>
 #include <thread>
 
 namespace driftway::test {
@@ -15,6 +18,28 @@ void fail_on_another_thread() {
 TEST(LoggingDeathTest, AnExceptionThatLeavesAThreadEndsTheNodeWithItsCause) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(fail_on_another_thread(), testing::ExitedWithCode(1), "stopping: no memory");
+}
+
+// Exits with 0 once each of the lines has either been read or been counted as dropped, and some were.
+void log_more_than_is_read() {
+  constexpr int kLines = 10'000;
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0 || dup2(ends[1], STDERR_FILENO) < 0) return;
+  log_to_standard_error();
+  for (int line = 0; line < kLines; ++line) spdlog::info("a line");
+  std::FILE* reader = fdopen(ends[0], "r");
+  std::array<char, 100> line{};
+  int read = 0;
+  while (std::fgets(line.data(), line.size(), reader) != nullptr &&
+         std::string_view(line.data()).ends_with("a line\n")) {
+    ++read;
+  }
+  std::_Exit(std::string_view(line.data()).starts_with(fmt::format("{} lines were dropped", kLines - read)) ? 0 : 1);
+}
+
+TEST(LoggingDeathTest, CountsTheLinesThatItDrops) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(log_more_than_is_read(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
