@@ -9,3 +9,4 @@ Status: fixed
 - **Cost.** If the last release makes a store anew, after going back to it, the next upgrade needs `--moved`.
 - **What is left** is [a rollback that takes the marks with it](cloned-node-votes-until-noticed.md). A node that cannot write them warns.
 - **Tests.** `faults.released.a_backup_from_before_the_upgrade_does_not_run_unasked`, on a store that the last release wrote, and `StoreTest.ABackupFromBeforeTheUpgradeIsNoticed`. The first script now holds. The service's new line was not run under systemd.
+- **Since replaced,** with its tests: 0.2.0 [is shut out](backup-before-going-back-votes-again.md), and a store without a stamp is in doubt.

@@ -1,7 +1,7 @@
 # A snapshot of a node's whole disk votes until it meets its own signature
 
 Status: open
-Known issue: A seat may vote twice, which counts against f | A machine or file system is cloned or rolled back, and started without `--recover`, or a folder runs again after `--moved`, or a backup by 0.2.0 comes back without `stamped/` | TakeIn.ACloneOfARunningNodeDoesNotVoteBesideIt
+Known issue: A seat may vote twice, which counts against f | A machine or file system is cloned or rolled back, and started without `--recover`, or a folder runs again after `--moved` | TakeIn.ACloneOfARunningNodeDoesNotVoteBesideIt
 
 - **Known from** the project's own records, with two other slips: `--new` on a key that has run, and a key in the settings of two nodes.
 - **Fixed.** [A copy of the folder's files](restored-snapshot-goes-unnoticed.md) no longer starts. A new store finds its key's earlier reports, and abstains. Two nodes that share a key put each other into quarantine with their nonces, so at most one is free in an epoch, where both used to resume. `TakeIn.ANewStoreForAFoundersKeyThatHasRunAbstains` and `TakeIn.OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch` fail without that.

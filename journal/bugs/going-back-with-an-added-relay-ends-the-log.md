@@ -6,3 +6,4 @@ Status: fixed
 - **Cause.** The head had a nonce while any key was in quarantine, and the last release holds all keys back by it.
 - **Fix.** Once a node with free keys has caught up, and the log knows none of those in quarantine, the head's nonce goes.
 - **Test.** `Quarantine.ARelayThatWaitsToEnrolHoldsNoSeatBackInTheLastRelease`, and the finder's script.
+- **Since replaced,** with its tests: 0.2.0 [is shut out](backup-before-going-back-votes-again.md), and a store without a stamp is in doubt.

@@ -20,7 +20,9 @@ and the device's number: a reboot or a new container image can change them.
 **Cost.** A move needs `--moved` once. Each commit renames a file, without a sync. A file system that keeps no inodes across a mount
 looks like a copy each time. One [without birth times](restore-without-birth-times-votes-again.md) does after a `chown -R`.
 
+**Since changed.** A node on such a folder [now starts, and abstains](remount-makes-own-folder-a-copy.md).
+
 **What is left** is [a snapshot of the whole disk](cloned-node-votes-until-noticed.md).
 
-**Tests.** `StoreTest.ARollbackOfTheWholeFolderIsNoticed` restores in five ways. `DataFolder.ACopyVotesOnlyOnItsOperatorsWord`, and
+**Tests.** `StoreTest.ARollbackOfTheWholeFolderIsNoticed` restores in five ways. `DataFolder.ACopyStartsButVotesOnlyOnItsOperatorsWord`, and
 `faults.store.a_restored_backup_does_not_vote_and_everybody_can_move_at_once`, which fails on the last release.

@@ -48,6 +48,13 @@ void Checker::on_move(const PublicKey& key) {
       .has_forgotten = true, .lost_in = reference_.open_epoch(), .excused_through = amnesia_[key].excused_through};
 }
 
+void Checker::on_revival(const Machine& machine) {
+  for (const HostedRelay& relay : machine.installation.settings.relays) {
+    const PublicKey& key = relay.key.public_key();
+    if (!machine.holds_back(key)) amnesia_[key].lost_in.reset();
+  }
+}
+
 void Checker::on_rollback(const Machine& machine) {
   for (const HostedRelay& relay : machine.installation.settings.relays) {
     amnesia_[relay.key.public_key()] = {.has_forgotten = true, .excused_through = reference_.open_epoch() + 1};

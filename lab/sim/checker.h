@@ -24,6 +24,7 @@ class Checker {
 
   void on_recovery(const Machine& machine);  // Its keys are in quarantine from now on.
   void on_move(const PublicKey& key);        // Likewise, on the node that takes it in.
+  void on_revival(const Machine& machine);   // It had lost nothing after all, and its keys vote again.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
   std::vector<Part> inbox(Host member, Epoch epoch) const;  // The reports that it held at its cutoff.

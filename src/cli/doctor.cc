@@ -14,7 +14,6 @@
 #include "http/client/client.h"
 #include "net/reach.h"
 #include "node/data_folder.h"
-#include "node/key_marks.h"
 #include "protocol/sync/checkpoint.h"
 #include "store/sqlite_store.h"
 
@@ -106,7 +105,6 @@ class Doctor {
     }
     if (size > kSlowStoreBytes) tell("reading all {} MB of the store", size / 1'000'000);
     check_store(config_.data);
-    if (!config_.relays.empty()) check_is_no_copy(config_.data, unstamped_store_of(config_));
     const Epoch epoch = archive->load<Head>(Table::kHead)->epoch;
     if (auto state = archive->load<State>(Table::kState, epoch)) state_ = std::move(*state);
     if (const std::optional<TrustedCommittee>& trusted = config_.checkpoint) {
@@ -116,6 +114,9 @@ class Doctor {
     const std::uintmax_t free_bytes = std::filesystem::space(config_.data).available;
     if (free_bytes < kFullBytes) throw Error("its disk is full");
     if (free_bytes < kLeastFreeBytes) throw Doubt("only {} MB are free on its disk", free_bytes / 1'000'000);
+    if (!config_.relays.empty() && may_be_a_copy(config_.data)) {
+      throw Doubt("it may be a copy or a restored backup. {}", kWhatADoubtCosts);
+    }
     return fmt::format("intact, and at epoch {}", epoch.value);
   }
 

@@ -84,7 +84,7 @@ void add_node(CLI::App& program) {
           ->excludes(is_new);
   node.app
       ->add_flag("--moved", node.options->moved,
-                 "The folder was copied after its node had stopped, and the original will never run again")
+                 "Vote at once: the folder was moved or remounted, never restored, and no other copy will run")
       ->excludes(is_new, recover);
   node.app->add_flag("--prepare-only", node.options->prepare_only,
                      "Stop once the store is ready, for a service to run");

@@ -5,7 +5,6 @@
 #include "base/random.h"
 #include "config/node_files.h"
 #include "log/memory_archive.h"
-#include "node/key_marks.h"
 #include "protocol/resumption.h"
 
 namespace driftway {
@@ -46,8 +45,7 @@ void check_network_of(const Archive& archive, const std::filesystem::path& folde
 }
 
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
-                                        std::optional<Origin> origin, const std::set<PublicKey>& keys,
-                                        Unstamped unstamped) try {
+                                        std::optional<Origin> origin, const std::set<PublicKey>& keys) try {
   if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
   const bool existed = store_exists(folder);
   if (!existed && (!origin || origin == Origin::kMoved)) {
@@ -67,11 +65,11 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   std::unique_ptr<Store> store;
   try {
     store = open_store(folder, recovers ? LostWrites::kAccept : LostWrites::kRefuse,
-                       origin ? Copies::kAccept : Copies::kRefuse, unstamped);
-  } catch (const Copied&) {
-    if (!keys.empty()) throw;
-    origin = Origin::kRecovered;  // A quarantine costs a follower nothing.
-    store = open_store(folder, LostWrites::kRefuse, Copies::kAccept, unstamped);
+                       origin ? Copies::kAccept : Copies::kRefuse);
+  } catch (const Copied& doubt) {
+    if (!keys.empty()) spdlog::warn("{}. {}", doubt.what(), kWhatADoubtCosts);
+    origin = Origin::kDoubted;
+    store = open_store(folder, LostWrites::kRefuse, Copies::kAccept);
   }
   check_resumption_of(*store, folder, network);
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
@@ -85,9 +83,7 @@ std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network&
                                         std::optional<Origin> origin) {
   std::set<PublicKey> keys;
   for (const RelayConfig& relay : config.relays) keys.insert(read_key_file(relay.key_file).public_key());
-  std::unique_ptr<Store> store = open_data_folder(config.data, network, origin, keys, unstamped_store_of(config));
-  mark_keys_as_stamped(config);
-  return store;
+  return open_data_folder(config.data, network, origin, keys);
 }
 
 }  // namespace driftway

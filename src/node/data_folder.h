@@ -8,15 +8,18 @@
 
 namespace driftway {
 
+inline constexpr std::string_view kWhatADoubtCosts =
+    "Its keys do not vote until the log has freed them, which takes an epoch or two. Should the log be waiting for "
+    "them, start the node once with --moved, but only if the folder was never restored and no copy of it will run";
+
 // Opens a node's store. With no `origin` it must be there already: a node that made one over a lost one would forget
 // its votes. kNew makes one for `keys`, and refuses if there is one. kRecovered makes one or takes what is there,
 // setting a damaged one aside, and the node then abstains until its lost votes cannot matter. kMoved takes a copy
-// as it is.
+// as it is. A folder that may be a copy, and has no `origin`, is opened as kDoubted.
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
-                                        std::optional<Origin> origin, const std::set<PublicKey>& keys = {},
-                                        Unstamped unstamped = Unstamped::kIsOwn);
+                                        std::optional<Origin> origin, const std::set<PublicKey>& keys = {});
 
-// The same for a node's settings, whose keys it marks (key_marks.h).
+// The same for a node's settings.
 std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network, std::optional<Origin> origin);
 
 // Throws Error unless the store in `folder` is of this network.

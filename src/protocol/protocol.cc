@@ -219,7 +219,12 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
     }
     std::ranges::sort(*head.hosted);
   }
-  if (origin == Origin::kRecovered) head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
+  if (origin == Origin::kDoubted) writes.push_back(suspend_free_keys(archive, head));
+  if (origin == Origin::kMoved) revive_suspended_keys(archive, head);
+  if (origin == Origin::kMoved || origin == Origin::kRecovered) writes.push_back({kSuspendedKeys});
+  if (origin == Origin::kRecovered || origin == Origin::kDoubted) {
+    head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
+  }
   writes.push_back(write_of(Table::kHead, {}, head));
   return writes;
 }

@@ -22,9 +22,10 @@ enum class Origin : std::uint8_t {
   kNew,        // These keys have never voted.
   kRecovered,  // They may have, and the votes are lost.
   kMoved,      // The store is a copy that has all of their votes, and the only one that will run.
+  kDoubted,    // The store may be such a copy, or a backup. It counts as kRecovered, until kMoved follows.
 };
 
-// What to commit to an empty store, or with kRecovered to one that was restored from a backup.
+// What to commit to an empty store, or to one that was restored or copied.
 // kNew is the operator's word for `keys`, and for no key that is added later. Without them it is for those of the first
 // start.
 std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy,

@@ -15,7 +15,7 @@ Survivors::Survivors(std::vector<Survivor> all, SalvageOptions options)
     recorded[survivor.store] = survivor.store->load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
   });
   for (Survivor& survivor : all_) {
-    for (const PublicKey& key : recorded[survivor.store].keys) {  // An earlier release frees keys only in the head.
+    for (const PublicKey& key : recorded[survivor.store].keys) {  // A revival frees keys only in the head.
       if (!survivor.keys.contains(key)) survivor.keys_in_quarantine.insert(key);
     }
     if (survivor.keys_in_quarantine.empty()) continue;

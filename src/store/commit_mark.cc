@@ -13,10 +13,15 @@ namespace {
 // the kernel need not read it first.
 constexpr std::size_t kMarkBytes = 4096;
 
-Bytes page_of(const Synced& synced) {
+struct Count {
+  std::uint32_t commits = 0;
+  std::uint32_t unused = 0;  // Release 0.3.0 wrote an epoch here.
+};
+
+Bytes page_of(const Count& count) {
   Writer writer;
-  writer.put(synced);
-  writer.put(hash_of("commits", synced));
+  writer.put(count);
+  writer.put(hash_of("commits", count));
   Bytes page = writer.take();
   page.resize(kMarkBytes);
   return page;
@@ -24,18 +29,18 @@ Bytes page_of(const Synced& synced) {
 
 }  // namespace
 
-std::optional<Synced> read_commit_mark(const std::filesystem::path& file) {
+std::optional<std::uint32_t> read_commit_mark(const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return std::nullopt;
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(std::fopen(file.c_str(), "re"), std::fclose);
   expect(stream != nullptr, "open", file);
-  std::optional<Synced> highest;
+  std::optional<std::uint32_t> highest;
   for (const std::size_t offset : {std::size_t{0}, kMarkBytes}) {
     Bytes page(kMarkBytes);
     if (pread(fileno(stream.get()), page.data(), page.size(), static_cast<off_t>(offset)) < 0) {
       throw Unreadable("cannot read {}: {}", file.string(), std::generic_category().message(errno));
     }
-    const auto synced = Reader(page).get<Synced>();
-    if (page == page_of(synced) && (!highest || synced.commits > highest->commits)) highest = synced;
+    const auto count = Reader(page).get<Count>();
+    if (page == page_of(count)) highest = std::max(highest.value_or(0), count.commits);
   }
   return highest;
 }
@@ -47,9 +52,9 @@ CommitMark::CommitMark(std::filesystem::path file)
 
 CommitMark::~CommitMark() { close(descriptor_); }
 
-void CommitMark::set(const Synced& synced) const {
-  const Bytes page = page_of(synced);
-  const auto offset = static_cast<off_t>(synced.commits % 2 * kMarkBytes);
+void CommitMark::set(std::uint32_t commits) const {
+  const Bytes page = page_of({commits});
+  const auto offset = static_cast<off_t>(commits % 2 * kMarkBytes);
   expect(pwrite(descriptor_, page.data(), page.size(), offset) == std::ssize(page), "write", file_);
   expect(fdatasync(descriptor_) == 0, "sync", file_);
 }

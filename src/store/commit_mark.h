@@ -9,17 +9,10 @@
 #include <filesystem>
 #include <optional>
 
-#include "log/archive.h"
-
 namespace driftway {
 
-struct Synced {
-  std::uint32_t commits = 0;
-  Epoch newest_state;  // No commit so far has a vote of a later epoch.
-};
-
 // Empty if the file is missing or holds no count. Safe beside a writer.
-std::optional<Synced> read_commit_mark(const std::filesystem::path& file);
+std::optional<std::uint32_t> read_commit_mark(const std::filesystem::path& file);
 
 class CommitMark {
  public:
@@ -27,7 +20,7 @@ class CommitMark {
   CommitMark(const CommitMark&) = delete;
   ~CommitMark();
 
-  void set(const Synced& synced) const;  // On the disk when it returns. Throws Error otherwise.
+  void set(std::uint32_t commits) const;  // On the disk when it returns. Throws Error otherwise.
 
  private:
   std::filesystem::path file_;

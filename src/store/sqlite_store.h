@@ -20,7 +20,7 @@ class Unreadable : public Error {
   using Error::Error;
 };
 
-// The folder is a copy or a restored backup, so its node may have voted since, here or elsewhere.
+// The folder may be a copy or a restored backup. If so, its node may have voted since, here or elsewhere.
 class Copied : public Error {
  public:
   using Error::Error;
@@ -35,11 +35,8 @@ class OfLaterFormat : public Error {
 // Whoever accepts them must record in the next commit that votes may be lost, since the loss then shows no more.
 enum class LostWrites : std::uint8_t { kRefuse, kAccept };
 
-// A copy that is accepted, as it is with lost writes, becomes the node's own folder with the next commit.
+// Likewise: a copy that is accepted, as it is with lost writes, becomes the node's own folder with the next commit.
 enum class Copies : std::uint8_t { kRefuse, kAccept };
-
-// What to take a store for that has never had a stamp, as those of the release before this one.
-enum class Unstamped : std::uint8_t { kIsOwn, kIsCopy };
 
 bool store_exists(const std::filesystem::path& folder);
 
@@ -50,7 +47,7 @@ void create_store(const std::filesystem::path& folder, std::span<const Write> fi
 // For the one process that writes; throws Error if another has the folder, or there is no store.
 // One thread may commit while any others get, and they see a commit only once it is on the disk.
 std::unique_ptr<Store> open_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse,
-                                  Copies copies = Copies::kRefuse, Unstamped unstamped = Unstamped::kIsOwn);
+                                  Copies copies = Copies::kRefuse);
 
 // For any number of processes and threads, beside a running node or on a copy of its folder.
 std::unique_ptr<Archive> open_archive(const std::filesystem::path& folder, std::uint8_t format = kFormatVersion);
@@ -64,8 +61,8 @@ void check_commits(const std::filesystem::path& folder, std::uint8_t format = kF
 // Also reads every value, and throws Damaged if one is.
 void check_store(const std::filesystem::path& folder, LostWrites lost_writes = LostWrites::kRefuse);
 
-// Throws Copied if open_store would. Safe beside a running node.
-void check_is_no_copy(const std::filesystem::path& folder, Unstamped unstamped);
+// Whether open_store would throw Copied. Safe beside a running node.
+bool may_be_a_copy(const std::filesystem::path& folder);
 
 // Moves the store into a new subfolder, which it returns. Nothing is deleted.
 std::filesystem::path set_store_aside(const std::filesystem::path& folder);

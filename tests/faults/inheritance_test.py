@@ -78,15 +78,17 @@ class InheritanceTest(NetworkTest):
         promise("epoch 1 of" in done.stderr, "the damage is not named")
         promise(int(done.stdout.split()[1]) >= 4, done.stdout)
 
-    def test_a_moved_store_is_refused_and_not_put_into_quarantine(self):
+    def test_a_moved_store_inherits_and_can_still_be_vouched_for(self):
         (node,) = nodes = self.launch(1, epoch_seconds=3)
         need(lambda: node.epoch() > 1, "some epochs")
         inherit = ["inherit", "--genesis", self.move_over(nodes, "old"), "--data", node.folder / "old"]
         shutil.copytree(node.data, node.folder / "elsewhere")
         node.set("data", "elsewhere")
-        promise("--moved" in node.tool(*inherit).stderr, "the copy is taken unasked")
+        promise("--moved" in node.tool(*inherit).stderr, "the doubt is not named")
         promise(node.tool("node", "--moved", "--prepare-only").returncode == 0, "the move is refused")
         promise(node.tool(*inherit).returncode == 0, "the moved store is refused")
+        node.start()
+        promise(until(lambda: node.status().get("voting")), "its only seat stays in quarantine")
 
 
 if __name__ == "__main__":

@@ -1,25 +1,25 @@
-"""What the release with rule version 1 stored opens whole. tests/released/make_fixtures.py says how it was made."""
+"""What releases 0.2.0 and 0.3.0 stored opens whole. tests/released/make_fixtures.py says how it was made."""
 
 import contextlib
 import json
 import os
 import re
-import shutil
-import sqlite3
 import struct
 import subprocess
 import time
 import unittest
 import urllib.request
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from network import PROGRAM, PROGRAMS, ROOT, NetworkTest, attempt, need, run, until
 
 
-class ReleasedTest(NetworkTest):
+class Released(NetworkTest):
+    fixture = ""
+
     def setUp(self):
         super().setUp()
-        run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released/rule1.tar.xz")
+        run("tar", "-C", self.folder, "--no-same-owner", "-xf", ROOT / "tests/released" / self.fixture)
         self.homes = sorted(self.folder.glob("node-*"))
         for home in self.homes:
             settings = home / "node.toml"
@@ -44,81 +44,90 @@ class ReleasedTest(NetworkTest):
             return json.load(response)
         return {}
 
-    def test_every_epoch_recomputes_to_what_the_release_gave(self):
+    def check_every_epoch(self):
         expected = (self.folder / "summaries.txt").read_text()
         epochs = range(self.last + 1)
         summaries = [self.recompute(self.homes[1], "--epoch", epoch, "--format", "summary") for epoch in epochs]
         self.assertEqual("".join(summaries), expected)
         verdict = self.recompute(self.homes[2], "--epoch", self.last, "--format", "csv")
         self.assertEqual(verdict, (self.folder / "verdict.csv").read_text())
-        self.assertIn("contested", verdict)
         exported = ["--genesis", self.genesis, "--file", self.folder / "exported.epoch", "--format", "summary"]
         self.assertEqual(run(PROGRAM, "recompute", *exported), summaries[self.last - 3])
+        return verdict
+
+    def start(self, home, *flags):
+        node = subprocess.Popen([PROGRAM, "node", "--config", home / "node.toml", *flags], env=self.back_then)
+        self.addCleanup(node.wait)
+        self.addCleanup(node.kill)
+
+    def await_verdict(self, epoch):
+        latest = [f"{each}/v1/epochs/latest" for each in self.urls]
+        promise(until(lambda: all(self.get(each).get("epoch", 0) >= epoch for each in latest), 240), "no new verdict")
+        for each in (self.last, epoch):
+            self.assertEqual(len({self.get(f"{url}/v1/epochs/{each}")["verdict"] for url in self.urls}), 1)
+        self.recompute(self.homes[0], "--epoch", epoch, "--format", "summary")
+
+    def check_clients_reach(self, epoch):
+        for trust in ([self.genesis, "--state", self.folder / "client-state"], [self.folder / "checkpoint"]):
+            fetched = run(
+                PROGRAM, "fetch", "--checkpoint", *trust, "--from", self.urls[0], "--format", "json", env=self.back_then
+            )
+            self.assertGreaterEqual(json.loads(fetched)["epoch"], epoch)
+
+    def judge_study(self):
+        files = ROOT / "tests/format1/fixtures/study"
+        command = [PROGRAM, "judge", "--roster", files / "roster.csv", "--any-pairs", "--rtts", files / "rtts.csv"]
+        return attempt(*command, "--state", self.folder / "study")
+
+    def check_standing_is_kept(self, judged):
+        header, *rows = (line.split(",") for line in judged.stdout.splitlines())
+        self.assertIn("1", {row[header.index("since")] for row in rows})
+
+
+class Rule2Test(Released):
+    fixture = "rule2.tar.xz"
+
+    def test_every_epoch_of_version_2_recomputes_to_what_the_release_gave(self):
+        self.assertIn("verified", self.check_every_epoch())
+
+    def test_a_network_of_version_2_goes_on_with_its_clients(self):
+        self.start(self.homes[0], "--moved")  # Unpacking gave each folder new inodes.
+        status = need(lambda: self.get(f"{self.urls[0]}/v1/status"), "an answer")
+        need(lambda: status["seats"], "a seat")
+        self.assertNotIn("lost votes", status["abstains_because"], "one key's quarantine has spread to the others")
+        for home in self.homes[1:]:
+            self.start(home, "--moved")
+        self.await_verdict(self.last + 2)
+        self.check_clients_reach(self.last + 2)
+
+    def test_a_study_of_version_2_keeps_its_standing(self):
+        self.check_standing_is_kept(self.judge_study())
+
+
+class Rule1Test(Released):
+    fixture = "rule1.tar.xz"
+
+    def test_every_epoch_recomputes_to_what_the_release_gave(self):
+        self.assertIn("contested", self.check_every_epoch())
 
     def test_the_network_goes_on_and_moves_to_version_2_with_its_clients(self):
         for home in self.homes:
-            node = subprocess.Popen([PROGRAM, "node", "--config", home / "node.toml"], env=self.back_then)
-            self.addCleanup(node.wait)
-            self.addCleanup(node.kill)
+            self.start(home, "--moved")  # That release left no stamp.
         url = self.urls[0]
         starts = need(lambda: self.get(f"{url}/v1/status").get("upgrade"), "the notice", 240)["starts"]
-        latest = [f"{each}/v1/epochs/latest" for each in self.urls]
-        promise(until(lambda: all(self.get(each).get("epoch", 0) >= starts for each in latest), 240), "no new verdict")
+        self.await_verdict(starts)
         self.assertEqual(self.get(f"{url}/v1/status")["rules"], 2)
-
-        for epoch in (self.last, starts):
-            self.assertEqual(len({self.get(f"{each}/v1/epochs/{epoch}")["verdict"] for each in self.urls}), 1)
         explained = self.get(f"{url}/v1/epochs/{self.last}/explanation?relay=relay-00000")
         self.assertEqual(explained["finding"]["reason"], "supported")
-        self.recompute(self.homes[0], "--epoch", starts, "--format", "summary")
-        for trust in ([self.genesis, "--state", self.folder / "client-state"], [self.folder / "checkpoint"]):
-            fetched = run(
-                PROGRAM, "fetch", "--checkpoint", *trust, "--from", url, "--format", "json", env=self.back_then
-            )
-            self.assertGreaterEqual(json.loads(fetched)["epoch"], starts)
+        self.check_clients_reach(starts)
 
-    def test_a_backup_from_before_the_upgrade_does_not_run_unasked(self):
+    def test_a_store_without_a_stamp_starts_and_does_not_vote_unasked(self):
         home = self.homes[0]
-
-        def tool(*command):
-            return attempt(PROGRAM, *command, "--config", home / "node.toml", env=self.back_then)
-
-        run("cp", "-a", home / "data", self.folder / "backup")
-        for _ in range(2):
-            promise(tool("node", "--prepare-only").returncode == 0, "the upgrade needs a flag")
-        shutil.rmtree(home / "data")
-        run("cp", "-a", self.folder / "backup", home / "data")
-        promise("restored backup" in tool("node", "--prepare-only").stderr, "the backup is taken for the node's own")
-        promise("restored backup" in tool("doctor").stdout, "doctor does not say so")
-        for flags in (["--recover"], []):
-            promise(tool("node", "--prepare-only", *flags).returncode == 0, "the backup cannot be recovered")
-
-    def notices_backup_after_the_release(self, restore):
-        data, backup = self.homes[0] / "data", self.folder / "backup"
-        prepare = [PROGRAM, "node", "--prepare-only", "--config", self.homes[0] / "node.toml"]
-        run(*prepare, env=self.back_then)
-        run("cp", "-a", data, backup)
-        # As the release commits: it neither counts that, nor renames the stamp, and it keeps the log's file.
-        insert = "INSERT INTO entries SELECT kind, epoch, slot + 1000, value FROM entries LIMIT 1"
-        with contextlib.closing(sqlite3.connect(f"file:{data}/log.sqlite?mode=ro", uri=True)) as reader:
-            reader.execute("PRAGMA schema_version").fetchall()
-            with contextlib.closing(sqlite3.connect(data / "log.sqlite")) as store, store:
-                store.execute(insert)
-        restore(backup, data)
-        return "restored backup" in attempt(*prepare, env=self.back_then).stderr
-
-    def test_a_backup_is_noticed_though_only_the_release_has_run_since(self):
-        def copy(backup, data):
-            run("cp", "-a", f"{backup}/.", data)
-
-        promise(self.notices_backup_after_the_release(copy), "it is taken for the node's own")
-
-    @known_bug("backup-before-going-back-votes-again")
-    def test_a_backup_is_noticed_though_only_the_releases_files_are_written_over(self):
-        def copy_in_place(backup, data):
-            run("cp", "-a", *backup.glob("log.sqlite*"), data)
-
-        promise(self.notices_backup_after_the_release(copy_in_place), "it is taken for the node's own")
+        doctor = attempt(PROGRAM, "doctor", "--config", home / "node.toml", env=self.back_then)
+        promise("restored backup" in doctor.stdout, "doctor does not say that it may be a backup")
+        self.start(home)
+        status = need(lambda: self.get(f"{self.urls[0]}/v1/status"), "an answer")
+        promise("lost votes" in status["abstains_because"], "it is taken for the node's own")
 
     def test_doctor_names_an_island_that_version_1_lacks(self):
         settings = self.homes[0] / "node.toml"
@@ -134,13 +143,10 @@ class ReleasedTest(NetworkTest):
         self.assertRegex(attempt(*doctor, env=self.back_then).stdout, r"(?m)^warn .*on an island")
 
     def test_a_study_keeps_its_standing_and_is_told_of_the_new_rule(self):
-        files = ROOT / "tests/format1/fixtures/study"
-        command = [PROGRAM, "judge", "--roster", files / "roster.csv", "--any-pairs", "--rtts", files / "rtts.csv"]
-        first, second = (attempt(*command, "--state", self.folder / "study") for _ in range(2))
+        first, second = self.judge_study(), self.judge_study()
         self.assertIn("an older rule judged", first.stderr)
         self.assertNotIn("an older rule judged", second.stderr)
-        header, *rows = (line.split(",") for line in second.stdout.splitlines())
-        self.assertIn("1", {row[header.index("since")] for row in rows})
+        self.check_standing_is_kept(second)
 
 
 if __name__ == "__main__":

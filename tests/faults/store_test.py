@@ -4,7 +4,7 @@ import struct
 import unittest
 
 from known_bugs import promise
-from network import PROGRAM, PROGRAMS, ROOT, NetworkTest, attempt, need, run, until
+from network import PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
 
 
 class StoreTest(NetworkTest):
@@ -52,27 +52,36 @@ class StoreTest(NetworkTest):
             node.set("data", "elsewhere")
 
         for node in nodes:
-            node.start()
-            need(lambda node=node: not node.is_running() or node.epoch() >= 0, "the node to start or stop")
-            promise(not node.is_running(), "a node runs on a copy unasked")
-            promise("--moved" in node.log.read_text(), "the node does not say what to do")
-            promise("--moved" in node.tool("doctor").stdout, "doctor does not say so")
-        restored.start("--recover")
+            promise("--moved" in node.tool("doctor").stdout, "doctor does not name the doubt")
+        restored.start()
         for node in others:
             promise(node.tool("node", "--moved", "--prepare-only").returncode == 0, "the move is refused")
+        promise(until(lambda: restored.status().get("abstains_because")), "the backup does not start")
+        promise("lost votes" in restored.status()["abstains_because"], "the backup may vote")
+        promise("restored backup" in restored.log.read_text(), "the node does not say why it abstains")
+        for node in others:
             node.start()
         epoch = need(lambda: max(others[0].epoch(), 0), "an answer")
         voting = until(lambda: all(node.epoch() > epoch and node.status().get("voting") for node in nodes))
         promise(voting, "the nodes do not vote again")
         promise(not any("abstain" in node.log.read_text() for node in others), "a move began a quarantine")
 
-    def test_the_packaged_service_may_write_the_marks_of_the_keys_that_init_makes(self):
-        (node,) = self.launch(1, epoch_seconds=3)
-        mark = need(lambda: next(node.folder.rglob("*.mark"), None), "the key's mark")
-        packaged = f"/etc/driftway-audit/{mark.parent.relative_to(node.folder)}"
-        promise(f"d {packaged} " in (ROOT / "packaging/tmpfiles.conf").read_text(), "the package does not make it")
-        unit = (ROOT / "packaging/driftway-audit.service.in").read_text()
-        promise(f"-{packaged}" in unit.partition("ReadWritePaths=")[2].splitlines()[0].split(), "it is read-only")
+    def test_new_inodes_everywhere_pause_the_log_until_the_operators_vouch_for_their_folders(self):
+        nodes = self.launch(4, epoch_seconds=3)
+        for node in nodes:
+            node.stop(signal.SIGKILL)
+        for node in nodes:
+            shutil.copytree(node.data, node.folder / "remounted")
+            node.set("data", "remounted")
+            node.start()
+        advice = until(lambda: all("--moved" in node.status().get("waits_because", "") for node in nodes))
+        promise(advice, "the nodes do not start, or do not say what the log waits for")
+        paused = nodes[0].epoch()
+        for node in nodes[1:]:
+            node.stop()
+            node.start("--moved")
+        voting = until(lambda: all(node.epoch() > paused and node.status().get("voting") for node in nodes))
+        promise(voting, "the nodes do not vote again")
 
     def test_status_names_a_disk_that_hangs(self):
         (node,) = self.launch(1, epoch_seconds=3)

@@ -414,36 +414,82 @@ TEST(Quarantine, ANodeThatCopiesVotesSaysSo) {
   EXPECT_THAT(scene.node(0).view().abstains_because, testing::HasSubstr("only copy"));
 }
 
-// That release abstains while the head has a nonce, and writes all its keys into the head as it starts.
-TEST(Quarantine, GoingBackToTheLastReleaseFreesNoKey) {
-  Scene scene({.honest_nodes = 4, .honest_relays = 7, .seats = 7});
-  Machine& node = scene.node(3);
-  scene.run_epochs(2);
-  scene.faults.take_in(scene.node(0), 0, node, {});
-  scene.simulation.run_for(Seconds{10});
-  node.kill();
-  Head head = node.head();
-  ASSERT_EQ(head.hosted->size(), 1);
-  EXPECT_TRUE(head.quarantine);
-  const PublicKey taken_in = node.installation.settings.relays.back().key.public_key();
-  head.hosted->insert(std::ranges::lower_bound(*head.hosted, taken_in), taken_in);
-  node.disk.commit(std::array{write_of(Table::kHead, {}, head)});
-  node.start();
-  scene.simulation.run_for(Seconds{10});
-  EXPECT_TRUE(node.holds_back(taken_in));
-  scene.run_epochs(3);
-  EXPECT_FALSE(node.head().quarantine);
+void doubt_folder(Scene& scene, Machine& machine) {
+  scene.faults.kill(machine, {});
+  machine.prepare(Origin::kDoubted);
+  scene.simulation.checker.on_recovery(machine);
+  machine.start();
 }
 
-TEST(Quarantine, ARelayThatWaitsToEnrolHoldsNoSeatBackInTheLastRelease) {
-  Scene scene({});
+void start_as_moved(Scene& scene, Machine& machine) {
+  machine.kill();
+  machine.prepare(Origin::kMoved);
+  scene.simulation.checker.on_revival(machine);
+  machine.start();
+}
+
+TEST(Doubt, CostsANodeItsVotesForAnEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  doubt_folder(scene, scene.node(2));
+  scene.run_to_close(Seconds{-1});
+  EXPECT_FALSE(scene.node(2).view().voting);
   scene.run_epochs(1);
-  Installation& own = scene.node(0).installation;
-  own.settings.relays.push_back(scene.simulation.population.new_relay(own.addresses));
-  scene.node(0).restart();
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(scene.node(2).view().voting);
+}
+
+TEST(Doubt, OnEveryNodeAtAnyMomentOfTheVotingPausesTheLogUntilTheyAreStartedAsMoved) {
+  Scene scene(seven_nodes());
+  for (Time offset{-100}; offset < Time{400}; offset += Time{50}) {
+    scene.run_epochs(1);
+    scene.run_to_close(offset);
+    for (int remount = 0; remount < 2; ++remount) {
+      for (Machine& machine : scene.simulation.machines) doubt_folder(scene, machine);
+      scene.simulation.run_for(Seconds{300});
+    }
+    const Epoch paused = scene.open_epoch();
+    ASSERT_THAT(scene.node(0).view().waits_because, testing::HasSubstr("--moved"));
+    for (Machine& machine : scene.simulation.machines) start_as_moved(scene, machine);
+    scene.simulation.run_for(Seconds{60});
+    ASSERT_GT(scene.open_epoch(), paused);
+    for (Machine& machine : scene.simulation.machines) ASSERT_FALSE(machine.has_quarantine());
+  }
+}
+
+TEST(Doubt, LetsNoKeyBeRevivedThatWasInQuarantineForAnotherCause) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  Machine& node = scene.node(2);
+  const PublicKey own = node.installation.settings.relays.front().key.public_key();
+  scene.faults.take_in(scene.node(0), 0, node, {});
+  const PublicKey taken_in = node.installation.settings.relays.back().key.public_key();
   scene.simulation.run_for(Seconds{10});
-  ASSERT_TRUE(scene.node(0).has_quarantine());
-  EXPECT_FALSE(scene.node(0).head().quarantine);
+  doubt_folder(scene, node);
+  start_as_moved(scene, node);
+  EXPECT_FALSE(node.holds_back(own));
+  EXPECT_TRUE(node.holds_back(taken_in));
+
+  doubt_folder(scene, node);
+  node.kill();
+  node.prepare(Origin::kRecovered);
+  start_as_moved(scene, node);
+  EXPECT_TRUE(node.holds_back(own));
+}
+
+TEST(Doubt, IsForgottenOnceTheLogHasFreedTheKey) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  Machine& node = scene.node(2);
+  doubt_folder(scene, node);
+  scene.run_epochs(2);
+  ASSERT_FALSE(node.has_quarantine());
+  node.kill();
+  Head head = node.head();
+  head.hosted->clear();  // As on meeting a signature from elsewhere.
+  node.disk.commit(std::array{write_of(Table::kHead, {}, head)});
+  node.prepare(Origin::kMoved);
+  EXPECT_TRUE(node.has_quarantine());
 }
 
 TEST(Quarantine, AFollowerHasNothingToForget) {

@@ -57,7 +57,7 @@ TEST(DataFolder, ABackupThatIsOnlyBehindItsMarkIsKeptAndQuarantined) {
   }
 }
 
-TEST(DataFolder, ACopyVotesOnlyOnItsOperatorsWord) {
+TEST(DataFolder, ACopyStartsButVotesOnlyOnItsOperatorsWord) {
   const SmallNetwork small(1);
   const Network network(small.genesis);
   const fs::path copy = small.config.data.parent_path() / "copy";
@@ -70,10 +70,15 @@ TEST(DataFolder, ACopyVotesOnlyOnItsOperatorsWord) {
     open_data_folder(copy, network, origin, hosted);
     return open_data_folder(copy, network, {}, keys)->load<Head>(Table::kHead)->quarantine.has_value();
   };
-  EXPECT_THROW(is_quarantined_after({}, keys), Copied);
   EXPECT_TRUE(is_quarantined_after({}, {}));
   EXPECT_TRUE(is_quarantined_after(Origin::kRecovered, keys));
+  EXPECT_TRUE(open_data_folder(copy, network, Origin::kMoved, keys)->load<Head>(Table::kHead)->quarantine);
   EXPECT_FALSE(is_quarantined_after(Origin::kMoved, keys));
+
+  EXPECT_TRUE(is_quarantined_after({}, keys));
+  const Head revived = open_data_folder(copy, network, Origin::kMoved, keys)->load<Head>(Table::kHead).value();
+  EXPECT_FALSE(revived.quarantine);
+  EXPECT_THAT(revived.hosted.value(), testing::ElementsAreArray(keys));
 }
 
 TEST(DataFolder, ARecoveryThatFailsSaysThatItIsStillOwed) {

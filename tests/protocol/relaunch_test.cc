@@ -185,7 +185,7 @@ TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatAnotherHasInQuarantine) {
   EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
 }
 
-TEST_F(RelaunchTest, AQuarantineThatTheLastReleaseEndedTakesNoSeat) {
+TEST_F(RelaunchTest, AQuarantineThatOnlyTheHeadHasEndedTakesNoSeat) {
   stores[0].values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
   EXPECT_EQ(refusal(), "none");
 }

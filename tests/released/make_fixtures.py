@@ -1,9 +1,10 @@
-"""Makes rule1.tar.xz, by running the release that had format 2 and rule version 1.
+"""Makes rule1.tar.xz by running release 0.2.0, or rule2.tar.xz by running 0.3.0.
 
-    PYTHONPATH=../../lab/history unshare --map-root-user --net python3 make_fixtures.py ITS_BUILD_FOLDER
+    PYTHONPATH=../../lab/history unshare --map-root-user --net python3 make_fixtures.py ITS_BUILD_FOLDER rule1|rule2
 
 Four nodes host 80 relays, of which 15% collude and lie. Relays join, leave, and change their claims, keys and
 addresses. One keeps changing its claim. Then all nodes are killed. A client and a study leave their states too.
+Release 0.3.0 also leaves node 0 with one key in quarantine.
 """
 
 import json
@@ -20,6 +21,7 @@ from operators import Operators
 from upgrade import shorten_notice
 
 RELEASE = Path(sys.argv[1]).resolve()
+NAME = sys.argv[2]
 SHAPE = Shape(4, 80, 0, 12, "--family spread --set share=1 --deadline-seconds 20 --term-epochs 3 --seats 16")
 
 
@@ -50,6 +52,13 @@ def play(cluster):
     ended = time.time()
     last = cluster.status(0)["last_complete"]
     cluster.kill(cluster.nodes)
+    if NAME == "rule2":
+        operators.add_beside(0, operators.founders(0)[0], "added-last")
+        operators.write_settings(0)
+        cluster.start([0])
+        cluster.wait_until("node 0", lambda: cluster.status(0))
+        time.sleep(1)
+        cluster.kill([0])
     (cluster.folder / "ended.json").write_text(json.dumps({"time": ended, "epoch": last}))
     return last
 
@@ -74,12 +83,12 @@ def study(folder):
 if __name__ == "__main__":
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with tempfile.TemporaryDirectory() as scratch:
-        folder = Path(scratch) / "rule1"
+        folder = Path(scratch) / NAME
         cluster = Cluster(SHAPE, RELEASE, folder, seed=1)
         shorten_notice(cluster, 2)
         record(folder, play(cluster))
         study(folder / "study")
         leave_out = [f"--exclude={name}" for name in ("records", "*-shm", "*.json", "addresses")]
-        archive = Path(__file__).resolve().parent / "rule1.tar.xz"
+        archive = Path(__file__).resolve().parent / f"{NAME}.tar.xz"
         (folder / "ended.json").rename(folder / "ended.txt")
         subprocess.run(["tar", "-C", folder, *leave_out, "--sort=name", "-caf", archive, "."], check=True)

@@ -103,7 +103,7 @@ class StoreTest : public testing::Test {
   }
 
   // The files as they are now, without the index in shared memory, which a crash makes void. A crash keeps inodes. So
-  // the stamp's files are linked, and where its name has those of the store's files, it gets their copies'.
+  // the stamp's files are linked, and where its name has that of the store, it gets its copy's.
   fs::path crashed_copy() const {
     fs::remove_all(scratch / "crashed");
     fs::copy(folder, scratch / "crashed");
@@ -112,11 +112,8 @@ class StoreTest : public testing::Test {
     fs::create_directory(scratch / "crashed/stamp");
     for (const fs::path& each : fs::directory_iterator(folder / "stamp")) {
       std::string name = each.filename();
-      for (const char* copied : {"log.sqlite", "log.sqlite-wal"}) {
-        const std::string identity = identity_of(folder / copied);
-        if (const std::size_t at = name.rfind(identity); at != std::string::npos) {
-          name.replace(at, identity.size(), identity_of(scratch / "crashed" / copied));
-        }
+      if (const std::size_t at = name.rfind(identity_of(file)); at != std::string::npos) {
+        name.replace(at, identity_of(file).size(), identity_of(scratch / "crashed/log.sqlite"));
       }
       fs::create_hard_link(each, scratch / "crashed/stamp" / name);
     }
@@ -398,7 +395,7 @@ TEST_F(StoreTest, APowerCutAtAnySyncIsNoDamageEvenIfItTearsTheMark) {
     cut();
     if (!path.ends_with("-synced")) return true;
     cut();
-    const auto page = static_cast<std::streamoff>(read_commit_mark(path).value().commits % 2);
+    const auto page = static_cast<std::streamoff>(read_commit_mark(path).value() % 2);
     std::fstream(copies.back() / "log.sqlite-synced", std::ios::in | std::ios::out).seekp(4096 * page) << "torn";
     return true;
   };
@@ -462,17 +459,14 @@ TEST_F(StoreTest, ARestoreIsNoticedWithoutBirthTimes) {
   EXPECT_THROW(open_store(folder), Copied);
 }
 
-// The stamp is then just as in the backup, and a tool such as rsync replaces only what has changed.
-TEST_F(StoreTest, ARestoredFileIsNoticedThoughNoCommitWasCounted) {
-  for (const char* name : {"log.sqlite", "log.sqlite-wal"}) {
-    put(*open_copy(folder), kSecond, Bytes{1});
-    let_time_pass();
-    fs::copy(folder / name, scratch / "backup");
-    fs::last_write_time(scratch / "backup", fs::last_write_time(folder / name));
-    fs::rename(scratch / "backup", folder / name);
-    EXPECT_THROW(check_is_no_copy(folder, Unstamped::kIsOwn), Copied) << name;
-    for (int start = 0; start < 2; ++start) EXPECT_THROW(open_store(folder), Copied) << name;
-  }
+// A power cut may leave the stamp as far behind as the backup.
+TEST_F(StoreTest, AReplacedStoreIsNoticedThoughTheStampIsNotAhead) {
+  put(*open_store(folder), kSecond, Bytes{1});
+  let_time_pass();
+  fs::copy(file, scratch / "backup");
+  fs::rename(scratch / "backup", file);
+  EXPECT_TRUE(may_be_a_copy(folder));
+  for (int start = 0; start < 2; ++start) EXPECT_THROW(open_store(folder), Copied);
 }
 
 TEST_F(StoreTest, ALogThatAnotherProgramDeletedMakesNoCopy) {
@@ -480,18 +474,41 @@ TEST_F(StoreTest, ALogThatAnotherProgramDeletedMakesNoCopy) {
   sqlite::Connection(file, SQLITE_OPEN_READWRITE).ask("PRAGMA integrity_check");
   ASSERT_FALSE(fs::exists(folder / "log.sqlite-wal"));
   let_time_pass();
-  check_is_no_copy(folder, Unstamped::kIsOwn);
+  EXPECT_FALSE(may_be_a_copy(folder));
   const auto store = open_store(folder);
   put(*store, kSecond, Bytes{2});
   EXPECT_EQ(open_store(crashed_copy())->get(kSecond), Bytes{2});
 }
 
-TEST_F(StoreTest, AStampThatNamesNoOtherFileStillHolds) {
-  put(*open_store(folder), kSecond, Bytes{1});
-  const std::string name = stamp_in(folder).filename();
-  fs::rename(stamp_in(folder), folder / "stamp" / name.substr(0, name.find('_')));
-  for (const char* later : {"stamp/link", "stamp/anchor"}) fs::remove(folder / later);
-  for (int start = 0; start < 2; ++start) EXPECT_NO_THROW(open_store(folder));
+class StoreOfRelease3 : public StoreTest {
+ protected:
+  // With no fence, and a stamp that also names a link and the write-ahead log.
+  void leave_under(RuleVersion rules) {
+    put(*open_store(folder), {Table::kState, {5}}, encode(State{.rules = rules}));
+    sqlite::Connection(file, SQLITE_OPEN_READWRITE).execute("DROP TRIGGER fence");
+    std::string name = stamp_in(folder).filename();
+    name.insert(name.find("__") + 1, "7-8.9");
+    fs::rename(stamp_in(folder), folder / "stamp" / (name + "10-11.12"));
+  }
+};
+
+TEST_F(StoreOfRelease3, IsNoCopy) {
+  leave_under({2});
+  for (int start = 0; start < 2; ++start) put(*open_store(folder), kSecond, Bytes{1});
+}
+
+TEST_F(StoreOfRelease3, IsInDoubtOnceIfTheReleaseBeforeCouldHaveVotedOnIt) {
+  leave_under({1});
+  open_copy(folder);  // As a start that is interrupted before it commits.
+  EXPECT_THROW(open_store(folder), Copied);
+  put(*open_copy(folder), kSecond, Bytes{1});
+  EXPECT_FALSE(may_be_a_copy(folder));
+}
+
+TEST_F(StoreTest, TakesNoValueFromAProgramThatCountsNoCommits) {
+  sqlite::Connection other(file, SQLITE_OPEN_READWRITE);
+  EXPECT_THAT(failure_of([&] { other.execute("INSERT OR REPLACE INTO entries VALUES (1, 2, 3, NULL)"); }),
+              HasSubstr("a later release"));
 }
 
 TEST_F(StoreTest, ANewStoreHasItsStampSyncedBeforeItTakesItsName) {
@@ -506,20 +523,14 @@ TEST_F(StoreTest, ANewStoreHasItsStampSyncedBeforeItTakesItsName) {
   EXPECT_TRUE(is_stamped);
 }
 
-TEST_F(StoreTest, ANewStoreIsNoCopyThoughItWasNeverOpened) {
-  EXPECT_NO_THROW(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy));
-}
+TEST_F(StoreTest, ANewStoreIsNoCopyThoughItWasNeverOpened) { EXPECT_NO_THROW(open_store(folder)); }
 
-TEST_F(StoreTest, ABackupFromBeforeTheUpgradeIsNoticed) {
-  fs::remove_all(folder / "stamp");  // Like the earlier release's, the store now has no count, mark or stamp.
-  const fs::path backup = crashed_copy();
-  put(*open_store(folder), kSecond, Bytes{1});
-  fs::remove_all(folder);
-  fs::rename(backup, folder);
-  open_store(folder, LostWrites::kRefuse, Copies::kAccept, Unstamped::kIsCopy);  // As an interrupted recovery.
-  EXPECT_THROW(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy), Copied);
-  put(*open_store(folder, LostWrites::kRefuse, Copies::kAccept, Unstamped::kIsCopy), kSecond, Bytes{2});
-  EXPECT_EQ(open_store(folder, LostWrites::kRefuse, Copies::kRefuse, Unstamped::kIsCopy)->get(kSecond), Bytes{2});
+TEST_F(StoreTest, AStoreWithoutAStampIsInDoubtUntilItsNextCommit) {
+  fs::remove_all(folder / "stamp");
+  open_copy(folder);  // As a start that is interrupted.
+  EXPECT_THROW(open_store(folder), Copied);
+  put(*open_copy(folder), kSecond, Bytes{2});
+  EXPECT_EQ(open_store(folder)->get(kSecond), Bytes{2});
 }
 
 TEST_F(StoreTest, TheStampOfAFreshStoreDoesNotVouchForABackup) {
@@ -530,7 +541,7 @@ TEST_F(StoreTest, TheStampOfAFreshStoreDoesNotVouchForABackup) {
   open_store(folder);
   fs::remove_all(backup / "stamp");
   fs::copy(backup, folder, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
-  EXPECT_THROW(check_is_no_copy(folder, Unstamped::kIsOwn), Copied);
+  EXPECT_TRUE(may_be_a_copy(folder));
   EXPECT_THROW(open_store(folder), Copied);
 }
 
@@ -546,7 +557,7 @@ TEST_F(StoreTest, TheStampOfARecoveredOrMovedStoreDoesNotVouchForALaterBackup) {
     for (const char* name : {"log.sqlite", "log.sqlite-wal", "log.sqlite-synced"}) {
       fs::copy(folder / name, older / name, fs::copy_options::overwrite_existing);
     }
-    EXPECT_THROW(check_is_no_copy(older, Unstamped::kIsOwn), Copied);
+    EXPECT_TRUE(may_be_a_copy(older));
     EXPECT_THROW(open_store(older), Copied);
   }
 }
@@ -559,29 +570,6 @@ TEST_F(StoreTest, NewNamesAndPermissionsMakeNoCopyAndNorDoesAPowerCut) {
   for (const fs::path& each : fs::recursive_directory_iterator(folder)) fs::permissions(each, fs::perms::owner_all);
   fs::rename(folder, scratch / "renamed");
   EXPECT_EQ(open_store(scratch / "renamed")->get(kSecond), Bytes{2});
-}
-
-// An earlier release sets a store aside without its mark and stamp, and makes another.
-TEST_F(StoreTest, AStoreThatAnEarlierReleaseMadeAnewOpensAsMovedUnlessItCanVoteAgain) {
-  put(*open_store(folder), {Table::kState, {5}}, Bytes{});
-  const auto replace_store = [&](const Head& head) {
-    const fs::path other = scratch / "other";
-    create_store(other, std::array{write_of(Table::kHead, {}, head), Write{{Table::kState, head.epoch}, Bytes{}}});
-    for (const char* name : {"log.sqlite-wal", "log.sqlite-shm"}) fs::remove(folder / name);
-    fs::rename(other / "log.sqlite", file);
-  };
-  for (const Head& head : {Head{.quarantine = Quarantine{}}, Head{.epoch = {6}}}) {
-    for (const Epoch covered : {Epoch{0}, Epoch{5}}) {
-      replace_store({.epoch = covered});
-      EXPECT_THROW(open_store(folder), Damaged);
-    }
-    replace_store(head);
-    EXPECT_THROW(open_store(folder), Copied);  // It may as well be a backup.
-    EXPECT_NO_THROW(check_store(folder));
-    put(*open_copy(folder), kSecond, Bytes{1});
-    EXPECT_EQ(open_store(folder)->get(kSecond), Bytes{1});
-    EXPECT_NO_THROW(check_store(folder));
-  }
 }
 
 TEST_F(StoreTest, AFailedReadIsNotCalledDamage) {

@@ -21,6 +21,7 @@ struct LocalState {
   std::optional<SteadyTime> caught_up_at;
   QuarantinedKeys quarantine;
   std::vector<QuarantinedKeys> earlier_quarantines;  // Each with the keys that have been in ever since.
+  std::vector<PublicKey> suspended_keys;             // In it only because the folder may be a copy.
   std::optional<Epoch> asked_for_release_in;   // An epoch that it skipped, whose block may hold its nonce or enrolment.
   bool awaits_release = false;                 // That block is on its way.
   std::string incomplete_because;              // Of the last epoch, if this run sealed it.

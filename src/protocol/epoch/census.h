@@ -4,7 +4,7 @@
 // other answer says: "I remember my votes, and have seen these seats declare". A seat that has declared never gives
 // one.
 //
-// Answers travel between members as Items on a topic that gossip does not take, so older releases pass over them.
+// Answers travel between members as Items on a topic that gossip does not take.
 #pragma once
 
 #include "protocol/epoch/publisher.h"

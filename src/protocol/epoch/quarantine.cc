@@ -17,37 +17,46 @@ std::vector<PublicKey> keys_in_quarantine(const LocalState& local) {
   return keys;
 }
 
-// Its second half is a hash of the first and of the free keys, which the earlier release changes if it starts.
-Digest nonce_for_earlier_release(Digest nonce, const Head& head) {
-  const std::span second_half = std::span(nonce.bytes).last<16>();
-  std::ranges::fill(second_half, 0);
+// Release 0.3.0 also gave the head a nonce while only some keys were in quarantine. Its second half is then a hash.
+bool spares_hosted_keys(const Head& head) {
+  Digest nonce = head.quarantine->nonce;
+  std::ranges::fill(std::span(nonce.bytes).last<16>(), 0);
   const Digest hash = hash_of("some keys are free", nonce, head.hosted);
-  std::ranges::copy(std::span(hash.bytes).first<16>(), second_half.begin());
-  return nonce;
+  return std::ranges::equal(std::span(hash.bytes).first<16>(), std::span(head.quarantine->nonce.bytes).last<16>());
+}
+
+std::vector<PublicKey> suspended_keys(const Archive& archive) {
+  const std::optional<Bytes> stored = archive.get(kSuspendedKeys);
+  return stored ? decode<std::vector<PublicKey>>(*stored) : std::vector<PublicKey>{};
+}
+
+std::vector<PublicKey> with_free_keys(std::vector<PublicKey> keys, const Head& head) {
+  if (head.hosted && !has_lost_votes(head)) keys.insert(keys.end(), head.hosted->begin(), head.hosted->end());
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  return keys;
 }
 
 void store_quarantine(LocalState& local, Outbox& outbox, const Digest& nonce) {
   std::vector<QuarantinedKeys>& earlier = local.earlier_quarantines;
   if (nonce != local.quarantine.nonce) earlier.push_back(local.quarantine);
   local.quarantine = {nonce, keys_in_quarantine(local)};
-  for (QuarantinedKeys& each : earlier) {
-    std::erase_if(each.keys,
-                  [&](const PublicKey& key) { return !std::ranges::binary_search(local.quarantine.keys, key); });
-  }
+  const auto has_left = [&](const PublicKey& key) { return !std::ranges::binary_search(local.quarantine.keys, key); };
+  for (QuarantinedKeys& each : earlier) std::erase_if(each.keys, has_left);
   std::erase_if(earlier, [](const QuarantinedKeys& each) { return each.keys.empty(); });
   if (earlier.size() > kMostEarlierQuarantines) earlier.erase(earlier.begin());
   outbox.store({kEarlierQuarantines, encode(earlier)});
 
-  Head& head = local.head;
-  head.quarantine.reset();
-  if (!local.quarantine.keys.empty()) head.quarantine = Quarantine{nonce_for_earlier_release(nonce, head)};
-  outbox.store(write_of(Table::kHead, {}, head));
+  // A key that has been freed since, or has left the node, must not be revived from a later quarantine.
+  if (std::erase_if(local.suspended_keys, has_left) != 0) outbox.store({kSuspendedKeys, encode(local.suspended_keys)});
+
+  local.head.quarantine.reset();
+  outbox.store(write_of(Table::kHead, {}, local.head));
   outbox.store(write_of(Table::kQuarantine, {}, local.quarantine));
 }
 
-std::optional<RelayIndex> index_of(const HostedRelay& relay, const State& state) {
-  const auto found =
-      std::ranges::find(state.roster, relay.key.public_key(), [](const Relay& each) { return each.entry.key; });
+std::optional<RelayIndex> index_of(const PublicKey& key, const State& state) {
+  const auto found = std::ranges::find(state.roster, key, [](const Relay& each) { return each.entry.key; });
   if (found == state.roster.end()) return std::nullopt;
   return RelayIndex{static_cast<std::uint32_t>(found - state.roster.begin())};
 }
@@ -70,11 +79,11 @@ bool shows_reports_of(const State& state, std::optional<RelayIndex> index) {
 // a trace of its declaration.
 bool may_have_run_elsewhere(const HostedRelay& hosted, const State& its_state, const Body& body, const State& newest) {
   if (its_state.epoch >= newest.epoch) return false;
-  const std::optional<RelayIndex> index = index_of(hosted, newest);
+  const std::optional<RelayIndex> index = index_of(hosted.key.public_key(), newest);
   if (!shows_reports_of(newest, index)) return true;
   const Relay& relay = newest.roster[index->value];
   std::map<PublicKey, Addresses> then = addresses_asked_for(body[Section::kChanges]);
-  if (const std::optional<RelayIndex> before = index_of(hosted, its_state)) {
+  if (const std::optional<RelayIndex> before = index_of(hosted.key.public_key(), its_state)) {
     if (!shows_reports_of(its_state, before)) return true;
     then.emplace(relay.entry.key, its_state.roster[before->value].entry.description.addresses);
   }
@@ -84,7 +93,7 @@ bool may_have_run_elsewhere(const HostedRelay& hosted, const State& its_state, c
 
 bool holds_foreign_nonce(const LocalState& local, const State& state, const Body& body) {
   return std::ranges::any_of(local.settings.relays, [&](const HostedRelay& relay) {
-    const std::optional<RelayIndex> index = index_of(relay, state);
+    const std::optional<RelayIndex> index = index_of(relay.key.public_key(), state);
     const Part* part = index ? find_part(body[Section::kNonces], index->value) : nullptr;
     if (part == nullptr) return false;
     const auto nonce = body_of<Digest>(part->bytes);
@@ -97,7 +106,7 @@ bool is_freed_by(const LocalState& local, const QuarantinedKeys& quarantine, con
                  const HostedRelay& relay) {
   const PublicKey& key = relay.key.public_key();
   if (!std::ranges::binary_search(quarantine.keys, key)) return false;
-  const std::optional<RelayIndex> index = index_of(relay, state);
+  const std::optional<RelayIndex> index = index_of(key, state);
   const auto is_own_nonce = [&](const Part& nonce) { return body_of<Digest>(nonce.bytes) == quarantine.nonce; };
   const auto is_own_enrolment = [&](const Part& part) {
     const auto change = body_of<Change>(part.bytes);
@@ -115,8 +124,20 @@ bool is_freed_by(const LocalState& local, const QuarantinedKeys& quarantine, con
 
 }  // namespace
 
-bool has_lost_votes(const Head& head) {
-  return head.quarantine && head.quarantine->nonce != nonce_for_earlier_release(head.quarantine->nonce, head);
+bool has_lost_votes(const Head& head) { return head.quarantine && !spares_hosted_keys(head); }
+
+Write suspend_free_keys(const Archive& archive, const Head& head) {
+  return {kSuspendedKeys, encode(with_free_keys(suspended_keys(archive), head))};
+}
+
+void revive_suspended_keys(const Archive& archive, Head& head) {
+  std::vector<PublicKey> keys = suspended_keys(archive);
+  if (keys.empty()) return;
+  // A seat without a slot keeps no record of having declared its quarantine, and might then answer the census.
+  const auto state = archive.load_required<State>(Table::kState, head.epoch, "state");
+  std::erase_if(keys, [&](const PublicKey& key) { return !index_of(key, state); });
+  head.hosted = with_free_keys(std::move(keys), head);
+  head.quarantine.reset();
 }
 
 bool is_in_quarantine(const LocalState& local, const PublicKey& key) {
@@ -151,6 +172,7 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
   const bool has_other_free_keys = std::exchange(head.hosted, free) != free;
 
   local.last_measured = head.epoch;
+  local.suspended_keys = suspended_keys(local.archive);
   if (!is_lost) {  // A backup brings old nonces back.
     local.quarantine = local.archive.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});
     if (const std::optional<Bytes> earlier = local.archive.get(kEarlierQuarantines)) {
@@ -159,7 +181,7 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
   }
   if (is_lost || local.quarantine.keys != keys_in_quarantine(local)) {
     store_quarantine(local, outbox, outbox.random.digest());
-  } else if (has_other_free_keys) {
+  } else if (has_other_free_keys || head.quarantine) {
     store_quarantine(local, outbox, local.quarantine.nonce);
   }
 }
@@ -236,16 +258,6 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& it
   std::ranges::sort(hosted);
   local.last_measured = std::max(local.last_measured, its_state.epoch);  // The old disk may have reported in it.
   store_quarantine(local, outbox, local.quarantine.nonce);
-}
-
-void spare_free_keys(LocalState& local, Outbox& outbox, const Context& context) {
-  const auto is_known = [&](const PublicKey& key) {
-    return context.relay_with(key) || std::ranges::count(context.keys, key) != 0;
-  };
-  Head& head = local.head;
-  if (!head.quarantine || head.hosted->empty() || std::ranges::any_of(local.quarantine.keys, is_known)) return;
-  head.quarantine.reset();
-  outbox.store(write_of(Table::kHead, {}, head));
 }
 
 Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay) {

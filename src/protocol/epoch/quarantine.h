@@ -11,8 +11,9 @@
 // quarantine. A key without a slot goes by all of the node's: a sign of another node in any of them holds it back. So
 // once two nodes with one key have noticed each other, only one of them is free in any epoch.
 //
-// The release before this one knows only Head::quarantine, which holds back all the keys. So that going back to it
-// frees none, that is set while any key is in quarantine, to a nonce that this release can tell from every other.
+// A folder that may be a copy is taken for one, and all its keys go into quarantine. But the stamp can be wrong, and on
+// many nodes at once. So the keys that were free are noted as suspended until the log has freed them, and the
+// operator's word that the folder is the only one revives them.
 //
 // vote_guard.h says what a seat may do meanwhile.
 #pragma once
@@ -23,9 +24,14 @@
 namespace driftway {
 
 inline constexpr Key kAskedForReleaseIn{Table::kQuarantine, {}, 2};
+inline constexpr Key kSuspendedKeys{Table::kQuarantine, {}, 3};
 
 // Whether all the keys are in quarantine, whatever Head::hosted says.
 bool has_lost_votes(const Head& head);
+
+// Before a start. The first is committed with the mark of lost votes, and the second takes that mark away.
+Write suspend_free_keys(const Archive& archive, const Head& head);
+void revive_suspended_keys(const Archive& archive, Head& head);
 
 bool is_in_quarantine(const LocalState& local, const PublicKey& key);
 
@@ -56,9 +62,6 @@ std::vector<PublicKey> keys_enrolled_elsewhere(const LocalState& local, const Co
 // elsewhere in between, or was or is in arrears, or is no longer in the roster, stays in quarantine.
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,
                               const State& newest);
-
-// Once the node has caught up. Keys that the log does not know need not hold the free ones back in the earlier release.
-void spare_free_keys(LocalState& local, Outbox& outbox, const Context& context);
 
 Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay);
 

@@ -55,7 +55,6 @@ void VoteGuard::advance() {
 }
 
 void VoteGuard::publish_nonce() {
-  spare_free_keys(local_, outbox_, context_);
   std::map<RelayIndex, const SecretKey*> signers;
   std::size_t keys = 0;
   for (const auto& [relay, key] : roles_.relays) {
@@ -128,8 +127,9 @@ std::string VoteGuard::reason_to_pause() const {
   if (need() == Need::kNone || local_.awaits_release) return {};
   return fmt::format("{} of the {} seats are in quarantine, {}", in_quarantine_.count(), context_.keys.size(),
                      need() == Need::kCopies
-                         ? "so every other seat must be up, and on this release or a later one"
-                         : "too many to go on without risking a fork: the log is paused until a relaunch");
+                         ? "so every other seat must be up"
+                         : "too many to go on without risking a fork: the log is paused until a relaunch, unless nodes "
+                           "whose sound folders were taken for copies are started with --moved");
 }
 
 void VoteGuard::on_forgotten_signature(std::string_view what) {

@@ -1,0 +1,150 @@
+#include "store/entries.h"
+
+#include <unistd.h>
+
+#include "format1/structures.h"
+#include "store/folder.h"
+#include "store/sqlite_store.h"
+#include "store/stored_value.h"
+#include "store/whole_page_vfs.h"
+
+namespace driftway::store {
+namespace {
+
+namespace fs = std::filesystem;
+using sqlite::Connection;
+using sqlite::Query;
+
+constexpr std::string_view kApplicationId = "1146243412";  // "DRIT"
+
+// Deleting a value reads all its pages, one after another. So a commit only marks it as erased, with an empty row whose
+// kind is the complement of the value's, and the next compaction deletes both.
+constexpr const char* kPut = "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)";
+constexpr const char* kMark =
+    "INSERT OR IGNORE INTO entries SELECT ~kind, epoch, slot, NULL FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)";
+constexpr const char* kUnmark = "DELETE FROM entries WHERE (kind, epoch, slot) = (~?, ?, ?)";
+constexpr const char* kGet =
+    "SELECT value FROM entries WHERE (kind, epoch, slot) = (?1, ?2, ?3)"
+    " AND NOT EXISTS (SELECT 1 FROM entries WHERE (kind, epoch, slot) = (~?1, ?2, ?3))";
+constexpr const char* kDeleteMarked =
+    "DELETE FROM entries WHERE (kind, epoch, slot) IN (SELECT ~kind, epoch, slot FROM entries WHERE kind < 0);"
+    "DELETE FROM entries WHERE kind < 0";
+
+Query& bind_key(Query& query, const Key& key) {
+  return query.bind(static_cast<std::int64_t>(key.table)).bind(key.epoch.value).bind(key.slot);
+}
+
+Bytes checked_value(const Connection& connection, const Key& key, ByteView stored, std::uint8_t format) {
+  try {
+    return unpack_value(key, stored, format);
+  } catch (const Invalid& cause) {
+    connection.damaged(
+        fmt::format("table {}, epoch {}: {}", static_cast<int>(key.table), key.epoch.value, cause.what()));
+  }
+}
+
+// The folder may be a stranger's, and none of its SQL may run.
+void turn_off_stored_sql(Connection& connection) {
+  for (const int feature : {SQLITE_DBCONFIG_ENABLE_VIEW, SQLITE_DBCONFIG_ENABLE_TRIGGER}) {
+    connection.check(sqlite3_db_config(connection.handle(), feature, 0, nullptr));
+  }
+}
+
+}  // namespace
+
+void create_entries(Connection& empty) {
+  turn_off_stored_sql(empty);
+  empty.execute(fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = FULL;"
+                            "PRAGMA application_id = {}; PRAGMA user_version = {};"
+                            "CREATE TABLE entries (kind INTEGER, epoch INTEGER, slot INTEGER, value BLOB,"
+                            "                      PRIMARY KEY (kind, epoch, slot))",
+                            kPageBytes, kApplicationId, kFormatVersion)
+                    .c_str());
+}
+
+std::unique_ptr<Connection> connect(const fs::path& folder, int flags, std::uint8_t format) {
+  const fs::path file = folder / kFile;
+  if (!store_exists(folder)) throw Error("{} holds no store", folder.string());
+  if (!fs::exists(file) || fs::is_empty(file)) {
+    throw Damaged("{} is missing or empty. Start the node once with --recover", file.string());
+  }
+  const char* vfs = flags == SQLITE_OPEN_READWRITE ? sqlite::whole_page_vfs() : nullptr;
+  // A running node has the log's index in a file. Where there is none and none can be made, this is a copy.
+  const bool is_frozen = vfs == nullptr && !fs::exists(folder / kIndexFile) && access(folder.c_str(), W_OK) != 0;
+  auto connection = std::make_unique<Connection>(file, flags, is_frozen ? sqlite::kVfsWithoutLocks : vfs);
+  if (is_frozen) connection->execute("PRAGMA locking_mode = EXCLUSIVE");  // The index is then kept in memory.
+  connection->checkpoint_on_close(false);                                 // That would rewrite a store that is refused.
+  turn_off_stored_sql(*connection);
+  if (!connection->has_writable_header()) connection->damaged("its header is not a store's");
+  if (connection->ask("PRAGMA application_id") != kApplicationId) connection->damaged("it is not a node's store");
+  if (const std::string found = connection->ask("PRAGMA user_version"); found != std::to_string(format)) {
+    if (found == std::to_string(format1::kFormat)) {
+      throw Error(
+          "{} holds a store of format 1, which only `recompute`, `export`, `relaunch` and `inherit` read, with its own "
+          "genesis. "
+          "For a node of the relaunched network, move the folder aside and start once with --new, or with --recover "
+          "if its keys have already run there",
+          folder.string());
+    }
+    if (found == std::to_string(kFormatVersion)) {
+      throw OfLaterFormat("{} has format {}, and not format {}", file.string(), found, format);
+    }
+    throw Damaged("unless a later release wrote this store, it needs --recover: {} has format {}, and not format {}",
+                  file.string(), found, format);
+  }
+  connection->execute("PRAGMA cache_size = 8");  // Pages. Values are read whole and once; the kernel caches them.
+  return connection;
+}
+
+std::optional<Bytes> value_of(Connection& connection, const Key& key, std::uint8_t format) {
+  Query find(connection, kGet);
+  if (!bind_key(find, key).next_row()) return std::nullopt;
+  return checked_value(connection, key, find.bytes(0), format);
+}
+
+void write_all(Connection& connection, std::span<const Write> writes) {
+  for (const auto& [key, value] : writes) {
+    if (value) {
+      const Bytes stored = pack_value(key, *value);
+      Query unmark(connection, kUnmark);
+      bind_key(unmark, key).next_row();
+      Query put(connection, kPut);
+      bind_key(put, key).bind(stored).next_row();
+    } else {
+      Query mark(connection, kMark);
+      bind_key(mark, key).next_row();
+    }
+  }
+}
+
+void delete_erased(Connection& connection) { connection.execute(kDeleteMarked); }
+
+std::optional<Epoch> epoch_of_newest_state(Connection& connection) {
+  Query newest(connection, "SELECT epoch FROM entries WHERE kind = ? ORDER BY epoch DESC LIMIT 1");
+  if (!newest.bind(static_cast<std::int64_t>(Table::kState)).next_row()) return std::nullopt;
+  return Epoch{static_cast<std::uint32_t>(newest.number(0))};
+}
+
+void check_open_epoch_is_indexed(Connection& connection) {
+  const auto state = static_cast<std::int64_t>(Table::kState);
+  const std::optional<Epoch> open = epoch_of_newest_state(connection);
+  for (Query row(connection, "SELECT kind, epoch, slot, rowid FROM entries NOT INDEXED ORDER BY rowid DESC");
+       row.next_row();) {
+    Query find(connection, "SELECT rowid FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
+    find.bind(row.number(0)).bind(row.number(1)).bind(row.number(2));
+    if (!find.next_row() || find.number(0) != row.number(3)) connection.damaged("its index has lost a value");
+    if (row.number(0) == state && open && row.number(1) == open->value) return;
+  }
+}
+
+void check_every_value(Connection& connection) {
+  if (connection.ask("PRAGMA integrity_check(1)") != "ok") connection.damaged("its pages are inconsistent");
+  for (Query all(connection, "SELECT kind, epoch, slot, value FROM entries WHERE kind >= 0"); all.next_row();) {
+    const Key key{static_cast<Table>(all.number(0)),
+                  {static_cast<std::uint32_t>(all.number(1))},
+                  static_cast<std::uint32_t>(all.number(2))};
+    checked_value(connection, key, all.bytes(3), kFormatVersion);
+  }
+}
+
+}  // namespace driftway::store

@@ -1,0 +1,69 @@
+#include "store/folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "store/sqlite_store.h"
+#include "store/system_call.h"
+
+namespace driftway {
+namespace fs = std::filesystem;
+
+namespace store {
+
+constexpr std::array kFiles{kFile, kLogFile, kIndexFile, kMarkFile};
+
+Folder::Folder(fs::path path)
+    : path_(std::move(path)), descriptor_(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+  expect(descriptor_ >= 0, "open the folder", path_);
+}
+
+Folder::~Folder() { close(descriptor_); }
+
+void Folder::lock() const {
+  const bool locked = flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
+  if (!locked && errno == EWOULDBLOCK) throw Error("another node is using {}", path_.string());
+  expect(locked, "lock", path_);
+}
+
+void Folder::sync() const { expect(fsync(descriptor_) == 0, "sync", path_); }
+
+void make_synced_folder(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  const fs::path parent = fs::absolute(folder).parent_path();
+  make_synced_folder(parent);
+  std::error_code failure;
+  fs::create_directory(folder, failure);
+  if (failure) {
+    throw Error(
+        "cannot make the folder {}: {}. Make it for the node's user. With the package, root does that by "
+        "`systemd-tmpfiles --create driftway-audit.conf`",
+        folder.string(), failure.message());
+  }
+  Folder(parent).sync();
+}
+
+}  // namespace store
+
+bool store_exists(const fs::path& folder) {
+  // SQLite would apply a lost store's write-ahead log to a new one.
+  return std::ranges::any_of(store::kFiles, [&](const char* name) { return fs::exists(folder / name); });
+}
+
+fs::path set_store_aside(const fs::path& folder) {
+  const store::Folder held(folder);
+  held.lock();
+  fs::path aside;
+  for (int number = 1; aside.empty() || fs::exists(aside); ++number) aside = folder / fmt::format("damaged-{}", number);
+  store::make_synced_folder(aside);
+  // The main file goes first: without it, what an interruption leaves can never pass for a store.
+  for (const char* name : store::kFiles) {
+    if (fs::exists(folder / name)) fs::rename(folder / name, aside / name);
+  }
+  store::Folder(aside).sync();
+  held.sync();
+  return aside;
+}
+
+}  // namespace driftway
