@@ -7,7 +7,7 @@ namespace driftway {
 namespace {
 
 template <typename Value>
-Value decoded(const std::string& body, std::string_view url, std::string_view what) {
+Value decoded(const std::string& body, const Url& url, std::string_view what) {
   try {
     return decode<Value>(bytes_of(body));
   } catch (const Invalid& cause) {

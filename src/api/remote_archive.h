@@ -9,7 +9,7 @@ namespace driftway {
 // Another node's sealed epochs, over HTTP. Nothing that it returns has been checked. For one thread.
 class RemoteArchive final : public Archive {
  public:
-  RemoteArchive(std::string url, std::uint32_t term_epochs)
+  RemoteArchive(Url url, std::uint32_t term_epochs)
       : url_(std::move(url)), node_(url_, kDefaultSourcePatience, WhenBusy::kWait), term_epochs_(term_epochs) {}
 
   std::optional<Bytes> get(const Key& key) const override;
@@ -24,7 +24,7 @@ class RemoteArchive final : public Archive {
   Epoch epoch_named(std::string_view name) const;
   void fetch_handovers(Epoch from) const;
 
-  std::string url_;
+  Url url_;
   mutable HttpClient node_;
   std::uint32_t term_epochs_;
   mutable MemoryArchive page_;  // Of handovers: the last one fetched.

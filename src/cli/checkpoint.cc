@@ -11,7 +11,7 @@ namespace {
 
 struct CheckpointOptions {
   std::filesystem::path genesis;
-  std::vector<std::string> nodes;
+  std::vector<Url> nodes;
   std::filesystem::path out;
   HttpOptions http;
 };
@@ -21,12 +21,12 @@ void run_checkpoint(const CheckpointOptions& options) {
   client::Checkpoint start = earlier.checkpoint();
   start.mirrors = earlier.known_mirrors();
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());
-  const client::Checkpoint fresh =
+  const auto [fresh, vouchers] =
       client::renewed(start, options.nodes, *options.http.transport(), options.http.proxy, now);
   write_file_atomically(options.out, text_of(client::Client(fresh).saved()));
-  if (start.is_too_old(now)) {
+  if (!vouchers.empty()) {
     tell("{} is too old to prove anything, so this rests on the word of {}", options.genesis.string(),
-         fmt::join(options.nodes, " and "));
+         fmt::join(vouchers, " and "));
   } else {
     tell("this rests on {} alone, whose committee signed the succession", options.genesis.string());
   }

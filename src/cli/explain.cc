@@ -102,7 +102,7 @@ std::string without_controls(std::string text) {
 }  // namespace
 
 void run_explain(const ExplainOptions& options) {
-  const std::string url = options.node.empty() ? local_url(read_config(options.config)) : options.node;
+  const Url url = options.node.empty() ? local_url(read_config(options.config)) : options.node;
   const std::string path =
       fmt::format("/v1/epochs/{}/explanation?relay={}", url_escaped(options.epoch), url_escaped(options.relay));
   const std::string body = download(url, path).required();

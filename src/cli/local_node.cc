@@ -21,7 +21,7 @@ bool awaits_assessment(const LocalNode& node) {
 
 }  // namespace
 
-LocalNode LocalNode::at(const std::string& url) {
+LocalNode LocalNode::at(const Url& url) {
   const auto get = [&](const char* path, const char* field) {
     Json answer = Json::parse(download(url, path).required(), nullptr, false);
     if (!answer.contains(field)) throw Error("{} is not a Driftway Audit node", url);

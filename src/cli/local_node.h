@@ -2,16 +2,17 @@
 #pragma once
 
 #include "config/config.h"
+#include "http/client/url.h"
 #include "http/json.h"
 
 namespace driftway {
 
 struct LocalNode {
-  std::string url;
+  Url url;
   Json status;  // The answer of /v1/status.
   Json relays;  // The list in that of /v1/relays.
 
-  static LocalNode at(const std::string& url);  // Throws Error if no node answers there.
+  static LocalNode at(const Url& url);  // Throws Error if no node answers there.
   const Json* find(const NodeConfig& config,
                    const RelayConfig& relay) const;      // Null unless it runs with these settings.
   void require_network(const NetworkId& network) const;  // Throws Error if it is of another.

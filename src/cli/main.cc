@@ -3,11 +3,25 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/replace.hpp>
+#include <span>
+
 #include "base/parallel.h"
 #include "cli/commands.h"
 #include "files/whole_file.h"
+#include "http/client/url.h"
 
 namespace {
+
+// A URL that stands in the wrong place, as after a mistyped option, is quoted as a stray word or a file's name.
+std::string without_secrets(std::string message, std::span<char*> words) {
+  for (std::string_view word : words) {
+    if (word.starts_with("--")) word.remove_prefix(word.find('=') + 1);
+    if (word.find(':') >= word.rfind('@')) continue;
+    boost::replace_all(message, word, driftway::Url(std::string(word)).shown());
+  }
+  return message;
+}
 
 // The next file to be opened would take the number of a closed stream, and get what is printed. Writes to a stream that
 // was closed still fail.
@@ -56,6 +70,11 @@ int main(int argc, char** argv) {
     }
   }
 
+  const std::span words(argv, argc);
+  program.failure_message([&](const CLI::App* command, const CLI::Error& error) {
+    return without_secrets(CLI::FailureMessage::simple(command, error), words);
+  });
+
   driftway::loop_threads = usable_cores();
   try {
     program.parse(argc, argv);
@@ -65,7 +84,7 @@ int main(int argc, char** argv) {
     std::fputs("driftway-audit: out of memory. Free some, or raise this process's limit\n", stderr);
     return 1;
   } catch (const std::exception& error) {
-    driftway::write_notice(fmt::format("driftway-audit: {}\n", cause_of(error)));
+    driftway::write_notice(fmt::format("driftway-audit: {}\n", without_secrets(cause_of(error), words)));
     return 1;
   }
   return 0;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "files/whole_file.h"
+#include "http/client/url.h"
 #include "roster/genesis.h"
 
 namespace driftway {
@@ -68,7 +69,7 @@ struct LogOptions {
   std::filesystem::path genesis;
   std::filesystem::path data;  // One of these three.
   std::filesystem::path file;
-  std::string node;
+  Url node;
   std::string epoch = "latest";
   std::filesystem::path out;
   std::string format = "bytes";
@@ -78,7 +79,7 @@ void run_export(const LogOptions& options);
 
 struct HealthOptions {
   std::filesystem::path config = kDefaultConfig;
-  std::string node;
+  Url node;
   bool json = false;
 };
 void run_status(const HealthOptions& options);
@@ -87,7 +88,7 @@ void run_doctor(const HealthOptions& options);
 struct ExplainOptions {
   std::string relay;
   std::filesystem::path config = kDefaultConfig;
-  std::string node;
+  Url node;
   std::string epoch = "latest";
   bool all = false;
   bool json = false;

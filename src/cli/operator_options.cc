@@ -24,6 +24,9 @@ struct Command {
   CLI::Option* option(const char* name, std::string& text, const char* type, const char* help) const {
     return app->add_option(name, text, help)->type_name(type)->capture_default_str();
   }
+  CLI::Option* option(const char* name, Url& url, const char* type, const char* help) const {
+    return app->add_option(name, url, help)->type_name(type);
+  }
   template <std::integral Integer>
   CLI::Option* number(const char* name, Integer& value, const char* help) const {
     return app->add_option(name, value, help)->type_name("N")->capture_default_str()->transform(in_decimal);

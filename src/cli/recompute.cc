@@ -201,7 +201,8 @@ void run_export(const LogOptions& options) {
                      old ? export_format1(options, *old) : export_current(options, read_genesis_file(options.genesis)));
   } catch (const Invalid& cause) {
     throw Error("the log of {} fails the check against {}: {}",
-                options.node.empty() ? options.data.string() : options.node, options.genesis.string(), cause.what());
+                options.node.empty() ? options.data.string() : options.node.shown(), options.genesis.string(),
+                cause.what());
   }
 }
 

@@ -130,10 +130,12 @@ void Client::resume(Client saved, WallTime now) {
                       held != nullptr, held != nullptr ? held->epoch : Epoch{}, client.checkpoint().in_office_at);
   };
   if (rank(saved) > rank(*this)) std::swap(*this, saved);
-  remember({.mirrors = saved.checkpoint().mirrors});
+  const std::vector<MirrorAddress> their_mirrors = saved.known_mirrors();
+  memory_.checkpoint.mirrors = with_second_addresses(checkpoint().mirrors, their_mirrors);
+  remember({.mirrors = their_mirrors});
   if (!is_same_term) return;
   memory_.checkpoint.in_office_at = std::max(checkpoint().in_office_at, saved.checkpoint().in_office_at);
-  remember(saved.past_);
+  remember({.committees = saved.past_.committees});
 }
 
 void Client::refresh(const Source& source, WallTime now, const std::function<void(Epoch)>& proven) {

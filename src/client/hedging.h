@@ -3,11 +3,12 @@
 
 #include "client/served_files.h"
 #include "client/transport.h"
+#include "http/client/url.h"
 
 namespace driftway::client {
 
 struct Problem {
-  std::string source;
+  Url source;
   std::string cause;
   bool may_be_behind = false;  // It has not caught up with its peers, or its reply does not rule that out.
 };

@@ -6,7 +6,8 @@ namespace {
 std::vector<std::string> those_maybe_behind(const std::vector<Problem>& problems) {
   std::vector<std::string> sources;
   for (const Problem& problem : problems) {
-    if (problem.may_be_behind && std::ranges::count(sources, problem.source) == 0) sources.push_back(problem.source);
+    const std::string& source = problem.source.with_secret();
+    if (problem.may_be_behind && std::ranges::count(sources, source) == 0) sources.push_back(source);
   }
   return sources;
 }

@@ -23,7 +23,9 @@ client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) 
           .retry_after = transfer.retry_after(),
           .cause_is_lost = status == std::to_underlying(HttpStatus::kUnavailable) && transfer.stated_cause().empty()};
     }
-    return {.id = id, .file = Bytes(transfer.body().begin(), transfer.body().end())};
+    return {.id = id,
+            .file = Bytes(transfer.body().begin(), transfer.body().end()),
+            .sender = {transfer.answering_host(), transfer.answering_address()}};
   } catch (const Error& cause) {
     return {.id = id, .failure = cause.what()};
   } catch (const std::bad_alloc&) {

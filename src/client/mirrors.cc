@@ -1,6 +1,8 @@
 #include "client/mirrors.h"
 
+#include <cmath>
 #include <map>
+#include <numeric>
 #include <set>
 
 namespace driftway::client {
@@ -20,19 +22,49 @@ std::vector<Bytes> blocks_of(const Addresses& addresses) {
   return blocks;
 }
 
-// Either address may be an unproven second one, so a mirror counts in the more crowded of its blocks.
-std::map<Bytes, std::vector<MirrorAddress>> by_block(std::span<const MirrorAddress> mirrors) {
-  std::map<Bytes, std::size_t> crowds;
-  for (const MirrorAddress& mirror : mirrors) {
-    for (const Bytes& block : blocks_of(mirror.addresses)) ++crowds[block];
+// Each block has one share of the clients, and its mirrors divide that as evenly as their other blocks let them
+// (max-min fairness). A mirror draws on both its blocks, since either address may be an unproven second one. So no
+// block ever has over one share, and a mirror that names another's block takes from it no more than its own weight.
+std::vector<double> weights_of(const std::vector<std::vector<Bytes>>& blocks_by_mirror) {
+  struct Share {
+    double left = 1;
+    std::set<std::size_t> waiting;
+    double each() const { return left / static_cast<double>(waiting.size()); }
+  };
+  std::map<Bytes, Share> shares;
+  for (std::size_t mirror = 0; mirror < blocks_by_mirror.size(); ++mirror) {
+    for (const Bytes& block : blocks_by_mirror[mirror]) shares[block].waiting.insert(mirror);
   }
-  std::map<Bytes, std::vector<MirrorAddress>> members;
-  for (const MirrorAddress& mirror : mirrors) {
-    const std::vector<Bytes> blocks = blocks_of(mirror.addresses);
-    const bool by_second = crowds.at(blocks.at(0)) < crowds.at(blocks.back());
-    members[by_second ? blocks.back() : blocks.front()].push_back(mirror);
+  std::set<std::pair<double, Share*>> tightest_first;
+  for (auto& [block, share] : shares) tightest_first.emplace(share.each(), &share);
+
+  std::vector<double> weights(blocks_by_mirror.size());
+  while (!tightest_first.empty()) {
+    const auto [weight, tightest] = *tightest_first.begin();
+    const std::size_t mirror = *tightest->waiting.begin();
+    weights[mirror] = weight;
+    for (const Bytes& block : blocks_by_mirror[mirror]) {
+      Share& share = shares.at(block);
+      tightest_first.erase({share.each(), &share});
+      share.left -= weight;
+      share.waiting.erase(mirror);
+      if (!share.waiting.empty()) tightest_first.emplace(share.each(), &share);
+    }
   }
-  return members;
+  return weights;
+}
+
+// A race of exponential times, so that each is first with a chance in proportion to its weight.
+std::vector<std::size_t> weighted_order(const std::vector<double>& weights, Random& random) {
+  constexpr std::uint64_t kSteps = std::uint64_t{1} << 53;
+  std::vector<double> times;
+  for (const double weight : weights) {
+    times.push_back(-std::log(static_cast<double>(random.below(kSteps) + 1) / kSteps) / weight);
+  }
+  std::vector<std::size_t> order(weights.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t each) { return times[each]; });
+  return order;
 }
 
 std::vector<MirrorAddress> named_among(std::vector<MirrorAddress> all) {
@@ -42,23 +74,26 @@ std::vector<MirrorAddress> named_among(std::vector<MirrorAddress> all) {
 }
 
 std::vector<std::string> draw(std::span<const MirrorAddress> mirrors, std::size_t most, Random& random) {
-  std::vector<std::vector<MirrorAddress>> blocks;
-  for (auto& [block, members] : by_block(mirrors)) {
-    random.shuffle(members);
-    blocks.push_back(std::move(members));
-  }
-  random.shuffle(blocks);
+  std::vector<std::vector<Bytes>> blocks;
+  for (const MirrorAddress& mirror : mirrors) blocks.push_back(blocks_of(mirror.addresses));
+  std::vector<std::size_t> left = weighted_order(weights_of(blocks), random);
 
   std::vector<std::string> drawn;
   std::vector<std::string> second_addresses;
-  for (std::size_t turn = 0; drawn.size() < std::min(mirrors.size(), most); ++turn) {
-    std::vector<MirrorAddress>& left = blocks[turn % blocks.size()];
-    if (left.empty()) continue;
-    std::vector<IpAddress> ips = left.back().addresses.all();
-    random.shuffle(ips);  // This machine may lack either family.
-    drawn.push_back(to_string(Endpoint{ips.front(), left.back().port}));
-    if (ips.size() > 1) second_addresses.push_back(to_string(Endpoint{ips.back(), left.back().port}));
-    left.pop_back();
+  while (!left.empty() && drawn.size() < most) {
+    std::set<Bytes> had_turn;
+    for (const std::size_t next : std::exchange(left, {})) {
+      if (drawn.size() == most) break;
+      if (had_turn.contains(blocks[next].front()) || had_turn.contains(blocks[next].back())) {
+        left.push_back(next);
+        continue;
+      }
+      had_turn.insert(blocks[next].begin(), blocks[next].end());
+      std::vector<IpAddress> ips = mirrors[next].addresses.all();
+      random.shuffle(ips);  // This machine may lack either family.
+      drawn.push_back(to_string(Endpoint{ips.front(), mirrors[next].port}));
+      if (ips.size() > 1) second_addresses.push_back(to_string(Endpoint{ips.back(), mirrors[next].port}));
+    }
   }
   std::ranges::move(second_addresses, std::back_inserter(drawn));
   return drawn;

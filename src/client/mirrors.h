@@ -26,9 +26,9 @@ std::vector<MirrorAddress> with_second_addresses(std::vector<MirrorAddress> name
 // The verdict's mirrors, and those of the `known` that have two addresses and are still enrolled, verified or not.
 std::vector<MirrorAddress> mirrors_to_hand_on(const Verdict& verdict, std::span<const MirrorAddress> known);
 
-// As many ADDRESS:PORT as one refresh may need. Each address block (IPv4 /24, IPv6 /48) is equally likely to come
-// first, and none comes twice before all have come once, so more keys, ports or neighbouring addresses win no more
-// clients. A mirror's second address, if it has one, follows all the first ones. A few of the `former` come last.
+// As many ADDRESS:PORT as one refresh may need. No address block (IPv4 /24, IPv6 /48) is likelier to come first than
+// a lone mirror, and none comes twice before all have come once, so more keys, ports or neighbouring addresses win no
+// more clients. A mirror's second address, if it has one, follows all the first ones. A few of the `former` come last.
 std::vector<std::string> draw_mirrors(std::span<const MirrorAddress> mirrors, Random& random,
                                       std::span<const MirrorAddress> former = {});
 

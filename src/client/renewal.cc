@@ -10,37 +10,71 @@ namespace {
 
 constexpr Seconds kLongestBusy{60};
 
-void check_vouchers(std::span<const std::string> nodes, const std::string& proxy) {
-  // Only Tor proves an .onion name. Any other route hands it to a resolver, whose answer proves nothing.
-  const std::string route = proxy.empty() ? "" : proxy_url(proxy);
-  const bool may_be_tor = route.starts_with("socks5h://") || route.starts_with("socks4a://");
-  std::set<std::string> authenticated;
-  for (const std::string& node : nodes) {
-    if (names_loopback(node) && proxy.empty()) return;
-    const std::string host = host_of(node);
-    if (scheme_of(node) == "https" || (may_be_tor && host.ends_with(".onion"))) authenticated.insert(host);
+// The hosts whose word counts.
+class Vouchers {
+ public:
+  explicit Vouchers(const std::string& proxy) : route_(proxy.empty() ? "" : proxy_url(proxy)) {}
+
+  // `senders` gave the files that `node` was asked for.
+  void add(const Url& node, std::span<const Sender> senders) {
+    const std::string& host = senders.front().host;
+    const bool is_own = route_.empty() && names_loopback(node.with_secret());
+    if (!is_own && (!is_authenticated(node) || std::ranges::count(hosts_, host) != 0)) return;
+    for (const Sender& sender : senders) {
+      if (sender.host != host || (!is_own && addresses_.contains(sender.address))) return;
+    }
+    for (const Sender& sender : senders) {
+      if (!sender.address.empty()) addresses_.insert(sender.address);
+    }
+    hosts_.push_back(host);
+    has_own_ = has_own_ || is_own;
   }
-  if (authenticated.size() >= kLeastVouchingHosts) return;
+
+  bool suffice() const { return has_own_ || hosts_.size() >= kLeastVouchingHosts; }
+  const std::vector<std::string>& hosts() const { return hosts_; }
+
+ private:
+  // Only Tor proves an .onion name. Any other route hands it to a resolver, whose answer proves nothing.
+  bool is_authenticated(const Url& node) const {
+    const bool may_be_tor = route_.starts_with("socks5h://") || route_.starts_with("socks4a://");
+    return scheme_of(node.with_secret()) == "https" || (may_be_tor && host_of(node.with_secret()).ends_with(".onion"));
+  }
+
+  std::string route_;
+  std::vector<std::string> hosts_;
+  std::set<std::string> addresses_;
+  bool has_own_ = false;
+};
+
+// Before any is asked: whether they would suffice if each answered by itself.
+void check_may_vouch(std::span<const Url> nodes, const std::string& proxy) {
+  Vouchers named(proxy);
+  for (const Url& node : nodes) named.add(node, std::array{Sender{.host = host_of(node.with_secret())}});
+  if (named.suffice()) return;
   throw Error(
       "the starting committee is over {} days old, so a stranger with its keys could forge every later one. Name your "
       "own node, on loopback and with no proxy, or at least {} nodes of different operators, at https URLs, or at "
-      ".onion "
-      "ones with Tor's socks5h:// address as --proxy (found {})",
-      kLongestTrust.count(), kLeastVouchingHosts, authenticated.size());
+      ".onion ones with Tor's socks5h:// address as --proxy (found {})",
+      kLongestTrust.count(), kLeastVouchingHosts, named.hosts().size());
 }
 
-Bytes download_patiently(Transport& transport, const std::string& node, const std::string& path) {
+Reply download_patiently(Transport& transport, const Url& node, const std::string& path) {
   const SteadyTime last_try = transport.now() + kLongestBusy;
-  Reply reply = transport.get(node, path);
+  Reply reply = transport.get(node.with_secret(), path);
   while (reply.retry_after && transport.now() + *reply.retry_after <= last_try) {
     transport.wait(transport.now() + *reply.retry_after);
-    reply = transport.get(node, path);
+    reply = transport.get(node.with_secret(), path);
   }
-  return std::move(reply).required();
+  return reply;
 }
 
-Checkpoint shown_by(const std::string& node, Checkpoint checkpoint, Transport& transport, WallTime now) {
-  const Source source = [&](const std::string& path) { return download_patiently(transport, node, path); };
+Checkpoint shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, WallTime now, Vouchers& vouchers) {
+  std::vector<Sender> senders;
+  const Source source = [&](const std::string& path) {
+    Reply reply = download_patiently(transport, node, path);
+    senders.push_back(reply.sender);
+    return std::move(reply).required();
+  };
   try {
     const auto bundle = bundle_at(source, "/v1/epochs/latest/bundle");
     require(bundle.seal.statement.network == checkpoint.network, "it is of another network");
@@ -52,18 +86,20 @@ Checkpoint shown_by(const std::string& node, Checkpoint checkpoint, Transport& t
   } catch (const Error& cause) {
     throw Error("{} gives no checkpoint: {}", node, cause.what());
   }
+  vouchers.add(node, senders);
   return checkpoint;
 }
 
 }  // namespace
 
-Checkpoint renewed(const Checkpoint& start, std::span<const std::string> nodes, Transport& transport,
-                   const std::string& proxy, WallTime now) {
+Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& transport, const std::string& proxy,
+                WallTime now) {
   if (nodes.empty()) throw Error("no node is named");
-  if (start.is_too_old(now)) check_vouchers(nodes, proxy);
-  Checkpoint first = shown_by(nodes.front(), start, transport, now);
-  for (const std::string& node : nodes.subspan(1)) {
-    const Checkpoint other = shown_by(node, start, transport, now);
+  if (start.is_too_old(now)) check_may_vouch(nodes, proxy);
+  Vouchers vouchers(proxy);
+  Checkpoint first = shown_by(nodes.front(), start, transport, now, vouchers);
+  for (const Url& node : nodes.subspan(1)) {
+    const Checkpoint other = shown_by(node, start, transport, now, vouchers);
     if (other.term_start != first.term_start || other.committee != first.committee) {
       throw Error(
           "{} and {} show different committees, from epochs {} and {}. Unless one has just taken over, one of the two "
@@ -72,7 +108,15 @@ Checkpoint renewed(const Checkpoint& start, std::span<const std::string> nodes, 
     }
     first.in_office_at = std::min(first.in_office_at, other.in_office_at);
   }
-  return first;
+  if (!start.is_too_old(now)) return {std::move(first)};
+  if (!vouchers.suffice()) {
+    throw Error(
+        "{} different hosts must answer, and {} did{}{}. Nodes that redirect to one host, or share its address, count "
+        "once, and one that redirects only some files does not count",
+        kLeastVouchingHosts, vouchers.hosts().size(), vouchers.hosts().empty() ? "" : ": ",
+        fmt::join(vouchers.hosts(), " and "));
+  }
+  return {std::move(first), vouchers.hosts()};
 }
 
 }  // namespace driftway::client

@@ -3,16 +3,22 @@
 
 #include "client/checkpoint.h"
 #include "client/transport.h"
+#include "http/client/url.h"
 
 namespace driftway::client {
 
 inline constexpr std::size_t kLeastVouchingHosts = 3;
 
+struct Renewal {
+  Checkpoint checkpoint;
+  std::vector<std::string> vouchers;  // The hosts on whose word it rests. None if `start` proves it.
+};
+
 // Follows the handovers from `start` at every one of `nodes`, and throws Error unless all lead to one committee.
 // If `start` is too old, leaked keys could have signed any succession, so the nodes' word is all there is. Then one of
-// them must be on this machine, or several must be hosts that nobody on the path can pose as. `proxy` is the
-// transport's own, or empty.
-Checkpoint renewed(const Checkpoint& start, std::span<const std::string> nodes, Transport& transport,
-                   const std::string& proxy, WallTime now);
+// them must be on this machine, or several must be hosts that nobody on the path can pose as. A host counts if it
+// sent all of a node's files itself, and hosts at one address count once. `proxy` is the transport's own, or empty.
+Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& transport, const std::string& proxy,
+                WallTime now);
 
 }  // namespace driftway::client

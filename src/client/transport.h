@@ -13,12 +13,19 @@ namespace driftway::client {
 
 inline constexpr const char* kTooLargeForMemory = "its answer takes more memory than there is";
 
+// Who sent a file, which after a redirect is not who was asked. Each is empty if the transport cannot tell.
+struct Sender {
+  std::string host;
+  std::string address;
+};
+
 struct Reply {
   std::size_t id = 0;
   std::optional<Bytes> file;
   std::string failure;                      // If there is no file.
   std::optional<Milliseconds> retry_after;  // The source is busy, and asks for this much peace.
   bool cause_is_lost = false;               // The source may have refused, but why was lost on the way.
+  Sender sender;
 
   Bytes required() && {
     if (!file) throw Error("{}", failure);

@@ -472,6 +472,28 @@ TEST(Mirrors, RegainTheirSecondAddressInAStateAfterAnOutage) {
   EXPECT_THAT(client.former_mirrors(), ::testing::IsEmpty());
 }
 
+TEST(Mirrors, KeepTheirSecondAddressWhenALaterCheckpointThatLacksItFollowsAnOutage) {
+  Genesis genesis = small_genesis(30, 4);
+  for (const int relay : {3, 4}) genesis.founders[relay].entry.description.mirror_port = 7401;
+  Chain chain(genesis);
+  client::Checkpoint start = client::Checkpoint::of(*chain.network);
+  start.mirrors[0].addresses.ipv6 = parse_addresses("2001:db8::3").ipv6;
+  Client state(start);
+  chain.close();
+  chain.close();
+  chain.close(with_slow_relay(chain, 3));
+  state.refresh(Mirror(chain, {2}), genesis.first_close + 2h);
+  chain.close();
+  chain.close();
+
+  Client supplier = Client::open(encode(genesis));
+  supplier.refresh(Mirror(chain, {4}), genesis.first_close + 4h);
+  Client client(supplier.checkpoint());
+  ASSERT_GT(client.checkpoint().term_start, state.checkpoint().term_start);
+  client.resume(state, genesis.first_close + 4h);
+  EXPECT_EQ(client.checkpoint().mirrors, start.mirrors);
+}
+
 TEST(Mirrors, AreAskedAtBothTheirAddresses) {
   const std::vector<client::MirrorAddress> mirrors{{parse_addresses("192.0.2.1 2001:db8::1"), 80}};
   Random random({}, "test");
@@ -507,6 +529,61 @@ TEST(Mirrors, InOneAddressBlockGainNoClientsByScatteredSecondAddresses) {
   std::map<char, int> firsts;
   for (int draw = 0; draw < 900; ++draw) ++firsts[client::draw_mirrors(mirrors, random).front().back()];
   for (const char port : {'0', '1', '2'}) EXPECT_NEAR(firsts[port], 300, 50);
+}
+
+// The share of the draws in which a mirror at each port comes first, by the port's last digit.
+std::map<char, double> first_shares(const std::vector<client::MirrorAddress>& mirrors) {
+  constexpr int kDraws = 2000;
+  Random random({}, "test");
+  std::map<char, double> shares;
+  for (int draw = 0; draw < kDraws; ++draw)
+    shares[client::draw_mirrors(mirrors, random).front().back()] += 1.0 / kDraws;
+  return shares;
+}
+
+// The mirrors at port 81 share a /24, and name eight /48s that are each more crowded than that.
+TEST(Mirrors, InOneAddressBlockCountOnceThoughTheirOtherBlocksAreMoreCrowded) {
+  std::vector<client::MirrorAddress> mirrors{{parse_addresses("198.51.100.1"), 80}};
+  for (int block = 1; block <= 8; ++block) {
+    for (int host = 1; host <= 2; ++host) {
+      mirrors.push_back({parse_addresses(fmt::format("192.0.2.{0}{1} 2001:db8:{0}::{1}", block, host)), 81});
+    }
+    for (int host = 1; host <= 15; ++host) {
+      mirrors.push_back({parse_addresses(fmt::format("2001:db8:{}::1:{}", block, host)), 82});
+    }
+  }
+  Random random({}, "test");
+  for (int draw = 0; draw < 300; ++draw) {
+    const std::vector<std::string> drawn = client::draw_mirrors(mirrors, random);
+    const auto before_lone = std::span(drawn.begin(), std::ranges::find(drawn, "198.51.100.1:80"));
+    ASSERT_LE(std::ranges::count(before_lone, '1', [](const std::string& each) { return each.back(); }), 1);
+  }
+}
+
+// Nine mirrors are in one /24. Three of them stay there, and the others join one of two more crowded /48s.
+TEST(Mirrors, InOneAddressBlockShareOneWeightWhateverTheirOtherBlocks) {
+  std::vector<client::MirrorAddress> mirrors{{parse_addresses("198.51.100.1"), 80}};
+  for (int host = 1; host <= 9; ++host) {
+    const std::string second = host <= 3 ? "" : fmt::format(" 2001:db8:{}::{}", 1 + host % 2, host);
+    mirrors.push_back({parse_addresses(fmt::format("192.0.2.{}{}", host, second)), 81});
+  }
+  for (int host = 1; host <= 14; ++host) {
+    mirrors.push_back({parse_addresses(fmt::format("2001:db8:{}::1:{}", 1 + host % 2, host)), 82});
+  }
+  std::map<char, double> shares = first_shares(mirrors);
+  EXPECT_NEAR(shares['1'], shares['0'], 0.05);
+}
+
+TEST(Mirrors, TakeNoMoreFromOthersThanTheirOwnShareByNamingTheirBlocks) {
+  std::vector<client::MirrorAddress> mirrors{{parse_addresses("198.51.100.1"), 80}};
+  for (int host = 1; host <= 9; ++host) {
+    mirrors.push_back({parse_addresses(fmt::format("10.0.{0}.1 2001:db8:{0}::1", host)), 81});
+    mirrors.push_back({parse_addresses(fmt::format("192.0.2.{0} 2001:db8:{0}::2", host)), 82});
+  }
+  std::map<char, double> shares = first_shares(mirrors);
+  EXPECT_NEAR(shares['0'], 0.1, 0.03);
+  EXPECT_NEAR(shares['1'], 0.8, 0.03);
+  EXPECT_NEAR(shares['2'], 0.1, 0.03);
 }
 
 TEST(Mirrors, CannotBeAtAnotherSystemServicesPort) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "http/client/url_text.h"
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
@@ -9,6 +10,28 @@ namespace {
 
 using namespace std::chrono_literals;
 using ::testing::HasSubstr;
+
+class Web : public client::BlockingTransport {
+ public:
+  using BlockingTransport::BlockingTransport;
+
+  void start(std::size_t id, const std::string& source, const std::string& path) override {
+    const auto moved = senders.lower_bound(source);
+    const bool is_moved = moved != senders.end() && (source + path).starts_with(moved->first);
+    sender_ = is_moved ? moved->second : client::Sender{.host = host_of(source)};
+    BlockingTransport::start(id, source, path);
+  }
+  std::optional<client::Reply> wait(SteadyTime until) override {
+    std::optional<client::Reply> reply = BlockingTransport::wait(until);
+    reply->sender = sender_;
+    return reply;
+  }
+
+  std::map<std::string, client::Sender> senders;  // By the start of a URL, where that is not the host that it names.
+
+ private:
+  client::Sender sender_;
+};
 
 // The network ran on for two months after its genesis file was made.
 class RenewalTest : public ::testing::Test {
@@ -19,17 +42,19 @@ class RenewalTest : public ::testing::Test {
   }
 
   // A node with "lags" in its name shows an earlier committee, as one that holds only that one's keys would.
-  std::string outcome(const std::vector<std::string>& nodes, const std::string& proxy = "") {
-    client::BlockingTransport transport([&](const std::string& node, const std::string& path) {
+  std::string outcome(const std::vector<Url>& nodes, const std::string& proxy = "") {
+    Web transport([&](const std::string& node, const std::string& path) {
       return Mirror(chain, {node.contains("lags") ? 3U : 7U})(path);
     });
+    transport.senders = senders;
     try {
-      return fmt::format("from {}", client::renewed(start, nodes, transport, proxy, now).term_start.value);
+      return fmt::format("from {}", client::renewed(start, nodes, transport, proxy, now).checkpoint.term_start.value);
     } catch (const Error& cause) {
       return cause.what();
     }
   }
 
+  std::map<std::string, client::Sender> senders;
   Chain chain{small_genesis(30, 4)};
   WallTime now = chain.network->genesis.first_close + 8h;
   client::Checkpoint start = client::Checkpoint::of(*chain.network);
@@ -52,8 +77,25 @@ TEST_F(RenewalTest, OrOfThreeAuthenticatedHosts) {
   EXPECT_EQ(outcome({"https://a.test", "HTTPS://b.test", "c.onion"}, "tor:9050"), "from 6");
 }
 
+TEST_F(RenewalTest, CountsWhoAnsweredAndNotWhoWasAsked) {
+  const std::vector<Url> nodes{"https://a.test", "https://b.test", "https://c.test"};
+  senders = {{"https://b.test", {"a.test"}}, {"https://c.test", {"a.test"}}};
+  EXPECT_THAT(outcome(nodes), HasSubstr("and 1 did: a.test."));
+  senders = {{"https://c.test/v1/handovers", {"d.test"}}};
+  EXPECT_THAT(outcome(nodes), HasSubstr("and 2 did: a.test and b.test."));
+  senders = {{"https://a.test", {"a.test", "192.0.2.1"}}, {"https://b.test", {"b.test", "192.0.2.1"}}};
+  EXPECT_THAT(outcome(nodes), HasSubstr("and 2 did: a.test and c.test."));
+  senders = {{"https://c.test", {"www.c.test"}}};
+  EXPECT_EQ(outcome(nodes), "from 6");
+}
+
+TEST_F(RenewalTest, ARedirectThatAnyoneOnThePathCouldSendMakesNoVoucher) {
+  senders = {{"https://c.test", {"a.test"}}, {"http://d.test", {"d.test"}}};
+  EXPECT_THAT(outcome({"https://a.test", "https://b.test", "https://c.test", "http://d.test"}), HasSubstr("and 2 did"));
+}
+
 TEST_F(RenewalTest, AnOnionNameProvesNothingUnlessTheProxyResolvesIt) {
-  const std::vector<std::string> onions{"a.onion", "b.onion", "http://c.onion"};
+  const std::vector<Url> onions{"a.onion", "b.onion", "http://c.onion"};
   for (const char* proxy : {"", "socks5://tor:9050", "socks4://tor:9050", "http://squid:3128"}) {
     EXPECT_THAT(outcome(onions, proxy), HasSubstr("(found 0)")) << proxy;
   }

@@ -67,7 +67,12 @@ class Fetch(OperatorTest):
         self.renew = ["checkpoint", "--out", self.folder / "checkpoint", "--genesis"]
         self.askers = ([*self.fetch, "--from"], [*self.renew, self.genesis, "--node"])
         sources = (self.finds_mirrors, self.takes_gzip, self.names_a_page, self.names_a_move, self.uses_proxies)
-        for part in (*sources, self.refuses_a_rollback_by_default, self.returns_after_two_months):
+        for part in (
+            *sources,
+            self.shows_no_password,
+            self.refuses_a_rollback_by_default,
+            self.returns_after_two_months,
+        ):
             with self.subTest(part.__name__):
                 part()
 
@@ -91,6 +96,27 @@ class Fetch(OperatorTest):
         for source in (moved, moved.removeprefix("http://")):
             for asker in self.askers:
                 self.assertIn(f'has moved to "{self.node.public_url}"', failure(*asker, source))
+
+    def shows_no_password(self) -> None:
+        node = self.node.public_url.removeprefix("http://")
+        page, moved = self.mirror(200, {}, b"{}"), self.mirror(301, {"Location": "http://reader:secret@127.0.0.1:1"})
+        hosts = [source.removeprefix("http://") for source in (page, moved, self.mirror(500, {}), "127.0.0.1:1")]
+        sources = [f"http://reader:secret@{host}" for host in hosts] + ["reader:secret@127.0.0.1:1"]
+        commands = [
+            *self.askers,
+            [*self.fetch, "--from", self.node.public_url, "--proxy"],
+            [*self.fetch, "--form"],
+            ["fetch", "--checkpoint"],
+            ["status", "--node"],
+            ["explain", "ada", "--node"],
+            ["doctor", "--config", self.node.config, "--node"],
+            ["export", "--genesis", self.genesis, "--out", self.folder / "export", "--node"],
+        ]
+        for command in commands:
+            for source in [*sources, "http://127.0.0.1:secret/#@127.0.0.1:1"]:
+                done = attempt(*command, source)
+                self.assertNotIn(b"secret", done.stdout + done.stderr)
+        self.assertIn(b"\nada,", run(*self.fetch, "--from", f"http://reader:secret@{node}"))
 
     def socks(self, asked: list[str]) -> str:
         return self.serve(type("Proxy", (Socks,), {"asked": asked, "node": (self.node.address, PUBLIC_PORT)}))

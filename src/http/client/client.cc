@@ -20,8 +20,8 @@ const std::string& Download::required() const {
   return *body;
 }
 
-HttpClient::HttpClient(std::string_view base, Milliseconds patience, WhenBusy when_busy)
-    : base_(base), when_busy_(when_busy), transfer_(std::make_shared<HttpTransfer>(patience)) {}
+HttpClient::HttpClient(Url base, Milliseconds patience, WhenBusy when_busy)
+    : base_(std::move(base)), when_busy_(when_busy), transfer_(std::make_shared<HttpTransfer>(patience)) {}
 
 Download HttpClient::get(std::string_view path) {
   long status = 0;

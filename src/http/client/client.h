@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/numbers.h"
+#include "http/client/url.h"
 
 namespace driftway {
 
@@ -27,18 +28,18 @@ inline constexpr Seconds kDefaultSourcePatience{20};
 class HttpClient {
  public:
   // `base` and `patience` are as in HttpTransfer.
-  HttpClient(std::string_view base, Milliseconds patience, WhenBusy when_busy = WhenBusy::kFail);
+  HttpClient(Url base, Milliseconds patience, WhenBusy when_busy = WhenBusy::kFail);
 
   // Waits out a few answers of 429. Throws Error, naming the URL, for every other outcome than 200 and 404.
   Download get(std::string_view path);
 
  private:
-  std::string base_;
+  Url base_;
   WhenBusy when_busy_;
   std::shared_ptr<HttpTransfer> transfer_;
 };
 
-inline Download download(std::string_view base, std::string_view path, Milliseconds patience = kDefaultSourcePatience) {
+inline Download download(const Url& base, std::string_view path, Milliseconds patience = kDefaultSourcePatience) {
   return HttpClient(base, patience).get(path);
 }
 

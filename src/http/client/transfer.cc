@@ -51,10 +51,11 @@ HttpTransfer::HttpTransfer(Milliseconds patience, std::string proxy) : patience_
   }
 }
 
-CURL* HttpTransfer::prepare(std::string_view base, std::string_view path, Clock::time_point deadline,
+CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_point deadline,
                             std::size_t largest_bytes) {
-  if (base.ends_with('/')) base.remove_suffix(1);
-  url_ = fmt::format("{}{}", base, path);
+  std::string_view root = base.with_secret();
+  if (root.ends_with('/')) root.remove_suffix(1);
+  url_ = fmt::format("{}{}", root, path);
   body_.clear();
   largest_bytes_ = largest_bytes;
   header_bytes_ = 0;
@@ -64,10 +65,10 @@ CURL* HttpTransfer::prepare(std::string_view base, std::string_view path, Clock:
   deadline_ = deadline;
   began_at_ = moved_at_ = looked_at_ = Clock::now();
   CURL* curl = curl_.get();
-  curl_easy_setopt(curl, CURLOPT_URL, url_.c_str());
+  curl_easy_setopt(curl, CURLOPT_URL, url_.with_secret().c_str());
   // libcurl would keep the exemption from the environment's proxy for every later hop.
-  const bool is_exempt = proxy_.empty() && names_loopback(url_);
-  curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, base.contains("://") && !is_exempt ? 1L : 0L);
+  const bool is_exempt = proxy_.empty() && names_loopback(url_.with_secret());
+  curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, root.contains("://") && !is_exempt ? 1L : 0L);
   if (proxy_.empty()) curl_easy_setopt(curl, CURLOPT_PROXY, is_exempt ? "" : nullptr);
   return curl;
 }
@@ -133,7 +134,7 @@ std::string HttpTransfer::cause() const {
   if (curl_header* moved = nullptr;
       answered() / 100 == 3 && curl_easy_header(curl_.get(), "Location", 0, CURLH_HEADER, 0, &moved) == CURLHE_OK) {
     return fmt::format("{} has moved to {:?}. If you trust that address, give it instead", url_,
-                       std::string_view(moved->value).substr(0, kLongestCauseBytes));
+                       Url(moved->value).shown().substr(0, kLongestCauseBytes));
   }
   const std::string said = stated_cause();
   return fmt::format("{} answered {}{}", url_, answered(), said.empty() ? "" : fmt::format(": {:?}", said));
@@ -146,6 +147,22 @@ std::optional<Seconds> HttpTransfer::retry_after() const {
                        (answered() == std::to_underlying(HttpStatus::kUnavailable) && wait_s > 0);
   if (!is_busy) return std::nullopt;
   return Seconds{std::clamp<curl_off_t>(wait_s, 1, kLongestRetryAfterS)};
+}
+
+std::string HttpTransfer::text_about(CURLINFO what) const {
+  const char* text = nullptr;
+  curl_easy_getinfo(curl_.get(), what, &text);
+  return text == nullptr ? "" : text;
+}
+
+std::string HttpTransfer::answering_host() const { return host_of(text_about(CURLINFO_EFFECTIVE_URL)); }
+
+// libcurl does not say whether it took a proxy from the environment, but the port that it dialled does.
+std::string HttpTransfer::answering_address() const {
+  long port = 0;
+  curl_easy_getinfo(curl_.get(), CURLINFO_PRIMARY_PORT, &port);
+  const bool is_direct = proxy_.empty() && std::to_string(port) == port_of(text_about(CURLINFO_EFFECTIVE_URL));
+  return is_direct ? text_about(CURLINFO_PRIMARY_IP) : "";
 }
 
 std::optional<WallTime> HttpTransfer::date() const {

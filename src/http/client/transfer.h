@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/numbers.h"
+#include "http/client/url.h"
 
 namespace driftway {
 
@@ -29,7 +30,7 @@ class HttpTransfer {
   // Returns the handle to run. `base` is a URL or HOST:PORT. A redirect is followed only to https, whose
   // certificate keeps a server from steering the caller to a private host, and only from a `base` that is a URL, and
   // not reached around a proxy. `largest_bytes` bounds the body once it is unzipped.
-  CURL* prepare(std::string_view base, std::string_view path, Clock::time_point deadline,
+  CURL* prepare(const Url& base, std::string_view path, Clock::time_point deadline,
                 std::size_t largest_bytes = kLargestDownloadBytes);
 
   long status(CURLcode result) const;  // Of the finished request. Throws Error, naming the URL, if it got no answer.
@@ -37,9 +38,10 @@ class HttpTransfer {
   std::string cause() const;           // Of a status other than 200.
   std::optional<Seconds> retry_after() const;  // If the server is busy, and says for how long.
   std::optional<WallTime> date() const;
+  std::string answering_host() const;     // After any redirects.
+  std::string answering_address() const;  // Empty if a proxy hides it.
 
   CURL* handle() const { return curl_.get(); }
-  const std::string& url() const { return url_; }
   std::string& body() { return body_; }
 
  private:
@@ -49,10 +51,11 @@ class HttpTransfer {
   void take_header(std::string_view line);
   void take_body(std::string_view bytes);
   long answered() const;
+  std::string text_about(CURLINFO what) const;
 
   Milliseconds patience_;
   std::string proxy_;
-  std::string url_;
+  Url url_;
   std::string body_;
   std::size_t largest_bytes_ = 0;
   std::size_t header_bytes_ = 0;

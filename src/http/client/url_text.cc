@@ -17,7 +17,7 @@ std::string part_of(const std::string& url, CURLUPart part) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
   char* found = nullptr;
   curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_GUESS_SCHEME);
-  if (curl_url_get(parsed.get(), part, &found, 0) != CURLUE_OK) return "";
+  if (curl_url_get(parsed.get(), part, &found, CURLU_DEFAULT_PORT) != CURLUE_OK) return "";
   std::string text = CurlText(found, curl_free).get();
   std::ranges::transform(text, text.begin(), [](unsigned char c) { return std::tolower(c); });
   return text;
@@ -44,6 +44,8 @@ std::string host_of(const std::string& url) {
   if (host.ends_with('.')) host.pop_back();
   return host;
 }
+
+std::string port_of(const std::string& url) { return part_of(url, CURLUPART_PORT); }
 
 std::string proxy_url(const std::string& proxy) { return proxy.contains("://") ? proxy : "socks5h://" + proxy; }
 

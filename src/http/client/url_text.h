@@ -12,6 +12,7 @@ std::string url_unescaped(std::string_view text);
 // In lower case, as libcurl reads `url`, which may also be HOST:PORT. Empty if it is malformed.
 std::string scheme_of(const std::string& url);
 std::string host_of(const std::string& url);
+std::string port_of(const std::string& url);  // Its scheme's, if it names none.
 bool names_loopback(const std::string& url);
 
 std::string proxy_url(const std::string& proxy);  // A bare HOST:PORT is SOCKS5, with names resolved by the proxy.
