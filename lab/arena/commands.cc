@@ -8,7 +8,9 @@
 #include "files/whole_file.h"
 #include "lab/arena/inspect.h"
 #include "lab/arena/long_run.h"
+#include "lab/arena/report.h"
 #include "lab/arena/search.h"
+#include "lab/arena/tables.h"
 #include "lab/world/case_options.h"
 
 namespace driftway::arena {
@@ -24,6 +26,7 @@ struct Options {
   MeshFiles mesh;
   RuleChoice rule;
   std::vector<std::string> families{std::string(kUsualGroup)};
+  std::vector<std::string> parts{report_parts().front()};
   std::uint32_t seeds = 20;
   std::uint32_t jobs = std::thread::hardware_concurrency();
   std::uint32_t more_epochs = 0;
@@ -33,19 +36,7 @@ struct Options {
   std::vector<std::string> countries;
   std::filesystem::path out;
 
-  std::vector<Case> cases() const {
-    std::vector<Case> all;
-    for (const Family& family : driftway::families()) {
-      const auto names_it = [&](const std::string& name) { return name == family.name || name == family.group; };
-      if (std::ranges::none_of(families, names_it)) continue;
-      for (std::uint32_t number = 0; number < seeds; ++number) {
-        all.push_back(first);
-        all.back().family = family.name;
-        all.back().seed += number;
-      }
-    }
-    return all;
-  }
+  std::vector<Case> cases() const { return cases_of(first, families, seeds); }
 
   // The options of `case` that play it again, but for the rule and the measured hosts.
   static std::string name_of(const Case& which) {
@@ -55,11 +46,14 @@ struct Options {
 };
 
 void play_cases(const Options& options) {
-  const std::vector<Case> cases = options.cases();
-  std::vector<Score> scores(cases.size());
-  in_parallel(cases.size(), options.jobs,
-              [&](std::size_t number) { scores[number] = score(cases[number], options.rule, options.more_epochs); });
+  const std::vector<Score> scores = scores_of(options.cases(), options.rule, options.jobs, options.more_epochs);
   write_output(table_text(scores));
+  if (!options.out.empty()) write_file_atomically(options.out, cases_csv(scores));
+}
+
+void print_report(const Options& options) {
+  const std::vector<Score> scores = report({options.first, options.seeds, options.parts, options.jobs}, options.rule,
+                                           [](std::string_view text) { write_output(text); });
   if (!options.out.empty()) write_file_atomically(options.out, cases_csv(scores));
 }
 
@@ -166,11 +160,15 @@ void add_jobs(CLI::App& command, Options& options) {
   command.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
 }
 
-void add_many_cases(CLI::App& command, Options& options) {
-  command.add_option("--family", options.families, "Families, or groups of them")->check(is_family_or_group());
+void add_seeds(CLI::App& command, Options& options) {
   command.add_option("--first-seed", options.first.seed);
   command.add_option("--seeds", options.seeds, "Cases in each family")->check(CLI::Range(1, 100'000));
   add_jobs(command, options);
+}
+
+void add_many_cases(CLI::App& command, Options& options) {
+  command.add_option("--family", options.families, "Families, or groups of them")->check(is_family_or_group());
+  add_seeds(command, options);
 }
 
 void add_one_case(CLI::App& command, Options& options) {
@@ -184,6 +182,13 @@ void add_commands(CLI::App& program) {
   add_many_cases(arena, *options);
   arena.add_option("--more-epochs", options->more_epochs)->check(CLI::Range(0U, kMostEpochs));
   arena.add_option("--cases", options->out, "Write every case to this CSV file");
+
+  options = std::make_shared<Options>(Options{.seeds = 40});
+  CLI::App& all =
+      add_command(program, "report", "Print all the figures by which a rule is judged", options, print_report);
+  all.add_option("--part", options->parts, "Which rows")->check(CLI::IsMember(report_parts()));
+  add_seeds(all, *options);
+  all.add_option("--cases", options->out, "Write every case to this CSV file");
 
   options = std::make_shared<Options>();
   CLI::App& one = add_command(program, "case", "Play one case, and show where the rule was wrong", options, show_case);

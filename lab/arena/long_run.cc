@@ -28,7 +28,6 @@ LongRun run_long(const Case& which, const RuleChoice& rule, Epoch last,
   Plot plot(which);
   if (plot.ends() && plot.begins() == Epoch{1})
     throw Error("`lasts` needs calm epochs to compare with: take a late family");
-  const bool attacks = plot.choices().at("aim") != "none";
   const Epoch ends = plot.ends().value_or(last + 2);
   const std::uint32_t period_epochs = (last.value + kPeriods - 1) / kPeriods;
   LongRun run;
@@ -38,7 +37,7 @@ LongRun run_long(const Case& which, const RuleChoice& rule, Epoch last,
   play(plot, *rule.make(), last, [&](const Round& round) {
     const Accuracy accuracy = accuracy_of(round.scenario, round.epoch, round.findings);
     const Proportion flaps = counter.count(round);
-    if (!attacks || round.epoch < plot.begins() || round.epoch >= ends) run.flaps.add(flaps);
+    if (!plot.attacks() || round.epoch < plot.begins() || round.epoch >= ends) run.flaps.add(flaps);
     if (round.epoch + 1 == plot.begins()) watched = sites_where(true, round);
     if (round.epoch + 1 >= ends) {
       std::erase_if(watched, [refused = sites_where(false, round)](SiteIndex site) { return !refused.contains(site); });

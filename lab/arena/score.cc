@@ -1,13 +1,14 @@
 #include "lab/arena/score.h"
 
+#include "base/parallel.h"
 #include "client/filter.h"
-#include "files/csv_writer.h"
 
 namespace driftway::arena {
 namespace {
 
 constexpr std::size_t kFewestFalseClaims = 200;  // Fewer count as this many, so that one relay does not decide a case.
 constexpr double kAbroadKm = 250;
+constexpr std::size_t kFewestInCountry = 20;
 
 double share_of_false(Proportion claims) {
   claims.of = std::max(claims.of, kFewestFalseClaims);
@@ -31,6 +32,33 @@ std::vector<bool> picked_by_default(const Round& round) {
   return picked;
 }
 
+// What the verdict says for certain: its accusations and its proofs.
+void add_certainties(Score& score, const Round& round) {
+  Proportion rejected;
+  Proportion proven;
+  Proportion falsely_proven;
+  for (const std::uint32_t relay : round.scenario.listed()) {
+    const Finding& finding = round.findings[relay];
+    if (round.scenario.claims_falsely(relay)) falsely_proven.count(is_proven(finding));
+    if (!round.honest(relay)) continue;
+    rejected.count(finding.status == Status::kRejected);
+    proven.count(is_proven(finding));
+  }
+  score.rejected = std::max(score.rejected, rejected.share());
+  score.proven = proven.share();
+  score.falsely_proven = std::max(score.falsely_proven, share_of_false(falsely_proven));
+}
+
+std::size_t countries_lost_in(const Round& round) {
+  std::map<Country, Proportion> verified;
+  for (const std::uint32_t relay : round.scenario.listed()) {
+    if (round.honest(relay)) verified[round.scenario.claim(relay).country].count(round.verified(relay));
+  }
+  return std::ranges::count_if(verified, [](const auto& country) {
+    return country.second.of >= kFewestInCountry && !is_served(country.second);
+  });
+}
+
 void add_round(Score& score, const Round& round) {
   const Scenario& scenario = round.scenario;
   const Accuracy accuracy = accuracy_of(scenario, round.epoch, round.findings);
@@ -38,6 +66,8 @@ void add_round(Score& score, const Round& round) {
   score.accepted = std::max(score.accepted, share_of_false(accuracy.false_accepted));
   score.countries = accuracy.countries_served.share();
   score.position_error_km = accuracy.position_error_km;
+  score.countries_lost = std::max(score.countries_lost, countries_lost_in(round));
+  add_certainties(score, round);
 
   const std::vector<bool> picked = picked_by_default(round);
   Proportion abroad;
@@ -64,24 +94,6 @@ void add_round(Score& score, const Round& round) {
   }
 }
 
-template <typename Figure>
-double mean(std::span<const Score> scores, Figure figure) {
-  double sum = 0;
-  for (const Score& each : scores) sum += std::invoke(figure, each);
-  return sum / static_cast<double>(scores.size());
-}
-
-std::string row_text(std::span<const Score> scores) {
-  const std::array shares{mean(scores, &Score::holds),     mean(scores, &Score::safe),
-                          mean(scores, &Score::verified),  std::ranges::min(scores, {}, &Score::verified).verified,
-                          mean(scores, &Score::accepted),  std::ranges::max(scores, {}, &Score::accepted).accepted,
-                          mean(scores, &Score::countries), mean(scores, &Score::flapping),
-                          mean(scores, &Score::abroad),    mean(scores, &Score::hosted)};
-  std::string text = fmt::format("{:14}", scores.front().played.family);
-  for (const double share : shares) text += fmt::format("{:10.1f}", 100 * share);
-  return text + '\n';
-}
-
 }  // namespace
 
 Proportion FlapCounter::count(const Round& round) {
@@ -101,51 +113,24 @@ Score score(const Case& which, const RuleChoice& rule, std::uint32_t more_epochs
   Plot plot(which);
   Score score{.played = which, .plot = plot.choices(), .helpers = plot.helpers()};
   FlapCounter flaps;
+  Proportion calm_flaps;
   play(plot, *rule.make(), plot.usual_last_epoch() + more_epochs, [&](const Round& round) {
     score.world = round.scenario.world->choices();
-    score.flapping = flaps.count(round).share();
+    const Proportion lost = flaps.count(round);
+    if (round.epoch > Epoch{1} && (!plot.attacks() || round.epoch < plot.begins())) calm_flaps.add(lost);
     add_round(score, round);
     if (watch) watch(round);
   });
+  if (calm_flaps.of > 0) score.flapping = calm_flaps.share();
   return score;
 }
 
-std::string table_text(std::span<const Score> scores) {
-  const std::array columns{"holds", "safe",      "verified", "least",  "accepted",
-                           "most",  "countries", "flapping", "abroad", "hosted"};
-  std::string text = fmt::format("{:14}{:>10}\n", "family", fmt::join(columns, ""));
-  for (auto first = scores.begin(); first != scores.end();) {
-    const auto end = std::find_if(first, scores.end(),
-                                  [&](const Score& each) { return each.played.family != first->played.family; });
-    text += row_text({std::exchange(first, end), end});
-  }
-  text += fmt::format("\npartners: {:.0f} on average, {} at most\n", mean(scores, &Score::partners),
-                      std::ranges::max(scores, {}, &Score::most_partners).most_partners);
-  if (scores.front().position_error_km.worst > 0) {  // A program's estimates are not read.
-    text += fmt::format("position error: median {:.0f} km, 99% {:.0f} km\n",
-                        mean(scores, [](const Score& each) { return each.position_error_km.median; }),
-                        mean(scores, [](const Score& each) { return each.position_error_km.percentile_99; }));
-  }
-  text += fmt::format("cases in which a liar's margin exceeds the colluders at work: {}\n",
-                      std::ranges::count_if(scores, &Score::overstates));
-  return text + fmt::format("{:.1f}% of {} cases hold and {:.1f}% are safe; {:.1f}% verified, {:.1f}% accepted\n",
-                            100 * mean(scores, &Score::holds), scores.size(), 100 * mean(scores, &Score::safe),
-                            100 * mean(scores, &Score::verified), 100 * mean(scores, &Score::accepted));
-}
-
-std::string cases_csv(std::span<const Score> scores) {
-  const auto percent = [](double share) { return fmt::format("{:.2f}", 100 * share); };
-  CsvWriter csv;
-  csv.row({"family", "seed", "verified", "accepted", "safe", "holds", "countries", "flapping", "abroad", "hosted",
-           "liars_accepted", "liars_margin", "helpers", "partners", "most_partners", "world", "plot"});
-  for (const Score& each : scores) {
-    csv.row({each.played.family, fmt::to_string(each.played.seed), percent(each.verified), percent(each.accepted),
-             fmt::to_string(each.safe()), fmt::to_string(each.holds()), percent(each.countries), percent(each.flapping),
-             percent(each.abroad), percent(each.hosted), fmt::to_string(each.liars_accepted),
-             fmt::to_string(each.liars_margin), fmt::to_string(each.helpers), fmt::format("{:.1f}", each.partners),
-             fmt::to_string(each.most_partners), to_string(each.world), to_string(each.plot)});
-  }
-  return csv.take();
+std::vector<Score> scores_of(std::span<const Case> cases, const RuleChoice& rule, std::uint32_t jobs,
+                             std::uint32_t more_epochs) {
+  std::vector<Score> scores(cases.size());
+  in_parallel(cases.size(), jobs,
+              [&](std::size_t number) { scores[number] = score(cases[number], rule, more_epochs); });
+  return scores;
 }
 
 }  // namespace driftway::arena

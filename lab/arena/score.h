@@ -13,10 +13,14 @@ struct Score {
 
   double verified = 1;
   double accepted = 0;
-  double abroad = 0;     // Of the liars in another country, those whom a client picks by default.
-  double hosted = 0;     // The same of the honest in data centres, in the last epoch, as are the next four.
-  double countries = 0;  // Served.
-  double flapping = 0;
+  double rejected = 0;             // Of the honest.
+  double falsely_proven = 0;       // Of the false claims.
+  std::size_t countries_lost = 0;  // With 20 honest relays or more, of which under half are verified.
+  std::optional<double> flapping;  // Over the epochs before any attack, if there are two.
+  double abroad = 0;               // Of the liars in another country, those whom a client picks by default.
+  double hosted = 0;               // The same of the honest in data centres, in the last epoch, as are the next four.
+  double proven = 0;               // Of the honest.
+  double countries = 0;            // Served.
   Spread position_error_km;
   double partners = 0;
   std::size_t most_partners = 0;
@@ -34,8 +38,9 @@ using Watcher = std::function<void(const Round&)>;
 
 Score score(const Case& which, const RuleChoice& rule, std::uint32_t more_epochs = 0, const Watcher& watch = {});
 
-std::string table_text(std::span<const Score> scores);  // A row for each run of one family.
-std::string cases_csv(std::span<const Score> scores);
+// Plays each, on so many threads.
+std::vector<Score> scores_of(std::span<const Case> cases, const RuleChoice& rule, std::uint32_t jobs,
+                             std::uint32_t more_epochs = 0);
 
 // Counts the honest who were verified in one epoch, and not in the next.
 class FlapCounter {

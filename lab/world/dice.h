@@ -18,6 +18,13 @@ class Dice {
     for (const std::uint64_t key : keys) state_ = next() ^ key;
   }
 
+  // The dice that one more key would have made.
+  Dice with(std::uint64_t key) const {
+    Dice more = *this;
+    more.state_ = more.next() ^ key;
+    return more;
+  }
+
   std::uint64_t next() {
     std::uint64_t mixed = state_ += 0x9e3779b97f4a7c15;
     mixed = (mixed ^ (mixed >> 30)) * 0xbf58476d1ce4e5b9;

@@ -139,6 +139,20 @@ std::span<const Family> families() {
 
 std::span<const Preset> presets() { return kPresets; }
 
+std::vector<Case> cases_of(const Case& first, std::span<const std::string> names, std::uint32_t seeds) {
+  std::vector<Case> cases;
+  for (const Family& family : families()) {
+    const auto names_it = [&](const std::string& name) { return name == family.name || name == family.group; };
+    if (std::ranges::none_of(names, names_it)) continue;
+    for (std::uint32_t number = 0; number < seeds; ++number) {
+      Case& which = cases.emplace_back(first);
+      which.family = family.name;
+      which.seed += number;
+    }
+  }
+  return cases;
+}
+
 const Family& family_of(const Case& which) {
   const auto family = std::ranges::find(families(), which.family, &Family::name);
   if (family == families().end()) throw Error("there is no family {:?}", which.family);

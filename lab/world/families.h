@@ -44,6 +44,9 @@ struct Case {
   std::uint64_t key() const { return Dice{seed, key_of_name(family)}.next(); }
 };
 
+// So many cases, from the seed of `first` on, of each family that is named or whose group is.
+std::vector<Case> cases_of(const Case& first, std::span<const std::string> names, std::uint32_t seeds);
+
 const Family& family_of(const Case& which);  // Throws Error if there is none.
 
 // The case's own settings come first, then its family's, and then those of the presets that either names.

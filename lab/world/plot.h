@@ -29,6 +29,7 @@ class Plot {
   explicit Plot(const Case& which);
   Plot(const Case& which, Scenario peaceful);  // Among relays of the caller's.
 
+  bool attacks() const { return choices().at("aim") != "none"; }
   Epoch begins() const { return begins_; }
   std::optional<Epoch> ends() const { return ends_; }  // The first epoch without those who took part.
   Epoch usual_last_epoch() const;

@@ -2,6 +2,7 @@
 
 #include "lab/arena/long_run.h"
 #include "lab/arena/search.h"
+#include "lab/arena/tables.h"
 
 namespace driftway::arena {
 namespace {
