@@ -49,7 +49,7 @@ std::string round_text(const Round& round) {
     mistakes.wrong.count(wrong);
     if (!wrong) continue;
     const std::string origin = lies ? " from " + text_of(world.place(actor.body.site)) : "";
-    ++mistakes.notes[std::string(to_string(round.findings[relay].reason)) + origin];
+    ++mistakes.notes[std::string(round.proven[relay] ? "PROVEN" : to_string(round.findings[relay].reason)) + origin];
   }
   const Accuracy accuracy = accuracy_of(scenario, round.epoch, round.findings);
   return fmt::format("Epoch {}: {:.1f}% of {} honest relays verified, {} of {} false claims accepted\n",
@@ -60,7 +60,8 @@ std::string round_text(const Round& round) {
 
 void write_round(const Round& round, const std::filesystem::path& folder) {
   CsvWriter csv;
-  for (const auto* column : {"id", "side", "up", "claim", "really", "lie_km", "home", "line_ms"}) csv.cell(column);
+  for (const auto* column : {"id", "side", "up", "claim", "really", "lie_km", "home", "line_ms", "proven"})
+    csv.cell(column);
   csv.row(kFindingColumns);
   for (std::size_t row = 0; const std::uint32_t relay : round.scenario.listed()) {
     const Actor& actor = round.scenario.cast[relay];
@@ -74,6 +75,7 @@ void write_round(const Round& round, const std::filesystem::path& folder) {
         .cell(fmt::to_string(actor.lie_km()))
         .cell(fmt::to_string(actor.body.home))
         .cell(fmt::format("{:.2f}", actor.body.line_ms))
+        .cell(fmt::to_string(static_cast<bool>(round.proven[relay])))
         .row(finding_cells(round.findings[relay]));
   }
   create_directories(folder);

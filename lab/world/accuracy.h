@@ -34,10 +34,6 @@ struct Spread {
 
 inline bool is_served(const Proportion& verified) { return verified.share() >= 0.5; }  // Of a place's honest relays.
 
-inline bool is_proven(const Finding& finding) {
-  return finding.status == Status::kVerified && finding.basis > Basis::kOtherPlaces;
-}
-
 struct Accuracy {
   Proportion honest_verified;
   Proportion false_accepted;       // Of the claims that are more than kFalseClaimKm off.

@@ -51,7 +51,9 @@ std::vector<Finding> play(Plot& plot, Rule& rule, Epoch last, const std::functio
     std::vector<Finding> by_row = rule.judge(roster, schedule, measurements);
     findings.assign(scenario.cast.size(), {});
     for (std::size_t row = 0; row < by_row.size(); ++row) findings[listed[row]] = std::move(by_row[row]);
-    watch({epoch, scenario, roster, beacon, schedule, measurements, findings});
+    std::vector<bool> proven(scenario.cast.size());
+    for (std::size_t row = 0; const bool is_proven : rule.proven()) proven[listed[row++]] = is_proven;
+    watch({epoch, scenario, roster, beacon, schedule, measurements, findings, proven});
   }
   return findings;
 }

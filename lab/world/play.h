@@ -20,6 +20,9 @@ class Rule {
   // In step with the roster. Empty if the epoch is incomplete.
   virtual std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
                                      const Measurements& measurements) = 0;
+
+  // Which of the findings that `judge` last gave are in the proven tier. Empty if none is.
+  virtual std::vector<bool> proven() const { return {}; }
 };
 
 // The rule of this build, as `driftway-audit schedule` and `judge` run it.
@@ -47,7 +50,8 @@ struct Round {
   const Digest& beacon;
   const Schedule& schedule;
   const Measurements& measurements;
-  std::span<const Finding> findings;  // By relay of the cast.
+  std::span<const Finding> findings;  // By relay of the cast, as is the next.
+  const std::vector<bool>& proven;
 
   bool verified(std::uint32_t relay) const { return findings[relay].status == Status::kVerified; }
   bool honest(std::uint32_t relay) const { return counts_as_honest(scenario, relay, epoch); }
