@@ -40,9 +40,9 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 driftway_folders(
   src/base src/net src/http
   src/geo src/beacon src/audit src/roster src/rule1 src/probe src/log
-  src/client src/capi
+  src/files src/client src/capi
   src/format1 src/protocol src/store
-  src/files src/study src/config src/explain web src/api
+  src/study src/config src/explain web src/api
   src/node src/cli
   lab packaging)
 
