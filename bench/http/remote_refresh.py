@@ -51,10 +51,12 @@ async def refresh(address: str, epoch: int, delay: float = 0) -> tuple[bytes | N
     reader, writer = await asyncio.open_connection(NODE, PORT, local_addr=(address, 0))
     writer.write(f"GET /v1/epochs/{epoch}/update HTTP/1.1\r\nHost: {NODE}\r\n\r\n".encode())
     head = await reader.readuntil(b"\r\n\r\n")
-    body = await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
-    writer.close()
     assert head.split()[1] in (b"200", b"503"), head
-    return body if head.split()[1] == b"200" else None, time.monotonic() - started
+    body = None
+    if head.split()[1] == b"200":
+        body = await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
+    writer.close()
+    return body, time.monotonic() - started
 
 
 async def measure(options: argparse.Namespace, pid: int) -> None:

@@ -68,7 +68,7 @@ const Routes& all_routes() {
   return routes;
 }
 
-HttpResponse Api::dispatch(const HttpRequest& request) {
+HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
   if (audience_ == Audience::kLocal && !cannot_be_rebound(request.host)) {
     throw HttpError(HttpStatus::kMisdirected, "Host", "the local address answers only to localhost or an IP address");
   }
@@ -77,6 +77,9 @@ HttpResponse Api::dispatch(const HttpRequest& request) {
   for (const Route& route : all_routes()) {
     std::optional<Parameters> parameters = match(route.path, path);
     if (!parameters) continue;
+    is_public =
+        route.audience == Audience::kPublic || (route.audience == Audience::kPage && audience_ == Audience::kPage);
+    if (is_public && request.method == "OPTIONS") return preflight_response();
     if (route.audience > audience_) {
       throw HttpError(HttpStatus::kNotFound, "path", "this route is served only on the node's local address{}",
                       route.audience == Audience::kPage ? ", unless its operator sets public_page" : "");
@@ -105,8 +108,15 @@ HttpResponse Api::answer(const HttpRequest& request) {
 }
 
 std::optional<HttpResponse> Api::try_answer(const HttpRequest& request) {
+  bool is_public = audience_ != Audience::kLocal;  // Unless a route matches.
+  std::optional<HttpResponse> response = answer_or_error(request, is_public);
+  if (response) response->allows_other_origins = is_public;
+  return response;
+}
+
+std::optional<HttpResponse> Api::answer_or_error(const HttpRequest& request, bool& is_public) {
   try {
-    HttpResponse response = dispatch(request);
+    HttpResponse response = dispatch(request, is_public);
     if (!request.if_none_match.empty()) {
       const std::string_view tag = response.headers.get("ETag");
       const bool is_held = !tag.empty() && (request.if_none_match == "*" || request.if_none_match.contains(tag));

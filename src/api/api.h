@@ -63,7 +63,9 @@ class Api {
   HttpResponse answer(const HttpRequest& request);  // Waits for that thread.
 
  private:
-  HttpResponse dispatch(const HttpRequest& request);
+  // Both note whether the route is one that anybody may ask for, and so any site's page.
+  std::optional<HttpResponse> answer_or_error(const HttpRequest& request, bool& is_public);
+  HttpResponse dispatch(const HttpRequest& request, bool& is_public);
 
   ApiSources sources_;
   Audience audience_;

@@ -45,4 +45,12 @@ HttpResponse response_of(const HttpError& error) {
   return response;
 }
 
+HttpResponse preflight_response() {
+  HttpResponse response = response_of("text/plain", "");
+  response.headers.set("Access-Control-Allow-Methods", "GET, HEAD");
+  response.headers.set("Access-Control-Allow-Headers", "*");
+  response.headers.set("Access-Control-Max-Age", "86400");
+  return response;
+}
+
 }  // namespace driftway

@@ -9,7 +9,7 @@
 
 namespace driftway {
 
-// Neither end gives up on a download that keeps to this. It is an eighth of what a crowded node gives each client.
+// Neither end gives up on a download that keeps to this. A crowded node gives each client more.
 inline constexpr std::int64_t kSlowestBytesASecond = 2000;
 
 enum class HttpStatus : std::uint16_t {
@@ -52,6 +52,7 @@ struct HttpResponse {
   HttpHeaders headers;
   std::shared_ptr<const std::string_view> body;  // Never null. It owns what it views, and responses may share it.
   std::optional<int> body_file;                  // A descriptor with the same bytes, open for as long as `body` lives.
+  bool allows_other_origins = false;             // Any site's page may read it, with all its headers (CORS).
 };
 
 // What a route throws in order to answer with an error. `field` is the part of the request that is at fault.
@@ -71,5 +72,6 @@ inline constexpr const char* kJsonType = "application/json";
 
 HttpResponse response_of(const char* content_type, std::string body, HttpStatus status = HttpStatus::kOk);
 HttpResponse response_of(const HttpError& error);
+HttpResponse preflight_response();  // To the OPTIONS by which a browser asks whether a page may send its own headers.
 
 }  // namespace driftway

@@ -284,6 +284,25 @@ TEST(Routes, AreAllInTheOpenApiDescription) {
   for (const Route& route : all_routes()) EXPECT_THAT(description, HasSubstr("\n  " + route.path + ":\n"));
 }
 
+TEST_F(RoutesTest, OtherOriginsMayReadThePublicRoutesAndTheirErrors) {
+  log.seal();
+  Api with_page(log.sources(), Audience::kPage);
+  for (Api* api : {&open, &with_page, &local}) {
+    for (const Route& route : all_routes()) {
+      const bool is_public = route.audience <= (api == &with_page ? Audience::kPage : Audience::kPublic);
+      // Its parameters are left as they are, so most of these answers are errors.
+      for (const char* method : {"GET", "POST", "OPTIONS"}) {
+        EXPECT_EQ(api->answer({method, route.path}).allows_other_origins, is_public) << method << " " << route.path;
+      }
+      EXPECT_EQ(api->answer({"OPTIONS", route.path}).headers.get("Access-Control-Allow-Headers"), is_public ? "*" : "");
+    }
+    EXPECT_EQ(api->answer({.target = "/v2/unknown"}).allows_other_origins, api != &local);
+  }
+  const HttpResponse unchanged = open.answer({.target = "/v1/genesis", .if_none_match = "*"});
+  EXPECT_EQ(unchanged.status, kNotModified);
+  EXPECT_TRUE(unchanged.allows_other_origins);
+}
+
 TEST_F(RoutesTest, MalformedRequestsNameTheField) {
   for (const std::string epoch : {"x", "-1", "+1", "1.0", "4294967296", "", "%31", "\xff"}) {
     EXPECT_EQ(error_of(get("/v1/epochs/" + epoch + "/verdict")), is(kBadRequest, "epoch")) << epoch;

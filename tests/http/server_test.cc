@@ -3,12 +3,9 @@
 
 #include "http/client/client.h"
 #include "http/server/memory_file.h"
-#include "http/server/recent_use.h"
-#include "http/server/send_turns.h"
 #include "http/server/server.h"
 #include "net/acceptor.h"
 #include "tests/support/fixtures.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -20,8 +17,7 @@ using testing::Not;
 using testing::StartsWith;
 
 constexpr std::size_t kLargeBytes = 32 << 20;
-constexpr std::size_t kMediumBytes = 256 << 10;
-constexpr std::size_t kBlockBytes = RecentUse::kUsualBytes + kMediumBytes;
+constexpr const char* kOtherOrigins = "\r\nAccess-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n";
 
 // Making one for each of many requests would hold the server's thread past its timeouts. Only responses keep it alive.
 std::shared_ptr<MemoryFile> large_file() {
@@ -32,14 +28,12 @@ std::shared_ptr<MemoryFile> large_file() {
 }
 
 HttpResponse echo(const HttpRequest& request) {
-  if (request.target == "/medium") return response_of(kBinaryType, std::string(kMediumBytes, 'x'));
-  if (request.target == "/usual") return response_of(kBinaryType, std::string(RecentUse::kUsualBytes, 'x'));
-  if (request.target == "/block") return response_of(kBinaryType, std::string(kBlockBytes, 'x'));
   if (request.target == "/large") {
     const std::shared_ptr<MemoryFile> file = large_file();
     HttpResponse response = response_of(kBinaryType, "");
     response.body = {file, &file->content()};
     response.body_file = file->descriptor();
+    response.allows_other_origins = true;
     return response;
   }
   return response_of("text/plain", fmt::format("<{} {} {}>", request.method, request.target, request.body),
@@ -140,13 +134,10 @@ TEST(HttpServerTest, SaysWhetherItKeepsTheConnection) {
               testing::ContainsRegex("Connection: keep-alive.*<GET /a >.*Connection: close.*<GET /b >"));
 }
 
-TEST(SendTurnsTest, LongDownloadsCannotKeepUpdatesOut) {
-  SendTurns turns(625'000);
-  const SendTurns::Instant now = std::chrono::steady_clock::now();
-  while (!turns.is_crowded(now, 300'000)) turns.book(now, turns.piece_bytes());
-  EXPECT_FALSE(turns.is_crowded(now, 14'000));
-  for (int update = 0; update < 10; ++update) turns.book(now, 14'000);
-  EXPECT_TRUE(turns.is_crowded(now, 14'000));
+TEST(HttpServerTest, LetsOtherOriginsReadOnlyWhatAllowsIt) {
+  const EchoServer echoing;
+  EXPECT_THAT(echoing.exchange("HEAD /large HTTP/1.0\r\n\r\n"), HasSubstr(kOtherOrigins));
+  EXPECT_THAT(echoing.exchange("HEAD / HTTP/1.0\r\n\r\n"), Not(HasSubstr("Access-Control")));
 }
 
 TEST(HttpServerTest, BoundsItsConnections) {
@@ -182,194 +173,30 @@ TEST(HttpServerTest, SharesItsRateAmongClients) {
   EXPECT_GT(std::chrono::steady_clock::now() - began, Milliseconds{1'300});
 }
 
-TEST(HttpServerTest, SendsACrowdElsewhereButStillGivesShortAnswers) {
-  const EchoServer echoing(limited_to(4'000));
-  const RawClient first(echoing.endpoint);
-  const RawClient second(echoing.endpoint);
-  for (const RawClient* client : {&first, &second}) client->send("GET /large HTTP/1.0\r\n\r\n");
-  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > 4'000; }));
-  const RawClient brief(echoing.endpoint);
-  brief.send("GET / HTTP/1.0\r\n\r\n");
-  EXPECT_THAT(echoing.exchange("GET /large HTTP/1.0\r\n\r\n"), AllOf(HasSubstr(" 503 "), HasSubstr("Retry-After: 5")));
-  EXPECT_THAT(brief.read_until_closed(), HasSubstr(" 200 "));
-}
-
-TEST(HttpServerTest, LetsAClientFinishItsRefreshInACrowdButNotStayForEver) {
-  const EchoServer echoing(limited_to(8'000));  // Each piece makes it crowded for the next request.
-  const std::string request = "POST / HTTP/1.1\r\nContent-Length: 8000\r\n\r\n" + std::string(8'000, 'x');
-  const std::string replies =
-      echoing.exchange(request + request + request + request + request + "GET / HTTP/1.0\r\n\r\n");
-  EXPECT_THAT(replies, testing::ContainsRegex("^(HTTP/1.1 200 [^>]*>){4}HTTP/1.1 503 "));
-}
-
-TEST(HttpServerTest, TheConnectionsOfOneSourceDoNotMakeACrowd) {
-  const EchoServer echoing(limited_to(100'000));
-  std::deque<RawClient> clients;
-  while (clients.size() < 10) clients.emplace_back(echoing.endpoint).send("GET /large HTTP/1.0\r\n\r\n");
-  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > 50'000; }));
-  EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 5000\r\n\r\n" + std::string(5'000, 'x')),
-              StartsWith("HTTP/1.0 200 "));
-}
-
-// Until each has had a mebibyte, they book as clients do.
-TEST(SendTurns, LeaveRoomForAnUpdateBesideFortyNewAddresses) {
-  SendTurns turns(5'000'000 / 8);
-  const SendTurns::Instant now = std::chrono::steady_clock::now();
-  ASSERT_FALSE(turns.is_crowded(now, 13'000));
-  for (int source = 0; source < 40; ++source) turns.book(now, turns.piece_bytes());
-  KNOWN_BUG("few-sources-crowd-a-mirror", !turns.is_crowded(now, 13'000));
-}
-
+// shared_line_test.cc tests who is admitted. At these rates the downloads outlast the tests, whatever their timing.
 Ipv4 loopback(int host) { return {{127, 0, 1, static_cast<std::uint8_t>(host)}}; }
 
-// They read all that they are sent, for as long as this lives.
-struct Downloaders {
-  void add(const Endpoint& server, int host, std::string_view requests) {
-    const RawClient& client = clients.emplace_back(server, loopback(host));
-    client.send(requests);
-    readers.emplace_back([&client] { client.read_until_closed(); });
-  }
-  ~Downloaders() {
-    for (const RawClient& client : clients) client.hang_up();
-  }
+TEST(HttpServerTest, SendsACrowdElsewhereButStillGivesShortAnswers) {
+  const EchoServer echoing(limited_to(8'000));
+  const RawClient first(echoing.endpoint, loopback(1));
+  first.send("GET /large HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 1; }));
+  const std::string refusal = echoing.exchange("GET /large HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(refusal, AllOf(StartsWith("HTTP/1.1 503 "), HasSubstr("Retry-After: 5"), EndsWith("\"busy\"}}")));
+  EXPECT_LT(refusal.size(), 100U);
+  EXPECT_THAT(echoing.exchange("GET /large HTTP/1.1\r\nOrigin: https://example.org\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.1 503 "), HasSubstr(kOtherOrigins)));
+  EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
+}
 
+TEST(HttpServerTest, RefusesSmallFilesToo) {
+  const EchoServer echoing(limited_to(1'000));
   std::deque<RawClient> clients;
-  std::deque<std::jthread> readers;
-};
-
-const std::string kSmallFile = "POST / HTTP/1.1\r\nContent-Length: 5000\r\n\r\n" + std::string(5'000, 'x');
-
-std::string requests_for(std::string_view target, int times) {
-  return fmt::to_string(fmt::join(std::vector(times, fmt::format("GET {} HTTP/1.1\r\n\r\n", target)), ""));
-}
-
-// These many addresses, all at once, get under way with the requests. It returns when each has had over a mebibyte.
-void start_heavy_downloads(const EchoServer& echoing, Downloaders& downloaders, int hosts,
-                           std::string_view requests = "GET /large HTTP/1.0\r\n\r\n") {
-  for (int host = 1; host <= hosts; ++host) {
-    const std::uint64_t before = echoing.server.counters().at("http_requests");
-    downloaders.add(echoing.endpoint, host, kSmallFile);
-    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") > before; }));
+  for (int host = 1; host <= 40; ++host) {
+    clients.emplace_back(echoing.endpoint, loopback(host))
+        .send("POST / HTTP/1.0\r\nContent-Length: 3000\r\n\r\n" + std::string(3'000, 'x'));
   }
-  for (const RawClient& client : downloaders.clients) client.send(requests);
-  for (std::uint64_t quarters = 1; std::cmp_less_equal(quarters, std::min(5 * hosts, 4 * 48)); ++quarters) {
-    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > quarters << 18; }));
-  }
-  ASSERT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
-}
-
-TEST(HttpServerTest, ServesAnUpdateBesideFortyAddressesThatNeverStop) {
-  const EchoServer echoing(limited_to(4'000'000));
-  Downloaders forty;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, forty, 40, requests_for("/usual", 15)));
-  EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 13000\r\n\r\n" + std::string(13'000, 'x')),
-              StartsWith("HTTP/1.0 200 "));
-  const RawClient one_more(echoing.endpoint, loopback(41));
-  one_more.send("GET /large HTTP/1.0\r\n\r\n");
-  EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") == 1; }));
-}
-
-TEST(HttpServerTest, ServesALargeFileToANewAddressBesideFourThatNeverStop) {
-  const EchoServer echoing(limited_to(4'000'000));
-  Downloaders four;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, four, 4));
-  four.add(echoing.endpoint, 5, "GET /large HTTP/1.0\r\n\r\n");
-  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 9; }));
-  ASSERT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));  // So it has been answered.
-  EXPECT_EQ(echoing.server.counters().at("http_requests_deferred"), 0U);
-}
-
-TEST(HttpServerTest, LetsAnExportFinishBesideFourAddressesThatNeverStop) {
-  const EchoServer echoing(limited_to(4'000'000));
-  Downloaders four;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, four, 4));
-  std::string files;
-  for (int file = 0; file < 8; ++file) files += "GET /medium HTTP/1.1\r\n\r\n";
-  const RawClient auditor(echoing.endpoint, loopback(5));
-  auditor.send(files + "GET / HTTP/1.0\r\n\r\n");
-  EXPECT_GT(auditor.read_until_closed().size(), 8 * kMediumBytes);
-}
-
-TEST(HttpServerTest, LetsAnExportHaveItsBlockAndStateBesideFourAddressesThatNeverStop) {
-  const EchoServer echoing(limited_to(8'000'000));
-  Downloaders four;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, four, 4));
-  const RawClient auditor(echoing.endpoint, loopback(5));
-  auditor.send(kSmallFile + requests_for("/block", 2) + requests_for("/medium", 2) + "GET / HTTP/1.0\r\n\r\n");
-  EXPECT_GT(auditor.read_until_closed().size(), 2 * kBlockBytes + 2 * kMediumBytes);
-}
-
-TEST(HttpServerTest, LetsALongExportGoOnBesideFiveAddressesThatNeverStopIfItWaitsAsTold) {
-  const EchoServer echoing(limited_to(4'000'000));
-  Downloaders all;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, all, 5));
-  all.add(echoing.endpoint, 6, "");
-  const auto is_admitted = [&] {
-    const auto before = echoing.server.counters();
-    all.clients.back().send(requests_for("/block", 1));
-    EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") > before.at("http_requests"); }));
-    EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));  // So it has been answered.
-    return echoing.server.counters().at("http_requests_deferred") == before.at("http_requests_deferred");
-  };
-  for (int files = 0; is_admitted(); ++files) ASSERT_LT(files, 15);
-  std::this_thread::sleep_for(Seconds{5});
-  EXPECT_TRUE(is_admitted());
-}
-
-TEST(HttpServerTest, ServesALargeFileBesideTwelveKeptConnections) {
-  const EchoServer echoing(limited_to(4'000'000));
-  Downloaders twelve;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, twelve, 12, requests_for("/usual", 15)));
-  twelve.add(echoing.endpoint, 13, "GET /large HTTP/1.0\r\n\r\n");
-  const bool is_refused = eventually([&] { return echoing.server.counters().at("http_requests_deferred") > 0; });
-  KNOWN_BUG("keep-alive-loops-fill-all-eight", !is_refused);
-}
-
-TEST(HttpServerTest, ServesALargeFileOnceTwelveKeptConnectionsHaveHadTwoEach) {
-  const EchoServer echoing(limited_to(4'000'000));
-  Downloaders twelve;
-  for (int host = 1; host <= 12; ++host) twelve.add(echoing.endpoint, host, requests_for("/block", 40));
-  for (std::uint64_t blocks = 1; blocks <= 24; ++blocks) {
-    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_bytes_sent") > blocks * kBlockBytes; }));
-  }
-  const RawClient auditor(echoing.endpoint, loopback(13));
-  auditor.send(requests_for("/block", 2) + "GET / HTTP/1.0\r\n\r\n");
-  EXPECT_GT(auditor.read_until_closed().size(), 2 * kBlockBytes);
-}
-
-TEST(HttpServerTest, RefusesSomeOfABurstOfLargeFilesAfterSmallOnes) {
-  const EchoServer echoing(limited_to(100'000));
-  Downloaders twenty;
-  for (int host = 1; host <= 20; ++host) {
-    twenty.add(echoing.endpoint, host, kSmallFile);
-    ASSERT_TRUE(
-        eventually([&] { return std::cmp_greater(echoing.server.counters().at("http_bytes_sent"), host * 5'000); }));
-  }
-  for (const RawClient& client : twenty.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
-  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 40; }));
   EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") > 0; }));
-}
-
-TEST(HttpServerTest, ServesAnUpdateBesideABurstOfLargeFilesAfterSmallOnes) {
-  const EchoServer echoing(limited_to(625'000));
-  Downloaders sixty;
-  for (int host = 1; host <= 60; ++host) {
-    sixty.add(echoing.endpoint, host, kSmallFile);
-    ASSERT_TRUE(
-        eventually([&] { return std::cmp_greater(echoing.server.counters().at("http_bytes_sent"), host * 5'000); }));
-  }
-  for (const RawClient& client : sixty.clients) client.send("GET /large HTTP/1.0\r\n\r\n");
-  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 120; }));
-  EXPECT_THAT(echoing.exchange("POST / HTTP/1.0\r\nContent-Length: 13000\r\n\r\n" + std::string(13'000, 'x')),
-              StartsWith("HTTP/1.0 200 "));
-}
-
-TEST(HttpServerTest, ASmallFileFirstBuysALargeOneNoPlaceInAFullQueue) {
-  const EchoServer echoing(limited_to(4'000'000));
-  Downloaders ten;
-  ASSERT_NO_FATAL_FAILURE(start_heavy_downloads(echoing, ten, 10, requests_for("/usual", 15)));
-  ten.add(echoing.endpoint, 11, kSmallFile + "GET /large HTTP/1.0\r\n\r\n");
-  EXPECT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests_deferred") == 1; }));
 }
 
 TEST(HttpServerTest, MakesRoomWhenAFewAddressesHoldEveryConnection) {
@@ -384,21 +211,6 @@ TEST(HttpServerTest, MakesRoomWhenAFewAddressesHoldEveryConnection) {
   }
   EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
   EXPECT_EQ(echoing.server.counters().at("http_connections_refused"), 0U);
-}
-
-TEST(RecentUse, ForgivesASourceInTimeAndRemembersFewOfMany) {
-  constexpr std::uint64_t kRate = 625'000;
-  RecentUse use(kRate);
-  RecentUse::Instant now = std::chrono::steady_clock::now();
-  use.add(now, loopback(1), 900'000);
-  EXPECT_FALSE(use.is_heavy(now, loopback(1)));
-  for (int piece = 0; piece < 10'000; ++piece) use.add(now, loopback(1), 15'000);
-  EXPECT_TRUE(use.is_heavy(now + std::chrono::hours(1), loopback(1)));
-  EXPECT_FALSE(use.is_heavy(now + std::chrono::hours(2), loopback(1)));
-  for (std::uint32_t source = 0; source < 50'000; ++source) {
-    use.add(now += std::chrono::microseconds(13'000 * std::micro::den / kRate), std::bit_cast<Ipv4>(source), 13'000);
-    ASSERT_LT(use.remembered(), 3 * RecentUse::kShares);
-  }
 }
 
 TEST(HttpServerTest, AsksForABodyThatIsHeldBack) {

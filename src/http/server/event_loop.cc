@@ -19,7 +19,7 @@ constexpr Milliseconds kBetweenPolls{100};  // Of a descriptor that the kernel h
 
 }  // namespace
 
-EventLoop::Waiter::Waiter(EventLoop& loop, Descriptor descriptor)
+EventLoop::Waiter::Waiter(EventLoop& loop, std::optional<Descriptor> descriptor)
     : loop_(loop), descriptor_(std::move(descriptor)), alarm_(loop.alarms_.emplace(kNever, this)) {}
 
 // Closing would stop the watch too, but not while a child process holds a copy of the descriptor.

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "net/descriptor.h"
 
@@ -20,10 +21,11 @@ class EventLoop {
 
   enum class Readiness : std::uint8_t { kNone, kReadable, kWritable };
 
-  // Owns a descriptor that does not block. While the loop runs, it may be destroyed only by its own `resume`.
+  // Owns a descriptor that does not block, or waits only for times. While the loop runs, it may be destroyed only by
+  // its own `resume`, or by that of one without a descriptor.
   class Waiter {
    public:
-    Waiter(EventLoop& loop, Descriptor descriptor);
+    explicit Waiter(EventLoop& loop, std::optional<Descriptor> descriptor = {});
     Waiter(const Waiter&) = delete;
     virtual ~Waiter();
 
@@ -32,11 +34,11 @@ class EventLoop {
 
    protected:
     void wait(Readiness readiness, Instant until);  // For whichever comes first. It replaces the last wait.
-    int descriptor() const { return descriptor_; }
+    int descriptor() const { return descriptor_.value(); }
 
    private:
     EventLoop& loop_;
-    Descriptor descriptor_;
+    std::optional<Descriptor> descriptor_;
     Readiness watched_ = Readiness::kNone;
     std::multimap<Instant, Waiter*>::iterator alarm_;
   };

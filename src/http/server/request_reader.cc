@@ -43,7 +43,8 @@ std::optional<HttpRequest> RequestReader::next(bool stream_has_ended) {
   }
 
   auto& parsed = parser_->get();
-  style_ = {parsed.method() == http::verb::head, parsed.version() == 10, !failure && parser_->keep_alive()};
+  style_ = {parsed.method() == http::verb::head, parsed.version() == 10, !failure && parser_->keep_alive(),
+            parsed.count(http::field::origin) != 0};
   if (failure) throw refusal_of(failure, limits_);
   HttpRequest request{std::string(parsed.method_string()), std::string(parsed.target()),
                       std::string(parsed[http::field::if_none_match]), std::move(parsed.body()),

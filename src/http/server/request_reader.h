@@ -15,6 +15,7 @@ class RequestReader {
     bool is_head = false;
     bool is_http_1_0 = false;
     bool keeps_alive = false;
+    bool has_origin = false;  // As a browser sends for another site's page.
   };
 
   explicit RequestReader(const HttpLimits& limits) : limits_(limits) {}

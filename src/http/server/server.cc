@@ -3,9 +3,10 @@
 #include <netinet/tcp.h>
 
 #include <csignal>
+#include <list>
 #include <thread>
 
-#include "http/server/session.h"
+#include "http/server/sessions.h"
 #include "net/acceptor.h"
 
 namespace driftway {

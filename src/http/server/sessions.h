@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <set>
+
+#include "http/server/session.h"
+
+namespace driftway {
+
+// Hands out the line's turns as they come due.
+class Pacer final : public EventLoop::Waiter {
+ public:
+  explicit Pacer(Sessions& sessions);
+
+  void schedule();  // After a session has queued.
+  void resume() override;
+
+ private:
+  Sessions& sessions_;
+};
+
+// What the connections of one server share.
+struct Sessions {
+  HttpServer::Handler handler;
+  HttpLimits limits;
+  EventLoop loop;
+  SharedLine line{limits.bytes_per_second};  // Its senders are descriptors.
+  Pacer pacer{*this};
+  std::map<IpAddress, std::set<Session*>> by_source;  // Those that the limits apply to.
+  std::map<int, std::unique_ptr<Session>> open;       // By descriptor.
+  std::atomic<std::uint64_t> deferred = 0;
+  std::atomic<std::uint64_t> requests = 0;
+  std::atomic<std::uint64_t> malformed = 0;
+  std::atomic<std::uint64_t> bytes_sent = 0;
+
+  // Ends a connection of the source that has most, if that leaves it no fewer than the newcomer's will have.
+  void make_room_for(const IpAddress& remote);
+};
+
+}  // namespace driftway
