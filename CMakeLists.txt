@@ -20,8 +20,15 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
                       -Wno-maybe-uninitialized)
 endif()
 if(DRIFTWAY_SANITIZE)
-  add_compile_options(-fsanitize=${DRIFTWAY_SANITIZE} -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS -g)
+  add_compile_options(-fsanitize=${DRIFTWAY_SANITIZE} -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS -O1 -g1)
   add_link_options(-fsanitize=${DRIFTWAY_SANITIZE})
+endif()
+
+if(CMAKE_UNITY_BUILD)
+  # A folder is then one unit, so that its headers are parsed and instantiated once: journal/ci.md. The sanitizers' and
+  # fuzzers' builds ask for that. Others do not, since every edit would compile a whole folder.
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:$<$<COMPILE_LANGUAGE:CXX>:-Wno-subobject-linkage>>)
 endif()
 
 include(GNUInstallDirs)
@@ -47,7 +54,8 @@ driftway_folders(
   lab packaging)
 
 if(DRIFTWAY_TESTS)
-  enable_testing()
+  set(DART_TESTING_TIMEOUT 1200 CACHE STRING "Seconds for each test that sets no TIMEOUT of its own")
+  include(CTest)
   find_package(GTest REQUIRED)
   find_package(rapidcheck REQUIRED)
   find_package(benchmark REQUIRED)
@@ -55,4 +63,8 @@ if(DRIFTWAY_TESTS)
   file(GLOB suites RELATIVE ${PROJECT_SOURCE_DIR} CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
   list(TRANSFORM suites REPLACE "/CMakeLists.txt" "")
   driftway_folders(${suites})
+
+  # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.
+  driftway_timeless(audit base beacon files fuzz/seeds geo lab_arena lab_churn lab_sim lab_verloc lab_world layout log
+                    protocol roster vectors)
 endif()

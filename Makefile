@@ -5,23 +5,27 @@ JOBS ?= $(shell nproc)
 SANITIZE ?= address,undefined
 FUZZ_SECONDS ?= 10
 CMAKE_FLAGS ?=
+PHASES ?= timeless real-time
 
 sources = git ls-files -z --cached --others --exclude-standard --
 install_packages = packaging/install-packages.sh packaging/debian-packages.txt
+ctest = ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
 install_web_tools = npm --prefix web ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
 
-.PHONY: programs everything demo test sanitize explore lint format bundle clean
+.PHONY: programs configured everything demo test test-timeless test-real-time sanitize explore vectors lint format bundle clean
 .NOTPARALLEL:
 
 programs:
 	@$(install_packages)
 	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=OFF $(CMAKE_FLAGS)
-	cmake --build $(BUILD) --target driftway-audit driftway-lab driftway_capi
+	cmake --build $(BUILD) --parallel $(JOBS) --target driftway-audit driftway-lab driftway_capi
 
-everything:
+configured:
 	@$(install_packages) packaging/debian-packages-test.txt
 	cmake -S . -B $(BUILD) -G Ninja -DDRIFTWAY_TESTS=ON $(CMAKE_FLAGS)
-	cmake --build $(BUILD)
+
+everything: configured
+	cmake --build $(BUILD) --parallel $(JOBS)
 
 # The usual attack, on what two cores can probe. Not every world meets the promise, so the run fails only beyond wider
 # bounds, and says whether it met it. journal/bugs/demo-was-sized-for-its-seed.md has other seeds.
@@ -31,28 +35,40 @@ demo: programs
 	  --family spread --least-verified 0.85 --most-accepted 0.05 --out $(OUT)/demo
 	@echo "To see the page, and try fetch and explain: $(BUILD)/driftway-lab resume $(OUT)/demo"
 
-test: everything
-	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
+# Tests that keep real time do not run beside those that use all the processor that they can get.
+test: $(addprefix test-,$(PHASES))
+
+test-timeless: everything
+	$(ctest) --label-regex timeless
+
+test-real-time: everything
+	$(ctest) --label-exclude timeless
 
 sanitize:
-	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS="$(CMAKE_FLAGS) -DDRIFTWAY_SANITIZE=$(SANITIZE)"
+	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS="-DCMAKE_UNITY_BUILD=ON $(CMAKE_FLAGS) -DDRIFTWAY_SANITIZE=$(SANITIZE)"
 
 explore:
 	@$(install_packages) packaging/debian-packages-explore.txt
 	spec/check
-	BUILD=$(abspath $(BUILD))-fuzz tools/fuzz $(FUZZ_SECONDS)
+	JOBS=$(JOBS) BUILD=$(abspath $(BUILD))-fuzz tools/fuzz $(FUZZ_SECONDS)
 
-# It also needs ruff and mypy on the PATH. The build has run tsc on the TypeScript.
-lint: everything
+# The compilers for other processors need `dpkg --add-architecture arm64` and `armhf` first.
+vectors: configured
+	@$(install_packages) packaging/debian-packages-vectors.txt
+	cmake --build $(BUILD) --target src/geo/map_tables.cc
+	JOBS=$(JOBS) tools/check-vectors $(BUILD)
+
+# It also needs ruff and mypy on the PATH. The map's TypeScript is type-checked when it is built.
+lint: configured
 	@$(install_packages) packaging/debian-packages-lint.txt
 	$(sources) '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
-	$(sources) '*.sh' .ci/run | xargs -0 shellcheck
+	$(sources) '*.sh' .ci tools spec/check | xargs -0 shellcheck
 	$(install_web_tools)
 	npm --prefix web run --silent lint
 	ruff check --quiet
 	ruff format --check --quiet
 	$(sources) '*.py' ':!tests' | xargs -0 -r dirname | sort -u | xargs -r -n 1 mypy
-	run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet '^$(CURDIR)/(src|lab|tests|bench)/'
+	run-clang-tidy-22 -p $(BUILD) -j $(JOBS) -quiet '^$(CURDIR)/(src|lab|tests|bench)/'
 
 format:
 	@$(install_packages) packaging/debian-packages-lint.txt

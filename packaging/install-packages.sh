@@ -4,7 +4,8 @@ set -euo pipefail
 
 # A name also counts as installed if another package provides it, as some builds of nodejs provide npm.
 installed() {
-  dpkg-query --show --showformat='${db:Status-Status} ${Package} ${Provides}\n' | sed -n 's/^installed //p' | tr ', ' '\n'
+  dpkg-query --show --showformat='${db:Status-Status} ${Package} ${binary:Package} ${Provides}\n' |
+    sed -n 's/^installed //p' | tr ', ' '\n'
 }
 mapfile -t missing < <(grep -h '^[a-z0-9]' "$@" | grep -vxFf <(installed))
 ((${#missing[@]} > 0)) || exit 0

@@ -1,7 +1,7 @@
 # Debian's own Python, which has its python3-yaml and python3-jsonschema. Set PROGRAM to try an installed copy.
 foreach(suite options_test walk_through_test health_test openapi_test relaunch_test standing_test old_epochs_test page_test fetch_test proxy_test surroundings_test install_test)
   add_test(NAME operator.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${suite}.py)
-  set_tests_properties(operator.${suite} PROPERTIES ENVIRONMENT PROGRAM=$<TARGET_FILE:driftway-audit> TIMEOUT 600)
+  set_tests_properties(operator.${suite} PROPERTIES ENVIRONMENT PROGRAM=$<TARGET_FILE:driftway-audit> TIMEOUT 600 COST 40)
 endforeach()
 # `make test` does not install nginx, since its package starts a public web server.
 set_tests_properties(operator.proxy_test PROPERTIES SKIP_REGULAR_EXPRESSION "skipped=")
