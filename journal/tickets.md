@@ -1,0 +1,116 @@
+# Voting tickets
+
+This is the design for version 3. It is model-checked, and **not built yet**. [version-3.md](version-3.md) has the other sealed bytes that change with it.
+
+## The problem
+
+A seat must never vote twice in an epoch, whatever becomes of its disk. Today a key votes unless its node finds a sign that it ran elsewhere ([quarantine.md](quarantine.md)).
+Every round of tests found another fork, because a skip, arrears or a departure hid the sign. Each mend added a sign, and the last ones [pause the log](bugs/skip-pauses-the-log.md) for sound nodes.
+
+Tickets turn the question round. The log names the one store that may vote for each seat, and a store that is not named abstains.
+
+## The design
+
+1. A *ticket* is a random number that a store draws for one key and one epoch. The store syncs it beside its votes, and then signs it for that epoch alone.
+   It comes fresh from the kernel, since a cloned process would repeat its own generator.
+2. Each key has one *slot*: its seat if it has one, and otherwise its place in the roster. So a seat whose relay has left keeps a slot.
+3. Members list tickets as they list reports, and a block holds exactly those that f + 1 lists name. A key without a slot puts its ticket in its enrolment.
+4. The state *names* one ticket for each slot: the key's ticket in the last block, or else the one that was named before. A ticket follows its key from slot to slot.
+5. A store lists, proposes and votes for a seat only if it holds the named ticket. Dealings, openings and seal signatures need none, since repeating them harms nothing.
+6. A store keeps the named ticket and those of the open epoch, and forgets the rest as it enters an epoch.
+7. A store draws when reports are due if its key has a seat in this epoch or the next. It draws at once if it lacks the named ticket, or if that is the *blank* one.
+8. The blank ticket is 0. The first state names it for every founder, and `--new` gives it to the founders' keys in the settings.
+9. A folder that [may be a copy](bugs/remount-makes-own-folder-a-copy.md) *suspends* its tickets, in the commit that renews its stamp. `--moved` revives them.
+10. `--recover` erases the tickets. So does meeting a list, proposal or vote of one's own that the store lacks. A store with lost writes still does not start without `--recover`.
+
+### Why it is safe
+
+An epoch's state is final, and names one ticket for each seat. One store drew that ticket, and records every vote cast under it.
+A new disk or a second node lacks it, and a copied folder suspends it. So a seat never contradicts itself, which is all that Simplex asks.
+
+Skips, arrears and departures hide nothing, because the state is the whole proof. After a power cut everywhere, or a week off, each store still holds its ticket.
+
+The stamp must stay. A backup holds the ticket of its own epoch, and could vote there again a year later, among colluders and lagging nodes.
+
+### Two machines with one key
+
+A node raises an alarm when it sees a ticket for its key that it did not draw, unless it has lost a disk in that epoch. Whichever machine lacks the named ticket draws at once.
+That is most of an hour before the other draws, so the other sees it. The two then take turns, and both have raised the alarm within two epochs.
+
+Two clones of a relay without a seat hold the same ticket, and draw none. So a store also draws when a block has a report by its key that differs from its own.
+
+### What remains possible
+
+- An unnoticed image of a whole disk counts against f until a later ticket is logged. For a seat that covers the epoch in which it was taken and the next, however late it is restored.
+  A stall or an absence lengthens this. A false `--moved` or `--new` counts likewise. [No design can do without this](bugs/cloned-node-votes-until-noticed.md).
+- A second node with the same key can take its ticket. If that node then vanishes, the seat misses an epoch.
+- If more than f seats lose their tickets at once, the log pauses until a store returns or the network is relaunched. With 256 seats and 567 relays or more, that is today's limit too.
+  **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. The test of that becomes one that demands no fork, a clear pause and a working relaunch.
+
+## The sealed bytes
+
+```
+Ticket      u64                                  Signed for purpose 11, in place of the nonce
+Change      request, optional<Succession>, u64 ticket
+State       ..., list<u64> tickets               By slot
+```
+
+With n seats, a seat's slot is its number, and that of any other relay is n plus its place in the roster. The roster slot of a seated key is unused: no part may have it, and the state has 0 there.
+The block's fifth section holds `Signed<Ticket>` parts by slot. A ticket part of 0 is invalid, and so is an enrolment with 0.
+
+The next state's ticket for a key is the first of these that exists:
+
+1. The block's ticket in the key's slot of this epoch.
+2. This state's ticket in that slot. The lookup is in this epoch's committee and roster, since a block can remove a relay that the same epoch has drawn for a seat.
+3. The ticket in the key's enrolment.
+
+Enrolments are no longer salted. A store holds `list<Key key, u64 ticket, u32 drawn_in, bool suspended>` under one new table.
+
+## The switch
+
+Tickets begin at the epoch S at which version 3 starts.
+
+- Before S, new nodes behave as old ones. They send no tickets, which old nodes would take for quarantines.
+- Old nodes help to seal the state of S, so it keeps today's bytes. It counts as naming the blank ticket in every slot.
+- When a store first enters S or a later epoch, the old guard judges once more, with its checks for skips. Each key that it finds free gets the blank ticket.
+  Version 3 records every relay's last report, listed or not, so those checks take its arrears to be 0.
+- That commit empties the old guard's records and raises the store's format. Otherwise the `--recover` of 0.3.0 would leave the tickets valid.
+
+So each key has one authority in each epoch. Today's gaps last until a key's first ticket, which is in the block of S if its node is up.
+
+The old guard stays for one release, for the epochs before S. The next refuses a network that has not switched. It deletes `quarantine`, `census` and `missed_release`,
+most of `vote_guard`, vote copying, `census.pml` and `quarantine.pml`. That is about 700 lines of C++.
+
+## Costs
+
+These are computed, and not measured.
+
+| | 9,000 relays | 30,000 |
+|---|---|---|
+| An ordinary block: 256 parts of 77 bytes | 20 KB, or 0.7% | 20 KB |
+| A term's last block, with the incoming seats | 39 KB | 39 KB |
+| The block of S, or of a network's first epoch | 0.7 MB | 2.3 MB |
+| The most that 15% colluders can add to a block | 0.1 MB | 0.35 MB |
+| State | 74 KB | 242 KB |
+
+A list names the seats' tickets in one run of three or four bytes. A seat's ticket shares its report's sync, and nothing is added after the close.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Every relay draws once a term | Dropped from the first draft. At 30,000 relays it adds 96 KB of tickets to each block, and 2.5 KB to each of its 171 lists. It only helps a relay that misses the epoch before its seat begins, whose images then count against f for one epoch whatever their age. |
+| Slots by roster place, with extra ones for leavers | Dropped. The seats are then 256 scattered numbers in each list, and a key can have two slots. |
+| Tickets of 32 bytes | Not needed. A ticket is no secret, and must only differ between one key's stores. |
+| Tickets in reports | Outside probers sign reports without the store, a seat that has left cannot report, and epoch 0 takes no reports. |
+| Tickets in lists | A leader picks the lists, so it could keep an image's ticket alive. That is `LEADER_MAY_OMIT` in the model, and forks. |
+| No ticket in an enrolment | A joiner can be drawn in its first epoch. If it misses that one, it has a seat and no ticket. |
+| A new ticket at every start | It would end the image's gap, but a power cut everywhere would then need a relaunch. |
+
+## The model
+
+[spec/tickets.pml](../spec/tickets.pml) follows one key on two machines, beside a faulty leader. It has lost disks, backups, images, false alarms, skips, power cuts and the switch.
+With `CHURN` it also has draws of committees, slots, departures and enrolments. [spec/README.md](../spec/README.md) lists the sizes and the planted bugs.
+
+It checks that no epoch forks, that a sound store never loses its ticket, and that any store regains its vote after one calm epoch.
+The alarm, the store's format and churn before the switch are only argued. The old guard is taken to be sound.
