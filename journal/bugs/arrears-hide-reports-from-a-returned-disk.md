@@ -6,5 +6,5 @@ Status: fixed
 - **Cause.** [After a skip](returned-disk-skips-past-the-sign.md) a node goes by each key's last report. The state does not record that for a relay in arrears, since it also picks the committee's pool.
 - **Fix.** A skip holds back a key that is in arrears before or after it. Nor does a skipped block free a key that is now in arrears.
 - **Cost.** Such a seat abstains for an epoch, though its node has lost nothing.
-- **What is left**, by reading, is [an old store that reads no sign](cloned-node-votes-until-noticed.md): the arrears begin and end within the skip, and no report is saved outside them.
+- **What is left**, by reading, is [an old store that reads no sign](returned-disk-finds-no-sign.md): the arrears begin and end within the skip, and no report is saved outside them.
 - **Tests.** `Quarantine.ADiskThatSkipsAbstainsWithARelayInArrears`, and the finder's script.

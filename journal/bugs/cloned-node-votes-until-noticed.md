@@ -1,10 +1,10 @@
-# A snapshot of a node's whole disk votes until it meets its own signature
+# An image of a node's whole disk votes until it is noticed
 
-Status: open
-Known issue: A seat may vote twice, which counts against f | A machine or file system is cloned or rolled back, and started without `--recover`, or a folder runs again after `--moved` | TakeIn.ACloneOfARunningNodeDoesNotVoteBesideIt
+Status: limit
 
-- **Known from** the project's own records, with two other slips: `--new` on a key that has run, and a key in the settings of two nodes.
-- **Fixed.** [A copy of the folder's files](restored-snapshot-goes-unnoticed.md) no longer starts. A new store finds its key's earlier reports, and abstains. Two nodes that share a key put each other into quarantine with their nonces, so at most one is free in an epoch, where both used to resume. `TakeIn.ANewStoreForAFoundersKeyThatHasRunAbstains` and `TakeIn.OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch` fail without that.
-- **Open.** A snapshot below the files keeps inodes too. It votes until it meets a signature that it did not make, and counts against f meanwhile. So does [a backup by the last release](backup-from-before-the-upgrade-votes-again.md) where the keys' marks are lost too, which is just what a node that was moved and then upgraded finds. Likewise where the operator's word is false: `--moved` while the original runs on, `--new` on a founder's key that has voted but has no saved report yet, and a relay that returns to its old store without `--recover` if its time away left no nonce, list, report or new address in what that node then reads.
-- **Why no fix is possible.** The snapshot reads just what a node that was switched off reads, so only peers can tell them apart, and they do if they hold its signature. But the quorum that it joins may share no other honest seat with the one in which it voted. It then hears just what a restarted node hears from a bare quorum, which must seal. A nonce at every start would give that up: a power cut at over half of the seats would be a pause that only a relaunch ends.
-- **Test.** `TakeIn.ACloneOfARunningNodeDoesNotVoteBesideIt`, an expected failure.
+- **What happens.** A clone or rollback below the files keeps inodes, so [the stamp](restored-snapshot-goes-unnoticed.md) passes it. It votes until it meets a signature that it did not make, and counts against f meanwhile. So does a copy with a false `--moved`.
+- **Why no design avoids it.** Take two histories. In one a node loses power and starts again. In the other it is cloned, the original goes on voting behind a partition, and the clone starts.
+  Both times the node that starts reads the same disk, and hears the same bare quorum, none of whom has met the original's later votes. In the first history it must vote, or a power cut would end the log. So it votes in the second too.
+  Only hardware that counts its own starts could tell them apart, and a volunteer's virtual machine has none.
+- **What can be done** is to bound the time. Today it lasts until the node meets a sign. [Tickets](../tickets.md) end it with the epoch after the image was taken, and raise an alarm on both machines.
+- **Test.** `TakeIn.ACloneVotesWhereANodeThatLostPowerMust` plays both histories.

@@ -9,3 +9,4 @@ Known issue: A join, departure or new key waits for a later block | Three views 
 - **Cost.** Where honest members' queues differ, a decision can take up to three views more, about 14 s.
 - **What remains by design.** A block holds 128 changes, oldest first, so a join waits behind those that asked earlier: about 11 epochs if all the colluders did. Two ids that meet in one slot take turns.
 - **Test.** `Membership.ALeaderCannotLeaveOutAJoinThatEveryListNames`, with colluders as leaders. A model that tested this mend found that less strict than the expected failure, which therefore stays.
+- **Version 3 removes it.** [Its lists name each request](../version-3.md#roster-changes) by its slot and by what the member's directory says, and a block must hold those that f + 1 name. That changes which blocks are valid, so it cannot come sooner.

@@ -261,6 +261,23 @@ TEST(Quarantine, ADiskThatSkipsAbstainsWithARelayInArrears) {
   }
 }
 
+// The other disk is freed by its nonce, and stops before it has reported.
+TEST(Quarantine, ADiskThatSkipsAbstainsThoughTheOtherLeftNoReport) {
+  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  Machine& node = scene.node(0);
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-10});
+  const Disk unmounted = node.disk;
+  empty_disk(scene, 0);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return node.is_up() && !node.has_quarantine(); }, Seconds{60}));
+  scene.faults.kill(node, kUntilHealed);
+  scene.run_epochs(5);
+  scene.faults.lose_disk(node, Loss::kRolledBack, unmounted);
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_EQ(node.head().epoch, scene.open_epoch());
+  KNOWN_BUG("returned-disk-finds-no-sign", node.has_quarantine());
+}
+
 // Another disk may have enrolled it and left again.
 TEST(Quarantine, ANodeWhoseRelaysHadAllLeftAbstainsAfterASkip) {
   Scene scene({.term_epochs = 20, .recent_epochs = 2});

@@ -1,6 +1,5 @@
 // The recipes of docs/operating.md, followed by what a node says of itself.
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -113,17 +112,29 @@ TEST(TakeIn, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
   }
 }
 
-TEST(TakeIn, ACloneOfARunningNodeDoesNotVoteBesideIt) {
-  Scene scene({});
-  scene.run_epochs(1);
-  scene.simulation.run_for(Seconds{10});
-  Installation copy = scene.node(0).installation;
-  copy.accepts_links = false;
-  Machine& clone = scene.simulation.add_machine(copy);
-  clone.disk = scene.node(0).disk;
-  clone.start();
-  ASSERT_TRUE(scene.simulation.run_until([&] { return clone.view().caught_up; }, Seconds{60}));
-  KNOWN_BUG("cloned-node-votes-until-noticed", !clone.view().voting || !scene.node(0).view().voting);
+// In one world the node lost power, and in the other it is paused and has a clone. The node that starts has the same
+// disk and hears the same two seats, which need its vote.
+TEST(TakeIn, ACloneVotesWhereANodeThatLostPowerMust) {
+  for (const bool is_cloned : {false, true}) {
+    Scene scene({});
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{10});
+    scene.faults.kill(scene.node(1), kUntilHealed);
+    Machine* started = &scene.node(0);
+    if (is_cloned) {
+      scene.faults.pause(scene.node(0), kUntilHealed);
+      Installation copy = scene.node(0).installation;
+      copy.accepts_links = false;
+      started = &scene.simulation.add_machine(copy);
+      started->disk = scene.node(0).disk;
+    }
+    started->lose_power();
+    started->start();
+    const Epoch open = scene.open_epoch();
+    scene.run_to_close(Seconds{60});
+    EXPECT_GT(scene.open_epoch(), open) << is_cloned;
+    EXPECT_FALSE(started->has_quarantine()) << is_cloned;
+  }
 }
 
 TEST(AddARelay, ItVotesFromTheFirstEpochOfItsSeat) {

@@ -1,7 +1,6 @@
 #include "log/replay.h"
 #include "protocol/sync/custody.h"
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -49,7 +48,7 @@ TEST(Retention, AnOldBlockGoesWithItsLastKeeper) {
   scene.run_epochs(12);
   for (Host keeper = 0; keeper < 16; ++keeper) scene.node(keeper).kill();
   ASSERT_TRUE(scene.node(16).disk.has(Table::kSeal, {1}));
-  KNOWN_BUG("old-blocks-are-lost", scene.node(16).disk.has(Table::kBlock, {1}));
+  EXPECT_FALSE(scene.node(16).disk.has(Table::kBlock, {1}));
 }
 
 // Nobody draws the leaver, so it must offer the epoch.

@@ -4,7 +4,6 @@
 
 #include "protocol/epoch/journal.h"
 #include "tests/log/chain.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -203,10 +202,11 @@ TEST_F(RelaunchTest, AQuarantineInAFolderThatWasGivenUpLongAgoTakesNoSeat) {
   EXPECT_THROW(salvage(chain.network, folders), Error);
 }
 
-// All three stop. Then one of their keys goes on from a copy of its folder, which is lost.
-TEST_F(RelaunchTest, RefusesIfAKeyMovedAfterEveryFolderHadStopped) {
-  chain.close();
-  KNOWN_BUG("relaunch-believes-its-folders", refusal() != "none");
+// All three stop. Whether or not one of their keys then goes on from a copy of its folder, they hold the same bytes.
+TEST_F(RelaunchTest, CannotSeeThatAKeyMovedAfterEveryFolderHadStopped) {
+  const Salvage if_nothing_went_on = salvaged();
+  ASSERT_NE(chain.close().statement.block, if_nothing_went_on.last_block);
+  EXPECT_EQ(salvaged().last_block, if_nothing_went_on.last_block);
 }
 
 TEST_F(RelaunchTest, AStoreThatStoppedLongAgoSpeaksForAKeyThatHasBeenSilentSince) {
