@@ -25,7 +25,9 @@ void add_network_options(CLI::App& command, Plan& plan) {
   command.option_defaults()->always_capture_default();
   command.add_option("--family", plan.family, "What colluders do. Unless it is calm, it implies --colluders 0.15")
       ->check(is_family())
-      ->each([&plan](const std::string& family) { plan.colluders = family == "calm" ? 0 : kPromisedColludingShare; });
+      ->each([&plan](const std::string& family) {
+        plan.colluders = family_of({family}).aims == "none" ? 0 : kPromisedColludingShare;
+      });
   add_world_options(command, plan.settings, plan.mesh);
   command.add_option("--colluders", plan.colluders, "Their share of the relays")->check(between(0, 0.99));
   command.add_option("--least-verified", plan.least_verified, "Of the honest relays")->check(between(0, 1));

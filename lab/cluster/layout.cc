@@ -6,6 +6,7 @@
 
 #include "base/loopback.h"
 #include "base/random.h"
+#include "lab/cluster/playable.h"
 #include "roster/committee.h"
 
 namespace driftway::lab {
@@ -60,11 +61,7 @@ std::vector<std::uint32_t> take_lone_relays(const Plan& plan, std::vector<std::u
 
 }  // namespace
 
-Layout::Layout(Plan plan) : plan_(std::move(plan)) {
-  Plot plot(plan_.played());
-  attack_begins_ = plot.begins();
-  attack_ = opening_ = plot.advance();
-  for (Epoch epoch{1}; epoch < attack_begins_; epoch = epoch + 1) attack_ = plot.advance();
+Layout::Layout(Plan plan) : plan_(std::move(plan)), scenarios_(playable_scenarios(plan_)) {
   if (plan_.nodes() == 0 || plan_.nodes() > plan_.relays) {
     throw Error("{} nodes cannot share {} relays: each needs at least one", plan_.nodes(), plan_.relays);
   }
@@ -93,7 +90,7 @@ void Layout::place_relays() {
   std::vector<std::uint32_t> honest;
   std::vector<std::uint32_t> colluding;
   for (std::uint32_t relay = 0; relay < plan_.relays; ++relay) {
-    (opening_.cast[relay].colludes && plan_.nodes() > 1 ? colluding : honest).push_back(relay);
+    (scenario().cast[relay].colludes && plan_.nodes() > 1 ? colluding : honest).push_back(relay);
   }
   const std::vector<std::uint32_t> lone = take_lone_relays(plan_, honest);
   if (lone.size() + (colluding.empty() ? 1 : 2) > plan_.nodes()) {
@@ -143,7 +140,7 @@ Description Layout::description(NodeIndex node, std::size_t place) const {
           .addresses = parse_addresses(to_string(turn == 0 ? host.ip : host.more_ips[turn - 1])),
           .probe_port = endpoint(node, kFirstProbePortOffset + place).port,
           .peer_port = peer_endpoint(node).port,
-          .claim = opening_.claim(relay),
+          .claim = scenario().claim(relay),
           .mirror_port = place == 0 ? public_http(node).port : std::uint16_t{0}};
 }
 

@@ -24,7 +24,7 @@ class Layout {
 
   const Plan& plan() const { return plan_; }
   // Who colludes, and every claim, are the same in all epochs.
-  const Scenario& scenario(Epoch epoch = {}) const { return epoch < attack_begins_ ? opening_ : attack_; }
+  const Scenario& scenario(Epoch epoch = {}) const { return std::prev(scenarios_.upper_bound(epoch))->second; }
   const Machine& machine(NodeIndex node) const;  // Throws Error if there is none.
 
   Endpoint peer_endpoint(NodeIndex node) const { return endpoint(node, 0); }
@@ -46,9 +46,7 @@ class Layout {
   void fit_lines();
 
   Plan plan_;
-  Scenario opening_;
-  Scenario attack_;
-  Epoch attack_begins_;
+  std::map<Epoch, Scenario> scenarios_;
   std::vector<Machine> machines_;
   std::map<IpAddress, NodeIndex> by_ip_;
 };

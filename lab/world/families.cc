@@ -168,8 +168,8 @@ Settings settings_of(const Case& which) {
     }
   }
   if (which.fixed_roster) {
-    settings["churn"] = settings["outages"] = "0";
-    settings.erase("lasts");
+    settings.try_emplace("churn", "0");
+    settings.try_emplace("outages", "0");
   }
   return settings;
 }

@@ -39,7 +39,7 @@ struct Case {
   std::optional<double> colluding_share;  // By default the choice `colluding`, or none if the operator has no aim.
   Settings settings;
   std::shared_ptr<const Routes> mesh;
-  bool fixed_roster = false;  // Nobody joins, leaves, changes a claim or is down, so a late attack is by movers.
+  bool fixed_roster = false;  // The seed draws no churn and no outages.
 
   std::uint64_t key() const { return Dice{seed, key_of_name(family)}.next(); }
 };

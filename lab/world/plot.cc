@@ -59,7 +59,6 @@ Plot::Plot(const Case& which, Scenario peaceful)
   start_ = start_named(choices_.word("start", family.starts));
   if (start_.name != "founders") {
     begins_ = begins_ + static_cast<std::uint32_t>(choices_.if_set("calm").value_or(kCalmEpochs));
-    if (which.fixed_roster) start_ = start_named("movers");
   }
   if (const auto lasts = choices_.if_set("lasts")) ends_ = begins_ + static_cast<std::uint32_t>(*lasts);
 

@@ -28,6 +28,8 @@ struct Rehearsal {
   double line_ms = 0;                                        // That it will feign.
   double most_ms = std::numeric_limits<double>::infinity();  // That it adds in this epoch.
   bool spares_neighbours = false;
+
+  bool operator==(const Rehearsal&) const = default;
 };
 
 struct Actor {
@@ -53,6 +55,7 @@ struct Actor {
   bool victim = false;
 
   double lie_km() const { return distance(claim.position, body.position).value; }
+  bool operator==(const Actor&) const = default;
 };
 
 // What those who slander do to victims within reach. With no delay, decoy or haste, they ignore them.

@@ -26,6 +26,8 @@ struct Placement {
   bool home = false;
   bool peered = false;  // Its provider is known to have no distant carrier and no backhaul.
   double luck = 0;      // The share of its routes' excess over light that this host saves.
+
+  bool operator==(const Placement&) const = default;
 };
 
 // The choices of the same names. Their ranges are assumptions, wider than any one year of a real network.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/arena/long_run.h"
+#include "lab/arena/report.h"
 #include "lab/arena/search.h"
 #include "lab/arena/tables.h"
 
@@ -43,6 +44,25 @@ TEST(Arena, ARuleThatBelievesEverybodyIsNotSafe) {
   EXPECT_FALSE(result.safe());
   EXPECT_THAT(table_text({&result, 1}), ::testing::HasSubstr("0.0% of 1 cases hold"));
   EXPECT_THAT(cases_csv({&result, 1}), ::testing::HasSubstr("\nflood,1,100.00,37.50,false,false,"));
+}
+
+TEST(Arena, CountsTheHonestWhoAreRejectedAndTheCountriesLost) {
+  const Case which = case_of("calm", "");
+  const Score gullible = score(which, kGullible);
+  EXPECT_EQ(gullible.rejected, 0);
+  EXPECT_EQ(gullible.countries_lost, 0);
+  const Score harsh = score(which, {.verloc_threshold = 1});
+  EXPECT_GT(harsh.rejected, 0.9);
+  EXPECT_GE(harsh.countries_lost, 3);
+}
+
+TEST(Report, PlaysEachRowOfAPartInItsOwnWorld) {
+  std::string text;
+  const ReportPlan plan{.first = {.relays = 100, .settings = {{"after", "0"}}}, .seeds = 1, .parts = {"beyond"}};
+  const std::vector<Score> scores = report(plan, kGullible, [&](std::string_view more) { text += more; });
+  EXPECT_THAT(text, ::testing::HasSubstr("\n33% collude"));
+  EXPECT_THAT(text, ::testing::Not(::testing::HasSubstr("usual")));
+  EXPECT_EQ(std::ranges::max(scores, {}, &Score::helpers).helpers, 33);
 }
 
 TEST(Search, ImprovesOnItsStartAndNamesACaseThatPlaysTheSame) {

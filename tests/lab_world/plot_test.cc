@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "audit/pairs.h"
 #include "lab/world/play.h"
 
@@ -106,15 +108,137 @@ TEST(Plot, NewcomersJoinAfterTheCalmAndLeaveWhenTold) {
   EXPECT_THAT(listed, ::testing::ElementsAre(850, 850, 1000, 850));
 }
 
-TEST(Plot, OnAFixedRosterALateAttackMovesMachinesAndKeepsClaims) {
-  Case which = case_of("late", "share=1");
-  which.fixed_roster = true;
+// Figures of different releases compare only while this holds.
+TEST(Plot, TheUsualFamiliesKeepTheirCases) {
+  std::uint64_t digest = 0;
+  for (const Case& which : cases_of({.relays = 300}, std::array{std::string(kUsualGroup)}, 1)) {
+    const Scenario scenario = under_attack(which);
+    const std::vector<std::uint32_t> listed = scenario.listed();
+    for (const std::uint32_t a : listed) {
+      for (const std::uint32_t b : std::span(listed).first(10)) {
+        const RoundTrip measured = round_trip_of(scenario.probe_ms(a, b, Epoch{5}).value_or(0));
+        digest = Dice{digest, scenario.reported(a, b, measured, Epoch{5}).units}.next();
+      }
+    }
+  }
+  EXPECT_EQ(digest, 2544464960929131787U);  // As in 0.3.0.
+}
+
+TEST(Plot, ASettingComesBeforeItsFamilysAndBothBeforeAPreset) {
+  const Settings settings = settings_of(case_of("unpadded", "liars=careful tale=withhold world=wild"));
+  EXPECT_EQ(settings.at("tale"), "withhold");
+  EXPECT_EQ(settings.at("haste"), "-1");
+  EXPECT_EQ(settings.at("hosts"), "best");
+  EXPECT_EQ(settings.at("slowed"), "0.04");
+}
+
+TEST(Plot, TheSeedDrawsOneOfASettingsValues) {
+  std::set<std::string> drawn;
+  for (std::uint64_t key = 0; key < 20; ++key) drawn.insert(Choices(key, {{"shy", "0.2/0.7"}}).word("shy", "0"));
+  EXPECT_THAT(drawn, ::testing::ElementsAre("0.2", "0.7"));
+}
+
+TEST(Plot, AnyShareMayCollude) {
+  EXPECT_EQ(std::ranges::count_if(first_scenario(case_of("flood", "colluding=0.33")).cast, &Actor::colludes), 330);
+}
+
+TEST(Plot, CarefulLiarsAnswerEveryProbeAndNoSoonerThanTheirClaimWould) {
+  const Scenario scenario = under_attack(case_of("flood", "liars=careful share=1 outages=0"));
+  Proportion answered;
+  for (const std::uint32_t liar : liars_of(scenario)) {
+    for (std::uint32_t prober = 0; prober < 50; ++prober) {
+      if (scenario.cast[prober].colludes) continue;
+      const std::optional<double> ms = scenario.probe_ms(prober, liar, Epoch{1});
+      answered.count(ms.has_value());
+      ASSERT_GE(ms.value_or(1e9), scenario.world->path_ms(scenario.cast[prober].body, scenario.cast[liar].face));
+    }
+  }
+  EXPECT_GT(answered.share(), 0.98);
+}
+
+TEST(Plot, EscortsOfASiegeComeFirstAndItsLiarsAtTheirPace) {
+  Plot plot(case_of("siege", "start=siege lying=0.5 calm=3 pace=0.5"));
+  std::vector<std::size_t> listed(6);
+  std::ranges::generate(listed, [&] { return plot.advance().listed().size(); });
+  EXPECT_THAT(listed, ::testing::ElementsAre(850, 925, 925, ::testing::AllOf(::testing::Gt(940), ::testing::Lt(985)),
+                                             1000, 1000));
+}
+
+TEST(Plot, ClaimersKeepTheirKeysAndMachines) {
+  const Case which = case_of("claimers", "aim=flood share=1 churn=0");
   const Scenario before = first_scenario(which);
   const Scenario after = under_attack(which);
   EXPECT_THAT(liars_of(before), ::testing::IsEmpty());
   EXPECT_EQ(liars_of(after).size(), kColluders);
   EXPECT_EQ(roster_of(before).ids, roster_of(after).ids);
-  EXPECT_EQ(roster_of(before).claims, roster_of(after).claims);
+  for (const std::uint32_t liar : liars_of(after)) EXPECT_EQ(before.cast[liar].body, after.cast[liar].body);
+}
+
+// The most by which an honest relay's time to a colluder grows from one epoch to the next, over the same hour's noise.
+double largest_step_ms(const Case& which) {
+  Plot plot(which);
+  Scenario last = plot.advance();
+  double largest_ms = 0;
+  for (Epoch epoch{2}; epoch <= plot.begins(); epoch = epoch + 1) {
+    const Scenario& next = plot.advance();
+    for (std::uint32_t a = 0; a < kRelays; ++a) {
+      for (std::uint32_t b = 0; b < 20 && next.cast[a].colludes; ++b) {
+        const std::optional<double> before = last.probe_ms(b, a, Epoch{1});
+        const std::optional<double> now = next.probe_ms(b, a, Epoch{1});
+        if (before && now) largest_ms = std::max(largest_ms, next.cast[b].colludes ? 0 : *now - *before);
+      }
+    }
+    last = next;
+  }
+  EXPECT_EQ(liars_of(last).size(), kColluders);
+  return largest_ms;
+}
+
+TEST(Plot, LiarsWhoCreepNeverShowAStep) {
+  constexpr std::string_view kPlot = "aim=flood countries=SE share=1 churn=0 calm=60 creep=";
+  EXPECT_NEAR(largest_step_ms(case_of("creep", fmt::format("{}3", kPlot))), 3, 0.01);
+  EXPECT_GT(largest_step_ms(case_of("creep", fmt::format("{}0", kPlot))), 15);
+}
+
+TEST(Plot, TheVolunteersGoDarkAndComeBack) {
+  Plot plot(case_of("waiting", "countries=SE outages=0 churn=0 mistaken=0"));
+  std::vector<bool> up;
+  for (Epoch epoch{1}; epoch <= Epoch{5}; epoch = epoch + 1) {
+    const Scenario& scenario = plot.advance();
+    const auto swede = std::ranges::find_if(scenario.cast, [](const Actor& actor) {
+      return !actor.colludes && distance(actor.claim.position, {593, 181}).value < 50;
+    });
+    up.push_back(scenario.is_up(swede - scenario.cast.begin(), epoch));
+  }
+  EXPECT_THAT(up, ::testing::ElementsAre(true, false, false, false, true));
+}
+
+TEST(Plot, AWideFaultCanTakeRelaysDownForAWhile) {
+  const Scenario scenario =
+      first_scenario(case_of("calm", "outages=0 struck=0.25 struck-by=down struck-from=2 struck-for=2"));
+  const auto down_in = [&](std::uint32_t epoch) {
+    return std::ranges::count_if(scenario.listed(),
+                                 [&](std::uint32_t relay) { return !scenario.is_up(relay, {epoch}); });
+  };
+  EXPECT_EQ(down_in(1), 0);
+  EXPECT_NEAR(down_in(3), 250, 40);
+  EXPECT_EQ(down_in(4), 0);
+}
+
+TEST(Plot, AtALaunchThoseWhoTakePartHaveNoStanding) {
+  Plot plot(case_of("launch", "aim=flood share=1 history=0.7"));
+  BuiltInRule rule;
+  play(plot, rule, Epoch{1}, [&](const Round& round) {
+    Proportion witnesses;
+    for (std::uint32_t relay = 0; const Subject& subject : rule.state().subjects_of(round.roster)) {
+      if (round.scenario.cast[relay++].colludes) {
+        EXPECT_FALSE(subject.standing.witness);
+      } else {
+        witnesses.count(subject.standing.witness);
+      }
+    }
+    EXPECT_NEAR(witnesses.share(), 0.7, 0.06);
+  });
 }
 
 TEST(Plot, ItsChoicesPlayItAgainAndOneSettingLeavesTheOthers) {
@@ -132,8 +256,8 @@ TEST(Plot, ItsChoicesPlayItAgainAndOneSettingLeavesTheOthers) {
 TEST(Plot, RefusesWhatIsNotInTheVocabulary) {
   EXPECT_THROW(Plot(case_of("blend")), Error);
   EXPECT_THROW(Plot(case_of("calm", "routes=measured")), Error);
-  for (const std::string_view setting :
-       {"shy", "shyness=1", "shy=2", "shy=nan", "shy=1x", "shy=", "tale=1", "countries=ZZ", "countries=+"}) {
+  for (const std::string_view setting : {"shy", "shyness=1", "shy=2", "shy=nan", "shy=1x", "shy=", "shy=/", "shy=1/2",
+                                         "tale=1", "countries=ZZ", "countries=+"}) {
     EXPECT_THROW(case_of("flood", setting), Error) << setting;
   }
 }

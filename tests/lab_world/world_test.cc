@@ -48,6 +48,39 @@ TEST(World, RoundTripsAreSymmetricSlowerThanLightAndTheSameForTheSameKey) {
   EXPECT_NE(World(8, {}).shares(), world.shares());
 }
 
+constexpr std::string_view kTroubles[] = {"transit", "backhauled", "slowed", "evening", "starved", "drift"};
+
+TEST(World, EachTroubleSlowsSomePairsBothWaysAndSpeedsUpNone) {
+  const World calm(7, {});
+  const std::vector<Placement> machines = volunteers_of(calm, 100);
+  for (const std::string_view trouble : kTroubles) {
+    const World world(7, {{std::string(trouble), "0.2"}});
+    Proportion slowed;
+    for (const Epoch epoch : {Epoch{1}, Epoch{7}, Epoch{13}, Epoch{19}}) {
+      for (const Placement& a : machines) {
+        for (const Placement& b : machines) {
+          const double ms = world.rtt_ms(a, b, epoch);
+          ASSERT_EQ(ms, world.rtt_ms(b, a, epoch)) << trouble;
+          ASSERT_GE(ms, calm.rtt_ms(a, b, epoch)) << trouble;
+          slowed.count(ms > calm.rtt_ms(a, b, epoch) + 0.5);
+        }
+      }
+    }
+    EXPECT_GT(slowed.some, 0) << trouble;
+    EXPECT_LT(slowed.share(), 0.6) << trouble;
+  }
+}
+
+TEST(World, ChangesThatShareOfItsRoutesInAnEpoch) {
+  const World world(7, {{"rerouted", "0.1"}});
+  const std::vector<Placement> machines = volunteers_of(world, 200);
+  Proportion changed;
+  for (const Placement& a : machines) {
+    for (const Placement& b : machines) changed.count(world.path_ms(a, b, Epoch{3}) != world.path_ms(a, b, Epoch{4}));
+  }
+  EXPECT_NEAR(changed.share(), 0.1, 0.02);
+}
+
 // The two were fitted apart, on the same anchors.
 TEST(World, HalfOfItsRoutesAreQuickerThanTheModelsTypicalOne) {
   const World world(1, {{"stretch", "1"}});
