@@ -36,6 +36,7 @@ void Machine::start() {
   if (installation.colludes) protocol_ = surroundings_.corrupt(*this, std::move(protocol_));
   std::vector<Addresses> addresses{installation.addresses};
   for (const HostedRelay& relay : installation.settings.relays) addresses.push_back(relay.description.addresses);
+  for (Addresses& each : addresses) each = each.only(installation.routed);
   fabric_.attach(host, std::move(addresses), installation.line, installation.accepts_links);
   step(Tick{});
 }

@@ -17,7 +17,8 @@ struct Installation {
   Addresses addresses;  // Besides those of its relays.
   Line line;
   bool colludes = false;
-  bool accepts_links = true;  // Or else a firewall lets in only probes.
+  Families routed = kIpv4 | kIpv6;  // Its addresses of any other family are dead.
+  bool accepts_links = true;        // Or else a firewall lets in only probes.
 };
 
 // What lies outside a machine, apart from the network.

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "lab/sim/checker.h"
+#include "lab/sim/latest_watch.h"
 #include "lab/sim/signature_memo.h"
 
 namespace driftway::sim {
@@ -63,6 +64,7 @@ class Simulation final : private Surroundings {
 
   Time calm_from_{};
   SignatureMemo memo_;
+  LatestWatch latest_watch_{timeline, reference, machines};
 };
 
 }  // namespace driftway::sim

@@ -231,28 +231,51 @@ class Doctor {
         waiting, most);
   }
 
-  std::set<Endpoint> some_peers(Families families) const {
+  // The endpoints of a few other nodes. A node dials every address family, so all are tried.
+  std::set<std::set<Endpoint>> some_peers() const {
     const std::set<Endpoint> own = own_endpoints();
-    std::set<Endpoint> tried;
+    std::set<std::set<Endpoint>> likely;
+    std::set<std::set<Endpoint>> all;  // With a few that share no family with the settings.
     for (const std::uint32_t index : Random(system_entropy(), "doctor").permutation(state_.roster.size())) {
-      const auto endpoint = state_.roster[index].entry.description.peer_endpoint(families);
-      if (endpoint && !own.contains(*endpoint) && tried.size() < kPeersToTry) tried.insert(*endpoint);
+      const Description& relay = state_.roster[index].entry.description;
+      std::set<Endpoint> endpoints;
+      for (const IpAddress& ip : relay.addresses.all()) endpoints.insert({ip, relay.peer_port});
+      if (std::ranges::find_first_of(endpoints, own) != endpoints.end()) continue;
+      auto& kind = (relay.addresses.families() & config_.families()) != 0 ? likely : all;
+      if (kind.size() < kPeersToTry) kind.insert(endpoints);
     }
-    tried.insert(config_.seeds.begin(), config_.seeds.end());
-    return tried;
+    all.merge(likely);
+    for (const Endpoint& seed : config_.seeds) all.insert({seed});
+    return all;
   }
 
   std::string peers() const {
-    const Families named = config_.families();
-    std::set<Endpoint> tried = some_peers(named != 0 ? named : kIpv4);
-    std::size_t reached = reachable(tried).size();
-    if (const std::set<Endpoint> others = some_peers(kIpv6); named == 0 && reached == 0 && !others.empty()) {
-      tried = others;
-      reached = reachable(tried).size();
-    }
+    const std::set<std::set<Endpoint>> tried = some_peers();
     if (tried.empty()) return "the roster has no other node";
-    if (reached == 0) throw Error("none of {} accepts a connection. Check the firewall, or add `seeds`", tried.size());
-    return fmt::format("{} of {} tried accept a connection", reached, tried.size());
+    std::set<Endpoint> endpoints;
+    for (const std::set<Endpoint>& node : tried) endpoints.insert(node.begin(), node.end());
+    const std::set<Endpoint> reached = reachable(endpoints);
+    if (reached.empty()) {
+      throw Error("none of {} accepts a connection. Check the firewall, or add `seeds`", tried.size());
+    }
+    // Of the nodes that answer, those with an address of each family show whether that family works from here.
+    std::size_t answering = 0;
+    Families offered = 0;
+    Families working = 0;
+    for (const std::set<Endpoint>& node : tried) {
+      if (std::ranges::find_first_of(node, reached) == node.end()) continue;
+      ++answering;
+      for (const Endpoint& endpoint : node) {
+        offered |= family_of(endpoint.ip);
+        if (reached.contains(endpoint)) working |= family_of(endpoint.ip);
+      }
+    }
+    const std::string result = fmt::format("{} of {} tried accept a connection", answering, tried.size());
+    if (const Families lost = config_.families() & offered & ~working; lost != 0) {
+      throw Doubt("{}, but none over {}. The node links over the other family: check this machine's route and firewall",
+                  result, lost == kIpv4 ? "IPv4" : "IPv6");
+    }
+    return result;
   }
 
   const HealthOptions& options_;

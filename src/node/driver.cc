@@ -32,8 +32,7 @@ Milliseconds time_since_boot() {
 
 NodeSettings settings_of(const NodeConfig& config) {
   NodeSettings settings{.seeds = config.seeds,
-                        .families = config.families() != 0 ? config.families() : kIpv4,
-                        .may_need_ipv6 = config.families() == 0,
+                        .families = config.families() != 0 ? config.families() : Families{kIpv4 | kIpv6},
                         .archive = config.archive,
                         .recent_epochs = config.recent_epochs,
                         .checkpoint = config.checkpoint};

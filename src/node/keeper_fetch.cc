@@ -63,7 +63,7 @@ class Guest final : private LinkHandler {
     });
   }
 
-  const NodeSettings settings_{.families = kIpv4 | kIpv6, .may_need_ipv6 = true};
+  const NodeSettings settings_{.families = kIpv4 | kIpv6};
   const Progress own_;
   const Keepers keepers_;
   SystemClock clock_;

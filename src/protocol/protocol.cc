@@ -45,9 +45,10 @@ class Node final : public Protocol {
   Effects step(Now now, Event event) override {
     const auto* tick = std::get_if<Tick>(&event);
     const bool has_slept = tick != nullptr && tick->after_sleep;
-    if (!open_ || has_slept || now.steady - outbox_.now.steady > outbox_.timeouts.silence)
-      catch_up_.on_wake(now.steady);
+    const bool was_away = open_ && (has_slept || now.steady - outbox_.now.steady > outbox_.timeouts.silence);
     outbox_.begin(now);
+    if (!open_ || was_away) catch_up_.on_wake();
+    if (was_away) catch_up_.on_stall();
     if (!open_) {
       quarantine_new_keys(local_, outbox_, *context_);
       enter(context_);
@@ -74,6 +75,7 @@ class Node final : public Protocol {
 
   void enter(std::shared_ptr<const Context> context);
   void advance();
+  void repair();
 
   LocalState local_;
   std::shared_ptr<const Context> context_;
@@ -84,6 +86,8 @@ class Node final : public Protocol {
   SyncServer sync_server_;
   CatchUp catch_up_;
   std::optional<OpenEpoch> open_;
+  std::optional<SteadyTime> closed_at_;  // Of the open epoch, by this node.
+  SteadyTime asked_at_;                  // When it last began to ask its neighbours what they hold.
 };
 
 void Node::handle(const DirectoryChanged& changed) {
@@ -144,6 +148,8 @@ void Node::enter(std::shared_ptr<const Context> context) {
   inheritance_.enter(*context_);
   open_.emplace(local_, outbox_, peers_, context_);
   catch_up_.on_new_epoch();
+  closed_at_.reset();
+  asked_at_ = outbox_.now.steady;
 
   const State& state = context_->state;
   const RuleVersion needed = state.upgrade ? state.upgrade->version : state.rules;
@@ -157,15 +163,14 @@ void Node::enter(std::shared_ptr<const Context> context) {
 
 // An epoch is entered in a step of its own, because it reads what the last one wrote.
 void Node::advance() {
-  catch_up_.confirm(*context_);
+  catch_up_.confirm(*open_);
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
     quarantine_keys_that_a_skip_hides(local_, outbox_, *context_, *destination);
     enter(std::move(destination));
   }
   open_->advance();
-  if (open_->progress().stage == Stage::kOpen || !catch_up_.knows_latest()) catch_up_.fill_in_old_epochs();
-  if (open_->progress().stage == Stage::kOpen && local_.caught_up_at) inheritance_.advance();
+  repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
   own.catching_up = !local_.caught_up_at && outbox_.now.wall >= context_->state.closes_at;
@@ -174,13 +179,31 @@ void Node::advance() {
   if (open_->successor()) outbox_.effects.wake_at = outbox_.now.steady;
 }
 
+// Old epochs wait while the open one is being sealed, but not through a stall: copies are fewest then. The node may not
+// be able to tell whether it is level in a stall, so it is enough that its neighbours are no further.
+void Node::repair() {
+  const Timeouts& timeouts = outbox_.timeouts;
+  if (!closed_at_ && open_->progress().stage != Stage::kOpen) closed_at_ = outbox_.now.steady;
+  const bool is_stalled =
+      closed_at_ && outbox_.due(*closed_at_ + std::min(timeouts.epoch, 2 * timeouts.long_overdue)) &&
+      has_passed_checkpoint(local_) && (local_.caught_up_at || peers_.newest_heard() <= context_->epoch());
+  if (is_stalled && outbox_.due(asked_at_ + timeouts.epoch)) {
+    asked_at_ = outbox_.now.steady;
+    retention_.forget_answers();
+    inheritance_.forget_answers();
+  }
+  const bool has_time = is_stalled || (local_.caught_up_at && !closed_at_);
+  if (has_time || (local_.caught_up_at && !catch_up_.knows_latest())) catch_up_.fill_in_old_epochs();
+  if (has_time) inheritance_.advance();
+}
+
 NodeView Node::view() const {
   const State& state = context_->state;
   NodeView view{.epoch = state.epoch,
                 .closes_at = state.closes_at,
                 .beacon = state.beacon,
                 .last_complete = catch_up_.knows_latest() ? local_.head.last_complete : std::nullopt,
-                .caught_up = local_.caught_up_at && catch_up_.knows_latest() && !catch_up_.may_have_missed_a_seal(),
+                .caught_up = catch_up_.is_current(),
                 .newest_heard = std::max(state.epoch, peers_.newest_heard()),
                 .rules = state.rules,
                 .upgrade = state.upgrade,

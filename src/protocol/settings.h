@@ -15,8 +15,7 @@ struct HostedRelay {
 struct NodeSettings {
   std::vector<HostedRelay> relays;             // None: the node only follows the log.
   std::vector<Endpoint> seeds;                 // Peers to try besides those in the roster.
-  Families families = kIpv4;                   // That this node can dial.
-  bool may_need_ipv6 = false;                  // Those are a guess, so it uses IPv6 while IPv4 leads to no peer.
+  Families families = kIpv4;                   // That this node has addresses of. It dials the others as a last resort.
   bool archive = false;                        // Keep every block and verdict.
   std::uint32_t recent_epochs = 48;            // Kept whole by every node. A node further behind skips to the present.
   std::optional<TrustedCommittee> checkpoint;  // The node takes no log for current that does not pass through it.

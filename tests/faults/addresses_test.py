@@ -106,6 +106,16 @@ class AddressesTest(NetworkTest):
         goal = keeper.latest() + 2
         promise(until(lambda: follower.latest() >= goal, 40), "it does not follow over IPv4")
 
+    def test_a_member_that_loses_one_family_goes_on_over_the_other(self):
+        loser, other, *_ = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(4)]
+        self.launch(0, epoch_seconds=2)
+        need(lambda: loser.latest() >= 1, "a verdict")
+        with loser.inside():
+            run("ip", "route", "flush", "root", "10.0.0.0/16")
+        goal = other.latest() + 3
+        promise(until(lambda: loser.latest() >= goal, 40), "it does not follow over IPv6")
+        promise("3 of 3 tried accept a connection, but none over IPv4" in loser.tool("doctor").stdout, "doctor")
+
     def change_ports(self, ports):
         for _ in ports:
             self.machine()

@@ -164,6 +164,22 @@ TEST(Addresses, ASeatThatIsDialledAtAnAddressWhichTheCommitteeLacksIsHeard) {
   expect_a_seal_soon(scene);
 }
 
+// Two of four, so that the log needs them.
+TEST(Addresses, NodesThatLoseOneFamilyGoOnOverTheOther) {
+  for (const Families kept : {kIpv6, kIpv4}) {
+    Scene scene({.followers = 1, .families = {kIpv4 | kIpv6}});
+    scene.run_epochs(1);
+    scene.simulation.disturb(kUntilHealed);
+    for (const Host host : {0, 1, 4}) {
+      scene.node(host).installation.routed = kept;
+      scene.node(host).restart();
+    }
+    scene.run_epochs(2);
+    scene.simulation.run_for(Seconds{20});
+    for (const Machine& machine : scene.simulation.machines) EXPECT_EQ(machine.view().peers, 4);
+  }
+}
+
 TEST(Addresses, ARestartedNodeWithOneLinkLearnsThatItIsLevel) {
   Scene scene(seven_nodes_with({kIpv4}, 6));
   scene.run_epochs(1);

@@ -112,7 +112,7 @@ TEST(CatchingUp, APauseCostsNothingBeforeTheCloseAndLittleWhileTheLogIsStalled) 
   };
   pause();
   EXPECT_TRUE(scene.node(0).view().caught_up);
-  for (Host host = 2; host < 7; ++host) scene.node(host).kill();
+  for (Host host = 4; host < 7; ++host) scene.node(host).kill();
   scene.run_to_close();
   pause();
   EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{30}));
@@ -146,6 +146,85 @@ TEST(CatchingUp, ANodeThatRestartsInAMinorityHoldsItsVerdictButDoesNotCallItTheL
   scene.node(0).restart();
   ASSERT_EQ(scene.node(0).view().last_complete, scene.open_epoch() - 1);
   EXPECT_FALSE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{60}));
+}
+
+Shape sixteen_nodes_and_a_follower() {
+  return {.honest_nodes = 16, .honest_relays = 16, .followers = 1, .seats = 16, .epoch_length = Seconds{240}};
+}
+
+TEST(CatchingUp, ANodeThatIsCutOffCallsItsVerdictTheLatestOnlyUntilTheClose) {
+  for (const Host host : {0, 16}) {
+    Scene scene(sixteen_nodes_and_a_follower());
+    scene.run_epochs(2);
+    scene.simulation.run_for(Seconds{10});
+    scene.faults.partition({{{host, 1}}}, kUntilHealed);
+    scene.run_to_close(Seconds{-10});
+    EXPECT_TRUE(scene.node(host).view().caught_up);
+    scene.run_to_close(Seconds{1});
+    EXPECT_FALSE(scene.node(host).view().caught_up);
+    EXPECT_EQ(scene.node(host).view().last_complete, Epoch{1});
+    scene.simulation.run_for(4 * scene.simulation.shape.epoch_length);
+    scene.faults.heal();
+    EXPECT_TRUE(scene.simulation.run_until([&] { return all_current(scene, {&scene.node(host)}); }, kTimeToHeal));
+  }
+}
+
+TEST(CatchingUp, NodesOnTheSmallSideOfAPartitionDoNotVouchForEachOther) {
+  Scene scene(sixteen_nodes_and_a_follower());
+  scene.run_epochs(2);
+  const Cut cut{{{0, 1}, {1, 1}, {2, 1}, {3, 1}, {16, 1}}};
+  scene.faults.partition(cut, kUntilHealed);
+  scene.simulation.run_for(3 * scene.simulation.shape.epoch_length);
+  scene.node(0).restart();
+  scene.node(16).restart();
+  const auto is_caught_up = [&](const auto& side) { return scene.node(side.first).view().caught_up; };
+  EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(cut.sides, is_caught_up); }, Seconds{120}));
+}
+
+// Most nodes here have no seat, and go by their draws.
+TEST(CatchingUp, EveryNodeServesTheLatestThroughAStallThatHalfOfTheSeatsSitOut) {
+  Scene scene({.honest_nodes = 40, .honest_relays = 40, .seats = 10, .epoch_length = Seconds{240}, .term_epochs = 100});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  scene.simulation.disturb(kUntilHealed);
+  std::vector<Machine*> living;
+  int seats_lost = 0;
+  for (Machine& machine : scene.simulation.machines) {
+    const bool goes = machine.view().seats.empty() ? machine.host % 4 == 0 : ++seats_lost <= 5;
+    goes ? machine.lose_power() : living.push_back(&machine);
+  }
+  const Epoch stalled = scene.open_epoch();
+  EXPECT_FALSE(scene.simulation.run_until([&] { return !all_current(scene, living); }, Seconds{900}));
+  living.front()->restart();
+  living.back()->restart();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return all_current(scene, living); }, Seconds{30}));
+  EXPECT_EQ(scene.open_epoch(), stalled);
+}
+
+TEST(CatchingUp, NoNodeWithdrawsItsLatestWhileEpochsAreSealedAsUsual) {
+  Scene scene(few_seats());
+  scene.run_epochs(1);
+  const std::vector<Machine*> all = scene.simulation.honest_machines();
+  const auto has_withdrawn = [](const Machine* machine) { return !machine->view().caught_up; };
+  EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(all, has_withdrawn); },
+                                          3 * scene.simulation.shape.epoch_length));
+}
+
+// Epochs are short here, so that the pauses begin and end at every point of one.
+TEST(CatchingUp, APausedNodeCatchesUpWheneverItResumes) {
+  Shape shape = seven_nodes();
+  shape.epoch_length = Seconds{5};
+  Scene scene(shape);
+  scene.run_epochs(2);
+  scene.simulation.disturb(kUntilHealed);
+  for (int pause = 0; pause < 20; ++pause) {
+    Machine& node = scene.node(pause % 7);
+    scene.run_to_close(Milliseconds{40} * pause);
+    node.pause();
+    scene.simulation.run_for(scene.simulation.timeline.draw(Seconds{15}, Seconds{25}));
+    node.resume();
+    ASSERT_TRUE(scene.simulation.run_until([&] { return all_current(scene, {&node}); }, Seconds{15}));
+  }
 }
 
 TEST(CatchingUp, ANetworkInWhichEveryNodeHasJustStartedFindsThatItIsLevel) {

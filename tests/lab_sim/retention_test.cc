@@ -51,6 +51,41 @@ TEST(Retention, AnOldBlockGoesWithItsLastKeeper) {
   EXPECT_FALSE(scene.node(16).disk.has(Table::kBlock, {1}));
 }
 
+// With three left, it cannot even tell whether it is level.
+TEST(Retention, ANodeThatLostItsDiskFetchesTheOldEpochsDuringAStall) {
+  for (const Host living : {6, 3}) {
+    Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 10, .recent_epochs = 4});
+    scene.run_epochs(9);
+    scene.simulation.disturb(kUntilHealed);
+    for (Host host = living; host < 10; ++host) scene.node(host).kill();
+    scene.run_to_close(Seconds{10});
+    scene.faults.lose_disk(scene.node(0), Loss::kEmptied, {});
+    scene.node(0).start();
+    const auto has_all = [&] { return scene.node(0).disk.count(Table::kBlock) == 9; };
+    EXPECT_TRUE(scene.simulation.run_until(has_all, 3 * scene.simulation.shape.epoch_length));
+    EXPECT_EQ(scene.open_epoch(), Epoch{9});
+  }
+}
+
+TEST(Retention, AnEpochIsFetchedFromANeighbourThatGotItLaterInTheSameStall) {
+  Scene scene({.honest_nodes = 7, .honest_relays = 7, .seats = 7, .recent_epochs = 2});
+  scene.run_epochs(4);
+  scene.simulation.disturb(kUntilHealed);
+  for (Host host = 3; host < 7; ++host) scene.node(host).kill();
+  for (Host host = 0; host < 3; ++host) forget_epoch(scene.node(host), {1});
+  scene.simulation.run_for(3 * scene.simulation.shape.epoch_length);
+
+  // Only node 1 ever has a link to the holder.
+  scene.node(0).pause();
+  scene.node(2).pause();
+  scene.node(3).start();
+  const auto has_block = [&](Host host) { return [&, host] { return scene.node(host).disk.has(Table::kBlock, {1}); }; };
+  ASSERT_TRUE(scene.simulation.run_until(has_block(1), Seconds{50}));
+  scene.node(3).kill();
+  scene.node(0).resume();
+  EXPECT_TRUE(scene.simulation.run_until(has_block(0), 2 * scene.simulation.shape.epoch_length));
+}
+
 // Nobody draws the leaver, so it must offer the epoch.
 TEST(Retention, ALeaverIsNotSafeToRemoveUntilOthersHoldWhatOnlyItHad) {
   Scene scene({.honest_nodes = 5, .honest_relays = 5, .seats = 5, .recent_epochs = 2});

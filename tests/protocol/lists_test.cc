@@ -20,8 +20,13 @@ class ListsTest : public ::testing::Test {
     settings.relays.push_back({key_of(relay_in(0)), description_of(relay_in(0))});
     node = make_protocol(network, settings, std::make_shared<const Directory>(), store, {});
     node->step(now, Tick{});
-    node->step(now, LinkOpened{kLink, description_of(relay_in(1)).peer_endpoint(kIpv4)});
+    const Endpoint dialled = description_of(relay_in(1)).peer_endpoint(kIpv4).value();
+    const Effects greeting = node->step(now, LinkOpened{kLink, dialled});
+    const Digest challenge = std::get<Hello>(decode<Message>(*greeting.sends.at(0).message)).challenge;
+    const Signature proof =
+        key_of(relay_in(1)).sign(context.scope(Purpose::kLink), encode(KeyStatement{{challenge, dialled}}));
     reports_wanted_after(Hello{.network = network->id});
+    reports_wanted_after(ProveKeys{{}, dialled, {{context.keys[1], proof}}});
     reports_wanted_after(Progress{.member = true});
   }
 

@@ -20,8 +20,8 @@ struct Hello {
   std::uint64_t session = 0;          // Drawn when the node starts.
   std::optional<PublicKey> identity;  // The key that the sender proves when it dials.
 
-  // A challenge begins with this if its sender takes ProveKeys and the later kinds of Message. Older releases close a
-  // link that brings them a message or a field that they do not know.
+  // A challenge begins with this, or release 0.3.0 sends no ProveKeys. A node closes a link that brings it a message or
+  // a field that it does not know.
   static constexpr std::array<std::uint8_t, 8> kProvesKeys{'k', 'e', 'y', 's', ' ', 'v', '1', 0};
 };
 
@@ -243,7 +243,7 @@ struct EarlierHoldings {  // By that log's own numbers.
   Holdings holdings;
 };
 
-// Follows Holdings, to a peer that proves keys: all the endpoints at which that one disk is found, and the shares that
+// Follows Holdings: all the endpoints at which that one disk is found, and the shares that
 // it takes itself to have. It may drop whatever else it holds.
 struct Listening {
   struct Share {  // See sync/keepers.h.

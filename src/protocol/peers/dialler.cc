@@ -12,7 +12,14 @@ void Dialler::reach(const Endpoint& endpoint) {
   Attempts& attempts = attempts_[endpoint];
   if (attempts.dialling || (attempts.failures > 0 && outbox_.now.steady < attempts.not_before)) return;
   attempts.dialling = true;
+  if (!attempts.unanswered_since) attempts.unanswered_since = outbox_.now.steady;
   outbox_.effects.dials.push_back(endpoint);
+}
+
+void Dialler::on_working(const Endpoint& endpoint) {
+  Attempts& attempts = attempts_[endpoint];
+  attempts.failures = 0;
+  attempts.unanswered_since.reset();
 }
 
 void Dialler::on_lost(const Endpoint& endpoint) {
@@ -23,9 +30,25 @@ void Dialler::on_lost(const Endpoint& endpoint) {
   attempts.not_before = outbox_.now.steady + wait / 2 + Milliseconds(outbox_.random.below(wait.count() / 2));
 }
 
-bool Dialler::is_failing(const Endpoint& endpoint) const {
+const Dialler::Attempts& Dialler::attempts_at(const Endpoint& endpoint) const {
+  static constexpr Attempts kNone;
   const auto found = attempts_.find(endpoint);
-  return found != attempts_.end() && found->second.failures > 0;
+  return found == attempts_.end() ? kNone : found->second;
+}
+
+std::span<const Endpoint> Dialler::worth_trying(const Contact& contact) const {
+  const auto is_preferred = [&](const Endpoint& each) { return family_of(each.ip) == family_of(contact.front().ip); };
+  const auto is_silent = [this](const Endpoint& endpoint) {
+    const Attempts& attempts = attempts_at(endpoint);
+    const SteadyTime now = outbox_.now.steady;
+    return attempts.failures > 0 || now >= attempts.unanswered_since.value_or(now) + outbox_.timeouts.request;
+  };
+  const std::span preferred(contact.begin(), std::ranges::find_if_not(contact, is_preferred));
+  return std::ranges::all_of(preferred, is_silent) ? std::span(contact) : preferred;
+}
+
+bool Dialler::is_failing(const Contact& contact) const {
+  return std::ranges::all_of(contact, [this](const Endpoint& each) { return attempts_at(each).failures > 0; });
 }
 
 void Dialler::forget_all_but(const std::set<Endpoint>& wanted) {

@@ -6,6 +6,9 @@
 
 namespace driftway {
 
+// The endpoints at which one node may answer, with those of the preferred address family first.
+using Contact = std::vector<Endpoint>;
+
 // Dials endpoints, and waits longer after each failure.
 class Dialler {
  public:
@@ -13,17 +16,24 @@ class Dialler {
 
   void reach(const Endpoint& endpoint);  // Unless a dial is under way, or the last failure is too recent.
   void on_opened(const Endpoint& endpoint) { attempts_[endpoint].dialling = false; }
-  void on_working(const Endpoint& endpoint) { attempts_[endpoint].failures = 0; }
-  void on_lost(const Endpoint& endpoint);  // The dial failed, or the link closed.
-  bool is_failing(const Endpoint& endpoint) const;
+  void on_working(const Endpoint& endpoint);  // The far end has finished its handshake.
+  void on_lost(const Endpoint& endpoint);     // The dial failed, or the link closed.
   void forget_all_but(const std::set<Endpoint>& wanted);
+
+  // Those of the preferred family, and the others too while none of those answers. Routes come late, go, or lead
+  // nowhere, so only a link shows that a family works.
+  std::span<const Endpoint> worth_trying(const Contact& contact) const;
+  bool is_failing(const Contact& contact) const;  // At every endpoint.
 
  private:
   struct Attempts {
     bool dialling = false;
     int failures = 0;
     SteadyTime not_before;
+    std::optional<SteadyTime> unanswered_since;
   };
+
+  const Attempts& attempts_at(const Endpoint& endpoint) const;
 
   Outbox& outbox_;
   std::map<Endpoint, Attempts> attempts_;

@@ -1,17 +1,20 @@
-// The part of Peers that greets a link and learns who is at its far end: which keys that node holds, and so which seats
-// and endpoints are its own. Nothing else decides this.
-//
-// A node holds a key if it has proven so on the link. Until it has proven any seats, and for ever if it is of a release
-// that cannot, a node that was dialled is taken to hold the keys whose entries list that endpoint. Any relay can list
-// any endpoint, so the converse never holds: an endpoint is a node's only if whoever answers there names one of its
-// keys.
-#include <ranges>
+#include "protocol/peers/handshake.h"
 
-#include "protocol/peers/peers.h"
+#include <ranges>
 
 namespace driftway {
 
-void Peers::greet(LinkId link, Peer& peer) {
+void Handshake::enter() {
+  met_ = {};
+  for (auto& [link, peer] : peers_) {
+    peer.drawn_place = peer.key ? overlay_.place_here(*peer.key) : std::nullopt;
+    if (!check_keys(peer)) peer.proof->proofs.clear();
+    recognise(peer);
+    prove_keys(link, peer);
+  }
+}
+
+void Handshake::greet(LinkId link, Peer& peer) {
   peer.challenge = outbox_.random.digest();
   std::ranges::copy(Hello::kProvesKeys, peer.challenge.bytes.begin());
   Hello hello{.network = overlay_.context().network->id, .challenge = peer.challenge, .session = session_};
@@ -19,43 +22,34 @@ void Peers::greet(LinkId link, Peer& peer) {
   outbox_.send(link, hello);
 }
 
-void Peers::on_hello(LinkId link, Peer& peer, const Hello& hello) {
+bool Handshake::on_hello(LinkId link, Peer& peer, const Hello& hello) {
   const Context& context = overlay_.context();
   require(hello.format == kFormatVersion && hello.network == context.network->id, "the peer is on another network");
-  if (hello.session == session_) return close(link);  // This node, under a name that it does not know as its own.
+  if (hello.session == session_) return false;
   peer.session = hello.session;
   peer.their_challenge = hello.challenge;
-  peer.proves_keys = std::ranges::equal(Hello::kProvesKeys, hello.challenge.bytes | std::views::take(8));
-  if (peer.dialled) {
-    answers_[*peer.via] = {hello.session, hello.identity};
-    for (auto& [other_link, other] : peers_) {
-      if (other.session == peer.session) recognise(other);
-    }
-    identify(link, peer);
-    prove_keys(link, peer);
+  if (!peer.dialled) return true;
+  answers_[*peer.via] = {hello.session, hello.identity};
+  for (auto& [other_link, other] : peers_) {
+    if (other.session == peer.session) recognise(other);
   }
-  tell(link, peer);
+  identify(link, peer);
+  prove_keys(link, peer);
+  return true;
 }
 
-// A node that proves no keys keeps only the last link on which a key was proven to it. So of several links to it, that
-// must be the one by which this node can tell who it is.
-void Peers::identify(LinkId link, Peer& peer) {
+void Handshake::identify(LinkId link, const Peer& peer) {
   const SecretKey* key = overlay_.roles().identity();
   if (key == nullptr && !settings_.relays.empty()) key = &settings_.relays.front().key;  // It has yet to join.
   if (key == nullptr) return;
-  const auto has_proof = [&](const Peer& other) { return other.session == peer.session && other.identified_as; };
-  if (!peer.proves_keys && !speaks_for(peer, *peer.via) && std::ranges::any_of(std::views::values(peers_), has_proof)) {
-    return;
-  }
   const Context& context = overlay_.context();
   const LinkProof proof{peer.their_challenge, *peer.via};
   outbox_.send(link, Identify{key->public_key(), context.epoch(),
                               Signed<LinkProof>::by(*key, context.scope(Purpose::kLink), proof)});
-  peer.identified_as = key->public_key();
 }
 
-void Peers::prove_keys(LinkId link, Peer& peer) {
-  if (!peer.proves_keys || !peer.via) return;
+void Handshake::prove_keys(LinkId link, Peer& peer) {
+  if (!peer.session || !peer.via) return;
   const Roles& roles = overlay_.roles();
   std::vector<const SecretKey*> keys;
   std::ranges::copy(std::views::values(roles.seats), std::back_inserter(keys));
@@ -72,12 +66,12 @@ void Peers::prove_keys(LinkId link, Peer& peer) {
   peer.told.reset();  // A peer acts on what a link has become when progress comes over it.
 }
 
-void Peers::on_identify(Peer& peer, const Identify& identify) {
+std::vector<LinkId> Handshake::on_identify(Peer& peer, const Identify& identify) {
   require(!peer.dialled && !peer.via && !peer.progress, "a proof of identity came out of turn");
   require(identify.proof.body.challenge == peer.challenge &&
               identify.proof.is_by(identify.key, {overlay_.context().network->id, Purpose::kLink, identify.epoch}),
           "the proof of identity is wrong");
-  if (!overlay_.known_at().contains(identify.proof.body.dialled)) return;
+  if (!overlay_.known_at().contains(identify.proof.body.dialled)) return {};
   peer.via = identify.proof.body.dialled;
   // A node may dial several of this one's addresses before it can tell that they are one node's.
   std::vector<LinkId> replaced;
@@ -89,28 +83,25 @@ void Peers::on_identify(Peer& peer, const Identify& identify) {
   peer.key = identify.key;
   peer.keys.insert(identify.key);
   peer.is_relay = overlay_.knows(identify.key) ||
-                  std::ranges::count(std::views::values(directory_->by_id), identify.key, &Listing::key) != 0;
+                  std::ranges::count(std::views::values(overlay_.directory()->by_id), identify.key, &Listing::key) != 0;
   peer.drawn_place = overlay_.place_here(identify.key);
   recognise(peer);
-  for (const LinkId earlier : replaced) close(earlier);
-  assign_places();
+  return replaced;
 }
 
-void Peers::on_keys(LinkId link, Peer& peer, const ProveKeys& message) {
-  require(
-      peer.proves_keys && message.proofs.size() <= kMostSeats && peer.via.value_or(message.dialled) == message.dialled,
-      "the proof of keys is not for this link");
+void Handshake::on_keys(LinkId link, Peer& peer, const ProveKeys& message) {
+  require(message.proofs.size() <= kMostSeats && peer.via.value_or(message.dialled) == message.dialled,
+          "the proof of keys is not for this link");
   if (!peer.via && !overlay_.known_at().contains(message.dialled)) return;
   peer.via = message.dialled;
   peer.proof = message;
   require(check_keys(peer), "the proof of keys is wrong");
   recognise(peer);
   prove_keys(link, peer);
-  if (peer.progress) tell(link, peer);
 }
 
 // Keys are free to make, so only those that matter now are checked. A node that is ahead proves the others in advance.
-bool Peers::check_keys(Peer& peer) const {
+bool Handshake::check_keys(Peer& peer) const {
   if (!peer.proof) return true;
   const ProveKeys& message = *peer.proof;
   const Scope scope{overlay_.context().network->id, Purpose::kLink, message.epoch};
@@ -122,59 +113,52 @@ bool Peers::check_keys(Peer& peer) const {
   });
 }
 
-// Whether it holds the key that the node at the endpoint named, and is the same process.
-bool Peers::speaks_for(const Peer& peer, const Endpoint& endpoint) const {
-  const auto found = answers_.find(endpoint);
-  if (found == answers_.end() || found->second.session != peer.session || !found->second.identity) return false;
-  const PublicKey& named = *found->second.identity;
-  return peer.keys.contains(named) || (peer.dialled && overlay_.endpoint_of(named) == peer.via);
-}
-
-void Peers::recognise(Peer& peer) {
+// It speaks for an endpoint if it holds the key that the node there named, and is the same process.
+void Handshake::recognise(Peer& peer) {
   for (const auto& [endpoint, answer] : answers_) {
-    if (answer.session == peer.session && speaks_for(peer, endpoint)) peer.endpoints.insert(endpoint);
+    if (answer.session == peer.session && answer.identity && peer.keys.contains(*answer.identity)) {
+      peer.endpoints.insert(endpoint);
+    }
   }
   const CommitteeKeys& committee = overlay_.context().keys;
   peer.seats = {};
   for (std::uint32_t seat = 0; seat < committee.size(); ++seat) {
     if (peer.keys.contains(committee[seat])) peer.seats.add(seat);
   }
-  for (const auto& [seat, endpoint] : overlay_.seat_endpoints()) {
-    if (!peer.proof && peer.endpoints.contains(endpoint)) peer.seats.add(seat.value);
-  }
-  ever_linked_ |= peer.seats;
-  note_membership(peer);
+  met_ |= peer.seats;
 }
 
-// Whether the far end can tell from this link which seats this node holds.
-bool Peers::knows_us(const Peer& peer) const {
-  if (peer.proves_keys) return peer.proof.has_value();
-  if (!overlay_.roles().is_member()) return true;
-  if (peer.dialled) return peer.identified_as && overlay_.has_seat(*peer.identified_as);
-  return std::ranges::any_of(overlay_.roles().seats, [&](const auto& seat) {
-    return peer.via && overlay_.lists(seat.second->public_key(), *peer.via);
-  });
-}
-
-std::optional<LinkId> Peers::link_to(Seat seat) const {
-  for (const auto& [link, peer] : std::views::reverse(peers_)) {
-    if (peer.progress && peer.seats.has(seat.value)) return link;
-  }
-  return std::nullopt;
-}
-
-Bitmap Peers::others_that_say(const std::function<bool(const Progress&)>& holds, SteadyTime since) const {
-  Bitmap seats = roll_call_.seats_that(holds, since);
+// A node gives up a link that it dialled if another tells both ends as much. Of two that it dialled it keeps the older,
+// and when two nodes dial each other, the one with the higher session gives way.
+std::vector<LinkId> Handshake::duplicates() const {
+  std::multimap<Endpoint, LinkId> sound;
   for (const auto& [link, peer] : peers_) {
-    if (peer.progress && peer.progress_at >= since && holds(*peer.progress)) seats |= peer.seats;
+    if (!peer.knows_us() || (!peer.dialled && peer.session > session_)) continue;
+    for (const Endpoint& endpoint : peer.endpoints) sound.emplace(endpoint, link);
   }
-  for (const auto& [seat, key] : overlay_.roles().seats) seats.remove(seat.value);
-  return seats;
+  std::vector<LinkId> needless;
+  for (const auto& [link, peer] : peers_) {
+    if (!peer.dialled) continue;
+    const auto replaces = [&](const auto& entry) {
+      const Peer& other = peers_.at(entry.second);
+      const bool is_as_good = other.dialled && peer.knows_us() && peer.endpoints.contains(*other.via);
+      return entry.second != link && other.session == peer.session && (!is_as_good || entry.second < link);
+    };
+    const auto [first, last] = sound.equal_range(*peer.via);
+    if (std::any_of(first, last, replaces)) needless.push_back(link);
+  }
+  return needless;
 }
 
-bool Peers::quorum_says(const std::function<bool(const Progress&)>& holds, SteadyTime since) const {
-  return others_that_say(holds, since).count() + overlay_.roles().seats.size() >=
-         overlay_.context().thresholds.quorum();
+void Handshake::forget_the_gone() {
+  std::set<std::optional<std::uint64_t>> sessions;
+  for (const auto& [link, peer] : peers_) sessions.insert(peer.session);
+  std::erase_if(answers_, [&](const auto& answer) { return !sessions.contains(answer.second.session); });
+}
+
+Handshake::PeerNode Handshake::node_at(const Endpoint& endpoint) const {
+  const auto found = answers_.find(endpoint);
+  return found == answers_.end() ? PeerNode(endpoint) : found->second.session;
 }
 
 }  // namespace driftway

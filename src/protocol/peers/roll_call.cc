@@ -38,7 +38,7 @@ Bitmap RollCall::seats_that(const std::function<bool(const Progress&)>& holds, S
 std::vector<LinkId> RollCall::onward_links() const {
   std::vector<LinkId> links;
   for (const auto& [link, peer] : peers_.all()) {
-    if (!peer.proves_keys || !peer.progress || peer.progress->epoch != peers_.overlay().context().epoch()) continue;
+    if (!peer.progress || peer.progress->epoch != peers_.overlay().context().epoch()) continue;
     if (peer.progress->member || peer.overlay || !peer.is_guest()) links.push_back(link);
   }
   outbox_.random.shuffle(links);

@@ -1,6 +1,5 @@
 #include "protocol/sync/catch_up.h"
 
-#include "protocol/epoch/quarantine.h"
 #include "protocol/sync/checkpoint.h"
 
 namespace driftway {
@@ -28,45 +27,37 @@ CatchUp::CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& ret
   reopen_unjudged_latest(local.head, local.archive);
 }
 
-void CatchUp::on_wake(SteadyTime now) {
+void CatchUp::on_wake() {
   local_.caught_up_at.reset();
-  awake_since_ = now;
+  level_.on_wake();
+}
+
+void CatchUp::on_new_epoch() {
+  look_ahead_at_ = {};
+  level_.on_new_epoch();
 }
 
 void CatchUp::on_message(LinkId link, const Message& message) {
   // A node that has just started learns from this how far behind it is.
   if (std::holds_alternative<Progress>(message) && !local_.caught_up_at && !local_.settings.archive)
     look_ahead_at_ = {};
+  if (std::holds_alternative<Progress>(message) || std::holds_alternative<SeatAnswer>(message)) level_.on_word();
   if (state_sync_) state_sync_->on_message(link, message);
   if (backfill_) backfill_->on_message(link, message);
   missed_release_.on_message(link, message);
 }
 
-bool CatchUp::is_confirmed() const {
-  const auto has_forgotten = [this](const auto& seat) { return is_in_quarantine(local_, seat.second->public_key()); };
-  return peers_.confirm_epoch(awake_since_, std::ranges::count_if(peers_.overlay().roles().seats, has_forgotten));
-}
-
-// What peers said during the stall arrives in order, so their first words are stale. Where too few speak, the node is
-// in the end no worse informed than one that never stalled.
-bool CatchUp::has_outlived_stall(const Context& context) const {
-  if (stall_ended_->wall < context.state.closes_at) return true;
-  const auto is_ahead = [&](LinkId link) {
-    return peers_.all().at(link).progress->has_reached(context.epoch(), Stage::kSealed);
-  };
-  const SteadyTime since = stall_ended_->steady;
-  const auto has_spoken = [&](LinkId link) { return peers_.all().at(link).progress_at > since; };
-  return outbox_.due(since + outbox_.timeouts.request) && !peers_.most_neighbours(is_ahead) &&
-         (peers_.most_neighbours(has_spoken) || peers_.confirm_epoch(since) ||
-          outbox_.due(since + outbox_.timeouts.silence));
-}
-
-void CatchUp::confirm(const Context& context) {
-  if (stall_ended_ && has_outlived_stall(context)) stall_ended_.reset();
-  if (local_.caught_up_at || local_.head.epoch != context.epoch() || !has_passed_checkpoint(local_)) return;
-  if (!is_confirmed()) return peers_.call_roll();
+void CatchUp::confirm(const OpenEpoch& open) {
+  const Context& context = open.context();
+  level_.advance(open);
+  if (local_.caught_up_at || !level_.holds() || !has_passed_checkpoint(local_)) return;
   local_.caught_up_at = outbox_.now.steady;
   outbox_.notice(fmt::format("caught up with the network at epoch {}", context.epoch().value));
+}
+
+void CatchUp::fall_behind() {
+  local_.caught_up_at.reset();
+  level_.withdraw();
 }
 
 std::uint32_t CatchUp::epochs_worth_replaying(const Context& context) const {
@@ -80,13 +71,13 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   missed_release_.advance(open, retention_.keepers());
   if (outbox_.now.steady >= look_ahead_at_) {
     look_ahead_at_ = outbox_.now.steady + outbox_.timeouts.request;
-    if (peers_.newest_heard() > head.epoch + 1 && !is_confirmed()) local_.caught_up_at.reset();
+    if (peers_.newest_heard() > head.epoch + 1 && !level_.peers_agree()) fall_behind();
     const bool far_behind = peers_.newest_heard() > head.epoch + epochs_worth_replaying(open.context());
     if (!far_behind) {
       state_sync_.reset();
       keepers_ahead_.reset();
     } else if (keepers_ahead_) {
-      peers_.seek(keepers_ahead_->some(head.epoch, peers_.overlay().families(), outbox_.random));
+      peers_.seek(keepers_ahead_->some(head.epoch, outbox_.random));
     } else if (!state_sync_) {
       state_sync_.emplace(outbox_, peers_, open.context(), local_.settings.checkpoint);
     }
@@ -108,7 +99,7 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   backfill_.reset();
   head.skipped = {head.skipped ? head.skipped->first : head.epoch, destination->epoch()};
   head.epoch = destination->epoch();
-  local_.caught_up_at.reset();
+  fall_behind();
   outbox_.store(write_of(Table::kState, head.epoch, destination->state));
   outbox_.store(write_of(Table::kHead, {}, head));
   return destination;
@@ -121,7 +112,6 @@ bool CatchUp::knows_latest() const {
 
 void CatchUp::fill_in_old_epochs() {
   Head& head = local_.head;
-  if (!local_.caught_up_at) return;
   if (!head.skipped) return retention_.advance();
   const Epoch epoch = head.skipped->end - 1;
   if (!backfill_) backfill_.emplace(outbox_, peers_, local_.archive, epoch, retention_.wants(epoch));

@@ -88,13 +88,16 @@ Inheritance::Log* Inheritance::lacking_handovers() {
   return found == logs_.end() ? nullptr : &*found;
 }
 
+void Inheritance::forget_answers() {
+  for (Log& log : logs_) log.retention.forget_answers();
+  if (request_.attempts() >= kAttemptsAnEpoch) request_.restart();
+}
+
 void Inheritance::advance() {
   for (Log& log : logs_) log.retention.advance();
   const Log* log = lacking_handovers();
   if ((log == nullptr && !sought_) || checking_ || request_.attempts() >= kAttemptsAnEpoch) return;
-  std::vector<LinkId> links = peers_.that_reached({}, Stage::kOpen);
-  std::erase_if(links, [this](LinkId link) { return !peers_.all().at(link).proves_keys; });
-  if (!request_.choose(links)) return;
+  if (!request_.choose(peers_.that_reached({}, Stage::kOpen))) return;
   if (log != nullptr) return request_.ask(GetHandovers{filed_under(log->retention.log().generation, log->term)});
 
   // The founders and the former relays are the old roster's, so twice their bound leaves room for the block.

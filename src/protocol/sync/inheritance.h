@@ -21,6 +21,8 @@ class Inheritance {
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void advance();                                        // Only while the node has nothing more urgent to do.
 
+  void forget_answers();  // So that each peer is asked again, as in a new epoch.
+
   bool is_about_earlier_log(const Message& message) const;  // Then its epoch is not this network's.
   const Holdings* holdings(Generation generation) const;    // Null if it does not know that log.
   bool is_of_format1(Generation generation) const;

@@ -94,11 +94,12 @@ const Share* Keepers::share_at(const Endpoint& endpoint) const {
   return site == nullptr ? nullptr : &site->share;
 }
 
-std::vector<Endpoint> Keepers::some(Epoch epoch, Families families, Random& random) const {
-  std::vector<Endpoint> keepers;
+std::vector<std::vector<Endpoint>> Keepers::some(Epoch epoch, Random& random) const {
+  std::vector<std::vector<Endpoint>> keepers;
   for (const Site& site : sites_) {
-    const std::optional<IpAddress> ip = site.addresses.reachable_from(families);
-    if (ip && site.share.has(epoch)) keepers.push_back({*ip, site.port});
+    if (!site.share.has(epoch)) continue;
+    std::vector<Endpoint>& endpoints = keepers.emplace_back();
+    for (const IpAddress& ip : site.addresses.all()) endpoints.push_back({ip, site.port});
   }
   random.shuffle(keepers);
   keepers.resize(std::min(keepers.size(), kKeepersTried));

@@ -35,8 +35,8 @@ class Keepers {
 
   const Share* share_at(const Endpoint& endpoint) const;  // Null if no relay's node is there.
 
-  // A few of the nodes that are to keep the epoch.
-  std::vector<Endpoint> some(Epoch epoch, Families families, Random& random) const;
+  // The endpoints of a few of the nodes that are to keep the epoch.
+  std::vector<std::vector<Endpoint>> some(Epoch epoch, Random& random) const;
 
  private:
   struct Site {  // A node, as the roster shows it.

@@ -1,5 +1,7 @@
 #include "protocol/sync/retention.h"
 
+#include <ranges>
+
 namespace driftway {
 namespace {
 
@@ -36,6 +38,10 @@ void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoc
     outbox_.count("epochs_dropped");
   }
   store_account();
+  forget_answers();
+}
+
+void Retention::forget_answers() {
   asked_.clear();
   awaited_.clear();
   offered_.clear();
@@ -80,10 +86,11 @@ void Retention::note_what_most_hold() {
     if (!offered_.contains(link)) continue;
     for (const Endpoint& endpoint : peer.endpoints) by_endpoint[endpoint] = &offered_.at(link).held;
   }
-  const std::vector<Endpoint>& draws = peers_.overlay().neighbours();
+  const std::vector<Contact>& draws = peers_.overlay().draws();
   std::vector<const EpochSet*> answers;
-  for (const Endpoint& draw : draws) {
-    if (by_endpoint.contains(draw)) answers.push_back(by_endpoint.at(draw));
+  for (const Contact& draw : draws) {
+    const auto found = std::ranges::find_if(draw, [&](const Endpoint& each) { return by_endpoint.contains(each); });
+    if (found != draw.end()) answers.push_back(by_endpoint.at(*found));
   }
   for (const Epoch epoch : to_hand_over()) {
     const std::size_t holding = std::ranges::count_if(answers, [&](const EpochSet* held) { return held->has(epoch); });
@@ -94,9 +101,7 @@ void Retention::note_what_most_hold() {
 void Retention::on_message(LinkId link, const Message& message) {
   if (repair_) repair_->on_message(link, message);
   if (format1_repair_) format1_repair_->on_message(link, message);
-  const Peer& peer = peers_.all().at(link);
-  if (log_.generation == 0 && std::holds_alternative<GetHoldings>(message) && peer.proves_keys &&
-      peers_.may_serve(link)) {
+  if (log_.generation == 0 && std::holds_alternative<GetHoldings>(message) && peers_.may_serve(link)) {
     const std::set<Endpoint>& own = peers_.overlay().known_at();
     Listening listening{{own.begin(), own.end()}};
     for (const auto& [seed, lots] : custody_.shares) listening.shares.push_back({seed, lots});
@@ -119,9 +124,8 @@ void Retention::take_offer(LinkId link, const Holdings& theirs) {
   volunteered_[link] = theirs.held;
 }
 
-// Whatever a node says of its addresses, it is heard only under those at which it has answered. A node of an older
-// release does not say which are its own, and so confirms nothing. Nor does a node confirm what it does not mean to
-// keep, or keepers could drop an epoch on each other's word.
+// Whatever a node says of its addresses, it is heard only under those at which it has answered. Nor does a node confirm
+// what it does not mean to keep, or keepers could drop an epoch on each other's word.
 void Retention::hear(LinkId link, const Listening& listening) {
   std::map<std::uint64_t, std::pair<Share, bool>> by_seed;
   std::map<std::uint64_t, std::uint32_t> own_lots;
@@ -174,7 +178,7 @@ void Retention::advance() {
   outbox_.due(next_turn_at_);
   if (left_in_) {
     note_what_most_hold();
-    peers_.seek(to_hand_over().empty() ? std::vector<Endpoint>{} : peers_.overlay().neighbours(), log_.generation);
+    peers_.seek(to_hand_over().empty() ? std::vector<Contact>{} : peers_.overlay().draws(), log_.generation);
   }
   ask_neighbours();
   if (!repair_ && !format1_repair_) start_repair();
@@ -182,14 +186,14 @@ void Retention::advance() {
 
 void Retention::ask_neighbours() {
   const Epoch open = peers_.overlay().context().epoch();
-  const std::vector<Endpoint>& draws = peers_.overlay().neighbours();
+  const auto draws = std::views::join(peers_.overlay().draws());
   const bool is_earlier = log_.generation != 0;
   for (const LinkId link : peers_.that_reached(open, Stage::kOpen)) {
     const Peer& peer = peers_.all().at(link);
     const auto is_asked = [this](const Endpoint& endpoint) { return asked_.contains(endpoint); };
     const bool is_drawn =
         peer.overlay || (left_in_ && std::ranges::find_first_of(draws, peer.endpoints) != draws.end());
-    if (!is_drawn || (is_earlier && !peer.proves_keys) || std::ranges::any_of(peer.endpoints, is_asked)) continue;
+    if (!is_drawn || std::ranges::any_of(peer.endpoints, is_asked)) continue;
     asked_.insert(peer.endpoints.begin(), peer.endpoints.end());
     awaited_.insert(link);
     outbox_.send(link, GetHoldings{is_earlier ? filed_under(log_.generation, {}) : open});

@@ -25,6 +25,8 @@ class Retention {
   void enter(const Context& context, std::uint32_t earlier_epochs, Epoch end);
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
 
+  void forget_answers();  // So that each neighbour is asked again, as in a new epoch.
+
   // Only while the node has nothing more urgent to do, and has every certificate.
   void advance();
 

@@ -171,9 +171,7 @@ TEST_F(PeersTest, ASeatIsCreditedOnlyForAProofThatWasMadeForThatEndOfThatLink) {
   const auto answer_with = [&](const Endpoint& dialled, bool by_dialler) {
     const LinkId link{++links_used};
     peers.on_opened({link, stranger});
-    Hello hello{.network = network->id, .session = link.value};
-    std::ranges::copy(Hello::kProvesKeys, hello.challenge.bytes.begin());
-    peers.on_message(link, hello);
+    peers.on_message(link, Hello{.network = network->id, .session = link.value});
     const Bytes statement = encode(KeyStatement{{peers.all().at(link).challenge, dialled}, by_dialler});
     const KeyProof proof{member.public_key(), member.sign(context->scope(Purpose::kLink), statement)};
     peers.on_message(link, ProveKeys{{}, dialled, {proof}});
@@ -202,9 +200,7 @@ TEST_F(PeersTest, ANodeThatComesToHoldASeatProvesItOnTheLinksThatItHas) {
   const NodeSettings joining{.relays = {{joiner, description_of(kRelays)}}};
   Peers own(outbox, joining, context);
   own.on_opened({{0}, description_of(0).peer_endpoint(kIpv4)});
-  Hello hello{.network = network->id};
-  std::ranges::copy(Hello::kProvesKeys, hello.challenge.bytes.begin());
-  own.on_message({0}, hello);
+  own.on_message({0}, Hello{.network = network->id});
   outbox.end();
 
   State state = context->state;
@@ -215,19 +211,18 @@ TEST_F(PeersTest, ANodeThatComesToHoldASeatProvesItOnTheLinksThatItHas) {
             joiner.public_key());
 }
 
-TEST_F(PeersTest, AnOlderReleaseIsSentNothingThatItCannotRead) {
-  const std::size_t first_unknown = Message(ProveKeys{}).index();
-  const auto expect_only_known = [&] {
-    for (const Send& send : outbox.effects.sends) EXPECT_LT(send.message->front(), first_unknown);
-  };
-  dial_in({++links_used}, key_of(kHosted));
-  expect_only_known();
-  for (int second = 0; second < 10; ++second) {
-    outbox.begin({{}, outbox.now.steady + Seconds{1}});
-    answer_dials([](const Endpoint& /*endpoint*/) { return Epoch{}; });
-    peers.call_roll();
-    expect_only_known();
-  }
+TEST_F(PeersTest, AGreetingBeginsAsTheLastReleaseExpects) {
+  peers.on_opened({{0}});
+  const Digest challenge = std::get<Hello>(decode<Message>(*outbox.effects.sends.at(0).message)).challenge;
+  EXPECT_EQ(std::string(challenge.bytes.begin(), challenge.bytes.begin() + 8), std::string("keys v1\0", 8));
+}
+
+TEST_F(PeersTest, WhoeverAnswersAtAMembersEndpointHasNoSeatUntilItProvesOne) {
+  const auto& [seat, contact] = *peers.overlay().seats().begin();
+  peers.on_opened({{0}, contact.front()});
+  peers.on_message({0}, Hello{.network = network->id, .identity = context->keys[seat.value]});
+  peers.on_message({0}, Progress{.member = true});
+  EXPECT_FALSE(peers.link_to(seat));
 }
 
 TEST_F(PeersTest, WhileItProbesANodeServesLessThanAThinLineCarriesAndACrowdStarvesNoRelay) {
@@ -324,7 +319,7 @@ TEST_F(PeersTest, RelaysThatListTheMembersEndpointsCannotConfirmAnEpochInTheirNa
     dial_in({relay}, key_of(relay), {.member = true});
     EXPECT_FALSE(peers.all().at({relay}).progress->member);
   }
-  EXPECT_FALSE(peers.confirm_epoch(outbox.now.steady));
+  EXPECT_TRUE(peers.seats_that_say([](const Progress& /*theirs*/) { return true; }, {}).empty());
 }
 
 TEST_F(PeersTest, OfAllTheKeysThatListAnEndpointOnlyTheOneThatItsNodeNamesSpeaksForIt) {
@@ -333,7 +328,7 @@ TEST_F(PeersTest, OfAllTheKeysThatListAnEndpointOnlyTheOneThatItsNodeNamesSpeaks
   enter([&](std::uint32_t relay) { return std::min(relay, kOwner); }, {});
   for (std::uint32_t relay = kOwner + 100; relay >= kOwner; --relay) dial_in({relay}, key_of(relay));
   EXPECT_EQ(peers.all().at({kOwner}).place, peers.overlay().place_here(key_of(kOwner).public_key()));
-  peers.seek({endpoint});
+  peers.seek({{endpoint}});
   peers.advance({});
   EXPECT_EQ(std::ranges::count(outbox.end().dials, endpoint), 1);
 

@@ -1,0 +1,36 @@
+# When a node may call a verdict the latest
+
+## The problem
+
+A node was `caught_up` from the moment that a quorum, or three neighbours, were no further. It stayed so until one of four things happened: a sleep, a skip, a stall after the close, or a median of neighbours two epochs ahead.
+Each case was added for one bug. Two more were then reproduced on real nodes: a node that loses every link meets none of the four, and three neighbours on the small side of a partition confirm each other.
+
+## The rule
+
+The word expires, so no event has to be noticed. A node is level while half of the committee has lately said that its open epoch is not sealed. [protocol.md](../docs/protocol.md#which-verdict-is-the-latest) has the details.
+
+## Options
+
+Only the last was built. The others lost on argument, and the chances are exact sums.
+
+| Evidence | Why not |
+|---|---|
+| A quorum of seats | It is the only word that f liars cannot spoil. But no quorum speaks in most stalls, so every stall would answer 503. |
+| More than f seats | With 15% colluders lying, a side with a fifth of the seats would pass. |
+| Peers' word alone, with no use of the close | A node that is cut off in mid-epoch would answer 503 for a verdict that cannot have been replaced. |
+| Most of eight neighbours, with the unreachable counted against | It misleads 2.7% of the nodes on a side with a quarter of the roster, and refuses 14% when 60% are up. |
+| Passing on the neighbours' own `caught_up` | Two nodes can keep each other level for ever. Counting those that are not level against makes one refusal spread to all. |
+| Every node calls the roll of seats | Each call costs 256 signatures. It stays as the way for members that cannot link, and for nodes whose draws fail. |
+| Seats sign the time, and gossip carries it | Exact for every node, but a new message of 8 KB a minute, which needs right clocks and which 0.3.0 does not send. |
+| **Half of the seats, or of the draws, asked in order until the ayes lead by eight** | Sound while colluders hold at most a sixth of the seats. A healthy network needs no more links than before. |
+
+## What it costs
+
+- In a stall with under half of the seats up, `latest` answers 503 and clients fall back on `held`. No rule can avoid that and keep the promise, since the node sees just what it would on the small side of a partition.
+- A node without a seat keeps about one more link for each of its first draws that is dead, and dials up to 64 while it is in doubt.
+- A member that restarts with half of the seats up, but no quorum, waits 8 s before it says `caught_up`.
+
+## A paused node that did not catch up
+
+Once, a node had not caught up 60 s after a pause of four epochs. It was not seen again: not in 120 runs of that case on real nodes of 0.3.0 with random offsets, ten at a time on three cores, and not in the simulator's `APausedNodeCatchesUpWheneverItResumes`, on either side of this change.
+Reading found no state that lasts. The cause is unknown.

@@ -1,0 +1,65 @@
+#include "lab/sim/latest_watch.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr Time kBetweenLooks{250};
+constexpr Seconds kOldestWord{90};  // A minute, and what a link may hold it up for.
+constexpr Seconds kWordInTransit{5};
+
+}  // namespace
+
+LatestWatch::LatestWatch(Timeline& timeline, const ReferenceLog& reference, const std::deque<Machine>& machines)
+    : timeline_(timeline), reference_(reference), machines_(machines) {
+  timeline_.after(kBetweenLooks, [this] { look(); });
+}
+
+void LatestWatch::look() {
+  timeline_.after(kBetweenLooks, [this] { look(); });
+  for (const Machine& machine : machines_) {
+    Sightings& seen = seen_[machine.host];
+    const Epoch before = std::exchange(seen.open, machine.head().epoch);
+    if (machine.is_running()) {
+      seen.open_at[before] = seen.open_at[seen.open] = timeline_.now();
+    } else {
+      seen.absent_at = timeline_.now();
+    }
+  }
+  for (const Machine& machine : machines_) {
+    const Epoch open = seen_.at(machine.host).open;
+    if (machine.is_honest() && machine.is_running() && open < reference_.open_epoch()) check(machine, open);
+  }
+}
+
+// The node lacks the seal of `open`.
+void LatestWatch::check(const Machine& machine, Epoch open) {
+  const NodeView view = machine.view();
+  const EpochRecord& record = reference_[open];
+  const Time now = timeline_.now();
+  const Time since = std::max<Time>(now - kOldestWord, seen_.at(machine.host).absent_at - kWordInTransit);
+  const bool is_synced = view.epoch == open && view.stage != Stage::kSealed;
+  if (!is_synced || record.sealed_at >= since || now + machine.clock_error < record.closes_at()) return;
+  ++timeline_.counts["check: looks at nodes that are behind"];
+  if (!view.caught_up) return;
+
+  const Context& context = *record.context;
+  const auto vouched = [&](const PublicKey& key) { return could_have_vouched(key, open, since); };
+  if (2 * std::ranges::count_if(context.keys, vouched) >= std::ssize(context.keys)) return;
+  // Draws are a sample, which can take a large minority for half.
+  const bool heeds_draws = view.seats.empty() || machine.has_quarantine();
+  const auto relays =
+      std::ranges::count_if(context.state.roster, [&](const Relay& relay) { return vouched(relay.entry.key); });
+  demand(heeds_draws && 4 * relays > std::ssize(context.state.roster),
+         "Latest: node {} says that it is caught up, {} ms after epoch {} was sealed without it", machine.host,
+         (now - record.sealed_at).count(), open.value);
+}
+
+bool LatestWatch::could_have_vouched(const PublicKey& key, Epoch epoch, Time since) const {
+  const auto was_no_further = [&](const auto& open) { return open.first <= epoch && open.second >= since; };
+  return std::ranges::any_of(machines_, [&](const Machine& machine) {
+    return machine.hosts(key) &&
+           (!machine.is_honest() || std::ranges::any_of(seen_.at(machine.host).open_at, was_no_further));
+  });
+}
+
+}  // namespace driftway::sim

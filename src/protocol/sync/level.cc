@@ -1,0 +1,102 @@
+#include "protocol/sync/level.h"
+
+#include "protocol/epoch/quarantine.h"
+
+namespace driftway {
+namespace {
+
+constexpr int kRequestsToProveALead = 4;
+constexpr int kLooksInALease = 8;
+
+}  // namespace
+
+void Level::on_wake() {
+  withdraw();
+  awake_since_ = outbox_.now.steady;
+}
+
+void Level::on_stall() {
+  heard_until_ = {};
+  stall_ended_ = outbox_.now.steady;
+}
+
+void Level::on_new_epoch() {
+  entered_at_ = outbox_.now.steady;
+  has_heard_of_epoch_ = false;
+  open_until_ = look_at_ = {};
+}
+
+void Level::withdraw() {
+  has_heard_of_epoch_ = false;
+  heard_until_ = open_until_ = {};
+}
+
+Peers::Claim Level::no_further() const {
+  return [epoch = peers_.overlay().context().epoch()](const Progress& theirs) {
+    return !theirs.has_reached(epoch, Stage::kSealed);
+  };
+}
+
+// A seat's word matters since the seal needs it. Any other node must have a reason to think that it is level.
+Peers::Claim Level::vouches() const {
+  return [is_level = no_further()](const Progress& theirs) { return is_level(theirs) && !theirs.catching_up; };
+}
+
+// This node's seats in quarantine cannot say what they have forgotten.
+std::size_t Level::remembering_seats() const {
+  return std::ranges::count_if(peers_.overlay().roles().seats, [this](const auto& seat) {
+    return !is_in_quarantine(local_, seat.second->public_key());
+  });
+}
+
+bool Level::heeds_draws() const {
+  const Roles& roles = peers_.overlay().roles();
+  return !roles.is_member() || remembering_seats() < roles.seats.size();
+}
+
+// The first to answer may be liars, or seats of a past committee that have lost their disks since. So unless the word
+// is a quorum's and undisputed, those who are further get time to show it, and no more: f of them cannot hold a node
+// back.
+bool Level::seats_agree(SteadyTime since) const {
+  const Context& context = peers_.overlay().context();
+  const std::size_t level = peers_.seats_that_say(no_further(), since).count() + remembering_seats();
+  if (2 * level < context.keys.size()) return false;
+  if (level >= context.thresholds.quorum() && peers_.newest_heard() <= context.epoch()) return true;
+  return peers_.seats_that_say(std::not_fn(no_further()), since).count() <= context.thresholds.most_faulty() &&
+         outbox_.due(std::max(awake_since_, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request);
+}
+
+bool Level::peers_agree(SteadyTime since) const {
+  since = std::max(since, outbox_.now.steady - usual_age());
+  const auto agrees = [&, claim = vouches()](const Peer& peer) {
+    return peer.progress_at >= since && claim(*peer.progress);
+  };
+  return seats_agree(since) || (heeds_draws() && peers_.neighbours().sample_says(agrees));
+}
+
+void Level::advance(const OpenEpoch& open) {
+  const SteadyTime now = outbox_.now.steady;
+  const Epoch epoch = open.context().epoch();
+  const SteadyTime close = open.closes_by();
+  const bool is_in_doubt = heard_until_ < now + lease() / 2 && !(has_heard_of_epoch_ && close > now + lease() / 2);
+  // No seal is missed in a stall that ends before the close. After a later one, what peers said meanwhile arrives in
+  // order, so their first words are stale.
+  const SteadyTime stalled_at = close > now ? SteadyTime{} : stall_ended_;
+  const bool may_look = local_.head.epoch == epoch && outbox_.due(stalled_at + outbox_.timeouts.request);
+  const bool is_urgent = std::exchange(has_news_, false) && is_in_doubt;
+  if (may_look && (outbox_.due(look_at_) || is_urgent)) {
+    look_at_ = now + lease() / kLooksInALease;
+    outbox_.due(look_at_);
+    if (peers_agree(std::max(awake_since_, stalled_at))) {
+      has_heard_of_epoch_ = true;
+      heard_until_ = now + lease();
+    } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {
+      peers_.canvass(vouches());
+    }
+  }
+  open_until_ = has_heard_of_epoch_ ? close : SteadyTime{};
+  outbox_.due(std::max(heard_until_, open_until_));
+  if (is_in_doubt) peers_.call_roll();
+}
+
+}  // namespace driftway

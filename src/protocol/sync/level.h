@@ -1,0 +1,54 @@
+// Whether the node is level with the network, and so may call its last verdict the latest.
+//
+// It is level while half of the committee has lately said that the node's open epoch is not sealed. Their word holds
+// until that epoch's close, or for `silence` if that is later, but never across a time in which the node did not run.
+//
+// Why half: the other half is no quorum, even with colluders in a sixth of the seats. So a node on the small side of a
+// partition is not level, while all nodes are in a stall that half of the seats sit out together.
+//
+// A node without a seat has no links to the committee. It also takes the word of its draws, for half of the roster.
+#pragma once
+
+#include "protocol/epoch/open_epoch.h"
+
+namespace driftway {
+
+class Level {
+ public:
+  Level(const LocalState& local, Outbox& outbox, Peers& peers) : local_(local), outbox_(outbox), peers_(peers) {}
+
+  void on_wake();   // After a start or a long absence.
+  void on_stall();  // After any.
+  void on_new_epoch();
+  void on_word() { has_news_ = true; }  // A peer or a seat has said how far it is.
+  void withdraw();                      // Until peers say so again.
+
+  void advance(const OpenEpoch& open);
+
+  bool holds() const { return outbox_.now.steady < std::max(heard_until_, open_until_); }
+  bool peers_agree() const { return peers_agree(awake_since_); }  // By what they say now.
+
+ private:
+  Peers::Claim no_further() const;
+  Peers::Claim vouches() const;
+  std::size_t remembering_seats() const;
+  bool heeds_draws() const;
+  bool seats_agree(SteadyTime since) const;
+  bool peers_agree(SteadyTime since) const;
+  Milliseconds usual_age() const { return 3 * outbox_.timeouts.heartbeat / 2; }  // Of a peer's last word, at most.
+  Milliseconds lease() const { return outbox_.timeouts.silence - usual_age(); }
+
+  const LocalState& local_;
+  Outbox& outbox_;
+  Peers& peers_;
+  SteadyTime awake_since_;
+  SteadyTime stall_ended_;
+  SteadyTime entered_at_;
+  bool has_heard_of_epoch_ = false;
+  SteadyTime heard_until_;
+  SteadyTime open_until_;
+  bool has_news_ = false;
+  SteadyTime look_at_;
+};
+
+}  // namespace driftway
