@@ -52,10 +52,10 @@ std::vector<Description> descriptions_of(const InitOptions& options) {
   }
   std::vector<Description> relays;
   std::set<std::string> ids;
-  read_csv(options.relays, {.required = {"id", "address", "country", "lat", "lon"}}, [&](CsvRow& row) {
+  read_claims_csv(options.relays, {"id", "address"}, [&](CsvRow& row, const Claim& claim) {
     const std::string id(row.text("id"));
     if (!ids.insert(id).second) throw Invalid("id {} appears twice", quoted_text(id));
-    relays.push_back(checked({id, parse_addresses(row.text("address")), options.port, options.port, claim_in(row)}));
+    relays.push_back(checked({id, parse_addresses(row.text("address")), options.port, options.port, claim}));
   });
   if (relays.empty()) throw Error("{} lists no relay", options.relays.string());
   return relays;

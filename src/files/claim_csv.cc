@@ -1,6 +1,9 @@
 #include "files/claim_csv.h"
 
+#include <algorithm>
+#include <array>
 #include <cmath>
+#include <utility>
 
 #include "base/error.h"
 #include "files/csv_writer.h"
@@ -10,6 +13,17 @@ namespace driftway {
 namespace {
 
 std::int16_t tenths(double degrees) { return static_cast<std::int16_t>(std::lround(degrees * 10)); }
+
+// Any one of a verdict's other columns could be a list's own, as a status or a radius from GeoIP is.
+void refuse_estimates(const CsvRow& row) {
+  if (row.has_column("claimed_lat") && row.has_column("claimed_lon")) return;
+  const auto has = [&](std::string_view column) { return row.has_column(column); };
+  constexpr std::array kTelling{"reason", "score", "radius_km", "countries", "margin", "within_km", "basis"};
+  if (!has("claimed_lat") && !has("claimed_lon") && std::ranges::count_if(kTelling, has) < 3) return;
+  throw Invalid(
+      "this looks like a verdict, in which lat and lon are estimates and not claims. Give the roster that was judged, "
+      "or name the claims' columns claimed_lat and claimed_lon");
+}
 
 }  // namespace
 
@@ -23,10 +37,16 @@ Claim make_claim(std::string_view country, double latitude, double longitude) {
   return {parse_country(country), {tenths(latitude), tenths(longitude)}};
 }
 
-Claim claim_in(CsvRow& row) {
-  const double latitude = row.number("lat");
-  const double longitude = row.number("lon");
-  return make_claim(row.text("country"), latitude, longitude);
+void read_claims_csv(const std::filesystem::path& path, std::vector<std::string_view> others,
+                     const std::function<void(CsvRow&, const Claim&)>& handle) {
+  others.insert(others.end(), {"country", "lat", "lon"});
+  bool is_first = true;
+  read_csv(path, {.required = std::move(others), .preferred_prefix = "claimed_"}, [&](CsvRow& row) {
+    if (std::exchange(is_first, false)) refuse_estimates(row);
+    const double latitude = row.number("lat");
+    const double longitude = row.number("lon");
+    handle(row, make_claim(row.text("country"), latitude, longitude));
+  });
 }
 
 std::optional<std::string> claim_problem(const Claim& claim) {

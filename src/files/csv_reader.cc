@@ -24,9 +24,14 @@ struct Header {
   char separator = ',';
   std::size_t line = 0;
   std::string_view body;  // All that follows it.
+  std::string_view preferred_prefix;
 
+  static auto spelled(std::string sought) {
+    return [sought = std::move(sought)](const std::string& name) { return boost::iequals(visible_part(name), sought); };
+  }
   auto naming(std::string_view column) const {
-    return [column](const std::string& name) { return boost::iequals(visible_part(name), column); };
+    const auto preferred = spelled(std::string(preferred_prefix).append(column));
+    return std::ranges::any_of(names, preferred) ? preferred : spelled(std::string(column));
   }
   std::size_t place_of(std::string_view column) const {
     return std::ranges::find_if(names, naming(column)) - names.begin();
@@ -59,14 +64,16 @@ void refuse_data_above(const Header& header, std::string_view above, std::string
   }
 }
 
-Header find_header(const std::string_view whole, std::string_view name, const std::vector<std::string_view>& required) {
+Header find_header(const std::string_view whole, std::string_view name, const CsvColumns& columns) {
+  const std::vector<std::string_view>& required = columns.required;
   std::vector<std::string_view> fewest_missing = required;
   Header closest;
   std::string_view content = whole;
   for (std::size_t line = 1; line <= kMostLinesAboveHeader + 1 && !content.empty(); ++line) {
     const std::size_t size = first_line_size(content);
     for (const char separator : {',', ';', '\t'}) {
-      Header header{cells_of(content.substr(0, size), separator), separator, line, content.substr(size)};
+      Header header{cells_of(content.substr(0, size), separator), separator, line, content.substr(size),
+                    columns.preferred_prefix};
       std::vector<std::string_view> missing = required;
       std::erase_if(missing, [&](std::string_view column) { return header.has(column); });
       if (missing.empty()) {
@@ -113,6 +120,10 @@ class Cursor final : public CsvRow {
                     records_.cells().size(), header_.names.size(), quoted_text({&header_.separator, 1}));
     }
     return true;
+  }
+
+  bool has_column(std::string_view name) const override {
+    return std::ranges::any_of(header_.names, Header::spelled(std::string(name)));
   }
 
   std::string_view optional_text(std::string_view column) const override {
@@ -210,7 +221,7 @@ std::string_view CsvRow::text(std::string_view column) const {
 
 void parse_csv(std::string_view content, std::string_view name, const CsvColumns& columns,
                const CsvRowHandler& handle) {
-  Cursor cursor(name, find_header(as_text(content, name), name, columns.required));
+  Cursor cursor(name, find_header(as_text(content, name), name, columns));
   try {
     for (const std::string_view column : columns.required) cursor.bind(column);
     for (const std::string_view column : columns.optional) cursor.bind(column);

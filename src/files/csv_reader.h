@@ -15,12 +15,15 @@ namespace driftway {
 struct CsvColumns {
   std::vector<std::string_view> required;  // In lower case, as are the optional ones.
   std::vector<std::string_view> optional;
+  std::string_view preferred_prefix;  // Where the header has a column's name with this before it, that one is read.
 };
 
 // One row, valid during the call that receives it. `column` is one of the names in CsvColumns.
 class CsvRow {
  public:
   virtual ~CsvRow() = default;
+
+  virtual bool has_column(std::string_view name) const = 0;  // Whether the header has just this name.
 
   virtual std::string_view optional_text(std::string_view column) const = 0;  // Empty if the cell or column is.
   std::string_view text(std::string_view column) const;                       // Throws Invalid if empty.

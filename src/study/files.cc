@@ -103,9 +103,9 @@ StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& n
     std::size_t line;
   };
   std::map<std::string, Entry> entries;
-  read_csv(path, {{"id", "country", "lat", "lon"}}, [&](CsvRow& row) {
+  read_claims_csv(path, {"id"}, [&](CsvRow& row, const Claim& claim) {
     const std::string_view id = row.text("id");
-    const auto [entry, added] = entries.try_emplace(std::string(id), Entry{claim_in(row), row.line()});
+    const auto [entry, added] = entries.try_emplace(std::string(id), Entry{claim, row.line()});
     if (!added) throw Invalid("duplicate id {}, which is also on line {}", quoted_text(id), entry->second.line);
     if (id.starts_with('#')) {
       notice(fmt::format("{}: {} is read as an id, since CSV has no comments", row.where(), quoted_text(id)));

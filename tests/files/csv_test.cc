@@ -19,7 +19,9 @@ using Rows = std::vector<std::pair<std::string, Claim>>;
 Rows read(std::string_view content) {
   Rows rows;
   parse_csv(content, "roster.csv", {{"id", "country", "lat", "lon"}}, [&](CsvRow& row) {
-    const Claim claim = claim_in(row);
+    const double latitude = row.number("lat");
+    const double longitude = row.number("lon");
+    const Claim claim = make_claim(row.text("country"), latitude, longitude);
     rows.emplace_back(row.text("id"), claim);
   });
   return rows;

@@ -38,6 +38,20 @@ class Study : public testing::Test {
   Notice notice = [this](std::string_view message) { notices.emplace_back(message); };
 };
 
+TEST_F(Study, AVerdictsEstimatesAreNotTakenForClaims) {
+  const auto claims = [&](const std::string& text) { return read_study_roster(file(text), notice).claims; };
+  const std::vector<Claim> iceland = roster("a,IS,64.1,-21.9\n").claims;
+  for (const std::string country : {"claimed_country", "country"}) {
+    EXPECT_EQ(claims("id," + country + ",claimed_lat,claimed_lon,status,lat,lon\na,IS,64.1,-21.9,rejected,50,8\n"),
+              iceland);
+  }
+  for (const char* header : {"id,country,lat,lon,reason,score,radius_km", "id,country,lat,lon,claimed_lat,x,y"}) {
+    EXPECT_THAT([&] { claims(fmt::format("{}\na,DE,50,8,1,1,1\n", header)); },
+                ThrowsMessage<Error>(HasSubstr("looks like a verdict")));
+  }
+  EXPECT_EQ(claims("id,country,lat,lon,status,radius_km\na,IS,64.1,-21.9,up,20\n"), iceland);
+}
+
 TEST_F(Study, SortsTheRosterAndKeepsABadClaimWithANotice) {
   EXPECT_THAT(roster("b,DE,8,50\na,DE,50,8\n").ids, ElementsAre("a", "b"));
   EXPECT_THAT(notices, ElementsAre(HasSubstr("line 2: the claim of \"b\" is refused")));
