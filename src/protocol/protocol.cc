@@ -51,6 +51,9 @@ class Node final : public Protocol {
     if (was_away) catch_up_.on_stall();
     if (!open_) {
       quarantine_new_keys(local_, outbox_, *context_);
+      for (const HostedRelay& relay : local_.settings.relays) {
+        if (is_in_quarantine(local_, relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
+      }
       enter(context_);
     }
     std::visit([this](auto& held) { this->handle(held); }, event);
@@ -140,6 +143,7 @@ void Node::handle(const Submitted& submitted) {
 
 void Node::enter(std::shared_ptr<const Context> context) {
   open_.reset();
+  local_.key_watch.on_new_epoch(context_->epoch(), *context, Roles(*context, local_.settings));
   context_ = std::move(context);
   hold_to_checkpoint(local_, *context_, outbox_);
   quarantine_keys_that_reported_elsewhere(local_, outbox_, *context_);
@@ -169,6 +173,7 @@ void Node::advance() {
     quarantine_keys_that_a_skip_hides(local_, outbox_, *context_, *destination);
     enter(std::move(destination));
   }
+  if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
   open_->advance();
   repair();
   Progress own = open_->progress();
@@ -205,6 +210,7 @@ NodeView Node::view() const {
                 .last_complete = catch_up_.knows_latest() ? local_.head.last_complete : std::nullopt,
                 .caught_up = catch_up_.is_current(),
                 .newest_heard = std::max(state.epoch, peers_.newest_heard()),
+                .signed_elsewhere = local_.key_watch.signed_elsewhere(state.epoch),
                 .rules = state.rules,
                 .upgrade = state.upgrade,
                 .roster_size = state.roster.size(),

@@ -25,6 +25,8 @@ struct NodeView {
   std::string waits_because;                 // What keeps a closed epoch from being decided, if the node can tell.
   std::map<PublicKey, std::string> leaving;  // Why each leaving relay is still needed. Empty once it is not.
   std::string incomplete_because;            // Of the last epoch. Empty after a restart.
+  // By id, the hosted relays whose keys another node runs: the last epoch in which that node signed.
+  std::map<std::string, Epoch> signed_elsewhere;
   RuleVersion rules;
   std::optional<Upgrade> upgrade;
   std::size_t roster_size = 0;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "log/archive.h"
+#include "protocol/common/key_watch.h"
 #include "protocol/settings.h"
 #include "roster/directory.h"
 
@@ -19,6 +20,7 @@ struct LocalState {
   Head head;
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
+  KeyWatch key_watch;
   QuarantinedKeys quarantine;
   std::vector<QuarantinedKeys> earlier_quarantines;  // Each with the keys that have been in ever since.
   std::vector<PublicKey> suspended_keys;             // In it only because the folder may be a copy.

@@ -149,6 +149,9 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
     }
     check_item(*context_, topic, item);
     guard_.check_new_item(topic, item.slot);
+    if (topic.kind == Kind::kReport || topic.kind == Kind::kNonce) {
+      local_.key_watch.on_unknown_part(*context_, roles_, {item.slot});
+    }
     pool_.add(topic, item);
     if (topic.kind == Kind::kList) offer_listed_reports(link, item);
   }
@@ -247,6 +250,11 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
     throw Error("epoch {}: the finalized block follows from another state than this node's", epoch.value);
   }
   const BySection<Bitmap> pooled = pool_.slots_shared_with(block->body);
+  for (const Section section : {Section::kReports, Section::kNonces}) {
+    for (const std::uint32_t relay : (slots_of(block->body[section]) - pooled[section]).members()) {
+      local_.key_watch.on_unknown_part(*context_, roles_, {relay});
+    }
+  }
   guard_.check_final_parts(block->body, pooled);
   guard_.check_certificate(finalization, voter_.consensus());
   const Decision decision{block->header, finalization.vote.view, finalization.certificate};
