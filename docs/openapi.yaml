@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >
     Routes tagged `local` are served only at the node's `local_http` address. So are those tagged `page`, unless it
-    sets `public_page`. Every GET also answers HEAD. Times are Unix milliseconds. See http.md.
+    sets `public_page`. Every GET also answers HEAD. A query parameter that a route does not list gets 400. Times are Unix milliseconds. See http.md.
 servers:
   - {url: "http://127.0.0.1:7402", description: The local address.}
   - {url: "http://127.0.0.1:7401", description: The public address.}
@@ -61,6 +61,10 @@ paths:
     get:
       tags: [public]
       summary: The verdict, with the fields of Relay as columns.
+      parameters: &filter
+        - {name: country, in: query, explode: false, description: Only relays that claim one of these., schema: {type: array, items: {type: string}}}
+        - {name: status, in: query, explode: false, schema: {type: array, items: {enum: [verified, rejected, unverified]}}}
+        - {name: basis, in: query, explode: false, schema: {type: array, items: {enum: [other-places, own-town]}}}
       responses:
         "200": {description: One row a relay., content: {text/csv: {}}}
         "304": *unchanged
@@ -70,6 +74,7 @@ paths:
     get:
       tags: [public]
       summary: The verdict as JSON.
+      parameters: *filter
       responses:
         "200": {description: The table., content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}}
         "304": *unchanged
@@ -79,6 +84,7 @@ paths:
     get:
       tags: [public]
       summary: The verdict, with a point at each relay's claim.
+      parameters: *filter
       responses:
         "200": {description: The map., content: {application/geo+json: {schema: {$ref: "#/components/schemas/Map"}}}}
         "304": *unchanged
@@ -148,12 +154,11 @@ paths:
       tags: [page]
       summary: Why one relay got its finding. An id that is not enrolled gets an explanation too.
       parameters:
-        - &relayId
-          name: relay
+        - name: relay
           in: query
           required: true
-          description: Its id, percent-encoded. A plus sign is not a space.
-          schema: {type: string, minLength: 1, maxLength: 64}
+          description: Its id, or its IP address with or without a port, percent-encoded. A plus sign is not a space.
+          schema: &relayName {type: string, minLength: 1, maxLength: 64}
       responses:
         "200":
           description: The evidence, and sentences about it.
@@ -165,7 +170,7 @@ paths:
     get:
       tags: [local]
       summary: Whom a relay is to time, in the open epoch or a recent one.
-      parameters: [*relayId]
+      parameters: [{name: relay, in: query, required: true, description: "Its id, percent-encoded.", schema: *relayName}]
       responses:
         "200": {description: Its partners., content: {application/json: {schema: {$ref: "#/components/schemas/Partners"}}}}
         default: *error
@@ -269,13 +274,14 @@ components:
               assessed: {type: boolean, description: The node has looked it up since it last caught up.}
               refused: {type: boolean, description: Blocks with room for its request have left it out.}
               failing: {type: boolean, description: It is not-verified or not-enrolled.}
+              runs_elsewhere: {type: boolean, description: Another node has signed with its key in the open epoch or the two before.}
               removable: {type: boolean, description: "It is leaving, and the network no longer needs it."}
               summary: {type: string}
               epoch: *maybeInteger
               since: *maybeInteger
               margin: *maybeInteger
               withheld: {type: string, description: "The address, if any, that is not verified although the other is."}
-            minProperties: 12
+            minProperties: 13
     Epoch:
       type: object
       additionalProperties: false
@@ -315,7 +321,7 @@ components:
         since: *maybeInteger
         margin: *whole
         within_km: *maybeInteger
-        basis: {enum: [other-places, own-town, null]}
+        basis: &basis {enum: [other-places, own-town, null]}
       minProperties: 16
     Heading:
       type: object
@@ -350,11 +356,11 @@ components:
         relays:
           type: array
           items:
-            description: id, address, claimed_country, claimed_lat, claimed_lon, status, reason and score.
+            description: id, address, claimed_country, claimed_lat, claimed_lon, status, reason, score and basis.
             type: array
             prefixItems:
-              [{type: string}, {type: string}, *country, {type: number}, {type: number}, *status, {type: string}, *share]
-            minItems: 8
+              [{type: string}, {type: string}, *country, {type: number}, {type: number}, *status, {type: string}, *share, *basis]
+            minItems: 9
     Progress:
       type: object
       additionalProperties: false
@@ -385,8 +391,19 @@ components:
         summary: {type: array, items: {type: string}, minItems: 1, description: The first sentence is the answer.}
         advice: {type: array, items: {type: string}, minItems: 1}
         finding:
-          description: Null if the relay was not in the roster, or the epoch is incomplete.
+          description: Null if the relay was not in the roster, several have the address, or the epoch is incomplete.
           oneOf: [{$ref: "#/components/schemas/Relay"}, {type: "null"}]
+        at_address: {type: array, items: {$ref: "#/components/schemas/Relay"}, description: "The relays at the address that was asked for, if there are several."}
+        spell:
+          description: Since when it has had its status. Null if it has no finding, or is verified, which the finding's `since` dates.
+          type: [object, "null"]
+          additionalProperties: false
+          properties:
+            since: *whole
+            before:
+              description: What came just before. With `not-kept` the node lacks that verdict, so the spell may be longer.
+              enum: [other-status, not-enrolled, no-verdict, not-kept]
+          minProperties: 2
         has_proof: {type: boolean, description: Some witness stands behind the finding's within_km and margin.}
         reported: {type: boolean, description: The epoch's block holds a report of its own.}
         witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}, description: The nearest first.}
@@ -416,8 +433,9 @@ components:
             anchor: {type: boolean, description: It is too large to be colluders. Both shares are then null.}
             refused: {type: boolean}
           minProperties: 8
+        history_from: {type: integer, description: The first of the 48 epochs that end with this one.}
         history:
-          description: Its findings in the 48 epochs up to this one, as far as the node keeps them.
+          description: Its findings in those epochs, as far as the node keeps them.
           type: array
           items:
             additionalProperties: false
@@ -427,7 +445,7 @@ components:
           description: The latency model's knots. It is straight between them.
           type: array
           items: {required: [distance_km, fastest_ms, typical_ms, slow_ms], additionalProperties: {type: number}}
-      minProperties: 14
+      minProperties: 17
     Witness:
       type: object
       additionalProperties: false

@@ -36,12 +36,19 @@ std::optional<Parameters> match(std::string_view pattern, std::string_view path)
   return parameters;
 }
 
-// Nothing is unescaped here, since only a relay's id needs it. The path's own parameters prevail.
-void add_query(std::string_view query, Parameters& parameters) {
+// An answer that passed over a part of the query would be taken for the answer to all of it. Nothing is unescaped here.
+void add_query(const Route& route, std::string_view query, Parameters& parameters) {
   while (!query.empty()) {
     std::string_view value = take_until(query, '&');
+    if (value.empty()) continue;
     const std::string_view name = take_until(value, '=');
-    parameters.emplace(name, value);
+    if (std::ranges::count(route.query, name) == 0) {
+      throw HttpError(HttpStatus::kBadRequest, "query", "this route has no parameter {}: it takes {}",
+                      quoted_text(name), route.query.empty() ? "none" : fmt::to_string(fmt::join(route.query, ", ")));
+    }
+    if (!parameters.emplace(name, value).second) {
+      throw HttpError(HttpStatus::kBadRequest, "query", "{} is given twice", quoted_text(name));
+    }
   }
 }
 
@@ -91,7 +98,7 @@ HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
       refusal.headers.set("Allow", reads ? "GET, HEAD" : route.method);
       return refusal;
     }
-    add_query(query, *parameters);
+    add_query(route, query, *parameters);
     const std::shared_ptr<const NodeView> view = sources_.view();
     return route.handle({request, sources_, caches_, audience_, *view, std::move(*parameters)});
   }

@@ -5,6 +5,7 @@
 
 #include "api/render_cache.h"
 #include "explain/relay_health.h"
+#include "explain/spells.h"
 #include "log/receipt.h"
 #include "protocol/events.h"
 #include "protocol/view.h"
@@ -50,6 +51,7 @@ struct ApiCaches {
   std::shared_ptr<const Context> scheduled;
   AccountsSlot latest_accounts;
   AccountsSlot other_accounts;
+  Spells spells;  // Of the newest epoch that has been explained, so that an archive is read back only once.
 };
 
 // For one thread.

@@ -4,6 +4,7 @@
 #include "api/route.h"
 #include "api/verdict_text.h"
 #include "explain/epoch_accounts.h"
+#include "explain/relay_lookup.h"
 #include "explain/words.h"
 #include "http/client/url_text.h"
 
@@ -74,6 +75,12 @@ Json json_of(const PastFinding& past) {
           {"score", past.score_percent / 100.0}};
 }
 
+Json spell_of(const Account& account) {
+  constexpr std::array kBefore{"other-status", "not-enrolled", "no-verdict", "not-kept"};
+  if (!account.spell) return {};
+  return {{"since", account.spell->since}, {"before", kBefore.at(std::to_underlying(account.spell->before))}};
+}
+
 template <typename Item>
 Json json_of(const std::vector<Item>& items) {
   Json list = Json::array();
@@ -87,10 +94,11 @@ void begin_accounts(const Call& call, Epoch epoch, AccountsSlot& slot) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "this program cannot explain version {} of the rules",
                     state.rules.value);
   }
-  auto make = [&sources = call.sources](State start, const Bytes& block, const Bytes& verdict) {
+  auto make = [&sources = call.sources, known = call.caches.spells](State start, const Bytes& block,
+                                                                    const Bytes& verdict) {
     const auto begun_at = std::chrono::steady_clock::now();
     auto accounts = std::make_shared<const EpochAccounts>(sources.network, std::move(start), decode<Block>(block).body,
-                                                          decode<Verdict>(verdict), sources.archive);
+                                                          decode<Verdict>(verdict), sources.archive, known);
     return AccountsSlot::Made{std::move(accounts),
                               std::chrono::floor<Milliseconds>(std::chrono::steady_clock::now() - begun_at)};
   };
@@ -115,32 +123,48 @@ const EpochAccounts& accounts_of(const Call& call, Epoch epoch) {
   // The latest is made once an epoch, and outside the ration, which it would use up for everyone.
   if (std::exchange(slot.is_awaited, false) && !is_latest) call.caches.responses.charge(slot.made.get().work);
   if (slot.epoch != epoch) throw NotReady();  // Whoever asked for that one has a turn before it is replaced.
-  return *slot.made.get().accounts;
+  const EpochAccounts& accounts = *slot.made.get().accounts;
+  if (epoch > call.caches.spells.epoch) call.caches.spells = accounts.spells();
+  return accounts;
 }
 
-HttpResponse render(const Call& call, Epoch epoch, const std::string& id) {
+HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
   const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
   const AuditParameters& parameters = call.genesis().audit;
   std::optional<Account> account;
   Words words = words_for_incomplete(epoch);
+  Json sharers = Json::array();
   if (statement.complete) {
     const EpochAccounts& accounts = accounts_of(call, epoch);
-    account = accounts.account_of(id);
-    words = account ? words_for(*account) : words_for_stranger(epoch, accounts.admitted(id));
+    const std::vector<RelayIndex> relays = relays_called(accounts.roster(), name);
+    if (relays.empty()) {
+      words = words_for_stranger(epoch, !relays_called(accounts.admitted(), name).empty());
+    } else if (relays.size() == 1) {
+      words = words_for(account.emplace(accounts.account_of(relays.front())));
+    } else {
+      words = words_for_shared_address(relays.size());
+      const Verdict& verdict = accounts.verdict();
+      for (const RelayIndex each : relays) {
+        sharers.push_back(row_of(verdict.relays[each.value], verdict.findings[each.value]));
+      }
+    }
   }
   const Account& known = account.value_or(Account{});
-  return json_response({{"id", id},
+  return json_response({{"id", account ? account->relay.id : name},
                         {"network", call.sources.network->id},
                         {"epoch", epoch},
                         {"closed_at_ms", unix_ms(statement.closed_at)},
                         {"summary", words.summary},
                         {"advice", words.advice},
                         {"finding", account ? row_of(known.relay, known.finding) : Json()},
+                        {"at_address", std::move(sharers)},
+                        {"spell", spell_of(known)},
                         {"has_proof", has_proof(known)},
                         {"reported", known.reported},
                         {"witnesses", json_of(known.testimonies)},
                         {"rivals", json_of(known.rivals)},
                         {"group", group_of(known)},
+                        {"history_from", EpochAccounts::history_from(epoch)},
                         {"history", json_of(known.history)},
                         {"model", json_of(parameters.model.knots)}});
 }
@@ -149,7 +173,7 @@ HttpResponse explanation(const Call& call) {
   const Epoch epoch = call.epoch();
   const std::string id = url_unescaped(call.text("relay"));
   if (id.empty() || id.size() > kLongestId) {
-    throw HttpError(HttpStatus::kBadRequest, "relay", "an id has 1 to {} characters", kLongestId);
+    throw HttpError(HttpStatus::kBadRequest, "relay", "an id or address has 1 to {} characters", kLongestId);
   }
   if (epoch == call.view.last_complete) accounts_of(call, epoch);  // Even while the ration is used up.
   // There is no end to the ids that can be asked for, so none is current. The history shrinks as epochs are dropped.
@@ -160,7 +184,7 @@ HttpResponse explanation(const Call& call) {
 }  // namespace
 
 void add_explain_routes(Routes& routes) {
-  routes.push_back({"GET", "/v1/epochs/{epoch}/explanation", Audience::kPage, explanation});
+  routes.push_back({"GET", "/v1/epochs/{epoch}/explanation", Audience::kPage, explanation, {"relay"}});
 }
 
 }  // namespace driftway

@@ -51,7 +51,7 @@ HttpResponse partners(const Call& call) {
 }  // namespace
 
 void add_partner_routes(Routes& routes) {
-  routes.push_back({"GET", "/v1/epochs/{epoch}/partners", Audience::kLocal, partners});
+  routes.push_back({"GET", "/v1/epochs/{epoch}/partners", Audience::kLocal, partners, {"relay"}});
 }
 
 }  // namespace driftway

@@ -44,7 +44,8 @@ HttpResponse RenderCache::old(const std::string& name, bool rationed, const Rend
   evict();
   const SteadyTime started = clock_.now().steady;
   if (rationed && (rested_at_ > started + kMostRestOwed || old_bytes_ > kCapacityBytes)) {
-    throw HttpError(HttpStatus::kTooManyRequests, "epoch", "this node is busy with other old epochs or explanations");
+    throw HttpError(HttpStatus::kTooManyRequests, "epoch",
+                    "this node is busy with other old epochs, filters or explanations");
   }
   const auto charge_work = [&] {
     rested_at_ = std::max(rested_at_, started) + kTimePerWork * (clock_.now().steady - started);

@@ -85,7 +85,7 @@ HttpResponse ask(const Call& call) {
 
 void add_report_routes(Routes& routes) {
   routes.push_back({"POST", "/v1/reports", Audience::kLocal, submit});
-  routes.push_back({"GET", "/v1/epochs/{epoch}/reports/{relay}", Audience::kLocal, ask});
+  routes.push_back({"GET", "/v1/epochs/{epoch}/reports/{relay}", Audience::kLocal, ask, {"hash"}});
 }
 
 }  // namespace driftway

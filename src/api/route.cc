@@ -72,7 +72,7 @@ HttpResponse Call::sealed_resource(std::string_view name, const std::function<Ht
     rendered.headers.set("Driftway-Closed-At-Ms", std::to_string(statement.closed_at.time_since_epoch().count()));
     return brief(std::move(rendered));
   };
-  return cached(path, asked == view.last_complete, std::cref(render_with_headers));
+  return cached(path, asked == view.last_complete && !name.contains('?'), std::cref(render_with_headers));
 }
 
 HttpResponse Call::brief(HttpResponse response) const {

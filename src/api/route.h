@@ -33,6 +33,7 @@ struct Call {
   HttpResponse cached(const std::string& name, bool is_current, const RenderCache::Render& render) const;
 
   // Answers with something that is fixed once the request's epoch is sealed, rendering it only if it is not cached.
+  // There is no end to the queries that `name` may end in, so one that has a query is rationed as old epochs are.
   HttpResponse sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const;
 
   // Sets Cache-Control. Nothing is cached for long, since a relaunch gives every URL to another network.
@@ -44,6 +45,7 @@ struct Route {
   std::string path;  // With parameters in braces, as in docs/openapi.yaml.
   Audience audience;
   std::function<HttpResponse(const Call&)> handle;
+  std::vector<std::string_view> query;  // The parameters that `handle` applies. Any other is refused.
 };
 using Routes = std::vector<Route>;
 

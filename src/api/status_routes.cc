@@ -30,6 +30,20 @@ bool last_epoch_incomplete(const Call& call) {
   return seal && !seal->statement.complete;
 }
 
+std::string keys_run_elsewhere(const NodeView& view) {
+  std::vector<std::string> ids;
+  Epoch last;
+  for (const auto& [id, epoch] : view.signed_elsewhere) {
+    ids.push_back(id);
+    last = std::max(last, epoch);
+  }
+  return fmt::format(
+      "another node runs the key of {}, and last signed with it in epoch {}. The two stop each other's votes, so stop "
+      "for good the one that was replaced. This clears after two whole epochs with no such signature, also if the "
+      "cause was a disk that was rolled back",
+      short_list(ids), last.value);
+}
+
 // What its operator must see to. `status`, `doctor` and the alert all go by this list.
 std::vector<std::string> troubles(const Call& call) {
   const NodeView& view = call.view;
@@ -38,6 +52,7 @@ std::vector<std::string> troubles(const Call& call) {
   if (view.disk_hangs_for) {  // The rest of the view may be as old.
     return {fmt::format("its disk hangs: a write has not ended in {} s", view.disk_hangs_for->count())};
   }
+  if (!view.signed_elsewhere.empty()) found.push_back(keys_run_elsewhere(view));
   const RuleVersion needed = view.upgrade ? view.upgrade->version : view.rules;
   if (needed > call.sources.network->rules.newest()) {
     found.push_back(
@@ -60,6 +75,12 @@ std::vector<std::string> troubles(const Call& call) {
     found.emplace_back("the network has no verdict, since too few of its relays have measured each other");
   }
   return found;
+}
+
+// Partners answer only the address that the roster has, so the usual advice would send the operator to the firewall.
+std::string probe_warning(const NodeView& view) {
+  if (view.probe_warning.empty() || view.signed_elsewhere.empty()) return view.probe_warning;
+  return "its probes fall short, as is to be expected while another node runs its key";
 }
 
 HttpResponse status(const Call& call) {
@@ -95,7 +116,7 @@ HttpResponse status(const Call& call) {
       {"reports_held", view.reports_held},
       {"peers", view.peers},
       {"waiting_changes", view.waiting_changes},
-      {"probe_warning", view.probe_warning},
+      {"probe_warning", probe_warning(view)},
       {"counters", view.counters},
   });
 }
@@ -114,6 +135,7 @@ HttpResponse relays(const Call& call) {
                     {"health", to_string(relay.health)},
                     {"assessed", relay.is_assessed},
                     {"refused", relay.is_refused()},
+                    {"runs_elsewhere", call.view.signed_elsewhere.contains(relay.description.id)},
                     {"failing", relay.is_failing()},
                     {"removable", is_removable},
                     {"summary", summary},
@@ -158,6 +180,8 @@ HttpResponse metrics(const Call& call) {
   gauge("verdict_age_seconds", "Since the last complete epoch closed, or epoch 0 if there is none.",
         std::chrono::floor<Seconds>(time_without_new_verdict(call)).count());
   gauge("troubles", "What `status` would tell the operator to see to, apart from relays.", troubles(call).size());
+  gauge("relays_running_elsewhere", "Relays of this node whose keys another node has just signed with.",
+        view.signed_elsewhere.size());
   const std::vector<RelayHealth> hosted = call.sources.hosted();
   gauge("relays_failing", "Relays of this node that are not enrolled, or were judged and not verified.",
         std::ranges::count_if(hosted, &RelayHealth::is_failing));

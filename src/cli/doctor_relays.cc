@@ -39,6 +39,11 @@ class RelayChecks {
   Result listing(const RelayConfig& relay) const {
     const Entry entry{relay.description, read_key_file(relay.key_file).public_key()};
     if (relay.leaving) return result(Mark::kOk, "it is leaving");
+    if (runs_elsewhere(relay)) {
+      const bool is_listed = facts_.directory && facts_.directory->lists(entry);
+      return result(Mark::kFail, "another node runs this key too. The directory {} this node's address for it",
+                    is_listed ? "has" : "does not have");
+    }
     if (!facts_.directory) return result(Mark::kWarn, "its key is fine, but there is no directory to look it up in");
     if (!facts_.directory->lists(entry)) {
       return result(Mark::kFail, "the directory needs this id with key {} and address {}", to_hex(entry.key),
@@ -70,7 +75,7 @@ class RelayChecks {
       return result(facts_.is_behind ? Mark::kWarn : Mark::kFail,
                     "the point is on an island that the map lacks until the network moves to version 2");
     }
-    if (!facts_.running) return result(Mark::kOk, "the point is in its country");
+    if (!facts_.running || runs_elsewhere(relay)) return result(Mark::kOk, "the point is in its country");
     const Json* hosted = as_running(relay);
     if (hosted == nullptr) return result(Mark::kFail, "the node is running with other settings for it. Restart it");
     const auto summary = hosted->at("summary").get<std::string>();
@@ -92,6 +97,12 @@ class RelayChecks {
   // Null unless the running node has the relay as the file does.
   const Json* as_running(const RelayConfig& relay) const {
     return facts_.running ? facts_.running->find(facts_.config, relay) : nullptr;
+  }
+
+  // Its finding may then be the other machine's.
+  bool runs_elsewhere(const RelayConfig& relay) const {
+    const Json* hosted = as_running(relay);
+    return hosted != nullptr && hosted->value("runs_elsewhere", false);
   }
 
   bool hosts(const Json& id) const {

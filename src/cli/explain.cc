@@ -55,15 +55,34 @@ std::string witness_table(const Json& explanation, bool all) {
   if (const Json& rivals = explanation.at("rivals"); !rivals.empty()) {
     text += fmt::format(", and their votes for the claim over {}", words(rivals.front(), "place"));
   }
-  text += "\n      km  measured ms  its own ms        usual ms  weight  vote          relay\n";
+  text += "\n      km   witness ms    relay ms        usual ms  weight  vote          witness\n";
   for (const Json& witness : std::span(witnesses).first(shown)) text += witness_line(witness);
   if (shown < witnesses.size()) text += fmt::format("  and {} more, which --all shows\n", witnesses.size() - shown);
   return text;
 }
 
+// What is known of the epochs before those that the history lists. A node of an earlier release says less.
+std::string earlier_text(const Json& explanation) {
+  const auto first = explanation.at("history").front().at("epoch").get<std::uint32_t>();
+  if (first <= 1) return "";
+  const Json spell = explanation.value("spell", Json());
+  const Json& since = (spell.is_null() ? explanation.at("finding") : spell).at("since");
+  const std::string further = fmt::format("`--epoch {}` lists those that this node keeps", first - 1);
+  if (since.is_null() || since >= first) {
+    return explanation.value("history_from", first) == first
+               ? fmt::format("  before epoch {}: {}\n", first, further)
+               : fmt::format("  before epoch {}: no finding that this node keeps\n", first);
+  }
+  return fmt::format("  epoch {}{} to {}: {}; {}\n", since.dump(),
+                     !spell.is_null() && spell.at("before") == "not-kept" ? " or earlier" : "", first - 1,
+                     words(explanation.at("finding"), "status"), further);
+}
+
 // Runs of epochs with one finding, a line each.
-std::string history_text(const Json& history) {
-  std::string text = history.empty() ? "" : "\nHistory\n";
+std::string history_text(const Json& explanation) {
+  const Json& history = explanation.at("history");
+  if (history.empty()) return "";
+  std::string text = "\nHistory\n" + earlier_text(explanation);
   for (auto run = history.begin(); run != history.end();) {
     auto end = std::next(run);
     const auto follows = [&] { return number(*end, "epoch") == number(*std::prev(end), "epoch") + 1; };
@@ -78,12 +97,21 @@ std::string history_text(const Json& history) {
   return text;
 }
 
+std::string relays_at_address(const Json& explanation) {
+  std::string text;
+  for (const Json& relay : explanation.value("at_address", Json::array())) {
+    text += fmt::format("  {:<30}  {} {:?}\n", fmt::format("{} ({})", words(relay, "status"), words(relay, "reason")),
+                        words(relay, "claimed_country"), words(relay, "id"));
+  }
+  return text.empty() ? "" : "\n" + text;
+}
+
 std::string explanation_text(const Json& explanation, bool all) {
   std::string text = fmt::format("Relay {:?} in epoch {}, which closed at {}\n\n", words(explanation, "id"),
                                  explanation.at("epoch").dump(),
                                  utc_text(WallTime{Milliseconds{explanation.at("closed_at_ms").get<std::int64_t>()}}));
   for (const Json& sentence : explanation.at("summary")) text += wrapped("-", sentence);
-  text += witness_table(explanation, all) + history_text(explanation.at("history"));
+  text += relays_at_address(explanation) + witness_table(explanation, all) + history_text(explanation);
   text += "\nWhat the operator can do\n";
   for (const Json& sentence : explanation.at("advice")) text += wrapped("-", sentence);
   return text;

@@ -107,7 +107,7 @@ void add_explain(CLI::App& program) {
   const Command explain(program, kOperators, "explain", "Say why a relay is verified or not, and what to do about it",
                         run_explain);
   ExplainOptions& options = *explain.options;
-  explain.option("relay", options.relay, "ID", "The relay's id in Driftway's directory")->required();
+  explain.option("relay", options.relay, "RELAY", "Its id in Driftway's directory, or its IP address")->required();
   explain.option("--node", options.node, "URL", "Any address at which a node serves its page, instead of --config")
       ->excludes(explain.config(options.config));
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "audit/explanation.h"
+#include "explain/spells.h"
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "log/verdict.h"
@@ -47,6 +48,7 @@ struct Account {
   std::vector<std::string> dissenters;  // The ids of the group's.
   std::vector<std::string> absent;      // Likewise.
   std::vector<PastFinding> history;     // Oldest first, ending with this epoch.
+  std::optional<Spell> spell;           // Unless it is verified.
 };
 
 inline const Place& nearest_town(const Point& point) {

@@ -32,25 +32,26 @@ std::optional<Country> country_at(Position from, const Explanation::Rival& rival
 }  // namespace
 
 EpochAccounts::EpochAccounts(const std::shared_ptr<const Network>& network, State state, const Body& body,
-                             Verdict verdict, const Archive& archive)
+                             Verdict verdict, const Archive& archive, const Spells& known)
     : context_(network, std::move(state)),
       subjects_(context_.subjects()),
       measurements_(measurements_of(context_, body)),
       explainer_(context_.rules->explain(network->genesis.audit, subjects_, context_.schedule, measurements_, epoch())),
       verdict_(std::move(verdict)),
       reported_(slots_of(body[Section::kReports])),
-      histories_(subjects_.size()) {
+      histories_(subjects_.size()),
+      spells_(spells_of(verdict_, archive, known)) {
   require(verdict_.relays.size() == subjects_.size(), "the stored verdict is not that of the stored roster");
   read_history(archive);
   if (const auto next = archive.load<State>(Table::kState, epoch() + 1)) {
     for (const Relay& relay : next->roster) {
-      if (!find_relay(context_.state.roster, relay.id())) admitted_.insert(relay.id());
+      if (!find_relay(context_.state.roster, relay.id())) admitted_.push_back(relay);
     }
   }
 }
 
 void EpochAccounts::read_history(const Archive& archive) {
-  for (Epoch past = epoch() - std::min(epoch().value, kHistoryEpochs - 1); past <= epoch(); past = past + 1) {
+  for (Epoch past = history_from(epoch()); past <= epoch(); past = past + 1) {
     const std::optional<Verdict> verdict = archive.load<Verdict>(Table::kVerdict, past);
     for (std::size_t row = 0; verdict && row < verdict->relays.size(); ++row) {
       const Finding& finding = verdict->findings[row];
@@ -86,26 +87,25 @@ std::vector<Testimony> EpochAccounts::testimonies_on(RelayIndex relay,
   return testimonies;
 }
 
-std::optional<Account> EpochAccounts::account_of(std::string_view id) const {
-  const std::optional<RelayIndex> relay = find_relay(context_.state.roster, id);
-  if (!relay) return std::nullopt;
-  const Explanation seen = explainer_(*relay);
-  const Audited& audited = verdict_.relays[relay->value];
-  const Addresses& listed = context_.state.roster[relay->value].entry.description.addresses;
-  const Subject& subject = subjects_[relay->value];
+Account EpochAccounts::account_of(RelayIndex relay) const {
+  const Explanation seen = explainer_(relay);
+  const Audited& audited = verdict_.relays[relay.value];
+  const Addresses& listed = context_.state.roster[relay.value].entry.description.addresses;
+  const Subject& subject = subjects_[relay.value];
   const auto could_witness = [&](const Subject& other) {
     return &other != &subject && other.standing.witness && (other.families & subject.families) != 0;
   };
   Account account{.relay = audited,
-                  .finding = verdict_.findings[relay->value],
+                  .finding = verdict_.findings[relay.value],
                   .obstacle = seen.obstacle,
                   .withheld = listed.only(listed.families() ^ audited.addresses.families()),
                   .witness = seen.standing.witness,
-                  .reported = reported_.has(relay->value),
+                  .reported = reported_.has(relay.value),
                   .shares_family = std::ranges::any_of(subjects_, could_witness),
-                  .testimonies = testimonies_on(*relay, seen.ballots),
+                  .testimonies = testimonies_on(relay, seen.ballots),
                   .group = seen.group,
-                  .history = histories_[relay->value]};
+                  .history = histories_[relay.value]};
+  if (const auto spell = spells_.by_id.find(audited.id); spell != spells_.by_id.end()) account.spell = spell->second;
   for (const Explanation::Rival& rival : seen.rivals) {
     account.rivals.push_back({rival, country_at(account.relay.claim.position, rival)});
   }

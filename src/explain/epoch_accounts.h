@@ -4,8 +4,6 @@
 // then costs one tally, by the code of the epoch's own rules.
 #pragma once
 
-#include <set>
-
 #include "explain/account.h"
 #include "log/archive.h"
 
@@ -14,16 +12,20 @@ namespace driftway {
 class EpochAccounts {
  public:
   static constexpr std::uint32_t kHistoryEpochs = 48;
+  static Epoch history_from(Epoch last) { return last - std::min(last.value, kHistoryEpochs - 1); }
 
   // The epoch must be complete, and its rules must have `explain`. `archive` gives the history, and is not kept.
   EpochAccounts(const std::shared_ptr<const Network>& network, State state, const Body& body, Verdict verdict,
-                const Archive& archive);
+                const Archive& archive, const Spells& known = {});
   EpochAccounts(const EpochAccounts&) = delete;
   EpochAccounts& operator=(const EpochAccounts&) = delete;
 
   Epoch epoch() const { return context_.epoch(); }
-  std::optional<Account> account_of(std::string_view id) const;                  // Empty if it was not in the roster.
-  bool admitted(const std::string& id) const { return admitted_.contains(id); }  // To the next epoch's roster.
+  const Roster& roster() const { return context_.state.roster; }
+  const Roster& admitted() const { return admitted_; }  // Those that the next epoch's roster adds.
+  const Verdict& verdict() const { return verdict_; }
+  const Spells& spells() const { return spells_; }
+  Account account_of(RelayIndex relay) const;
 
  private:
   std::vector<Testimony> testimonies_on(RelayIndex relay, std::span<const Explanation::Ballot> ballots) const;
@@ -36,7 +38,8 @@ class EpochAccounts {
   Verdict verdict_;  // As sealed. In step with the roster.
   Bitmap reported_;
   std::vector<std::vector<PastFinding>> histories_;  // By relay.
-  std::set<std::string> admitted_;
+  Spells spells_;
+  Roster admitted_;
 };
 
 }  // namespace driftway

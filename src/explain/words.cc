@@ -73,6 +73,7 @@ class Narrator {
 
   Words tell() && {
     answer();
+    say_since_when();
     describe_proof();
     describe_group();
     count_witnesses();
@@ -284,6 +285,24 @@ class Narrator {
     advise("If they are right, it takes verified relays nearer to this one, or on other sides of it.");
   }
 
+  void say_since_when() {
+    if (!account_.spell) return;
+    const auto [status, since, before] = *account_.spell;
+    const auto tell_with = [&](std::string_view ending) {
+      say("It has been {} since epoch {}{}.", to_string(status), since.value, ending);
+    };
+    switch (before) {
+      case Spell::Before::kOtherStatus:
+        return tell_with("");
+      case Spell::Before::kNotEnrolled:
+        return tell_with(", and was not enrolled just before");
+      case Spell::Before::kFirstVerdict:
+        return tell_with(", which has this network's first verdict");
+      case Spell::Before::kNotKept:
+        return tell_with(" or earlier: this node does not keep the verdict before that, which an archive node does");
+    }
+  }
+
   void describe_proof() {
     if (finding_.status != Status::kVerified) return;
     const bool is_proved = has_proof(account_);
@@ -361,8 +380,17 @@ class Narrator {
     std::vector<std::pair<Country, int>> most_first(objectors.begin(), objectors.end());
     std::ranges::sort(most_first, {}, [](const auto& each) { return std::pair(-each.second, each.first); });
     std::vector<std::string> names;
-    names.reserve(most_first.size());
-    for (const auto& [country, number] : most_first) names.push_back(fmt::format("{} in {}", number, name_of(country)));
+    int elsewhere = 0;
+    for (const auto& [country, number] : most_first) {
+      if (names.size() + 1 < kMostNamed || most_first.size() == kMostNamed) {
+        names.push_back(fmt::format("{} in {}", number, name_of(country)));
+      } else {
+        elsewhere += number;
+      }
+    }
+    if (elsewhere > 0) {
+      names.push_back(fmt::format("{} in {} other countries", elsewhere, most_first.size() - names.size()));
+    }
     say("Witnesses who find it too {} for its claim: {}. Witnesses for it: {}.", speed, some_of(std::move(names)),
         count([](const Testimony& each) { return votes(each) && each.supports; }));
   }
@@ -447,10 +475,15 @@ Words words_for_stranger(Epoch epoch, bool admitted) {
     return {{fmt::format("Not audited yet: it joined in epoch {}, and is first measured in the next.", epoch.value)},
             {"Keep the node running. Its first finding comes after that epoch's close."}};
   }
-  return {{fmt::format("Not enrolled: the roster of epoch {} has no relay with this id.", epoch.value)},
-          {"Check the id, in which letter case matters.",
+  return {{fmt::format("Not enrolled: the roster of epoch {} has no relay with this id or address.", epoch.value)},
+          {"Check the address, or the id, in which letter case matters.",
            "A relay joins by itself while its node runs, once two thirds of the committee find its id, key and address "
            "in their copies of Driftway's directory. `driftway-audit doctor` checks your side of that."}};
+}
+
+Words words_for_shared_address(std::size_t relays) {
+  return {{fmt::format("{} relays have this address, and each has a finding of its own.", relays)},
+          {"Ask for one of them by its id."}};
 }
 
 Words words_for_incomplete(Epoch epoch) {

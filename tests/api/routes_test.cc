@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <regex>
+
 #include "api/log_tables.h"
 #include "api/route.h"
 #include "client/bundle.h"
@@ -112,7 +114,7 @@ TEST_F(RoutesTest, NothingOfAnEpochIsServedBeforeItsSeal) {
 TEST_F(RoutesTest, RenderingsAreSharedAndCacheable) {
   log.seal();
   HttpResponse numbered = get("/v1/epochs/0/verdict");
-  HttpResponse latest = get("/v1/epochs/latest/verdict?ignored=1");
+  HttpResponse latest = get("/v1/epochs/latest/verdict?");
   EXPECT_EQ(numbered.body.get(), latest.body.get());
   EXPECT_EQ(numbered.headers.get("Cache-Control"), "public, max-age=30");  // A relaunch counts from 0 again.
   EXPECT_EQ(latest.headers.get("Cache-Control"), "public, max-age=30");
@@ -301,6 +303,50 @@ TEST_F(RoutesTest, OtherOriginsMayReadThePublicRoutesAndTheirErrors) {
   const HttpResponse unchanged = open.answer({.target = "/v1/genesis", .if_none_match = "*"});
   EXPECT_EQ(unchanged.status, kNotModified);
   EXPECT_TRUE(unchanged.allows_other_origins);
+}
+
+TEST_F(RoutesTest, NoRouteIgnoresAQuery) {
+  log.seal();
+  for (const Route& route : all_routes()) {
+    const std::string path = std::regex_replace(route.path, std::regex("\\{\\w+\\}"), "0");
+    for (const char* query : {"?colour=red", "?epoch=0", "?&=", "?\xff"}) {
+      EXPECT_EQ(error_of(local.answer({std::string(route.method), path + query})), is(kBadRequest, "query")) << path;
+    }
+  }
+  EXPECT_THAT(*get("/v1/epochs/0/verdict.csv?Country=IS").body, HasSubstr("it takes country, status, basis"));
+  EXPECT_THAT(*get("/v1/epochs/0/verdict.csv?country=IS&country=DE").body, HasSubstr("given twice"));
+  EXPECT_EQ(error_of(get("/v1/epochs/0/verdict?country=IS")), is(kBadRequest, "query"));
+}
+
+TEST_F(RoutesTest, AQueryNarrowsTheVerdictsText) {
+  log.table.relays[1].claim.country = log.table.relays[2].claim.country = {{'I', 'S'}};
+  log.table.findings[1].basis = Basis::kOwnTown;
+  log.table.findings[2].status = Status::kRejected;
+  log.seal();
+  const Json all = json("/v1/epochs/latest/verdict.json")["relays"];
+  const auto rows = [&](const std::string& query) { return json("/v1/epochs/latest/verdict.json?" + query)["relays"]; };
+  EXPECT_EQ(rows("country=IS"), Json::array({all[1], all[2]}));
+  EXPECT_EQ(rows("status=verified&country=is"), Json::array({all[1]}));
+  EXPECT_EQ(rows("basis=own-town"), Json::array({all[1]}));
+  EXPECT_EQ(rows("country=IS%2CDE&status=rejected,verified"), all);
+  EXPECT_EQ(rows("country=SG"), Json::array());
+  EXPECT_EQ(std::ranges::count(*get("/v1/epochs/0/verdict.csv?country=DE").body, '\n'), 2);
+  EXPECT_EQ(json("/v1/epochs/0/verdict.geojson?country=DE")["features"].size(), 1);
+  for (const std::string query : {"country=", "country=UK", "country=IS,", "status", "status=good", "basis=none"}) {
+    EXPECT_EQ(error_of(get("/v1/epochs/0/verdict.csv?" + query)), is(kBadRequest, query.substr(0, query.find('='))));
+  }
+}
+
+TEST_F(RoutesTest, FiltersAreRationedAndSharedHoweverTheyAreSpelled) {
+  log.seal();
+  log.clock.step = Seconds{1};
+  const auto ask = [&](const std::string& query) {
+    return open.answer({.target = "/v1/epochs/latest/verdict.csv" + query});
+  };
+  EXPECT_EQ(ask("?country=is,de").headers.get("Content-Location"), "/v1/epochs/0/verdict.csv?country=DE,IS");
+  EXPECT_EQ(ask("?country=FR").status, kTooManyRequests);
+  EXPECT_EQ(ask("?country=DE,IS,DE").status, kOk);
+  EXPECT_EQ(ask("").status, kOk);
 }
 
 TEST_F(RoutesTest, MalformedRequestsNameTheField) {

@@ -28,6 +28,9 @@ Genesis made_up_genesis() {
   described(kLonely).claim = {{{'N', 'Z'}}, {-368, 1748}};
   genesis.founders[kLonely].standing = {};
   described(kHostile).id = kHostileId;
+  described(kOffline).addresses = parse_addresses("192.0.2.7 2001:db8::7");
+  described(kLiar).addresses = described(kMute).addresses = parse_addresses("192.0.2.8");
+  described(kLiar).probe_port = 4444;
   return genesis;
 }
 
@@ -401,6 +404,49 @@ TEST_F(ExplainTest, TheHistoryHasTheKeptEpochsUpToTheOneAskedFor) {
   };
   EXPECT_EQ(epochs("latest"), (std::vector{1, 3}));
   EXPECT_EQ(epochs("1"), std::vector{1});
+}
+
+TEST_F(ExplainTest, SinceWhenReachesBeyondTheHistory) {
+  while (view.epoch <= Epoch{EpochAccounts::kHistoryEpochs + 4}) close();
+  const Json explanation = explain(kMisplaced);
+  EXPECT_EQ(explanation["history_from"], 5);
+  EXPECT_EQ(explanation["spell"], (Json{{"since", 1}, {"before", "no-verdict"}}));
+  EXPECT_THAT(explanation["summary"].dump(), HasSubstr("rejected since epoch 1,"));
+
+  chain.archive.values.erase({Table::kVerdict, {2}});
+  const HttpResponse partial = Api(sources, Audience::kLocal).answer({.target = path(explanation["id"])});
+  EXPECT_THAT(*partial.body, HasSubstr("rejected since epoch 3 or earlier: this node does not keep"));
+}
+
+TEST_F(ExplainTest, ARelayIsFoundByItsAddress) {
+  for (const char* address :
+       {"192.0.2.7", "192.0.2.7:9001", "2001:db8::7", "2001:DB8:0::7", "[2001:db8::7]", "[2001:db8::7]:9001"}) {
+    EXPECT_EQ(explain(address), explain(kOffline)) << address;
+  }
+  for (const char* address : {"192.0.2.77", "192.0.2", "192.0.2.7:x", "[2001:db8::7", ":"}) {
+    EXPECT_THAT(explain(address)["summary"][0].dump(), HasSubstr("Not enrolled")) << address;
+  }
+}
+
+TEST_F(ExplainTest, RelaysThatShareAnAddressAreListedUnlessAPortTellsThemApart) {
+  const Json shared = explain("192.0.2.8");
+  EXPECT_THAT(shared["summary"][0].dump(), HasSubstr("2 relays have this address"));
+  EXPECT_EQ(shared["at_address"], Json::array({explain(kLiar)["finding"], explain(kMute)["finding"]}));
+  EXPECT_EQ(explain("192.0.2.8:9001")["at_address"], shared["at_address"]);
+  EXPECT_EQ(explain("192.0.2.8:4444"), explain(kLiar));
+}
+
+TEST(AccountWords, ObjectorsInManyCountriesAddUp) {
+  Account account = unverified_in_frankfurt(Reason::kContradicted);
+  account.testimonies.clear();
+  for (const std::string_view code : {"AT", "BE", "CH", "CZ", "DK", "ES", "FR", "IT"}) {
+    const Testimony objector{.partner = {.claim = {{{code[0], code[1]}}}},
+                             .heard = RoundTrip::of(Milliseconds{200}),
+                             .believed = true,
+                             .weight = 1};
+    account.testimonies.insert(account.testimonies.end(), 2, objector);
+  }
+  EXPECT_THAT(words_for(account).summary, Contains(HasSubstr("2 in Denmark and 6 in 3 other countries.")));
 }
 
 TEST_F(ExplainTest, AnEpochIsJudgedOnceAndStrangersAreRationed) {

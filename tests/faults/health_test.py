@@ -5,6 +5,7 @@ import json
 import re
 import select
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -42,6 +43,39 @@ class HealthTest(NetworkTest):
         promise(until(lambda: fails_with(victim, "status", "not sealed here"), 60), "status is content")
         victim.move_to_side(0)
         promise(until(lambda: victim.tool("status").returncode == 0), "status did not recover")
+
+    def test_a_dead_machine_that_comes_back_beside_its_replacement(self):
+        *others, dead = self.launch(5, epoch_seconds=4)
+        dead.stop(signal.SIGKILL)
+        spare = self.machine(founder=False)
+        shutil.rmtree(spare.folder)
+        shutil.copytree(dead.folder, spare.folder, ignore=shutil.ignore_patterns("data", "stamped"))
+        there, here = dead.addresses[0], spare.addresses[0]
+        spare.edit(there, here)
+        spare.directory_rows, dead.directory_rows = [row.replace(there, here) for row in dead.directory_rows], []
+        self.publish_directory()
+        spare.start("--recover")
+
+        def is_well_again():
+            self.assertNotIn("another node", str(spare.status().get("troubles")))
+            return spare.status().get("voting") and spare.tool("status").returncode == 0
+
+        need(is_well_again, "the replacement to vote")
+        dead.start()
+        promise(until(lambda: not spare.status()["voting"], 30), "the old machine was not noticed")
+        until_epoch = spare.epoch() + 4
+        need(lambda: dead.status().get("caught_up"), "the old machine to catch up")
+        while spare.epoch() < until_epoch:
+            for node in dead, spare:
+                promise(fails_with(node, "status", 'another node runs the key of "n5r0"'), f"{node.name}: status")
+                promise(gauge(node, "relays_running_elsewhere") == 1, f"{node.name}: the alert does not fire")
+        for node in dead, spare:
+            report = node.tool("doctor").stdout
+            promise(re.search(r"FAIL +listing.*another node runs", report) and "UDP" not in report, report)
+        promise(all(gauge(node, "relays_running_elsewhere") == 0 for node in others), "a bystander is alarmed")
+
+        dead.stop()
+        promise(until(lambda: spare.tool("status").returncode == 0 and spare.status()["voting"]), "it never clears")
 
     def test_a_joiner_that_only_its_own_directory_lists(self):
         members = self.launch(4, epoch_seconds=3)

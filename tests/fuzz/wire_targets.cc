@@ -133,6 +133,9 @@ void run_http(ByteView input) {
 std::vector<Bytes> http_seeds() {
   const Part report = History::get().log.load<Block>(Table::kBlock, {3}).value().body[Section::kReports].at(0);
   const std::string& id = History::get().network->genesis.founders.at(0).id();
+  const std::map<std::string_view, std::string> values{
+      {"from", "0"},        {"relay", id},          {"hash", to_hex(part_hash(report.bytes))},
+      {"country", "DE,IS"}, {"status", "verified"}, {"basis", "own-town"}};
   std::vector<Bytes> seeds;
   for (const Route& route : all_routes()) {
     for (const char* epoch : {"3", "latest"}) {
@@ -140,9 +143,10 @@ std::vector<Bytes> http_seeds() {
       for (const auto& [name, value] : {std::pair("{epoch}", epoch), {"{relay}", "0"}, {"{file}", "icon.svg"}}) {
         boost::replace_all(path, name, value);
       }
+      path += '?';
+      for (const std::string_view name : route.query) path += fmt::format("{}={}&", name, values.at(name));
       const std::string text =
-          fmt::format("{}\n{}?from=0&relay={}&hash={}\n\"tag\"\n{}", route.method, path, id,
-                      to_hex(part_hash(report.bytes)), route.method == "GET" ? "" : text_of(report.bytes));
+          fmt::format("{}\n{}\n\"tag\"\n{}", route.method, path, route.method == "GET" ? "" : text_of(report.bytes));
       seeds.push_back(with_head(true, bytes_of(text)));
     }
   }

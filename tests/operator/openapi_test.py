@@ -11,6 +11,8 @@ import yaml
 from operators import LOCAL_PORT, PUBLIC_PORT, OperatorTest
 
 DESCRIPTION = yaml.safe_load((Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
+QUERY_VALUES = {"from": "0", "relay": "ada", "hash": "0" * 64}
+QUERY_VALUES |= {"country": "DE,IS", "status": "verified", "basis": "own-town,other-places"}
 
 
 def unsigned_report(epoch: int) -> bytes:
@@ -20,9 +22,12 @@ def unsigned_report(epoch: int) -> bytes:
 class OpenApi(OperatorTest):
     def ask(self, path: str, method: str, epoch: object, port: int = LOCAL_PORT, **options: Any) -> Any:
         """Returns the response, once it has checked it against the description."""
-        target = path.format(epoch=epoch, relay=0, file="page.js") + f"?from=0&relay=ada&hash={'0' * 64}"
+        operation = DESCRIPTION["paths"][path]["get" if method == "head" else method]
+        names = [each["name"] for each in operation.get("parameters", []) if each["in"] == "query"]
+        query = "&".join(f"{name}={QUERY_VALUES[name]}" for name in names)
+        target = path.format(epoch=epoch, relay=0, file="page.js") + f"?{query}"
         response, body = self.operators[0].request(target, method.upper(), port, **options)
-        described = DESCRIPTION["paths"][path]["get" if method == "head" else method]["responses"]
+        described = operation["responses"]
         is_error = response.status >= 400
         expected = DESCRIPTION["components"]["responses"]["Error"] if is_error else described[str(response.status)]
         if "content" in expected and method != "head":

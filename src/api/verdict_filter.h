@@ -1,0 +1,26 @@
+// The query that narrows a verdict's text to some of its relays.
+#pragma once
+
+#include <set>
+
+#include "api/route.h"
+
+namespace driftway {
+
+class VerdictFilter {
+ public:
+  static std::vector<std::string_view> parameters() { return {"country", "status", "basis"}; }
+
+  explicit VerdictFilter(const Call& call);  // Throws HttpError.
+
+  std::string query() const;  // With its "?", and the same however the filter was spelled. Empty if all pass.
+  Verdict applied_to(Verdict verdict) const;
+
+ private:
+  // Each lets all pass if it is empty.
+  std::set<Country> countries_;
+  std::set<Status> statuses_;
+  std::set<Basis> bases_;
+};
+
+}  // namespace driftway
