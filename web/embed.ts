@@ -23,7 +23,7 @@ const [isoFile, outputFile] = process.argv.slice(2);
 const iso = (JSON.parse(readFileSync(isoFile, "utf8")) as Record<string, Record<string, string>[]>)["3166-1"];
 const isoNames = iso.map((each) => [
   each.alpha_2,
-  [each.name, each.common_name, each.official_name, each.alpha_3].filter(Boolean),
+  [each.alpha_3, each.name, each.common_name, each.official_name].filter(Boolean),
 ]);
 
 const { outputFiles, metafile } = buildSync({

@@ -3,12 +3,16 @@
 import http.server
 import json
 import os
+import shutil
 import subprocess
 import threading
+import time
 import unittest
+from pathlib import Path
 
-from operators import LOCAL_PORT, PUBLIC_PORT, Operator, OperatorTest, failure, run
+from operators import LOCAL_PORT, PUBLIC_PORT, SEED, Operator, OperatorTest, failure, run
 
+BROWSER_TESTS = Path(os.environ["BROWSER_TESTS"])
 HOSTILE_ID = '<img src=x onerror="alert(1)"> &amp; #?%41+`'
 
 
@@ -28,12 +32,14 @@ class Page(OperatorTest):
                 "PAGE": f"http://{ada.address}:{LOCAL_PORT}/",
                 "HOSTILE_ID": HOSTILE_ID,
             }
-            subprocess.run(["node", os.environ["BROWSER_TEST"]], env=os.environ | setting, check=True)
+            subprocess.run(["node", BROWSER_TESTS / "page.test.js"], env=os.environ | setting, check=True)
 
     def explain(self, ada: Operator, ben: Operator, absent: Operator) -> None:
         own = ["--config", ada.config]
         self.assertRegex(run("explain", "ada", *own).decode(), r'(?s)- Verified.*for +DE "ben".*History.*Nothing needs')
         self.assertRegex(run("explain", absent.name, *own).decode(), r"(?s)Unverified.*holds no report.*UDP.*doctor")
+        self.assertRegex(run("explain", f"{ben.address}:9001", *own).decode(), r'^Relay "ben"')
+        self.assertIn("unverified since epoch 1", " ".join(run("explain", absent.name, *own).decode().split()))
         self.assertIn("Not enrolled", run("explain", "nobody", *own).decode())
         self.assertIn("too few measurements", run("explain", "ada", "--epoch", 0, *own).decode())
         self.assertIn("not final", failure("explain", "ada", "--epoch", 1_000_000, *own))
@@ -42,6 +48,35 @@ class Page(OperatorTest):
         self.assertEqual(answer["finding"]["id"], HOSTILE_ID)
         self.assertIn("public_page", failure("explain", "ada", "--node", ada.public_url))
         self.assertEqual(ada.request("/", port=PUBLIC_PORT)[0].status, 404)
+
+    def test_a_relaunch_under_an_open_page(self) -> None:
+        ada, ben, *lost = self.found("ada", "ben", "cy", "dee")
+        for founder in self.operators:
+            founder.start("--new")
+        ada.wait_for("/v1/status", lambda status: status["last_complete"])
+        setting = os.environ | {"PAGE": f"http://{ada.address}:{LOCAL_PORT}/"}
+        browser = subprocess.Popen(["node", BROWSER_TESTS / "relaunch.test.js"], env=setting, stdout=subprocess.PIPE)
+        self.addCleanup(self.enterContext(browser).terminate)
+        self.assertEqual(browser.stdout and browser.stdout.readline(), b"open\n")
+
+        epoch = ada.json("/v1/status")["epoch"]
+        ada.wait_for("/v1/status", lambda status: status["epoch"] > epoch)
+        for founder in lost:
+            founder.stop(9)
+        for founder in (ada, ben):
+            founder.wait_for("/v1/status", lambda status: status["epoch"] > epoch and status["stage"] == "closed")
+        for founder in (ada, ben):
+            founder.stop()
+        survivors, successor = self.folder / "survivors.csv", self.folder / "successor.bin"
+        survivors.write_text(f"id,key,address\n{ada.directory_row}\n{ben.directory_row}\n")
+        now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+        sources = ["--genesis", self.genesis, "--directory", survivors, "--data", ada.data, ben.data]
+        run("relaunch", *sources, "--seed", SEED, "--first-close", now, "--out", successor)
+        for survivor in (ada, ben):
+            shutil.copy(successor, survivor.folder / "genesis.bin")
+            survivor.data.rename(survivor.folder / "old-data")
+            survivor.start("--new")
+        self.assertEqual(browser.wait(), 0)
 
     def test_a_strangers_node_cannot_write_to_the_terminal(self) -> None:
         answer = {"id": "x", "epoch": 1, "closed_at_ms": 0, "witnesses": [], "history": [], "advice": []}

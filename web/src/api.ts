@@ -3,6 +3,8 @@
 export const STATUSES = ["verified", "unverified", "rejected"] as const;
 export type Status = (typeof STATUSES)[number];
 
+export type Basis = "other-places" | "own-town" | null;
+
 export interface Place {
   lat: number;
   lon: number;
@@ -40,7 +42,7 @@ export interface Relay extends Place {
   country: string;
   status: Status;
   reason: string;
-  score: number;
+  basis: Basis;
 }
 export interface Verdict extends VerdictId {
   complete: boolean;
@@ -50,6 +52,7 @@ export interface Verdict extends VerdictId {
 }
 
 export interface Finding {
+  id: string;
   address: string;
   claimed_country: string;
   claimed_lat: number;
@@ -63,7 +66,7 @@ export interface Finding {
   since: number | null;
   margin: number;
   within_km: number | null;
-  basis: "other-places" | "own-town" | null;
+  basis: Basis;
 }
 
 export interface Expected {
@@ -106,34 +109,55 @@ export interface Explanation extends VerdictId {
   summary: string[];
   advice: string[];
   finding: Finding | null;
+  at_address: Finding[];
   has_proof: boolean;
   witnesses: Witness[];
   rivals: Rival[];
   group: Group | null;
+  history_from: number;
   history: { epoch: number; status: Status; reason: string; score: number }[];
   model: Expected[];
 }
 
 const LONGEST_RATION_MS = 15_000;
 const RETRY_MS = 1000;
-const PATIENCE_MS = 60_000;
+const PATIENCE_MS = 5000;
+const BAD_REQUEST = 400;
+const NOT_FOUND = 404;
 const TOO_MANY_REQUESTS = 429;
-const FINAL_ANSWERS = [400, 404];
 
 /** The node's own answer that it does not have something, as against a failure to ask it. */
 export class Missing extends Error {}
 
-async function exchange(path: string, patienceMs: number): Promise<[Response, string]> {
-  const signal = AbortSignal.timeout(patienceMs);
+/** No node would understand what the page's address asks for. */
+export class BadLink extends Error {}
+
+/** It gives up on silence, and not on length, so a slow line gets its answer and a dead one is soon tried again. */
+async function exchange(path: string): Promise<[Response, string]> {
+  const control = new AbortController();
+  let timer = 0;
+  const bePatient = (): void => {
+    clearTimeout(timer);
+    timer = window.setTimeout(() => control.abort(), PATIENCE_MS);
+  };
   try {
-    const response = await fetch(path, { signal, cache: "no-cache" });
-    return [response, await response.text()];
+    bePatient();
+    const response = await fetch(path, { signal: control.signal, cache: "no-cache" });
+    const watch = new TransformStream<Uint8Array, Uint8Array>({
+      transform(chunk, onward) {
+        bePatient();
+        onward.enqueue(chunk);
+      },
+    });
+    return [response, await new Response(response.body?.pipeThrough(watch)).text()];
   } catch {
-    throw new Error(signal.aborted ? "The node does not answer in time" : "The node cannot be reached");
+    throw new Error(control.signal.aborted ? "The node does not answer in time" : "The node cannot be reached");
+  } finally {
+    clearTimeout(timer);
   }
 }
 
-function parsed(text: string): { error?: { cause?: string } } | null {
+function parsed(text: string): { error?: { field?: string; cause?: string } } | null {
   try {
     return JSON.parse(text) as object | null;
   } catch {
@@ -142,28 +166,29 @@ function parsed(text: string): { error?: { cause?: string } } | null {
 }
 
 /** Waits out a node that is rationing its work. Whatever it throws has a sentence for the reader, less the full stop. */
-export async function get<Answer>(path: string, patienceMs = PATIENCE_MS): Promise<Answer> {
-  const giveUpAt = Date.now() + Math.min(patienceMs, LONGEST_RATION_MS);
+export async function get<Answer>(path: string): Promise<Answer> {
+  const giveUpAt = Date.now() + LONGEST_RATION_MS;
   for (;;) {
-    const [{ ok, status }, text] = await exchange(path, patienceMs);
+    const [{ ok, status }, text] = await exchange(path);
     const answer = parsed(text);
     if (ok && answer !== null) return answer as Answer;
     if (status !== TOO_MANY_REQUESTS || Date.now() > giveUpAt) {
       const cause = answer?.error?.cause;
       if (cause === undefined) throw new Error(`Something other than the node answers (HTTP ${status})`);
-      throw new (FINAL_ANSWERS.includes(status) ? Missing : Error)(cause.charAt(0).toUpperCase() + cause.slice(1));
+      if (status === BAD_REQUEST) throw new BadLink(`The link's ${answer?.error?.field} is wrong: ${cause}`);
+      throw new (status === NOT_FOUND ? Missing : Error)(cause.charAt(0).toUpperCase() + cause.slice(1));
     }
     await new Promise((resume) => setTimeout(resume, RETRY_MS));
   }
 }
 
 export async function getVerdict(epoch: string): Promise<Verdict> {
-  type Row = [string, string, string, number, number, Status, string, number];
+  type Row = [string, string, string, number, number, Status, string, number, Basis];
   const answer = await get<Omit<Verdict, "relays"> & { relays: Row[] }>(
     `v1/epochs/${encodeURIComponent(epoch)}/overview`,
   );
-  const relays = answer.relays.map(([id, address, country, lat, lon, status, reason, score]) => {
-    return { id, address, country, lat, lon, status, reason, score };
+  const relays = answer.relays.map(([id, address, country, lat, lon, status, reason, , basis]) => {
+    return { id, address, country, lat, lon, status, reason, basis };
   });
   return { ...answer, relays };
 }

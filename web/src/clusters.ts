@@ -1,5 +1,6 @@
 // Gathers the claims that would overlap on the screen, so that the map draws hundreds of marks and not thousands.
 import type { Place, Relay, Status } from "./api";
+import { type Grade, gradeOf } from "./basis";
 
 export type Counts = Record<Status, number>;
 
@@ -18,6 +19,12 @@ export interface Cluster extends Site {
 export function countsOf(relays: Relay[]): Counts {
   const counts = { verified: 0, unverified: 0, rejected: 0 };
   for (const relay of relays) ++counts[relay.status];
+  return counts;
+}
+
+export function gradesOf(relays: Relay[]): Record<Grade, number> {
+  const counts = { verified: 0, vouched: 0, unverified: 0, rejected: 0 };
+  for (const relay of relays) ++counts[gradeOf(relay)];
   return counts;
 }
 

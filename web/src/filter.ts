@@ -1,20 +1,36 @@
 // What the reader has narrowed the overview to. It lives in the page's address, so that it can be shared.
-import type { Place, Relay } from "./api";
+import { type Place, type Relay, STATUSES } from "./api";
+import { countryCalled } from "./countries";
 import { coordinates, counted } from "./format";
 import { currentQuery } from "./links";
 
 /** An empty field lets everything pass. `places` lists claimed points, as "50.1_8.7*52.4_4.9". */
 export type Filter = Record<"search" | "status" | "country" | "places", string>;
 
+const POINT = /^-?\d{1,2}(\.\d)?_-?\d{1,3}(\.\d)?$/;
+
+/** What a link gives that makes no sense is left out. */
 export function currentFilter(): Filter {
   const query = currentQuery();
   const field = (name: keyof Filter): string => query.get(name) ?? "";
   return {
     search: field("search"),
-    status: field("status"),
-    country: /^[A-Z]{2}$/.exec(field("country").toUpperCase())?.[0] ?? "",
-    places: field("places"),
+    status: STATUSES.find((status) => status === field("status").toLowerCase()) ?? "",
+    country: countryCalled(field("country")) ?? "",
+    places: field("places")
+      .split("*")
+      .every((place) => POINT.test(place))
+      ? field("places")
+      : "",
   };
+}
+
+/** A sentence for each part of the link that `currentFilter` leaves out. */
+export function filterProblems(): string[] {
+  const query = currentQuery();
+  return Object.entries(currentFilter())
+    .filter(([name, value]) => value === "" && query.get(name))
+    .map(([name]) => `The link's “${name}=${query.get(name)}” is not understood, so that filter is left out.`);
 }
 
 const placeOf = ({ lat, lon }: Place): string => `${lat}_${lon}`;

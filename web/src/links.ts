@@ -4,7 +4,8 @@ import { html } from "./dom";
 
 const NETWORK_DIGITS = 8;
 
-export const currentQuery = (): URLSearchParams => new URLSearchParams(location.hash.replace(/^#\/?/, ""));
+const queryOf = (address: string): URLSearchParams => new URLSearchParams(address.replace(/^#\/?/, ""));
+export const currentQuery = (): URLSearchParams => queryOf(location.hash);
 
 export function addressOf(fields: Record<string, string>): string {
   const query = new URLSearchParams(Object.entries(fields).filter(([, value]) => value !== "")).toString();
@@ -16,13 +17,14 @@ export function pinTo({ network, epoch }: VerdictId): Record<string, string> {
   return { epoch: String(epoch), network: network.slice(0, NETWORK_DIGITS) };
 }
 
-/** The current address with some fields changed. An empty value removes one. */
-export const amended = (change: Record<string, string>): string =>
-  addressOf({ ...Object.fromEntries(currentQuery()), ...change });
+/** An address with some fields changed. An empty value removes one. */
+export const amended = (change: Record<string, string>, address = location.hash): string =>
+  addressOf({ ...Object.fromEntries(queryOf(address)), ...change });
 
 /** Adds no step to the browser's history. */
 export function amendAddress(change: Record<string, string>): void {
   history.replaceState(history.state, "", amended(change));
+  dispatchEvent(new Event("addressamended"));
 }
 
 export function relayLink({ id }: { id: string }, verdict: VerdictId): HTMLElement {

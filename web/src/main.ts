@@ -1,14 +1,13 @@
 // Follows the node and the page's address, and shows the overview or one relay.
 import { get, getExplanation, getVerdict, Missing, type Progress, type Verdict, type VerdictId } from "./api";
 import { html, noteFocus } from "./dom";
-import { amendAddress, currentQuery, pinTo } from "./links";
+import { amendAddress, amended, currentQuery, pinTo } from "./links";
 import { linkFiles, Notices } from "./notices";
 import { Overview } from "./overview";
 import { Pulse } from "./pulse";
 import { relayIntro, relayPage } from "./relay-page";
 
 const POLL_MS = 3000;
-const POLL_PATIENCE_MS = 5000;
 const MOST_BOOKMARKS = 20;
 
 /** An address as the reader left it. A relay's page is kept whole, with its table's order and length. */
@@ -29,7 +28,7 @@ const bookmarks = new Map<string, Bookmark>();
 let progress: Progress | undefined;
 let verdict: Verdict | undefined; // The overview's, which is kept while a relay is shown.
 let shown: VerdictId | undefined; // Of the evidence on the screen.
-let overviewAddress = "#/";
+let overviewAddress = (history.state as { overviewAddress?: string } | null)?.overviewAddress ?? "#/"; // Outlasts a reload.
 let visit = { loading: false, failed: false }; // Replaced when the reader moves on, which tells a slow answer so.
 
 function drawNotices(): void {
@@ -51,6 +50,12 @@ function showRelay(...parts: Node[]): void {
   if (hadFocus) relayView.querySelector("h1")?.focus({ preventScroll: true });
 }
 
+/** The overview as the reader left it, but of the epoch that the relay's address names. */
+function wayBack(): string {
+  const [epoch, network] = ["epoch", "network"].map((name) => currentQuery().get(name) ?? "");
+  return epoch === verdict?.epoch.toString() ? overviewAddress : amended({ epoch, network }, overviewAddress);
+}
+
 /** The epoch to show: the address's, or else the node's newest. */
 const wantedEpoch = (): string | undefined => currentQuery().get("epoch") ?? progress?.verdict?.epoch.toString();
 
@@ -69,14 +74,14 @@ async function load(): Promise<void> {
     if ("relays" in answer) {
       overview.show((verdict = answer));
     } else {
+      showRelay(...relayPage(answer, wayBack()));
       amendAddress(pinTo(answer));
-      showRelay(...relayPage(answer, overviewAddress));
     }
     own.failed = false;
     notices.report();
   } catch (error) {
     if (own !== visit) return;
-    if (id !== null && !own.failed) showRelay(relayIntro(id, overviewAddress));
+    if (id !== null && !own.failed) showRelay(relayIntro(id, wayBack()));
     own.failed = true;
     notices.report(error as Error);
   }
@@ -89,7 +94,7 @@ function navigate(): void {
   const id = query.get("relay");
   const isReturn = history.state !== null || (id === null && overview.element.hidden);
   const bookmark = isReturn ? bookmarks.get(location.hash) : undefined;
-  history.replaceState("visited", "");
+  history.replaceState({ overviewAddress }, "");
   visit = { loading: false, failed: false };
   notices.report();
   overview.element.hidden = id !== null;
@@ -101,7 +106,7 @@ function navigate(): void {
     overview.show(verdict);
   } else {
     shown = bookmark?.relay?.shown;
-    const waiting = relayIntro(id, overviewAddress, html("p", { class: "quiet" }, "Gathering the evidence…"));
+    const waiting = relayIntro(id, wayBack(), html("p", { class: "quiet" }, "Gathering the evidence…"));
     relayView.replaceChildren(...(bookmark?.relay?.parts ?? [waiting]));
   }
   if (bookmarks.size > 0) (id === null ? overview.element : relayView).querySelector("h1")?.focus();
@@ -133,7 +138,7 @@ function forgetNetwork(): void {
 async function poll(): Promise<void> {
   try {
     const before = progress?.network;
-    progress = await get<Progress>("v1/progress", POLL_PATIENCE_MS);
+    progress = await get<Progress>("v1/progress");
     if (before !== undefined && before !== progress.network) forgetNetwork();
     pulse.hear(progress);
     drawNotices();

@@ -2,6 +2,7 @@
 import { html, svg } from "./dom";
 
 const disc = (r: number): string => `m${-r},0a${r},${r} 0 1 0 ${2 * r},0a${r},${r} 0 1 0 ${-2 * r},0`;
+const ring = (r: number): string => `${disc(r)}m${r},0${disc(r / 2)}`;
 const square = (r: number): string => `m${-0.87 * r},${-0.87 * r}h${1.74 * r}v${1.74 * r}h${-1.74 * r}z`;
 const triangle = (r: number): string => `m0,${-1.2 * r}l${1.2 * r},${2.1 * r}h${-2.4 * r}z`;
 const diamond = (r: number): string =>
@@ -19,6 +20,7 @@ function star(r: number): string {
 
 const SHAPES = {
   verified: disc,
+  vouched: ring,
   unverified: square,
   rejected: triangle,
   for: disc,

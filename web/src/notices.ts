@@ -1,5 +1,5 @@
 // What surrounds the evidence: why it is missing, the offer of a newer verdict, and the links to the verdict's files.
-import { Missing } from "./api";
+import { BadLink, Missing } from "./api";
 import { html, setText } from "./dom";
 import { amended } from "./links";
 
@@ -12,9 +12,11 @@ export class Notices {
 
   report(error?: Error): void {
     const prospect =
-      error instanceof Missing
-        ? "So this node cannot show the evidence that the link is to. Another node may have it."
-        : "The page will try again.";
+      error instanceof BadLink
+        ? "Check that it was copied whole."
+        : error instanceof Missing
+          ? "So this node cannot show the evidence that the link is to. Another node may have it."
+          : "The page will try again.";
     setText(this.trouble, error ? `${error.message}. ${prospect}` : "");
   }
 

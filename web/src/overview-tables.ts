@@ -1,34 +1,38 @@
-import { type Relay, STATUSES } from "./api";
-import { type Counts, countsOf, grouped } from "./clusters";
+import type { Relay } from "./api";
+import { basisOf, gradeOf, GRADES, statusBadge } from "./basis";
+import { type Counts, countsOf, gradesOf, grouped } from "./clusters";
 import { button, html, svg } from "./dom";
 import { countryName, percent, whole } from "./format";
-import { badge } from "./marks";
 import { type Column, Table } from "./table";
 
 export interface CountryRow extends Counts {
   code: string;
   relays: number;
+  proved: number; // Verified by other places.
 }
 
 export function countryRows(relays: Relay[]): CountryRow[] {
   return grouped(relays, ({ country }) => country).map((group) => ({
     code: group[0].country,
     relays: group.length,
+    proved: gradesOf(group).verified,
     ...countsOf(group),
   }));
 }
 
-function meter(share: number): HTMLElement {
+function meter({ relays, verified, proved }: CountryRow): HTMLElement {
+  const share = verified / relays;
   const bar = svg(
     "svg",
     { class: "meter wide", "aria-hidden": true },
-    svg("rect", { width: `${100 * share}%`, height: "100%" }),
+    svg("rect", { class: "vouched", width: `${100 * share}%`, height: "100%" }),
+    svg("rect", { class: "verified", width: `${(100 * proved) / relays}%`, height: "100%" }),
   );
   return html("span", {}, bar, html("span", { class: "share" }, percent(share)));
 }
 
 export function countryTable(choose: (code: string) => void): Table<CountryRow> {
-  const count = (title: string, field: keyof Counts | "relays", style = "number"): Column<CountryRow> => {
+  const count = (title: string, field: keyof Counts | "relays" | "proved", style = "number"): Column<CountryRow> => {
     return { title, style, key: (row) => row[field], cell: (row) => whole(row[field]) };
   };
   return new Table<CountryRow>(
@@ -43,12 +47,14 @@ export function countryTable(choose: (code: string) => void): Table<CountryRow> 
         title: "Verified",
         style: "number",
         key: (row) => row.verified / row.relays,
-        cell: (row) => meter(row.verified / row.relays),
+        cell: (row) => meter(row),
       },
+      count("By other places", "proved", "number wrapped"),
       count("Unverified", "unverified", "number wide"),
       count("Rejected", "rejected"),
     ],
     1,
+    "countries-by",
   );
 }
 
@@ -57,10 +63,11 @@ export function relayTable(link: (relay: Relay) => HTMLElement): Table<Relay> {
     [
       { title: "Relay", key: ({ id }) => id, cell: link },
       { title: "Claim", key: ({ country }) => countryName(country) },
-      { title: "Status", key: ({ status }) => STATUSES.indexOf(status), cell: ({ status }) => badge(status) },
+      { title: "Status", key: (relay) => GRADES.indexOf(gradeOf(relay)), cell: statusBadge },
       { title: "Reason", style: "wide", key: ({ reason }) => reason },
-      { title: "Score", style: "number wide", key: ({ score }) => score, cell: ({ score }) => percent(score) },
+      { title: "Basis", style: "wide", key: basisOf },
     ],
     0,
+    "relays-by",
   );
 }

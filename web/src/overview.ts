@@ -1,13 +1,13 @@
 // The front page: one verdict as figures, a map and two tables, which one filter narrows.
 import { STATUSES, type Verdict } from "./api";
 import { countsOf } from "./clusters";
-import { button, card, html } from "./dom";
-import { currentFilter, describePlaces, type Filter, filtered, placesOf } from "./filter";
+import { button, card, html, setText } from "./dom";
+import { currentFilter, describePlaces, type Filter, filtered, filterProblems, placesOf } from "./filter";
 import { counted, countryName, utc, whole } from "./format";
 import { amendAddress, amended, pinTo, relayLink } from "./links";
 import { badge } from "./marks";
 import { countryRows, countryTable, relayTable } from "./overview-tables";
-import { knowsCountry, searched } from "./search";
+import { searched } from "./search";
 import { WorldMap } from "./world-map";
 
 function headlines(verdict?: Verdict): [string, string] {
@@ -35,6 +35,11 @@ export class Overview {
     autocapitalize: "off",
   });
   private readonly found = html("p", { class: "quiet", role: "status" });
+  private readonly unfilter = button({ class: "button" }, () => {
+    this.narrow({ status: "", country: "", places: "" }, true);
+    this.relays.element.querySelector("a")?.focus();
+  });
+  private readonly problems = html("p", { class: "notice alarm", role: "alert" });
   private readonly countriesFound = html("p", { class: "quiet" });
   private readonly relays = relayTable((relay) => relayLink(relay, this.verdict!));
   private readonly countries = countryTable((country) => {
@@ -44,7 +49,7 @@ export class Overview {
   private readonly results = html(
     "div",
     { class: "columns results" },
-    card("Relays", this.found, this.relays.element),
+    card("Relays", this.found, this.unfilter, this.relays.element),
     card("Countries", this.countriesFound, this.countries.element),
   );
   private readonly map = new WorldMap(({ relays }) => {
@@ -68,6 +73,7 @@ export class Overview {
     this.element = html(
       "div",
       { class: "overview" },
+      this.problems,
       html(
         "div",
         { class: "intro" },
@@ -78,7 +84,11 @@ export class Overview {
       this.map.element,
       this.results,
     );
-    this.search.addEventListener("input", () => this.narrow({ search: this.search.value }));
+    addEventListener("addressamended", () => this.linkVerdict());
+    this.search.addEventListener("input", () => {
+      this.narrow({ search: this.search.value });
+      this.map.reveal();
+    });
     this.search.addEventListener("keydown", (event) => {
       if (event.key !== "Enter") return;
       event.preventDefault();
@@ -97,11 +107,12 @@ export class Overview {
   private draw(): void {
     const filter = currentFilter();
     const all = this.verdict?.relays ?? [];
-    const matches = searched(all, filter.search);
+    const { relays: matches, note } = searched(all, filter.search);
     const placed = filtered(matches, { country: filter.country, places: filter.places });
     const listed = filtered(placed, { status: filter.status });
     const counts = countsOf(placed);
-    if (this.verdict) this.permalink.href = amended(pinTo(this.verdict));
+    this.linkVerdict();
+    setText(this.problems, filterProblems().join(" "));
     for (const { status, figure, element } of this.tiles) {
       figure.textContent = whole(counts[status]);
       element.setAttribute("aria-pressed", String(filter.status === status));
@@ -117,15 +128,22 @@ export class Overview {
     // A country's row counts all its relays, or a search for a status would make every share 0 or 100%.
     const claimed = new Set(placed.map(({ country }) => country));
     const countries = countryRows(all.filter(({ country }) => claimed.has(country)));
-    const doubt = matches.length === 0 && !knowsCountry(filter.search) ? ". If that is a country, try its code" : "";
-    this.found.textContent =
+    const hidden = filter.search === "" ? 0 : matches.length - listed.length;
+    const count =
       listed.length === all.length
         ? `All ${whole(all.length)}`
-        : `${whole(listed.length)} of ${whole(all.length)} match${doubt}`;
+        : `${whole(listed.length)} of ${whole(all.length)} match`;
+    this.found.textContent = note === "" ? count : `${count}. ${note}`;
+    this.unfilter.hidden = hidden === 0;
+    this.unfilter.textContent = `Show ${whole(hidden)} more that the filters hide`;
     this.countriesFound.textContent = `${whole(countries.length)} claimed, with all their relays`;
     this.relays.show(listed);
     this.countries.show(countries);
     this.map.show(filtered(matches, { country: filter.country, status: filter.status }));
+  }
+
+  private linkVerdict(): void {
+    if (this.verdict) this.permalink.href = amended(pinTo(this.verdict));
   }
 
   private narrow(change: Partial<Filter>, reframe = false): void {

@@ -24,7 +24,7 @@ function verdictLines({ verdict, name }: Progress, now: number): HTMLElement {
 /** A node that lacks a verdict may only be cut off, so nothing is said of what the network has decided. */
 function epochLines(progress: Progress, now: number): HTMLElement {
   const { epoch, closes_at_ms, reports_held, roster_size } = progress;
-  if (!progress.caught_up) return lines("This node is not level with its peers", "There may be a newer verdict");
+  if (!progress.caught_up) return lines("This node is not level with its peers", "There may be a newer verdict", true);
   const left = closes_at_ms - now;
   const overdue = progress.time_ms - closes_at_ms > progress.deadline_ms;
   const made = lines(

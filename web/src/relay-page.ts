@@ -1,10 +1,11 @@
 // One relay: the node's explanation, laid out. The sentences are those that `driftway-audit explain` prints.
 import type { Explanation, Finding } from "./api";
+import { statusBadge } from "./basis";
 import { claimOf, compass, estimateOf } from "./compass";
 import { card, html } from "./dom";
 import { coordinates, counted, countryName, percent, utc, whole } from "./format";
 import { addressOf, pinTo, relayLink } from "./links";
-import { badge, glyph } from "./marks";
+import { glyph } from "./marks";
 import { plot } from "./plot";
 import { witnessTable } from "./witness-marks";
 
@@ -48,7 +49,7 @@ function adviceList(advice: string[]): HTMLElement {
   return html("ul", { class: "sentences" }, ...advice.map((sentence) => html("li", {}, ...pieces(sentence))));
 }
 
-function historyList({ id, network, epoch, history }: Explanation): HTMLElement {
+function historyList({ id, network, epoch, history, history_from }: Explanation): HTMLElement {
   const entries = history.flatMap((past, place) => {
     const skipped = place === 0 ? 0 : past.epoch - history[place - 1].epoch - 1;
     const gap = skipped === 0 ? [] : [html("li", { class: "quiet" }, `${counted(skipped, "epoch")} with no finding`)];
@@ -62,7 +63,20 @@ function historyList({ id, network, epoch, history }: Explanation): HTMLElement 
     if (past.epoch === epoch) link.setAttribute("aria-current", "true");
     return [...gap, html("li", {}, link)];
   });
+  const first = history[0].epoch;
+  if (first > 1) {
+    const href = addressOf({ relay: id, ...pinTo({ network, epoch: first - 1 }) });
+    const earlier = first === history_from ? html("a", { href }, "Earlier") : "No earlier finding is kept here";
+    entries.unshift(html("li", { class: "quiet" }, earlier));
+  }
   return html("ol", { class: "history" }, ...entries);
+}
+
+function relaysAtAddress(explanation: Explanation): HTMLElement {
+  const items = explanation.at_address.map((relay) =>
+    html("li", {}, relayLink(relay, explanation), " ", statusBadge(relay)),
+  );
+  return card("Relays at this address", html("ul", { class: "sentences" }, ...items));
 }
 
 /** Those who contradict the relay or its group, each a link to their side of it. */
@@ -117,12 +131,12 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
   const heading = html(
     "p",
     { class: "quiet" },
-    finding ? badge(finding.status) : "No finding",
+    finding ? statusBadge(finding) : "No finding",
     `${finding ? ` (${finding.reason})` : ""} in epoch ${explanation.epoch}, which closed at ${utc(explanation.closed_at_ms)}`,
   );
   const intro = relayIntro(id, back, heading, html("p", { class: "answer" }, answer));
   const advice = card("What the operator can do", adviceList(explanation.advice));
-  if (!finding) return [intro, advice];
+  if (!finding) return [intro, explanation.at_address.length > 0 ? relaysAtAddress(explanation) : advice];
 
   advice.append(html("h2", {}, "History, by epoch"), historyList(explanation));
   const question =
@@ -142,7 +156,7 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
     ...dispute(explanation),
     card(
       "Witnesses",
-      html("p", { class: "quiet" }, `${question} A pair counts at the slower of its two reports.`),
+      html("p", { class: "quiet" }, `${question} Both ends time a pair, and the slower time counts.`),
       witnessTable(explanation),
     ),
   ];

@@ -1,41 +1,49 @@
 // What the words in the search box mean.
 import { type Relay, STATUSES } from "./api";
+import { countriesLike, countryCalled, plain } from "./countries";
 import { countryName } from "./format";
 
-/** By code: a country's names in ISO 3166, which the node's sentences use, and last its code of three letters. */
-declare const ISO_NAMES: Record<string, string[] | undefined>;
-
-const plain = (text: string): string => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
-const namesOf = (code: string): string[] => [countryName(code), ...(ISO_NAMES[code] ?? [])].map(plain);
-const asName = (words: string): string => plain(words.trim()).replace(/^the /, "");
-
-/** The country with this code or whole name. The browser's tables also know codes that are not standard, such as UK. */
-function countryCalled(words: string): string | undefined {
-  const name = asName(words);
-  const code = /^[a-z]{2}$/.test(name) ? new Intl.Locale(`und-${name}`).region : undefined;
-  if (code !== undefined && countryName(code) !== code) return code;
-  return Object.keys(ISO_NAMES).find((each) => namesOf(each).slice(0, -1).includes(name));
+export interface Found {
+  relays: Relay[];
+  /** How the words were taken, where a reader could doubt it. */
+  note: string;
 }
 
-const namesStartingWith = (words: string) => (code: string) =>
-  namesOf(code).some((name) => ` ${name}`.includes(` ${asName(words)}`));
+/** A whole IP address, with or without a port, as the node writes it. */
+function addressIn(words: string): string | undefined {
+  const ipv4 = /^(\d+\.\d+\.\d+\.\d+)(:\d*)?$/.exec(words);
+  if (ipv4) return ipv4[1];
+  const ipv6 = `http://${words.startsWith("[") ? words : `[${words}]`}`;
+  return URL.canParse(ipv6) ? new URL(ipv6).hostname.slice(1, -1) : undefined;
+}
 
-/** If not, finding nothing does not show that a country has no relays. */
-export const knowsCountry = (words: string): boolean =>
-  countryCalled(words) !== undefined || Object.keys(ISO_NAMES).some(namesStartingWith(words));
+const addressesOf = (relay: Relay): string[] => relay.address.split(" ");
+const termsOf = ({ status, reason, basis }: Relay): string[] => [status, reason, basis ?? ""];
 
-/** A whole code, country or status finds just that, so that Oman is not in Romania, nor "verified" in "unverified". */
-export function searched(relays: Relay[], words: string): Relay[] {
+/**
+ * A whole address, country or term of the verdict finds just that, and the relay with that very id. So EST is not in
+ * "contested", nor "verified" in "unverified". Other words may be any part of an id, or the start of one of those.
+ */
+export function searched(relays: Relay[], words: string): Found {
   const sought = plain(words.trim());
-  if (sought === "") return relays;
+  const just = (fits: (relay: Relay) => boolean, note = ""): Found => {
+    return { relays: relays.filter((relay) => fits(relay) || plain(relay.id) === sought), note };
+  };
+  if (sought === "") return { relays, note: "" };
+  const address = addressIn(sought);
+  if (address !== undefined) return just((relay) => addressesOf(relay).includes(address));
   const country = countryCalled(words);
-  if (country !== undefined || STATUSES.some((status) => status === sought)) {
-    return relays.filter((relay) => relay.country === country || relay.status === sought || plain(relay.id) === sought);
-  }
-  const countries = [...new Set(relays.map((relay) => relay.country))].filter(namesStartingWith(words));
-  return relays.filter(
+  if (country !== undefined) return just((relay) => relay.country === country, `Taken as ${countryName(country)}.`);
+  const hasTerm = (relay: Relay): boolean => termsOf(relay).includes(sought);
+  if (STATUSES.some((status) => status === sought) || relays.some(hasTerm)) return just(hasTerm);
+
+  const countries = countriesLike(words);
+  const found = just(
     (relay) =>
       countries.includes(relay.country) ||
-      [plain(relay.id), relay.address, relay.status, relay.reason].some((text) => text.includes(sought)),
+      plain(relay.id).includes(sought) ||
+      [...addressesOf(relay), ...termsOf(relay)].some((text) => text.startsWith(sought)),
   );
+  const mayBeCountry = found.relays.length === 0 && /^[\p{L}\s.,'’-]+$/u.test(sought);
+  return mayBeCountry ? { relays: [], note: "If that is a country, try its code." } : found;
 }

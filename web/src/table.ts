@@ -1,6 +1,8 @@
-// A table that sorts by any column, and makes elements only for the rows that it shows.
+// A table that sorts by any column, and makes elements only for the rows that it shows. Its order is kept in the page's
+// address, as a column's title with a minus before it if the largest come first.
 import { button, type Child, html, noteFocus } from "./dom";
 import { whole } from "./format";
+import { amendAddress, currentQuery } from "./links";
 
 export interface Column<Row> {
   title: string;
@@ -20,11 +22,11 @@ export class Table<Row> {
   private readonly more = button({ class: "button more" }, () => this.showMore());
   private rows: Row[] = [];
   private limit = FIRST_ROWS;
-  private descending = false;
 
   constructor(
     private readonly columns: Column<Row>[],
-    private sortedBy: number,
+    private readonly firstSortedBy: number,
+    private readonly field: string,
   ) {
     this.headings = columns.map(({ title, style = "" }, index) =>
       html(
@@ -35,7 +37,6 @@ export class Table<Row> {
     );
     const table = html("table", {}, html("thead", {}, html("tr", {}, ...this.headings)), this.body);
     this.element = html("div", { tabindex: -1 }, html("div", { class: "scroll" }, table), this.more);
-    this.descending = this.isNumeric(sortedBy);
   }
 
   show(rows: Row[]): void {
@@ -47,9 +48,17 @@ export class Table<Row> {
     return this.columns[column].style?.includes("number") ?? false;
   }
 
+  private order(): { sortedBy: number; descending: boolean } {
+    const asked = currentQuery().get(this.field) ?? "";
+    const sortedBy = this.columns.findIndex(({ title }) => title === asked.replace(/^-/, ""));
+    if (sortedBy >= 0) return { sortedBy, descending: asked.startsWith("-") };
+    return { sortedBy: this.firstSortedBy, descending: this.isNumeric(this.firstSortedBy) };
+  }
+
   private sortBy(column: number): void {
-    this.descending = column === this.sortedBy ? !this.descending : this.isNumeric(column);
-    this.sortedBy = column;
+    const before = this.order();
+    const descending = column === before.sortedBy ? !before.descending : this.isNumeric(column);
+    amendAddress({ [this.field]: (descending ? "-" : "") + this.columns[column].title });
     this.draw();
   }
 
@@ -61,11 +70,12 @@ export class Table<Row> {
   }
 
   private draw(): void {
-    const { key } = this.columns[this.sortedBy];
-    const sign = this.descending ? -1 : 1;
+    const { sortedBy, descending } = this.order();
+    const { key } = this.columns[sortedBy];
+    const sign = descending ? -1 : 1;
     this.rows.sort((a, b) => sign * (Number(key(a) > key(b)) - Number(key(a) < key(b))));
     for (const heading of this.headings) heading.removeAttribute("aria-sort");
-    this.headings[this.sortedBy].setAttribute("aria-sort", this.descending ? "descending" : "ascending");
+    this.headings[sortedBy].setAttribute("aria-sort", descending ? "descending" : "ascending");
 
     const cells = (row: Row): Child[] =>
       this.columns.map((column) =>

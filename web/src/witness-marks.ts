@@ -37,7 +37,7 @@ export function witnessLegend(): HTMLElement[] {
 export function witnessTable(explanation: Explanation): HTMLElement {
   const table = new Table<Witness>(
     [
-      { title: "Relay", key: ({ id }) => id, cell: (witness) => relayLink(witness, explanation) },
+      { title: "Witness", key: ({ id }) => id, cell: (witness) => relayLink(witness, explanation) },
       { title: "Claim", style: "wide", key: ({ country }) => countryName(country) },
       {
         title: "Distance",
@@ -45,8 +45,13 @@ export function witnessTable(explanation: Explanation): HTMLElement {
         key: (row) => row.distance_km,
         cell: (row) => `${whole(row.distance_km)} km`,
       },
-      { title: "Measured", style: "number", key: (row) => row.rtt_ms ?? Infinity, cell: measured },
-      { title: "Its own report", style: "number", key: (row) => row.own_rtt_ms ?? Infinity, cell: reported },
+      { title: "Witness measured", style: "number wrapped", key: (row) => row.rtt_ms ?? Infinity, cell: measured },
+      {
+        title: "This relay measured",
+        style: "number wrapped",
+        key: (row) => row.own_rtt_ms ?? Infinity,
+        cell: reported,
+      },
       {
         title: "Usual",
         style: "number wide",
@@ -61,7 +66,9 @@ export function witnessTable(explanation: Explanation): HTMLElement {
       },
     ],
     6,
+    "witnesses-by",
   );
   table.show(explanation.witnesses);
+  table.element.classList.add("witnesses");
   return table.element;
 }

@@ -2,11 +2,13 @@
 import { geoNaturalEarth1, geoPath } from "d3-geo";
 import { select } from "d3-selection";
 import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
-import { type Relay, STATUSES } from "./api";
-import { type Cluster, clustersOf, countsOf, grouped, type Site } from "./clusters";
+import type { Relay } from "./api";
+import { GRADE_NAMES, GRADES } from "./basis";
+import { type Cluster, clustersOf, gradesOf, grouped, type Site } from "./clusters";
 import { button, html, svg, whenSized } from "./dom";
 import { borders, type Detail, pointOf } from "./earth";
 import { coordinates, whole } from "./format";
+import { amendAddress, currentQuery } from "./links";
 import { badge, mark } from "./marks";
 
 const MOST_ZOOM = 60;
@@ -20,6 +22,9 @@ const PANS: Partial<Record<string, [number, number]>> = {
   ArrowDown: [0, -1],
 };
 const ZOOMS: Partial<Record<string, number>> = { "+": 2, "=": 2, "-": 0.5 };
+/** Where a cluster's marks go, the commonest first. */
+// prettier-ignore
+const RIM_PLACES = [[0, 0], [1, 0.7], [-1, 0.7], [0, -1.2]];
 const INHABITED = {
   type: "MultiPoint" as const,
   coordinates: [
@@ -51,6 +56,8 @@ export class WorldMap {
   private detail?: Detail;
   private width = 0;
   private height = 0;
+  private view?: string; // The address's `map`, as it was last read or written: zoom, latitude and longitude.
+  private isFollowing = false;
 
   constructor(private readonly choose: (cluster: Cluster) => void) {
     this.element = html(
@@ -66,11 +73,14 @@ export class WorldMap {
       html(
         "figcaption",
         {},
-        ...STATUSES.map((status) => badge(status)),
+        ...GRADES.map((grade) => badge(grade, GRADE_NAMES[grade])),
         "Marks are at the claimed places, and grow with the number of relays. Choose one to list them.",
       ),
     );
-    this.zoomer.filter((event: Event) => this.isForMap(event)).on("zoom", () => this.draw());
+    this.zoomer
+      .filter((event: Event) => this.isForMap(event))
+      .on("zoom", () => this.draw())
+      .on("end", () => this.noteView());
     this.selection.call(this.zoomer);
     this.canvas.addEventListener("keydown", (event) => this.press(event));
     whenSized(this.canvas, (width, height) => this.resize(width, height));
@@ -84,7 +94,13 @@ export class WorldMap {
         const [x, y] = this.projection(pointOf(group[0])) ?? [0, 0];
         return { x, y, relays: group };
       });
+    this.followAddress();
     this.draw();
+  }
+
+  /** Zooms out if none of the relays is in sight. */
+  reveal(): void {
+    if (this.marks.childElementCount === 0) this.frame([]);
   }
 
   /** Zooms to these relays, or to the world if there are none. */
@@ -99,6 +115,27 @@ export class WorldMap {
       Math.min(0.7 * Math.min(this.width / (right - left), this.height / (bottom - top)), MOST_FITTED_ZOOM),
     );
     this.zoomer.translateTo(this.selection, (left + right) / 2, (top + bottom) / 2);
+  }
+
+  private noteView(): void {
+    if (this.isFollowing) return;
+    const view = zoomTransform(this.canvas);
+    const [lon, lat] = this.projection.invert?.(view.invert([this.width / 2, this.height / 2])) ?? [0, 0];
+    this.view = view.k === 1 ? "" : [view.k, lat, lon].map((value) => Number(value.toFixed(3))).join("_");
+    amendAddress({ map: this.view });
+  }
+
+  private followAddress(): void {
+    const view = currentQuery().get("map") ?? "";
+    if (this.width === 0 || view === this.view) return;
+    const [k, lat, lon] = (this.view = view).split("_").map(Number);
+    this.isFollowing = true;
+    this.zoomer.transform(this.selection, zoomIdentity);
+    if (Number.isFinite(k + lat + lon)) {
+      this.zoomer.scaleTo(this.selection, k);
+      this.zoomer.translateTo(this.selection, ...(this.projection([lon, lat]) ?? [0, 0]));
+    }
+    this.isFollowing = false;
   }
 
   /** A plain wheel, and one finger on the whole world, scroll the page. */
@@ -119,7 +156,7 @@ export class WorldMap {
 
   private resize(width: number, height: number): void {
     if (width === this.width && height === this.height) return;
-    [this.width, this.height, this.detail] = [width, height, undefined];
+    [this.width, this.height, this.detail, this.view] = [width, height, undefined, undefined];
     this.projection.fitSize([width, height], INHABITED);
     const [west, east] = [-180, 180].map((lon) => this.projection([lon, 0])?.[0] ?? 0);
     const spare = Math.max(-west, east - width, 0);
@@ -159,12 +196,12 @@ export class WorldMap {
     this.marks.replaceChildren(...clustersOf(visible, 25 * size).map((cluster) => this.drawCluster(cluster, size)));
   }
 
-  /** The commonest status is at the place itself, and the others are on its rim. */
+  /** The commonest grade is at the place itself, and the others are on its rim. */
   private drawCluster(cluster: Cluster, size: number): SVGElement {
-    const counts = countsOf(cluster.relays);
-    const present = STATUSES.filter((status) => counts[status] > 0).sort((a, b) => counts[b] - counts[a]);
-    const radii = present.map((status) => size * (1.2 + 1.7 * counts[status] ** 0.28));
-    const tip = present.map((status) => `${whole(counts[status])} ${status}`).join(", ");
+    const counts = gradesOf(cluster.relays);
+    const present = GRADES.filter((grade) => counts[grade] > 0).sort((a, b) => counts[b] - counts[a]);
+    const radii = present.map((grade) => size * (1.2 + 1.7 * counts[grade] ** 0.28));
+    const tip = present.map((grade) => `${whole(counts[grade])} ${GRADE_NAMES[grade]}`).join("; ");
     const target = (name: string): SVGElement => {
       const made = svg("g", { class: name }, svg("title", {}, `Near ${coordinates(cluster.centre)}: ${tip}`));
       made.addEventListener("click", () => this.choose(cluster));
@@ -172,10 +209,11 @@ export class WorldMap {
     };
     const group = target("cluster");
     group.append(svg("circle", { cx: cluster.x, cy: cluster.y, r: 12.5 * size, fill: "transparent" }));
-    present.forEach((status, index) => {
-      const away = index === 0 ? 0 : 0.75 * radii[0] + 0.45 * radii[index];
+    present.forEach((grade, index) => {
+      const away = 0.75 * radii[0] + 0.45 * radii[index];
       const layer = index === 0 ? group : this.rims.appendChild(target("rim"));
-      layer.append(mark(status, cluster.x + (index === 1 ? away : -away), cluster.y + 0.7 * away, radii[index]));
+      const [right, down] = RIM_PLACES[index];
+      layer.append(mark(grade, cluster.x + right * away, cluster.y + down * away, radii[index]));
     });
     return group;
   }

@@ -30,6 +30,7 @@ export async function visit(options: BrowserContextOptions, use: (page: Page) =>
     await use(page);
     assert.deepEqual(faults, []);
   } finally {
+    await page.unrouteAll({ behavior: "ignoreErrors" });
     await page.close();
   }
 }

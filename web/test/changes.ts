@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page, Route } from "playwright-core";
 import { drawn, newerVerdict, openOverview, PAGE, relays, visit } from "./browser";
+import { openWith, row } from "./world";
 
 const FAILURES: [name: string, answer: (route: Route) => unknown, alarm: string][] = [
   ["a stopped node", (route) => route.abort("connectionrefused"), "The node cannot be reached"],
@@ -50,18 +51,12 @@ async function newVerdict(page: Page): Promise<void> {
 
 /** The verdict, with many more claims over Europe, and some that a search could confuse. */
 async function openWorld(page: Page): Promise<void> {
-  const row = (id: string, country: string, lat: number, lon: number, status = "verified") => {
-    return [id, "192.0.2.1", country, lat, lon, status, "", 1];
-  };
   const rows = [
     ...Array.from({ length: 400 }, (_, at) => row(`r${at}`, "DE", 36 + (at % 20) * 1.5, Math.floor(at / 20) * 2)),
     ...["IS", "US", "AT", "GB", "UA", "RU", "RO", "CZ", "NL"].map((code) => row(`in-${code}`, code, 0, -30)),
-    row("liar", "DE", 0, -30, "rejected"),
+    row("liar", "DE", 0, -30, { status: "rejected", basis: null }),
   ];
-  await page.route("**/overview", async (route) => {
-    await route.fulfill({ json: { ...((await (await route.fetch()).json()) as object), relays: rows } });
-  });
-  await openOverview(page);
+  await openWith(page, rows);
 }
 
 async function searches(page: Page): Promise<void> {
@@ -71,7 +66,6 @@ async function searches(page: Page): Promise<void> {
     assert.deepEqual(await relays(page).allInnerTexts(), [id]);
     assert.ok((await relays(page).boundingBox())!.y < page.viewportSize()!.height);
   }
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
 async function countries(page: Page): Promise<void> {
@@ -88,21 +82,20 @@ async function countries(page: Page): Promise<void> {
     assert.deepEqual(await relays(page).allInnerTexts(), [`in-${code}`]);
   }
   await page.getByRole("searchbox").fill("Oman");
-  await page.getByText(/^0 of 410 match$/).waitFor();
+  await page.getByText("0 of 410 match. Taken as Oman.").waitFor();
   await page.getByRole("searchbox").fill("Persia");
   await page.getByText("try its code").waitFor();
 
   const rows = page.getByRole("region", { name: "Countries" }).locator("tbody tr");
   await page.goto(`${PAGE}#/?country=de&search=verified`);
   await page.getByText("400 of 410 match").waitFor();
-  assert.match((await rows.allInnerTexts()).join("|"), /^Germany\s+401\s+99%\s+0\s+1$/);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.match((await rows.allInnerTexts()).join("|"), /^Germany\s+401\s+99%\s+400\s+0\s+1$/);
 }
 
 async function dates(page: Page): Promise<void> {
   await page.goto(`${PAGE}#/?epoch=0`);
   await page.getByRole("heading", { name: "Epoch 0 has no verdict" }).waitFor();
-  await page.goto(`${PAGE}#/?epoch=abc`);
+  await page.goto(`${PAGE}#/?epoch=1000000`);
   await page.getByRole("alert").getByText("cannot show the evidence").waitFor();
   await page.goto(`${PAGE}#/?epoch=1`);
   await page.getByText(/In epoch 1, which closed at \d{4}-.* UTC/).waitFor();
@@ -114,7 +107,6 @@ async function dates(page: Page): Promise<void> {
     await route.fulfill({ json: { ...((await (await route.fetch()).json()) as object), network: "ab".repeat(32) } });
   });
   await page.getByRole("heading", { name: "Waiting for a verdict" }).waitFor();
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
 async function evidence(page: Page): Promise<void> {
@@ -136,16 +128,14 @@ async function evidence(page: Page): Promise<void> {
   await page.reload();
   await page.getByText("2 epochs with no finding").waitFor();
   assert.doesNotMatch(await page.locator(".facts").innerText(), /Within|have to lie/);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
 async function marks(page: Page): Promise<void> {
   await openWorld(page);
   const mark = page.locator(".cluster").nth(3);
-  const count = /(\d+) verified$/.exec((await mark.textContent()) ?? "")?.[1];
+  const count = /(\d+) verified by other places$/.exec((await mark.textContent()) ?? "")?.[1];
   await mark.dispatchEvent("click");
   assert.equal(await page.getByText(/of 410 match/).innerText(), `${count} of 410 match`);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
 async function disputes(page: Page): Promise<void> {
@@ -161,7 +151,6 @@ async function disputes(page: Page): Promise<void> {
   await page.reload();
   await page.getByText("are absent now").waitFor();
   assert.deepEqual(await page.locator(".dissenters a").allInnerTexts(), group.absent);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 }
 
 export async function testChanges(): Promise<void> {

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { browser, drawn, newerVerdict, openOverview, PAGE, relays, tabTo, visit } from "./browser";
 import { testChanges } from "./changes";
+import { testFinding } from "./finding";
 
 const HOSTILE_ID = process.env.HOSTILE_ID ?? assert.fail("HOSTILE_ID must be one relay's id");
 const PUBLIC_PAGE = process.env.PUBLIC_PAGE ?? assert.fail("PUBLIC_PAGE must be a node's public address");
@@ -17,7 +18,7 @@ await test("the overview has the figures, and each status has its own shape", ()
     await openOverview(page);
     assert.equal(await page.locator("h1").innerText(), "4 of 5 relays verified");
     assert.match(await page.locator("#pulse").innerText(), /Newest verdict: epoch \d+, \d+ s old.*of 5 reports/s);
-    assert.match(await page.getByRole("row", { name: /^Germany/ }).innerText(), /Germany\s+5\s+80%\s+1\s+0/);
+    assert.match(await page.getByRole("row", { name: /^Germany/ }).innerText(), /Germany\s+5\s+80%\s+\d\s+1\s+0/);
     const outlines = await page
       .locator(".tile .mark")
       .evaluateAll((marks) => marks.map((mark) => mark.getAttribute("d")));
@@ -142,5 +143,6 @@ await test("all text has a contrast of 4.5, in both schemes", async () => {
   }
 });
 
+await testFinding();
 await testChanges();
 await browser.close();
