@@ -439,8 +439,8 @@ components:
           type: array
           items:
             additionalProperties: false
-            properties: {epoch: *whole, status: *status, reason: {type: string}, score: *share}
-            minProperties: 4
+            properties: {epoch: *whole, status: *status, reason: {type: string}, score: *share, basis: *basis}
+            minProperties: 5
         model:
           description: The latency model's knots. It is straight between them.
           type: array

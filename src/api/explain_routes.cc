@@ -72,7 +72,8 @@ Json json_of(const PastFinding& past) {
   return {{"epoch", past.epoch},
           {"status", to_string(past.status)},
           {"reason", to_string(past.reason)},
-          {"score", past.score_percent / 100.0}};
+          {"score", past.score_percent / 100.0},
+          {"basis", basis_or_null(past.basis)}};
 }
 
 Json spell_of(const Account& account) {

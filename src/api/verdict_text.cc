@@ -99,7 +99,7 @@ std::string verdict_as_overview(const Verdict& verdict) {
             Json::array({relay.id, to_string(relay.addresses), relay.claim.country.text(),
                          degrees(relay.claim.position.latitude_tenths), degrees(relay.claim.position.longitude_tenths),
                          to_string(finding.status), to_string(finding.reason), finding.score_percent / 100.0,
-                         finding.basis == Basis::kNone ? Json() : Json(to_string(finding.basis))}));
+                         basis_or_null(finding.basis)}));
       });
 }
 

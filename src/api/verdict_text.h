@@ -9,6 +9,7 @@
 namespace driftway {
 
 inline double degrees(std::int16_t tenths) { return tenths / 10.0; }
+inline Json basis_or_null(Basis basis) { return basis == Basis::kNone ? Json() : Json(to_string(basis)); }
 Json row_of(const Audited& relay, const Finding& finding);
 
 std::string verdict_as_csv(const Verdict& verdict);

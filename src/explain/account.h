@@ -32,6 +32,7 @@ struct PastFinding {
   Status status{};
   Reason reason{};
   std::uint8_t score_percent = 0;
+  Basis basis{};
 };
 
 struct Account {

@@ -56,7 +56,8 @@ void EpochAccounts::read_history(const Archive& archive) {
     for (std::size_t row = 0; verdict && row < verdict->relays.size(); ++row) {
       const Finding& finding = verdict->findings[row];
       if (const auto relay = find_relay(context_.state.roster, verdict->relays[row].id)) {
-        histories_[relay->value].push_back({past, finding.status, finding.reason, finding.score_percent});
+        histories_[relay->value].push_back(
+            {past, finding.status, finding.reason, finding.score_percent, finding.basis});
       }
     }
   }

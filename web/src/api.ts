@@ -115,7 +115,7 @@ export interface Explanation extends VerdictId {
   rivals: Rival[];
   group: Group | null;
   history_from: number;
-  history: { epoch: number; status: Status; reason: string; score: number }[];
+  history: { epoch: number; status: Status; reason: string; score: number; basis: Basis }[];
   model: Expected[];
 }
 

@@ -28,7 +28,12 @@ function meter({ relays, verified, proved }: CountryRow): HTMLElement {
     svg("rect", { class: "vouched", width: `${100 * share}%`, height: "100%" }),
     svg("rect", { class: "verified", width: `${(100 * proved) / relays}%`, height: "100%" }),
   );
-  return html("span", {}, bar, html("span", { class: "share" }, percent(share)));
+  return html(
+    "span",
+    {},
+    bar,
+    html("span", { class: 2 * proved < verified ? "share vouched" : "share" }, percent(share)),
+  );
 }
 
 export function countryTable(choose: (code: string) => void): Table<CountryRow> {
@@ -49,7 +54,7 @@ export function countryTable(choose: (code: string) => void): Table<CountryRow> 
         key: (row) => row.verified / row.relays,
         cell: (row) => meter(row),
       },
-      count("By other places", "proved", "number wrapped"),
+      count("By other places", "proved", "number wrapped wide"),
       count("Unverified", "unverified", "number wide"),
       count("Rejected", "rejected"),
     ],

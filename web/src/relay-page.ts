@@ -1,6 +1,6 @@
 // One relay: the node's explanation, laid out. The sentences are those that `driftway-audit explain` prints.
 import type { Explanation, Finding } from "./api";
-import { statusBadge } from "./basis";
+import { GRADE_NAMES, gradeOf, statusBadge } from "./basis";
 import { claimOf, compass, estimateOf } from "./compass";
 import { card, html } from "./dom";
 import { coordinates, counted, countryName, percent, utc, whole } from "./format";
@@ -53,11 +53,11 @@ function historyList({ id, network, epoch, history, history_from }: Explanation)
   const entries = history.flatMap((past, place) => {
     const skipped = place === 0 ? 0 : past.epoch - history[place - 1].epoch - 1;
     const gap = skipped === 0 ? [] : [html("li", { class: "quiet" }, `${counted(skipped, "epoch")} with no finding`)];
-    const label = `Epoch ${past.epoch}: ${past.status} (${past.reason}), score ${percent(past.score)}`;
+    const label = `Epoch ${past.epoch}: ${GRADE_NAMES[gradeOf(past)]} (${past.reason})`;
     const link = html(
       "a",
       { href: addressOf({ relay: id, ...pinTo({ network, epoch: past.epoch }) }), title: label, "aria-label": label },
-      glyph(past.status),
+      glyph(gradeOf(past)),
       String(past.epoch),
     );
     if (past.epoch === epoch) link.setAttribute("aria-current", "true");

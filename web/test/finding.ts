@@ -45,7 +45,8 @@ async function reloads(page: Page): Promise<void> {
   assert.equal(order[0], "ten");
   assert.match((await page.getByRole("link", { name: "Link to this" }).getAttribute("href")) ?? "", /map=2_/);
   await page.reload();
-  await page.locator(".cluster").first().waitFor();
+  await page.locator(".map > svg.zoomed").waitFor();
+  await relays(page).first().waitFor();
   assert.deepEqual(await relays(page).allInnerTexts(), order);
   for (const [at, value] of (await zoomOf(page)).entries()) assert.ok(Math.abs(value - zoom[at]) < 1);
 }
@@ -122,6 +123,12 @@ async function witnessesOnAPhone(page: Page): Promise<void> {
   assert.equal(await table.locator(".scroll").evaluate((box) => box.scrollWidth - box.clientWidth), 0);
 }
 
+async function countriesOnAPhone(page: Page): Promise<void> {
+  await openWith(page, WORLD);
+  const box = page.getByRole("region", { name: "Countries" }).locator(".scroll");
+  assert.equal(await box.evaluate((each) => each.scrollWidth - each.clientWidth), 0);
+}
+
 async function lostRequest(page: Page): Promise<void> {
   await openOverview(page);
   await page.route("**/explanation?*", () => undefined, { times: 1 });
@@ -170,6 +177,7 @@ export async function testFinding(): Promise<void> {
     ["a town's own word is not drawn as proof", basis],
     ["the relays at one address are offered", sharedAddress],
     ["the witnesses are readable on a phone", witnessesOnAPhone, phone],
+    ["so are the countries", countriesOnAPhone, phone],
     ["a request that is lost is soon made again", lostRequest],
     ["the warning of a stall stays in sight", stall],
     ["it does so on a phone too", stall, phone],
