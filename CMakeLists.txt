@@ -46,7 +46,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit src/roster src/rule1 src/probe src/log
+  src/geo src/beacon src/audit src/rule3 src/roster src/rule1 src/probe src/log
   src/files src/client src/capi
   src/format1 src/protocol src/store
   src/study src/config src/explain web src/api

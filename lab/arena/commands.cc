@@ -143,6 +143,7 @@ CLI::App& add_command(CLI::App& program, const std::string& name, const std::str
   command.option_defaults()->always_capture_default();
   command.add_option("--relays", options->first.relays)->check(CLI::Range(100, 100'000));
   add_world_options(command, options->first.settings, options->mesh);
+  command.add_option("--rules", options->rule.version, "The version of the rules to play")->check(CLI::Range(1, 3));
   CLI::Option* verloc =
       command.add_option("--verloc", options->rule.verloc_threshold, "Play VerLoc at this threshold; 0.2 is published")
           ->check(between(0, 1));

@@ -5,8 +5,9 @@
 
 namespace driftway::arena {
 
-// With neither, it is the rule of this build.
+// With no threshold or program, it is a rule of this build.
 struct RuleChoice {
+  int version = 2;  // Of the rules of this build.
   std::optional<double> verloc_threshold;
   std::string program;  // A path, and any arguments that come before `schedule` or `judge`, between spaces.
 

@@ -18,7 +18,7 @@ Schedule BuiltInRule::schedule(const StudyRoster& roster, const Digest& beacon) 
 
 std::vector<Finding> BuiltInRule::judge(const StudyRoster& roster, const Schedule& schedule,
                                         const Measurements& measurements) {
-  Judgement judgement = driftway::judge(parameters_, subjects_of(roster), schedule, measurements, state_.next_epoch());
+  Judgement judgement = judge_(parameters_, subjects_of(roster), schedule, measurements, state_.next_epoch());
   state_.record(roster, judgement.standings);
   has_history_.clear();
   return std::move(judgement.findings);

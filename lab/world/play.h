@@ -28,6 +28,9 @@ class Rule {
 // The rule of this build, as `driftway-audit schedule` and `judge` run it.
 class BuiltInRule final : public Rule {
  public:
+  using Judge = decltype(&driftway::judge);
+  explicit BuiltInRule(Judge judging = driftway::judge) : judge_(judging) {}
+
   void launch(const std::vector<bool>& has_history) override { has_history_ = has_history; }
   Schedule schedule(const StudyRoster& roster, const Digest& beacon) override;
   std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
@@ -38,6 +41,7 @@ class BuiltInRule final : public Rule {
   std::vector<Subject> subjects_of(const StudyRoster& roster) const;
 
   std::vector<bool> has_history_;  // Empty after the first epoch.
+  Judge judge_;
   const AuditParameters parameters_ = AuditParameters::built_in();
   StudyState state_;
 };

@@ -11,13 +11,10 @@ namespace {
 // The file is this line, the digest of the rest, and the encoding of Saved. Raise the number when Standing or the rule
 // changes.
 constexpr std::string_view kVersionLine = "driftway study state 3\n";
+constexpr std::string_view kRule3Line = "driftway study state 4\n";
 constexpr std::string_view kRule1Line = "driftway study state 2\n";
 constexpr std::string_view kFormat1Line = "driftway study state 1\n";
 constexpr std::string_view kFileName = "state";
-
-Digest checksum(ByteView body, bool is_of_older_rule = false) {
-  return hash_bytes(is_of_older_rule ? "study state" : kVersionLine, body);
-}
 
 template <typename AnyStanding>
 struct Saved {
@@ -69,15 +66,21 @@ StudyState StudyState::load(const std::filesystem::path& folder) {
   try {
     const bool is_format1 = content.starts_with(kFormat1Line);
     state.is_of_older_rule_ = is_format1 || content.starts_with(kRule1Line);
-    require(state.is_of_older_rule_ || content.starts_with(kVersionLine), "it is not a state file of this version");
+    state.has_rule3_ = content.starts_with(kRule3Line);
+    const std::string_view line = state.has_rule3_ ? kRule3Line : kVersionLine;
+    require(state.is_of_older_rule_ || content.starts_with(line), "it is not a state file of this version");
     Reader reader(bytes_of(content).subspan(kVersionLine.size()));
     const auto expected = reader.get<Digest>();
     const ByteView body = bytes_of(content).subspan(kVersionLine.size() + expected.bytes.size());
-    require(checksum(body, state.is_of_older_rule_) == expected, "it is damaged");
+    require(hash_bytes(state.is_of_older_rule_ ? "study state" : line, body) == expected, "it is damaged");
     state.last_epoch_ = Reader(body).get<Epoch>();
     if (is_format1) {
       for (const auto& [id, claim, standing] : decode<Saved<format1::Standing>>(body).entries) {
         state.entries_.push_back({id, claim, format1::upgraded(standing)});
+      }
+    } else if (state.has_rule3_) {
+      for (const auto& [id, claim, standing] : decode<Saved<rule3::Standing>>(body).entries) {
+        state.rule3_entries_.push_back({id, claim, standing});
       }
     } else {
       for (const auto& [id, claim, standing] : decode<Saved<Standing>>(body).entries) {
@@ -92,19 +95,28 @@ StudyState StudyState::load(const std::filesystem::path& folder) {
 
 void StudyState::save(const std::filesystem::path& folder) const {
   create_directories(folder);
-  const Bytes body = encode(last_epoch_, entries_);
-  write_file_atomically(folder / kFileName,
-                        fmt::format("{}{}{}", kVersionLine, text_of(checksum(body).bytes), text_of(body)));
+  const Bytes body = has_rule3_ ? encode(last_epoch_, rule3_entries_) : encode(last_epoch_, entries_);
+  const std::string_view line = has_rule3_ ? kRule3Line : kVersionLine;
+  write_file_atomically(folder / kFileName, fmt::format("{}{}{}", line, text_of(hash_bytes(line, body).bytes), text_of(body)));
 }
 
-std::vector<Subject> StudyState::subjects_of(const StudyRoster& roster) const {
-  std::vector<Subject> subjects;
+void StudyState::switch_to_rule3() {
+  has_rule3_ = true;
+  for (const auto& [id, claim, standing] : std::exchange(entries_, {})) {
+    rule3_entries_.push_back({id, claim, rule3::Standing::carried_over(standing)});
+    is_of_older_rule_ = true;
+  }
+}
+
+template <typename AnySubject, typename AnyStanding>
+std::vector<AnySubject> StudyState::subjects_from(const std::vector<Entry<AnyStanding>>& entries, const StudyRoster& roster) const {
+  std::vector<AnySubject> subjects;
   for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
-    Subject subject{.claim = roster.claims[relay]};
-    const auto known = std::ranges::lower_bound(entries_, roster.ids[relay], {}, &Entry::id);
+    AnySubject subject{.claim = roster.claims[relay]};
+    const auto known = std::ranges::lower_bound(entries, roster.ids[relay], {}, &Entry<AnyStanding>::id);
     if (last_epoch_ == Epoch{0}) {
-      subject.standing = Standing::of_founder();
-    } else if (known != entries_.end() && known->id == roster.ids[relay] && known->claim == subject.claim) {
+      subject.standing = AnyStanding::of_founder();
+    } else if (known != entries.end() && known->id == roster.ids[relay] && known->claim == subject.claim) {
       subject.standing = known->standing;
     }
     subjects.push_back(subject);
@@ -112,19 +124,42 @@ std::vector<Subject> StudyState::subjects_of(const StudyRoster& roster) const {
   return subjects;
 }
 
-void StudyState::record(const StudyRoster& roster, const std::vector<Standing>& standings) {
+std::vector<Subject> StudyState::subjects_of(const StudyRoster& roster) const {
+  return subjects_from<Subject>(entries_, roster);
+}
+
+std::vector<rule3::Subject> StudyState::rule3_subjects_of(const StudyRoster& roster) const {
+  return subjects_from<rule3::Subject>(rule3_entries_, roster);
+}
+
+template <typename AnyStanding>
+std::vector<StudyState::Entry<AnyStanding>> StudyState::end_epoch(const StudyRoster& roster, const std::vector<AnyStanding>& standings) {
   last_epoch_ = next_epoch();
   is_of_older_rule_ = false;
-  entries_.clear();
+  std::vector<Entry<AnyStanding>> entries;
   for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
-    entries_.push_back({roster.ids[relay], roster.claims[relay], standings[relay]});
+    entries.push_back({roster.ids[relay], roster.claims[relay], standings[relay]});
   }
+  return entries;
+}
+
+void StudyState::record(const StudyRoster& roster, const std::vector<Standing>& standings) {
+  entries_ = end_epoch(roster, standings);
+}
+
+void StudyState::record(const StudyRoster& roster, const std::vector<rule3::Standing>& standings) {
+  rule3_entries_ = end_epoch(roster, standings);
 }
 
 void StudyState::record_incomplete(const StudyRoster& roster) {
-  if (last_epoch_ == Epoch{0}) return record(roster, std::vector(roster.ids.size(), Standing::of_founder()));
-  last_epoch_ = next_epoch();
-  is_of_older_rule_ = false;
+  if (last_epoch_ != Epoch{0}) {
+    last_epoch_ = next_epoch();
+    is_of_older_rule_ = false;
+  } else if (has_rule3_) {
+    record(roster, std::vector(roster.ids.size(), rule3::Standing::of_founder()));
+  } else {
+    record(roster, std::vector(roster.ids.size(), Standing::of_founder()));
+  }
 }
 
 }  // namespace driftway

@@ -8,6 +8,7 @@
 
 #include "audit/audit.h"
 #include "files/whole_file.h"
+#include "rule3/rule3.h"
 #include "study/files.h"
 
 namespace driftway {
@@ -21,23 +22,36 @@ class StudyState {
   Epoch next_epoch() const { return last_epoch_ + 1; }
   bool is_of_older_rule() const { return is_of_older_rule_; }  // Such a rule judged the last epoch.
 
+  // A study has version 2 of the rules until it is switched, and then version 3 for good. Standing carries over.
+  bool has_rule3() const { return has_rule3_; }
+  void switch_to_rule3();
+
   // In the first epoch all are founders. Later, a new id or a changed claim is a newcomer.
   std::vector<Subject> subjects_of(const StudyRoster& roster) const;
+  std::vector<rule3::Subject> rule3_subjects_of(const StudyRoster& roster) const;
 
   // Ends next_epoch(). Relays that have left the roster are forgotten.
   void record(const StudyRoster& roster, const std::vector<Standing>& standings);
+  void record(const StudyRoster& roster, const std::vector<rule3::Standing>& standings);
   void record_incomplete(const StudyRoster& roster);  // Forgets nobody: the roster may be what was wrong.
 
  private:
+  template <typename AnyStanding>
   struct Entry {
     std::string id;
     Claim claim;
-    Standing standing;
+    AnyStanding standing;
   };
+  template <typename AnySubject, typename AnyStanding>
+  std::vector<AnySubject> subjects_from(const std::vector<Entry<AnyStanding>>& entries, const StudyRoster& roster) const;
+  template <typename AnyStanding>
+  std::vector<Entry<AnyStanding>> end_epoch(const StudyRoster& roster, const std::vector<AnyStanding>& standings);
 
   bool is_of_older_rule_ = false;
+  bool has_rule3_ = false;
   Epoch last_epoch_;
-  std::vector<Entry> entries_;  // Sorted by id.
+  std::vector<Entry<Standing>> entries_;  // Sorted by id, as is the next. One of the two is empty.
+  std::vector<Entry<rule3::Standing>> rule3_entries_;
 };
 
 // To hold from `load` to `save`, so that runs at once take turns and no epoch is lost. It makes the folder, and takes

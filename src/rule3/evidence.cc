@@ -1,0 +1,105 @@
+#include "rule3/evidence.h"
+
+#include "base/parallel.h"
+#include "geo/zone_map.h"
+
+namespace driftway::rule3 {
+
+Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, const Draw& draw,
+                   const Measurements& measurements)
+    : subjects(roster),
+      towns(roster),
+      relays(roster.size()),
+      rivals(model, scoring::Rivals::Subject::kRelay),
+      faint_rivals(model, scoring::Rivals::Subject::kCohort),
+      timings_(measurements.size()),
+      first_(draw.schedule.first),
+      count_(roster.size()) {
+  constexpr Kilometres kRounding{15};  // Of two claims to the grid.
+  for (Kilometres km; km <= kFarthest; ++km.value) {
+    const LatencyModel::Knot knot = model.at(km);
+    curves_.push_back({scoring::ticks_of(fibre_time(km - kNextKm - kRounding.value)),
+                       scoring::ticks_of(knot.fastest), scoring::ticks_of(knot.typical)});
+  }
+  const Measurements said = incoming(draw.schedule, measurements);
+  for (std::size_t entry = 0; entry < timings_.size(); ++entry) timings_[entry].partner = draw.schedule.partners[entry].value;
+  mark(draw);
+  find_present(draw.schedule, measurements, said);
+  for_each_index(size(), [&](std::uint32_t relay) { read(relay, measurements, said); });
+}
+
+void Evidence::mark(const Draw& draw) {
+  const auto at_both_ends = [&](Pair pair, const auto& change) {
+    change(timings_[entry_of(draw.schedule, {pair.a}, {pair.b}).value()]);
+    change(timings_[entry_of(draw.schedule, {pair.b}, {pair.a}).value()]);
+  };
+  for (const Pair pair : draw.strangers) at_both_ends(pair, [](Timing& timing) { timing.stranger = true; });
+  for (const Pair pair : draw.jurors) at_both_ends(pair, [](Timing& timing) { timing.juror = true; });
+  for (std::uint32_t relay = 0; relay < draw.panels.size(); ++relay) {
+    for (std::size_t place = 0; place < kSlots; ++place) {
+      const std::uint32_t witness = draw.panels[relay][place];
+      const Slot slot = standing(relay).panel[place];
+      if (witness == Draw::kNobody || slot.tag() == 0 || slot.tag() != standing(witness).tag) continue;
+      if (slot.steps() == Slot::kUntimed) continue;
+      const auto best = static_cast<std::uint16_t>(slot.steps() * Slot::kStep);
+      at_both_ends({relay, witness}, [best](Timing& timing) { timing.best = std::min(timing.best, best); });
+    }
+  }
+}
+
+// Friends can be most of a relay's partners, but not of its strangers. So those decide whether it is reachable.
+void Evidence::find_present(const Schedule& schedule, const Measurements& told, const Measurements& said) {
+  std::vector<bool> reports(size());
+  for (std::uint32_t relay = 0; relay < size(); ++relay) {
+    reports[relay] = std::ranges::any_of(schedule.part_of(told, {relay}), &RoundTrip::answered);
+  }
+  for_each_index(size(), [&](std::uint32_t relay) {
+    Relay& seen = relays[relay];
+    std::int64_t lead = 0;
+    for (std::uint32_t entry = first_[relay]; entry < first_[relay + 1]; ++entry) {
+      if (!reports[timings_[entry].partner] || !said[entry].asked()) continue;
+      seen.asked = true;
+      seen.up |= said[entry].answered();
+      if (timings_[entry].stranger) lead += said[entry].answered() ? 2 : -1;
+    }
+    seen.valid = in_country(subjects[relay].claim);
+    seen.up &= lead >= -1;
+    seen.filed = seen.up && reports[relay];
+  });
+}
+
+void Evidence::read(std::uint32_t relay, const Measurements& told, const Measurements& said) {
+  Relay& seen = relays[relay];
+  const auto testifies = [&](std::uint32_t who) { return relays[who].valid && standing(who).witness; };
+  bool gauged = false;
+  seen.line = kSlowestLine;
+  for (std::uint32_t entry = first_[relay]; entry < first_[relay + 1] && seen.up; ++entry) {
+    Timing timing = timings_[entry];
+    const std::uint32_t partner = timing.partner;
+    const bool has_said = relays[partner].filed && said[entry].asked();
+    const bool has_told = seen.filed && told[entry].asked();
+    timing.heard = has_said && testifies(partner);
+    timing.asked = has_told && testifies(relay);
+    if (!relays[partner].up || (!timing.heard && !timing.asked)) continue;
+
+    const Kilometres km = distance(towns.claimed[relay], towns.claimed[partner]);
+    const RoundTrip theirs = has_said ? said[entry] : told[entry];
+    const RoundTrip ours = has_told ? told[entry] : said[entry];
+    timing.km = static_cast<std::uint16_t>(km.value);
+    timing.raw = std::max(theirs.unmarked().units, ours.unmarked().units);
+    timing.early = theirs.unmarked().units < curves_[km.value].light;
+    timing.said = timing.early ? kSilence : theirs.unmarked().units;
+    timing.told = ours.unmarked().units < curves_[km.value].light ? kSilence : ours.unmarked().units;
+    timing.ipv6_silent = theirs.is_ipv4_only() || ours.is_ipv4_only();
+    timing.abroad = subjects[relay].claim.country != subjects[partner].claim.country;
+    timing.quick = km.value < kNearKm && timing.slower() < fastest(kFalseKm - km.value);
+    if (km.value < kRegionKm) timing.offset = scoring::Offset::between(towns.claimed[relay], towns.claimed[partner], km);
+    timings_[first_[relay] + count_[relay]++] = timing;
+    if (!timing.heard) continue;
+    seen.line = std::clamp(timing.slower() - fastest(km.value), 0, seen.line);
+    gauged |= timing.quick;
+  }
+  seen.sure_line = gauged ? seen.line : seen.line / 2;  // Long routes alone may all be bad ones.
+}
+
+}  // namespace driftway::rule3

@@ -1,0 +1,140 @@
+#include "rule3/findings.h"
+
+#include <algorithm>
+
+#include "audit/hearing.h"
+#include "audit/locate_land.h"
+#include "audit/locate_position.h"
+#include "audit/locate_region.h"
+#include "base/parallel.h"
+
+namespace driftway::rule3 {
+namespace {
+
+constexpr std::uint16_t kVoice = scoring::Rivals::kFullVoice;
+
+// Fastest first. A witness cannot make a relay look nearer than the relay itself measured. The k witnesses of one town
+// share their routes, and weigh √k.
+std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, std::vector<std::uint8_t>& crowds) {
+  const Towns& towns = hearing.evidence.towns;
+  std::vector<std::pair<Ticks, std::uint32_t>> ranked;
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (hearing.is_believed(timing)) ranked.emplace_back(timing.raw, timing.partner);
+  }
+  std::ranges::sort(ranked);
+  for (const auto& [time, witness] : ranked) ++crowds[towns.town_of[witness]];
+  std::vector<Sighting> sightings;
+  for (const auto& [time, witness] : ranked) {
+    const auto voice = square_root(square(Sighting::kFullVoice) / std::max<int>(crowds[towns.town_of[witness]], 1));
+    sightings.push_back({towns.claimed[witness], {static_cast<std::uint16_t>(time)}, static_cast<std::uint16_t>(voice)});
+  }
+  for (const auto& [time, witness] : ranked) crowds[towns.town_of[witness]] = 0;
+  return sightings;
+}
+
+// The least circle beyond which the vote rules out every place.
+std::uint16_t within_km(const Hearing& hearing, std::uint32_t relay) {
+  if (hearing.votes[relay] < kBar) return kFarthest.value;
+  scoring::Tally tally(hearing.evidence.rivals, 0);
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (hearing.is_believed(timing) && timing.km < kRegionKm) tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
+  }
+  std::size_t circle = scoring::kFalseCircle;
+  while (circle > 0 && tally.least_share(circle - 1) >= kNewBar) --circle;
+  return scoring::kCirclesKm[circle];
+}
+
+// The bar's share of the believed witnesses who found it quick.
+std::uint16_t margin_of(const Hearing& hearing, std::uint32_t relay) {
+  const std::int64_t backers = std::ranges::count_if(hearing.evidence.timings_of(relay), [&](const Timing& timing) { return timing.quick && hearing.is_believed(timing); });
+  return static_cast<std::uint16_t>(std::max(backers * kBar / kWhole, std::min<std::int64_t>(backers, 1)));
+}
+
+// The estimate and `within_km` come from the same times by different routes, and a row must not contradict itself. So
+// the distance is widened until it holds the estimate, and then the region is cut to that distance from the claim.
+void reconcile(const Claim& claim, Finding& finding) {
+  Estimate& estimate = finding.estimate.value();
+  const std::int32_t apart = distance(estimate.position, claim.position).value;
+  while (finding.within_km < apart) finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
+  constexpr std::int32_t kRoundingKm = 9;  // Of the claim to the grid, and of the distance.
+  const std::int32_t widest = apart + finding.within_km;
+  if (estimate.radius_km > widest) {
+    const Kilometres within{finding.within_km};
+    const Land& land = Land::for_search(within);
+    std::vector<Country> near{claim.country};
+    for (const Land::Patch& patch : land.touching(point_at(claim.position), within)) near.insert(near.end(), patch.countries.begin(), patch.countries.end());
+    for (const Land::Patch* patch : land.outskirts_touching(point_at(claim.position), within)) near.push_back(patch->countries.front());
+    std::erase_if(finding.countries, [&](Country country) { return std::ranges::count(near, country) == 0; });
+  }
+  estimate.radius_km = std::min(std::clamp<std::int32_t>(estimate.radius_km, apart + kRoundingKm, widest), kFarthest.value);
+}
+
+void state_support(const Hearing& hearing, std::uint32_t relay, Finding& finding) {
+  finding.within_km = within_km(hearing, relay);
+  if (finding.estimate) reconcile(hearing.evidence.subjects[relay].claim, finding);
+  if (finding.within_km > kFalseKm) return;  // It only stands with its cohort.
+  finding.basis = hearing.elsewhere[relay] >= kOwnProof ? Basis::kOtherPlaces : Basis::kOwnTown;
+  finding.margin = margin_of(hearing, relay);
+}
+
+}  // namespace
+
+Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t relay) {
+  const Evidence::Relay& seen = hearing.evidence.relays[relay];
+  if (!seen.valid) return Reason::kOutsideCountry;
+  if (!seen.up) return seen.asked ? Reason::kOffline : Reason::kTooFewWitnesses;
+  if (proofs.beats_light(relay)) return Reason::kContradicted;
+  if (hearing.passes[relay]) return hearing.objected[relay] ? Reason::kContested : Reason::kSupported;
+  if (hearing.cohorts.cohort_of[relay] != Cohorts::kNone && !hearing.charges.believed[relay]) return Reason::kContested;
+  const auto can_tell = [&](const Timing& timing) { return hearing.is_believed(timing) && timing.km < kFalseKm / 2; };
+  return std::ranges::any_of(hearing.evidence.timings_of(relay), can_tell) ? Reason::kInconclusive : Reason::kTooFewWitnesses;
+}
+
+std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& hearing, const Proofs& proofs) {
+  const PositionEstimator estimator(model);
+  const RegionFinder finder(model, RegionFinder::Search::kTownsAndOutskirts);
+  std::vector<Finding> findings(hearing.evidence.size());
+  in_batches(findings.size(), [&](std::uint32_t first, std::uint32_t end) {
+    std::vector<std::uint8_t> crowds(hearing.evidence.towns.size());
+    for (std::uint32_t relay = first; relay < end; ++relay) {
+      Finding& finding = findings[relay];
+      const std::vector<Sighting> sightings = sightings_of(hearing, relay, crowds);
+      if (kLocate != 0 && !sightings.empty() && sightings.front().time.answered()) {
+        Location location = finder.around(estimator.estimate(sightings), sightings);
+        finding.estimate = location.estimate;
+        finding.countries = std::move(location.countries);
+      }
+      finding.score_percent = static_cast<std::uint8_t>(100 * hearing.votes[relay] / kWhole);
+      finding.reason = reason_of(hearing, proofs, relay);
+      if (finding.reason == Reason::kSupported && !scoring::leaves_possible(finding.countries, hearing.evidence.subjects[relay].claim.country)) {
+        finding.reason = Reason::kOtherCountry;
+      }
+      finding.status = status_of(finding.reason);
+      if (finding.status == Status::kVerified) state_support(hearing, relay, finding);
+    }
+  });
+  return findings;
+}
+
+// A pair with both families in common was timed on both, and its time is the slower. A family is vouched for if a third
+// of the relay's quickest partners timed it, and the one with more of them always is.
+Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
+  const Evidence& evidence = hearing.evidence;
+  if (evidence.subjects[relay].families != (kIpv4 | kIpv6)) return evidence.subjects[relay].families;
+  const auto timings = evidence.timings_of(relay);
+  const bool has_quick = std::ranges::any_of(timings, [&](const Timing& timing) { return timing.quick && hearing.is_believed(timing); });
+  std::int64_t all = 0;
+  std::int64_t ipv4 = 0;
+  std::int64_t ipv6 = 0;
+  for (const Timing& timing : timings) {
+    if (!hearing.is_believed(timing) || (has_quick ? !timing.quick : timing.said == kSilence)) continue;
+    const Families families = evidence.subjects[timing.partner].families;
+    ++all;
+    ipv4 += (families & kIpv4) != 0 ? 1 : 0;
+    ipv6 += (families & kIpv6) != 0 && !timing.ipv6_silent ? 1 : 0;
+  }
+  if (all > 0 && 3 * std::min(ipv4, ipv6) >= all) return kIpv4 | kIpv6;
+  return ipv4 >= ipv6 ? kIpv4 : kIpv6;
+}
+
+}  // namespace driftway::rule3

@@ -1,0 +1,45 @@
+#include "rule3/findings.h"
+#include "rule3/record.h"
+#include "rule3/rule3.h"
+
+namespace driftway::rule3 {
+namespace {
+
+// Each relay counts alike, and only by its own report, so nobody who is dead or silent takes another's away. Half of
+// the roster is few enough that the colluders have no veto, and so many that they are under a third of those heard.
+bool is_complete(const Schedule& schedule, const Measurements& measurements) {
+  const std::size_t relays = schedule.first.size() - 1;
+  std::size_t measured = 0;
+  for (RelayIndex relay; relay.value < relays; ++relay.value) {
+    const auto own = schedule.part_of(measurements, relay);
+    const auto answers = std::ranges::count_if(own, &RoundTrip::answered);
+    measured += answers > 0 && 4 * answers >= std::ssize(own) ? 1 : 0;
+  }
+  return 2 * measured > relays;
+}
+
+}  // namespace
+
+Judgement judge(const LatencyModel& model, std::span<const Subject> subjects, const Draw& draw,
+                const Measurements& measurements, Epoch epoch) {
+  Judgement judgement;
+  if (!is_complete(draw.schedule, measurements)) {
+    for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
+    return judgement;
+  }
+  const Hearing hearing(model, subjects, draw, measurements);
+  const Proofs proofs(hearing.evidence, draw);
+  judgement.complete = true;
+  judgement.findings = findings_of(model, hearing, proofs);
+  judgement.standings = record(hearing, draw, measurements, judgement.findings, epoch);
+  for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
+    Finding& finding = judgement.findings[relay];
+    const bool verified = finding.status == Status::kVerified;
+    finding.since = judgement.standings[relay].verified_since;
+    judgement.proven.push_back(verified && proofs.is_proven(relay));
+    judgement.vouched.push_back(verified ? vouched_families(hearing, relay) : 0);
+  }
+  return judgement;
+}
+
+}  // namespace driftway::rule3

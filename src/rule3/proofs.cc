@@ -1,0 +1,53 @@
+#include "rule3/proofs.h"
+
+#include <limits>
+
+namespace driftway::rule3 {
+namespace {
+
+// Each of the colluders may be among a relay's picks, or pick it.
+std::int64_t needed(const Evidence& evidence, std::int64_t picks, std::int64_t pool, std::int64_t odds) {
+  if (pool == 0) return std::numeric_limits<std::int64_t>::max();
+  return unlikely_count((2 * picks * kColluders * evidence.size() + pool - 1) / pool, odds);
+}
+
+}  // namespace
+
+// Beyond its mean and 1, such a sum has a thinner tail than the Poisson law (Anderson and Samuels, 1967).
+std::int64_t unlikely_count(Share mean, std::int64_t odds) {
+  constexpr std::int64_t kMode = std::int64_t{1} << 36;  // The weight of the likeliest count.
+  const std::int64_t mode = mean / kWhole;
+  if (mode >= std::int64_t{kMostPartners}) return mode + 2;
+  std::int64_t total = 0;
+  for (std::int64_t count = mode, weight = kMode; count > 0; --count) total += weight = weight * count * kWhole / mean;
+  std::vector<std::int64_t> weights{kMode};  // From the mode upward.
+  while (weights.back() > 0) weights.push_back(weights.back() * mean / (kWhole * (mode + std::ssize(weights))));
+  std::int64_t tail = 0;
+  for (const std::int64_t weight : weights) tail += weight;
+  total += tail;
+  std::int64_t count = mode;
+  while (tail * odds > total) tail -= weights[count++ - mode];
+  return std::max(count, mode + 2);
+}
+
+Proofs::Proofs(const Evidence& evidence, const Draw& draw)
+    : evidence_(evidence),
+      jurors_needed_(needed(evidence, kJurors, draw.jury_pool, kProofOdds)),
+      strangers_needed_(needed(evidence, kStrangers, std::ranges::count_if(evidence.subjects, [](const Subject& subject) { return subject.standing.witness; }), kRejectionOdds)) {}
+
+bool Proofs::is_proven(std::uint32_t relay) const {
+  std::array<std::int64_t, scoring::kDirections> jurors{};
+  for (const Timing& timing : evidence_.timings_of(relay)) {
+    if (!timing.juror || !timing.heard || timing.km >= kFalseKm) continue;
+    const std::int16_t* floors = evidence_.rivals.from(timing.offset, scoring::kFalseCircle).floors;
+    for (std::size_t way = 0; way < jurors.size(); ++way) jurors[way] += timing.said < floors[way] ? 1 : 0;
+  }
+  return std::ranges::min(jurors) >= jurors_needed_;
+}
+
+bool Proofs::beats_light(std::uint32_t relay) const {
+  const auto accuses = [](const Timing& timing) { return timing.stranger && timing.heard && timing.early; };
+  return std::ranges::count_if(evidence_.timings_of(relay), accuses) >= strangers_needed_;
+}
+
+}  // namespace driftway::rule3

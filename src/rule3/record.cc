@@ -1,0 +1,149 @@
+#include "rule3/record.h"
+
+#include <map>
+
+#include "base/parallel.h"
+
+namespace driftway::rule3 {
+namespace {
+
+constexpr std::int64_t kPercent = 100;
+
+std::uint8_t one_more(std::uint8_t count) { return count == UINT8_MAX ? count : count + 1; }
+
+// Tags are handed out in turn, so that one is not soon used again.
+void give_tags(std::vector<Standing>& standings) {
+  std::vector<bool> taken(Slot::kTags);
+  taken[0] = true;
+  std::uint32_t next = 0;
+  std::vector<Standing*> untagged;
+  for (Standing& standing : standings) {
+    if (standing.tag >= Slot::kTags || taken[standing.tag]) {
+      untagged.push_back(&standing);
+    } else {
+      taken[standing.tag] = true;
+      next = std::max(next, standing.tag);
+    }
+  }
+  require(standings.size() < Slot::kTags, "the roster is too large");
+  for (Standing* standing : untagged) {
+    while (taken[next]) next = (next + 1) % Slot::kTags;
+    taken[next] = true;
+    standing->tag = next;
+  }
+}
+
+Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
+  Standing standing = hearing.evidence.standing(relay);
+  standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
+  if (!hearing.evidence.relays[relay].up) return standing;  // An epoch without evidence costs nothing else.
+
+  const bool moved = standing.seated && (hearing.changes.kinds[relay] == Kind::kMoved || hearing.changes.in_fault[relay]);
+  if (!verified || std::exchange(standing.moved, moved) != moved) standing.streak = 0;
+  standing.moved = moved;
+  if (verified) {
+    standing.streak = one_more(standing.streak);
+    standing.misses = standing.dispute = standing.mean_vote = 0;
+    standing.seated = standing.witness;
+  } else {
+    const std::int64_t tries = std::min<std::int64_t>(standing.misses, kProbation);
+    standing.mean_vote = (hearing.votes[relay] * kPercent / kWhole + tries * standing.mean_vote) / (tries + 1);
+    standing.misses = one_more(standing.misses);
+    const std::uint32_t side = hearing.cohorts.side_of[relay];
+    const Share dissent = side == Cohorts::kNone ? kWhole * standing.dispute / kPercent : hearing.charges.dissent[side];
+    standing.dispute = std::max<Share>(dissent - kMostDissent / kMemory, 0) * kPercent / kWhole;
+  }
+  if (standing.misses >= kMemory) standing.seated = standing.moved = false;
+  return standing;
+}
+
+// It lies among the witnesses who can place it, and not beyond them all.
+bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
+  constexpr std::size_t kWays = scoring::kDirections;
+  std::uint32_t ways = 0;  // Twice round.
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (!hearing.is_believed(timing) || timing.km >= kRegionKm) continue;
+    const auto aside = static_cast<std::int32_t>(square_root(square(timing.km) + square(kFalseKm)));
+    if (hearing.evidence.testimony(timing) < hearing.evidence.fastest(aside)) ways |= (1U << kWays | 1U) << timing.offset.direction;
+  }
+  for (std::size_t first = 0; first < kWays; ++first) {
+    if ((ways >> first) % (1U << (kWays / 2 - 1)) == 0) return false;
+  }
+  return true;
+}
+
+// The longest verified first, and only so fast that a crowd of newcomers cannot soon outvote a town. A town's first
+// witness must be surrounded, or newcomers on one machine could vouch for each other from town to town.
+void admit_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
+  for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
+    const auto seats = std::ranges::count_if(town, [&](std::uint32_t relay) { return standings[relay].seated; });
+    std::multimap<int, std::uint32_t, std::greater<>> waiting;  // By streak.
+    for (const std::uint32_t relay : town) {
+      const Standing& standing = standings[relay];
+      if (standing.witness || !standing.verified_since || standing.streak < kProbation) continue;
+      if (seats > 0 || is_surrounded(hearing, relay)) waiting.emplace(standing.streak, relay);
+    }
+    for (std::int64_t room = 1 + seats / kGrowth; const auto& [streak, relay] : waiting) {
+      if (room-- > 0) standings[relay].witness = standings[relay].seated = true;
+    }
+  }
+}
+
+// Each pair keeps the least time that either end reports, so neither can make its past look slow. While an end is in
+// doubt, its times are no standard. Once a relay has stayed verified for long after a move, its new times are.
+void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& measurements, std::uint32_t relay,
+                std::span<const std::uint32_t> tags, std::span<const std::uint8_t> in_doubt, Standing& standing) {
+  const bool settles = standing.moved && standing.streak >= kMemory;
+  for (std::size_t place = 0; place < kSlots; ++place) {
+    const std::uint32_t witness = draw.panels[relay][place];
+    Slot& slot = standing.panel[place];
+    if (witness == Draw::kNobody) {
+      slot = {};
+      continue;
+    }
+    const bool is_kept = !settles && slot.tag() != 0 && slot.tag() == hearing.evidence.standing(witness).tag;
+    std::uint32_t steps = is_kept ? slot.steps() : Slot::kUntimed;
+    if (in_doubt[relay] == 0 && in_doubt[witness] == 0) {
+      for (const auto [from, to] : {Pair{relay, witness}, Pair{witness, relay}}) {
+        const RoundTrip trip = measurements[entry_of(draw.schedule, {from}, {to}).value()];
+        steps = std::min<std::uint32_t>(steps, trip.unmarked().units / Slot::kStep);
+      }
+    }
+    slot = Slot::of(tags[witness], steps);
+  }
+  if (settles) standing.moved = false;
+}
+
+}  // namespace
+
+Standing Standing::carried_over(const driftway::Standing& version2) {
+  const bool refused = !version2.verified_since && version2.refusals > 0;
+  return {.witness = version2.witness,
+          .seated = version2.witness && !refused && version2.streak > 0,
+          .moved = version2.witness && version2.moved,
+          .verified_since = version2.verified_since,
+          .streak = version2.streak,
+          .misses = refused ? std::uint8_t{1} : std::uint8_t{0},
+          .dispute = static_cast<std::uint8_t>(refused ? kPercent : 0)};
+}
+
+std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Measurements& measurements,
+                             std::span<const Finding> findings, Epoch epoch) {
+  std::vector<Standing> standings = map_indices(findings.size(), [&](std::uint32_t relay) {
+    return after(hearing, relay, findings[relay].status == Status::kVerified, epoch);
+  });
+  admit_witnesses(hearing, standings);
+  give_tags(standings);
+  std::vector<std::uint32_t> tags;
+  std::vector<std::uint8_t> in_doubt;
+  for (const Standing& standing : standings) {
+    tags.push_back(standing.tag);
+    in_doubt.push_back(standing.moved || (standing.seated && standing.misses > 0) ? 1 : 0);
+  }
+  for_each_index(draw.panels.size(), [&](std::uint32_t relay) {
+    keep_times(hearing, draw, measurements, relay, tags, in_doubt, standings[relay]);
+  });
+  return standings;
+}
+
+}  // namespace driftway::rule3

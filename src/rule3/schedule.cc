@@ -1,0 +1,215 @@
+// Each relay keeps a panel of witnesses from widening rings around its claim, since only a near witness can expose a
+// lie, and only a pair with a past can show a move. Strangers and jurors are drawn anew and evenly, so that no choice
+// of claims, keys or conduct can stack them.
+#include <algorithm>
+#include <numeric>
+#include <unordered_map>
+
+#include "base/random.h"
+#include "rule3/constants.h"
+#include "rule3/rule3.h"
+#include "rule3/towns.h"
+
+namespace driftway::rule3 {
+namespace {
+
+constexpr std::size_t kRings = kPanelPicks.size();
+constexpr std::size_t kTriesPerRing = 6;
+
+// The ring of each pick, from the nearest outward.
+std::vector<std::size_t> rings_of(const std::array<std::size_t, kRings>& picks) {
+  std::vector<std::size_t> rings;
+  for (std::size_t ring = 0; ring < kRings; ++ring) rings.insert(rings.end(), picks[ring], ring);
+  return rings;
+}
+
+// Towns, each with its odds.
+class Urn {
+ public:
+  void add(std::uint32_t town, std::uint64_t odds) {
+    sums_.push_back(total() + odds);
+    towns_.push_back(town);
+  }
+  std::uint64_t total() const { return sums_.empty() ? 0 : sums_.back(); }
+  std::uint32_t draw(Random& random) const {
+    const std::uint64_t drawn = random.below(total());
+    return towns_[count_leading(sums_, [drawn](std::uint64_t sum) { return sum <= drawn; })];
+  }
+
+ private:
+  std::vector<std::uint32_t> towns_;
+  std::vector<std::uint64_t> sums_;
+};
+
+struct Surroundings {
+  std::array<Urn, kRings> rings;
+  Urn jury;  // Empty unless the town is central: a whole jury's pool is near enough to tell.
+};
+
+class Drawing {
+ public:
+  Drawing(std::span<const Subject> subjects, const Digest& beacon)
+      : subjects_(subjects), towns_(subjects), random_(beacon, "schedule 3"), picked_(subjects.size()) {
+    survey();
+    result_.panels.resize(subjects.size());
+    std::array<std::vector<std::uint32_t>, 2> order;  // Witnesses, and then newcomers.
+    for (const std::uint32_t relay : random_.permutation(subjects.size())) {
+      order[subjects[relay].standing.witness ? 0 : 1].push_back(relay);
+    }
+    for (const std::vector<std::uint32_t>& relays : order) {
+      for (const std::uint32_t relay : relays) keep_panel(relay);
+      for (const std::uint32_t relay : relays) pick_evenly(relay);
+      fill_panels(relays);
+      most_picked_ = kMostPartners - kMostPicks;
+    }
+    for (const std::vector<std::uint32_t>& relays : order) pick_extras(relays);
+    result_.schedule = schedule_of(subjects.size(), pairs_);
+  }
+
+  Draw take() { return std::move(result_); }
+
+ private:
+  static constexpr std::size_t kMostPicks = 60;
+
+  // A witness among k within kNextKm has odds of k^(-3/4), so that a ring's picks spread over its towns.
+  void survey() {
+    witnesses_.resize(towns_.size());
+    std::uint64_t all = 0;
+    for (std::uint32_t relay = 0; relay < subjects_.size(); ++relay) {
+      if (!subjects_[relay].standing.witness) continue;
+      witnesses_[towns_.town_of[relay]].push_back(relay);
+      everyone_.push_back(relay);
+      const auto [holder, is_first] = by_tag_.try_emplace(subjects_[relay].standing.tag, relay);
+      if (!is_first || holder->first == 0) holder->second = Draw::kNobody;
+      ++all;
+    }
+    result_.jury_pool = static_cast<std::uint32_t>(all * kJuryPool / kWhole);
+
+    std::array<std::int64_t, kRingEndsKm.size()> ends{};
+    std::ranges::transform(kRingEndsKm, ends.begin(), [](std::int32_t km) { return chord_squared(Kilometres{km}); });
+    std::vector<std::uint64_t> odds(towns_.size());
+    for (std::uint32_t town = 0; town < towns_.size(); ++town) {
+      std::uint64_t crowd = 0;
+      for (std::uint32_t other = 0; other < towns_.size(); ++other) {
+        if (apart(town, other) < ends.front()) crowd += witnesses_[other].size();
+      }
+      if (crowd > 0) odds[town] = (witnesses_[town].size() << 16) * square_root(square_root(crowd << 32)) / crowd;
+    }
+    const std::int64_t jury_reach = chord_squared(Kilometres{kJuryKm});
+    around_.resize(towns_.size());
+    for (std::uint32_t town = 0; town < towns_.size(); ++town) {
+      std::vector<std::pair<std::int64_t, std::uint32_t>> nearest;
+      for (std::uint32_t other = 0; other < towns_.size(); ++other) {
+        if (witnesses_[other].empty()) continue;
+        const std::int64_t away = apart(town, other);
+        const std::size_t ring = std::ranges::count_if(ends, [away](std::int64_t end) { return end <= away; });
+        around_[town].rings[ring].add(other, ring == ends.size() ? witnesses_[other].size() : odds[other]);
+        if (away < jury_reach) nearest.emplace_back(away, other);
+      }
+      std::ranges::sort(nearest);
+      Urn jury;
+      for (const auto& [away, other] : nearest) {
+        if (jury.total() < result_.jury_pool) jury.add(other, witnesses_[other].size());
+      }
+      if (jury.total() >= result_.jury_pool) around_[town].jury = std::move(jury);
+    }
+  }
+
+  std::int64_t apart(std::uint32_t a, std::uint32_t b) const {
+    return chord_squared(towns_.centres[a], towns_.centres[b]);
+  }
+  const Surroundings& around(std::uint32_t relay) const { return around_[towns_.town_of[relay]]; }
+  bool is_central(std::uint32_t relay) const { return around(relay).jury.total() > 0; }
+
+  std::uint32_t draw_from(const Urn& urn) {
+    const std::vector<std::uint32_t>& town = witnesses_[urn.draw(random_)];
+    return town[random_.below(town.size())];
+  }
+
+  bool pair(std::uint32_t relay, std::uint32_t witness) {
+    if (witness == relay || picked_[witness] >= most_picked_) return false;
+    if ((subjects_[relay].families & subjects_[witness].families) == 0) return false;
+    ++picked_[witness];
+    pairs_.push_back({relay, witness});
+    return true;
+  }
+
+  // The beacon redraws a part of a verified relay's panel. A seat that was not verified keeps all of its past, so it
+  // cannot shed that by waiting. Anybody else gets new witnesses, and is judged by the mean of its votes.
+  void keep_panel(std::uint32_t relay) {
+    const Standing& standing = subjects_[relay].standing;
+    const bool verified = standing.verified_since.has_value();
+    const bool frozen = standing.seated && (standing.moved || !verified);
+    for (std::size_t slot = 0; slot < kSlots; ++slot) {
+      const auto holder = by_tag_.find(standing.panel[slot].tag());
+      const bool kept = holder != by_tag_.end() && holder->second != Draw::kNobody &&
+                        (frozen || (verified && random_.below(kRotation) != 0)) && pair(relay, holder->second);
+      result_.panels[relay][slot] = kept ? holder->second : Draw::kNobody;
+    }
+  }
+
+  // A draw that fails is not repeated, so nothing makes any witness likelier than its even share.
+  void pick_evenly(std::uint32_t relay) {
+    for (std::int32_t pick = 0; pick < kStrangers && !everyone_.empty(); ++pick) {
+      const std::uint32_t stranger = everyone_[random_.below(everyone_.size())];
+      if (pair(relay, stranger)) result_.strangers.push_back(pairs_.back());
+    }
+    for (std::int32_t pick = 0; pick < kJurors && is_central(relay); ++pick) {
+      if (pair(relay, draw_from(around(relay).jury))) result_.jurors.push_back(pairs_.back());
+    }
+  }
+
+  // What a thin ring cannot supply comes from the next.
+  std::uint32_t pick(std::uint32_t relay, std::size_t first_ring) {
+    for (const Urn& ring : std::span(around(relay).rings).subspan(first_ring)) {
+      for (std::size_t tries = 0; tries < kTriesPerRing && ring.total() > 0; ++tries) {
+        const std::uint32_t witness = draw_from(ring);
+        if (std::ranges::count(result_.panels[relay], witness) == 0 && pair(relay, witness)) return witness;
+      }
+    }
+    return Draw::kNobody;
+  }
+
+  // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first. A jury
+  // takes the place of the rings that it spans.
+  void fill_panels(std::span<const std::uint32_t> relays) {
+    for (std::size_t slot = 0; const std::size_t ring : rings_of(kPanelPicks)) {
+      const bool is_spanned = ring < kRingEndsKm.size() && kRingEndsKm[ring] > kNearKm;
+      for (const std::uint32_t relay : relays) {
+        std::uint32_t& witness = result_.panels[relay][slot];
+        if (witness == Draw::kNobody && !(is_spanned && is_central(relay))) witness = pick(relay, ring);
+      }
+      ++slot;
+    }
+  }
+
+  // For those in doubt. Among a central town's founders there is little.
+  void pick_extras(std::span<const std::uint32_t> relays) {
+    for (const std::size_t ring : rings_of(kExtraPicks)) {
+      for (const std::uint32_t relay : relays) {
+        const Standing& standing = subjects_[relay].standing;
+        const bool untried = standing.witness && standing.misses == 0;
+        const bool in_doubt = standing.seated ? standing.misses > 0 : !(untried && is_central(relay));
+        if (in_doubt && standing.misses < kMemory) pick(relay, ring);
+      }
+    }
+  }
+
+  std::span<const Subject> subjects_;
+  Towns towns_;
+  Random random_;
+  std::vector<std::vector<std::uint32_t>> witnesses_;  // By town.
+  std::vector<std::uint32_t> everyone_;                // All witnesses.
+  std::unordered_map<std::uint32_t, std::uint32_t> by_tag_;
+  std::vector<Surroundings> around_;  // By town.
+  std::vector<std::size_t> picked_;   // By relay: how often others have picked it.
+  std::size_t most_picked_ = (kMostPartners - kMostPicks) * 3 / 4;  // At first. The rest is for newcomers.
+  std::vector<Pair> pairs_;
+  Draw result_;
+};
+
+}  // namespace
+
+Draw draw(std::span<const Subject> subjects, const Digest& beacon) { return Drawing(subjects, beacon).take(); }
+
+}  // namespace driftway::rule3
