@@ -28,6 +28,7 @@ struct StudyOptions {
   std::string model;
   std::string rtts;
   bool any_pairs = false;
+  std::optional<int> rules;
 };
 
 void note(std::string_view message) { write_notice(fmt::format("driftway-audit: {}\n", message)); }
@@ -59,11 +60,20 @@ void check_physics(const StudyRoster& roster, std::span<const LatencySample> sam
                    suspects.size(), roster.ids.size(), quoted_text(roster.ids[suspects.front().host])));
 }
 
+StudyState state_of(const StudyOptions& options) {
+  StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
+  if (options.rules == 2 && state.has_rule3()) throw Error("--rules: this study has gone on to version 3");
+  if (options.rules == 3) state.switch_to_rule3();
+  return state;
+}
+
 void run_schedule(const StudyOptions& options) {
   const Digest beacon = parse_beacon(options.beacon);
   const StudyRoster roster = read_study_roster(options.roster, note);
-  const std::vector<Subject> subjects = StudyState::load(options.state).subjects_of(roster);
-  write_output(pairs_csv(roster, draw_schedule(parameters_of(options), subjects, beacon)));
+  const StudyState state = state_of(options);
+  const AuditParameters parameters = parameters_of(options);
+  write_output(pairs_csv(roster, state.has_rule3() ? rule3::draw(state.rule3_subjects_of(roster), beacon).schedule
+                                                   : draw_schedule(parameters, state.subjects_of(roster), beacon)));
 }
 
 void run_judge(const StudyOptions& options) {
@@ -75,16 +85,21 @@ void run_judge(const StudyOptions& options) {
   std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
   std::optional<StudyLock> lock;
   if (!options.state.empty()) lock.emplace(options.state);
-  StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
+  StudyState state = state_of(options);
   if (state.is_of_older_rule()) {
     note(fmt::format(
         "an older rule judged this study's epochs so far. Epoch {} has today's, and relays keep their standing",
         state.next_epoch().value));
   }
-  const std::vector<Subject> subjects = state.subjects_of(roster);
-
-  const Schedule schedule = options.any_pairs ? schedule_sampled(subjects.size(), samples)
-                                              : draw_schedule(parameters, subjects, parse_beacon(options.beacon));
+  rule3::Draw draw;
+  if (options.any_pairs) {
+    draw.schedule = schedule_sampled(roster.ids.size(), samples);
+  } else if (state.has_rule3()) {
+    draw = rule3::draw(state.rule3_subjects_of(roster), parse_beacon(options.beacon));
+  } else {
+    draw.schedule = draw_schedule(parameters, state.subjects_of(roster), parse_beacon(options.beacon));
+  }
+  const Schedule& schedule = draw.schedule;
   Measurements measurements =
       measurements_of(schedule, samples, options.any_pairs ? Missing::kNotAsked : Missing::kNoAnswer, note);
   keep_counted(samples, schedule, measurements);
@@ -96,8 +111,14 @@ void run_judge(const StudyOptions& options) {
   samples = std::vector<LatencySample>();  // Frees them.
 
   // With no pair there is nothing to fall short of, and a wrong roster would make the study forget every witness.
-  const Judgement judgement =
-      measurements.empty() ? Judgement{} : judge(parameters, subjects, schedule, measurements, state.next_epoch());
+  Judgement judgement;
+  rule3::Judgement by_rule3;
+  if (!measurements.empty() && state.has_rule3()) {
+    by_rule3 = rule3::judge(parameters.model, state.rule3_subjects_of(roster), draw, measurements, state.next_epoch());
+    judgement = {.complete = by_rule3.complete, .findings = std::move(by_rule3.findings)};
+  } else if (!measurements.empty()) {
+    judgement = judge(parameters, state.subjects_of(roster), schedule, measurements, state.next_epoch());
+  }
   if (measurements.empty()) {
     note(fmt::format("epoch {} is incomplete: no two relays of {} are paired. No relay loses its standing",
                      state.next_epoch().value, options.roster));
@@ -108,7 +129,13 @@ void run_judge(const StudyOptions& options) {
   }
   // The verdict goes first: if it cannot be written, the same command can be run again.
   write_output(verdict_csv(roster, judgement));
-  judgement.complete ? state.record(roster, judgement.standings) : state.record_incomplete(roster);
+  if (!judgement.complete) {
+    state.record_incomplete(roster);
+  } else if (state.has_rule3()) {
+    state.record(roster, by_rule3.standings);
+  } else {
+    state.record(roster, judgement.standings);
+  }
   if (!options.state.empty()) state.save(options.state);
 }
 
@@ -143,6 +170,8 @@ void add_epoch_options(CLI::App& command, StudyOptions& options, bool required) 
       ->type_name("DIR")
       ->required(required);
   command.add_option("--model", options.model, "Output of fit; the default is built in")->type_name("FILE");
+  command.add_option("--rules", options.rules, "The version of the rules. A study keeps its own; a new one has 2")
+      ->check(CLI::Range(2, 3));
 }
 
 }  // namespace

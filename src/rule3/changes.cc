@@ -10,7 +10,8 @@ Ticks noise_of(const Evidence& evidence) {
   std::vector<Ticks> added;
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const auto timings = evidence.timings_of(relay);
-    const auto kept = std::ranges::find_if(timings, [](const Timing& timing) { return timing.has_past() && timing.said != kSilence; });
+    const auto kept = std::ranges::find_if(
+        timings, [](const Timing& timing) { return timing.has_past() && timing.said != kSilence; });
     if (kept != timings.end()) added.push_back(kept->said - kept->best);
   }
   return std::clamp(5 * scoring::quantile(added, 2).value_or(0) / 2, 0, kSlowestLine);

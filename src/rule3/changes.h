@@ -14,9 +14,9 @@ class Changes {
  public:
   explicit Changes(const Evidence& evidence);
 
-  std::vector<Kind> kinds;    // By relay.
+  std::vector<Kind> kinds;     // By relay.
   std::vector<bool> in_fault;  // By relay: its whole region is slow abroad, so those pairs show nothing.
-  std::vector<bool> dark;     // By town: too many of its seats are offline.
+  std::vector<bool> dark;      // By town: too many of its seats are offline.
 
   bool is_slower(Ticks time, const Timing& timing) const {
     return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_;

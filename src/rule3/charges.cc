@@ -79,8 +79,12 @@ class Court {
   void read_record(std::uint32_t cohort) {
     const std::vector<std::uint32_t>& members = cohorts_.members[cohort];
     Charge& charge = result_.of_cohort[cohort];
-    charge.moved = kMovedCharge * share_among(members, [&](std::uint32_t relay) { return changes_.kinds[relay] == Kind::kMoved; }) / kWhole;
-    charge.sticky = kSticky * share_among(members, [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; }) / kWhole;
+    charge.moved = kMovedCharge *
+                   share_among(members, [&](std::uint32_t relay) { return changes_.kinds[relay] == Kind::kMoved; }) /
+                   kWhole;
+    charge.sticky = kSticky *
+                    share_among(members, [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; }) /
+                    kWhole;
     std::int64_t early = 0;
     std::int64_t strangers = kFewestInCrowd;
     for (const std::uint32_t relay : members) {
@@ -100,11 +104,15 @@ class Court {
     const bool seated = evidence_.standing(relay).seated;
     for (const Timing& timing : evidence_.timings_of(relay)) {
       if (!timing.heard || timing.km < kTownKm || !is_sound(timing.partner)) continue;
-      if (changes_.is_set_aside(relay, timing) || kWhole * size_of(cohorts_.cohort_of[timing.partner]) < 4 * evidence_.size()) continue;
+      if (changes_.is_set_aside(relay, timing) ||
+          kWhole * size_of(cohorts_.cohort_of[timing.partner]) < 4 * evidence_.size())
+        continue;
       if (seated ? !timing.has_past() : timing.km > 1500) continue;
       const Ticks typical = evidence_.typical(timing.km);
       ++pairs;
-      slow += !seated ? ramp(evidence_.testimony(timing) - typical, typical / 2 + 12 * kMs) : changes_.is_slower(timing.said, timing) ? kWhole : 0;
+      slow += !seated ? ramp(evidence_.testimony(timing) - typical, typical / 2 + 12 * kMs)
+              : changes_.is_slower(timing.said, timing) ? kWhole
+                                                        : 0;
     }
     return slow / pairs;
   }
@@ -136,8 +144,10 @@ class Court {
     for (std::size_t side = 0; side < sides; ++side) {
       const auto& [cohort, kind, relays] = cohorts_.sides[side];
       const std::int64_t size = std::ssize(relays);
-      const Share scattered = kScatter * std::max<Share>(result_.usual_dissent - 10, 0) / kWhole * (kind == Kind::kSteady ? size : std::min<std::int64_t>(size, kRemote));
-      const Share allowed = kBase + kRoot * static_cast<Share>(square_root(size * kWhole * kWhole)) / kWhole + scattered;
+      const Share scattered = kScatter * std::max<Share>(result_.usual_dissent - 10, 0) / kWhole *
+                              (kind == Kind::kSteady ? size : std::min<std::int64_t>(size, kRemote));
+      const Share allowed =
+          kBase + kRoot * static_cast<Share>(square_root(size * kWhole * kWhole)) / kWhole + scattered;
       const Share level = std::min(share_of(against[side], std::min(allowed, heads[side] / 2)), kMostDissent);
       result_.dissent[side] = std::max(level, remembered[side] / size);
       sums[cohort] += result_.dissent[side] * size;
@@ -169,7 +179,9 @@ class Court {
     }
     constexpr std::int64_t kVoice = scoring::Rivals::kFullVoice;
     for (auto& [side, voice] : voices) {
-      voice = std::min<std::int64_t>(square_root(voice * kVoice * kVoice), kVoice * std::ssize(cohorts_.sides[side].relays)) / voice;
+      voice = std::min<std::int64_t>(square_root(voice * kVoice * kVoice),
+                                     kVoice * std::ssize(cohorts_.sides[side].relays)) /
+              voice;
     }
     scoring::Tally tally(evidence_.faint_rivals);
     constexpr std::int64_t kPresumed = 5 * kVoice;
@@ -188,7 +200,8 @@ class Court {
     charge.proof = std::min(share_of(tally.proof(), kProof), kMostProof);
     if (!for_oddness || 2 * unseated <= size_of(cohort)) return;
     charge.odd = kLate * late / all;
-    charge.crowd = std::clamp<Share>(share_of(kWhole * size_of(cohort) - 6 * company, kCrowd * evidence_.size()), 0, 2500);
+    charge.crowd =
+        std::clamp<Share>(share_of(kWhole * size_of(cohort) - 6 * company, kCrowd * evidence_.size()), 0, 2500);
   }
 
   // Any world has a few odd cohorts. Where many have appeared, most of them lie.
@@ -197,7 +210,8 @@ class Court {
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       const Charge& charge = result_.of_cohort[cohort];
       if (size_of(cohort) < kFewestInCrowd || 2 * charge.dissent > kWhole) continue;
-      odd += std::min(kWhole * size_of(cohort), kOddCap * evidence_.size()) * ramp(charge.odd + charge.crowd / 2 + charge.early - charge.proof, kOddFull) / kWhole;
+      odd += std::min(kWhole * size_of(cohort), kOddCap * evidence_.size()) *
+             ramp(charge.odd + charge.crowd / 2 + charge.early - charge.proof, kOddFull) / kWhole;
     }
     result_.alarm = ramp(odd / evidence_.size() - kAlarmFrom, kAlarmRange);
   }
@@ -205,8 +219,11 @@ class Court {
   void add_up() {
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       Charge& charge = result_.of_cohort[cohort];
-      const Share strangeness = charge.odd * (kWhole + kAlarm * result_.alarm / kWhole) / kWhole + std::max<Share>(charge.crowd - kWhole + result_.alarm, 0);
-      charge.total = is_anchor(cohort) ? 0 : charge.dissent + charge.early + charge.moved + charge.sticky + strangeness - charge.proof;
+      const Share strangeness = charge.odd * (kWhole + kAlarm * result_.alarm / kWhole) / kWhole +
+                                std::max<Share>(charge.crowd - kWhole + result_.alarm, 0);
+      charge.total = is_anchor(cohort)
+                         ? 0
+                         : charge.dissent + charge.early + charge.moved + charge.sticky + strangeness - charge.proof;
     }
   }
 
@@ -228,7 +245,8 @@ class Court {
         accused.push_back(cohort);
       }
     }
-    std::ranges::stable_sort(accused, std::greater{}, [&](std::uint32_t cohort) { return result_.of_cohort[cohort].total; });
+    std::ranges::stable_sort(accused, std::greater{},
+                             [&](std::uint32_t cohort) { return result_.of_cohort[cohort].total; });
     for (const std::uint32_t cohort : accused) {
       if (size_of(cohort) > room) {
         believe(cohort);
@@ -251,7 +269,8 @@ Share usual_rate(std::span<const Share> against, std::span<const Share> heads) {
   std::vector<Share> rates;
   for (std::size_t group = 0; group < heads.size(); ++group) {
     if (heads[group] < kFewestInCrowd * kWhole || heads[group] <= against[group]) continue;
-    rates.insert(rates.end(), std::min<std::int64_t>(heads[group] / kWhole, kRemote), share_of(against[group], heads[group]));
+    rates.insert(rates.end(), std::min<std::int64_t>(heads[group] / kWhole, kRemote),
+                 share_of(against[group], heads[group]));
   }
   return scoring::quantile(rates, 2).value_or(0);
 }

@@ -11,10 +11,10 @@ struct Charge {
   Share dissent = 0;  // Its neighbours have been shown no good time.
   Share early = 0;    // Strangers say that it beats light.
   Share moved = 0;
-  Share odd = 0;      // It has no seats, and is late or far from everybody.
+  Share odd = 0;  // It has no seats, and is late or far from everybody.
   Share crowd = 0;
   Share sticky = 0;
-  Share proof = 0;    // Other towns rule out its worst rival.
+  Share proof = 0;  // Other towns rule out its worst rival.
   Share total = 0;
   bool outnumbered = false;
 };

@@ -102,7 +102,8 @@ Cohorts::Cohorts(const Evidence& evidence, const Changes& changes)
       cohort = size();
       members.emplace_back();
     }
-    const auto [side, is_new] = side_at.try_emplace({cohort, evidence.towns.town_of[relay], changes.kinds[relay]}, sides.size());
+    const auto [side, is_new] =
+        side_at.try_emplace({cohort, evidence.towns.town_of[relay], changes.kinds[relay]}, sides.size());
     if (is_new) sides.push_back({cohort, changes.kinds[relay]});
     cohort_of[relay] = cohort;
     side_of[relay] = side->second;

@@ -16,7 +16,9 @@ using scoring::Ticks;
 inline constexpr Ticks kMs = 50;
 
 constexpr Share share_of(std::int64_t some, std::int64_t all) { return all == 0 ? 0 : kWhole * some / all; }
-constexpr Share ramp(std::int64_t value, std::int64_t full) { return std::clamp<Share>(share_of(value, full), 0, kWhole); }
+constexpr Share ramp(std::int64_t value, std::int64_t full) {
+  return std::clamp<Share>(share_of(value, full), 0, kWhole);
+}
 
 // The promise.
 inline constexpr Share kColluders = 150;

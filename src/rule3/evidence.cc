@@ -18,11 +18,12 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
   constexpr Kilometres kRounding{15};  // Of two claims to the grid.
   for (Kilometres km; km <= kFarthest; ++km.value) {
     const LatencyModel::Knot knot = model.at(km);
-    curves_.push_back({scoring::ticks_of(fibre_time(km - kNextKm - kRounding.value)),
-                       scoring::ticks_of(knot.fastest), scoring::ticks_of(knot.typical)});
+    curves_.push_back({scoring::ticks_of(fibre_time(km - kNextKm - kRounding.value)), scoring::ticks_of(knot.fastest),
+                       scoring::ticks_of(knot.typical)});
   }
   const Measurements said = incoming(draw.schedule, measurements);
-  for (std::size_t entry = 0; entry < timings_.size(); ++entry) timings_[entry].partner = draw.schedule.partners[entry].value;
+  for (std::size_t entry = 0; entry < timings_.size(); ++entry)
+    timings_[entry].partner = draw.schedule.partners[entry].value;
   mark(draw);
   find_present(draw.schedule, measurements, said);
   for_each_index(size(), [&](std::uint32_t relay) { read(relay, measurements, said); });
@@ -93,7 +94,8 @@ void Evidence::read(std::uint32_t relay, const Measurements& told, const Measure
     timing.ipv6_silent = theirs.is_ipv4_only() || ours.is_ipv4_only();
     timing.abroad = subjects[relay].claim.country != subjects[partner].claim.country;
     timing.quick = km.value < kNearKm && timing.slower() < fastest(kFalseKm - km.value);
-    if (km.value < kRegionKm) timing.offset = scoring::Offset::between(towns.claimed[relay], towns.claimed[partner], km);
+    if (km.value < kRegionKm)
+      timing.offset = scoring::Offset::between(towns.claimed[relay], towns.claimed[partner], km);
     timings_[first_[relay] + count_[relay]++] = timing;
     if (!timing.heard) continue;
     seen.line = std::clamp(timing.slower() - fastest(km.value), 0, seen.line);

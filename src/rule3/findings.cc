@@ -15,7 +15,7 @@ constexpr std::uint16_t kVoice = scoring::Rivals::kFullVoice;
 
 // Fastest first. A witness cannot make a relay look nearer than the relay itself measured. The k witnesses of one town
 // share their routes, and weigh √k.
-std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, std::vector<std::uint8_t>& crowds) {
+std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, std::vector<std::uint32_t>& crowds) {
   const Towns& towns = hearing.evidence.towns;
   std::vector<std::pair<Ticks, std::uint32_t>> ranked;
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
@@ -25,8 +25,9 @@ std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, 
   for (const auto& [time, witness] : ranked) ++crowds[towns.town_of[witness]];
   std::vector<Sighting> sightings;
   for (const auto& [time, witness] : ranked) {
-    const auto voice = square_root(square(Sighting::kFullVoice) / std::max<int>(crowds[towns.town_of[witness]], 1));
-    sightings.push_back({towns.claimed[witness], {static_cast<std::uint16_t>(time)}, static_cast<std::uint16_t>(voice)});
+    const auto voice = square_root(square(Sighting::kFullVoice) / crowds[towns.town_of[witness]]);
+    sightings.push_back(
+        {towns.claimed[witness], {static_cast<std::uint16_t>(time)}, static_cast<std::uint16_t>(voice)});
   }
   for (const auto& [time, witness] : ranked) crowds[towns.town_of[witness]] = 0;
   return sightings;
@@ -37,7 +38,8 @@ std::uint16_t within_km(const Hearing& hearing, std::uint32_t relay) {
   if (hearing.votes[relay] < kBar) return kFarthest.value;
   scoring::Tally tally(hearing.evidence.rivals, 0);
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (hearing.is_believed(timing) && timing.km < kRegionKm) tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
+    if (hearing.is_believed(timing) && timing.km < kRegionKm)
+      tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
   }
   std::size_t circle = scoring::kFalseCircle;
   while (circle > 0 && tally.least_share(circle - 1) >= kNewBar) --circle;
@@ -46,7 +48,9 @@ std::uint16_t within_km(const Hearing& hearing, std::uint32_t relay) {
 
 // The bar's share of the believed witnesses who found it quick.
 std::uint16_t margin_of(const Hearing& hearing, std::uint32_t relay) {
-  const std::int64_t backers = std::ranges::count_if(hearing.evidence.timings_of(relay), [&](const Timing& timing) { return timing.quick && hearing.is_believed(timing); });
+  const std::int64_t backers = std::ranges::count_if(hearing.evidence.timings_of(relay), [&](const Timing& timing) {
+    return timing.quick && hearing.is_believed(timing);
+  });
   return static_cast<std::uint16_t>(std::max(backers * kBar / kWhole, std::min<std::int64_t>(backers, 1)));
 }
 
@@ -55,18 +59,22 @@ std::uint16_t margin_of(const Hearing& hearing, std::uint32_t relay) {
 void reconcile(const Claim& claim, Finding& finding) {
   Estimate& estimate = finding.estimate.value();
   const std::int32_t apart = distance(estimate.position, claim.position).value;
-  while (finding.within_km < apart) finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
+  while (finding.within_km < apart)
+    finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
   constexpr std::int32_t kRoundingKm = 9;  // Of the claim to the grid, and of the distance.
   const std::int32_t widest = apart + finding.within_km;
   if (estimate.radius_km > widest) {
     const Kilometres within{finding.within_km};
     const Land& land = Land::for_search(within);
     std::vector<Country> near{claim.country};
-    for (const Land::Patch& patch : land.touching(point_at(claim.position), within)) near.insert(near.end(), patch.countries.begin(), patch.countries.end());
-    for (const Land::Patch* patch : land.outskirts_touching(point_at(claim.position), within)) near.push_back(patch->countries.front());
+    for (const Land::Patch& patch : land.touching(point_at(claim.position), within))
+      near.insert(near.end(), patch.countries.begin(), patch.countries.end());
+    for (const Land::Patch* patch : land.outskirts_touching(point_at(claim.position), within))
+      near.push_back(patch->countries.front());
     std::erase_if(finding.countries, [&](Country country) { return std::ranges::count(near, country) == 0; });
   }
-  estimate.radius_km = std::min(std::clamp<std::int32_t>(estimate.radius_km, apart + kRoundingKm, widest), kFarthest.value);
+  estimate.radius_km =
+      std::min(std::clamp<std::int32_t>(estimate.radius_km, apart + kRoundingKm, widest), kFarthest.value);
 }
 
 void state_support(const Hearing& hearing, std::uint32_t relay, Finding& finding) {
@@ -87,7 +95,8 @@ Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t rel
   if (hearing.passes[relay]) return hearing.objected[relay] ? Reason::kContested : Reason::kSupported;
   if (hearing.cohorts.cohort_of[relay] != Cohorts::kNone && !hearing.charges.believed[relay]) return Reason::kContested;
   const auto can_tell = [&](const Timing& timing) { return hearing.is_believed(timing) && timing.km < kFalseKm / 2; };
-  return std::ranges::any_of(hearing.evidence.timings_of(relay), can_tell) ? Reason::kInconclusive : Reason::kTooFewWitnesses;
+  return std::ranges::any_of(hearing.evidence.timings_of(relay), can_tell) ? Reason::kInconclusive
+                                                                           : Reason::kTooFewWitnesses;
 }
 
 std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& hearing, const Proofs& proofs) {
@@ -95,7 +104,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
   const RegionFinder finder(model, RegionFinder::Search::kTownsAndOutskirts);
   std::vector<Finding> findings(hearing.evidence.size());
   in_batches(findings.size(), [&](std::uint32_t first, std::uint32_t end) {
-    std::vector<std::uint8_t> crowds(hearing.evidence.towns.size());
+    std::vector<std::uint32_t> crowds(hearing.evidence.towns.size());
     for (std::uint32_t relay = first; relay < end; ++relay) {
       Finding& finding = findings[relay];
       const std::vector<Sighting> sightings = sightings_of(hearing, relay, crowds);
@@ -106,7 +115,8 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
       }
       finding.score_percent = static_cast<std::uint8_t>(100 * hearing.votes[relay] / kWhole);
       finding.reason = reason_of(hearing, proofs, relay);
-      if (finding.reason == Reason::kSupported && !scoring::leaves_possible(finding.countries, hearing.evidence.subjects[relay].claim.country)) {
+      if (finding.reason == Reason::kSupported &&
+          !scoring::leaves_possible(finding.countries, hearing.evidence.subjects[relay].claim.country)) {
         finding.reason = Reason::kOtherCountry;
       }
       finding.status = status_of(finding.reason);
@@ -122,7 +132,8 @@ Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
   const Evidence& evidence = hearing.evidence;
   if (evidence.subjects[relay].families != (kIpv4 | kIpv6)) return evidence.subjects[relay].families;
   const auto timings = evidence.timings_of(relay);
-  const bool has_quick = std::ranges::any_of(timings, [&](const Timing& timing) { return timing.quick && hearing.is_believed(timing); });
+  const bool has_quick =
+      std::ranges::any_of(timings, [&](const Timing& timing) { return timing.quick && hearing.is_believed(timing); });
   std::int64_t all = 0;
   std::int64_t ipv4 = 0;
   std::int64_t ipv6 = 0;

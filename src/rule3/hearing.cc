@@ -54,7 +54,8 @@ Hearing::Hearing(const LatencyModel& model, std::span<const Subject> subjects, c
     const Share bar = !is_stray_witness(relay) && !charges.believed[relay] ? kNewBar : moved ? kMovedBar : kBar;
     const std::int64_t tries = standing.seated ? 0 : std::min<std::int64_t>(standing.misses, kProbation);
     const Share mean = (votes[relay] + tries * standing.mean_vote * kWhole / 100) / (tries + 1);
-    passes[relay] = evidence.relays[relay].valid && ((charges.believed[relay] && !moved) || std::min(votes[relay], mean) >= bar);
+    passes[relay] =
+        evidence.relays[relay].valid && ((charges.believed[relay] && !moved) || std::min(votes[relay], mean) >= bar);
   }
   objected = find_objected(*this);
 }

@@ -23,7 +23,7 @@ bool is_complete(const Schedule& schedule, const Measurements& measurements) {
 Judgement judge(const LatencyModel& model, std::span<const Subject> subjects, const Draw& draw,
                 const Measurements& measurements, Epoch epoch) {
   Judgement judgement;
-  if (!is_complete(draw.schedule, measurements)) {
+  if (!draw.panels.empty() && !is_complete(draw.schedule, measurements)) {
     for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
     return judgement;
   }

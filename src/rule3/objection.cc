@@ -18,7 +18,11 @@ struct Met {
 class Objection {
  public:
   explicit Objection(const Hearing& hearing)
-      : hearing_(hearing), evidence_(hearing.evidence), against_(evidence_.towns.size() * kKinds), backers_(against_.size()), objects_(evidence_.size() * kKinds) {
+      : hearing_(hearing),
+        evidence_(hearing.evidence),
+        against_(evidence_.towns.size() * kKinds),
+        backers_(against_.size()),
+        objects_(evidence_.size() * kKinds) {
     for (std::uint32_t witness = 0; witness < evidence_.size(); ++witness) hear(witness);
     usual_ = usual_rate(against_, backers_);
   }
@@ -29,7 +33,10 @@ class Objection {
     if (kind == Kind::kMoved && hearing_.changes.dark[evidence_.towns.town_of[relay]]) return true;
     if (!evidence_.standing(relay).witness && hearing_.changes.dark[evidence_.towns.town_of[relay]]) return true;
     const std::uint32_t side = hearing_.cohorts.side_of[relay];
-    if (side != Cohorts::kNone && hearing_.charges.dissent[side] >= kAlone && hearing_.charges.of_cohort[hearing_.cohorts.cohort_of[relay]].proof < kWhole && hearing_.charges.of_cohort[hearing_.cohorts.cohort_of[relay]].total != 0) return true;
+    if (side != Cohorts::kNone && hearing_.charges.dissent[side] >= kAlone &&
+        hearing_.charges.of_cohort[hearing_.cohorts.cohort_of[relay]].proof < kWhole &&
+        hearing_.charges.of_cohort[hearing_.cohorts.cohort_of[relay]].total != 0)
+      return true;
 
     std::int64_t near = 0;
     std::int64_t slow = 0;
@@ -43,11 +50,13 @@ class Objection {
       }
       cleared += objects_[timing.partner * kKinds + std::to_underlying(kind)] * (is_slow ? -kClear : 1);
     }
-    if ((kind == Kind::kMoved || !evidence_.standing(relay).witness) && slow >= 2 && kWhole * slow >= kOwnSlow * near) return true;
+    if ((kind == Kind::kMoved || !evidence_.standing(relay).witness) && slow >= 2 && kWhole * slow >= kOwnSlow * near)
+      return true;
     const std::size_t group = group_of(relay);
     const std::int64_t heads = backers_[group] / kWhole;
-    const Share allowed = kObjBase + kObjRoot * static_cast<Share>(square_root(backers_[group] * kWhole)) / kWhole +
-                          kObjScatter * std::max<Share>(usual_ - 10, 0) / kWhole * std::min<std::int64_t>(heads, kRemote);
+    const Share allowed =
+        kObjBase + kObjRoot * static_cast<Share>(square_root(backers_[group] * kWhole)) / kWhole +
+        kObjScatter * std::max<Share>(usual_ - 10, 0) / kWhole * std::min<std::int64_t>(heads, kRemote);
     return against_[group] >= allowed && cleared < kClear * kWhole;
   }
 
@@ -76,13 +85,16 @@ class Objection {
     const bool is_content = seated && steady.pairs >= 2 && kWhole * steady.slow <= kRiftShare * steady.pairs;
     for (const Timing& timing : evidence_.timings_of(witness)) {
       const std::uint32_t relay = timing.partner;
-      if (!timing.asked || timing.km >= kObjKm || !hearing_.passes[relay] || hearing_.changes.is_set_aside(witness, timing)) continue;
+      if (!timing.asked || timing.km >= kObjKm || !hearing_.passes[relay] ||
+          hearing_.changes.is_set_aside(witness, timing))
+        continue;
       Met& group = met[group_of(relay)];
       ++group.pairs;
       const Ticks slow_by = excess(witness, relay, timing.told);
       if (slow_by <= 0 || is_proven(relay)) continue;
       const Kind kind = hearing_.changes.kinds[relay];
-      const bool is_news = kind == Kind::kNew ? is_content : seated && hearing_.changes.is_slower(timing.told - kShift, timing);
+      const bool is_news =
+          kind == Kind::kNew ? is_content : seated && hearing_.changes.is_slower(timing.told - kShift, timing);
       const Share later = hearing_.charges.lag[relay] - hearing_.charges.lag[witness];
       const Share depth = kObjShallow + ramp(slow_by, kObjRift - kSlowestLine);
       const Share weight = is_news ? (kind == Kind::kSteady ? kSteadyNews : kWhole) : depth;
@@ -90,8 +102,11 @@ class Objection {
       group.grievance += std::clamp<Share>(weight + share_of(later, kLater), 0, kWhole);
     }
     for (const auto& [group, pairs] : met) {
-      const Share strength = pairs.slow < 2 ? 0 : ramp(pairs.grievance - kObjFloor * pairs.pairs, std::max<Share>(kRiftShare * pairs.pairs, 2 * kWhole));
-      against_[group] += strength * (group % kKinds == std::to_underlying(Kind::kMoved) ? kMovedVoice : kWhole) / kWhole;
+      const Share strength = pairs.slow < 2 ? 0
+                                            : ramp(pairs.grievance - kObjFloor * pairs.pairs,
+                                                   std::max<Share>(kRiftShare * pairs.pairs, 2 * kWhole));
+      against_[group] +=
+          strength * (group % kKinds == std::to_underlying(Kind::kMoved) ? kMovedVoice : kWhole) / kWhole;
       backers_[group] += (kWhole - strength) * ramp(pairs.pairs, 4) / kWhole;
       Share& objects = objects_[witness * kKinds + group % kKinds];
       objects = std::max(objects, strength);

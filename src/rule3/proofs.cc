@@ -33,7 +33,10 @@ std::int64_t unlikely_count(Share mean, std::int64_t odds) {
 Proofs::Proofs(const Evidence& evidence, const Draw& draw)
     : evidence_(evidence),
       jurors_needed_(needed(evidence, kJurors, draw.jury_pool, kProofOdds)),
-      strangers_needed_(needed(evidence, kStrangers, std::ranges::count_if(evidence.subjects, [](const Subject& subject) { return subject.standing.witness; }), kRejectionOdds)) {}
+      strangers_needed_(needed(
+          evidence, kStrangers,
+          std::ranges::count_if(evidence.subjects, [](const Subject& subject) { return subject.standing.witness; }),
+          kRejectionOdds)) {}
 
 bool Proofs::is_proven(std::uint32_t relay) const {
   std::array<std::int64_t, scoring::kDirections> jurors{};

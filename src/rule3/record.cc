@@ -38,7 +38,8 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
   if (!hearing.evidence.relays[relay].up) return standing;  // An epoch without evidence costs nothing else.
 
-  const bool moved = standing.seated && (hearing.changes.kinds[relay] == Kind::kMoved || hearing.changes.in_fault[relay]);
+  const bool moved =
+      standing.seated && (hearing.changes.kinds[relay] == Kind::kMoved || hearing.changes.in_fault[relay]);
   if (!verified || std::exchange(standing.moved, moved) != moved) standing.streak = 0;
   standing.moved = moved;
   if (verified) {
@@ -64,7 +65,8 @@ bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
     if (!hearing.is_believed(timing) || timing.km >= kRegionKm) continue;
     const auto aside = static_cast<std::int32_t>(square_root(square(timing.km) + square(kFalseKm)));
-    if (hearing.evidence.testimony(timing) < hearing.evidence.fastest(aside)) ways |= (1U << kWays | 1U) << timing.offset.direction;
+    if (hearing.evidence.testimony(timing) < hearing.evidence.fastest(aside))
+      ways |= (1U << kWays | 1U) << timing.offset.direction;
   }
   for (std::size_t first = 0; first < kWays; ++first) {
     if ((ways >> first) % (1U << (kWays / 2 - 1)) == 0) return false;

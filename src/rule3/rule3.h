@@ -23,9 +23,9 @@ struct Draw {
   using Panel = std::array<std::uint32_t, kSlots>;  // The relay in each slot.
 
   Schedule schedule;
-  std::vector<Panel> panels;     // By relay.
-  std::vector<Pair> strangers;   // Drawn anew and evenly from all witnesses.
-  std::vector<Pair> jurors;      // Drawn anew and evenly from the `jury_pool` witnesses nearest to one end.
+  std::vector<Panel> panels;    // By relay.
+  std::vector<Pair> strangers;  // Drawn anew and evenly from all witnesses.
+  std::vector<Pair> jurors;     // Drawn anew and evenly from the `jury_pool` witnesses nearest to one end.
   std::uint32_t jury_pool = 0;
 };
 

@@ -201,8 +201,8 @@ class Drawing {
   std::vector<std::vector<std::uint32_t>> witnesses_;  // By town.
   std::vector<std::uint32_t> everyone_;                // All witnesses.
   std::unordered_map<std::uint32_t, std::uint32_t> by_tag_;
-  std::vector<Surroundings> around_;  // By town.
-  std::vector<std::size_t> picked_;   // By relay: how often others have picked it.
+  std::vector<Surroundings> around_;                                // By town.
+  std::vector<std::size_t> picked_;                                 // By relay: how often others have picked it.
   std::size_t most_picked_ = (kMostPartners - kMostPicks) * 3 / 4;  // At first. The rest is for newcomers.
   std::vector<Pair> pairs_;
   Draw result_;

@@ -97,7 +97,8 @@ void StudyState::save(const std::filesystem::path& folder) const {
   create_directories(folder);
   const Bytes body = has_rule3_ ? encode(last_epoch_, rule3_entries_) : encode(last_epoch_, entries_);
   const std::string_view line = has_rule3_ ? kRule3Line : kVersionLine;
-  write_file_atomically(folder / kFileName, fmt::format("{}{}{}", line, text_of(hash_bytes(line, body).bytes), text_of(body)));
+  write_file_atomically(folder / kFileName,
+                        fmt::format("{}{}{}", line, text_of(hash_bytes(line, body).bytes), text_of(body)));
 }
 
 void StudyState::switch_to_rule3() {
@@ -109,7 +110,8 @@ void StudyState::switch_to_rule3() {
 }
 
 template <typename AnySubject, typename AnyStanding>
-std::vector<AnySubject> StudyState::subjects_from(const std::vector<Entry<AnyStanding>>& entries, const StudyRoster& roster) const {
+std::vector<AnySubject> StudyState::subjects_from(const std::vector<Entry<AnyStanding>>& entries,
+                                                  const StudyRoster& roster) const {
   std::vector<AnySubject> subjects;
   for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
     AnySubject subject{.claim = roster.claims[relay]};
@@ -133,7 +135,8 @@ std::vector<rule3::Subject> StudyState::rule3_subjects_of(const StudyRoster& ros
 }
 
 template <typename AnyStanding>
-std::vector<StudyState::Entry<AnyStanding>> StudyState::end_epoch(const StudyRoster& roster, const std::vector<AnyStanding>& standings) {
+std::vector<StudyState::Entry<AnyStanding>> StudyState::end_epoch(const StudyRoster& roster,
+                                                                  const std::vector<AnyStanding>& standings) {
   last_epoch_ = next_epoch();
   is_of_older_rule_ = false;
   std::vector<Entry<AnyStanding>> entries;

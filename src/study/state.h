@@ -43,7 +43,8 @@ class StudyState {
     AnyStanding standing;
   };
   template <typename AnySubject, typename AnyStanding>
-  std::vector<AnySubject> subjects_from(const std::vector<Entry<AnyStanding>>& entries, const StudyRoster& roster) const;
+  std::vector<AnySubject> subjects_from(const std::vector<Entry<AnyStanding>>& entries,
+                                        const StudyRoster& roster) const;
   template <typename AnyStanding>
   std::vector<Entry<AnyStanding>> end_epoch(const StudyRoster& roster, const std::vector<AnyStanding>& standings);
 
