@@ -107,8 +107,9 @@ std::string relays_at_address(const Json& explanation) {
 }
 
 std::string explanation_text(const Json& explanation, bool all) {
-  std::string text = fmt::format("Relay {:?} in epoch {}, which closed at {}\n\n", words(explanation, "id"),
-                                 explanation.at("epoch").dump(),
+  const bool is_address = !explanation.value("at_address", Json::array()).empty();
+  std::string text = fmt::format("{} {:?} in epoch {}, which closed at {}\n\n", is_address ? "Address" : "Relay",
+                                 words(explanation, "id"), explanation.at("epoch").dump(),
                                  utc_text(WallTime{Milliseconds{explanation.at("closed_at_ms").get<std::int64_t>()}}));
   for (const Json& sentence : explanation.at("summary")) text += wrapped("-", sentence);
   text += relays_at_address(explanation) + witness_table(explanation, all) + history_text(explanation);
