@@ -58,6 +58,7 @@ std::vector<double> weights_of(const std::vector<std::vector<Bytes>>& blocks_by_
 std::vector<std::size_t> weighted_order(const std::vector<double>& weights, Random& random) {
   constexpr std::uint64_t kSteps = std::uint64_t{1} << 53;
   std::vector<double> times;
+  times.reserve(weights.size());
   for (const double weight : weights) {
     times.push_back(-std::log(static_cast<double>(random.below(kSteps) + 1) / kSteps) / weight);
   }
