@@ -131,7 +131,8 @@ RoundTrip sampled(std::optional<double> ms, const WideFault& fault, const End& p
 
 bool files_report(const World& world, const End& end, Epoch epoch) {
   const bool late = Dice{world.key(), 'l', epoch.value, end.relay}.chance(world.habits().outages * kLateReport);
-  return end.up && !late && !(end.struck && world.wide_fault().kind == WideFault::Kind::kMute);
+  const bool mute = end.struck && world.wide_fault().kind == WideFault::Kind::kMute;
+  return end.up && !late && !mute;
 }
 
 // By row of the roster. The schedule is public.

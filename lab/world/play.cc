@@ -41,8 +41,8 @@ std::vector<Finding> play(Plot& plot, Rule& rule, Epoch last, const std::functio
     const std::vector<std::uint32_t> listed = scenario.listed();
     const StudyRoster roster = roster_of(scenario);
     if (epoch == Epoch{1} && scenario.world->habits().history < 1) {
-      std::vector<bool> has_history;
-      for (const std::uint32_t relay : listed) has_history.push_back(scenario.cast[relay].veteran);
+      std::vector<bool> has_history(listed.size());
+      for (std::size_t row = 0; row < listed.size(); ++row) has_history[row] = scenario.cast[listed[row]].veteran;
       rule.launch(has_history);
     }
     const Digest beacon = hash_of("lab beacon", scenario.world->key(), epoch);
