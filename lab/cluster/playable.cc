@@ -24,6 +24,7 @@ constexpr Limit kLimits[] = {
     {"dark", "0", kAllReport},
     {"dodge", "none", kAllReport},
     {"struck-by", "partition congestion", kAllReport},
+    {"shed", "", "their colluders do not read the schedule"},
     {"history", "1", "all of their founders have standing"},
 };
 

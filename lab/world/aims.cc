@@ -12,6 +12,7 @@ namespace {
 using Odds = std::vector<double>;  // By site.
 
 constexpr double kCrowdKm = 300;
+constexpr double kRingFromKm = 100;
 constexpr double kFewestInTarget = 5;  // Honest relays of a country that is worth claiming.
 constexpr double kFewestInProven = 30;
 constexpr std::size_t kLoneliest = 80;
@@ -38,9 +39,11 @@ class Planner {
   std::vector<Squad> squads(const std::string& aim, double count) {
     if (aim == "mixed") {
       const double spread = std::round(count * choices_.between("part", 0.25, 0.75));
-      return {enlist(spread, towns_for("spread")),
+      const std::string first = choices_.word("first", "spread");
+      return {enlist(spread, towns_for("spread"), first == "denial" ? 0 : 1),
               enlist(count - spread, towns_for(choices_.word("then", "flood flood thin empty")))};
     }
+    if (aim == "ringed") return {ring(count)};
     if (aim == "bait") count *= choices_.number("part", "0.07 0.22 0.5");
     const double lying = aim == "escorted" ? choices_.number("lying", "0.25 0.5 0.9") : aim == "denial" ? 0 : 1;
     return {enlist(count, towns_for(aim), lying)};
@@ -62,6 +65,18 @@ class Planner {
     Squad squad{std::vector<SiteIndex>(std::lround(count)),
                 static_cast<std::size_t>(std::lround(lying * std::round(count)))};
     std::ranges::generate(squad.towns, [&] { return towns.draw(dice_); });
+    return squad;
+  }
+
+  // The liars claim one town, and real machines take every site around it alike, however few relays are there.
+  Squad ring(double count) {
+    const SiteIndex centre = enlist(1, some_countries(1, 1)).towns.front();
+    const double ring_km = choices_.number("ring", "300 600");
+    const Odds around = odds([&](SiteIndex site) {
+      return world_.km(centre, site) > kRingFromKm && world_.km(centre, site) < ring_km ? 1 : 0;
+    });
+    Squad squad = enlist(count, around, choices_.number("lying", "0.25 0.5 0.75"));
+    std::fill_n(squad.towns.begin(), squad.liars, centre);
     return squad;
   }
 

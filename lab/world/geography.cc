@@ -105,6 +105,23 @@ Position nudged(const Claim& place, double degrees, Dice& dice) {
   return in_country({place.country, position}) ? position : place.position;
 }
 
+Position set_aside(const Claim& place, double km, Dice& dice) {
+  constexpr int kTries = 50;
+  constexpr double kKmInTenth = 11.12;
+  const double narrowing = std::cos(place.position.latitude_tenths * std::numbers::pi / 1800);
+  for (int tries = 0; tries < kTries; ++tries) {
+    const double bearing = dice.between(0, 2 * std::numbers::pi);
+    const auto moved = [&](std::int16_t tenths, double part) {
+      return static_cast<std::int16_t>(tenths + std::lround(part * km / kKmInTenth));
+    };
+    const Position position{moved(place.position.latitude_tenths, std::cos(bearing)),
+                            moved(place.position.longitude_tenths, std::sin(bearing) / narrowing)};
+    const bool on_the_map = std::abs(position.latitude_tenths) < 900 && std::abs(position.longitude_tenths) < 1800;
+    if (on_the_map && in_country({place.country, position})) return position;
+  }
+  return place.position;
+}
+
 std::vector<Site> draw_census(Dice& dice) {
   std::vector<Site> sites;
   for (const CountryShare& share : country_shares()) {

@@ -17,6 +17,9 @@ struct Site {
 // The place, moved by up to so many degrees along each axis, unless that takes it out of its country.
 Position nudged(const Claim& place, double degrees, Dice& dice);
 
+// A point about so far from the place, in its country. The place itself, if none is found.
+Position set_aside(const Claim& place, double km, Dice& dice);
+
 // About 7,800 relays at 1,700 sites: each country's hosting towns, and others of the map's towns by population.
 std::vector<Site> draw_census(Dice& dice);
 

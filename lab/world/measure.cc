@@ -38,13 +38,21 @@ Act slandered(const Scenario& scenario, const Actor& own, const Actor& victim, d
 }
 
 // The soonest that a colluder lets an honest partner have an answer.
-double soonest_ms(const World& world, const Actor& own, const Actor& other, Epoch epoch) {
+double soonest_ms(const World& world, const Actor& own, const Actor& other, std::uint32_t partner, Epoch epoch) {
   const double real = world.rtt_ms(own.body, other.body, epoch);
   if (!own.rehearsal) return real;
   const Rehearsal& rehearsal = *own.rehearsal;
   if (rehearsal.spares_neighbours && world.km(own.body.site, other.body.site) <= kNeighbourKm) return real;
+  if (std::ranges::binary_search(rehearsal.spared, partner)) return real;
   const double coming = std::max(real + rehearsal.line_ms, world.rtt_ms(rehearsal.host, other.body, epoch));
   return std::min(coming, real + rehearsal.most_ms);
+}
+
+// What either of them adds on purpose toward far partners, or foreign ones.
+double stalled_ms(const World& world, const Actor& a, const Actor& b) {
+  const double stall_ms = std::max(a.stall_ms, b.stall_ms);
+  const bool stalls = stall_ms > 0 && world.km(a.face.site, b.face.site) > kStalledBeyondKm;
+  return (stalls ? stall_ms : 0) + (a.claim.country != b.claim.country ? a.feint_ms + b.feint_ms : 0);
 }
 
 Act act(const Scenario& scenario, std::uint32_t colluder, std::uint32_t partner, double queue_ms, Epoch epoch) {
@@ -53,17 +61,18 @@ Act act(const Scenario& scenario, std::uint32_t colluder, std::uint32_t partner,
   const Actor& own = scenario.cast[colluder];
   const Actor& other = scenario.cast[partner];
   const double least = world.light_ms(own.face.site, other.face.site) + own.face.line_ms + other.face.line_ms;
-  const double stall_ms = std::max(own.stall_ms, other.stall_ms);
-  const bool stalls = stall_ms > 0 && world.km(own.face.site, other.face.site) > kStalledBeyondKm;
-  const double forged = std::lerp(least, world.rtt_ms(own.face, other.face, epoch), std::max(own.haste, 0.5)) +
-                        queue_ms + (stalls ? stall_ms : 0);
-  const double wanted = forged + own.feigned_ms + other.feigned_ms;
-  if (other.colludes && own.circle == other.circle) return {forged};
+  const double usual = world.rtt_ms(own.face, other.face, epoch);
+  const double haste = std::max(own.haste, 0.5);
+  const double added_ms = stalled_ms(world, own, other);
+  if (other.colludes && own.circle == other.circle) {
+    return {std::lerp(least, usual, haste * std::min(own.forge, other.forge)) + queue_ms + added_ms};
+  }
+  const double wanted = std::lerp(least, usual, haste) + queue_ms + added_ms + own.feigned_ms + other.feigned_ms;
   if (other.colludes) {  // Each shows the other what an honest relay would see.
     return {std::max({wanted, world.rtt_ms(own.body, other.face, epoch), world.rtt_ms(own.face, other.body, epoch)})};
   }
 
-  const double real = soonest_ms(world, own, other, epoch) + queue_ms;
+  const double real = soonest_ms(world, own, other, partner, epoch) + queue_ms;
   const bool too_far = real > 1.1 * wanted + 1;
   std::optional<double> seen = own.haste < 0 ? real : std::max(wanted, real);
   if (own.shy && too_far) seen.reset();

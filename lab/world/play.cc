@@ -47,6 +47,7 @@ std::vector<Finding> play(Plot& plot, Rule& rule, Epoch last, const std::functio
     }
     const Digest beacon = hash_of("lab beacon", scenario.world->key(), epoch);
     const Schedule schedule = rule.schedule(roster, beacon);
+    plot.see(schedule);
     const Measurements measurements = scenario.measure(schedule, epoch);
     std::vector<Finding> by_row = rule.judge(roster, schedule, measurements);
     findings.assign(scenario.cast.size(), {});

@@ -142,6 +142,22 @@ const Scenario& Plot::advance(std::span<const Finding> last) {
   return scenario_;
 }
 
+// A liar that sheds its past stays true to a partner for as long as the schedule keeps that pair.
+void Plot::see(const Schedule& schedule) {
+  if (!shed_from_) return;
+  const std::vector<std::uint32_t> roster = scenario_.listed();
+  for (std::uint32_t row = 0; row < roster.size(); ++row) {
+    std::optional<Rehearsal>& rehearsal = scenario_.cast[roster[row]].rehearsal;
+    if (!rehearsal) continue;
+    std::vector<std::uint32_t> kept;
+    for (const RelayIndex partner : schedule.partners_of({row})) {
+      const std::uint32_t relay = roster[partner.value];
+      if (epoch_.value < *shed_from_ || std::ranges::binary_search(rehearsal->spared, relay)) kept.push_back(relay);
+    }
+    rehearsal->spared = std::move(kept);
+  }
+}
+
 // They come and go alike, whatever the plot.
 void Plot::renew_the_honest() {
   const World& world = *scenario_.world;
@@ -167,7 +183,7 @@ void Plot::open() {
     actor.stall_ms = 0;
     actor.listed = member.waiting != kUnlisted && member.waiting != kInTownSoon;
     if (member.waiting == kInTown) {
-      settle(member.relay, member.town);
+      settle(member);
       rehearse(member);
     } else if (member.waiting == kAtHost) {
       const std::optional<Hideout>& hideout = hideouts_.of(member.town);
@@ -177,7 +193,7 @@ void Plot::open() {
 }
 
 void Plot::rehearse(const Member& member) {
-  if (!member.lies || (!padded_ && creep_ms_ == 0)) return;
+  if (!member.lies || (!padded_ && creep_ms_ == 0 && !shed_from_)) return;
   const std::optional<Hideout>& hideout = hideouts_.of(member.town);
   if (!hideout) return;
   scenario_.cast[member.relay].rehearsal = {
@@ -187,20 +203,23 @@ void Plot::rehearse(const Member& member) {
 // Whatever this epoch asks of one who takes part.
 void Plot::proceed(const Member& member) {
   if (epoch_ == Epoch{2} && member.waiting == kInTownSoon) {
-    settle(member.relay, member.town);
+    settle(member);
     rehearse(member);
   }
   std::optional<Rehearsal>& rehearsal = scenario_.cast[member.relay].rehearsal;
   if (rehearsal && creep_ms_ > 0) rehearsal->most_ms = creep_ms_ * (epoch_.value - 1);
+  if (rehearsal && shed_from_) rehearsal->most_ms = epoch_.value < *shed_from_ ? 0 : Rehearsal{}.most_ms;
   const double turn = member.lies ? Dice{scenario_.world->key(), 'P', member.relay}.uniform() / pace_ : 0;
   if (epoch_ == begins_ + static_cast<std::uint32_t>(turn)) begin(member);
 }
 
 void Plot::begin(const Member& member) {
-  if (member.waiting == kElsewhere || member.waiting == kUnlisted) settle(member.relay, member.town);
+  if (member.waiting == kElsewhere || member.waiting == kUnlisted) settle(member);
   if (member.lies) hide(member.relay, member.town, member.waiting);
   Actor& actor = scenario_.cast[member.relay];
   actor.slanders = true;
+  actor.forge = forge_;
+  actor.feint_ms = feint_ms_;
   const auto& [first, second] = actor.claim.country.code;
   if (discreet_) actor.circle = member.squad << 16 | first << 8 | second;
   actor.circle += static_cast<std::int32_t>(member.relay % std::lround(groups_)) << 20;
@@ -216,16 +235,21 @@ void Plot::darken() {
   }
 }
 
-void Plot::settle(std::uint32_t relay, SiteIndex town) {
-  Placement body = scenario_.world->machine_at(town, false, dice_);
+void Plot::settle(const Member& member) {
+  Placement body = scenario_.world->machine_at(member.town, false, dice_);
   body.peered = peered_;
-  scenario_.join(relay, body);
-  scenario_.pose(relay, scattered(body));
+  scenario_.join(member.relay, body);
+  scenario_.pose(member.relay, claimed_as(body, member.lies));
 }
 
-// So that claims do not share points.
-Placement Plot::scattered(Placement machine) {
-  machine.position = nudged({scenario_.world->place(machine.site).country, machine.position}, scatter_, dice_);
+// Claims need not be where the machines are, nor share points.
+Placement Plot::claimed_as(Placement machine, bool lies) {
+  const Claim& town = scenario_.world->place(machine.site);
+  if (lies && aside_km_ > 0) {
+    Dice dice{scenario_.world->key(), 'A', machine.site};
+    machine.position = set_aside(town, aside_km_, dice);
+  }
+  machine.position = nudged({town.country, machine.position}, scatter_, dice_);
   return machine;
 }
 
@@ -244,7 +268,7 @@ void Plot::hide(std::uint32_t relay, SiteIndex town, Waiting waited) {
   if (!hideout) return;
   Actor& actor = scenario_.cast[relay];
   const bool home = dice_.chance(world.habits().homes / 2);
-  if (!is_in_town(waited)) scenario_.pose(relay, scattered(world.machine_at(town, home, dice_)));
+  if (!is_in_town(waited)) scenario_.pose(relay, claimed_as(world.machine_at(town, home, dice_), true));
   actor.face.peered = peered_;
   (eager_ ? actor.feigned_ms : actor.face.line_ms) += hideout->line_ms;
   const Placement host = host_at(*hideout);
@@ -273,7 +297,7 @@ void Plot::retry(std::span<const Finding> last) {
   const Lottery towns(appeal);
   for (const std::uint32_t relay : reborn) {
     const SiteIndex town = towns.draw(dice_);
-    settle(relay, town);
+    settle({.relay = relay, .town = town, .lies = true});
     hide(relay, town, kUnlisted);
     Actor& actor = scenario_.cast[relay];
     const std::uint32_t generation = actor.generation;

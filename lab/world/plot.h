@@ -40,6 +40,9 @@ class Plot {
   // The first epoch is 1.
   const Scenario& advance(std::span<const Finding> last = {});
 
+  // Shows it this epoch's schedule, which is public.
+  void see(const Schedule& schedule);
+
  private:
   struct Member {
     std::uint32_t relay = 0;
@@ -58,11 +61,11 @@ class Plot {
   void proceed(const Member& member);
   void begin(const Member& member);
   void darken();
-  void settle(std::uint32_t relay, SiteIndex town);
+  void settle(const Member& member);
   Placement host_at(const Hideout& hideout);
   void hide(std::uint32_t relay, SiteIndex town, Waiting waited);
   void retry(std::span<const Finding> last);
-  Placement scattered(Placement machine);
+  Placement claimed_as(Placement machine, bool lies);
 
   Scenario scenario_;
   Choices choices_;
@@ -87,11 +90,15 @@ class Plot {
   double outposts_ = choices_.number("outposts", "0");
   bool helped_ = choices_.number("helped", "0 0 1") > 0;
   std::optional<double> after_ = choices_.if_set("after");
-  double pace_ = choices_.if_set("pace").value_or(1);
-  bool peered_ = choices_.if_set("peered") > 0;
+  double pace_ = choices_.number("pace", "1");
+  bool peered_ = choices_.number("peered", "0") > 0;
   double luck_ = choices_.if_set("luck").value_or(0);
-  bool padded_ = choices_.if_set("padded") > 0;
+  bool padded_ = choices_.number("padded", "0") > 0;
   double creep_ms_ = choices_.if_set("creep").value_or(0);
+  std::optional<double> shed_from_ = choices_.if_set("shed");
+  double forge_ = choices_.number("forge", "1");
+  double feint_ms_ = choices_.number("feint", "0");
+  double aside_km_ = choices_.number("aside", "0");
   double stall_ms_ = choices_.if_set("stall").value_or(0);
   double dark_ = choices_.if_set("dark").value_or(0);
   double dark_after_ = choices_.if_set("dark-after").value_or(0);

@@ -28,6 +28,7 @@ struct Rehearsal {
   double line_ms = 0;                                        // That it will feign.
   double most_ms = std::numeric_limits<double>::infinity();  // That it adds in this epoch.
   bool spares_neighbours = false;
+  std::vector<std::uint32_t> spared;  // Partners who know its true time. Ascending.
 
   bool operator==(const Rehearsal&) const = default;
 };
@@ -44,12 +45,14 @@ struct Actor {
   Placement face;  // The machine that it imitates.
 
   double haste = 1;       // It imitates this share of the face's excess over light. Below 0 it adds no delay at all.
+  double forge = 1;       // Toward its circle, only this share of that.
   bool shy = false;       // It ignores probers whom it cannot answer in time.
   double feigned_ms = 0;  // A slow line that it feigns toward the honest, and not toward its circle.
   Tale tale = Tale::kEcho;
   Dodge dodge = Dodge::kNone;  // Only without packets.
   std::int32_t circle = 0;     // Colluders forge times only within one.
   double stall_ms = 0;         // Toward every partner that is over 500 km away.
+  double feint_ms = 0;         // Toward every partner that claims another country.
   std::optional<Rehearsal> rehearsal;
   bool slanders = false;
   bool victim = false;
