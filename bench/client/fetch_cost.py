@@ -48,7 +48,7 @@ def serve(stack: ExitStack, program: Path, folder: Path, scratch: Path) -> None:
 
 def fetch_ms(program: Path, origin: Path, state: Path, port: int) -> float:
     shutil.copy(origin, state)
-    command: list[str | Path] = [program, "fetch", "--state", state, "--from", f"{HOST}:{port}", "--country", "IS"]
+    command: list[str | Path] = [program, "fetch", "--state", state, "--from", f"{HOST}:{port}", "--country", "DE"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
         said = process.stderr.read() if process.stderr else ""
         _, status, usage = os.wait4(process.pid, 0)

@@ -46,7 +46,7 @@ def time_fetch(label: str, program: Path, node: str, start: bytes, state: Path) 
     times_ms = []
     for _ in range(REPEATS):
         state.write_bytes(start)
-        times_ms.append(round(cpu_ms_of([program, "fetch", "--state", state, "--from", node, "--country", "IS"])))
+        times_ms.append(round(cpu_ms_of([program, "fetch", "--state", state, "--from", node, "--country", "DE"])))
     print(f"{label}: {sorted(times_ms)} ms of CPU")
 
 

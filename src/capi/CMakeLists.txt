@@ -1,4 +1,4 @@
-add_library(driftway_capi SHARED capi.cc)
+add_library(driftway_capi SHARED client.cc conversions.cc follower.cc)
 target_link_libraries(driftway_capi PRIVATE driftway_client)
 target_include_directories(driftway_capi INTERFACE $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>
                                                    $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
@@ -15,3 +15,9 @@ install(TARGETS driftway_capi EXPORT DriftwayAudit)
 install(EXPORT DriftwayAudit NAMESPACE DriftwayAudit:: FILE DriftwayAuditConfig.cmake
         DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/DriftwayAudit)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/driftway-audit.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+# The Python package, with this library inside it. A wheel is this component alone (pyproject.toml).
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/driftway_audit DESTINATION . COMPONENT python EXCLUDE_FROM_ALL
+        PATTERN __pycache__ EXCLUDE)
+install(FILES $<TARGET_FILE:driftway_capi> DESTINATION driftway_audit RENAME libdriftway-audit.so COMPONENT python
+        EXCLUDE_FROM_ALL)

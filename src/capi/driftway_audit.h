@@ -1,7 +1,7 @@
 /* Driftway Audit's client library: relays that are where they say, without trusting the node that answers.
  *
- * A client is for one thread at a time. A function that fails returns nonzero, and driftway_error says why.
- * Times are Unix seconds, from the caller's clock. */
+ * Most programs want a follower, which keeps the verdict and its file fresh on a thread of its own. A client, further
+ * down, leaves the threads, the files and the clock to its caller. Times are Unix seconds. */
 #ifndef DRIFTWAY_AUDIT_H
 #define DRIFTWAY_AUDIT_H
 
@@ -13,7 +13,30 @@ extern "C" {
 #endif
 
 /* NOLINTBEGIN(modernize-use-using,readability-identifier-naming): this is C. */
+
+/* What every function that returns an int returns. A later release may add causes. */
+enum {
+  DRIFTWAY_OK = 0,
+  DRIFTWAY_FAILED = 1,             /* For a cause that has no code of its own. */
+  DRIFTWAY_TOO_FEW_RELAYS = 2,     /* None passes the filter, or fewer than least_count. Use no relay, and not any. */
+  DRIFTWAY_BAD_ARGUMENT = 3,       /* Such as an unknown country or setting. */
+  DRIFTWAY_BAD_FILE = 4,           /* A checkpoint or state is unreadable, damaged or foreign, or cannot be saved. */
+  DRIFTWAY_CHECKPOINT_TOO_OLD = 5, /* Get a new one. */
+  DRIFTWAY_NO_VERDICT = 6,         /* No source has given one that passes the checks. Try later. */
+  DRIFTWAY_EXPIRED = 7,            /* The verdict has expired, and no source has given a later one. Try later. */
+  DRIFTWAY_WRONG_CLOCK = 8,        /* The clock is behind the verdict's close. */
+  DRIFTWAY_CANCELLED = 9,
+  DRIFTWAY_OUT_OF_MEMORY = 10,
+  DRIFTWAY_TIMED_OUT = 11
+};
+
+typedef struct driftway_follower driftway_follower;
 typedef struct driftway_client driftway_client;
+
+typedef struct {
+  const char* name;
+  const char* value; /* Numbers are decimal, and a switch is "1" or "0". An unknown name or value is an error. */
+} driftway_setting;
 
 typedef struct {
   const uint8_t* data;
@@ -23,8 +46,8 @@ typedef struct {
 /* Gets `path` from `source`, over a circuit for instance, and returns 0. `file` must last until the next call. */
 typedef int (*driftway_download)(void* user, const char* source, const char* path, driftway_bytes* file);
 
-/* All zero passes every verified relay. Country lists are ISO codes with commas between them, such as "IS,NO".
- * NULL is no list, and an empty one is an error. A territory counts under its state too. */
+/* All zero passes every verified relay. Country lists are ISO codes or groups with commas between them, such as
+ * "IS,@eu". NULL is no list, and an empty one is an error. A territory counts under its state too. */
 typedef struct {
   const char* countries;          /* The claim is in one of these. */
   const char* excluded_countries; /* The evidence rules out every one of these. */
@@ -58,8 +81,71 @@ typedef struct {
   uint32_t directory_size;
 } driftway_summary;
 
+/* The library makes these two, and they never change, so threads may share them. Each outlives what it came from. */
+typedef struct {
+  driftway_summary summary;
+  int64_t successor_due; /* From then on a later verdict may exist. */
+} driftway_snapshot;
+
+typedef struct {
+  size_t count;        /* Never 0. */
+  const char* account; /* What each filter removed, in words. */
+} driftway_choice;
+
 typedef void (*driftway_visit)(void* user, const driftway_relay* relay);
 /* NOLINTEND(modernize-use-using,readability-identifier-naming) */
+
+/* FOLLOWERS. Any thread may call these at any time, but not in the child of a fork. They go by the system's clock. */
+
+/* Why this thread's last call of one of them failed. It lasts until its next. */
+const char* driftway_last_error(void);
+
+/* Reads the files, and returns without waiting for a download. The settings are fetch's options:
+ *   checkpoint   The path of a checkpoint, or of a genesis file under 30 days old.
+ *   state        The file that refuses rollbacks. The default is fetch's own, in ~/.local/state.
+ *   no_state     A switch: keep nothing on disk.
+ *   from         A source to ask in place of the network's mirrors. It may be repeated.
+ *   proxy        As for driftway_set_proxy.
+ *   timeout      Seconds that a source may stall.
+ *   diagnostics  A switch: download the full verdict too, with scores and positions.
+ * With `download` NULL it uses HTTP. Otherwise its thread calls that, with ADDRESS:PORT or a `from` as the source. */
+int driftway_follow(const driftway_setting* settings, size_t setting_count, driftway_download download, void* user,
+                    driftway_follower** follower);
+
+/* Breaks off any download, or waits for the caller's `download` to return, and ends the thread. From then on
+ * driftway_wait returns DRIFTWAY_CANCELLED. The last verdict can be read until it expires. */
+void driftway_cancel(driftway_follower* follower);
+void driftway_follower_free(driftway_follower* follower); /* Cancels it too. No other thread may still be using it. */
+
+/* Waits until a refresh has ended or the verdict has expired since the call that last set `*seen`, which starts as 0.
+ * A current verdict from the state counts as a refresh. Otherwise it returns DRIFTWAY_TIMED_OUT after `timeout_ms`, or
+ * never if that is negative. */
+int driftway_wait(driftway_follower* follower, uint64_t* seen, int64_t timeout_ms);
+
+/* Fails if the last refresh did, or found no current verdict. The verdict that is held may still be valid. */
+int driftway_check_refresh(driftway_follower* follower);
+
+/* The newest verdict, without waiting for any download. It fails if there is no valid one, and says why. */
+int driftway_take_snapshot(driftway_follower* follower, const driftway_snapshot** snapshot);
+void driftway_snapshot_free(const driftway_snapshot* snapshot);
+
+/* The relays that pass a filter. It fails if there are none, and names the setting that left none, or if the verdict
+ * has expired meanwhile. The settings are fetch's options:
+ *   country       A list, as in driftway_filter. Of each, only the relays with the strongest evidence pass.
+ *   not_in        A list of countries that the evidence must rule out. Repeated lists add up.
+ *   least_basis   Such as "other-places".
+ *   least_margin  So many witnesses would have to be lying.
+ *   least_count   Fail if fewer relays pass. At least 1, the default.
+ *   any_evidence  A switch: a country's weaker relays pass too.
+ *   all           A switch: so do those that are not verified. */
+int driftway_choose(const driftway_snapshot* snapshot, const driftway_setting* settings, size_t setting_count,
+                    const driftway_choice** choice);
+void driftway_choice_free(const driftway_choice* choice);
+
+/* Visits `count` of the chosen relays, from the one at `first`, in the order of their ids. */
+int driftway_visit_choice(const driftway_choice* choice, size_t first, size_t count, driftway_visit visit, void* user);
+
+/* CLIENTS. Each is for one thread at a time. If a function fails, driftway_error says why. */
 
 driftway_client* driftway_new(void); /* NULL if memory has run out. */
 void driftway_free(driftway_client* client);
@@ -105,7 +191,8 @@ int driftway_set_proxy(driftway_client* client, const char* proxy);
 int driftway_summarize(driftway_client* client, int64_t now, driftway_summary* summary);
 
 /* Of each country that the filter lists, visits only the relays with the strongest evidence that the country offers,
- * unless include_unverified is set. Their basis, within_km and possible_countries say what that evidence is. */
+ * unless include_unverified is set. Their basis, within_km and possible_countries say what that evidence is.
+ * If no relay passes, it returns DRIFTWAY_TOO_FEW_RELAYS, and the error names the setting that left none. */
 int driftway_select(driftway_client* client, const driftway_filter* filter, int64_t now, driftway_visit visit,
                     void* user);
 

@@ -1,7 +1,7 @@
-#include "cli/client_files.h"
 #include "cli/client_options.h"
 #include "cli/commands.h"
 #include "cli/operator_commands.h"
+#include "client/client_files.h"
 #include "client/renewal.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
@@ -17,7 +17,7 @@ struct CheckpointOptions {
 };
 
 void run_checkpoint(const CheckpointOptions& options) {
-  const client::Client earlier = read_client_file(options.genesis);
+  const client::Client earlier = client::read_client_file(options.genesis);
   client::Checkpoint start = earlier.checkpoint();
   start.mirrors = earlier.known_mirrors();
   const auto now = std::chrono::floor<Milliseconds>(std::chrono::system_clock::now());

@@ -11,7 +11,9 @@ struct HttpOptions {
   std::string proxy;
   int timeout_s = kDefaultSourcePatience.count();
 
-  std::unique_ptr<client::Transport> transport() const { return make_http_transport(Seconds{timeout_s}, proxy); }
+  std::unique_ptr<client::Transport> transport(std::stop_token stop = {}) const {
+    return make_http_transport(Seconds{timeout_s}, proxy, std::move(stop));
+  }
 };
 
 inline void add_http_options(CLI::App& command, HttpOptions& options) {
@@ -19,7 +21,7 @@ inline void add_http_options(CLI::App& command, HttpOptions& options) {
       ->check([](const std::string& proxy) { return proxy.empty() ? "it is empty" : ""; })
       ->type_name("URL");
   command.add_option("--timeout", options.timeout_s, "Seconds that a source may stall")
-      ->check(CLI::Range(1, 3600))
+      ->check(CLI::Range(1, static_cast<int>(kLongestSourcePatience.count())))
       ->option_text(fmt::format("N={}", options.timeout_s));
 }
 

@@ -1,176 +1,185 @@
 // fetch: the client library on the command line.
-#include <charconv>
-#include <ranges>
+#include <boost/algorithm/string/split.hpp>
 
-#include "api/verdict_text.h"
-#include "base/clock.h"
-#include "base/quoted_text.h"
-#include "cli/client_files.h"
 #include "cli/client_options.h"
 #include "cli/commands.h"
+#include "cli/kept_list.h"
 #include "cli/operator_commands.h"
-#include "client/diagnostics.h"
-#include "client/filter.h"
-#include "client/refresh.h"
-#include "files/claim_csv.h"
-#include "files/utc_time.h"
-#include "files/whole_file.h"
-#include "geo/zone_map.h"
 
 namespace driftway {
 namespace {
 
-constexpr std::size_t kMostProblemsTold = 6;
-constexpr std::size_t kMostCountriesTold = 12;
-
 struct FetchOptions {
-  std::filesystem::path checkpoint;
-  std::filesystem::path state;
-  std::vector<std::string> sources;
+  client::SessionOptions session;
   HttpOptions http;
-  client::Filter filter;
-  bool any_evidence = false;
-  bool all = false;
-  bool diagnostics = false;
-  bool no_state = false;
-  std::string format = "csv";
+  ListOptions list;
+  std::filesystem::path out;
+  std::string hook;
+  bool follow = false;
 };
 
-// CLI11 drops empty items of a list, and takes an empty number for 0 and "010" for 8. Each would loosen a filter.
-void add_filter_options(CLI::App& fetch, client::Filter& filter) {
-  const auto add_countries = [&](const char* name, std::vector<Country>& countries, const char* summary) {
-    const auto take = [name, &countries](const std::string& list) {
-      std::ranges::copy(parse_option(name, [&] { return parse_countries(list); }), std::back_inserter(countries));
-    };
-    fetch.add_option(name)
-        ->description(summary)
-        ->expected(1, -1)
-        ->allow_extra_args()
-        ->take_all()
-        ->each(take)
-        ->option_text("CODE,...");
+Listing fetch_once(const FetchOptions& options) {
+  const SystemClock clock;
+  client::Session session(options.session, clock);
+  std::shared_ptr<const client::Snapshot> snapshot;
+  try {
+    snapshot = session.refresh();
+  } catch (const client::Failure& failure) {
+    if (failure.cause != client::Cause::kCheckpointTooOld) session.next_refresh();
+    throw;
+  }
+  session.next_refresh();
+  return options.list.list(*snapshot, clock.now().wall);
+}
+
+// Whatever goes wrong, neither the file of an earlier run nor an empty output may be left to stand for a list.
+void refuse(const FetchOptions& options, KeptList& file, const char* cause) {
+  const Listing refusal = options.list.refusal(cause);
+  try {
+    if (!options.out.empty()) file.keep(refusal);
+    if (options.out.empty() && (options.list.format == "ids" || options.list.format == "torrc"))
+      write_output(refusal.text);
+  } catch (const Error& failure) {
+    if (std::string_view(failure.what()) != cause) tell("{}", failure.what());
+  }
+  file.finish();
+}
+
+void run_fetch(FetchOptions options) {
+  options.session.new_transport = [http = options.http](std::stop_token stop) {
+    return http.transport(std::move(stop));
   };
-  add_countries("--country", filter.claimed, "Only relays with the strongest evidence that one of these offers");
-  add_countries("--not-in", filter.excluded, "Only relays that cannot be in any of these countries");
-  const auto take_margin = [&filter](const std::string& text) {
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), filter.least_margin);
-    if (error != std::errc{} || end != text.data() + text.size()) {
-      throw Error("--least-margin: {} is not a whole number from 0 to 65535", quoted_text(text));
+  options.session.notice = [](const std::string& notice) { tell("{}", notice); };
+  const bool is_torrc = options.list.format == "torrc";
+  if (is_torrc && !options.list.tor.hop) options.list.tor.hop = client::Hop::kExit;
+  for (const auto& input :
+       {options.session.checkpoint, options.session.state, options.list.groups, options.list.consensus}) {
+    std::error_code absent;
+    if (!input.empty() && (input == options.out || std::filesystem::equivalent(input, options.out, absent))) {
+      throw Error("--out would replace {}, which is an input", input.string());
     }
+  }
+  KeptList file(options.list, options.out, options.hook);
+  try {
+    if (options.list.tor.hop && !is_torrc && options.list.consensus.empty()) {
+      throw Error("--hop needs --format torrc or --consensus");
+    }
+    options.list.filter();  // A mistake in it needs no download to show.
+    if (options.follow) {
+      file.follow(options.session);
+    } else if (const Listing listing = fetch_once(options); options.out.empty()) {
+      write_output(listing.text);
+    } else {
+      file.keep(listing);
+    }
+  } catch (const std::exception& error) {
+    refuse(options, file, error.what());
+    if (client::cause_of(error) != client::Cause::kTooFewRelays) throw;
+    tell("{}", error.what());
+    throw CLI::RuntimeError(std::to_underlying(client::Cause::kTooFewRelays));
+  }
+  if (!file.finish()) throw CLI::RuntimeError();
+}
+
+// CLI11 drops empty items of a list, and takes an empty number for 0 and "010" for 8. Each would loosen a filter, so
+// the text goes to the library's parser as it is.
+void add_filter_options(CLI::App& fetch, ListOptions& list) {
+  constexpr const char* kGroup = "Filters";
+  const auto add = [&](const char* setting, const char* type, const char* summary) {
+    return fetch.add_option(client::spelled(setting, client::Spelling::kOption))
+        ->description(summary)
+        ->each([&list, setting](const std::string& text) { list.filter_settings.emplace_back(setting, text); })
+        ->option_text(type)
+        ->group(kGroup);
   };
-  fetch.add_option("--least-margin")
-      ->description("Only relays whose claim at least this many witnesses would have to fake")
-      ->each(take_margin)
-      ->type_name("N");
+  const auto add_flag = [&](const char* setting, const char* summary) {
+    const auto take = [&list, setting] { list.filter_settings.emplace_back(setting, "1"); };
+    fetch.add_flag_callback(client::spelled(setting, client::Spelling::kOption), take, summary)->group(kGroup);
+  };
+  for (CLI::Option* countries :
+       {add("country", "CODE,...", "Only relays with the strongest evidence that one of these offers"),
+        add("not_in", "CODE,...", "Only relays that cannot be in any of these. A CODE may be a group, such as @eu")}) {
+    countries->expected(1, -1)->allow_extra_args()->take_all();
+  }
+  fetch.add_option("--groups", list.groups, "Your own groups: CSV of group,countries")
+      ->type_name("FILE")
+      ->group(kGroup);
+  add("least_basis", "NAME", "Only relays whose basis is at least this, such as other-places");
+  add("least_margin", "N", "Only relays whose claim at least this many witnesses would have to fake");
+  add("least_count", "N=1", "Fail, with status 2, if fewer relays are left");
+  add_flag("any_evidence", "List every verified relay of --country");
+  add_flag("all", "List rejected and unverified relays too");
 }
 
-std::string evidence_text(const client::Assurance& assurance) {
-  std::string others = "No other country remains possible";
-  if (assurance.anywhere) {
-    others = "For some, no other country is ruled out";
-  } else if (assurance.others.size() > kMostCountriesTold) {
-    others = fmt::format("For some, the column `countries` leaves others possible: {} in all", assurance.others.size());
-  } else if (!assurance.others.empty()) {
-    others = fmt::format("Also possible: {}", fmt::join(std::views::transform(assurance.others, &Country::text), ", "));
-  }
-  if (assurance.basis == Basis::kNone)
-    return "Some stand only with their group or on their record, with no proof of their own. " + others;
-  return fmt::format("Each is within {} km of its claim, {}. {}", assurance.within_km,
-                     assurance.basis == Basis::kOtherPlaces ? "as other places prove"
-                                                            : "though it may be only its own town that says so",
-                     others);
+void add_tor_options(CLI::App& fetch, ListOptions& list) {
+  constexpr const char* kGroup = "Tor";
+  const auto take_hop = [&list](const std::string& name) {
+    list.tor.hop = name == "exit" ? client::Hop::kExit : name == "entry" ? client::Hop::kEntry : client::Hop::kMiddle;
+  };
+  fetch.add_option_function<std::string>("--hop", take_hop, "entry, middle or exit: what the torrc restricts")
+      ->check(CLI::IsMember({"entry", "middle", "exit"}))
+      ->option_text("NAME=exit")
+      ->group(kGroup);
+  CLI::Option* consensus =
+      fetch.add_option("--consensus", list.consensus, "Only routers of this Tor consensus that suit the hop")
+          ->type_name("FILE")
+          ->group(kGroup);
+  const auto take_flags = [&list](const std::string& text) {
+    boost::split(list.tor.flags, text, [](char letter) { return letter == ','; });
+  };
+  fetch.add_option_function<std::string>("--flags", take_flags, "Only routers with all of these, such as Fast,Stable")
+      ->type_name("FLAG,...")
+      ->needs(consensus)
+      ->group(kGroup);
+  fetch.add_option("--least-bandwidth", list.tor.least_bandwidth, "Only routers of this weight, about kB/s, or more")
+      ->transform(in_decimal)
+      ->type_name("N")
+      ->needs(consensus)
+      ->group(kGroup);
 }
 
-void tell_evidence(const Verdict& whole, const Verdict& chosen, const client::Filter& filter) {
-  client::Filter widened = filter;
-  widened.breadth = client::Breadth::kAllVerified;
-  const Verdict any_evidence = client::filtered(whole, widened);
-  for (const Country country : filter.claimed) {
-    const client::Assurance assurance = client::assurance_of(chosen, country);
-    const std::size_t weaker = client::assurance_of(any_evidence, country).relays - assurance.relays;
-    tell("{}: {} verified{}{}", country_name(country), assurance.relays,
-         assurance.relays == 0 ? "" : ". " + evidence_text(assurance),
-         weaker == 0 ? "" : fmt::format(". --any-evidence adds {} with weaker evidence", weaker));
-  }
-}
-
-// Read afresh at each step, since a download or a sleep may come between any two.
-WallTime wall_time() { return SystemClock().now().wall; }
-
-void refresh_and_tell(client::Client& client, const FetchOptions& options, Random& random) {
-  const WallTime now = wall_time();
-  const auto transport = options.http.transport();
-  const std::vector<client::Problem> problems = options.sources.empty()
-                                                    ? client::refresh(client, random, *transport, now)
-                                                    : client::refresh(client, options.sources, *transport, now);
-  const std::size_t told = std::min(problems.size(), std::max(options.sources.size(), kMostProblemsTold));
-  for (const auto& each : std::span(problems).first(told)) tell("passed over {}: {}", each.source, each.cause);
-  if (told < problems.size()) tell("passed over {} more", problems.size() - told);
-}
-
-void run_fetch(const FetchOptions& options) {
-  client::Filter filter = options.filter;
-  if (options.any_evidence) filter.breadth = client::Breadth::kAllVerified;
-  if (options.all) filter.breadth = client::Breadth::kAll;
-  ClientFiles files(options.checkpoint, options.state, !options.no_state);
-  Random random(system_entropy(), "fetch");
-  client::Client client = files.open(wall_time(), [&](const client::Checkpoint& start, const client::Client& state) {
-    const std::vector<std::string> sources =
-        options.sources.empty() ? client::draw_mirrors(state.checkpoint().mirrors, random, state.former_mirrors())
-                                : options.sources;
-    return client::leads_to(start, state.checkpoint(), sources, *options.http.transport());
-  });
-  const WallTime began_at = wall_time();
-  refresh_and_tell(client, options, random);
-  // The sources' answers may be from before a sleep of this machine.
-  if (wall_time() - began_at > client.checkpoint().epoch_length / 2 && !client.is_current(wall_time())) {
-    refresh_and_tell(client, options, random);
-  }
-  files.save(client, wall_time());
-  tell("refresh next at {}", utc_text(std::chrono::ceil<Seconds>(client::next_refresh(client, wall_time(), random))));
-  Verdict whole = client.verdict(wall_time());
-  for (bool lacks_diagnostics = options.diagnostics; lacks_diagnostics;) {
-    whole = client::download_diagnostics(client, options.sources, *options.http.transport());
-    files.save(client, wall_time());  // Another run may have shown a later verdict meanwhile.
-    lacks_diagnostics = client.verdict(wall_time()).epoch != whole.epoch;
-  }
-  if (!client.is_current(wall_time())) {
-    tell("no source gave the current verdict, which was due at {}. This one is older",
-         utc_text(client.successor_due()));
-  }
-  const Verdict chosen = client::filtered(whole, filter);
-  tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", chosen.epoch.value,
-       utc_text(chosen.closed_at), utc_text(client.statement()->valid_until), chosen.relays.size(), chosen.enrolled,
-       chosen.directory_size);
-  tell_evidence(whole, chosen, filter);
-  write_output(verdict_as(options.format, chosen));
+void add_output_options(CLI::App& fetch, FetchOptions& options) {
+  constexpr const char* kGroup = "Output";
+  fetch.add_option("--format", options.list.format, "csv, json, geojson, ids or torrc")
+      ->check(CLI::IsMember({"csv", "json", "geojson", "ids", "torrc"}))
+      ->option_text("NAME=" + options.list.format)
+      ->group(kGroup);
+  CLI::Option* out = fetch.add_option("--out", options.out, "Replace this file. After a failure it allows no relay")
+                         ->type_name("FILE")
+                         ->group(kGroup);
+  fetch.add_flag("--follow", options.follow, "Keep running, and keep that file fresh")->needs(out)->group(kGroup);
+  fetch.add_option("--hook", options.hook, "A shell command to run after each change of that file")
+      ->type_name("COMMAND")
+      ->needs(out)
+      ->group(kGroup);
 }
 
 }  // namespace
 
 void add_fetch_command(CLI::App& program) {
   const auto options = std::make_shared<FetchOptions>();
+  client::SessionOptions& session = options->session;
   CLI::App& fetch =
       *program.add_subcommand("fetch", "Download the latest verdict, check it, and list the relays that match");
   fetch.group("Clients");
-  fetch.add_option("--checkpoint", options->checkpoint, "A checkpoint, or a genesis file under 30 days old")
+  fetch.add_option("--checkpoint", session.checkpoint, "A checkpoint, or a genesis file under 30 days old")
       ->type_name("FILE");
-  fetch.add_option("--state", options->state, "The file that refuses rollbacks, if not one in ~/.local/state")
+  fetch.add_option("--state", session.state, "The file that refuses rollbacks, if not one in ~/.local/state")
       ->type_name("FILE");
-  fetch.add_flag("--no-state", options->no_state, "Keep nothing on disk, and so take any verdict that is still valid")
+  fetch
+      .add_flag_callback(
+          "--no-state", [&session] { session.keeps_default_state = false; },
+          "Keep nothing on disk, and so take any verdict that is still valid")
       ->excludes("--state");
   fetch
-      .add_option("--from", options->sources,
+      .add_option("--from", session.sources,
                   "Only these nodes or mirrors, in order, in place of those that the network names")
       ->type_name("URL");
   add_http_options(fetch, options->http);
-  add_filter_options(fetch, options->filter);
-  fetch.add_flag("--any-evidence", options->any_evidence, "List every verified relay of --country");
-  fetch.add_flag("--all", options->all, "List rejected and unverified relays too");
-  fetch.add_flag("--diagnostics", options->diagnostics, "Download the full verdict too, with scores and positions");
-  fetch.add_option("--format", options->format, "csv, json or geojson")
-      ->check(CLI::IsMember({"csv", "json", "geojson"}))
-      ->option_text("NAME=" + options->format);
+  fetch.add_flag("--diagnostics", session.diagnostics, "Download the full verdict too, with scores and positions");
+  add_filter_options(fetch, options->list);
+  add_tor_options(fetch, options->list);
+  add_output_options(fetch, *options);
   fetch.callback([options] { run_fetch(*options); });
 }
 

@@ -1,1 +1,1 @@
-driftway_library(client driftway_log driftway_http_client PkgConfig::zstd)
+driftway_library(client driftway_log driftway_files driftway_http_client PkgConfig::zstd)

@@ -1,5 +1,7 @@
 #include "client/checkpoint.h"
 
+#include "client/failure.h"
+
 namespace driftway::client {
 
 Checkpoint Checkpoint::of(const Network& network) {
@@ -25,7 +27,8 @@ void Checkpoint::check() const {
 
 void Checkpoint::check_age(WallTime now) const {
   if (!is_too_old(now)) return;
-  throw Error(
+  throw Failure(
+      Cause::kCheckpointTooOld,
       "the checkpoint is over {} days old, and its committee's keys may have leaked. Get a new one from whoever "
       "supplied this program, or make one with `driftway-audit checkpoint`",
       kLongestTrust.count());

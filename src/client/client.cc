@@ -13,14 +13,6 @@ std::int64_t minutes_between(WallTime earlier, WallTime later) {
   return later.time_since_epoch() / std::chrono::minutes{1} - earlier.time_since_epoch() / std::chrono::minutes{1};
 }
 
-void check_is_valid(const Statement& statement, WallTime now) {
-  if (now > statement.valid_until) {
-    throw Error("the verdict of epoch {} expired {} minutes ago", statement.epoch.value,
-                minutes_between(statement.valid_until, now));
-  }
-  check_clock(statement, now);
-}
-
 // Appends those of `more` that are in neither list, while there is room.
 template <typename Value>
 void add_new(std::vector<Value>& list, const std::vector<Value>& more, const std::vector<Value>& other = {}) {
@@ -111,6 +103,12 @@ void Client::remember(const Past& more) {
   add_new(past_.committees, more.committees);
 }
 
+bool Client::remember_mirrors(const std::vector<MirrorAddress>& mirrors) {
+  const std::size_t before = past_.mirrors.size();
+  remember({.mirrors = mirrors});
+  return past_.mirrors.size() > before;
+}
+
 void Client::resume(Client saved, WallTime now) {
   const Checkpoint& theirs = saved.checkpoint();
   if (theirs.network != checkpoint().network) throw Error("the state and the checkpoint are from different networks");
@@ -185,22 +183,19 @@ WallTime Client::successor_due() const {
   return std::min(statement()->closed_at, WallTime::max() - 2 * kLongestTrust) + checkpoint().epoch_length;
 }
 
-bool Client::is_valid(WallTime now) const {
-  const Statement* held = statement();
-  return held != nullptr && now <= held->valid_until && now + kClockSlack >= held->closed_at;
-}
+bool Client::is_valid(WallTime now) const { return memory_.held && client::is_valid(memory_.held->statement, now); }
 
 bool Client::is_current(WallTime now) const { return is_valid(now) && now < successor_due(); }
 
 Verdict Client::verdict(WallTime now) const {
-  if (!memory_.held) throw Error("no source has given a verdict that passes the checks");
+  if (!memory_.held) throw Failure(Cause::kNoVerdict, "no source has given a verdict that passes the checks");
   check_is_valid(memory_.held->statement, now);
   return decode<Verdict>(memory_.held->table);
 }
 
 // A static mirror has only `latest`. A cache may keep that a moment longer or shorter than it keeps the table.
 Verdict Client::full_verdict(const Source& source) const {
-  if (!memory_.held) throw Error("no source has given a verdict that passes the checks");
+  if (!memory_.held) throw Failure(Cause::kNoVerdict, "no source has given a verdict that passes the checks");
   const Statement& held = memory_.held->statement;
   Bytes bytes = source("/v1/epochs/latest/verdict");
   if (verdict_hash(bytes) != held.verdict) bytes = source(fmt::format("/v1/epochs/{}/verdict", held.epoch.value));
@@ -223,10 +218,22 @@ std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source&
   return passed;
 }
 
+bool is_valid(const Statement& statement, WallTime now) {
+  return now <= statement.valid_until && now + kClockSlack >= statement.closed_at;
+}
+
+void check_is_valid(const Statement& statement, WallTime now) {
+  if (now > statement.valid_until) {
+    throw Failure(Cause::kExpired, "the verdict of epoch {} expired {} minutes ago", statement.epoch.value,
+                  minutes_between(statement.valid_until, now));
+  }
+  check_clock(statement, now);
+}
+
 void check_clock(const Statement& statement, WallTime now) {
   if (now + kClockSlack >= statement.closed_at) return;
-  throw Error("epoch {} closed {} minutes after the time on this clock, which must be wrong", statement.epoch.value,
-              minutes_between(now, statement.closed_at));
+  throw Failure(Cause::kWrongClock, "epoch {} closed {} minutes after the time on this clock, which must be wrong",
+                statement.epoch.value, minutes_between(now, statement.closed_at));
 }
 
 }  // namespace driftway::client

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/checkpoint.h"
+#include "client/failure.h"
 #include "client/served_files.h"
 #include "log/verdict.h"
 
@@ -19,6 +20,8 @@ class Client {
   const std::vector<MirrorAddress>& former_mirrors() const { return past_.mirrors; }
   std::vector<MirrorAddress> known_mirrors() const;   // The checkpoint's, and then the former.
   bool descends_from(const Checkpoint& start) const;  // Its committee is that one, or followed it by handovers.
+
+  bool remember_mirrors(const std::vector<MirrorAddress>& mirrors);  // As former ones. Returns whether any was new.
 
   // Keeps the later of what this client and an earlier run know, so it never goes back. A committee that is too old to
   // trust never replaces one that is not. Throws Error if they are of different networks or rival committees.
@@ -68,7 +71,10 @@ class Client {
 // Throws Error if it cannot get there.
 std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source);
 
-// Throws Error if the epoch closed well after `now`. A clock that is far behind would take old verdicts and old
+bool is_valid(const Statement& statement, WallTime now);
+void check_is_valid(const Statement& statement, WallTime now);  // Throws a Failure that says why it is not.
+
+// Throws a Failure if the epoch closed well after `now`. A clock that is far behind would take old verdicts and old
 // committees for current ones.
 void check_clock(const Statement& statement, WallTime now);
 

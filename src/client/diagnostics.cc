@@ -20,8 +20,9 @@ Verdict download_diagnostics(const Client& client, std::vector<std::string> sour
   std::vector<Problem> problems = ask_in_turn(sources, transport, errand);
   if (!verdict) ask_for_held(problems, transport, errand);
   if (verdict) return std::move(*verdict);
-  if (problems.empty()) throw Error("no source gave the diagnostics; there is none");
-  throw Error("no source gave the diagnostics; {}: {}", problems.back().source, problems.back().cause);
+  if (problems.empty()) throw Failure(Cause::kNoVerdict, "no source gave the diagnostics; there is none");
+  throw Failure(Cause::kNoVerdict, "no source gave the diagnostics; {}: {}", problems.back().source,
+                problems.back().cause);
 }
 
 }  // namespace driftway::client

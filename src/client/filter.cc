@@ -1,8 +1,16 @@
 #include "client/filter.h"
 
+#include <fmt/ranges.h>
+
+#include <bitset>
+#include <charconv>
+#include <numeric>
 #include <set>
+#include <unordered_map>
 #include <utility>
 
+#include "base/quoted_text.h"
+#include "client/failure.h"
 #include "geo/zone_map.h"
 
 namespace driftway::client {
@@ -27,58 +35,197 @@ Strength strength_of(const Finding& finding, Country country) {
   return {finding.basis, -(nowhere_else ? kNearEnoughKm : std::max(finding.within_km, kNearEnoughKm))};
 }
 
-// The rows of the relays that claim the country and are verified, or with `any_status` that claim it at all.
-std::vector<std::size_t> rows_of(const Verdict& verdict, Country country, bool any_status = false) {
-  std::vector<std::size_t> rows;
-  for (std::size_t row = 0; row < verdict.relays.size(); ++row) {
-    if (!counts_under(verdict.relays[row].claim.country, country)) continue;
-    if (any_status || verdict.findings.at(row).status == Status::kVerified) rows.push_back(row);
+// Some countries, with their territories.
+class Jurisdiction {
+ public:
+  explicit Jurisdiction(const std::vector<Country>& countries) {
+    for (const Country country : countries) named_.set(index_of(country));
+    covered_ = named_;
+    for (const Country place : all_countries()) {
+      if (names(state_of(place))) covered_.set(index_of(place));
+    }
   }
-  return rows;
+  bool names(Country country) const { return named_[index_of(country)]; }
+  bool covers(Country place) const { return covered_[index_of(place)]; }
+
+ private:
+  static std::uint16_t index_of(Country country) { return std::bit_cast<std::uint16_t>(country); }
+
+  std::bitset<1 << 16> named_;
+  std::bitset<1 << 16> covered_;
+};
+
+// By row: whether it is among the strongest of `rows` for a country that is named, which may be its own or its state.
+std::vector<bool> strongest_among(const Verdict& verdict, const std::vector<std::size_t>& rows,
+                                  const Jurisdiction& claimed) {
+  std::map<Country, std::pair<Strength, std::vector<std::size_t>>> best;
+  for (const std::size_t row : rows) {
+    const Country own = verdict.relays[row].claim.country;
+    const auto compete_in = [&](Country country) {
+      if (!claimed.names(country)) return;
+      auto& [strongest, holders] = best[country];
+      const Strength strength = strength_of(verdict.findings[row], country);
+      if (strength > strongest) holders.clear();
+      if (strength >= strongest) holders.push_back(row);
+      strongest = std::max(strongest, strength);
+    };
+    compete_in(own);
+    if (const Country state = state_of(own); state != own) compete_in(state);
+  }
+  std::vector<bool> is_strongest(verdict.relays.size());
+  for (const auto& [country, tier] : best) {
+    for (const std::size_t row : tier.second) is_strongest[row] = true;
+  }
+  return is_strongest;
 }
 
-std::vector<std::size_t> offered_rows(const Verdict& verdict, Country country, Breadth breadth) {
-  std::vector<std::size_t> rows = rows_of(verdict, country, breadth == Breadth::kAll);
-  if (breadth != Breadth::kStrongestEvidence || rows.empty()) return rows;
-  const auto strength = [&](std::size_t row) { return strength_of(verdict.findings[row], country); };
-  const Strength strongest = strength(std::ranges::max(rows, {}, strength));
-  std::erase_if(rows, [&](std::size_t row) { return strength(row) < strongest; });
-  return rows;
-}
-
-bool may_be_in(const Claim& claim, const Finding& finding, Country country) {
-  return finding.countries.empty() || counts_under(claim.country, country) || in_country({country, claim.position}) ||
-         std::ranges::any_of(finding.countries, [&](Country possible) { return counts_under(possible, country); });
-}
-
-bool meets_conditions(const Claim& claim, const Finding& finding, const Filter& filter) {
-  return (finding.status == Status::kVerified || filter.breadth == Breadth::kAll) &&
-         finding.margin >= filter.least_margin &&
-         std::ranges::none_of(filter.excluded, [&](Country country) { return may_be_in(claim, finding, country); });
+// By the enum's own order and names, so that a stronger basis needs nothing here.
+Basis basis_named(std::string_view text) {
+  std::vector<std::string_view> names;
+  for (std::uint8_t basis = 0; basis <= std::to_underlying(Basis::kLast); ++basis) {
+    if (names.emplace_back(to_string(Basis{basis})) == text) return Basis{basis};
+  }
+  throw Invalid("{} is not one of {}", quoted_text(text), fmt::join(names, ", "));
 }
 
 }  // namespace
 
-Verdict filtered(Verdict verdict, const Filter& filter) {
-  std::vector<bool> offered(verdict.relays.size(), filter.claimed.empty());
-  for (const Country country : filter.claimed) {
-    for (const std::size_t row : offered_rows(verdict, country, filter.breadth)) offered[row] = true;
+std::uint32_t number_value(std::string_view text, std::uint32_t least, std::uint32_t most) {
+  std::uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc{} && end == text.end() && number >= least && number <= most) return number;
+  throw Invalid("{} is not a whole number from {} to {}", quoted_text(text), least, most);
+}
+
+bool flag_value(std::string_view text) {
+  if (text != "0" && text != "1") throw Invalid("{} is not 0 or 1", quoted_text(text));
+  return text == "1";
+}
+
+void Filter::set(std::string_view name, std::string_view text, const Groups& groups) {
+  if (name == "country" || name == "not_in") {
+    std::vector<Country>& list = name == "country" ? claimed : excluded;
+    for (const Country country : groups.countries_in(text)) {
+      if (std::ranges::count(list, country) == 0) list.push_back(country);
+    }
+  } else if (name == "least_basis") {
+    least_basis = std::max(least_basis, basis_named(text));
+  } else if (name == "least_margin") {
+    least_margin = std::max<std::uint16_t>(least_margin, number_value(text, 0, UINT16_MAX));
+  } else if (name == "least_count") {
+    least_count = std::max(least_count, number_value(text, 1, UINT32_MAX));
+  } else if (name == "any_evidence" || name == "all") {
+    if (flag_value(text)) breadth = std::max(breadth, name == "all" ? Breadth::kAll : Breadth::kAllVerified);
+  } else {
+    throw Invalid("there is no such filter");
   }
-  std::vector<Audited> relays = std::exchange(verdict.relays, {});
-  std::vector<Finding> findings = std::exchange(verdict.findings, {});
-  for (std::size_t row = 0; row < relays.size(); ++row) {
-    if (!offered[row] || !meets_conditions(relays[row].claim, findings.at(row), filter)) continue;
-    verdict.relays.push_back(std::move(relays[row]));
-    verdict.findings.push_back(std::move(findings[row]));
+}
+
+std::string spelled(std::string_view setting, Spelling spelling) {
+  if (spelling == Spelling::kSetting) return std::string(setting);
+  std::string option = fmt::format("--{}", setting);
+  std::ranges::replace(option, '_', '-');
+  return option;
+}
+
+Choice::Choice(const Verdict& verdict, const Filter& filter, Spelling spelling)
+    : verdict_(&verdict), least_count_(filter.least_count), spelling_(spelling), rows_(verdict.relays.size()) {
+  std::iota(rows_.begin(), rows_.end(), 0);
+  const auto claim = [&](std::size_t row) -> const Claim& { return verdict.relays[row].claim; };
+  const auto finding = [&](std::size_t row) -> const Finding& { return verdict.findings.at(row); };
+  const bool has_country = !filter.claimed.empty();
+  const Jurisdiction claimed(filter.claimed);
+  const std::string country = spelled("country", spelling);
+
+  if (has_country) keep_if("country", "", [&](std::size_t row) { return claimed.covers(claim(row).country); });
+  if (filter.breadth != Breadth::kAll) {
+    remove_unless(has_country ? country : "the verdict", "as not verified",
+                  [&](std::size_t row) { return finding(row).status == Status::kVerified; });
   }
-  return verdict;
+  if (has_country && filter.breadth == Breadth::kStrongestEvidence) {
+    const std::vector<bool> is_strongest = strongest_among(verdict, rows_, claimed);
+    remove_unless(
+        country, fmt::format("as weaker than their country's best ({} keeps those)", spelled("any_evidence", spelling)),
+        [&](std::size_t row) { return is_strongest[row]; });
+  }
+  keep_if("least_basis", "", [&](std::size_t row) { return finding(row).basis >= filter.least_basis; });
+  keep_if("least_margin", "", [&](std::size_t row) { return finding(row).margin >= filter.least_margin; });
+  if (filter.excluded.empty()) return;
+
+  const Jurisdiction excluded(filter.excluded);
+  std::unordered_map<std::uint32_t, bool> is_inside;  // By point: many relays claim each, and the map is slow to ask.
+  keep_if("not_in", " for their claim", [&](std::size_t row) { return !excluded.covers(claim(row).country); });
+  keep_if("not_in", " as the evidence leaves such a country possible", [&](std::size_t row) {
+    const std::vector<Country>& possible = finding(row).countries;
+    if (possible.empty() || std::ranges::any_of(possible, [&](Country each) { return excluded.covers(each); })) {
+      return false;
+    }
+    const Position point = claim(row).position;
+    const auto [known, is_new] = is_inside.try_emplace(std::bit_cast<std::uint32_t>(point));
+    if (is_new)
+      known->second = std::ranges::any_of(filter.excluded, [&](Country each) { return in_country({each, point}); });
+    return !known->second;
+  });
+}
+
+void Choice::keep_if(std::string_view setting, std::string_view how, const std::function<bool(std::size_t)>& passes) {
+  const std::string name = spelled(setting, spelling_);
+  remove_unless(name, fmt::format("by {}{}", name, how), passes);
+}
+
+void Choice::remove_unless(std::string blamed, std::string words, const std::function<bool(std::size_t)>& passes) {
+  Removal removal{std::move(blamed), std::move(words)};
+  for (const std::size_t row : std::exchange(rows_, {})) (passes(row) ? rows_ : removal.rows).push_back(row);
+  if (!removal.rows.empty()) removals_.push_back(std::move(removal));
+}
+
+Verdict Choice::chosen() const {
+  Verdict chosen = *verdict_;
+  chosen.relays.clear();
+  chosen.findings.clear();
+  for (const std::size_t row : rows_) {
+    chosen.relays.push_back(verdict_->relays[row]);
+    chosen.findings.push_back(verdict_->findings[row]);
+  }
+  return chosen;
+}
+
+std::string Choice::account(std::optional<Country> claiming) const {
+  std::vector<std::string> parts;
+  for (const Removal& removal : removals_) {
+    const auto count = std::ranges::count_if(removal.rows, [&](std::size_t row) {
+      return !claiming || counts_under(verdict_->relays[row].claim.country, *claiming);
+    });
+    if (count != 0) parts.push_back(fmt::format("{} {}", count, removal.words));
+  }
+  return parts.empty() ? "" : fmt::format("removed {}", fmt::join(parts, ", "));
+}
+
+void Choice::require_enough() const {
+  if (rows_.size() >= least_count_) return;
+  const std::size_t all = verdict_->relays.size();
+  // Of an empty choice, the one to mend is the condition that took the last relay.
+  const std::size_t needed = rows_.empty() ? 1 : least_count_;
+  std::string_view blamed = "the verdict";
+  std::size_t left = all;
+  for (const Removal& removal : removals_) {
+    if (left >= needed) blamed = removal.blamed;
+    left -= removal.rows.size();
+  }
+  const std::string shortfall = rows_.empty()
+                                    ? "no relay"
+                                    : fmt::format("too few relays: {} asks for {}, and there are {}",
+                                                  spelled("least_count", spelling_), least_count_, rows_.size());
+  throw Failure(Cause::kTooFewRelays, "{} leaves {}. Of the {} in epoch {}, the filters {}", blamed, shortfall, all,
+                verdict_->epoch.value, removals_.empty() ? "removed none" : account());
 }
 
 Assurance assurance_of(const Verdict& verdict, Country country) {
   Assurance assurance;
   std::set<Country> others;
-  for (const std::size_t row : rows_of(verdict, country)) {
-    const Finding& finding = verdict.findings[row];
+  for (std::size_t row = 0; row < verdict.relays.size(); ++row) {
+    const Finding& finding = verdict.findings.at(row);
+    if (finding.status != Status::kVerified || !counts_under(verdict.relays[row].claim.country, country)) continue;
     assurance.basis = assurance.relays++ == 0 ? finding.basis : std::min(assurance.basis, finding.basis);
     assurance.within_km = std::max(assurance.within_km, finding.within_km);
     assurance.anywhere = assurance.anywhere || finding.countries.empty();

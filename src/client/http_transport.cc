@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "client/failure.h"
 #include "client/served_files.h"
 #include "http/client/transfer.h"
 #include "http/message.h"
@@ -35,7 +36,8 @@ client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) 
 
 class HttpTransport : public client::Transport {
  public:
-  HttpTransport(Milliseconds patience, std::string proxy) : patience_(patience), proxy_(std::move(proxy)) {}
+  HttpTransport(Milliseconds patience, std::string proxy, std::stop_token stop)
+      : patience_(patience), proxy_(std::move(proxy)), stop_(std::move(stop)) {}
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     HttpTransfer& transfer = transfers_.try_emplace(id, patience_, proxy_).first->second;
@@ -61,7 +63,9 @@ class HttpTransport : public client::Transport {
   }
 
   std::optional<client::Reply> wait(SteadyTime until) override {
+    const std::stop_callback wake(stop_, [&] { curl_multi_wakeup(multi_.get()); });
     for (int count = 0;;) {
+      if (stop_.stop_requested()) throw client::Cancelled();
       if (const CURLMcode failure = curl_multi_perform(multi_.get(), &count); failure != CURLM_OK) {
         throw Error("cannot download: {}", curl_multi_strerror(failure));
       }
@@ -86,14 +90,15 @@ class HttpTransport : public client::Transport {
 
   Milliseconds patience_;
   std::string proxy_;
+  std::stop_token stop_;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(), curl_multi_cleanup};
   std::map<std::size_t, HttpTransfer> transfers_;
 };
 
 }  // namespace
 
-std::unique_ptr<client::Transport> make_http_transport(Milliseconds patience, std::string proxy) {
-  return std::make_unique<HttpTransport>(patience, std::move(proxy));
+std::unique_ptr<client::Transport> make_http_transport(Milliseconds patience, std::string proxy, std::stop_token stop) {
+  return std::make_unique<HttpTransport>(patience, std::move(proxy), std::move(stop));
 }
 
 }  // namespace driftway

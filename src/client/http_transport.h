@@ -1,13 +1,18 @@
 #pragma once
 
+#include <stop_token>
+
 #include "client/transport.h"
 #include "http/client/client.h"
 
 namespace driftway {
 
+inline constexpr Seconds kLongestSourcePatience{3600};  // That a user may ask for.
+
 // Nodes and mirrors over HTTP or HTTPS, on the caller's thread. `patience` and `proxy` are as in HttpTransfer.
 // Make one for each refresh, so that no connection or TLS session links a refresh to the one before.
+// Once `stop` is requested, its `wait` throws Cancelled.
 std::unique_ptr<client::Transport> make_http_transport(Milliseconds patience = kDefaultSourcePatience,
-                                                       std::string proxy = "");
+                                                       std::string proxy = "", std::stop_token stop = {});
 
 }  // namespace driftway

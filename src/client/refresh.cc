@@ -36,7 +36,7 @@ std::vector<Problem> refresh(Client& client, std::span<const std::string> source
 
 std::vector<Problem> refresh(Client& client, Random& random, Transport& transport, WallTime now) {
   const std::vector<std::string> drawn = draw_mirrors(client.checkpoint().mirrors, random, client.former_mirrors());
-  if (drawn.empty()) throw Error("the checkpoint names no mirror, so a source must be given");
+  if (drawn.empty()) throw Failure(Cause::kBadArgument, "the checkpoint names no mirror, so a source must be given");
   return refresh(client, drawn, transport, now);
 }
 

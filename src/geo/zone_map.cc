@@ -44,9 +44,9 @@ bool in_pinned_map(const Claim& claim) {
 
 bool in_country(const Claim& claim) {
   return in_pinned_map(claim) || std::ranges::any_of(unmapped_islands(), [&](const Claim& island) {
-           return counts_under(island.country, claim.country) &&
-                  std::abs(island.position.latitude_tenths - claim.position.latitude_tenths) <= 1 &&
-                  std::abs(island.position.longitude_tenths - claim.position.longitude_tenths) <= 1;
+           return std::abs(island.position.latitude_tenths - claim.position.latitude_tenths) <= 1 &&
+                  std::abs(island.position.longitude_tenths - claim.position.longitude_tenths) <= 1 &&
+                  counts_under(island.country, claim.country);
          });
 }
 

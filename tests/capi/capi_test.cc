@@ -58,9 +58,11 @@ TEST(CInterface, RefreshesThroughTheCallersTransportAndSelects) {
   const std::array sources{"down", "up"};
   const Bytes genesis = encode(chain.network->genesis);
 
-  EXPECT_NE(driftway_load(client, {genesis.data(), 10}), 0);
+  EXPECT_EQ(driftway_load(client, {genesis.data(), 10}), DRIFTWAY_BAD_FILE);
   ASSERT_EQ(driftway_load(client, {genesis.data(), genesis.size()}), 0);
-  EXPECT_NE(driftway_refresh(client, sources.data(), 1, download, &transport, now), 0);
+  EXPECT_EQ(driftway_refresh(client, sources.data(), 1, download, &transport, now + 40 * 86'400),
+            DRIFTWAY_CHECKPOINT_TOO_OLD);
+  EXPECT_EQ(driftway_refresh(client, sources.data(), 1, download, &transport, now), DRIFTWAY_NO_VERDICT);
   EXPECT_THAT(driftway_error(client), HasSubstr("down: cannot get"));
   ASSERT_EQ(driftway_refresh(client, sources.data(), 2, download, &transport, now), 0) << driftway_error(client);
 
@@ -87,13 +89,20 @@ TEST(CInterface, RefreshesThroughTheCallersTransportAndSelects) {
   driftway_filter filter{.countries = "IS,DE", .include_unverified = 1};
   EXPECT_EQ(driftway_select(client, &filter, now, collect, &ids), 0);
   EXPECT_EQ(ids.size(), 30U);
-  EXPECT_NE(driftway_select(client, &filter, summary.valid_until + 1, collect, &ids), 0);
+  EXPECT_EQ(driftway_select(client, &filter, summary.valid_until + 1, collect, &ids), DRIFTWAY_EXPIRED);
+  EXPECT_EQ(driftway_select(client, &filter, now - 3600, collect, &ids), DRIFTWAY_WRONG_CLOCK);
+  filter.countries = "SG";
+  EXPECT_EQ(driftway_select(client, &filter, now, collect, &ids), DRIFTWAY_TOO_FEW_RELAYS);
+  EXPECT_THAT(driftway_error(client), HasSubstr("country leaves no relay"));
+  filter = {.countries = "@eea", .excluded_countries = "@eea", .include_unverified = 1};
+  EXPECT_EQ(driftway_select_any_evidence(client, &filter, now, collect, &ids), DRIFTWAY_TOO_FEW_RELAYS);
+  EXPECT_THAT(driftway_error(client), HasSubstr("not_in leaves no relay"));
   filter.countries = "UK";
   EXPECT_NE(driftway_select(client, &filter, now, collect, &ids), 0);
   EXPECT_THAT(driftway_error(client), HasSubstr("GB"));
   for (const char* odd : {"", ",", "IS,", " ", "IS DE", "EU"}) {
     for (const driftway_filter loose : {driftway_filter{.countries = odd}, {.excluded_countries = odd}}) {
-      EXPECT_NE(driftway_select(client, &loose, now, collect, &ids), 0) << odd;
+      EXPECT_EQ(driftway_select(client, &loose, now, collect, &ids), DRIFTWAY_BAD_ARGUMENT) << odd;
       EXPECT_NE(driftway_select_any_evidence(client, &loose, now, collect, &ids), 0) << odd;
     }
   }

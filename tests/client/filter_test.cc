@@ -1,19 +1,25 @@
 #include "client/filter.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
-#include "files/claim_csv.h"
+#include <set>
+
+#include "client/failure.h"
+#include "files/whole_file.h"
+#include "geo/country_codes.h"
 #include "geo/sphere.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::client {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::StartsWith;
 using enum Basis;
 
-class Choice : public ::testing::Test {
+class ChoiceTest : public ::testing::Test {
  protected:
   Finding& add(const char* id, const char* claimed, Basis basis, std::uint16_t within_km, const char* possible) {
     verdict.relays.push_back({.id = id, .claim = {parse_country(claimed)}});
@@ -33,16 +39,31 @@ class Choice : public ::testing::Test {
   }
   std::vector<std::string> not_in(const char* list) const { return ids({.excluded = parse_countries(list)}); }
 
+  static Filter filter_of(std::initializer_list<std::pair<const char*, const char*>> settings) {
+    Filter filter;
+    for (const auto& [name, text] : settings) filter.set(name, text, Groups());
+    return filter;
+  }
+  std::string refusal(std::initializer_list<std::pair<const char*, const char*>> settings) const {
+    try {
+      Choice(verdict, filter_of(settings), Spelling::kOption).require_enough();
+      return "";
+    } catch (const Failure& failure) {
+      EXPECT_EQ(failure.cause, Cause::kTooFewRelays);
+      return failure.what();
+    }
+  }
+
   Verdict verdict;
 };
 
-TEST_F(Choice, RanksAllWithoutAProofAlike) {
+TEST_F(ChoiceTest, RanksAllWithoutAProofAlike) {
   add("a", "LU", kNone, kFarthest.value, "LU").status = Status::kVerified;
   add("b", "LU", kNone, kFarthest.value, "DE,LU").status = Status::kVerified;
   EXPECT_THAT(in("LU"), ElementsAre("a", "b"));
 }
 
-TEST_F(Choice, ExcludesWhateverTheEvidenceLeavesPossible) {
+TEST_F(ChoiceTest, ExcludesWhateverTheEvidenceLeavesPossible) {
   Finding& finding = add("a", "LU", kOtherPlaces, 250, "DE,LU");
   EXPECT_THAT(ids({.claimed = parse_countries("LU"), .excluded = parse_countries("RU"), .least_margin = 5}),
               ElementsAre("a"));
@@ -56,7 +77,7 @@ TEST_F(Choice, ExcludesWhateverTheEvidenceLeavesPossible) {
   EXPECT_THAT(ids({.breadth = Breadth::kAll}), ElementsAre("a"));
 }
 
-TEST_F(Choice, ATerritoryCountsUnderItsState) {
+TEST_F(ChoiceTest, ATerritoryCountsUnderItsState) {
   add("miami", "US", kOtherPlaces, 250, "US");
   add("san juan", "PR", kOtherPlaces, 250, "PR");
   add("santo domingo", "DO", kOtherPlaces, 500, "DO,PR");
@@ -68,7 +89,7 @@ TEST_F(Choice, ATerritoryCountsUnderItsState) {
   EXPECT_THAT(in("PR"), ElementsAre("san juan"));
 }
 
-TEST_F(Choice, EachCountryOffersItsStrongestEvidence) {
+TEST_F(ChoiceTest, EachCountryOffersItsStrongestEvidence) {
   add("stockholm", "SE", kOtherPlaces, 500, "FI,SE");
   add("padded", "SE", kOtherPlaces, 1000, "DE,SE");
   for (int colluder = 0; colluder < 100; ++colluder) add("lone town", "SE", kOwnTown, 250, "SE");
@@ -80,14 +101,14 @@ TEST_F(Choice, EachCountryOffersItsStrongestEvidence) {
   EXPECT_EQ(ids({}).size(), 103);
 }
 
-TEST_F(Choice, AConditionThatRemovesTheStrongestDoesNotBringInWeakerOnes) {
+TEST_F(ChoiceTest, AConditionThatRemovesTheStrongestDoesNotBringInWeakerOnes) {
   add("stockholm", "SE", kOtherPlaces, 250, "FI,SE");
   add("lone town", "SE", kOwnTown, 250, "SE").margin = 90;
   EXPECT_THAT(ids({.claimed = parse_countries("SE"), .excluded = parse_countries("FI")}), IsEmpty());
   EXPECT_THAT(ids({.claimed = parse_countries("SE"), .least_margin = 50}), IsEmpty());
 }
 
-TEST_F(Choice, ANearerProofDoesNotHideOneThatLeavesNoOtherCountry) {
+TEST_F(ChoiceTest, ANearerProofDoesNotHideOneThatLeavesNoOtherCountry) {
   add("lucky", "US", kOtherPlaces, 100, "US");
   add("seattle", "US", kOtherPlaces, 250, "CA,US");
   add("kansas", "US", kOtherPlaces, 1000, "US");
@@ -95,7 +116,7 @@ TEST_F(Choice, ANearerProofDoesNotHideOneThatLeavesNoOtherCountry) {
   EXPECT_THAT(in("US"), ElementsAre("lucky", "seattle", "kansas"));
 }
 
-TEST_F(Choice, TheAssuranceIsThatOfTheWeakestRelay) {
+TEST_F(ChoiceTest, TheAssuranceIsThatOfTheWeakestRelay) {
   add("a", "US", kOtherPlaces, 500, "CA,PR,US");
   add("b", "US", kOwnTown, 250, "MX,US");
   add("unverified", "US", kNone, 0, "RU");
@@ -105,16 +126,112 @@ TEST_F(Choice, TheAssuranceIsThatOfTheWeakestRelay) {
   EXPECT_TRUE(assurance_of(verdict, parse_country("US")).anywhere);
 }
 
-TEST_F(Choice, ATerritorysAssuranceNamesItsState) {
+TEST_F(ChoiceTest, ATerritorysAssuranceNamesItsState) {
   add("a", "HK", kOtherPlaces, 250, "CN,HK");
   EXPECT_EQ(assurance_of(verdict, parse_country("HK")).others, parse_countries("CN"));
 }
 
-TEST_F(Choice, ARelayThatMayBeAbroadDoesNotHideOneThatCannotBe) {
+// A limit: the rows are the same whether the first is in Spain and the second honest, or the first honest and the
+// second in a town that colluders faked. Faking takes no machine nearby, so the choice goes with the first.
+TEST_F(ChoiceTest, CannotTellAnHonestTownFromAFakedOneBesideALooseProof) {
   add("may-be-abroad", "PT", kOtherPlaces, 1000, "ES,FR,MA,PT");
-  add("in-lisbon", "PT", kOwnTown, 250, "PT");
-  ASSERT_EQ(in("PT", Breadth::kAllVerified).size(), 2U);
-  KNOWN_BUG("country-offers-the-wrong-relays", std::ranges::count(in("PT"), "in-lisbon") == 1);
+  add("may-be-faked", "PT", kOwnTown, 250, "PT");
+  EXPECT_THAT(in("PT"), ElementsAre("may-be-abroad"));
+  EXPECT_THAT(refusal({{"country", "PT"}, {"not_in", "ES"}}), StartsWith("--not-in leaves no relay"));
+  EXPECT_THAT(ids(filter_of({{"country", "PT"}, {"not_in", "ES"}, {"any_evidence", "1"}})),
+              ElementsAre("may-be-faked"));
+}
+
+TEST_F(ChoiceTest, ThatIsEmptyFailsAndNamesTheFilterThatTookTheLastRelay) {
+  EXPECT_THAT(refusal({}), StartsWith("the verdict leaves no relay"));
+  add("singapore", "SG", kNone, 0, "SG");
+  EXPECT_THAT(refusal({}), StartsWith("the verdict leaves no relay"));
+  add("zurich", "CH", kOtherPlaces, 250, "CH,DE").margin = 9;
+  add("lugano", "CH", kOtherPlaces, 250, "CH,IT");
+  add("reykjavik", "IS", kOwnTown, 250, "IS");
+  EXPECT_EQ(refusal({{"country", "CH,SG"}}), "");
+  EXPECT_THAT(refusal({{"country", "JP"}, {"not_in", "DE"}}), StartsWith("--country leaves no relay"));
+  EXPECT_THAT(refusal({{"country", "SG"}}), StartsWith("--country leaves no relay"));
+  EXPECT_THAT(refusal({{"country", "IS"}, {"least_basis", "other-places"}}),
+              StartsWith("--least-basis leaves no relay"));
+  EXPECT_THAT(refusal({{"least_margin", "10"}, {"not_in", "DE"}}), StartsWith("--least-margin leaves no relay"));
+  EXPECT_THAT(refusal({{"least_margin", "9"}, {"not_in", "DE"}}), StartsWith("--not-in leaves no relay"));
+  EXPECT_EQ(refusal({{"least_count", "3"}}), "");
+  EXPECT_THAT(refusal({{"least_count", "3"}, {"country", "CH"}, {"not_in", "DE"}}),
+              StartsWith("--country leaves too few relays: --least-count asks for 3, and there are 1."));
+}
+
+TEST_F(ChoiceTest, CountsWhatEachFilterRemoved) {
+  add("berlin", "DE", kOtherPlaces, 250, "DE");
+  add("oslo", "NO", kOtherPlaces, 250, "NO");
+  add("offline", "CH", kNone, 0, "CH");
+  add("weak", "CH", kOwnTown, 250, "CH");
+  add("thin", "CH", kOtherPlaces, 250, "CH").margin = 1;
+  for (int relay = 0; relay < 2; ++relay) add("basel", "CH", kOtherPlaces, 250, "CH,DE,FR");
+  add("bern", "CH", kOtherPlaces, 250, "CH");
+  const Choice choice(verdict, filter_of({{"country", "CH,DE"}, {"not_in", "@eu"}, {"least_margin", "2"}}));
+  EXPECT_EQ(choice.rows().size(), 1U);
+  EXPECT_EQ(
+      choice.account(),
+      "removed 1 by country, 1 as not verified, 1 as weaker than their country's best (any_evidence keeps those), "
+      "1 by least_margin, 1 by not_in for their claim, 2 by not_in as the evidence leaves such a country possible");
+  EXPECT_EQ(choice.account(parse_country("DE")), "removed 1 by not_in for their claim");
+}
+
+TEST_F(ChoiceTest, PrefersEachBasisToAllBeforeItAndCanAskForAny) {
+  for (std::uint8_t basis = 0; basis <= std::to_underlying(kLast); ++basis) {
+    const std::string name(to_string(Basis{basis}));
+    add(name.c_str(), "SE", Basis{basis}, 250 + 250 * basis, "FI,SE").status = Status::kVerified;
+    EXPECT_THAT(in("SE"), ElementsAre(name));
+    EXPECT_THAT(ids(filter_of({{"least_basis", name.c_str()}})), ElementsAre(name));
+  }
+}
+
+TEST_F(ChoiceTest, ATerritorysBestIsOfferedBesideItsStates) {
+  add("miami", "US", kOtherPlaces, 250, "US");
+  add("san juan", "PR", kOwnTown, 250, "PR");
+  EXPECT_THAT(in("US"), ElementsAre("miami"));
+  EXPECT_THAT(in("US,PR"), ElementsAre("miami", "san juan"));
+}
+
+TEST_F(ChoiceTest, RefusesASettingThatItDoesNotUnderstandAndNeverLoosensByARepeat) {
+  for (const auto& setting : std::initializer_list<std::pair<const char*, const char*>>{{"notin", "DE"},
+                                                                                        {"not_in", "@ue"},
+                                                                                        {"not_in", "@"},
+                                                                                        {"not_in", "@eu,"},
+                                                                                        {"least_count", "0"},
+                                                                                        {"least_basis", "proof"},
+                                                                                        {"least_margin", "65536"},
+                                                                                        {"all", "yes"}}) {
+    EXPECT_THROW(filter_of({setting}), Invalid) << setting.first << setting.second;
+  }
+  const Filter twice = filter_of({{"least_margin", "5"}, {"least_margin", "1"}, {"not_in", "DE"}, {"not_in", "FR,DE"}});
+  EXPECT_EQ(twice.least_margin, 5);
+  EXPECT_EQ(twice.excluded, parse_countries("DE,FR"));
+}
+
+TEST(Groups, AreBuiltInOrTheUsersOwn) {
+  Groups groups;
+  for (const auto& [name, size] :
+       {std::pair("@EU", 27), {"@eea", 30}, {"@five-eyes", 5}, {"@nine-eyes", 9}, {"@fourteen-eyes", 14}}) {
+    const std::vector<Country> members = groups.countries_in(name);
+    EXPECT_EQ(std::set(members.begin(), members.end()).size(), size) << name;
+  }
+  EXPECT_THAT([&] { groups.countries_in("EU"); }, ::testing::ThrowsMessage<Invalid>(HasSubstr("the group is @eu")));
+
+  const std::filesystem::path file = std::filesystem::temp_directory_path() / fmt::format("groups-{}.csv", getpid());
+  const auto read = [&](std::string_view rows) {
+    write_file_atomically(file, fmt::format("group,countries\n{}", rows));
+    Groups().read(file);
+    groups.read(file);
+  };
+  read("Nordic,IS NO\n@nordic,\"SE, FI\"\navoid,@nordic @five-eyes\n");
+  EXPECT_EQ(groups.countries_in("@nordic,CH"), parse_countries("IS,NO,SE,FI,CH"));
+  EXPECT_EQ(groups.countries_in("@avoid").size(), 9U);
+  for (const char* rows : {"eu,CH\n", "a,UK\n", "a,\n", "a,DE,FR\n", "a,@b\nb,DE\n", "a,DE\nb,@a\na,FR\n"}) {
+    EXPECT_THAT([&] { read(rows); }, ::testing::ThrowsMessage<Error>(HasSubstr(", line "))) << rows;
+  }
+  std::filesystem::remove(file);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ foreach(suite ${suites})
   foreach(case ${cases})
     # Debian's own Python, which has its python3-nacl and python3-zstandard.
     add_test(NAME faults.${stem}.${case} COMMAND ${isolated} /usr/bin/python3 -B ${suite} -k *.test_${case})
-    set_tests_properties(faults.${stem}.${case} PROPERTIES ENVIRONMENT PROGRAMS=${PROJECT_BINARY_DIR} TIMEOUT 600 COST 30)
+    set_tests_properties(faults.${stem}.${case} PROPERTIES ENVIRONMENT PROGRAMS=${PROJECT_BINARY_DIR} TIMEOUT 600 COST 30
+                                                           SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
   endforeach()
 endforeach()

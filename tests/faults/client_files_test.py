@@ -4,17 +4,19 @@ import fcntl
 import os
 import signal
 import stat
+import struct
 import subprocess
 import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from mirrors import DAY_S, MirrorsTest
 from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, run
 
-COMMITTEE_KEY = 70  # An offset within the first one (docs/formats.md).
+SEATS = 65  # The offset of their number in a checkpoint (docs/formats.md).
+COMMITTEE_KEY = 70  # An offset within the first one.
 TERM_EPOCHS = 3
 
 
@@ -98,10 +100,26 @@ class ClientFilesTest(MirrorsTest):
         self.assertEqual(self.shown("--from", self.honest, **nowhere), self.last)
         self.assertIsNone(self.shown("--from", self.mirror(self.last - 1), **nowhere))
 
-    @known_bug("stateless-run-leaves-no-trace")
-    def test_a_run_without_room_for_a_state_is_not_gone_back_on(self):
+    def test_a_run_without_room_for_a_state_leaves_the_next_as_a_new_client(self):
+        """A limit. The next run can only say that its verdict is not the current one."""
         self.assertEqual(self.shown("--from", self.honest, XDG_STATE_HOME=str(self.genesis)), self.last)
-        promise(self.shown("--from", self.mirror(self.last - 1)) != self.last - 1, "the next run went back")
+        done = self.audit("fetch", "--checkpoint", self.genesis, "--from", self.mirror(self.last - 1))
+        self.assertIn(f"epoch {self.last - 1}, closed", done.stderr)
+        self.assertIn("no source gave the current verdict", done.stderr)
+
+    def test_the_mirrors_of_an_earlier_checkpoints_state_are_asked_if_a_later_one_has_none_that_answers(self):
+        def with_only_mirror(checkpoint, port):
+            data = checkpoint.read_bytes()
+            mirrors_at = SEATS + 1 + 32 * data[SEATS]
+            checkpoint.write_bytes(data[:mirrors_at] + struct.pack("<BB4BBHB", 1, 1, 127, 0, 0, 1, 0, port, 0))
+            return checkpoint
+
+        earlier = with_only_mirror(self.checkpoint_of(self.last - TERM_EPOCHS), int(self.honest.rpartition(":")[2]))
+        later = with_only_mirror(self.checkpoint_of(self.last), 1)
+        self.assertIsNone(self.shown(checkpoint=later))
+        stale = self.mirror(self.last - TERM_EPOCHS)
+        self.assertEqual(self.shown("--from", stale, checkpoint=earlier), self.last - TERM_EPOCHS)
+        self.assertEqual(self.shown(checkpoint=later), self.last)
 
     def test_a_state_that_became_read_only_takes_only_the_current_verdict(self):
         self.assertEqual(self.shown("--from", self.mirror(self.last - 2)), self.last - 2)

@@ -50,6 +50,8 @@ class MirrorsTest(NetworkTest):
 
         bundle = need(lambda: self.file(f"/v1/epochs/{self.last}/bundle"), "the node")
         self.closed_at: float = struct.unpack_from("<q", bundle, CLOSED_AT)[0] / 1000
+        earlier = self.file(f"/v1/epochs/{self.last - 1}/bundle")
+        self.epoch_s: float = self.closed_at - struct.unpack_from("<q", earlier, CLOSED_AT)[0] / 1000
         self.clock = self.folder / "clock"
         self.set_clock(2)
         self.environment = os.environ | {

@@ -1,12 +1,11 @@
-#include "cli/client_files.h"
+#include "client/client_files.h"
 
 #include <unistd.h>
 
-#include "cli/operator_commands.h"
 #include "files/content.h"
 #include "files/whole_file.h"
 
-namespace driftway {
+namespace driftway::client {
 namespace {
 
 namespace fs = std::filesystem;
@@ -19,7 +18,7 @@ fs::path path_in(const char* variable) {
 }
 
 // Named for the committee that it descends from, so that a forged checkpoint leaves nothing that a true one would use.
-fs::path default_state(const client::Checkpoint& trusted) {
+fs::path default_state(const Checkpoint& trusted) {
   fs::path folder = path_in("XDG_STATE_HOME");
   if (!folder.is_absolute()) folder = path_in("HOME") / ".local/state";
   if (!folder.is_absolute()) return {};
@@ -38,51 +37,51 @@ std::vector<fs::path> default_states_beside(const fs::path& state) {
 }
 
 void remove_expired_states(const fs::path& beside) {
-  const auto oldest = fs::file_time_type::clock::now() - client::kLongestTrust;
+  const auto oldest = fs::file_time_type::clock::now() - kLongestTrust;
   std::error_code ignored;
   for (const fs::path& file : default_states_beside(beside)) {
     if (fs::last_write_time(file, ignored) < oldest) fs::remove(file, ignored);
   }
 }
 
-void require_current(const client::Client& client, WallTime now, std::string_view doubt) {
+void require_current(const Client& client, WallTime now, std::string_view doubt) {
   if (client.is_current(now)) return;
-  throw Error("epoch {} is not the current one, and may be a rollback: {}. --no-state takes any valid verdict",
-              client.statement()->epoch.value, doubt);
+  throw Failure(Cause::kNoVerdict,
+                "epoch {} is not the current one, and may be a rollback: {}. --no-state takes any valid verdict",
+                client.statement()->epoch.value, doubt);
 }
 
 }  // namespace
 
-client::Client read_client_file(const fs::path& path) {
+Client read_client_file(const fs::path& path) {
   const std::string bytes = read_file(path);
   try {
-    return client::Client::open(bytes_of(bytes));
+    return Client::open(bytes_of(bytes));
   } catch (const Invalid& cause) {
     throw Error("{} is not a checkpoint, a saved state or a genesis file: {}", path.string(),
                 binary_fault(bytes, cause));
   }
 }
 
-client::Client ClientFiles::open(WallTime now, const Descent& descends) {
+Client ClientFiles::open(WallTime now) {
   if (checkpoint_.empty()) {
-    if (!fs::exists(state_)) throw Error("fetch needs --checkpoint, or a --state file from an earlier run");
+    if (!fs::exists(state_)) throw Error("it needs a checkpoint, or a state file from an earlier run");
     return read_client_file(state_);
   }
-  client::Client client = read_client_file(checkpoint_);
+  Client client = read_client_file(checkpoint_);
   start_ = client.checkpoint();
   if (is_default_) {
     state_ = default_state(*start_);
-    client = client::Client(*start_);  // A verdict or a past in that file is only its word, and must not outlive it.
+    client = Client(*start_);  // A verdict or a past in that file is only its word, and must not outlive it.
   }
   resume(client, now);
-  if (is_default_) replace_expired(client, now, descends);
-  if (!doubt_.empty()) tell("{}", doubt_);
+  if (!doubt_.empty()) notice_(doubt_);
   return client;
 }
 
 // The states of other checkpoints count too. One that has passed through this checkpoint's committee, or has come to
 // the client's, is as good as its own. Any other may stem from a forgery, so it can only cast doubt.
-void ClientFiles::resume(client::Client& client, WallTime now) {
+void ClientFiles::resume(Client& client, WallTime now) {
   doubt_.clear();
   try {
     if (fs::exists(state_)) client.resume(read_client_file(state_), now);
@@ -93,7 +92,7 @@ void ClientFiles::resume(client::Client& client, WallTime now) {
   if (!is_default_) return;
   for (const fs::path& path : default_states_beside(state_)) {
     try {
-      client::Client other = read_client_file(path);
+      Client other = read_client_file(path);
       if (other.descends_from(start_.value()) || other.descends_from(client.checkpoint())) {
         client.resume(std::move(other), now);
       } else if (other.checkpoint().network == client.checkpoint().network && other.is_valid(now) &&
@@ -106,14 +105,27 @@ void ClientFiles::resume(client::Client& client, WallTime now) {
   }
 }
 
-void ClientFiles::replace_expired(client::Client& client, WallTime now, const Descent& descends) const {
+std::vector<Client> ClientFiles::other_states(const NetworkId& network) const {
+  std::vector<Client> others;
+  if (!is_default_) return others;
   for (const fs::path& path : default_states_beside(state_)) {
+    try {
+      if (Client other = read_client_file(path); other.checkpoint().network == network)
+        others.push_back(std::move(other));
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return others;
+}
+
+void ClientFiles::replace_expired(Client& client, WallTime now, const Descent& descends) const {
+  for (Client& other : other_states(client.checkpoint().network)) {
     if (!client.checkpoint().is_too_old(now)) return;
     try {
-      client::Client other = read_client_file(path);
-      const client::Checkpoint& theirs = other.checkpoint();
-      if (theirs.network == client.checkpoint().network && !theirs.is_too_old(now) &&
-          theirs.term_start > client.checkpoint().term_start && descends(client.checkpoint(), other)) {
+      const Checkpoint& theirs = other.checkpoint();
+      if (!theirs.is_too_old(now) && theirs.term_start > client.checkpoint().term_start &&
+          descends(client.checkpoint(), other)) {
         client.resume(std::move(other), now);
       }
     } catch (const Error&) {
@@ -122,7 +134,15 @@ void ClientFiles::replace_expired(client::Client& client, WallTime now, const De
   }
 }
 
-void ClientFiles::save(client::Client& client, WallTime now) {
+bool ClientFiles::add_mirrors_of_other_states(Client& client) const {
+  bool is_any_new = false;
+  for (const Client& other : other_states(client.checkpoint().network)) {
+    is_any_new = client.remember_mirrors(other.known_mirrors()) || is_any_new;
+  }
+  return is_any_new;
+}
+
+void ClientFiles::save(Client& client, WallTime now) {
   if (state_.empty() && !is_default_) return;
   const auto update = [&] {
     if (state_.empty()) throw Error("HOME is not set");
@@ -140,8 +160,8 @@ void ClientFiles::save(client::Client& client, WallTime now) {
     // With no place to write, as under a read-only home, the next run will be as strict as this one.
     if (!is_default_ || access(state_.parent_path().c_str(), W_OK) == 0) throw;
     if (client.statement() != nullptr) require_current(client, now, doubt_.empty() ? cause.what() : doubt_);
-    tell("the state is not saved: {}", cause.what());
+    notice_(fmt::format("the state is not saved: {}", cause.what()));
   }
 }
 
-}  // namespace driftway
+}  // namespace driftway::client

@@ -1,0 +1,149 @@
+#include "client/follower.h"
+
+#include <unistd.h>
+
+#include "capi/conversions.h"
+#include "client/http_transport.h"
+
+using namespace driftway;
+using namespace driftway::capi;
+using client::Cause;
+using client::Failure;
+
+struct driftway_follower {  // NOLINT(readability-identifier-naming): named by the C interface.
+  explicit driftway_follower(client::SessionOptions options) : follower(std::move(options), clock) {}
+
+  // The child of a fork has the follower's memory and locks, and not its thread.
+  bool is_inherited() const { return process != getpid(); }
+
+  pid_t process = getpid();
+  SystemClock clock;
+  client::Follower follower;
+};
+
+namespace {
+
+thread_local std::string last_error;
+
+struct OwnedSnapshot : driftway_snapshot {
+  std::shared_ptr<const client::Snapshot> held;
+};
+
+struct OwnedChoice : driftway_choice {
+  std::shared_ptr<const client::Snapshot> held;
+  std::vector<std::size_t> rows;
+  std::string account_text;
+};
+
+client::Follower& running(driftway_follower* handle) {
+  if (handle == nullptr) throw Failure(Cause::kBadArgument, "the follower is NULL");
+  if (handle->is_inherited()) throw Failure(Cause::kBadArgument, "the follower is from before a fork: start another");
+  return handle->follower;
+}
+
+client::SessionOptions session_of(std::span<const driftway_setting> settings, driftway_download download, void* user) {
+  client::SessionOptions options;
+  std::string proxy;
+  Seconds patience = kDefaultSourcePatience;
+  // The thread must find the files even if the program moves to another folder.
+  for_each_setting(settings, [&](std::string_view name, std::string_view value) {
+    if (name == "checkpoint") {
+      options.checkpoint = std::filesystem::absolute(value);
+    } else if (name == "state") {
+      options.state = std::filesystem::absolute(value);
+    } else if (name == "no_state") {
+      options.keeps_default_state = !client::flag_value(value);
+    } else if (name == "from") {
+      options.sources.emplace_back(value);
+    } else if (name == "proxy") {
+      require(download == nullptr, "it has no effect on the caller's own downloads");
+      proxy = value;
+    } else if (name == "timeout") {
+      patience = Seconds{client::number_value(value, 1, kLongestSourcePatience.count())};
+    } else if (name == "diagnostics") {
+      options.diagnostics = client::flag_value(value);
+    } else {
+      throw Invalid("there is no such setting");
+    }
+    require(options.keeps_default_state || options.state.empty(), "state and no_state exclude each other");
+  });
+  options.new_transport = [=](std::stop_token stop) {
+    return download == nullptr ? make_http_transport(patience, proxy, std::move(stop))
+                               : transport_over(download, user, std::move(stop));
+  };
+  return options;
+}
+
+}  // namespace
+
+const char* driftway_last_error() { return last_error.c_str(); }
+
+int driftway_follow(const driftway_setting* settings, size_t setting_count, driftway_download download, void* user,
+                    driftway_follower** follower) {
+  *follower = nullptr;
+  const auto start = [&] { *follower = new driftway_follower(session_of({settings, setting_count}, download, user)); };
+  return code_of(start, last_error);
+}
+
+void driftway_cancel(driftway_follower* follower) {
+  code_of([&] { running(follower).stop(); }, last_error);
+}
+
+void driftway_follower_free(driftway_follower* follower) {
+  if (follower != nullptr && !follower->is_inherited()) delete follower;
+}
+
+int driftway_wait(driftway_follower* follower, uint64_t* seen, int64_t timeout_ms) {
+  const auto wait = [&] {
+    const Milliseconds patience = timeout_ms < 0 ? Milliseconds::max() : Milliseconds{timeout_ms};
+    const std::uint64_t changes = running(follower).wait(*seen, patience);
+    if (std::exchange(*seen, changes) == changes) throw Failure(Cause::kTimedOut, "no refresh ended in that time");
+  };
+  return code_of(wait, last_error);
+}
+
+int driftway_check_refresh(driftway_follower* follower) {
+  return code_of([&] { running(follower).check_last_refresh(); }, last_error);
+}
+
+int driftway_take_snapshot(driftway_follower* follower, const driftway_snapshot** snapshot) {
+  *snapshot = nullptr;
+  const auto take = [&] {
+    const auto held = running(follower).snapshot();
+    *snapshot = new OwnedSnapshot{{summary_of(held->verdict, held->statement), seconds_of(held->successor_due)}, held};
+  };
+  return code_of(take, last_error);
+}
+
+void driftway_snapshot_free(const driftway_snapshot* snapshot) { delete static_cast<const OwnedSnapshot*>(snapshot); }
+
+int driftway_choose(const driftway_snapshot* snapshot, const driftway_setting* settings, size_t setting_count,
+                    const driftway_choice** choice) {
+  *choice = nullptr;
+  const auto choose = [&] {
+    if (snapshot == nullptr) throw Failure(Cause::kBadArgument, "the snapshot is NULL");
+    const auto& held = static_cast<const OwnedSnapshot*>(snapshot)->held;
+    const client::Filter filter = filter_of({settings, setting_count});
+    client::check_is_valid(held->statement, SystemClock().now().wall);
+    const client::Choice chosen(held->verdict, filter);
+    chosen.require_enough();
+    auto* made = new OwnedChoice{{.count = chosen.rows().size()}, held, chosen.rows(), chosen.account()};
+    made->account = made->account_text.c_str();
+    *choice = made;
+  };
+  return code_of(choose, last_error);
+}
+
+void driftway_choice_free(const driftway_choice* choice) { delete static_cast<const OwnedChoice*>(choice); }
+
+int driftway_visit_choice(const driftway_choice* choice, size_t first, size_t count, driftway_visit visit, void* user) {
+  const auto visit_rows = [&] {
+    if (choice == nullptr || first > choice->count || count > choice->count - first) {
+      throw Failure(Cause::kBadArgument, "the choice has no such relay");
+    }
+    const auto& owned = *static_cast<const OwnedChoice*>(choice);
+    for (const std::size_t row : std::span(owned.rows).subspan(first, count))
+      show(owned.held->verdict, row, visit, user);
+  };
+  return code_of(visit_rows, last_error);
+}

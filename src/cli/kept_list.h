@@ -1,0 +1,34 @@
+// The file of `fetch --out`, and the loop of `fetch --follow`.
+#pragma once
+
+#include "cli/hook.h"
+#include "cli/listing.h"
+
+namespace driftway {
+
+class KeptList {
+ public:
+  KeptList(const ListOptions& options, std::filesystem::path path, std::string hook)
+      : options_(options), path_(std::move(path)), hook_(std::move(hook)) {}
+
+  // Replaces the file and calls the hook, unless this has already written the same. Throws Error if it cannot. The old
+  // list must not outlive its verdict, so it is then made a refusal where it lies, which a full disk allows.
+  void keep(const Listing& listing);
+
+  // Keeps the session's latest verdict listed, and a refusal while there is none, until SIGTERM or SIGINT. Nobody will
+  // see to its expiry after that, so it leaves a refusal.
+  void follow(client::SessionOptions session);
+
+  bool finish() { return hook_.finish(); }  // Waits for the hook, and returns whether it succeeded.
+
+ private:
+  void announce(const Listing& listing);
+  void refuse_in_place(const Listing& refusal);
+
+  const ListOptions& options_;
+  std::filesystem::path path_;
+  Hook hook_;
+  std::string written_;
+};
+
+}  // namespace driftway

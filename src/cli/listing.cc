@@ -1,0 +1,138 @@
+#include "cli/listing.h"
+
+#include <ranges>
+
+#include "api/verdict_text.h"
+#include "cli/operator_commands.h"
+#include "files/csv_writer.h"
+#include "files/utc_time.h"
+#include "geo/zone_map.h"
+
+namespace driftway {
+namespace {
+
+using Routers = std::vector<const TorRouter*>;
+
+constexpr std::size_t kMostCountriesTold = 12;
+
+std::string evidence_text(const client::Assurance& assurance) {
+  std::string others = "No other country remains possible";
+  if (assurance.anywhere) {
+    others = "For some, no other country is ruled out";
+  } else if (assurance.others.size() > kMostCountriesTold) {
+    others = fmt::format("For some, the column `countries` leaves others possible: {} in all", assurance.others.size());
+  } else if (!assurance.others.empty()) {
+    others = fmt::format("Also possible: {}", fmt::join(std::views::transform(assurance.others, &Country::text), ", "));
+  }
+  if (assurance.basis == Basis::kNone)
+    return "Some stand only with their group or on their record, with no proof of their own. " + others;
+  return fmt::format("Each is within {} km of its claim, {}. {}", assurance.within_km,
+                     assurance.basis >= Basis::kOtherPlaces ? "as other places prove"
+                                                            : "though it may be only its own town that says so",
+                     others);
+}
+
+void tell_countries(const Verdict& whole, const client::Choice& choice, const Verdict& chosen,
+                    const client::Filter& filter) {
+  std::vector<std::string_view> unclaimed;
+  for (const Country& country : filter.claimed) {
+    const auto claims = [&](const Audited& relay) { return counts_under(relay.claim.country, country); };
+    const auto claiming = std::ranges::count_if(whole.relays, claims);
+    if (claiming == 0) {
+      unclaimed.push_back(country.text());
+      continue;
+    }
+    const std::string removed = choice.account(country);
+    const client::Assurance assurance = client::assurance_of(chosen, country);
+    tell("{}: {} claimed, {} verified, {} chosen{}{}", country_name(country), claiming,
+         client::assurance_of(whole, country).relays, std::ranges::count_if(chosen.relays, claims),
+         removed.empty() ? "" : "; " + removed, assurance.relays == 0 ? "" : ". " + evidence_text(assurance));
+  }
+  if (!unclaimed.empty()) tell("no relay claims {}", fmt::join(unclaimed, ", "));
+}
+
+// An id has no line break, so each row is one line.
+std::string csv_with_routers(std::string_view csv, const Routers& routers) {
+  std::string joined;
+  for (std::size_t row = 0; row <= routers.size(); ++row) {
+    CsvWriter more;
+    if (row == 0) {
+      more.row({"fingerprint", "nickname", "flags", "bandwidth"});
+    } else {
+      const TorRouter& router = *routers[row - 1];
+      more.row({router.fingerprint, router.nickname, fmt::to_string(fmt::join(router.flags, " ")),
+                std::to_string(router.bandwidth)});
+    }
+    joined += fmt::format("{},{}", csv.substr(0, csv.find('\n')), more.take());
+    csv.remove_prefix(csv.find('\n') + 1);
+  }
+  return joined;
+}
+
+std::string json_with_routers(std::string_view text, const Routers& routers) {
+  Json document = Json::parse(text);
+  for (std::size_t row = 0; row < routers.size(); ++row) {
+    const TorRouter& router = *routers[row];
+    Json& relay = document.contains("features") ? document["features"][row]["properties"] : document["relays"][row];
+    relay.update({{"fingerprint", router.fingerprint},
+                  {"nickname", router.nickname},
+                  {"flags", router.flags},
+                  {"bandwidth", router.bandwidth}});
+  }
+  return json_text(document) + "\n";
+}
+
+std::string listed_as(const ListOptions& options, const Verdict& chosen, const Routers& routers,
+                      std::string_view comment) {
+  if (options.format == "torrc") {
+    return fmt::format("# Written by driftway-audit fetch. {}\n{}", comment,
+                       client::torrc_for(options.tor.hop.value(), chosen.relays, routers));
+  }
+  if (options.format == "ids") {
+    return fmt::format("{}\n", fmt::join(std::views::transform(chosen.relays, &Audited::id), "\n"));
+  }
+  std::string text = verdict_as(options.format, chosen);
+  if (routers.empty()) return text;
+  return options.format == "csv" ? csv_with_routers(text, routers) : json_with_routers(text, routers);
+}
+
+}  // namespace
+
+client::Filter ListOptions::filter() const {
+  client::Groups known;
+  if (!groups.empty()) known.read(groups);
+  client::Filter parsed;
+  for (const auto& [name, text] : filter_settings) {
+    parse_option(client::spelled(name, client::Spelling::kOption), [&] { parsed.set(name, text, known); });
+  }
+  return parsed;
+}
+
+Listing ListOptions::list(const client::Snapshot& snapshot, WallTime now) const {
+  const Verdict& whole = snapshot.verdict;
+  const client::Filter parsed = filter();
+  client::Choice choice(whole, parsed, client::Spelling::kOption);
+  TorConsensus joined;
+  Routers routers;
+  if (!consensus.empty()) {
+    joined = read_tor_consensus(consensus);
+    if (!joined.skipped.empty()) tell("skipped {} of its routers; first {}", joined.skipped.size(), joined.skipped[0]);
+    routers = client::join_consensus(choice, whole, joined, tor, now);
+  }
+  const Verdict chosen = choice.chosen();
+  const std::string valid_until = utc_text(snapshot.statement.valid_until);
+  tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", whole.epoch.value,
+       utc_text(whole.closed_at), valid_until, chosen.relays.size(), whole.enrolled, whole.directory_size);
+  tell_countries(whole, choice, chosen, parsed);
+  choice.require_enough();
+  if (const std::string removed = choice.account(); !removed.empty()) tell("the filters {}", removed);
+  const std::string comment = fmt::format("Epoch {}, valid until {}.", whole.epoch.value, valid_until);
+  return {listed_as(*this, chosen, routers, comment), chosen.relays.size(), whole.epoch};
+}
+
+Listing ListOptions::refusal(std::string cause) const {
+  return {.text = listed_as(*this, client::nobody(), {}, "It could choose no relay, so this allows none."),
+          .refusal = std::move(cause)};
+}
+
+}  // namespace driftway

@@ -1,0 +1,31 @@
+// What `fetch` writes: the relays of a verdict that pass its options, in one of its formats.
+#pragma once
+
+#include "client/session.h"
+#include "client/tor.h"
+
+namespace driftway {
+
+struct Listing {
+  std::string text;
+  std::size_t relays = 0;
+  std::optional<Epoch> epoch;  // Empty for a refusal.
+  std::string refusal;         // Its cause.
+};
+
+struct ListOptions {
+  std::vector<std::pair<std::string, std::string>> filter_settings;  // As Filter::set takes them.
+  std::filesystem::path groups;
+  std::filesystem::path consensus;
+  client::TorFilter tor;
+  std::string format = "csv";
+
+  client::Filter filter() const;  // Reads the groups. Throws Error, naming the option.
+
+  // Reads the groups and the consensus afresh, and tells what the filters removed and what the rest stand on. Throws
+  // Error, and so also if there are too few relays.
+  Listing list(const client::Snapshot& snapshot, WallTime now) const;
+  Listing refusal(std::string cause) const;  // It lists only relays that do not exist.
+};
+
+}  // namespace driftway

@@ -1,0 +1,51 @@
+// The files that a client starts from, and the one that it keeps between runs.
+#pragma once
+
+#include <filesystem>
+
+#include "client/client.h"
+
+namespace driftway::client {
+
+Client read_client_file(const std::filesystem::path& path);  // A checkpoint, a saved state or a genesis file.
+
+using Notice = std::function<void(const std::string&)>;  // Takes what a user should know, though it is no failure.
+
+class ClientFiles {
+ public:
+  // Either path may be empty. With no `state`, one in the user's state folder is kept if `keeps_default`.
+  ClientFiles(std::filesystem::path checkpoint, std::filesystem::path state, bool keeps_default, Notice notice)
+      : checkpoint_(std::move(checkpoint)),
+        state_(std::move(state)),
+        is_default_(keeps_default && state_.empty()),
+        notice_(std::move(notice)) {}
+
+  Client open(WallTime now);
+
+  // If the client's checkpoint has expired, goes on from another checkpoint's default state that descends from it.
+  using Descent = std::function<bool(const Checkpoint& start, const Client& state)>;
+  void replace_expired(Client& client, WallTime now, const Descent& descends) const;
+
+  // Earlier checkpoints' default states may know mirrors that a later checkpoint lacks. But nothing shows that such a
+  // checkpoint was genuine, so this is only for a client whose own mirrors gave no verdict. Returns whether any was
+  // new.
+  bool add_mirrors_of_other_states(Client& client) const;
+
+  // Brings `client` up to what other runs have saved meanwhile, and saves it. Throws Error unless its verdict is then
+  // safe to show: valid, not behind one that an earlier run showed, and kept from being rolled back by a later run.
+  // Where the default state cannot say what was shown, only the current verdict is safe.
+  void save(Client& client, WallTime now);
+
+ private:
+  void resume(Client& client, WallTime now);
+  std::vector<Client> other_states(const NetworkId& network) const;
+
+  std::filesystem::path checkpoint_;
+  std::filesystem::path state_;
+  bool is_default_;
+  Notice notice_;
+  std::optional<Checkpoint> start_;
+  std::string doubt_;  // Why an earlier run may have shown a later verdict.
+};
+
+}  // namespace driftway::client

@@ -1,0 +1,59 @@
+// A client with its files and its sources: all that one run of `fetch`, or one follower, does to get a verdict.
+#pragma once
+
+#include <stop_token>
+
+#include "base/clock.h"
+#include "client/client_files.h"
+#include "client/hedging.h"
+
+namespace driftway::client {
+
+// A checked verdict. It never changes, so threads may share it.
+struct Snapshot {
+  Verdict verdict;
+  Statement statement;
+  WallTime successor_due;
+};
+
+struct SessionOptions {
+  std::filesystem::path checkpoint;  // This and the next two are as in ClientFiles.
+  std::filesystem::path state;
+  bool keeps_default_state = true;
+  std::vector<std::string> sources;  // None: the mirrors that the network names.
+  bool diagnostics = false;
+  std::function<std::unique_ptr<Transport>(std::stop_token)> new_transport;
+  Notice notice = [](const std::string&) {};
+};
+
+class Session {
+ public:
+  // Reads the files, and asks no source. Throws a Failure if they give nothing to start from.
+  Session(SessionOptions options, const Clock& clock);
+
+  // What an earlier run saved, if that is safe to show. Otherwise null.
+  std::shared_ptr<const Snapshot> saved();
+
+  // The current verdict, or failing that the newest valid one, which is saved by then. Throws a Failure if there is
+  // none, and Cancelled soon after `stop`.
+  std::shared_ptr<const Snapshot> refresh(const std::stop_token& stop = {});
+
+  // Drawn afresh at each call. It is soon unless the last of the two calls above gave a snapshot.
+  WallTime next_refresh();
+
+ private:
+  WallTime now() const { return clock_->now().wall; }  // Read at each step, since a sleep may come between any two.
+  void replace_expired_checkpoint(const std::stop_token& stop);
+  void ask_sources(const std::stop_token& stop);
+  void save();
+  std::shared_ptr<const Snapshot> snapshot_of(Verdict verdict);
+
+  SessionOptions options_;
+  const Clock* clock_;
+  ClientFiles files_;
+  Client client_;
+  Random random_{system_entropy(), "client"};
+  bool has_shown_ = false;
+};
+
+}  // namespace driftway::client

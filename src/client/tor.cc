@@ -1,0 +1,122 @@
+#include "client/tor.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string.hpp>
+#include <set>
+
+#include "base/quoted_text.h"
+#include "client/failure.h"
+#include "files/utc_time.h"
+
+namespace driftway::client {
+namespace {
+
+constexpr std::size_t kFingerprintDigits = 40;
+constexpr std::chrono::hours kReasonablyLive{24};  // For so long after its end, Tor still uses a consensus.
+
+std::optional<std::string> fingerprint_in(std::string_view id) {
+  if (id.starts_with('$')) id.remove_prefix(1);
+  if (id.size() != kFingerprintDigits || id.find_first_not_of("0123456789ABCDEFabcdef") != id.npos) return std::nullopt;
+  return boost::to_upper_copy(std::string(id), std::locale::classic());
+}
+
+bool has_flag(const std::vector<std::string>& flags, std::string_view flag) {
+  return std::ranges::any_of(flags, [&](const std::string& each) { return boost::iequals(each, flag); });
+}
+
+bool suits(const TorRouter& router, Hop hop) {
+  if (hop == Hop::kEntry) return has_flag(router.flags, "Guard");
+  return hop == Hop::kMiddle || (has_flag(router.flags, "Exit") && !has_flag(router.flags, "BadExit"));
+}
+
+void check_usable(const TorConsensus& consensus, const TorFilter& filter, WallTime now) {
+  if (now > consensus.valid_until + kReasonablyLive) {
+    throw Failure(Cause::kBadFile, "the consensus expired at {}: get a new one", utc_text(consensus.valid_until));
+  }
+  for (const std::string& flag : filter.flags) {
+    if (has_flag(consensus.known_flags, flag)) continue;
+    throw Failure(Cause::kBadArgument, "the consensus has no flag {}; it has {}", quoted_text(flag),
+                  fmt::join(consensus.known_flags, ", "));
+  }
+}
+
+// By row, for the rows of the choice, with the fastest first.
+std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice& choice, const Verdict& verdict,
+                                                                   const TorConsensus& consensus) {
+  std::set<std::string> audited;  // These have a verdict of their own, and must not pass on a neighbour's.
+  for (const Audited& relay : verdict.relays) audited.insert(fingerprint_in(relay.id).value_or(""));
+  std::map<std::optional<Ipv4>, std::vector<const TorRouter*>> by_address;
+  for (const TorRouter& router : consensus.routers) by_address[router.addresses.ipv4].push_back(&router);
+
+  std::map<std::size_t, std::vector<const TorRouter*>> candidates;
+  for (const std::size_t row : choice.rows()) {
+    const std::optional<std::string> own = fingerprint_in(verdict.relays[row].id);
+    for (const TorRouter* router : by_address[verdict.relays[row].addresses.ipv4]) {
+      if (own ? router->fingerprint == own : !audited.contains(router->fingerprint)) candidates[row].push_back(router);
+    }
+    std::ranges::stable_sort(candidates[row], std::greater{}, &TorRouter::bandwidth);
+  }
+  return candidates;
+}
+
+}  // namespace
+
+std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verdict, const TorConsensus& consensus,
+                                             const TorFilter& filter, WallTime now) {
+  check_usable(consensus, filter, now);
+  auto candidates = candidates_of(choice, verdict, consensus);
+  const auto keep_if = [&](std::string_view setting, std::string_view how, auto passes) {
+    choice.keep_if(setting, how, [&](std::size_t row) {
+      std::erase_if(candidates.at(row), [&](const TorRouter* router) { return !passes(*router); });
+      return !candidates.at(row).empty();
+    });
+  };
+  keep_if("consensus", " as not running at the address that was timed",
+          [](const TorRouter& router) { return has_flag(router.flags, "Running"); });
+  keep_if("hop", " for their flags",
+          [&](const TorRouter& router) { return !filter.hop || suits(router, *filter.hop); });
+  keep_if("flags", "", [&](const TorRouter& router) {
+    return std::ranges::all_of(filter.flags, [&](const std::string& flag) { return has_flag(router.flags, flag); });
+  });
+  keep_if("least_bandwidth", "", [&](const TorRouter& router) { return router.bandwidth >= filter.least_bandwidth; });
+
+  std::vector<const TorRouter*> routers;
+  std::set<const TorRouter*> taken;
+  choice.keep_if("consensus", " as another relay has their router", [&](std::size_t row) {
+    for (const TorRouter* router : candidates.at(row)) {
+      if (!taken.insert(router).second) continue;
+      routers.push_back(router);
+      return true;
+    }
+    return false;
+  });
+  return routers;
+}
+
+std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers) {
+  std::set<std::string> names;
+  for (std::size_t row = 0; row < relays.size(); ++row) {
+    if (const auto fingerprint = routers.empty() ? fingerprint_in(relays[row].id) : routers[row]->fingerprint) {
+      names.insert("$" + *fingerprint);
+      continue;
+    }
+    for (const IpAddress& ip : relays[row].addresses.all()) {
+      names.insert(family_of(ip) == kIpv6 ? fmt::format("[{}]", to_string(ip)) : to_string(ip));
+    }
+  }
+  if (names.empty()) return torrc_for(hop, nobody().relays);
+  constexpr std::array kOptions{"EntryNodes", "MiddleNodes", "ExitNodes"};
+  return fmt::format("/{0}\n{0} {1}\n", kOptions.at(std::to_underlying(hop)), fmt::join(names, ","));
+}
+
+Verdict nobody() {
+  Verdict verdict{.has_diagnostics = false};
+  for (const char digit : {'0', 'F'}) {
+    verdict.relays.push_back({.id = std::string(kFingerprintDigits, digit), .claim = {{'Z', 'Z'}}});
+    verdict.findings.push_back({.reason = Reason::kUnlisted});
+  }
+  return verdict;
+}
+
+}  // namespace driftway::client

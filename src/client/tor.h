@@ -1,0 +1,33 @@
+// A choice of relays in Tor's terms.
+#pragma once
+
+#include "client/filter.h"
+#include "files/tor_consensus.h"
+
+namespace driftway::client {
+
+enum class Hop : std::uint8_t { kEntry, kMiddle, kExit };
+
+struct TorFilter {
+  std::optional<Hop> hop;          // A router must have the flags that Tor wants there.
+  std::vector<std::string> flags;  // And all of these, in any letter case.
+  std::uint32_t least_bandwidth = 0;
+};
+
+// Keeps the relays that are routers of the consensus and pass the filter, and returns those routers in step with the
+// choice's rows. A router must be at the IPv4 address that was timed, or its place is not proven. It is the one whose
+// fingerprint is the relay's id, or, if the id is no fingerprint, the fastest at that address.
+// Throws a Failure if Tor itself would no longer use the consensus, or if that does not know one of the flags.
+std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verdict, const TorConsensus& consensus,
+                                             const TorFilter& filter, WallTime now);
+
+// Lines for a torrc that allow only these relays at the hop, and void any earlier lines for it. A relay is named by its
+// router, if `routers` are given, or by its id if that is a fingerprint, or else by its addresses. No other text of a
+// relay's gets in, since Tor would take it for a nickname that anybody may have, or for a whole country.
+std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers = {});
+
+// A list that allows nothing, where an empty one would allow everything. Its relays are unverified, and have
+// fingerprints that no key has. There are two, because Tor refuses a lone entry relay beside an onion service.
+Verdict nobody();
+
+}  // namespace driftway::client

@@ -1,0 +1,34 @@
+// Reads a Tor consensus, in either flavour ("ns" or "microdesc"), as Tor's directory protocol, version 3, defines it.
+// It checks no signature, so the file must come from somewhere that is trusted, such as one's own Tor.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/numbers.h"
+
+namespace driftway {
+
+struct TorRouter {
+  std::string nickname;
+  std::string fingerprint;  // 40 hex digits, in capitals.
+  Addresses addresses;      // Always IPv4, and the first IPv6 address if it has any.
+  std::vector<std::string> flags;
+  std::uint32_t bandwidth = 0;  // Its weight, which is about kilobytes a second. 0 if none is given.
+};
+
+struct TorConsensus {
+  WallTime valid_after;
+  WallTime valid_until;
+  std::vector<std::string> known_flags;
+  std::vector<TorRouter> routers;
+  std::vector<std::string> skipped;  // For each router whose lines are malformed: the file, the line and the cause.
+};
+
+// Throws an Error that names the file if it is no consensus, or is cut short, or has a second document after it.
+TorConsensus parse_tor_consensus(std::string_view text, std::string_view name);
+TorConsensus read_tor_consensus(const std::filesystem::path& path);
+
+}  // namespace driftway

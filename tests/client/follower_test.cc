@@ -1,0 +1,150 @@
+#include "client/follower.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <semaphore>
+
+#include "files/whole_file.h"
+#include "tests/client/mirror.h"
+
+namespace driftway::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using client::Cause;
+using client::Follower;
+
+constexpr Milliseconds kForever = 10min;
+
+class SetClock : public Clock {
+ public:
+  Now now() const override { return {wall.load(), SystemClock().now().steady}; }
+  std::atomic<WallTime> wall;
+};
+
+// Epochs 0 to 7 are sealed. The one source serves the epoch `served`, or fails at 0, or hangs until it is cancelled.
+class FollowerTest : public ::testing::Test {
+ protected:
+  static constexpr int kHangs = -1;
+
+  void SetUp() override {
+    for (int epoch = 0; epoch < 8; ++epoch) chain.close();
+    std::filesystem::create_directory(folder);
+    write_file_atomically(options.checkpoint, text_of(encode(chain.network->genesis)));
+    set_time(6, 30s);
+    options.new_transport = [this](const std::stop_token& stop) {
+      return std::make_unique<client::BlockingTransport>([this, stop](const std::string&, const std::string& path) {
+        ++requests;
+        if (served == 0) throw Error("it is down");
+        if (served != kHangs) return Mirror(chain, {static_cast<std::uint32_t>(served)})(path);
+        std::binary_semaphore cancelled(0);
+        const std::stop_callback on_stop(stop, [&] { cancelled.release(); });
+        hanging.release();
+        cancelled.acquire();
+        throw client::Cancelled();
+      });
+    };
+  }
+  void TearDown() override { std::filesystem::remove_all(folder); }
+
+  void set_time(int epoch, Milliseconds later) { clock.wall = chain.network->genesis.first_close + epoch * 1h + later; }
+
+  template <typename Work>
+  static std::optional<Cause> failure_of(Work work) {
+    try {
+      work();
+      return std::nullopt;
+    } catch (const std::exception& error) {
+      return client::cause_of(error);
+    }
+  }
+
+  Chain chain{small_genesis(30, 4)};
+  std::filesystem::path folder = std::filesystem::temp_directory_path() / fmt::format("follower-{}", getpid());
+  client::SessionOptions options{.checkpoint = folder / "genesis", .state = folder / "state", .sources = {"one"}};
+  SetClock clock;
+  std::atomic<int> served = 6;
+  std::atomic<int> requests = 0;
+  std::counting_semaphore<> hanging{0};
+};
+
+TEST_F(FollowerTest, RefreshesByItselfAndKeepsItsVerdictThroughAFailure) {
+  Follower follower(options, clock);
+  std::uint64_t seen = follower.wait(0, kForever);
+  const auto first = follower.snapshot();
+  EXPECT_EQ(failure_of([&] { follower.check_last_refresh(); }), std::nullopt);
+
+  served = 0;
+  set_time(7, 59min + 30s);
+  seen = follower.wait(seen, kForever);
+  EXPECT_EQ(follower.snapshot()->verdict.epoch, Epoch{6});
+  EXPECT_EQ(failure_of([&] { follower.check_last_refresh(); }), Cause::kNoVerdict);
+
+  served = 7;
+  set_time(9, 0s);
+  follower.wait(seen, kForever);
+  EXPECT_EQ(follower.snapshot()->verdict.epoch, Epoch{7});
+  EXPECT_EQ(first->verdict.epoch, Epoch{6});
+}
+
+TEST_F(FollowerTest, DuringAHungRefreshGivesItsVerdictTellsOfItsExpiryAndCanBeCancelled) {
+  client::Session(options, clock).refresh();
+  served = kHangs;
+  set_time(7, 30s);
+  Follower follower(options, clock);
+  hanging.acquire();
+  EXPECT_EQ(follower.snapshot()->verdict.epoch, Epoch{6});
+  EXPECT_EQ(follower.wait(0, 1ms), 0U);
+
+  clock.wall = follower.snapshot()->statement.valid_until + 1ms;
+  const std::uint64_t seen = follower.wait(0, kForever);
+  EXPECT_EQ(failure_of([&] { follower.snapshot(); }), Cause::kExpired);
+  std::jthread waiter([&] {
+    EXPECT_EQ(failure_of([&] {
+                for (auto last = seen;;) last = follower.wait(last, kForever);
+              }),
+              Cause::kCancelled);
+  });
+  follower.stop();
+}
+
+TEST_F(FollowerTest, AsksNoSourceAtItsStartIfItsStateIsCurrent) {
+  client::Session(options, clock).refresh();
+  requests = 0;
+  Follower follower(options, clock);
+  const std::uint64_t seen = follower.wait(0, kForever);
+  EXPECT_EQ(follower.wait(seen, 50ms), seen);
+  EXPECT_EQ(follower.snapshot()->verdict.epoch, Epoch{6});
+  EXPECT_EQ(requests, 0);
+}
+
+TEST_F(FollowerTest, SaysWhyItHasNoVerdict) {
+  served = 0;
+  Follower follower(options, clock);
+  follower.wait(0, kForever);
+  EXPECT_THAT([&] { follower.snapshot(); },
+              ::testing::ThrowsMessage<client::Failure>(::testing::HasSubstr("passed over one: it is down")));
+  options.checkpoint = folder / "missing";
+  EXPECT_EQ(failure_of([&] { Follower(options, clock).stop(); }), Cause::kBadFile);
+}
+
+TEST_F(FollowerTest, ShowsNoVerdictThatItCouldNotSave) {
+  options.state = options.checkpoint / "state";
+  Follower follower(options, clock);
+  follower.wait(0, kForever);
+  EXPECT_EQ(failure_of([&] { follower.snapshot(); }), Cause::kBadFile);
+}
+
+TEST_F(FollowerTest, TakesARenewedCheckpointOnceItsOwnHasExpired) {
+  client::Checkpoint checkpoint = client::Checkpoint::of(*chain.network);
+  checkpoint.in_office_at -= std::chrono::days{60};
+  write_file_atomically(options.checkpoint, text_of(client::Client(checkpoint).saved()));
+  client::Session session(options, clock);
+  EXPECT_EQ(failure_of([&] { session.refresh(); }), Cause::kCheckpointTooOld);
+  write_file_atomically(options.checkpoint, text_of(encode(chain.network->genesis)));
+  EXPECT_EQ(session.refresh()->verdict.epoch, Epoch{6});
+}
+
+}  // namespace
+}  // namespace driftway::testing

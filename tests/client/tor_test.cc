@@ -1,0 +1,85 @@
+#include "client/tor.h"
+
+#include <gmock/gmock.h>
+
+#include "client/failure.h"
+
+namespace driftway::client {
+namespace {
+
+using ::testing::HasSubstr;
+
+std::string fingerprint(char digit) { return std::string(40, digit); }
+
+class TorChoice : public ::testing::Test {
+ protected:
+  void add_relay(std::string id, const char* addresses, Status status = Status::kVerified) {
+    verdict.relays.push_back({.id = std::move(id), .addresses = parse_addresses(addresses)});
+    verdict.findings.push_back({.status = status});
+  }
+  void add_router(char digit, const char* address, std::vector<std::string> flags = {}, std::uint32_t bandwidth = 0) {
+    flags.emplace_back("Running");
+    consensus.routers.push_back({{digit}, fingerprint(digit), parse_addresses(address), std::move(flags), bandwidth});
+  }
+  std::string nicknames(const TorFilter& filter = {}, WallTime now = {}) {
+    Choice choice(verdict, {});
+    std::string names;
+    for (const TorRouter* router : join_consensus(choice, verdict, consensus, filter, now)) names += router->nickname;
+    EXPECT_EQ(choice.rows().size(), names.size());
+    account = choice.account();
+    return names;
+  }
+
+  Verdict verdict;
+  TorConsensus consensus{.known_flags = {"Exit", "Fast", "Guard"}};
+  std::string account;
+};
+
+TEST_F(TorChoice, TakesARouterOnlyAtTheAddressThatWasTimed) {
+  add_relay(fingerprint('a'), "192.0.2.1");
+  add_relay(fingerprint('B'), "192.0.2.2");
+  add_relay(fingerprint('C'), "2001:db8::3");
+  add_relay(fingerprint('D'), "192.0.2.1");
+  add_router('A', "192.0.2.1");
+  add_router('B', "198.51.100.2");
+  add_router('C', "192.0.2.3 2001:db8::3");
+  EXPECT_EQ(nicknames(), "A");
+  EXPECT_EQ(account, "removed 3 by consensus as not running at the address that was timed");
+}
+
+TEST_F(TorChoice, GivesOtherIdsOneRouterEachAtTheirAddressButNoneThatHasItsOwnVerdict) {
+  for (const char* id : {"x", "y", "z"}) add_relay(id, "192.0.2.1");
+  add_relay(fingerprint('C'), "192.0.2.1", Status::kRejected);
+  add_router('A', "192.0.2.1", {}, 1);
+  add_router('B', "192.0.2.1", {}, 2);
+  add_router('C', "192.0.2.1", {}, 3);
+  EXPECT_EQ(nicknames(), "BA");
+}
+
+TEST_F(TorChoice, GoesByFlagsAndBandwidth) {
+  for (const char digit : {'A', 'B', 'C', 'D'}) add_relay(fingerprint(digit), "192.0.2.1");
+  add_router('A', "192.0.2.1", {"Exit", "Fast"}, 100);
+  add_router('B', "192.0.2.1", {"Exit", "BadExit"}, 900);
+  add_router('C', "192.0.2.1", {"Guard", "Fast"}, 500);
+  add_router('D', "192.0.2.1", {"Guard", "Exit"}, 499);
+  EXPECT_EQ(nicknames({.hop = Hop::kExit}), "AD");
+  EXPECT_EQ(nicknames({.hop = Hop::kEntry}), "CD");
+  EXPECT_EQ(nicknames({.hop = Hop::kMiddle}), "ABCD");
+  EXPECT_EQ(nicknames({.flags = {"fast"}, .least_bandwidth = 500}), "C");
+  EXPECT_EQ(account, "removed 2 by flags, 1 by least_bandwidth");
+  EXPECT_THAT([&] { nicknames({.flags = {"Fats"}}); }, ::testing::ThrowsMessage<Failure>(HasSubstr("no flag")));
+  EXPECT_THAT([&] { nicknames({}, WallTime{std::chrono::hours{25}}); },
+              ::testing::ThrowsMessage<Failure>(HasSubstr("expired")));
+}
+
+TEST_F(TorChoice, PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList) {
+  EXPECT_EQ(torrc_for(Hop::kEntry, {}),
+            fmt::format("/EntryNodes\nEntryNodes ${},${}\n", fingerprint('0'), fingerprint('F')));
+  add_relay("{ru},nick \\", "192.0.2.1 2001:db8::1");
+  add_relay("$" + fingerprint('a'), "192.0.2.2");
+  EXPECT_EQ(torrc_for(Hop::kExit, verdict.relays),
+            fmt::format("/ExitNodes\nExitNodes ${},192.0.2.1,[2001:db8::1]\n", fingerprint('A')));
+}
+
+}  // namespace
+}  // namespace driftway::client

@@ -1,0 +1,208 @@
+"""What fetch and the libraries hand to their callers is never empty, and never outlives its verdict."""
+
+import base64
+import csv
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import unittest
+
+from mirrors import DAY_S, MirrorsTest
+from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, need, run
+
+NOBODY = f"${'0' * 40},${'F' * 40}"
+TOO_FEW = 2
+
+
+class ChoiceTest(MirrorsTest):
+    def setUp(self):
+        super().setUp()
+        self.out = self.folder / "exits.conf"
+        self.calls = self.folder / "calls"
+        self.hook = ["--hook", f'echo "$DRIFTWAY_EPOCH $DRIFTWAY_RELAYS $DRIFTWAY_REFUSAL" >> {self.calls}']
+
+    def fetch(self, *options):
+        return self.audit("fetch", "--checkpoint", self.genesis, "--from", self.honest, *options)
+
+    def rows(self, *options):
+        done = self.fetch(*options)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return list(csv.DictReader(done.stdout.splitlines()))
+
+    def follow(self, source, *options, **more):
+        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", source, "--follow", "--out", self.out]
+        process = subprocess.Popen([*command, "--format", "torrc", *options], env=self.environment, **more)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def await_list(self, text):
+        need(lambda: self.out.exists() and text in self.out.read_text(), text)
+
+    def await_call(self, start):
+        need(
+            lambda: self.calls.exists() and self.calls.read_text().rstrip().rpartition("\n")[2].startswith(start), start
+        )
+
+    def consensus(self, flags_of):
+        """One router for each verified relay, named by its place among them."""
+        end = time.strftime("%F %T", time.gmtime(self.closed_at + 3600))
+        lines = ["network-status-version 3 microdesc", "vote-status consensus", f"valid-after {end}"]
+        lines += [f"valid-until {end}", "known-flags Exit Fast Guard Running"]
+        for place, row in enumerate(self.rows(), 1):
+            identity = base64.b64encode(place.to_bytes(20)).decode().rstrip("=")
+            lines += [f"r n{place} {identity} {end} {row['address']} 443 0", f"s Running {flags_of(place)}"]
+            lines += [f"w Bandwidth={place}"]
+        lines += ["directory-footer", "directory-signature 0 0", "-----BEGIN SIGNATURE-----", "-----END SIGNATURE-----"]
+        path = self.folder / "consensus"
+        path.with_suffix(".new").write_text("\n".join(lines) + "\n")
+        return path.with_suffix(".new").rename(path)
+
+    def test_an_empty_choice_fails_and_names_its_filter(self):
+        for blamed, *options in (
+            ["--country", "--country", "SG"],
+            ["--not-in", "--country", "DE", "--not-in", "@eu"],
+            ["--least-margin", "--least-margin", "999"],
+        ):
+            for kind, output in (("csv", ""), ("json", ""), ("ids", f"{'0' * 40}\n"), ("torrc", f"ExitNodes {NOBODY}")):
+                done = self.fetch(*options, "--format", kind)
+                self.assertEqual((done.returncode, bool(done.stdout)), (TOO_FEW, bool(output)), done.stderr)
+                self.assertIn(output, done.stdout)
+                self.assertIn(f"{blamed} leaves no relay", done.stderr)
+        count = len(self.rows())
+        self.assertEqual(len(self.rows("--least-count", count)), count)
+        self.assertEqual(self.fetch("--least-count", count + 1).returncode, TOO_FEW)
+
+    def test_the_counts_say_what_was_verified_and_what_removed_it(self):
+        verified = len(self.rows("--country", "NL", "--any-evidence"))
+        said = self.fetch("--country", "NL,US", "--any-evidence", "--not-in", "BE,DE,GB").stderr
+        self.assertRegex(said, rf"Netherlands: \d+ claimed, {verified} verified, 0 chosen; .*{verified} by --not-in")
+        self.assertRegex(said, r"the filters removed \d+ by --country, ")
+
+    def test_groups_and_ids(self):
+        groups = self.folder / "groups.csv"
+        groups.write_text("group,countries\nmine,NL @five-eyes\n")
+        typed = [row["id"] for row in self.rows("--country", "NL,AU,CA,GB,NZ,US")]
+        self.assertEqual(self.fetch("--groups", groups, "--country", "@mine", "--format", "ids").stdout.split(), typed)
+
+    def test_a_consensus_gives_flags_and_bandwidth_unless_it_is_cut(self):
+        consensus = self.consensus(lambda place: "Exit Fast" if place % 2 else "Guard")
+        joined = ["--consensus", consensus, "--hop", "exit", "--flags", "Fast", "--least-bandwidth", 10]
+        weights = sorted(int(row["bandwidth"]) for row in self.rows(*joined))
+        self.assertEqual(weights, list(range(11, len(self.rows()) + 1, 2)))
+        relays = json.loads(self.fetch(*joined, "--format", "json").stdout)["relays"]
+        self.assertEqual({tuple(relay["flags"]) for relay in relays}, {("Running", "Exit", "Fast")})
+        names = ",".join(f"${weight:040X}" for weight in weights)
+        self.assertIn(f"\nExitNodes {names}\n", self.fetch(*joined, "--format", "torrc").stdout)
+
+        consensus.write_text(consensus.read_text().partition("r n40 ")[0])
+        done = self.fetch(*joined, "--format", "torrc")
+        self.assertEqual((done.returncode, "cut short" in done.stderr, NOBODY in done.stdout), (1, True, True))
+
+    @unittest.skipUnless(shutil.which("tor"), "its package starts a service, so `make test` does not install it")
+    def test_tor_takes_each_fragment_and_forgets_the_lines_before_it(self):
+        torrc = self.folder / "torrc"
+        tor = ["tor", "--defaults-torrc", "/dev/null", "-f", torrc]
+        consensus = self.consensus(lambda _: "Exit Guard")
+        onion = f"HiddenServiceDir {self.folder}/onion\nHiddenServicePort 80\n"
+        for hop in ("entry", "middle", "exit"):
+            option = f"{hop.title()}Nodes"
+            torrc.write_text(f"DisableNetwork 1\n{onion}{option} {{ru}}\n%include {self.out}\n")
+            for options in ([], ["--consensus", consensus], ["--country", "SG"]):
+                self.fetch("--format", "torrc", "--hop", hop, "--out", self.out, *options)
+                self.assertIn("Configuration was valid", run(*tor, "--verify-config"))
+                taken = [line for line in run(*tor, "--dump-config", "short").splitlines() if line.startswith(option)]
+                self.assertEqual(taken, self.out.read_text().splitlines()[-1:])
+
+    def test_any_failure_leaves_a_file_that_allows_no_relay(self):
+        for failing in (["--country", "SG"], ["--country", "@typo"], ["--consensus", self.folder / "missing"]):
+            for kind in ("csv", "json", "geojson", "ids", "torrc"):
+                options = ["--format", kind, "--out", self.out, *self.hook]
+                self.assertEqual(self.fetch(*options).returncode, 0)
+                self.await_call(f"{self.last} ")
+                self.assertNotEqual(self.fetch(*options, *failing).returncode, 0)
+                self.assertIn("0" * 40, self.out.read_text())
+                self.assertNotRegex(self.out.read_text(), r"relay-0|127\.")
+                self.await_call(" 0 ")
+        self.assertIn("--hook exited with 3", self.fetch("--out", self.out, "--hook", "exit 3").stderr)
+        before = self.genesis.read_bytes()
+        self.assertEqual((self.fetch("--out", self.genesis).returncode, self.genesis.read_bytes()), (1, before))
+
+    def test_follow_keeps_the_file_fresh_and_refuses_at_expiry_in_a_hung_refresh(self):
+        latest, hung = [self.last - 1], threading.Event()
+
+        def answer(exchange):
+            if not latest:
+                hung.set()
+                time.sleep(PATIENCE_S)
+            exchange.reply(self.file(exchange.path.replace("latest", str(latest[0]))))
+
+        self.set_clock(-1)
+        process = self.follow(self.serve(answer), "--timeout", "3600", *self.hook)
+        self.await_list(f"Epoch {self.last - 1},")
+        self.await_call(f"{self.last - 1} ")
+        process.send_signal(signal.SIGHUP)
+        latest[0] = self.last
+        self.set_clock(self.epoch_s)
+        self.await_list(f"Epoch {self.last},")
+        self.out.unlink()
+        self.await_list(f"Epoch {self.last},")
+
+        latest.clear()
+        self.set_clock(3 * self.epoch_s)
+        self.assertTrue(hung.wait(PATIENCE_S))
+        self.assertNotIn(NOBODY, self.out.read_text())
+        self.set_clock(DAY_S)
+        self.await_list(NOBODY)
+        self.await_call(f" 0 the verdict of epoch {self.last} expired")
+        process.terminate()
+        self.assertEqual(process.wait(PATIENCE_S), 0)
+
+    def test_follow_refuses_while_the_choice_is_empty_and_once_it_has_stopped(self):
+        process = self.follow(self.honest, "--consensus", self.consensus(lambda _: "Exit"))
+        self.await_list(f"Epoch {self.last},")
+        self.consensus(lambda _: "Guard")
+        self.await_list(NOBODY)
+        self.consensus(lambda _: "Exit")
+        self.await_list(f"Epoch {self.last},")
+        process.terminate()
+        self.assertEqual((process.wait(PATIENCE_S), NOBODY in self.out.read_text()), (0, True))
+
+    def test_follow_refuses_at_expiry_though_the_disk_is_full_the_hook_hangs_and_nobody_reads_the_log(self):
+        small = self.folder / "small"
+        small.mkdir()
+        run("mount", "-t", "tmpfs", "-o", "size=64k", "tmpfs", small)
+        self.addCleanup(run, "umount", "-l", small)
+        self.out = small / "exits.conf"
+        self.follow(self.honest, "--hook", "yes >&2", stderr=subprocess.PIPE)
+        self.await_list(f"Epoch {self.last},")
+        self.assertNotEqual(attempt("cp", "/dev/zero", small / "filler").returncode, 0)
+        self.set_clock(DAY_S)
+        self.await_list(f"ExitNodes {NOBODY}\n")
+
+    def test_the_python_package(self):
+        run("cmake", "--install", PROGRAMS, "--component", "python", "--prefix", self.folder / "site")
+        hung = self.serve(lambda _: time.sleep(PATIENCE_S))
+        ids = self.fetch("--country", "@eu", "--not-in", "PL", "--format", "ids", "--no-state").stdout.split()
+        environment = self.environment | {"PYTHONPATH": str(self.folder / "site")}
+        run(sys.executable, "-B", ROOT / "tests/python/user.py", self.genesis, self.honest, hung, *ids, env=environment)
+
+    def test_the_example_follower(self):
+        example = self.folder / "example"
+        library = [PROGRAMS / "libdriftway-audit.so.0", f"-Wl,-rpath,{PROGRAMS}"]
+        run("cc", "-I", ROOT / "src/capi", ROOT / "examples/follow_relays.c", *library, "-o", example)
+        count = len(self.rows("--country", "DE", "--no-state"))
+        command = [example, self.genesis, "DE", self.honest]
+        process = self.enterContext(subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(process.kill)
+        self.assertEqual(process.stdout.readline(), f"epoch {self.last}: {count} relays\n")
+        self.set_clock(DAY_S)
+        self.assertIn("expired", next(line for line in process.stdout if line.startswith("use no relay")))
+
+
+if __name__ == "__main__":
+    unittest.main()
