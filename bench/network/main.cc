@@ -19,11 +19,13 @@ constexpr double kColludingShare = 0.15;
 constexpr double kDownShare = 0.05;
 constexpr std::size_t kFastBytesPerMs = 12'500;
 constexpr std::size_t kSlowBytesPerMs = 1250;
+constexpr double kBytesPerMsInAMbit = 125;
 constexpr sim::Host kOneSlowIn = 10;
 constexpr Seconds kClockError{90};
 constexpr Seconds kDeadline{600};
 constexpr Seconds kDownBeforeClose{1};
 constexpr Milliseconds kAfterLastSeal{200};
+constexpr double kKilobyte = 1e3;
 constexpr double kMegabyte = 1e6;
 constexpr Epoch kMeasured{1};
 
@@ -37,6 +39,8 @@ struct Options {
   bool two_reports = false;
   bool third_gone = false;
   double wrong_clocks = 0;
+  double missing = 0;
+  std::optional<double> line_mbit;
   bool free_computing = false;
 };
 
@@ -54,11 +58,12 @@ sim::Shape shape_of(const Options& options) {
           .real_audit = true};
 }
 
-void equip(sim::Simulation& simulation) {
+void equip(sim::Simulation& simulation, std::optional<double> line_mbit) {
   const auto network = std::make_shared<const Network>(simulation.population.network()->genesis, remembering_rules());
   for (Machine& machine : simulation.machines) {
     machine.installation.network = network;
     machine.installation.line.bytes_per_ms = machine.host % kOneSlowIn == 0 ? kSlowBytesPerMs : kFastBytesPerMs;
+    if (line_mbit) machine.installation.line.bytes_per_ms = std::lround(*line_mbit * kBytesPerMsInAMbit);
   }
 }
 
@@ -117,7 +122,8 @@ void measure(const Options& options) {
   if (options.faults) mix.tricks.push_back(sim::Trick::kStall);
   if (options.two_reports) mix.tricks.push_back(sim::Trick::kTwoReports);
   const sim::Adversary adversary(simulation, mix);
-  equip(simulation);
+  equip(simulation, options.line_mbit);
+  meter().missing_share = options.missing;
   simulation.run_epochs(1);
 
   set_clocks_wrong(simulation, options.wrong_clocks);
@@ -144,6 +150,9 @@ void measure(const Options& options) {
     const std::string kind = machine.view().seats.empty() ? "no seat" : "seated";
     samples[kind + ": MB in all"].push_back(at_end - at_start.at(host));
     samples[kind + ": MB after the close"].push_back(at_end - at_close.at(host));
+    for (const auto& [sent, bytes] : reading.sent_bytes) {
+      samples[fmt::format("{}: KB of {}", kind, sent)].push_back(static_cast<double>(bytes) / kKilobyte);
+    }
     samples[kind + ": messages after it"].push_back(static_cast<double>(reading.messages));
     samples[kind + ": seconds in steps"].push_back(seconds(reading.in_steps));
     samples[kind + ": seconds in jobs"].push_back(seconds(reading.in_jobs));
@@ -176,6 +185,10 @@ int main(int count, char** arguments) try {
   program.add_flag("--third-gone", options.third_gone, "Nodes with f seats die at the close");
   program.add_option("--wrong-clocks", options.wrong_clocks, "The share that is 90 s fast or slow")
       ->check(CLI::Range(0.0, 1.0));
+  program.add_option("--missing", options.missing, "The share of the relays that file no report")
+      ->check(CLI::Range(0.0, 0.3));
+  program.add_option("--line-mbit", options.line_mbit, "Of every line. Otherwise one in ten has 10, and the rest 100")
+      ->check(CLI::Range(0.1, 1e4));
   program.add_flag("--free-computing", options.free_computing, "It takes no time, so a seed always gives the same run");
   CLI11_PARSE(program, count, arguments);
   driftway::bench::measure(options);

@@ -1,8 +1,11 @@
 #include "bench/network/metered.h"
 
+#include <boost/core/demangle.hpp>
 #include <deque>
 
 #include "bench/network/shared_work.h"
+#include "lab/world/dice.h"
+#include "protocol/common/messages.h"
 
 namespace driftway::bench {
 namespace {
@@ -11,11 +14,27 @@ constexpr Microseconds kKernelTimeForAMessage{20};
 
 using FineTime = std::chrono::time_point<SteadyTime::clock, Microseconds>;
 
+bool files_no_report(const RelayResults& results) {
+  return Dice{results.relay.value, 'm'}.chance(meter().missing_share);
+}
+
+std::string kind_of(const Bytes& encoded) {
+  constexpr std::array kItems{"reports", "dealings", "lists",        "changes",      "nonces",   "proposals",   "votes",
+                              "votes",   "votes",    "certificates", "certificates", "openings", "endorsements"};
+  const auto name = [&]<typename Sent>(const Sent& sent) -> std::string {
+    if constexpr (std::same_as<Sent, Items>) return kItems.at(std::to_underlying(sent.topic.kind));
+    const std::string qualified = boost::core::demangle(typeid(Sent).name());
+    return qualified.substr(qualified.rfind(':') + 1);
+  };
+  return std::visit(name, decode<Message>(encoded));
+}
+
 class Metered final : public Protocol {
  public:
   Metered(std::unique_ptr<Protocol> inner, Meter::Reading& reading) : inner_(std::move(inner)), reading_(reading) {}
 
   Effects step(Now now, Event event) override {
+    if (auto* results = std::get_if<ProbeResults>(&event)) std::erase_if(results->relays, files_no_report);
     if (!meter().is_on) {
       Effects effects = inner_->step(now, std::move(event));
       wake_at_ = effects.wake_at;
@@ -74,6 +93,11 @@ class Metered final : public Protocol {
     effects.writes = std::move(writes);
     std::ranges::move(std::exchange(effects.jobs, {}), std::back_inserter(jobs_));
     if (reading_.sealed_at) return effects;
+    const Bytes* named = nullptr;
+    for (std::string kind; const Send& send : effects.sends) {
+      if (std::exchange(named, send.message.get()) != send.message.get()) kind = kind_of(*send.message);
+      reading_.sent_bytes[kind] += send.message->size();
+    }
     for (const std::string& notice : effects.notices) reading_.log += notice + '\n';
     if (seals_) reading_.sealed_at = now.wall;
     return effects;

@@ -14,11 +14,13 @@ struct Meter {
     std::optional<WallTime> sealed_at;
     Microseconds in_steps{};
     Microseconds in_jobs{};
-    std::size_t messages = 0;  // Received.
+    std::size_t messages = 0;                       // Received.
+    std::map<std::string, std::size_t> sent_bytes;  // By kind of message.
   };
 
   bool is_on = false;
   bool takes_time = true;
+  double missing_share = 0;               // Of the relays, which file no report.
   std::map<PublicKey, Reading> readings;  // By the node's first key.
 };
 

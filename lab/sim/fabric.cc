@@ -5,6 +5,7 @@ namespace {
 
 constexpr Time kDialTimeout{5000};
 constexpr Time kRetransmission{300};
+constexpr std::size_t kBurstBytes = 14'480;  // Ten segments.
 
 }  // namespace
 
@@ -13,12 +14,18 @@ void Fabric::attach(Host host, std::vector<Addresses> addresses, const Line& lin
   addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   port.addresses = std::move(addresses);
   port.accepts_links = accepts_links;
+  set_line(host, line);
+}
+
+void Fabric::set_line(Host host, const Line& line) {
+  Port& port = ports_[host];
   port.line = line;
+  for (Lane* lane : {&port.up, &port.down}) lane->line.set_rate(line.bytes_per_ms * 8 * std::milli::den);
 }
 
 void Fabric::detach(Host host, bool closes_links) {
   for (const std::uint64_t id : open_ends_of(host)) {
-    if (closes_links) close({id});
+    closes_links ? close({id}) : ports_[host].up.queue.drop({id ^ 1});
     ends_[id].open = false;
   }
   ports_[host].addresses.clear();
@@ -82,20 +89,42 @@ void Fabric::reset_links_of(Host host) {
   }
 }
 
+// A long message goes in bursts, so that its head passes the receiver's line while its tail is on the sender's.
 void Fabric::transmit(std::uint64_t to, std::shared_ptr<const Bytes> message) {
-  End& end = ends_[to];
-  Port& sender = ports_.at(end.far_host);
-  const Line& out = sender.line;
-  const Line& in = ports_.at(end.host).line;
-  const Time on_the_wire((message ? message->size() : 0) / std::min(out.bytes_per_ms, in.bytes_per_ms));
-  sender.busy_until = std::max(sender.busy_until, timeline_.now()) + on_the_wire;
-  Time arrival = sender.busy_until + out.delay + in.delay + timeline_.draw({}, out.jitter + in.jitter);
-  for (Time wait = kRetransmission; timeline_.dice.chance(std::max(out.loss, in.loss)); wait *= 2) arrival += wait;
-  end.last_arrival = std::max(end.last_arrival, arrival);
-  timeline_.at(end.last_arrival, [this, to, message = std::move(message)] {
-    ends_[to].arrived.push_back(message);
-    drain(to);
+  std::size_t bytes = message ? message->size() : 0;
+  for (; bytes > kBurstBytes; bytes -= kBurstBytes) carry(to, kBurstBytes, 0, [](Time /*passed*/) {});
+  const double loss = std::max(ports_.at(ends_[to].far_host).line.loss, ports_.at(ends_[to].host).line.loss);
+  carry(to, bytes, loss, [this, to, message = std::move(message)](Time passed) {
+    timeline_.at(passed, [this, to, message] {
+      ends_[to].arrived.push_back(message);
+      drain(to);
+    });
   });
+}
+
+void Fabric::carry(std::uint64_t to, std::size_t bytes, double loss, Passed arrived) {
+  pass(ports_.at(ends_[to].far_host).up, to, bytes, [this, to, bytes, loss, then = std::move(arrived)](Time sent) {
+    End& end = ends_[to];
+    const Line& out = ports_.at(end.far_host).line;
+    const Line& in = ports_.at(end.host).line;
+    Time arrival = sent + out.delay + in.delay + timeline_.draw({}, out.jitter + in.jitter);
+    for (Time wait = kRetransmission; timeline_.dice.chance(loss); wait *= 2) arrival += wait;
+    end.last_arrival = std::max(end.last_arrival, arrival);
+    timeline_.at(end.last_arrival, [this, to, bytes, then] { pass(ports_.at(ends_[to].host).down, to, bytes, then); });
+  });
+}
+
+void Fabric::pass(Lane& lane, std::uint64_t to, std::size_t bytes, Passed passed) {
+  lane.queue.push({to}, bytes, [passed = std::move(passed)](FineTime time) {
+    passed(std::chrono::floor<Time>(time.time_since_epoch()));
+  });
+  if (!lane.is_due) feed(lane);
+}
+
+void Fabric::feed(Lane& lane) {
+  const FineTime again = lane.queue.feed(FineTime(timeline_.now()));
+  lane.is_due = again != FineTime::max();
+  if (lane.is_due) timeline_.at(std::chrono::ceil<Time>(again.time_since_epoch()), [this, &lane] { feed(lane); });
 }
 
 void Fabric::drain(std::uint64_t id) {

@@ -1,10 +1,11 @@
 // The fake network. A link behaves as TCP does: loss and cuts delay its messages, and never reorder or skip them.
-// Messages on different links overtake each other freely.
+// Messages on different links overtake each other freely. A host's links share the rate of its line, each way.
 #pragma once
 
 #include <list>
 
 #include "lab/sim/timeline.h"
+#include "lab/wire/stream_queue.h"
 #include "protocol/protocol.h"
 
 namespace driftway::sim {
@@ -36,7 +37,7 @@ class Fabric {
   // Two hosts may share an address, as a colluder's twins do.
   void attach(Host host, std::vector<Addresses> addresses, const Line& line, bool accepts_links);
   void detach(Host host, bool closes_links);  // After a power cut, peers learn nothing until the host is back.
-  void set_line(Host host, const Line& line) { ports_[host].line = line; }
+  void set_line(Host host, const Line& line);
 
   void dial(Host from, const Endpoint& endpoint);
   void send(LinkId link, std::shared_ptr<const Bytes> message);
@@ -49,11 +50,20 @@ class Fabric {
   std::optional<Host> far_host(LinkId link) const;
 
  private:
+  using Passed = std::function<void(Time)>;  // Told in advance when the last byte will be through.
+
+  // One direction of a line.
+  struct Lane {
+    driftway::Line line{{}, {}};
+    StreamQueue queue{line};
+    bool is_due = false;  // To be fed again.
+  };
   struct Port {
     std::vector<Addresses> addresses;  // Empty while the host is down. All have the same families.
     bool accepts_links = true;
     Line line;
-    Time busy_until{};
+    Lane up;
+    Lane down;
     std::uint64_t boots = 0;
   };
   // One end of a link, and the stream that flows toward it. The ends' ids differ in the lowest bit.
@@ -68,6 +78,9 @@ class Fabric {
   bool passes(Host from, Host to) const;
   void connect(Host from, const Endpoint& endpoint, std::uint64_t boot);
   void transmit(std::uint64_t to, std::shared_ptr<const Bytes> message);
+  void carry(std::uint64_t to, std::size_t bytes, double loss, Passed arrived);
+  void pass(Lane& lane, std::uint64_t to, std::size_t bytes, Passed passed);
+  void feed(Lane& lane);
   void drain(std::uint64_t id);
   std::vector<std::uint64_t> open_ends_of(Host host) const;
 

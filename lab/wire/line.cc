@@ -34,6 +34,11 @@ FineTime Line::add(FineTime now, std::size_t bytes) {
   return now_ + backlog_;
 }
 
+void Line::set_rate(std::uint64_t bits_per_second) {
+  const std::scoped_lock lock(mutex_);
+  settings_.bits_per_second = bits_per_second;
+}
+
 Nanoseconds Line::backlog(FineTime now) {
   const std::scoped_lock lock(mutex_);
   advance(now);

@@ -29,6 +29,8 @@ class Line {
   // Queues a stream's bytes, which are never lost. Returns when they will have passed.
   FineTime add(FineTime now, std::size_t bytes);
 
+  void set_rate(std::uint64_t bits_per_second);  // For what is queued from now on.
+
   Nanoseconds backlog(FineTime now);
   Nanoseconds longest_wait() const { return settings_.queue; }
 
