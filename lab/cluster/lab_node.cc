@@ -82,7 +82,8 @@ bool is_withheld_by_staller(const Send& send) {
   const auto message = decode<Message>(*send.message);
   if (const auto* items = std::get_if<Items>(&message)) return items->topic.kind != Kind::kReport;
   return std::holds_alternative<Outline>(message) || std::holds_alternative<Parts>(message) ||
-         std::holds_alternative<Decision>(message) || std::holds_alternative<Sealed>(message);
+         std::holds_alternative<Pieces>(message) || std::holds_alternative<Decision>(message) ||
+         std::holds_alternative<Sealed>(message);
 }
 
 // A report that differs by one unit of time, signed afresh for each relay of this machine.

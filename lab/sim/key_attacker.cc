@@ -1,6 +1,7 @@
 // The tricks that need a relay's or a seat's key. They answer each peer in its own terms, so they go on even when the
 // node inside has noticed its own double signatures and abstains.
 #include "lab/sim/forgery.h"
+#include "protocol/common/pieces.h"
 
 namespace driftway::sim {
 namespace {
@@ -156,26 +157,29 @@ void KeyAttacker::propose(LinkId link, Contact& contact) {
 }
 
 bool KeyAttacker::serve(LinkId link, const Message& request) {
-  const auto* get_outline = std::get_if<GetOutline>(&request);
-  const auto* get_parts = std::get_if<GetParts>(&request);
-  if (get_outline == nullptr && get_parts == nullptr) return false;
-  const Digest& hash = get_outline != nullptr ? get_outline->block : get_parts->block;
-  const std::map<Digest, Block>& forged = adversary_.knowledge(epoch_).forged;
-  if (!forged.contains(hash)) return false;
-  if (plays(Trick::kHideBlock, epoch_) && adversary_.in_first_half(link, epoch_)) return true;
-
-  const Block& block = forged.at(hash);
-  Outline outline{block.header};
-  Parts parts{hash};
-  for (const Section section : kSections) {
-    for (const Part& part : block.body[section]) {
-      outline.slots[section].add(part.slot);
-      if (get_outline != nullptr && get_outline->tagged) outline.tags.push_back(part_tag(hash, part));
-      if (get_parts != nullptr && get_parts->slots[section].has(part.slot)) parts.page[section].push_back(part);
+  const auto answer = [&]<typename Request>(const Request& asked) {
+    if constexpr (requires {
+                    asked.block;
+                    asked.epoch;
+                  }) {
+      const std::map<Digest, Block>& forged = adversary_.knowledge(epoch_).forged;
+      if (!forged.contains(asked.block)) return false;
+      if (plays(Trick::kHideBlock, epoch_) && adversary_.in_first_half(link, epoch_)) return true;
+      const Block& block = forged.at(asked.block);
+      const PiecedBlock pieced(std::make_shared<const Block>(block));
+      if constexpr (std::same_as<Request, GetOutline>) send(link, Outline::of(block));
+      if constexpr (std::same_as<Request, GetPieceTags>)
+        send(link, PieceTags{asked.block, asked.salt, pieced.tags(asked.salt)});
+      if constexpr (std::same_as<Request, GetPieces>) {
+        Pieces reply{asked.block};
+        for (const WantedPiece& wanted : asked.pieces) reply.pieces.push_back(pieced.piece(wanted, asked.salt));
+        send(link, reply);
+      }
+      return true;
     }
-  }
-  send(link, get_outline != nullptr ? Message{outline} : Message{parts});
-  return true;
+    return false;
+  };
+  return std::visit(answer, request);
 }
 
 // Whether a trick takes the place of what the node inside has signed.

@@ -156,7 +156,7 @@ bool PeerAttacker::on_outgoing(LinkId link, Message& message) {
   if (!plays(Trick::kNeverDeliver)) return true;
   return std::visit(
       []<typename Sent>(const Sent& /*sent*/) {
-        return !std::disjunction_v<std::is_same<Sent, Items>, std::is_same<Sent, Decision>, std::is_same<Sent, Parts>,
+        return !std::disjunction_v<std::is_same<Sent, Items>, std::is_same<Sent, Decision>, std::is_same<Sent, Pieces>,
                                    std::is_same<Sent, Sealed>, std::is_same<Sent, StatePage>,
                                    std::is_same<Sent, Unavailable>>;
       },

@@ -23,6 +23,8 @@ struct Hello {
   // A challenge begins with this, or release 0.3.0 sends no ProveKeys. A node closes a link that brings it a message or
   // a field that it does not know.
   static constexpr std::array<std::uint8_t, 8> kProvesKeys{'k', 'e', 'y', 's', ' ', 'v', '1', 0};
+  // And goes on with this if it takes GetPieceTags and the later kinds, which release 0.3.0 does not.
+  static constexpr std::array<std::uint8_t, 6> kTakesPieces{'p', 'i', 'e', 'c', 'e', 's'};
 };
 
 // Names the endpoint that was dialled, so that whoever answers there cannot pass the proof on to a third node.
@@ -204,6 +206,44 @@ struct Parts {
   Body page;
 };
 
+// What an outline and the receiver's own parts do not make is sent in pieces. See pieces.h.
+struct GetPieceTags {
+  Epoch epoch;
+  Digest block;
+  std::uint64_t salt = 0;
+};
+struct PieceTags {
+  Digest block;
+  std::uint64_t salt = 0;
+  std::vector<std::uint32_t> tags;  // One for each of the block's pieces.
+};
+struct WantedPiece {
+  std::uint32_t number = 0;
+  std::vector<std::uint16_t> tags;  // Of the asker's parts, from the piece's first slot on. 0 stands for none.
+};
+struct GetPieces {
+  Epoch epoch;
+  Digest block;
+  std::uint64_t salt = 0;
+  std::vector<WantedPiece> pieces;
+
+  static constexpr std::size_t kMostPieces = 128;
+};
+struct Piece {
+  std::uint32_t number = 0;
+  Bitmap as_held;            // The parts that the asker has, counted from the piece's first slot,
+  std::vector<Part> parts;   // and the others.
+  std::vector<Digest> path;  // For reports: up to the header's root.
+};
+struct Pieces {  // As many as the sender has, and as fit a page.
+  Digest block;
+  std::vector<Piece> pieces;
+};
+struct HavePieces {  // From a member that has some of a proposed block.
+  Digest block;
+  Bitmap pieces;
+};
+
 struct GetSeal {
   Epoch epoch;
   bool with_openings = true;
@@ -260,10 +300,10 @@ struct Unavailable {
   Epoch epoch;
 };
 
-using Message =
-    std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
-                 Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
-                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Format1Handovers>;
+using Message = std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline,
+                             GetParts, Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage,
+                             Unavailable, GetHoldings, Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening,
+                             EarlierHoldings, Format1Handovers, GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces>;
 
 // Salted with the block's hash, so that nobody can prepare two parts with one tag.
 inline std::uint64_t part_tag(const Digest& block, const Part& part) {

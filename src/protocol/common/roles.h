@@ -21,9 +21,6 @@ struct Roles {
   }
 
   bool is_member() const { return !seats.empty(); }
-  bool holds_any(const Bitmap& some_seats) const {
-    return std::ranges::any_of(seats, [&](const auto& seat) { return some_seats.has(seat.first.value); });
-  }
 
   // The key by which the node's links are drawn. Null if it hosts nothing that the log knows.
   const SecretKey* identity() const {

@@ -41,6 +41,9 @@ struct Timeouts {
     return std::min<Milliseconds>(first_view * (2 + view.value / 2) / 2, Seconds{60 + view.value / 16});
   }
 
+  // What a peer is granted for bytes that it has delivered: their time on a line of 0.5 Mbit/s.
+  static Milliseconds earned_by(std::size_t bytes) { return Milliseconds(bytes / 64); }
+
   // Before a view begins. It doubles with every 1,024 views, so that an epoch never reaches kMostViews, and it stays
   // under 0.2% of the time that the epoch has been undecided.
   static Milliseconds pause_before(View view) { return Seconds{(1 << std::min(view.value / 1024, 24U)) - 1}; }

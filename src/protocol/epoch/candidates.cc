@@ -63,7 +63,9 @@ void Candidates::on_pushed(LinkId link, const Message& message) {
 
 void Candidates::on_message(LinkId link, const Message& message) {
   for (auto& [hash, fetch] : fetches_) {
-    if (std::optional<Block> block = fetch.on_message(link, message)) return on_fetched(std::move(*block));
+    std::optional<Block> block = fetch.on_message(link, message);
+    if (fetch.headway().at == outbox_.now.steady) last_gained_ = {hash, fetch.headway()};
+    if (block) return on_fetched(std::move(*block));
   }
 }
 
@@ -78,11 +80,19 @@ std::shared_ptr<const Block> Candidates::find(const Digest& hash) const {
   return found == held_.end() ? nullptr : found->second;
 }
 
+std::shared_ptr<const Block> Candidates::find_to_serve(const Digest& hash) const {
+  return checking_.contains(hash) ? checking_.at(hash) : find(hash);
+}
+
+const PiecePuzzle* Candidates::find_in_pieces(const Digest& hash) const {
+  return fetches_.contains(hash) ? &fetches_.at(hash).puzzle() : nullptr;
+}
+
 void Candidates::check(Block block) {
   BySection<Bitmap> trusted = pool_.slots_shared_with(block.body);
   trusted[Section::kDealings] = trusted[Section::kDealings] & valid_dealings_;
-  const auto shared = std::make_shared<Block>(std::move(block));
-  checking_.insert(shared->header.hash());
+  const auto shared = std::make_shared<const Block>(std::move(block));
+  checking_.emplace(shared->header.hash(), shared);
   outbox_.run(
       lifetime_,
       [context = context_, shared, trusted] {
@@ -91,7 +101,8 @@ void Candidates::check(Block block) {
       [this, shared](const std::optional<std::string>& objection) {
         const Digest hash = shared->header.hash();
         checking_.erase(hash);
-        if (!objection) return pursuing_final_ ? remember(shared) : void(hold(std::move(*shared)));
+        if (!objection && !pursuing_final_ && !held_.contains(hash)) journal_.keep(*shared);
+        if (!objection) return remember(shared);
         invalid_.insert(hash);
         outbox_.count("invalid_blocks");
         outbox_.warn(

@@ -153,6 +153,7 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
       local_.key_watch.on_unknown_part(*context_, roles_, {item.slot});
     }
     pool_.add(topic, item);
+    gossip_.on_new_item(link, item);
     if (topic.kind == Kind::kList) offer_listed_reports(link, item);
   }
 }

@@ -29,7 +29,8 @@ class OpenEpoch {
   Progress progress() const;
   // Until then the epoch cannot be sealed, if clocks are right. It is in the past once the node has closed it.
   SteadyTime closes_by() const { return stage_ == Stage::kOpen ? cutoff_.expected_close() : SteadyTime{}; }
-  std::shared_ptr<const Block> find_block(const Digest& hash) const { return candidates_.find(hash); }
+  std::shared_ptr<const Block> find_block(const Digest& hash) const { return candidates_.find_to_serve(hash); }
+  const PiecePuzzle* find_in_pieces(const Digest& hash) const { return candidates_.find_in_pieces(hash); }
   std::shared_ptr<const Context> successor() const {
     return stage_ == Stage::kSealed ? sealer_.next_context() : nullptr;
   }

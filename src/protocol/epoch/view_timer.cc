@@ -7,6 +7,7 @@ namespace {
 
 constexpr Topic kLists{Kind::kList};
 constexpr Seconds kLongestListLag{1};
+constexpr std::size_t kSpoiledPercent = 15;
 
 }  // namespace
 
@@ -14,7 +15,11 @@ constexpr Seconds kLongestListLag{1};
 bool ViewTimer::has_run_out(View view) {
   const SteadyTime now = outbox_.now.steady;
   const Bitmap& lists = pool_.held(kLists);
-  if (!listed_at_ && roles_.holds_any(lists)) listed_at_ = now;
+  for (const auto& [seat, key] : roles_.seats) {
+    if (listed_at_ || !lists.has(seat.value)) continue;
+    listed_at_ = now;
+    own_list_bytes_ = pool_.find(kLists, seat.value)->bytes.size();
+  }
   if (!quorum_at_ && lists.count() >= context_.thresholds.quorum()) {
     quorum_at_ = now;
     outbox_.note_step("lists");
@@ -23,9 +28,27 @@ bool ViewTimer::has_run_out(View view) {
   if (!view_began_) view_began_ = now + Timeouts::pause_before(view);
   if (!outbox_.due(*view_began_)) return false;
   const Part* proposal = pool_.find(kProposals, view.value);
-  return proposal == nullptr ? outbox_.due(proposal_deadline(view))
-                             : candidates_.is_invalid(body_of<Proposal>(proposal->bytes).block) ||
-                                   outbox_.due(*view_began_ + outbox_.timeouts.view_timeout(view));
+  if (proposal == nullptr) return outbox_.due(proposal_deadline(view));
+  const Digest block = body_of<Proposal>(proposal->bytes).block;
+  return candidates_.is_invalid(block) || outbox_.due(block_deadline(view, candidates_.headway(block)));
+}
+
+// Slow disks or lines held up the lists by this much, and will hold up the leader too. Wrong clocks also spread the
+// lists, so no more is believed than their size could explain.
+Milliseconds ViewTimer::list_lag() const {
+  if (!quorum_at_ || !listed_at_) return {};
+  return std::clamp<Milliseconds>(*quorum_at_ - *listed_at_, {},
+                                  kLongestListLag + Timeouts::earned_by(own_list_bytes_ * context_.keys.size()));
+}
+
+// A view goes on while its block keeps coming. A leader gains that time only by delivering, and only for as much as
+// the colluders can make two honest nodes' reports differ.
+SteadyTime ViewTimer::block_deadline(View view, const Headway& headway) const {
+  const Timeouts& timeouts = outbox_.timeouts;
+  const SteadyTime usual = *view_began_ + timeouts.view_timeout(view) + list_lag();
+  const std::size_t most_bytes = context_.state.roster.size() * kUsualReportBytes * kSpoiledPercent / 100;
+  return std::clamp(headway.at + timeouts.request + list_lag(), usual,
+                    usual + Timeouts::earned_by(std::min(headway.bytes, most_bytes)));
 }
 
 // A leader whose list is long overdue is passed over as soon as its view begins. That cannot go on for ever: a quorum
@@ -35,14 +58,13 @@ SteadyTime ViewTimer::proposal_deadline(View view) const {
   const Seat leader = context_.leader(view);
   const Milliseconds whole_view = timeouts.view_timeout(view);
   if (!quorum_at_) return *view_began_ + whole_view / 4;
-  // Slow disks or lines held up the lists by this much, and will hold up the leader too.
-  const auto lag = std::clamp<Milliseconds>(*quorum_at_ - listed_at_.value_or(*quorum_at_), {}, kLongestListLag);
+  const Milliseconds lag = list_lag();
   if (!pool_.held(kLists).has(leader.value) && !roles_.seats.contains(leader)) {
     return *quorum_at_ + timeouts.hedge + lag;
   }
   // One that never had a link to this node may be well, and its proposal takes longer to come by way of others.
   if (!roles_.seats.contains(leader) && peers_.has_lost(leader)) return *view_began_ + whole_view / 8;
-  return *view_began_ + std::min(whole_view, whole_view / 2 + timeouts.hedge + lag);
+  return *view_began_ + std::min(whole_view, whole_view / 2 + timeouts.hedge) + lag;
 }
 
 }  // namespace driftway

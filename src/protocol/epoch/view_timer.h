@@ -18,7 +18,9 @@ class ViewTimer {
   }
 
  private:
+  Milliseconds list_lag() const;
   SteadyTime proposal_deadline(View view) const;
+  SteadyTime block_deadline(View view, const Headway& headway) const;
 
   const Context& context_;
   const Roles& roles_;
@@ -29,6 +31,7 @@ class ViewTimer {
   std::optional<SteadyTime> view_began_;
   std::optional<SteadyTime> listed_at_;  // When this node's list came into the pool,
   std::optional<SteadyTime> quorum_at_;  // and when a quorum's had.
+  std::size_t own_list_bytes_ = 0;
 };
 
 }  // namespace driftway

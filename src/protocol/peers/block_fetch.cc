@@ -8,16 +8,6 @@ namespace {
 constexpr std::size_t kAskersPerHolder = 16;
 constexpr std::size_t kUsualPartBytes = 300;
 
-// An upper bound, with room for each part's fixed fields.
-std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
-  constexpr std::size_t kFixedBytes = 400;
-  const std::size_t report = kFixedBytes + kMostPartners * sizeof(RoundTrip);
-  const std::size_t dealing = kFixedBytes + genesis.seats * sizeof(Digest);
-  const std::size_t list = kFixedBytes + 3 * relays + 2 * genesis.most_changes * sizeof(Digest);
-  const std::size_t nonce = kFixedBytes;
-  return relays * (report + nonce) + genesis.seats * (dealing + list) + genesis.most_changes * kFixedBytes;
-}
-
 }  // namespace
 
 void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
@@ -25,6 +15,8 @@ void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
     return generation_of(epoch_) != 0 || (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
            (theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
   });
+  pieces_.advance(holders, is_final ? std::nullopt : proposer);
+  if (!pieces_.needs_guide()) return;
   const bool joins_tree = needs_tags_since_ && !is_final && !attempts_.has_begun();
   if (joins_tree && waits_for_holders(holders.size())) return;
   attempts_.advance(holders, joins_tree ? std::nullopt : proposer, [this](Attempt& next) { ask_for_outline(next); });
@@ -38,8 +30,9 @@ bool BlockFetch::waits_for_holders(std::size_t holders) {
 }
 
 void BlockFetch::ask_for_outline(Attempt& attempt) {
-  attempt.tagged = needs_tags_since_ || attempt.outline;
+  attempt.tagged = (needs_tags_since_ || attempt.outline) && !takes_pieces(peers_.all().at(attempt.link()));
   attempt.outline.reset();
+  attempt.salt.reset();
   if (fetched_without_tags_) attempt.fetched = *std::exchange(fetched_without_tags_, {});
   const std::size_t relays = peers_.overlay().context().state.roster.size();
   attempt.ask(GetOutline{epoch_, hash_, attempt.tagged}, attempt.tagged ? relays * sizeof(std::uint64_t) : 0);
@@ -55,9 +48,15 @@ std::optional<Block> BlockFetch::begin_with(LinkId link, const PushedBlock& push
 }
 
 std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message) {
+  if (pieces_.on_message(link, message)) return puzzle_.take_block();
   attempts_.on_message(link, message);
   Attempt* attempt = attempts_.with(link);
   if (attempt == nullptr) return std::nullopt;
+  if (attempt->salt) {
+    const auto* tags = std::get_if<PieceTags>(&message);
+    const bool is_asked_for = tags != nullptr && tags->block == hash_ && tags->salt == attempt->salt;
+    return is_asked_for ? on_piece_tags(*attempt, *tags) : std::nullopt;
+  }
   const auto* outline = std::get_if<Outline>(&message);
   const auto* parts = std::get_if<Parts>(&message);
   if (outline != nullptr && !attempt->outline && outline->header.hash() == hash_) {
@@ -108,14 +107,15 @@ void BlockFetch::on_parts(Attempt& attempt, const Parts& parts) {
   }
 }
 
-std::optional<Block> BlockFetch::ask_for_the_rest(Attempt& attempt) {
-  std::size_t missing = 0;
-  for (const Bitmap& slots : attempt.missing.sections) missing += slots.count();
-  if (missing > 0) {
-    // Another peer would have to send all of it again, so a large download is not hedged for one slow page.
-    attempt.ask(GetParts{epoch_, hash_, attempt.missing}, missing * kUsualPartBytes);
-    return std::nullopt;
-  }
+std::optional<Block> BlockFetch::on_piece_tags(Attempt& attempt, const PieceTags& tags) {
+  attempt.give_up_on(attempt.link());
+  puzzle_.add_parts(std::exchange(attempt.fetched, {}));
+  puzzle_.add_guide(*std::exchange(attempt.outline, {}), tags);
+  pieces_.on_guide();
+  return puzzle_.take_block();
+}
+
+std::optional<Block> BlockFetch::assemble(const Attempt& attempt) const {
   Block block{attempt.outline->header};
   for (const Section section : kSections) {
     const std::map<std::uint32_t, Part>& fetched = attempt.fetched[section];
@@ -123,7 +123,23 @@ std::optional<Block> BlockFetch::ask_for_the_rest(Attempt& attempt) {
       block.body[section].push_back(fetched.contains(slot) ? fetched.at(slot) : *pool_.find(Topic::of(section), slot));
     }
   }
-  if (block.body_matches_header()) return block;
+  return block.body_matches_header() ? std::optional(std::move(block)) : std::nullopt;
+}
+
+std::optional<Block> BlockFetch::ask_for_the_rest(Attempt& attempt) {
+  std::size_t missing = 0;
+  for (const Bitmap& slots : attempt.missing.sections) missing += slots.count();
+  if (std::optional<Block> block = missing == 0 ? assemble(attempt) : std::nullopt) return block;
+  if (takes_pieces(peers_.all().at(attempt.link()))) {
+    attempt.salt = outbox_.random.next();
+    attempt.ask(GetPieceTags{epoch_, hash_, *attempt.salt});
+    return std::nullopt;
+  }
+  if (missing > 0) {
+    // Another peer would have to send all of it again, so a large download is not hedged for one slow page.
+    attempt.ask(GetParts{epoch_, hash_, attempt.missing}, missing * kUsualPartBytes);
+    return std::nullopt;
+  }
   require(!attempt.tagged, "the parts are not those of the block");
   outbox_.count("blocks_fetched_by_tags");
   needs_tags_since_ = outbox_.now.steady;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/common/pool.h"
 #include "protocol/peers/hedged.h"
+#include "protocol/peers/piece_fetch.h"
 
 namespace driftway {
 
@@ -12,11 +12,20 @@ struct PushedBlock {
 };
 
 // Gets one block from peers. It first assumes that the pool's part for a slot is the block's, which costs only a small
-// outline. If someone signed two parts that fails, and later attempts ask for a tag of each part.
+// outline. If that fails, the peer is asked for a tag of each piece, and PieceFetch gets those that differ.
+//
+// A peer of release 0.3.0 knows no pieces. It is asked for the missing parts, and if need be for a tag of each part.
 class BlockFetch {
  public:
   BlockFetch(Outbox& outbox, Peers& peers, const Pool& pool, Epoch epoch, const Digest& hash)
-      : outbox_(outbox), peers_(peers), pool_(pool), attempts_(outbox, peers), epoch_(epoch), hash_(hash) {}
+      : outbox_(outbox),
+        peers_(peers),
+        pool_(pool),
+        attempts_(outbox, peers),
+        epoch_(epoch),
+        hash_(hash),
+        puzzle_(pool, peers.overlay().context().network),
+        pieces_(outbox, peers, puzzle_, epoch, hash) {}
 
   void advance(bool is_final, std::optional<LinkId> proposer = {});
 
@@ -25,15 +34,17 @@ class BlockFetch {
   std::optional<Block> begin_with(LinkId link, const PushedBlock& pushed);  // Unless a peer has been asked.
 
   int attempts() const { return attempts_.attempts(); }
+  const Headway& headway() const { return pieces_.headway(); }
+  const PiecePuzzle& puzzle() const { return puzzle_; }
 
  private:
-  using Fetched = BySection<std::map<std::uint32_t, Part>>;
   struct Attempt : PeerRequest {
     using PeerRequest::PeerRequest;
 
     bool tagged = false;
-    std::optional<Outline> outline;  // Without its tags.
-    Fetched fetched;
+    std::optional<Outline> outline;     // Without its tags.
+    std::optional<std::uint64_t> salt;  // Once it has asked for the pieces' tags.
+    PartsBySlot fetched;
     BySection<Bitmap> missing;
     std::size_t received_bytes = 0;
   };
@@ -43,6 +54,8 @@ class BlockFetch {
   void on_outline(Attempt& attempt, const Outline& outline);
   void on_parts(Attempt& attempt, const Parts& parts);
   std::optional<Block> ask_for_the_rest(Attempt& attempt);  // The block, if nothing is missing.
+  std::optional<Block> assemble(const Attempt& attempt) const;
+  std::optional<Block> on_piece_tags(Attempt& attempt, const PieceTags& tags);
 
   Outbox& outbox_;
   const Peers& peers_;
@@ -50,8 +63,10 @@ class BlockFetch {
   Hedged<Attempt> attempts_;
   Epoch epoch_;
   Digest hash_;
+  PiecePuzzle puzzle_;
+  PieceFetch pieces_;
   std::optional<SteadyTime> needs_tags_since_;
-  std::optional<Fetched> fetched_without_tags_;
+  std::optional<PartsBySlot> fetched_without_tags_;
   std::size_t turn_ = 0;  // Among the members, to ask for tags.
 };
 

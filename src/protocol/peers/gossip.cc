@@ -7,11 +7,13 @@ namespace {
 
 constexpr std::size_t kMostRequests = 4096;
 constexpr std::size_t kMostAskedTwice = 64;
+// Small, so that each link shows its progress even on a thin line that many share.
+constexpr std::size_t kItemsPageBytes = 8000;
 
 // Takes about a page of parts off the front.
 std::vector<Part> take_page(std::span<Part>& parts) {
   std::vector<Part> page;
-  for (std::size_t bytes = 0; !parts.empty() && bytes < kPageBytes; parts = parts.subspan(1)) {
+  for (std::size_t bytes = 0; !parts.empty() && bytes < kItemsPageBytes; parts = parts.subspan(1)) {
     bytes += parts.front().bytes.size();
     page.push_back(std::move(parts.front()));
   }
@@ -38,9 +40,16 @@ void Gossip::on_want(LinkId link, const Want& want) {
   serve(link, topic, exchange);
 }
 
+void Gossip::on_new_item(LinkId link, const Part& item) {
+  gained_ += item.bytes.size();
+  gained_by_[link] += item.bytes.size();
+}
+
 Gossip::Exchange& Gossip::exchange_with(LinkId link, Topic topic) {
   if (!links_.contains(link)) {
-    std::erase_if(links_, [this](const auto& other) { return !peers_.all().contains(other.first); });
+    const auto has_closed = [this](const auto& other) { return !peers_.all().contains(other.first); };
+    std::erase_if(links_, has_closed);
+    std::erase_if(gained_by_, has_closed);
   }
   return links_[link][topic];
 }
@@ -71,12 +80,29 @@ void Gossip::advance(const Progress& own) {
   if (announced_ != pool_.additions() && outbox_.due(announce_at_)) announce(own);
 }
 
+void Gossip::await(Request request) {
+  request.expires = outbox_.now.steady + outbox_.timeouts.request;
+  request.gained_by_all = gained_;
+  request.gained_by_link = gained_by_[request.link];
+  requests_.push_back(std::move(request));
+}
+
+// While the line is busy with new items, and this peer sends its part of them, asking another would only add copies.
+bool Gossip::is_being_answered(const Request& request) {
+  return Timeouts::earned_by(gained_ - request.gained_by_all) >= outbox_.timeouts.request &&
+         gained_by_[request.link] >= request.gained_by_link + kItemsPageBytes;
+}
+
 // Only reports and lists count for or against a peer: other items may go unheld because this node has no use for them.
 void Gossip::expire_requests() {
   for (; !requests_.empty() && outbox_.due(requests_.front().expires); requests_.pop_front()) {
     const Request& request = requests_.front();
     const Bitmap& held = pool_.held(request.topic);
     if ((request.slots - held).empty()) continue;
+    if (is_being_answered(request)) {
+      await(request);
+      continue;
+    }
     if (request.topic.kind == Kind::kReport || request.topic.kind == Kind::kList) peers_.on_let_down(request.asked_of);
     lapsed_.push_back(request);
     round_is_needed_ = true;
@@ -143,8 +169,8 @@ void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& o
   const bool asks_two = own.stage == Stage::kClosed && topic.is_for_everyone() && slots.count() <= kMostAskedTwice;
   awaited_[{is_relied_on, topic}] |= asks_two ? slots & asked_once_[topic] : slots;
   if (asks_two) asked_once_[topic] |= slots;
-  requests_.push_back(
-      {peer.name(), is_relied_on, topic, std::move(slots), outbox_.now.steady + outbox_.timeouts.request});
+  await(
+      {.asked_of = peer.name(), .is_relied_on = is_relied_on, .topic = topic, .slots = std::move(slots), .link = link});
 }
 
 // Neighbours first, and in random order, so that peers who offer and never deliver cannot line up ahead of an honest

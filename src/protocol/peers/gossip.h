@@ -16,6 +16,7 @@ class Gossip {
 
   void on_have(LinkId link, const Have& have, const Progress& own);
   void on_want(LinkId link, const Want& want);
+  void on_new_item(LinkId link, const Part& item);  // It was checked, and the pool lacked it.
   void on_peer_progress() { announced_ = 0; }
   void advance(const Progress& own);
 
@@ -45,6 +46,9 @@ class Gossip {
     Topic topic;
     Bitmap slots;
     SteadyTime expires;
+    LinkId link;
+    std::size_t gained_by_all = 0;  // In bytes, when its time last began.
+    std::size_t gained_by_link = 0;
   };
 
   Exchange& exchange_with(LinkId link, Topic topic);
@@ -53,6 +57,8 @@ class Gossip {
   void serve(LinkId link, Topic topic, Exchange& exchange);
   void announce(const Progress& own);
   void ask(LinkId link, Topic topic, Exchange& exchange, const Progress& own);
+  void await(Request request);
+  bool is_being_answered(const Request& request);
   void expire_requests();
   void go_round(const Progress& own);
 
@@ -69,6 +75,8 @@ class Gossip {
   std::vector<Request> lapsed_;   // Still awaited until the next round, or the quickest liar would take them over.
   // Honest nodes have little to say before the probing ends, but each new link may ask again for all that came early.
   Allowance while_probing_{100'000, Seconds{40}};
+  std::map<LinkId, std::size_t> gained_by_;  // Bytes of new items.
+  std::size_t gained_ = 0;
   View asked_in_;
   bool round_is_needed_ = false;
   SteadyTime round_at_;

@@ -30,6 +30,12 @@ void PeerRequest::give_up_on(LinkId link) {
   until_ = outbox_.now.steady + kAfterRefusal * std::min(attempts_, 4 * kMostLengthenings);
 }
 
+void PeerRequest::renew() {
+  if (!link_) return;
+  until_ = outbox_.now.steady + outbox_.timeouts.request * (2 + std::min(attempts_ - 1, kMostLengthenings)) / 2;
+  outbox_.due(until_);
+}
+
 void PeerRequest::restart() {
   link_.reset();
   tries_.clear();
@@ -75,8 +81,10 @@ bool PeerRequest::choose(const std::vector<LinkId>& candidates, std::optional<Li
   const int tries = tries_of(peer) + 1;
   tries_[account_of(peer)] = tries;
   most_tries_ = std::max(most_tries_, tries);
-  until_ = outbox_.now.steady + outbox_.timeouts.request * (2 + std::min(attempts_++, kMostLengthenings)) / 2;
-  outbox_.due(until_);
+  std::erase_if(ever_asked_, [this](LinkId link) { return !peers_.all().contains(link); });
+  ever_asked_.insert(*link_);
+  ++attempts_;
+  renew();
   return true;
 }
 

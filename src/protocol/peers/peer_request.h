@@ -35,7 +35,9 @@ class PeerRequest {
 
   LinkId link() const { return link_.value(); }  // Once one is chosen.
   bool is_with(LinkId link) const { return link_ == link; }
+  bool has_asked(LinkId link) const { return ever_asked_.contains(link); }  // Its answer may yet come.
   void give_up_on(LinkId link);
+  void renew();    // Part of the answer came, so the attempt's time begins again.
   void restart();  // An answer came, and there is more to ask.
   int attempts() const { return attempts_; }
 
@@ -48,6 +50,7 @@ class PeerRequest {
   Outbox& outbox_;
   Peers& peers_;
   std::optional<LinkId> link_;
+  std::set<LinkId> ever_asked_;
   Epoch asked_about_;
   std::optional<PeerName> name_;                  // Of the last peer asked,
   int rank_ = 0;                                  // and its rank at the time.

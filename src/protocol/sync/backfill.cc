@@ -32,6 +32,11 @@ void Backfill::on_message(LinkId link, const Message& message) {
     }
   }
   request_.on_message(link, message);
+  if (state_.on_message(link, message)) {
+    has_state_ = true;
+    holder_ = link;
+    request_.restart();
+  }
   if (!request_.is_with(link)) return;
   if (const auto* decision = std::get_if<Decision>(&message)) {
     if (decision_ || decision->header.epoch != epoch_ || decision->header.network != log_.network) return;
@@ -40,24 +45,10 @@ void Backfill::on_message(LinkId link, const Message& message) {
     state_.expect(decision->header, log_.generation);
     if (whole_) fetch_.emplace(outbox_, peers_, no_parts_, filed_, decision->header.hash());
     request_.restart();
-  } else if (const auto* page = std::get_if<StatePage>(&message)) {
-    if (block_ && needs_state() && state_.is_next(link, *page)) on_page(link, *page);
   } else if (const auto* sealed = std::get_if<Sealed>(&message)) {
     const Statement& statement = sealed->seal.statement;
     const bool is_asked_for = statement.epoch == epoch_ && statement.network == log_.network;
     if (decision_ && !needs_state() && !checking_ && is_asked_for) on_sealed(link, *sealed);
-  }
-}
-
-void Backfill::on_page(LinkId link, const StatePage& page) {
-  switch (state_.add(link, page)) {
-    case StatePages::Result::kMore:
-      return request_.ask(state_.request(link));
-    case StatePages::Result::kWrong:
-      return request_.give_up_on(link);
-    case StatePages::Result::kWhole:
-      has_state_ = true;
-      return request_.ask(GetSeal{filed_, true});
   }
 }
 
@@ -122,7 +113,7 @@ bool Backfill::advance(const Keepers& keepers, bool needs_verdict) {
     if (!decision_) {
       request_.ask(GetDecision{filed_});
     } else {
-      needs_state() ? request_.ask(state_.request(request_.link())) : request_.ask(GetSeal{filed_, whole_});
+      needs_state() ? state_.ask() : request_.ask(GetSeal{filed_, whole_});
     }
   }
   return false;

@@ -3,7 +3,7 @@
 #include "format1/network.h"
 #include "protocol/peers/block_fetch.h"
 #include "protocol/sync/keepers.h"
-#include "protocol/sync/state_pages.h"
+#include "protocol/sync/state_download.h"
 
 namespace driftway {
 
@@ -35,7 +35,6 @@ class Backfill {
  private:
   bool needs_state() const { return whole_ && !has_state_; }
   void judge();
-  void on_page(LinkId link, const StatePage& page);
   void on_sealed(LinkId link, const Sealed& sealed);
 
   Outbox& outbox_;
@@ -52,7 +51,7 @@ class Backfill {
   Pool no_parts_;
   std::optional<BlockFetch> fetch_;
   std::shared_ptr<const Block> block_;
-  StatePages state_;
+  StateDownload state_{outbox_, request_};
   bool has_state_ = false;
   bool checking_ = false;
   std::optional<Sealed> sealed_;

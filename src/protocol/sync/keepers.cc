@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "protocol/common/usual_sizes.h"
+
 namespace driftway {
 namespace {
 
@@ -15,8 +17,6 @@ constexpr std::size_t kVolunteersBytes = 16'000'000'000;
 constexpr std::size_t kLeastKeepers = 30;
 
 constexpr std::size_t kKeepersTried = 4;
-constexpr std::size_t kUsualReportBytes = 240;
-constexpr std::size_t kUsualStateBytesPerRelay = 110;
 
 std::uint32_t lots_in(std::size_t part, std::size_t whole) {
   return part >= whole ? Share::kAll : static_cast<std::uint32_t>((Share::kAll * part + whole - 1) / whole);

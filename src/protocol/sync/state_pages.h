@@ -37,6 +37,12 @@ class StatePages {
   bool is_next(LinkId from, const StatePage& page) const {
     return is_right_ && page.epoch == epoch_ && page.page == request(from).page;
   }
+  bool is_furthest(LinkId link) const {  // With more pages than any other peer.
+    return std::ranges::all_of(parts_, [&](const auto& part) {
+      return part.first.first == link || part.first.second != hash_ ||
+             request(part.first.first).page < request(link).page;
+    });
+  }
 
   Result add(LinkId from, const StatePage& next) {
     Bytes bytes = std::move(parts_[{from, hash_}]);

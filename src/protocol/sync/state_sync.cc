@@ -24,12 +24,10 @@ void StateSync::advance() {
 
 void StateSync::on_message(LinkId link, const Message& message) {
   request_.on_message(link, message);
-  if (opening_ || !request_.is_with(link)) return;
-  if (const auto* reply = std::get_if<Handovers>(&message)) {
-    if (!has_target_) on_handovers(link, *reply);
-  } else if (const auto* page = std::get_if<StatePage>(&message)) {
-    if (has_target_ && state_.is_next(link, *page)) on_page(link, *page);
-  }
+  if (opening_ || !request_.has_asked(link)) return;
+  if (const auto* reply = std::get_if<Handovers>(&message); reply != nullptr && !has_target_)
+    on_handovers(link, *reply);
+  if (state_.on_message(link, message)) open_state();
 }
 
 void StateSync::on_handovers(LinkId link, const Handovers& reply) {
@@ -55,16 +53,14 @@ void StateSync::on_handovers(LinkId link, const Handovers& reply) {
     outbox_.notice(fmt::format("catching up: followed the committees to epoch {}", reached.value));
     return request_.restart();
   }
+  if (!request_.is_with(link)) return;
   recent->check(network_->id, committees_.at(genesis.term_start(recent->header.epoch)));
   has_target_ = true;
   state_.expect(recent->header);
-  request_.ask(state_.request(link));
+  state_.ask();
 }
 
-void StateSync::on_page(LinkId link, const StatePage& page) {
-  const StatePages::Result result = state_.add(link, page);
-  if (result == StatePages::Result::kMore) return request_.ask(state_.request(link));
-  if (result == StatePages::Result::kWrong) return request_.give_up_on(link);
+void StateSync::open_state() {
   auto state = decode<State>(state_.bytes());
   opening_ = true;
   outbox_.run(

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/peers/peer_request.h"
-#include "protocol/sync/state_pages.h"
+#include "protocol/sync/state_download.h"
 
 namespace driftway {
 
@@ -18,7 +17,7 @@ class StateSync {
 
  private:
   void on_handovers(LinkId link, const Handovers& reply);
-  void on_page(LinkId link, const StatePage& page);
+  void open_state();
 
   Outbox& outbox_;
   const Peers& peers_;
@@ -30,7 +29,7 @@ class StateSync {
   // its term has sealed an epoch, and honest peers then have only the earlier term's to offer.
   std::map<Epoch, CommitteeKeys> committees_;
   bool has_target_ = false;  // In this attempt.
-  StatePages state_;         // They outlast an attempt.
+  StateDownload state_{outbox_, request_};
   bool opening_ = false;
   std::shared_ptr<const Context> destination_;
   Lifetime lifetime_;

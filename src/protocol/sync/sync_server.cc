@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kHandoverBytesPerSeat = sizeof(PublicKey) + sizeof(Signature);
 constexpr std::size_t kHandoverFixedBytes = 512;
 constexpr std::size_t kWorkBytesPerSentByte = 4;
+constexpr std::size_t kMostPiecedBlocks = 3;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ void SyncServer::on_message(LinkId link, const Message& message, const OpenEpoch
 
 void SyncServer::advance(const OpenEpoch& open) {
   while (const auto turn = ration_.next()) serve(turn->first, turn->second, open, true);
+  if (outbox_.now.steady > pieced_at_ + outbox_.timeouts.silence) pieced_.clear();
 }
 
 void SyncServer::serve(LinkId link, const Message& message, const OpenEpoch& open, bool has_waited) {
@@ -79,6 +81,32 @@ std::optional<Message> SyncServer::answer(const GetParts& request, const OpenEpo
   }
   if (bytes == 0) return std::nullopt;
   return parts;
+}
+
+std::optional<Message> SyncServer::answer(const GetPieceTags& request, const OpenEpoch& open) {
+  const PiecedBlock* block = find_pieced(request.epoch, request.block, open);
+  if (block == nullptr) return std::nullopt;
+  return PieceTags{request.block, request.salt, block->tags(request.salt)};
+}
+
+std::optional<Message> SyncServer::answer(const GetPieces& request, const OpenEpoch& open) {
+  if (request.pieces.size() > GetPieces::kMostPieces) return std::nullopt;
+  const PiecePuzzle* puzzle = open.find_in_pieces(request.block);
+  const PiecedBlock* block = puzzle == nullptr ? find_pieced(request.epoch, request.block, open) : nullptr;
+  Pieces reply{request.block};
+  std::size_t bytes = 0;
+  for (const WantedPiece& wanted : request.pieces) {
+    const PiecePuzzle::Solved* solved = puzzle == nullptr ? nullptr : puzzle->find(wanted.number);
+    if (solved == nullptr && (block == nullptr || !PieceRange::exists(wanted.number))) continue;
+    Piece piece = solved == nullptr ? block->piece(wanted, request.salt)
+                                    : piece_for(wanted, request.salt, solved->parts, solved->path);
+    work_bytes_ += piece.as_held.count() * kUsualReportBytes;
+    bytes += encode(piece).size();
+    if (bytes > kPageBytes && !reply.pieces.empty()) break;
+    reply.pieces.push_back(std::move(piece));
+  }
+  if (reply.pieces.empty()) return std::nullopt;
+  return reply;
 }
 
 std::optional<Message> SyncServer::answer(const GetSeal& request, const OpenEpoch& /*open*/) {
@@ -160,6 +188,22 @@ std::shared_ptr<const Block> SyncServer::find_block(Epoch epoch, const Digest& h
     last_read_from_ = epoch;
   }
   return last_read_->header.hash() == hash ? last_read_ : nullptr;
+}
+
+const PiecedBlock* SyncServer::find_pieced(Epoch epoch, const Digest& hash, const OpenEpoch& open) {
+  const auto found = std::ranges::find(pieced_, hash, &decltype(pieced_)::value_type::first);
+  if (found != pieced_.end()) {
+    pieced_.splice(pieced_.begin(), pieced_, found);
+  } else {
+    const std::shared_ptr<const Block> block = find_block(epoch, hash, open);
+    if (!block) return nullptr;
+    // Each peer pays for an old block. The open epoch's is prepared once for all.
+    if (!open.find_block(hash)) work_bytes_ += block->header.reports * kUsualReportBytes;
+    if (pieced_.size() == kMostPiecedBlocks) pieced_.pop_back();
+    pieced_.emplace_front(hash, block);
+  }
+  pieced_at_ = outbox_.now.steady;
+  return &pieced_.front().second;
 }
 
 }  // namespace driftway

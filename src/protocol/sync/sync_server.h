@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "protocol/epoch/open_epoch.h"
 #include "protocol/sync/inheritance.h"
 #include "protocol/sync/ration.h"
@@ -21,6 +23,8 @@ class SyncServer {
   std::optional<Message> answer(const GetDecision& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetOutline& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetParts& request, const OpenEpoch& open);
+  std::optional<Message> answer(const GetPieceTags& request, const OpenEpoch& open);
+  std::optional<Message> answer(const GetPieces& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetSeal& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetHandovers& request, const OpenEpoch& open);
   std::optional<Message> answer(const GetState& request, const OpenEpoch& open);
@@ -28,6 +32,7 @@ class SyncServer {
   bool is_of_format1(Epoch filed) const { return inheritance_.is_of_format1(generation_of(filed)); }
   std::optional<Bytes> filed_as_state(Epoch filed) const;  // An epoch of format 1 is served whole, as if it were one.
   std::shared_ptr<const Block> find_block(Epoch epoch, const Digest& hash, const OpenEpoch& open);
+  const PiecedBlock* find_pieced(Epoch epoch, const Digest& hash, const OpenEpoch& open);
 
   const LocalState& local_;
   Outbox& outbox_;
@@ -39,6 +44,9 @@ class SyncServer {
   std::shared_ptr<const Block> last_read_;
   Epoch last_read_from_;
   std::optional<Outline> last_tagged_;
+  // The one used last is first. A download takes many requests, and a few go on at once.
+  std::list<std::pair<Digest, PiecedBlock>> pieced_;
+  SteadyTime pieced_at_;
   std::optional<std::pair<Epoch, Bytes>> paged_state_;  // Until its last page has been sent.
 };
 

@@ -1,0 +1,11 @@
+// Sizes to plan by. No limit rests on them.
+#pragma once
+
+#include <cstddef>
+
+namespace driftway {
+
+inline constexpr std::size_t kUsualReportBytes = 240;
+inline constexpr std::size_t kUsualStateBytesPerRelay = 110;
+
+}  // namespace driftway

@@ -1,0 +1,181 @@
+#include "protocol/peers/piece_fetch.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kPiecesQueuedAtALeader = 256;  // For all members together.
+constexpr Milliseconds kRestAfterAFailure{20};
+constexpr int kMostFailuresCounted = 50;
+
+constexpr int kSoundSource = 0;
+constexpr int kLeaderAsSource = 1;
+constexpr int kDoubtfulSource = 2;
+
+}  // namespace
+
+bool takes_pieces(const Peer& peer) {
+  return std::ranges::equal(
+      Hello::kTakesPieces,
+      std::span(peer.their_challenge.bytes).subspan(Hello::kProvesKeys.size(), Hello::kTakesPieces.size()));
+}
+
+void PieceFetch::on_guide() {
+  is_disputed_ = false;
+  headway_.at = silent_since_ = outbox_.now.steady;
+}
+
+bool PieceFetch::needs_guide() const {
+  return !puzzle_.has_guide() || is_disputed_ || outbox_.due(headway_.at + outbox_.timeouts.request + pace_.patience());
+}
+
+int PieceFetch::rank(LinkId link) const {
+  const Peer& peer = peers_.all().at(link);
+  const Source& source = sources_.at(link);
+  if (source.failures > 0) return kDoubtfulSource + source.failures;
+  if (link == leader_) return kLeaderAsSource;
+  const bool is_doubtful = (peer.is_guest() && !peer.overlay) || peers_.has_let_us_down(peer);
+  return is_doubtful && !source.has_delivered ? kDoubtfulSource : kSoundSource;
+}
+
+void PieceFetch::advance(const std::vector<LinkId>& holders, std::optional<LinkId> leader) {
+  leader_ = leader;
+  const Bitmap lacking = puzzle_.lacking();
+  if (lacking.empty()) return;
+  if (outbox_.due(silent_since_ + 2 * pace_.patience())) {
+    pace_.on_silence();
+    silent_since_ = outbox_.now.steady;
+  }
+  std::erase_if(sources_, [this](const auto& source) { return !peers_.all().contains(source.first); });
+  for (const LinkId link : holders) {
+    if (takes_pieces(peers_.all().at(link))) sources_[link].offered = lacking;
+  }
+
+  Bitmap wanted = lacking;
+  std::size_t room_bytes = pace_.window_bytes();
+  std::map<int, std::pair<Offers, Bitmap>> by_rank;  // The idle, and all that is offered.
+  for (auto& [link, source] : sources_) {
+    // A busy node may drop a request that it has held back.
+    if (source.request && outbox_.due(source.request->made_at + outbox_.timeouts.silence + 4 * pace_.patience())) {
+      on_failure(source);
+    }
+    if (source.request && outbox_.due(source.request->made_at + pace_.patience())) continue;
+    if (source.request) {
+      wanted = wanted - source.request->pieces;
+      room_bytes -= std::min(room_bytes, source.request->expected_bytes);
+    }
+    const Bitmap useful = source.offered & lacking;
+    if (useful.empty() || !outbox_.due(source.rests_until)) continue;
+    auto& [idle, offered] = by_rank[rank(link)];
+    offered |= useful;
+    if (!source.request) idle.emplace_back(link, useful);
+  }
+  for (auto& [its_rank, offers] : by_rank) {
+    if (wanted.empty() || room_bytes == 0) return;
+    outbox_.random.shuffle(offers.first);
+    ask_among(offers.first, its_rank == kLeaderAsSource, wanted, room_bytes);
+    wanted = wanted - offers.second;
+  }
+}
+
+// The pieces go round the idle sources, so each has a like share.
+void PieceFetch::ask_among(const Offers& idle, bool of_leader, Bitmap& wanted, std::size_t& room_bytes) {
+  if (idle.empty()) return;
+  std::size_t most = GetPieces::kMostPieces;
+  if (of_leader) {
+    const std::size_t members = peers_.where([](const Progress& theirs) { return theirs.member; }).size();
+    most = std::clamp<std::size_t>(kPiecesQueuedAtALeader / (members + 1), 1, most);
+  }
+  Bitmap offered;
+  for (const auto& offer : idle) offered |= offer.second;
+  std::map<LinkId, GetPieces> requests;
+  std::size_t turn = 0;
+  for (const std::uint32_t number : in_order_of_need(wanted & offered)) {
+    for (std::size_t tried = 0; tried < idle.size() && room_bytes > 0; ++tried) {
+      const auto& [link, its_pieces] = idle[turn++ % idle.size()];
+      if (!its_pieces.has(number)) continue;
+      if (!requests.contains(link)) requests[link] = {epoch_, hash_, outbox_.random.next()};
+      GetPieces& request = requests.at(link);
+      if (request.pieces.size() == most) continue;
+      request.pieces.push_back(puzzle_.request(number, request.salt));
+      Source& source = sources_.at(link);
+      if (!source.request) source.request = {.made_at = outbox_.now.steady};
+      source.request->expected_bytes += puzzle_.expected_bytes(number);
+      for (Bitmap* pieces : {&source.request->pieces, &source.asked, &ever_asked_}) pieces->add(number);
+      room_bytes -= std::min(room_bytes, puzzle_.expected_bytes(number));
+      wanted.remove(number);
+      break;
+    }
+  }
+  for (const auto& [link, request] : requests) outbox_.send(link, request);
+  outbox_.due(outbox_.now.steady + pace_.patience());
+}
+
+// What nobody has been asked for comes first, so a line that is merely slow carries nothing twice until the end.
+std::vector<std::uint32_t> PieceFetch::in_order_of_need(const Bitmap& pieces) {
+  const Overlay& overlay = peers_.overlay();
+  const auto& seats = overlay.roles().seats;
+  const std::size_t place = seats.empty() ? 0 : seats.begin()->first.value;
+  std::vector<std::uint32_t> order = pieces.members();
+  std::ranges::rotate(
+      order, order.begin() + static_cast<std::ptrdiff_t>(place * order.size() / overlay.context().keys.size()));
+  std::ranges::stable_partition(order, [this](std::uint32_t number) { return !ever_asked_.has(number); });
+  return order;
+}
+
+bool PieceFetch::on_message(LinkId link, const Message& message) {
+  if (const auto* offer = std::get_if<HavePieces>(&message)) {
+    if (offer->block == hash_ && peers_.all().at(link).progress->member) sources_[link].offered |= offer->pieces;
+    return false;
+  }
+  const auto found = sources_.find(link);
+  if (found == sources_.end()) return false;
+  const auto* refusal = std::get_if<Unavailable>(&message);
+  if (refusal != nullptr && refusal->epoch == epoch_ && found->second.request) on_failure(found->second);
+  const auto* reply = std::get_if<Pieces>(&message);
+  return reply != nullptr && reply->block == hash_ && on_pieces(link, found->second, *reply);
+}
+
+bool PieceFetch::on_pieces(LinkId link, Source& source, const Pieces& reply) {
+  std::size_t bytes = 0;
+  Bitmap gained;
+  bool has_failed = reply.pieces.empty();
+  for (const Piece& piece : reply.pieces) {
+    has_failed |= !source.asked.has(piece.number);
+    if (!source.asked.has(piece.number)) continue;
+    source.asked.remove(piece.number);
+    const PiecePuzzle::Fit fit = puzzle_.add(piece);
+    is_disputed_ |= fit == PiecePuzzle::Fit::kDisputed;
+    has_failed |= fit == PiecePuzzle::Fit::kDisputed || fit == PiecePuzzle::Fit::kWrong;
+    if (fit != PiecePuzzle::Fit::kNew) continue;
+    gained.add(piece.number);
+    for (const Part& part : piece.parts) bytes += part.bytes.size();
+  }
+  const SteadyTime now = outbox_.now.steady;
+  if (has_failed) {
+    on_failure(source);
+  } else if (const std::optional<Request> request = std::exchange(source.request, {})) {
+    pace_.on_answer(now - request->made_at, bytes);
+    source.has_delivered = true;
+    source.failures = 0;
+    silent_since_ = now;
+  }
+  if (gained.empty()) return false;
+  outbox_.count("pieces_fetched", gained.count());
+  headway_ = {headway_.bytes + bytes, now};
+  if (link == leader_ && !puzzle_.lacking().empty()) {
+    std::vector<LinkId> others = peers_.where([this](const Progress& theirs) {
+      return theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) == 0;
+    });
+    std::erase_if(others, [this](LinkId other) { return !takes_pieces(peers_.all().at(other)); });
+    outbox_.send(others, HavePieces{hash_, to_offer_ |= gained});
+  }
+  return true;
+}
+
+void PieceFetch::on_failure(Source& source) {
+  source.request.reset();
+  source.failures = std::min(source.failures + 1, kMostFailuresCounted);
+  source.rests_until = outbox_.now.steady + kRestAfterAFailure * source.failures;
+}
+
+}  // namespace driftway

@@ -1,0 +1,168 @@
+#include "protocol/peers/piece_puzzle.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kMostGuides = 4;
+constexpr std::size_t kOneDiffersIn = 8;  // Of the parts that are held, in a piece that does not fit.
+
+std::size_t usual_part_bytes(Section section, const Genesis& genesis, std::size_t relays) {
+  constexpr std::size_t kRelaysInAListByte = 16;
+  if (section == Section::kDealings) return kUsualReportBytes + genesis.seats * sizeof(Digest);
+  return kUsualReportBytes + (section == Section::kLists ? relays / kRelaysInAListByte : 0);
+}
+
+}  // namespace
+
+std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
+  constexpr std::size_t kFixedBytes = 400;
+  const std::size_t report = kFixedBytes + kMostPartners * sizeof(RoundTrip);
+  const std::size_t dealing = kFixedBytes + genesis.seats * sizeof(Digest);
+  const std::size_t list = kFixedBytes + 3 * relays + 2 * genesis.most_changes * sizeof(Digest);
+  const std::size_t nonce = kFixedBytes;
+  return relays * (report + nonce) + genesis.seats * (dealing + list) + genesis.most_changes * kFixedBytes;
+}
+
+bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const Solved>& piece) {
+  if (!lacking.has(number) || tags.at(number) != piece_tag(salt, piece->digest)) return false;
+  lacking.remove(number);
+  fetched[number] = piece;
+  for (const Part& part : piece->parts) bytes += part.bytes.size();
+  return true;
+}
+
+void PiecePuzzle::add_parts(PartsBySlot parts) {
+  if (!header_) added_ = std::move(parts);
+}
+
+const Part* PiecePuzzle::held(Section section, std::uint32_t slot) const {
+  const auto found = added_[section].find(slot);
+  return found != added_[section].end() ? &found->second : pool_.find(Topic::of(section), slot);
+}
+
+std::optional<std::vector<const Part*>> PiecePuzzle::held_parts(const Outline& outline, std::uint32_t number) const {
+  const PieceRange range = PieceRange::of(number);
+  std::vector<const Part*> parts;
+  for (std::uint32_t slot = range.first; slot < range.end; ++slot) {
+    if (!outline.slots[range.section].has(slot)) continue;
+    parts.push_back(held(range.section, slot));
+    if (parts.back() == nullptr) return std::nullopt;
+  }
+  return parts;
+}
+
+void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
+  const std::vector<std::uint32_t> numbers = pieces_of(outline).members();
+  require(numbers.size() == tags.tags.size(), "there is not one tag for each piece");
+  header_ = outline.header;
+  Guide guide{std::move(outline), tags.salt};
+  for (std::size_t index = 0; const std::uint32_t number : numbers) {
+    const std::uint32_t tag = guide.tags[number] = tags.tags[index++];
+    const auto parts = held_parts(guide.outline, number);
+    if (parts && piece_tag(guide.salt, piece_digest(*header_, number, *parts)) == tag) continue;
+    guide.lacking.add(number);
+    if (reports_.contains(number)) require(guide.take(number, reports_.at(number)), "a piece's tag is false");
+    for (const Guide& other : guides_) {
+      if (other.fetched.contains(number)) guide.take(number, other.fetched.at(number));
+    }
+
+    const PieceRange range = PieceRange::of(number);
+    const std::size_t usual = usual_part_bytes(range.section, network_->genesis, header_->relays);
+    std::size_t& expected = expected_bytes_[number] = kUsualReportBytes;
+    for (std::uint32_t slot = range.first; slot < range.end; ++slot) {
+      if (!guide.outline.slots[range.section].has(slot)) continue;
+      expected += held(range.section, slot) == nullptr ? usual : usual / kOneDiffersIn;
+    }
+  }
+  if (guides_.size() == kMostGuides) guides_.pop_front();
+  guides_.push_back(std::move(guide));
+}
+
+PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
+  const std::uint32_t number = piece.number;
+  if (std::ranges::none_of(guides_, [&](const Guide& guide) { return guide.lacking.has(number); })) {
+    return Fit::kNotNeeded;
+  }
+  const PieceRange range = PieceRange::of(number);
+  std::vector<const Part*> parts;
+  for (const Part& part : piece.parts) parts.push_back(&part);
+  require(piece.as_held.bound() <= range.end - range.first, "a part is not of its piece");
+  for (const std::uint32_t offset : piece.as_held.members()) {
+    parts.push_back(held(range.section, range.first + offset));
+    require(parts.back() != nullptr, "a part was left out that is not held");
+  }
+  std::ranges::sort(parts, {}, &Part::slot);
+  require(std::ranges::adjacent_find(parts, {}, &Part::slot) == parts.end() &&
+              (parts.empty() || (parts.front()->slot >= range.first && parts.back()->slot < range.end)),
+          "a part is not of its piece");
+
+  const auto solved = std::make_shared<Solved>(Solved{.digest = piece_digest(*header_, number, parts)});
+  for (const Part* part : parts) solved->parts.push_back(*part);
+  const bool is_of_reports = range.section == Section::kReports;
+  if (is_of_reports) {
+    // Not always a lie: once in 65,535 times two reports have one tag.
+    if (!is_in_report_tree(*header_, number, solved->digest, piece.path)) return Fit::kWrong;
+    solved->path = piece.path;
+    reports_[number] = solved;
+  }
+  bool fits = is_of_reports;
+  for (Guide& guide : guides_) fits |= guide.take(number, solved);
+  std::erase_if(guides_, [&](const Guide& guide) {
+    return (is_of_reports && guide.lacking.has(number)) ||
+           guide.bytes > largest_block_bytes(network_->genesis, header_->relays);
+  });
+  return fits ? Fit::kNew : Fit::kDisputed;
+}
+
+Block PiecePuzzle::assemble(const Guide& guide) const {
+  Block block{guide.outline.header};
+  for (const auto& [number, tag] : guide.tags) {
+    std::vector<Part>& section = block.body[PieceRange::of(number).section];
+    if (const auto found = guide.fetched.find(number); found != guide.fetched.end()) {
+      section.insert(section.end(), found->second->parts.begin(), found->second->parts.end());
+    } else {
+      const std::vector<const Part*> parts = held_parts(guide.outline, number).value();
+      for (const Part* part : parts) section.push_back(*part);
+    }
+  }
+  return block;
+}
+
+std::optional<Block> PiecePuzzle::take_block() {
+  for (const Guide& guide : guides_) {
+    if (!guide.lacking.empty()) continue;
+    if (Block block = assemble(guide); block.body_matches_header()) return block;
+  }
+  std::erase_if(guides_, [](const Guide& guide) { return guide.lacking.empty(); });
+  return std::nullopt;
+}
+
+Bitmap PiecePuzzle::lacking() const {
+  Bitmap numbers;
+  for (const Guide& guide : guides_) numbers |= guide.lacking;
+  return numbers;
+}
+
+WantedPiece PiecePuzzle::request(std::uint32_t number, std::uint64_t salt) const {
+  const PieceRange range = PieceRange::of(number);
+  WantedPiece wanted{number};
+  for (std::uint32_t slot = range.first; slot < range.end; ++slot) {
+    const Part* part = held(range.section, slot);
+    if (part == nullptr) continue;
+    wanted.tags.resize(slot - range.first);
+    wanted.tags.push_back(short_part_tag(salt, *part));
+  }
+  return wanted;
+}
+
+std::size_t PiecePuzzle::expected_bytes(std::uint32_t number) const { return expected_bytes_.at(number); }
+
+const PiecePuzzle::Solved* PiecePuzzle::find(std::uint32_t number) const {
+  if (reports_.contains(number)) return reports_.at(number).get();
+  for (const Guide& guide : guides_) {
+    if (guide.fetched.contains(number)) return guide.fetched.at(number).get();
+  }
+  return nullptr;
+}
+
+}  // namespace driftway

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/common/pieces.h"
+#include "protocol/common/pool.h"
+
+namespace driftway {
+
+using PartsBySlot = BySection<std::map<std::uint32_t, Part>>;
+
+// Puts one block together from the pool's parts and from fetched pieces. It sends nothing.
+//
+// A peer's *guide*, which is its outline and a tag of each piece, says which pieces the pool does not make. A guide may
+// be false, so a few are followed side by side, and the first that leads to the header's hashes wins. A piece of
+// reports is checked against the header, and stays whatever becomes of the guides. Any other must fit some guide's tag.
+class PiecePuzzle {
+ public:
+  struct Solved {
+    std::vector<Part> parts;
+    Digest digest;
+    std::vector<Digest> path;
+  };
+  enum class Fit : std::uint8_t { kNew, kNotNeeded, kWrong, kDisputed };  // Disputed: it, or every guide, is false.
+
+  PiecePuzzle(const Pool& pool, std::shared_ptr<const Network> network) : pool_(pool), network_(std::move(network)) {}
+
+  void add_parts(PartsBySlot parts);                       // Beside the pool's. Only before the first guide.
+  void add_guide(Outline outline, const PieceTags& tags);  // Throws Invalid. The outline's header is the right one.
+  Fit add(const Piece& piece);                             // Throws Invalid.
+  std::optional<Block> take_block();                       // Drops any guide that turns out to be false.
+
+  bool has_guide() const { return !guides_.empty(); }
+  Bitmap lacking() const;
+  WantedPiece request(std::uint32_t number, std::uint64_t salt) const;
+  std::size_t expected_bytes(std::uint32_t number) const;  // Of a piece that is lacking.
+  const Solved* find(std::uint32_t number) const;          // Among those that were fetched.
+
+ private:
+  struct Guide {
+    Outline outline;
+    std::uint64_t salt = 0;
+    std::map<std::uint32_t, std::uint32_t> tags;
+    Bitmap lacking;
+    std::map<std::uint32_t, std::shared_ptr<const Solved>> fetched;
+    std::size_t bytes = 0;
+
+    bool take(std::uint32_t number, const std::shared_ptr<const Solved>& piece);
+  };
+
+  const Part* held(Section section, std::uint32_t slot) const;
+  std::optional<std::vector<const Part*>> held_parts(const Outline& outline, std::uint32_t number) const;
+  Block assemble(const Guide& guide) const;
+
+  const Pool& pool_;
+  std::shared_ptr<const Network> network_;
+  PartsBySlot added_;
+  std::optional<Header> header_;
+  std::deque<Guide> guides_;
+  std::map<std::uint32_t, std::shared_ptr<const Solved>> reports_;
+  std::map<std::uint32_t, std::size_t> expected_bytes_;
+};
+
+// An upper bound, with room for each part's fixed fields.
+std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays);
+
+}  // namespace driftway

@@ -1,0 +1,75 @@
+// That nothing gives up on bytes that are on their way, however thin the line. Times are virtual.
+#include "protocol/common/timeouts.h"
+#include "tests/lab_sim/scene.h"
+
+namespace driftway::sim {
+namespace {
+
+constexpr std::size_t kBytesPerMsInAMbit = 125;
+
+void thin(Machine& node, Scene& scene, std::size_t bytes_per_ms) {
+  node.installation.line.bytes_per_ms = bytes_per_ms;
+  scene.simulation.fabric.set_line(node.host, node.installation.line);
+}
+
+Shape crowd() {
+  return {.honest_nodes = 34,
+          .honest_relays = 2550,
+          .colluding_nodes = 6,
+          .colluding_relays = 450,
+          .seats = 64,
+          .epoch_length = Seconds{600}};
+}
+
+Time slowest_seal(Scene& scene, Epoch epoch) {
+  Time slowest{};
+  for (const Machine* node : scene.simulation.honest_machines()) {
+    const WallTime sealed_at = node->disk.load<WallTime>(Table::kSealedAt, epoch).value();
+    slowest = std::max(slowest, sealed_at - scene.record(epoch).context->state.closes_at);
+  }
+  return slowest;
+}
+
+TEST(ThinLines, CarryABlockWhoseReportsWereSignedTwice) {
+  Scene scene(crowd(), {{Trick::kTwoReports}});
+  scene.run_epochs(1);
+  for (Machine& node : scene.simulation.machines) thin(node, scene, kBytesPerMsInAMbit);
+  scene.run_epochs(1);
+  EXPECT_LT(slowest_seal(scene, {1}), Seconds{15});
+}
+
+// Runs a new node on a thin line until `is_done`, and returns the bytes that it took in.
+std::size_t bytes_until(Scene& scene, Machine& node, const std::function<bool()>& is_done) {
+  node.installation.line.bytes_per_ms = kBytesPerMsInAMbit;
+  node.start();
+  EXPECT_TRUE(scene.simulation.run_until(is_done, scene.simulation.shape.epoch_length / 2));
+  return node.view().counters["peer_received_bytes"];
+}
+
+TEST(ThinLines, BringAnOldEpochLittleMoreThanOnce) {
+  Scene scene({.honest_nodes = 8,
+               .honest_relays = 12'000,
+               .epoch_length = Seconds{600},
+               .term_epochs = 100,
+               .recent_epochs = 1});
+  scene.run_epochs(4);
+  Machine& late = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  const std::size_t bytes = bytes_until(scene, late, [&] { return late.disk.has(Table::kVerdict, {3}); });
+  const auto stored = [&](Table table) { return scene.node(0).disk.get({table, {3}}).value().size(); };
+  EXPECT_LT(bytes, 2 * (stored(Table::kState) + stored(Table::kBlock)));
+}
+
+TEST(ThinLines, BringTheOpenEpochsReportsLittleMoreThanOnce) {
+  Scene scene({.honest_nodes = 8, .honest_relays = 9000, .epoch_length = Seconds{1200}});
+  Machine& late = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  late.start();
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-140});
+  late.kill();
+  const std::size_t bytes = bytes_until(scene, late, [&] { return late.view().reports_held == 9000; });
+  scene.run_epochs(1);
+  EXPECT_LT(bytes, 5 * encode(scene.record({1}).block.value().body[Section::kReports]).size() / 4);
+}
+
+}  // namespace
+}  // namespace driftway::sim
