@@ -55,7 +55,8 @@ class Surroundings {
     if (!whole) return {.loss = 1};
     // Nothing that a colluder does shortens its path.
     const bool colludes = scenario().cast[*target].colludes;
-    const Microseconds least = colludes ? time_of_ms(scenario().path_ms(prober, *target)) : Microseconds{};
+    const Microseconds least =
+        colludes ? time_of_ms(scenario().path_ms(prober, *target, Epoch{epoch_})) : Microseconds{};
     const PacketNoise noise;
     return {std::max(*whole, least), time_of_ms(noise.jitter_mean_ms), noise.loss};
   }

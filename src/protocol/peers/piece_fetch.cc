@@ -3,7 +3,7 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kPiecesQueuedAtALeader = 256;  // For all members together.
+constexpr std::size_t kPiecesQueuedAtAPeer = 256;  // For all members together.
 constexpr Milliseconds kRestAfterAFailure{20};
 constexpr int kMostFailuresCounted = 50;
 
@@ -72,19 +72,16 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, std::optional<LinkI
   for (auto& [its_rank, offers] : by_rank) {
     if (wanted.empty() || room_bytes == 0) return;
     outbox_.random.shuffle(offers.first);
-    ask_among(offers.first, its_rank == kLeaderAsSource, wanted, room_bytes);
+    ask_among(offers.first, wanted, room_bytes);
     wanted = wanted - offers.second;
   }
 }
 
 // The pieces go round the idle sources, so each has a like share.
-void PieceFetch::ask_among(const Offers& idle, bool of_leader, Bitmap& wanted, std::size_t& room_bytes) {
+void PieceFetch::ask_among(const Offers& idle, Bitmap& wanted, std::size_t& room_bytes) {
   if (idle.empty()) return;
-  std::size_t most = GetPieces::kMostPieces;
-  if (of_leader) {
-    const std::size_t members = peers_.where([](const Progress& theirs) { return theirs.member; }).size();
-    most = std::clamp<std::size_t>(kPiecesQueuedAtALeader / (members + 1), 1, most);
-  }
+  const std::size_t members = peers_.where([](const Progress& theirs) { return theirs.member; }).size();
+  const std::size_t most = std::clamp<std::size_t>(kPiecesQueuedAtAPeer / (members + 1), 1, GetPieces::kMostPieces);
   Bitmap offered;
   for (const auto& offer : idle) offered |= offer.second;
   std::map<LinkId, GetPieces> requests;
@@ -106,7 +103,10 @@ void PieceFetch::ask_among(const Offers& idle, bool of_leader, Bitmap& wanted, s
       break;
     }
   }
-  for (const auto& [link, request] : requests) outbox_.send(link, request);
+  for (auto& [link, request] : requests) {
+    request.offered = puzzle_.fetched();
+    outbox_.send(link, request);
+  }
   outbox_.due(outbox_.now.steady + pace_.patience());
 }
 
@@ -122,11 +122,16 @@ std::vector<std::uint32_t> PieceFetch::in_order_of_need(const Bitmap& pieces) {
   return order;
 }
 
+void PieceFetch::on_offer(LinkId link, const Digest& block, const Bitmap& pieces) {
+  if (block == hash_ && peers_.all().at(link).progress->member) sources_[link].offered |= pieces;
+}
+
 bool PieceFetch::on_message(LinkId link, const Message& message) {
-  if (const auto* offer = std::get_if<HavePieces>(&message)) {
-    if (offer->block == hash_ && peers_.all().at(link).progress->member) sources_[link].offered |= offer->pieces;
-    return false;
-  }
+  std::visit(
+      [&](const auto& said) {
+        if constexpr (requires { said.offered; }) this->on_offer(link, said.block, said.offered);
+      },
+      message);
   const auto found = sources_.find(link);
   if (found == sources_.end()) return false;
   const auto* refusal = std::get_if<Unavailable>(&message);
@@ -167,7 +172,7 @@ bool PieceFetch::on_pieces(LinkId link, Source& source, const Pieces& reply) {
       return theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) == 0;
     });
     std::erase_if(others, [this](LinkId other) { return !takes_pieces(peers_.all().at(other)); });
-    outbox_.send(others, HavePieces{hash_, to_offer_ |= gained});
+    outbox_.send(others, HavePieces{hash_, puzzle_.fetched()});
   }
   return true;
 }

@@ -17,10 +17,10 @@ bool takes_pieces(const Peer& peer);
 
 // Fetches the pieces that a puzzle lacks from all peers that have them.
 //
-// No request is given up or repeated to the same peer. One that is overdue is put to another as well, and the first
-// answer counts. A proposed block starts with its leader alone, whose line could never serve every member. So each
-// member asks the leader only for pieces that nobody offers, beginning at a place of its own, and offers those to the
-// others.
+// A request that is overdue is put to another peer as well, and the first answer counts. A proposed block starts with
+// its leader alone, whose line could never serve every member. So each member asks the leader only for pieces that
+// nobody offers, beginning at a place of its own, and offers those to all others. Requests and answers also say what
+// else their senders have by now.
 class PieceFetch {
  public:
   PieceFetch(Outbox& outbox, const Peers& peers, PiecePuzzle& puzzle, Epoch epoch, const Digest& hash)
@@ -50,10 +50,11 @@ class PieceFetch {
   };
   using Offers = std::vector<std::pair<LinkId, Bitmap>>;
 
+  void on_offer(LinkId link, const Digest& block, const Bitmap& pieces);
   bool on_pieces(LinkId link, Source& source, const Pieces& reply);
   void on_failure(Source& source);
   int rank(LinkId link) const;  // Lower is better.
-  void ask_among(const Offers& idle, bool of_leader, Bitmap& wanted, std::size_t& room_bytes);
+  void ask_among(const Offers& idle, Bitmap& wanted, std::size_t& room_bytes);
   std::vector<std::uint32_t> in_order_of_need(const Bitmap& pieces);
 
   Outbox& outbox_;
@@ -65,7 +66,6 @@ class PieceFetch {
   std::map<LinkId, Source> sources_;
   std::optional<LinkId> leader_;
   Bitmap ever_asked_;
-  Bitmap to_offer_;
   Headway headway_;
   SteadyTime silent_since_;
   bool is_disputed_ = false;

@@ -143,6 +143,14 @@ Bitmap PiecePuzzle::lacking() const {
   return numbers;
 }
 
+Bitmap PiecePuzzle::fetched() const {
+  Bitmap numbers;
+  for (const Guide& guide : guides_) {
+    for (const auto& [number, piece] : guide.fetched) numbers.add(number);
+  }
+  return numbers;
+}
+
 WantedPiece PiecePuzzle::request(std::uint32_t number, std::uint64_t salt) const {
   const PieceRange range = PieceRange::of(number);
   WantedPiece wanted{number};

@@ -1,0 +1,200 @@
+#include "protocol/peers/block_fetch.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/log/chain.h"
+
+namespace driftway::testing {
+namespace {
+
+Part filled_part(std::uint32_t slot, std::uint8_t version) { return {slot, encode(slot, Bytes(200, version))}; }
+
+// Only the hashes matter here, so nothing is signed. One relay in 31 has no report.
+Block block_of(std::uint32_t relays) {
+  Block block{{.relays = relays}};
+  for (std::uint32_t slot = 0; slot < relays; ++slot) {
+    if (slot % 31 != 30) block.body[Section::kReports].push_back(filled_part(slot, 1));
+  }
+  for (const std::uint32_t slot : {0, 1, 5}) {
+    for (const Section section : {Section::kDealings, Section::kLists, Section::kChanges, Section::kNonces}) {
+      block.body[section].push_back(filled_part(slot, 1));
+    }
+  }
+  const Body& body = block.body;
+  block.header.report_root = report_tree(body, relays).root();
+  block.header.other_parts = hash_of("other-parts", body[Section::kDealings], body[Section::kLists],
+                                     body[Section::kChanges], body[Section::kNonces]);
+  return block;
+}
+
+class BlockFetchTest : public ::testing::Test {
+ protected:
+  using Answer = std::function<std::optional<Message>(const Message&)>;
+  static constexpr Milliseconds kStep{10};
+
+  static Answer serving(const Block& served) {
+    const auto whole = std::make_shared<const Block>(served);
+    return [whole, pieced = PiecedBlock(whole)](const Message& request) -> std::optional<Message> {
+      const Digest hash = whole->header.hash();
+      if (const auto* get = std::get_if<GetOutline>(&request); get != nullptr && !get->tagged)
+        return Outline::of(*whole);
+      if (const auto* get = std::get_if<GetPieceTags>(&request))
+        return PieceTags{hash, get->salt, pieced.tags(get->salt)};
+      const auto* get = std::get_if<GetPieces>(&request);
+      if (get == nullptr) return std::nullopt;
+      Pieces reply{hash};
+      for (const WantedPiece& wanted : get->pieces) reply.pieces.push_back(pieced.piece(wanted, get->salt));
+      return reply;
+    };
+  }
+
+  // As release 0.3.0 does, which would close the link on any newer message.
+  Answer serving_without_pieces() {
+    return [this](const Message& request) -> std::optional<Message> {
+      EXPECT_LT(request.index(), Message(GetPieceTags{}).index());
+      const auto* get_outline = std::get_if<GetOutline>(&request);
+      const auto* get_parts = std::get_if<GetParts>(&request);
+      Outline outline = Outline::of(block);
+      Parts parts{block.header.hash()};
+      for (const Section section : kSections) {
+        for (const Part& part : block.body[section]) {
+          if (get_outline != nullptr && get_outline->tagged) outline.tags.push_back(part_tag(parts.block, part));
+          if (get_parts != nullptr && get_parts->slots[section].has(part.slot)) parts.page[section].push_back(part);
+        }
+      }
+      return get_outline != nullptr ? Message(outline) : Message(parts);
+    };
+  }
+
+  // The first is asked first.
+  void add_peer(Answer answer, Milliseconds delay = Milliseconds{100}, bool knows_pieces = true) {
+    const LinkId link{scripts.size() + 1};
+    Hello hello{.network = chain.network->id, .session = link.value};
+    const auto end = std::ranges::copy(Hello::kProvesKeys, hello.challenge.bytes.begin()).out;
+    if (knows_pieces) std::ranges::copy(Hello::kTakesPieces, end);
+    peers.on_opened({link, description_of(link.value).peer_endpoint(kIpv4)});
+    peers.on_message(link, hello);
+    peers.on_message(link, Progress{{1}});
+    scripts[link] = {std::move(answer), delay};
+    outbox.end();
+  }
+
+  // Every `differs`-th report is held in another version.
+  void hold_block(std::uint32_t differs) {
+    for (const Section section : kSections) {
+      for (const Part& part : block.body[section]) {
+        const bool is_other = section == Section::kReports && part.slot % differs == 0;
+        pool.add(Topic::of(section), is_other ? filled_part(part.slot, 2) : part);
+      }
+    }
+  }
+
+  // Returns how long it took.
+  Milliseconds fetch_block() {
+    BlockFetch fetch(outbox, peers, pool, {}, block.header.hash());
+    std::multimap<Milliseconds, std::pair<LinkId, Bytes>> replies;
+    for (Milliseconds time{}; time < Seconds{120}; time += kStep) {
+      outbox.begin({{}, outbox.now.steady + kStep});
+      while (!replies.empty() && replies.begin()->first <= time) {
+        const auto [link, bytes] = replies.extract(replies.begin()).mapped();
+        received_bytes += bytes.size();
+        std::optional<Block> fetched;
+        if (!peers.all().contains(link)) continue;
+        if (objection_to([&] { fetched = fetch.on_message(link, decode<Message>(bytes)); })) peers.close(link);
+        if (!fetched) continue;
+        EXPECT_EQ(encode(*fetched), encode(block));
+        return time;
+      }
+      fetch.advance(true, LinkId{1});
+      for (const Effects effects = outbox.end(); const Send& send : effects.sends) {
+        const auto& [answer, delay] = scripts.at(send.link);
+        if (const auto reply = answer(decode<Message>(*send.message))) {
+          replies.emplace(time + delay, std::pair(send.link, encode(*reply)));
+        }
+      }
+    }
+    ADD_FAILURE() << "the block never came";
+    return Milliseconds::max();
+  }
+
+  Chain chain{small_genesis(10, 4)};
+  Block block = block_of(3000);
+  NodeSettings settings;
+  Outbox outbox{Timeouts(Seconds{3600}), {}};
+  Peers peers{outbox, settings, chain.context};
+  Pool pool;
+  std::map<LinkId, std::pair<Answer, Milliseconds>> scripts;
+  std::size_t received_bytes = 0;
+};
+
+TEST_F(BlockFetchTest, BringsAWholeBlockOfAnySize) {
+  for (const std::uint32_t relays : {0, 1, 2, 3, 64, 65, 127, 128, 129, 130, 256, 257, 385, 1025}) {
+    SCOPED_TRACE(relays);
+    block = block_of(relays);
+    if (scripts.empty()) add_peer({});
+    scripts.at({1}).first = serving(block);
+    fetch_block();
+  }
+}
+
+TEST_F(BlockFetchTest, TakesLittleForOneReportThatDiffers) {
+  hold_block(3000);
+  add_peer(serving(block));
+  fetch_block();
+  EXPECT_LT(received_bytes, 1500);
+}
+
+TEST_F(BlockFetchTest, TakesLittleMoreThanTheReportsThatDiffer) {
+  hold_block(7);
+  for (int peer = 0; peer < 4; ++peer) add_peer(serving(block));
+  fetch_block();
+  EXPECT_LT(received_bytes, 6 * encode(block).size() / 7 / 5);
+}
+
+TEST_F(BlockFetchTest, WaitsForAPeerHoweverSlow) {
+  add_peer(serving(block), Seconds{6});
+  fetch_block();
+  EXPECT_LT(received_bytes, 11 * encode(block).size() / 10);
+}
+
+TEST_F(BlockFetchTest, IsNotHeldUpByAPeerThatNeverDelivers) {
+  add_peer([honest = serving(block)](const Message& request) {
+    return std::holds_alternative<GetPieces>(request) ? std::nullopt : honest(request);
+  });
+  add_peer(serving(block));
+  EXPECT_LT(fetch_block(), outbox.timeouts.request);
+}
+
+TEST_F(BlockFetchTest, IsNotHeldUpByFalseTagsOrPieces) {
+  hold_block(7);
+  add_peer({}, kStep);
+  add_peer(serving(block));
+  for (const Section section : kSections) {
+    for (const bool omits : {false, true}) {
+      SCOPED_TRACE(fmt::format("section {}, omits {}", std::to_underlying(section), omits));
+      Block forged = block;
+      forged.body[section][0].bytes.back() ^= 1;
+      if (omits) forged.body[section].pop_back();
+      scripts.at({1}).first = serving(forged);
+      EXPECT_LT(fetch_block(), outbox.timeouts.request);
+    }
+  }
+}
+
+TEST_F(BlockFetchTest, GetsASpoiledBlockFromAPeerOfTheLastRelease) {
+  hold_block(7);
+  add_peer(serving_without_pieces(), Milliseconds{100}, false);
+  EXPECT_LT(fetch_block(), outbox.timeouts.request);
+}
+
+TEST_F(BlockFetchTest, TurnsToAPeerOfTheLastReleaseIfNoOtherDelivers) {
+  hold_block(7);
+  add_peer([honest = serving(block)](const Message& request) {
+    return std::holds_alternative<GetPieces>(request) ? std::nullopt : honest(request);
+  });
+  add_peer(serving_without_pieces(), Milliseconds{100}, false);
+  EXPECT_LT(fetch_block(), 4 * outbox.timeouts.request);
+}
+
+}  // namespace
+}  // namespace driftway::testing
