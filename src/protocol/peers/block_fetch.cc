@@ -32,7 +32,6 @@ bool BlockFetch::waits_for_holders(std::size_t holders) {
 void BlockFetch::ask_for_outline(Attempt& attempt) {
   attempt.tagged = (needs_tags_since_ || attempt.outline) && !takes_pieces(peers_.all().at(attempt.link()));
   attempt.outline.reset();
-  attempt.salt.reset();
   if (fetched_without_tags_) attempt.fetched = *std::exchange(fetched_without_tags_, {});
   const std::size_t relays = peers_.overlay().context().state.roster.size();
   attempt.ask(GetOutline{epoch_, hash_, attempt.tagged}, attempt.tagged ? relays * sizeof(std::uint64_t) : 0);
@@ -49,20 +48,16 @@ std::optional<Block> BlockFetch::begin_with(LinkId link, const PushedBlock& push
 
 std::optional<Block> BlockFetch::on_message(LinkId link, const Message& message) {
   if (pieces_.on_message(link, message)) return puzzle_.take_block();
+  if (const auto* tags = std::get_if<PieceTags>(&message)) return on_piece_tags(link, *tags);
   attempts_.on_message(link, message);
   Attempt* attempt = attempts_.with(link);
   if (attempt == nullptr) return std::nullopt;
-  if (attempt->salt) {
-    const auto* tags = std::get_if<PieceTags>(&message);
-    const bool is_asked_for = tags != nullptr && tags->block == hash_ && tags->salt == attempt->salt;
-    return is_asked_for ? on_piece_tags(*attempt, *tags) : std::nullopt;
-  }
   const auto* outline = std::get_if<Outline>(&message);
   const auto* parts = std::get_if<Parts>(&message);
   if (outline != nullptr && !attempt->outline && outline->header.hash() == hash_) {
     if (attempt->tagged && outline->tags.empty()) return std::nullopt;  // The late answer to an earlier attempt.
     on_outline(*attempt, *outline);
-  } else if (parts != nullptr && attempt->outline && parts->block == hash_) {
+  } else if (parts != nullptr && attempt->outline && parts->block == hash_ && !takes_pieces(peers_.all().at(link))) {
     on_parts(*attempt, *parts);
     const std::size_t relays = std::min<std::size_t>(attempt->outline->header.relays, kMostRelays);
     require(attempt->received_bytes <= largest_block_bytes(peers_.overlay().context().genesis(), relays),
@@ -107,10 +102,12 @@ void BlockFetch::on_parts(Attempt& attempt, const Parts& parts) {
   }
 }
 
-std::optional<Block> BlockFetch::on_piece_tags(Attempt& attempt, const PieceTags& tags) {
-  attempt.give_up_on(attempt.link());
-  puzzle_.add_parts(std::exchange(attempt.fetched, {}));
-  puzzle_.add_guide(*std::exchange(attempt.outline, {}), tags);
+std::optional<Block> BlockFetch::on_piece_tags(LinkId link, const PieceTags& tags) {
+  const auto awaited = awaiting_tags_.find(link);
+  if (awaited == awaiting_tags_.end() || tags.block != hash_ || tags.salt != awaited->second.second)
+    return std::nullopt;
+  if (Attempt* attempt = attempts_.with(link)) attempt->give_up_on(link);
+  puzzle_.add_guide(std::move(awaiting_tags_.extract(awaited).mapped().first), tags);
   pieces_.on_guide();
   return puzzle_.take_block();
 }
@@ -131,8 +128,10 @@ std::optional<Block> BlockFetch::ask_for_the_rest(Attempt& attempt) {
   for (const Bitmap& slots : attempt.missing.sections) missing += slots.count();
   if (std::optional<Block> block = missing == 0 ? assemble(attempt) : std::nullopt) return block;
   if (takes_pieces(peers_.all().at(attempt.link()))) {
-    attempt.salt = outbox_.random.next();
-    attempt.ask(GetPieceTags{epoch_, hash_, *attempt.salt});
+    std::erase_if(awaiting_tags_, [this](const auto& other) { return !peers_.all().contains(other.first); });
+    const auto awaited = awaiting_tags_.try_emplace(attempt.link(), *attempt.outline, outbox_.random.next()).first;
+    puzzle_.add_parts(std::exchange(attempt.fetched, {}));
+    attempt.ask(GetPieceTags{epoch_, hash_, awaited->second.second});
     return std::nullopt;
   }
   if (missing > 0) {

@@ -42,8 +42,7 @@ class BlockFetch {
     using PeerRequest::PeerRequest;
 
     bool tagged = false;
-    std::optional<Outline> outline;     // Without its tags.
-    std::optional<std::uint64_t> salt;  // Once it has asked for the pieces' tags.
+    std::optional<Outline> outline;  // Without its tags.
     PartsBySlot fetched;
     BySection<Bitmap> missing;
     std::size_t received_bytes = 0;
@@ -55,7 +54,7 @@ class BlockFetch {
   void on_parts(Attempt& attempt, const Parts& parts);
   std::optional<Block> ask_for_the_rest(Attempt& attempt);  // The block, if nothing is missing.
   std::optional<Block> assemble(const Attempt& attempt) const;
-  std::optional<Block> on_piece_tags(Attempt& attempt, const PieceTags& tags);
+  std::optional<Block> on_piece_tags(LinkId link, const PieceTags& tags);
 
   Outbox& outbox_;
   const Peers& peers_;
@@ -65,6 +64,7 @@ class BlockFetch {
   Digest hash_;
   PiecePuzzle puzzle_;
   PieceFetch pieces_;
+  std::map<LinkId, std::pair<Outline, std::uint64_t>> awaiting_tags_;  // With the salt. They count however late.
   std::optional<SteadyTime> needs_tags_since_;
   std::optional<PartsBySlot> fetched_without_tags_;
   std::size_t turn_ = 0;  // Among the members, to ask for tags.

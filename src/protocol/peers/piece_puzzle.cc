@@ -32,7 +32,9 @@ bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const 
 }
 
 void PiecePuzzle::add_parts(PartsBySlot parts) {
-  if (!header_) added_ = std::move(parts);
+  for (const Section section : kSections) {
+    if (!header_) added_[section].merge(parts[section]);
+  }
 }
 
 const Part* PiecePuzzle::held(Section section, std::uint32_t slot) const {
