@@ -174,7 +174,7 @@ void Node::advance() {
     enter(std::move(destination));
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
-  open_->advance();
+  if (!catch_up_.is_about_to_skip()) open_->advance();
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.

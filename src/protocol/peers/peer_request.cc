@@ -30,9 +30,9 @@ void PeerRequest::give_up_on(LinkId link) {
   until_ = outbox_.now.steady + kAfterRefusal * std::min(attempts_, 4 * kMostLengthenings);
 }
 
-void PeerRequest::renew() {
+void PeerRequest::renew(Milliseconds extra) {
   if (!link_) return;
-  until_ = outbox_.now.steady + outbox_.timeouts.request * (2 + std::min(attempts_ - 1, kMostLengthenings)) / 2;
+  until_ = outbox_.now.steady + extra + outbox_.timeouts.request * (2 + std::min(attempts_ - 1, kMostLengthenings)) / 2;
   outbox_.due(until_);
 }
 

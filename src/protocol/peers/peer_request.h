@@ -37,8 +37,8 @@ class PeerRequest {
   bool is_with(LinkId link) const { return link_ == link; }
   bool has_asked(LinkId link) const { return ever_asked_.contains(link); }  // Its answer may yet come.
   void give_up_on(LinkId link);
-  void renew();    // Part of the answer came, so the attempt's time begins again.
-  void restart();  // An answer came, and there is more to ask.
+  void renew(Milliseconds extra = {});  // Part of the answer came, so the attempt's time begins again.
+  void restart();                       // An answer came, and there is more to ask.
   int attempts() const { return attempts_; }
 
  private:

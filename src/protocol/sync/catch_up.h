@@ -22,6 +22,9 @@ class CatchUp {
   // The epoch that the node must now enter in place of `open`, or null.
   std::shared_ptr<const Context> skip_if_far_behind(OpenEpoch& open);
 
+  // Then the open epoch would only take the line from the state that replaces it.
+  bool is_about_to_skip() const { return state_sync_ && state_sync_->is_proven() && !local_.settings.archive; }
+
   // Whether `last_complete` is sure to be the last complete epoch, which it is not while a later one was skipped
   // unseen.
   bool knows_latest() const;

@@ -27,14 +27,16 @@ bool StateDownload::on_message(LinkId link, const Message& message) {
   }
   const auto* page = std::get_if<StatePage>(&message);
   if (page == nullptr || !pages_.is_next(link, *page)) return false;
-  awaited_since_.erase(link);
+  const Milliseconds took = outbox_.now.steady - awaited_since_.extract(link).mapped();
   const StatePages::Result result = pages_.add(link, *page);
   if (result == StatePages::Result::kWrong) request_.give_up_on(link);
   if (result == StatePages::Result::kWhole) awaited_since_.clear();
   if (result != StatePages::Result::kMore) return result == StatePages::Result::kWhole;
 
   const bool is_furthest = pages_.is_furthest(link);
-  if (is_furthest && pages_.request(link).page * kPageBytes <= likely_bytes_) request_.renew();
+  if (is_furthest && pages_.request(link).page * kPageBytes <= likely_bytes_) {
+    request_.renew(std::min(took, Timeouts::earned_by(kPageBytes)));
+  }
   if (is_furthest || request_.is_with(link)) ask(link);
   return false;
 }

@@ -55,7 +55,7 @@ void StateSync::on_handovers(LinkId link, const Handovers& reply) {
   }
   if (!request_.is_with(link)) return;
   recent->check(network_->id, committees_.at(genesis.term_start(recent->header.epoch)));
-  has_target_ = true;
+  has_target_ = is_proven_ = true;
   state_.expect(recent->header);
   state_.ask();
 }
