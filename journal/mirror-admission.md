@@ -42,6 +42,17 @@ Without a body it would have 56, but clients of 0.3.0 take a 503 without a cause
 
 The first three are at their ceilings. Useful bytes include a response's head, but not TCP's own packets, nor what a client wastes by hedging.
 
+On real sockets, `bench/http/remote_refresh.py --rates 30 550 --seconds 5` ran 0.3.0 and the lanes in turn, three times, on two cores of a busy machine.
+Its clients now each have an address of their own. The line carries about 49 updates of 12.4 KB a second.
+
+| | 0.3.0 | Lanes |
+|---|---|---|
+| Served a second, of 550 offered | 38.1, 38.1, 38.3 | 45.1, 45.1, 45.0 |
+| Wait at 99%, ms | 306, 305, 306 | 296, 295, 295 |
+| CPU for each refresh at 30 a second, µs | 426, 392, 294 | 380, 237, 399 |
+
+`bench/client/peak_in_namespaces.sh` with seven mirrors, whose real clients share 32 addresses, served all 2,784 with both. The wait at 99% was 2.1 s before, and 1.9 s after, in one run each.
+
 ## A cap for a month
 
 It is not built. `SharedLine::admit` sees the size of every response before its first byte, and `take_turn` counts every byte, so a budget belongs in those two.

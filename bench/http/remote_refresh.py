@@ -7,6 +7,7 @@ the client's socket, less what it uses when idle. That varies, so the server's t
 
 import argparse
 import asyncio
+import itertools
 import os
 import random
 import shutil
@@ -18,7 +19,7 @@ from collections import Counter
 from pathlib import Path
 
 NODE, PORT = "10.0.0.1", 7401
-CLIENTS = [f"10.0.1.{host}" for host in range(1, 251)]
+CLIENTS = (f"10.1.{number // 250 % 250}.{number % 250 + 1}" for number in itertools.count())
 
 
 def ip(commands: str, *prefix: str) -> None:
@@ -33,8 +34,9 @@ def start_node(options: argparse.Namespace, folder: Path) -> int:
     pid = subprocess.Popen(command, stderr=subprocess.DEVNULL).pid  # It ends with the namespace.
     time.sleep(1)
     ip(f"link add clients up type veth peer name line netns {pid}\n")
-    ip("".join(f"address add {address}/16 dev clients\n" for address in CLIENTS))
-    ip(f"link set line up\naddress add {NODE}/16 dev line\n", "nsenter", "--net", "--target", str(pid))
+    ip("link set lo up\naddress add 10.0.0.2/24 dev clients\nroute add local 10.1.0.0/16 dev lo\n")
+    line = f"link set line up\naddress add {NODE}/24 dev line\nroute add default via 10.0.0.2\n"
+    ip(line, "nsenter", "--net", "--target", str(pid))
     return pid
 
 
@@ -61,7 +63,7 @@ async def refresh(address: str, epoch: int, delay: float = 0) -> tuple[bytes | N
 
 async def measure(options: argparse.Namespace, pid: int) -> None:
     await asyncio.sleep(options.settle)
-    expected, _ = await refresh(CLIENTS[0], options.epoch)
+    expected, _ = await refresh(next(CLIENTS), options.epoch)
     assert expected
     for rate in options.rates:
         before = cpu_microseconds(pid)
@@ -69,7 +71,7 @@ async def measure(options: argparse.Namespace, pid: int) -> None:
         idle = cpu_microseconds(pid) - before
         delays = sorted(random.uniform(0, options.seconds) for _ in range(rate * options.seconds))
         before, started = cpu_microseconds(pid), time.monotonic()
-        clients = (refresh(CLIENTS[n % len(CLIENTS)], options.epoch, delay) for n, delay in enumerate(delays))
+        clients = (refresh(next(CLIENTS), options.epoch, delay) for delay in delays)
         answers = await asyncio.gather(*clients)
         seconds = time.monotonic() - started
         used = cpu_microseconds(pid) - before
