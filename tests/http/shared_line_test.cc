@@ -142,7 +142,7 @@ class Mirror {
   std::deque<Visit> visits_;
   std::multimap<Duration, int> requests_;
   std::size_t sent_bytes_ = 0;
-  std::mt19937 random_{1};  // NOLINT(cert-*): it must replay.
+  std::mt19937 random_{1};  // NOLINT(*-random-generator-seed): it must replay.
 };
 
 // Checks that each visit took at most `longest` for an answer or a refusal, and returns the useful share of the line.
