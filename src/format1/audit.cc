@@ -27,16 +27,20 @@ std::vector<Handover> handovers_up_to(const Genesis& genesis, const Archive& arc
 class Follower {
  public:
   Follower(const Network& network, std::vector<Handover> handovers)
-      : network_(network), handovers_(std::move(handovers)), committee_(network.first_committee()) {}
+      : network_(network),
+        handovers_(std::move(handovers)),
+        term_{network.id, network.genesis.term_epochs, {}, network.first_committee()} {}
   Follower(const Network& network, CommitteeKeys committee, Epoch its_epoch)
-      : network_(network), term_(its_epoch.value / network.genesis.term_epochs), committee_(std::move(committee)) {}
+      : network_(network),
+        term_{network.id, network.genesis.term_epochs, its_epoch - its_epoch.value % network.genesis.term_epochs,
+              std::move(committee)} {}
 
   CheckedEpoch check(Epoch epoch, StoredEpoch stored) {
     const Header& header = stored.decision.header;
     const Statement& statement = stored.seal.statement;
-    take_office(epoch.value / network_.genesis.term_epochs);
-    network_.check(committee_, stored.decision);
-    network_.check(committee_, stored.seal);
+    while (term_.end() <= epoch) term_.hand_over(handovers_.at(term_.start.value / term_.epochs));
+    network_.check(term_.committee, stored.decision);
+    stored.seal.check(network_.id, term_.committee);
     require(statement.epoch == epoch && statement.block == header.hash(), "the seal is of another block");
     require(!previous_ || (header.previous_block == previous_->block && header.state == previous_->next_state),
             "the block does not follow the one before");
@@ -53,11 +57,11 @@ class Follower {
     const bool had_roster = roster_.has_value();
     if (stored.contents) {
       const auto& [body, openings] = *stored.contents;
-      network_.check(committee_, {header, body}, roster_);
+      network_.check(term_.committee, {header, body}, roster_);
       require(recipients_hash(openings.recipients) == header.recipients &&
                   checked_beacon(network_.id, epoch, body[kDealings], openings) == statement.beacon,
               "the beacon is not the sealed one");
-      if (roster_) roster_ = network_.roster_after(std::move(*roster_), body, committee_.size());
+      if (roster_) roster_ = network_.roster_after(std::move(*roster_), body, term_.committee.size());
     } else {
       roster_.reset();
     }
@@ -65,21 +69,9 @@ class Follower {
   }
 
  private:
-  void take_office(std::uint32_t term) {
-    for (; term_ < term; ++term_) {
-      const Handover& handover = handovers_.at(term_);
-      const Statement& statement = handover.seal.statement;
-      network_.check(committee_, handover);
-      require(statement.epoch.value + 1 == (term_ + 1) * network_.genesis.term_epochs,
-              "a handover is not from the end of its term");
-      committee_ = handover.successor;
-    }
-  }
-
   const Network& network_;
   std::vector<Handover> handovers_;
-  std::uint32_t term_ = 0;
-  CommitteeKeys committee_;
+  Term term_;
   std::optional<Statement> previous_;
   std::optional<Roster> roster_;
 };
@@ -144,18 +136,6 @@ std::vector<Write> writes_of(Generation generation, const StoredEpoch& stored) {
   if (stored.state) writes.push_back({key_of_filed(Table::kState, filed), encode(*stored.state)});
   if (stored.verdict) writes.push_back({{Table::kVerdict, filed}, stored.verdict});
   return writes;
-}
-
-std::vector<Handover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to) {
-  std::vector<Handover> handovers;
-  for (std::uint32_t term = from.value / term_epochs + 1; term <= to.value / term_epochs; ++term) {
-    const Epoch first{term * term_epochs};
-    std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, first - 1);
-    std::optional<CommitteeKeys> successor = archive.load<CommitteeKeys>(Table::kCommittee, first);
-    if (!seal || !successor) break;
-    handovers.push_back({std::move(*seal), std::move(*successor)});
-  }
-  return handovers;
 }
 
 Export export_of(const Network& network, const Archive& archive, Epoch epoch) {

@@ -6,6 +6,7 @@
 
 #include "format1/network.h"
 #include "log/earlier_logs.h"
+#include "log/term.h"
 
 namespace driftway::format1 {
 
@@ -57,7 +58,6 @@ StoredEpoch load_epoch(const Archive& archive, Epoch epoch);
 // Files one that has its block among a node's earlier logs.
 std::vector<Write> writes_of(Generation generation, const StoredEpoch& stored);
 
-// Unchecked. Those from the term of `from` to that of `to`, as far as the archive has them.
-std::vector<Handover> load_handovers(std::uint32_t term_epochs, const Archive& archive, Epoch from, Epoch to);
+inline constexpr auto load_handovers = driftway::load_handovers<Handover>;
 
 }  // namespace driftway::format1

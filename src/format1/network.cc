@@ -58,20 +58,19 @@ CommitteeKeys Network::next_committee(const State& last_of_term) const {
   return pool;
 }
 
-void Network::check(const CommitteeKeys& committee, const Seal& seal) const {
-  seal.certificate.check(committee, {id, Purpose::kStatement, seal.statement.epoch},
-                         encode(hash_of("statement", seal.statement)));
+void Seal::check(const NetworkId& network, const CommitteeKeys& committee) const {
+  certificate.check(committee, {network, Purpose::kStatement, statement.epoch},
+                    encode(hash_of("statement", statement)));
+}
+
+void Handover::check(const NetworkId& network, const CommitteeKeys& outgoing) const {
+  seal.check(network, outgoing);
+  require(seal.statement.next_committee == committee_hash(successor), "a handover names another successor");
 }
 
 void Network::check(const CommitteeKeys& committee, const Decision& decision) const {
   decision.certificate.check(committee, {id, Purpose::kVote, decision.header.epoch},
                              encode(Vote{VoteKind::kFinalize, decision.view, decision.header.hash()}));
-}
-
-void Network::check(const CommitteeKeys& outgoing, const Handover& handover) const {
-  check(outgoing, handover.seal);
-  require(handover.seal.statement.next_committee == committee_hash(handover.successor),
-          "a handover names another successor");
 }
 
 void Network::check(const CommitteeKeys& committee, const Block& block, const std::optional<Roster>& roster) const {

@@ -14,9 +14,7 @@ struct Network {
   CommitteeKeys first_committee() const;
   CommitteeKeys next_committee(const State& last_of_term) const;
 
-  void check(const CommitteeKeys& committee, const Seal& seal) const;
   void check(const CommitteeKeys& committee, const Decision& decision) const;
-  void check(const CommitteeKeys& outgoing, const Handover& handover) const;
 
   // That the body is the header's, and the signatures on its parts: without the epoch's roster, only those of seats.
   void check(const CommitteeKeys& committee, const Block& block, const std::optional<Roster>& roster) const;

@@ -180,11 +180,15 @@ struct Statement {
 struct Seal {
   Statement statement;
   Certificate certificate;
+
+  void check(const NetworkId& network, const CommitteeKeys& committee) const;  // Throws Invalid.
 };
 
 struct Handover {
   Seal seal;
   CommitteeKeys successor;
+
+  void check(const NetworkId& network, const CommitteeKeys& outgoing) const;  // Throws Invalid.
 };
 
 struct Audited {

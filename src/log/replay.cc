@@ -6,18 +6,14 @@ namespace {
 State oldest_usable_state(const Network& network, const Archive& archive, Epoch epoch) {
   Epoch start = epoch;
   while (start != Epoch{0} && archive.get({Table::kOpenings, start - 1})) start = start - 1;
-  State first = first_state(network.genesis);
-  if (start == Epoch{0}) return first;
+  if (start == Epoch{0}) return first_state(network.genesis);
 
   while (start < epoch && !archive.get({Table::kState, start})) start = start + 1;
   auto state = archive.load_required<State>(Table::kState, start, "state");
-  CommitteeKeys committee = keys_of(first.committee);
-  for (Handover& handover : load_handovers(network.genesis, archive, {}, start)) {
-    handover.check(network.id, committee);
-    committee = std::move(handover.successor);
-  }
+  const std::optional<CommitteeKeys> committee = proven_committee(network, archive, start);
+  require(committee.has_value(), "a handover to the committee of the stored state is missing");
   const auto decision = archive.load_required<Decision>(Table::kDecision, start, "decision");
-  decision.check(network.id, committee);
+  decision.check(network.id, *committee);
   require(decision.header.epoch == start && decision.header.state == state.hash(),
           "the stored state is not one that a committee descended from genesis finalized");
   return state;
@@ -45,18 +41,6 @@ Outcome replay(const Context& context, Record record) {
   Outcome outcome = conclude(context, block.header, rule_on(context, block), beacon);
   require(outcome.statement == record.seal.statement, "the recomputed result is not the sealed one");
   return outcome;
-}
-
-std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to) {
-  std::vector<Handover> handovers;
-  for (Epoch term = genesis.term_start(from); term < genesis.term_start(to);) {
-    term = term + genesis.term_epochs;
-    std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, term - 1);
-    std::optional<CommitteeKeys> successor = archive.load<CommitteeKeys>(Table::kCommittee, term);
-    if (!seal || !successor) break;
-    handovers.push_back({std::move(*seal), std::move(*successor)});
-  }
-  return handovers;
 }
 
 Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,

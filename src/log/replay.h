@@ -1,7 +1,7 @@
 // Checks a copy of the log, trusting nothing in it and using no network.
 #pragma once
 
-#include "log/archive.h"
+#include "log/term.h"
 
 namespace driftway {
 
@@ -17,9 +17,6 @@ Record load_record(const Archive& archive, Epoch epoch);  // Throws Error if a p
 
 // Checks every signature and proof, recomputes the epoch, and throws Invalid unless the seal states the result.
 Outcome replay(const Context& context, Record record);
-
-// The handovers that lead from the committee of `from` to that of `to`. Stops early where the archive ends.
-std::vector<Handover> load_handovers(const Genesis& genesis, const Archive& archive, Epoch from, Epoch to);
 
 // Recomputes `epoch`: from genesis if the archive keeps every block, and otherwise from the oldest state that it can
 // continue, after checking that state against the committees' succession. Calls `progress` after each epoch.

@@ -1,6 +1,6 @@
 #include "protocol/relaunch.h"
 
-#include "log/replay.h"
+#include "log/term.h"
 #include "protocol/common/items.h"
 #include "protocol/epoch/journal.h"
 #include "protocol/epoch/quarantine.h"
@@ -8,17 +8,6 @@
 
 namespace driftway {
 namespace {
-
-std::optional<CommitteeKeys> proven_committee(const Network& network, const Archive& store, Epoch epoch) {
-  const std::vector<Handover> handovers = load_handovers(network.genesis, store, {}, epoch);
-  if (handovers.size() != epoch.value / network.genesis.term_epochs) return std::nullopt;
-  CommitteeKeys committee = keys_of(first_state(network.genesis).committee);
-  for (const Handover& handover : handovers) {
-    handover.check(network.id, committee);
-    committee = handover.successor;
-  }
-  return committee;
-}
 
 // A node that has skipped to an epoch has no seal of the one before, and at first nothing to show for its state.
 std::optional<State> proven_state(const Network& network, const Archive& store, Epoch epoch) {

@@ -1,5 +1,7 @@
 #include "protocol/sync/inheritance.h"
 
+#include "log/term.h"
+
 namespace driftway {
 namespace {
 
@@ -12,16 +14,6 @@ std::optional<NetworkId> network_named_in(const Message& message) {
   const auto* reply = std::get_if<Handovers>(&message);
   if (reply == nullptr || reply->handovers.empty()) return std::nullopt;
   return reply->handovers.front().seal.statement.network;
-}
-
-void check(const LogName& log, const CommitteeKeys& outgoing, const Handover& handover) {
-  require(!log.format1, "the handover is of another format");
-  handover.check(log.network, outgoing);
-}
-
-void check(const LogName& log, const CommitteeKeys& outgoing, const format1::Handover& handover) {
-  require(log.format1 != nullptr, "the handover is of another format");
-  log.format1->check(outgoing, handover);
 }
 
 }  // namespace
@@ -144,14 +136,13 @@ void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<AnyHando
   request_.give_up_on(link);
   outbox_.run(
       lifetime_,
-      [handovers, name = log.retention.log(), last = log.last, term = log.term, committee = log.committee,
-       term_epochs = genesis().term_epochs]() mutable {
+      [handovers, name = log.retention.log(), last = log.last,
+       term = Term{log.retention.log().network, genesis().term_epochs, log.term, log.committee}]() mutable {
         return objection_to([&] {
+          require(std::is_same_v<AnyHandover, Handover> == !name.format1, "the handover is of another format");
           for (const AnyHandover& handover : handovers) {
-            term = term + term_epochs;
-            require(handover.seal.statement.epoch + 1 == term && term <= last, "the handover is out of turn");
-            check(name, committee, handover);
-            committee = handover.successor;
+            require(term.end() <= last, "the handover is out of turn");
+            term.hand_over(handover);
           }
         });
       },

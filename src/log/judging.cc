@@ -1,0 +1,30 @@
+#include "log/judging.h"
+
+#include "log/rule_failure.h"
+
+namespace driftway {
+
+Measurements measurements_of(const Context& context, const Body& body) {
+  Measurements measurements(context.schedule.partners.size());
+  for (const Part& report : body[Section::kReports]) {
+    auto read = body_of<Report>(report.bytes);
+    // A program that knows only version 1 means a slow answer by these, which must not be taken for a quick one.
+    if (read.newest_rules == RuleVersion{1} && context.state.rules != RuleVersion{1}) {
+      std::ranges::replace_if(read.round_trips, &RoundTrip::is_ipv4_only, RoundTrip{RoundTrip::kSlowest});
+    }
+    std::ranges::copy(read.round_trips, measurements.begin() + context.schedule.first[report.slot]);
+  }
+  return measurements;
+}
+
+Judged judgement_of(const Context& context, const Measurements& measurements) {
+  if (!context.takes_reports() || context.schedule_failure) return {.failure = context.schedule_failure};
+  Judged judged;
+  judged.failure = rule_failure_of([&] {
+    judged.judgement = context.rules->judge(context.genesis().audit, context.subjects(), context.schedule, measurements,
+                                            context.epoch());
+  });
+  return judged;
+}
+
+}  // namespace driftway

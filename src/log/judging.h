@@ -1,0 +1,18 @@
+// From a block's reports to the rule's judgement. It needs no more of the block, so it can run before the close.
+#pragma once
+
+#include "log/block.h"
+
+namespace driftway {
+
+// Both need a context whose rules this program knows, and checked reports.
+Measurements measurements_of(const Context& context, const Body& body);
+
+struct Judged {
+  Judgement judgement;
+  std::optional<std::string> failure;  // See rule_failure_of. The judgement is then incomplete.
+};
+
+Judged judgement_of(const Context& context, const Measurements& measurements);
+
+}  // namespace driftway

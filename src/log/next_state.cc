@@ -1,0 +1,63 @@
+#include "log/next_state.h"
+
+#include <set>
+
+namespace driftway {
+namespace {
+
+// `next` holds the epoch's own roster and former relays.
+void advance_roster(State& next, const Context& context, const Body& body, const Judgement& judgement,
+                    const Bitmap& unlisted) {
+  Roster& roster = next.roster;
+  for (std::uint32_t relay = 0; judgement.complete && relay < roster.size(); ++relay) {
+    if (!context.suspended.has(relay)) roster[relay].standing = judgement.standings[relay];
+    roster[relay].standing.verified_since = judgement.standings[relay].verified_since;
+  }
+  // A relay in arrears drops out of the committee's pool, or an operator that swaps its ids would have every set in it.
+  for (const std::uint32_t relay : (slots_of(body[Section::kReports]) - unlisted).members()) {
+    if (roster[relay].arrears == 0) roster[relay].last_report = context.epoch();
+  }
+  std::vector<Change> changes;
+  for (const Part& change : body[Section::kChanges]) changes.push_back(body_of<Change>(change.bytes));
+  change_roster(roster, next.former, unlisted, changes, context.genesis().most_changes, context.rules->changes);
+  context.rules->expire_stated(roster, context.state.roster, next.epoch);
+}
+
+Signals signals_of(const Context& context, const Body& body, const Committee& next_committee, bool complete) {
+  std::set<PublicKey> ready;
+  for (const Part& report : body[Section::kReports]) {
+    if (body_of<Report>(report.bytes).newest_rules > context.state.rules) {
+      ready.insert(context.state.roster[report.slot].entry.key);
+    }
+  }
+  const auto seats = std::ranges::count_if(next_committee, [&](const Entry& seat) { return ready.contains(seat.key); });
+  const Epoch next_epoch = context.epoch() + 1;
+  return {.next_epoch = next_epoch,
+          .proposed = {context.state.rules + 1, next_epoch + context.genesis().upgrade_notice_epochs},
+          .complete = complete,
+          .enrolled = context.state.roster.size(),
+          .reports = body[Section::kReports].size(),
+          .ready = ready.size(),
+          .quorum_is_ready = std::cmp_greater_equal(seats, Thresholds{next_committee.size()}.quorum())};
+}
+
+}  // namespace
+
+State state_after(const Context& context, const Block& block, const Judgement& judgement, const Bitmap& unlisted,
+                  Roster roster) {
+  const State& state = context.state;
+  State next{.epoch = state.epoch + 1,
+             .previous_block = block.header.hash(),
+             .closes_at = block.header.next_close,
+             .rules = state.rules,
+             .committee = next_committee_of(*context.network, state),
+             .roster = std::move(roster),
+             .former = state.former};
+  advance_roster(next, context, block.body, judgement, unlisted);
+  next.upgrade =
+      context.rules->upgrade_after(state.upgrade, signals_of(context, block.body, next.committee, judgement.complete));
+  if (next.upgrade && next.upgrade->starts == next.epoch) next.rules = std::exchange(next.upgrade, {})->version;
+  return next;
+}
+
+}  // namespace driftway
