@@ -46,9 +46,9 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit src/rule3 src/roster src/rule1 src/probe src/log
+  src/geo src/beacon src/audit src/rule3 src/roster src/past/rule1 src/probe src/log
   src/files src/client src/capi
-  src/format1 src/protocol src/store
+  src/past/format1 src/protocol src/past/format1_tools src/store
   src/study src/config src/explain web src/api
   src/node src/cli
   lab packaging)

@@ -25,7 +25,7 @@ the format. The two that do not are a founder's request and a possession proof, 
 | Convert the store in place | Signatures cover the old bytes, so a converted log could not be checked. |
 | Make today's log code a template over the format | Each later change to a live structure would have to be made for both, and could break old stores silently. |
 | Keep the old rule, to judge again | No network can still be on it. |
-| Frozen structures and their own checker, in `src/format1` | Chosen. It shares the codec, signatures, certificates, hash trees and the beacon, and the fixtures pin those. |
+| Frozen structures and their own checker, in `src/past/format1` | Chosen. It shares the codec, signatures, certificates, hash trees and the beacon, and the fixtures pin those. |
 
 None of the losers was built.
 

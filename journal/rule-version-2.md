@@ -4,7 +4,7 @@ Version 1 was released, so its epochs must recompute and its nodes must work bes
 
 | Question | Choice | What lost |
 |---|---|---|
-| Where version 1 lives | `src/rule1`, a copy of what has changed. It shares the schedule, the map and the estimates. | Switches in today's rule, which every reader would have to follow for ever. |
+| Where version 1 lives | `src/past/rule1`, a copy of what has changed. It shares the schedule, the map and the estimates. | Switches in today's rule, which every reader would have to follow for ever. |
 | Sealed things outside the judging | Members of `Rules`, whose defaults are today's | Tests of `state.rules` in `outcome.cc`. The simulator's stand-in rules would then have run the old ways. |
 | How a genesis names its rules | Its format byte, 2 or 3 | A trailing field, which the release refuses with no useful message. A notice of one epoch, which leaves three epochs on the old rule. |
 

@@ -6,7 +6,7 @@
 #include "files/whole_file.h"
 #include "lab/cluster/process.h"
 #include "lab/verloc/verloc.h"
-#include "rule1/rule1.h"
+#include "past/rule1/rule1.h"
 
 namespace driftway::arena {
 namespace {

@@ -6,16 +6,16 @@
 #include "api/remote_archive.h"
 #include "api/verdict_text.h"
 #include "base/quoted_text.h"
-#include "cli/format1_verdict.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
 #include "files/content.h"
 #include "files/whole_file.h"
-#include "format1/audit.h"
 #include "node/data_folder.h"
 #include "node/epoch_export.h"
 #include "node/inherit.h"
 #include "node/keeper_fetch.h"
+#include "past/format1/audit.h"
+#include "past/format1_tools/verdict_text.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {

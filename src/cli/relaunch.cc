@@ -8,10 +8,10 @@
 #include "config/node_files.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
-#include "format1/upgrade.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
-#include "protocol/format1_salvage.h"
+#include "past/format1/upgrade.h"
+#include "past/format1_tools/salvage.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {

@@ -4,8 +4,8 @@
 #include <filesystem>
 
 #include "config/config.h"
-#include "format1/network.h"
 #include "log/context.h"
+#include "past/format1/network.h"
 #include "roster/directory.h"
 
 namespace driftway {

@@ -1,6 +1,6 @@
 #include "log/rules.h"
 
-#include "rule1/rule1.h"
+#include "past/rule1/rule1.h"
 
 namespace driftway {
 

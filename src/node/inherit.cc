@@ -1,9 +1,9 @@
 #include "node/inherit.h"
 
-#include "format1/audit.h"
 #include "log/replay.h"
+#include "past/format1/audit.h"
+#include "past/format1_tools/salvage.h"
 #include "protocol/epoch/journal.h"
-#include "protocol/format1_salvage.h"
 #include "protocol/sync/predecessor.h"
 
 namespace driftway {

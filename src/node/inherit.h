@@ -1,8 +1,8 @@
 #pragma once
 
-#include "format1/network.h"
 #include "log/context.h"
 #include "log/earlier_logs.h"
+#include "past/format1/network.h"
 
 namespace driftway {
 

@@ -1,7 +1,7 @@
 #include "store/block_columns.h"
 
-#include "format1/structures.h"
 #include "log/block.h"
+#include "past/format1/structures.h"
 
 namespace driftway {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "files/whole_file.h"
-#include "format1/upgrade.h"
+#include "past/format1/upgrade.h"
 
 namespace driftway {
 namespace {

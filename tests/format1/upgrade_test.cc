@@ -1,8 +1,8 @@
-#include "format1/upgrade.h"
+#include "past/format1/upgrade.h"
 
 #include <gmock/gmock.h>
 
-#include "protocol/format1_salvage.h"
+#include "past/format1_tools/salvage.h"
 #include "study/state.h"
 #include "tests/format1/fixtures.h"
 

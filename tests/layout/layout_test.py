@@ -10,6 +10,18 @@ SOURCE = ROOT / "src"
 # The protocol's inputs and outputs, which its subfolders share with their parent.
 BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 
+# All that today's code knows of old rules and formats. Shorten this if you can, and think twice before adding to it.
+DOORS_TO_THE_PAST = {
+    "past/rule1": {"log/rules"},
+    "past/format1": {
+        *("cli/recompute", "cli/relaunch", "config/node_files", "node/inherit", "study/state"),  # Old files.
+        *("store/block_columns", "store/entries"),
+        *("protocol/common/messages", "protocol/sync/backfill", "protocol/sync/format1_fetch"),  # Inherited logs.
+        *("protocol/sync/predecessor", "protocol/sync/sync_server"),
+    },
+    "past/format1_tools": {"cli/recompute", "cli/relaunch", "node/inherit"},
+}
+
 
 def in_order(folder: Path) -> Iterator[Path]:
     script = (folder / "CMakeLists.txt").read_text()
@@ -34,6 +46,14 @@ class LayoutTest(unittest.TestCase):
             and not (header in BOUNDARY and file.is_relative_to(SOURCE / "protocol"))
         ]
         self.assertEqual(upward, [])
+
+    def test_the_past_is_reached_only_through_its_doors(self) -> None:
+        doors: dict[str, set[str]] = {}
+        for file in (each.relative_to(SOURCE) for each in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cc")]):
+            for folder in re.findall(r'^#include "(past/.*)/', (SOURCE / file).read_text(), re.M):
+                if not file.is_relative_to("past"):
+                    doors.setdefault(folder, set()).add(str(file.with_suffix("")))
+        self.assertEqual(doors, DOORS_TO_THE_PAST)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "geo/places.h"
-#include "rule1/rule1.h"
+#include "past/rule1/rule1.h"
 
 namespace driftway {
 namespace {

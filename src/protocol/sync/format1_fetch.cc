@@ -1,6 +1,6 @@
 #include "protocol/sync/format1_fetch.h"
 
-#include "format1/audit.h"
+#include "past/format1/audit.h"
 
 namespace driftway {
 namespace {

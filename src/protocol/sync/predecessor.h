@@ -1,7 +1,7 @@
 #pragma once
 
-#include "format1/network.h"
 #include "log/earlier_logs.h"
+#include "past/format1/network.h"
 
 namespace driftway {
 

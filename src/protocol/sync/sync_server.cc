@@ -1,7 +1,7 @@
 #include "protocol/sync/sync_server.h"
 
-#include "format1/audit.h"
 #include "log/replay.h"
+#include "past/format1/audit.h"
 
 namespace driftway {
 namespace {

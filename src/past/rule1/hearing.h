@@ -1,8 +1,8 @@
 // Step 6: what the rule makes of each relay, once it knows which cohorts to believe.
 #pragma once
 
-#include "rule1/charges.h"
-#include "rule1/locate.h"
+#include "past/rule1/charges.h"
+#include "past/rule1/locate.h"
 
 namespace driftway::scoring::rule1 {
 

@@ -1,7 +1,7 @@
-#include "protocol/format1_salvage.h"
+#include "past/format1_tools/salvage.h"
 
-#include "format1/audit.h"
-#include "format1/upgrade.h"
+#include "past/format1/audit.h"
+#include "past/format1/upgrade.h"
 
 namespace driftway::format1 {
 namespace {

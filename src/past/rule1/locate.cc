@@ -1,4 +1,4 @@
-#include "rule1/locate.h"
+#include "past/rule1/locate.h"
 
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>

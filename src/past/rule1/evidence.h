@@ -10,7 +10,7 @@
 #include "audit/audit.h"
 #include "audit/rivals.h"
 #include "audit/towns.h"
-#include "rule1/constants.h"
+#include "past/rule1/constants.h"
 
 namespace driftway::scoring::rule1 {
 

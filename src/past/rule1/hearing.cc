@@ -1,9 +1,9 @@
-#include "rule1/hearing.h"
+#include "past/rule1/hearing.h"
 
 #include <algorithm>
 
 #include "geo/zone_map.h"
-#include "rule1/veto.h"
+#include "past/rule1/veto.h"
 
 namespace driftway::scoring::rule1 {
 namespace {

@@ -1,4 +1,4 @@
-#include "rule1/rule1.h"
+#include "past/rule1/rule1.h"
 
 namespace driftway::scoring::rule1 {
 

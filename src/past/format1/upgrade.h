@@ -1,7 +1,7 @@
 // What of format 1 lives on, in today's structures. Only these functions know both.
 #pragma once
 
-#include "format1/structures.h"
+#include "past/format1/structures.h"
 
 namespace driftway::format1 {
 

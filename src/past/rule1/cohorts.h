@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "rule1/evidence.h"
+#include "past/rule1/evidence.h"
 
 namespace driftway::scoring::rule1 {
 

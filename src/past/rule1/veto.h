@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "rule1/cohorts.h"
+#include "past/rule1/cohorts.h"
 
 namespace driftway::scoring::rule1 {
 

@@ -1,10 +1,10 @@
-#include "cli/format1_verdict.h"
+#include "past/format1_tools/verdict_text.h"
 
 #include <fmt/ranges.h>
 
 #include "files/csv_writer.h"
-#include "format1/structures.h"
 #include "http/json.h"
+#include "past/format1/structures.h"
 
 namespace driftway::format1 {
 namespace {

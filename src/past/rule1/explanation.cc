@@ -2,8 +2,8 @@
 #include <memory>
 
 #include "audit/by_town.h"
-#include "rule1/judge.h"
-#include "rule1/rule1.h"
+#include "past/rule1/judge.h"
+#include "past/rule1/rule1.h"
 
 namespace driftway::scoring::rule1 {
 namespace {

@@ -1,4 +1,4 @@
-#include "rule1/cohorts.h"
+#include "past/rule1/cohorts.h"
 
 #include <algorithm>
 #include <limits>

@@ -1,4 +1,4 @@
-#include "rule1/charges.h"
+#include "past/rule1/charges.h"
 
 #include <algorithm>
 #include <tuple>

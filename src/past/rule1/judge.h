@@ -1,7 +1,7 @@
 // The parts of `judge` that an explanation shares.
 #pragma once
 
-#include "rule1/hearing.h"
+#include "past/rule1/hearing.h"
 
 namespace driftway::scoring::rule1 {
 

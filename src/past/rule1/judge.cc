@@ -1,12 +1,12 @@
 // The verdict: a hearing of this epoch's times (hearing.h), and then what it does to each relay's standing.
-#include "rule1/judge.h"
+#include "past/rule1/judge.h"
 
 #include <algorithm>
 #include <limits>
 
 #include "audit/by_town.h"
 #include "base/parallel.h"
-#include "rule1/rule1.h"
+#include "past/rule1/rule1.h"
 
 namespace driftway::scoring::rule1 {
 namespace {

@@ -1,7 +1,7 @@
 // The rules of format 1's log that need no schedule or verdict: who signs, and who is in the roster.
 #pragma once
 
-#include "format1/structures.h"
+#include "past/format1/structures.h"
 
 namespace driftway::format1 {
 

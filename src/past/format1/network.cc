@@ -1,4 +1,4 @@
-#include "format1/network.h"
+#include "past/format1/network.h"
 
 namespace driftway::format1 {
 namespace {

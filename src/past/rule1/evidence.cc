@@ -1,4 +1,4 @@
-#include "rule1/evidence.h"
+#include "past/rule1/evidence.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 #include "audit/quantile.h"
 #include "base/parallel.h"
 #include "geo/zone_map.h"
-#include "rule1/cut_off.h"
+#include "past/rule1/cut_off.h"
 
 namespace driftway::scoring::rule1 {
 namespace {

@@ -1,4 +1,4 @@
-#include "rule1/veto.h"
+#include "past/rule1/veto.h"
 
 #include "base/parallel.h"
 

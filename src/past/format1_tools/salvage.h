@@ -1,6 +1,6 @@
 #pragma once
 
-#include "format1/network.h"
+#include "past/format1/network.h"
 #include "protocol/relaunch.h"
 
 namespace driftway::format1 {

@@ -1,4 +1,4 @@
-#include "format1/audit.h"
+#include "past/format1/audit.h"
 
 namespace driftway::format1 {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "audit/locate.h"
-#include "rule1/evidence.h"
+#include "past/rule1/evidence.h"
 
 namespace driftway::scoring::rule1 {
 

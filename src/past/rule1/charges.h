@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "rule1/dissent.h"
+#include "past/rule1/dissent.h"
 
 namespace driftway::scoring::rule1 {
 

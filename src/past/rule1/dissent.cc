@@ -1,4 +1,4 @@
-#include "rule1/dissent.h"
+#include "past/rule1/dissent.h"
 
 #include <algorithm>
 #include <set>

@@ -1,4 +1,4 @@
-#include "format1/upgrade.h"
+#include "past/format1/upgrade.h"
 
 #include <set>
 

@@ -1,8 +1,8 @@
-#include "rule1/cut_off.h"
+#include "past/rule1/cut_off.h"
 
 #include "audit/quantile.h"
 #include "base/parallel.h"
-#include "rule1/constants.h"
+#include "past/rule1/constants.h"
 
 namespace driftway::scoring::rule1 {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <functional>
 
-#include "format1/network.h"
 #include "log/earlier_logs.h"
 #include "log/term.h"
+#include "past/format1/network.h"
 
 namespace driftway::format1 {
 

@@ -1,0 +1,1 @@
+driftway_library(format1_tools driftway_files driftway_http driftway_protocol)
