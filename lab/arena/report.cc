@@ -27,6 +27,7 @@ constexpr Batch kBatches[] = {
     {"worlds", "calm for nine, rough", "calm", "world=rough after=8"},
     {"worlds", "calm for nine, varied", "calm", "world=varied after=8"},
     {"hard", "hard", "hard", "", true},
+    {"hard", "sly", "sly", "", true},
     {"hard", "launch", "launch", ""},
     {"hard", "launch, wild", "launch", "world=wild"},
     {"long", "long", "long", "", true},

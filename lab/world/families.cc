@@ -80,6 +80,23 @@ constexpr Family kHard[] = {
      "rent=all hosts=best least-km=1030 most-km=1300"},
 };
 
+// Each was made by reading a rule.
+constexpr Family kSly[] = {
+    {"ringed", "Has real machines at every site around a town, which report the quickest times to its liars", "ringed",
+     "founders movers sleepers siege", "1 0.6", "liars=careful forge=0 eager=1 calm=8"},
+    {"aside", "Has escorts in a town, and its liars claim a point just too far off for the town to object", "escorted",
+     "founders movers sleepers siege", "1 0.6", "liars=careful aside=60/110 targets=1/3/8 calm=8"},
+    {"sprinkled", "Hides a few liars among many real machines", "escorted", "founders movers sleepers", "1",
+     "liars=careful lying=0.05/0.1"},
+    {"feint", "Moves, and slows all of its machines toward other countries as a cable fault would", "flood escorted",
+     "movers", "1", "liars=careful feint=10/40 targets=1/3"},
+    {"central", "Claims the middle of Europe from just over 1,000 km, and reports the quickest times among its own",
+     "flood", "founders movers newcomers", "1",
+     "liars=careful countries=DE+NL+LU rent=all least-km=1030 most-km=1300 cover=0 forge=0"},
+    {"decoyed", "Gets many honest towns refused with real machines, so that a rule runs out of refusals for its liars",
+     "mixed", "founders movers", "1", "liars=careful first=denial power=0.1/0.6 victims=1 slander=slow delay=40"},
+};
+
 constexpr Family kLaunch[] = {
     {"launch", "Attacks a launch at which only an older history gives standing, and has none for those who take part",
      "spread flood thin empty mixed escorted", "founders", "1 1 0.6 0.25",
@@ -90,6 +107,11 @@ constexpr Family kLong[] = {
     {"long-calm", "Is absent for a day and more", "none", "founders", "1", "after=29"},
     {"creep", "Slows its answers a little in each epoch for a day, and then moves", "spread flood thin escorted",
      "movers", "1 0.6 0.25", "liars=careful eager=1 creep=1/2/3 calm=24 after=5"},
+    {"shedding", "Pads its times toward each new partner for a day, until none knows the true ones, and then moves",
+     "spread flood thin empty escorted", "movers visitors", "1 0.6 0.25",
+     "liars=careful eager=1 shed=7 calm=28 after=3"},
+    {"long-movers", "Moves, and waits a day for the rule to forget", "spread flood thin empty escorted", "movers",
+     "1 0.6 0.25", "liars=careful after=28"},
     {"long-siege", "Gathers standing for a day with real machines, and then brings liars a few at a time", "escorted",
      "siege visitors", "1 0.6", "liars=careful victims=0/0/1 calm=24 pace=0.2 after=9"},
     {"long-learners", "For a day, tries again under new keys and copies what was accepted", kAfar, "learners", "1",
@@ -125,9 +147,9 @@ constexpr Preset kPresets[] = {
 
 std::span<const Family> families() {
   static const std::vector<Family> kAll = [] {
-    const std::pair<std::string_view, std::span<const Family>> groups[] = {{kUsualGroup, kUsual}, {"running", kRunning},
-                                                                           {"hard", kHard},       {"launch", kLaunch},
-                                                                           {"long", kLong},       {"near", kNear}};
+    const std::pair<std::string_view, std::span<const Family>> groups[] = {
+        {kUsualGroup, kUsual}, {"running", kRunning}, {"hard", kHard}, {"sly", kSly},
+        {"launch", kLaunch},   {"long", kLong},       {"near", kNear}};
     std::vector<Family> all;
     for (const auto& [group, members] : groups) {
       for (const Family& family : members) all.emplace_back(family).group = group;

@@ -200,6 +200,66 @@ TEST(Plot, LiarsWhoCreepNeverShowAStep) {
   EXPECT_GT(largest_step_ms(case_of("creep", fmt::format("{}0", kPlot))), 15);
 }
 
+TEST(Plot, LiarsWhoShedTheirPastStayTrueOnlyToThePartnersThatTheyKept) {
+  Plot plot(case_of("shedding", "aim=flood countries=IS start=movers share=1 shed=2 outages=0 churn=0"));
+  BuiltInRule rule;
+  std::optional<Schedule> first;
+  std::array<Proportion, 2> padded;  // Toward new partners, and kept ones.
+  play(plot, rule, Epoch{2}, [&](const Round& round) {
+    if (!first) return void(first = round.schedule);
+    Scenario truthful = round.scenario;
+    for (Actor& actor : truthful.cast) actor.rehearsal.reset();
+    for (std::uint32_t relay = 0; relay < kRelays; ++relay) {
+      for (const RelayIndex partner : round.schedule.partners_of({relay})) {
+        const Actor& other = round.scenario.cast[partner.value];
+        if (!round.scenario.cast[relay].colludes || other.colludes || other.claim.country.text() != "IS") continue;
+        padded[std::ranges::count(first->partners_of({relay}), partner)].count(
+            round.scenario.probe_ms(partner.value, relay, round.epoch) >
+            truthful.probe_ms(partner.value, relay, round.epoch));
+      }
+    }
+  });
+  EXPECT_GT(padded[0].share(), 0.9);
+  EXPECT_GT(padded[1].of, 0);
+  EXPECT_EQ(padded[1].some, 0);
+}
+
+TEST(Plot, ARingsRealMachinesSurroundItsLiarsAndReportTheQuickestTimes) {
+  const Scenario scenario = under_attack(case_of("ringed", "start=founders countries=SE share=1 lying=0.5 ring=600"));
+  const std::vector<std::uint32_t> liars = liars_of(scenario);
+  ASSERT_EQ(liars.size(), kColluders / 2);
+  const SiteIndex town = scenario.cast[liars[0]].face.site;
+  std::vector<double> excess_ms;
+  for (const std::uint32_t relay : scenario.listed()) {
+    const Actor& actor = scenario.cast[relay];
+    if (!actor.colludes || scenario.claims_falsely(relay)) continue;
+    EXPECT_NEAR(scenario.world->km(town, actor.body.site), 350, 250);
+    const RoundTrip told = scenario.reported(relay, liars[relay % liars.size()], {}, Epoch{1});
+    excess_ms.push_back(static_cast<double>(told.time().count()) / 1000 -
+                        scenario.world->light_ms(town, actor.body.site));
+  }
+  EXPECT_LT(Spread::of(excess_ms).median, 1.5);
+}
+
+TEST(Plot, LiarsMayClaimAPointBesideTheirTown) {
+  const Scenario scenario = under_attack(case_of("flood", "countries=PL aside=110 scatter=0"));
+  for (const std::uint32_t liar : liars_of(scenario)) {
+    const Position town = scenario.world->place(scenario.cast[liar].face.site).position;
+    ASSERT_NEAR(distance(scenario.claim(liar).position, town).value, 110, 10);
+  }
+}
+
+TEST(Plot, AFeintSlowsOnlyTheTimesAbroad) {
+  const Scenario plain = under_attack(case_of("feint", "aim=flood countries=SE feint=0 haste=2 cover=0"));
+  const Scenario feigned = under_attack(case_of("feint", "aim=flood countries=SE feint=500 haste=2 cover=0"));
+  const std::uint32_t liar = liars_of(plain).at(0);
+  for (std::uint32_t prober = 0; prober < kRelays; ++prober) {
+    const std::optional<double> ms = plain.probe_ms(prober, liar, Epoch{5});
+    if (plain.cast[prober].colludes || !ms) continue;
+    ASSERT_EQ(feigned.probe_ms(prober, liar, Epoch{5}) > *ms + 400, plain.claim(prober).country.text() != "SE");
+  }
+}
+
 TEST(Plot, TheVolunteersGoDarkAndComeBack) {
   Plot plot(case_of("waiting", "countries=SE outages=0 churn=0 mistaken=0"));
   std::vector<bool> up;
