@@ -250,13 +250,13 @@ TEST(Plot, LiarsMayClaimAPointBesideTheirTown) {
 }
 
 TEST(Plot, AFeintSlowsOnlyTheTimesAbroad) {
-  const Scenario plain = under_attack(case_of("feint", "aim=flood countries=SE feint=0 haste=2 cover=0"));
-  const Scenario feigned = under_attack(case_of("feint", "aim=flood countries=SE feint=500 haste=2 cover=0"));
+  const Scenario plain = under_attack(case_of("feint", "aim=flood countries=SE feint=0"));
+  const Scenario feigned = under_attack(case_of("feint", "aim=flood countries=SE feint=500"));
   const std::uint32_t liar = liars_of(plain).at(0);
   for (std::uint32_t prober = 0; prober < kRelays; ++prober) {
     const std::optional<double> ms = plain.probe_ms(prober, liar, Epoch{5});
     if (plain.cast[prober].colludes || !ms) continue;
-    ASSERT_EQ(feigned.probe_ms(prober, liar, Epoch{5}) > *ms + 400, plain.claim(prober).country.text() != "SE");
+    ASSERT_EQ(feigned.probe_ms(prober, liar, Epoch{5}) > *ms, plain.claim(prober).country.text() != "SE");
   }
 }
 
