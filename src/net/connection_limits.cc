@@ -1,7 +1,6 @@
 #include "net/connection_limits.h"
 
 #include "base/loopback.h"
-#include "base/provider.h"
 
 namespace driftway {
 namespace {
@@ -11,11 +10,6 @@ constexpr std::size_t kProviderShare = 4;  // Times what is free: one provider a
 }  // namespace
 
 bool ConnectionLimits::exempts(const IpAddress& ip) const { return exempts_loopback && is_loopback(ip); }
-
-IpAddress source_of(IpAddress ip) {
-  if (auto* ipv6 = std::get_if<Ipv6>(&ip)) std::fill(ipv6->bytes.begin() + 8, ipv6->bytes.end(), 0);
-  return ip;
-}
 
 std::optional<ConnectionCensus::Ticket> ConnectionCensus::admit(const IpAddress& remote) {
   const IpAddress source = source_of(remote);

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/address.h"
+#include "base/provider.h"
 
 namespace driftway {
 
@@ -19,8 +19,6 @@ struct ConnectionLimits {
 
   bool exempts(const IpAddress& ip) const;
 };
-
-IpAddress source_of(IpAddress ip);  // All of an IPv6 /64 is one source.
 
 // Holds a listener to its limits. For one thread.
 class ConnectionCensus {

@@ -1,5 +1,4 @@
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -221,14 +220,23 @@ TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsSentThen) {
   EXPECT_EQ(late.block->header.reports, 0);
 }
 
-TEST(Cutoff, OneFastClockBesideFFalseListsEmptiesNoEpoch) {
+void expect_no_epoch_to_be_emptied_by_one_clock(Time error, Host slow_disks) {
   Scene scene(five_and_two_colluders(), {{Trick::kFalseLists}});
   scene.run_epochs(1);
-  scene.faults.step_clock(scene.node(4), kYear, kUntilHealed);
+  for (Host host = 0; host < slow_disks; ++host) scene.node(host).extra_sync_time = Seconds{2};
+  scene.faults.step_clock(scene.node(4), error, kUntilHealed);
   for (int epoch = 0; epoch < 12; ++epoch) {
     scene.run_epochs(1);
     ASSERT_EQ(scene.simulation.reference.open().closes_at(), (scene.open_epoch().value + 1) * Seconds{240});
   }
+}
+
+TEST(Cutoff, OneFastClockBesideFFalseListsEmptiesNoEpoch) { expect_no_epoch_to_be_emptied_by_one_clock(kYear, 0); }
+
+// It lists last, so its list gets into a block only if two others are held up.
+TEST(Cutoff, OneSlowClockBesideFFalseListsEmptiesNoEpoch) {
+  expect_no_epoch_to_be_emptied_by_one_clock(-kYear, 2);
+  expect_no_epoch_to_be_emptied_by_one_clock(Seconds{-140}, 2);
 }
 
 TEST(Cutoff, ClocksThatAllStepBackForAWhileCostNoEpoch) {
@@ -265,13 +273,26 @@ TEST(Cutoff, ClocksThatAllStepForwardForAWhileCostNoEpoch) {
   EXPECT_TRUE(scene.record({2}).statement->complete);
 }
 
-TEST(Cutoff, ClocksThatAllStepForwardForMinutesCostNoEpoch) {
-  Scene scene(seven_nodes());
-  scene.run_epochs(2);
-  scene.run_to_close(Seconds{-200});
-  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kYear, Seconds{150});
-  scene.run_epochs(1);
-  KNOWN_BUG("wrong-clocks-empty-an-epoch", scene.record({2}).statement->complete);
+// A limit. The nodes see the same in both worlds, and in the first the epoch is really overdue.
+TEST(Cutoff, ClocksThatAllStepForwardForMinutesCostTheEpochAsSlowOnesDoWhenPutRight) {
+  constexpr Seconds kStep{960};
+  for (const bool were_slow : {true, false}) {
+    Scene scene(seven_nodes());
+    const Time lag = were_slow ? Time{kStep} : Time{};
+    for (Machine& node : scene.simulation.machines) node.clock_error = -lag;
+    scene.simulation.disturb(kUntilHealed);
+    ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() == Epoch{2}; }, 2 * kStep));
+    scene.run_to_close(lag - Seconds{200});
+    const Time stepped_at = scene.simulation.timeline.now();
+    for (Machine& node : scene.simulation.machines) {
+      scene.faults.step_clock(node, kStep, were_slow ? kUntilHealed : Seconds{150});
+    }
+    scene.run_epochs(1);
+    EXPECT_FALSE(scene.record({2}).statement->complete);
+    EXPECT_LT(scene.record({2}).sealed_at, stepped_at + kTimeToHeal);
+    scene.simulation.run_for(4 * scene.simulation.shape.epoch_length);
+    EXPECT_TRUE(scene.last_sealed().statement->complete);
+  }
 }
 
 TEST(Cutoff, AClockThatStepsForwardLateInTheWindowKeepsTheSamples) {

@@ -64,8 +64,22 @@ void Cutoff::advance() {
       *overdue_since_);
 }
 
+// The steady clock says that the close is about due, and so does the wall clock of some honest seat. Neither would if
+// the close were being given up.
+bool Cutoff::is_due_by_other_clocks() const {
+  const Epoch epoch = context_.epoch();
+  const auto reaches_it = [epoch](const Progress& theirs) {
+    return theirs.epoch == epoch && !theirs.close_is_out_of_reach;
+  };
+  return std::chrono::abs(outbox_.now.steady - latest_close_) < outbox_.timeouts.grace &&
+         peers_.seats_that_say(reaches_it, {}).count() >= context_.thresholds.one_honest();
+}
+
 WallTime Cutoff::time_to_state() const {
-  return clock_is_fast_ ? std::min(outbox_.now.wall, context_.state.closes_at) : outbox_.now.wall;
+  const WallTime close = context_.state.closes_at;
+  const WallTime now = outbox_.now.wall;
+  const bool clock_is_slow = now + outbox_.timeouts.grace < close && is_due_by_other_clocks();
+  return clock_is_slow || (clock_is_fast_ && now > close) ? close : now;
 }
 
 SteadyTime Cutoff::expected_close() const { return std::min(announced_close(), latest_close_); }

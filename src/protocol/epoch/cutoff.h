@@ -46,6 +46,7 @@ class Cutoff {
   Milliseconds reach() const;
   bool is_too_far() const;
   bool is_given_up() const;
+  bool is_due_by_other_clocks() const;
   bool others_have_listed() const;
   bool quorum_would_close() const;
 

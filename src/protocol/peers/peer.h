@@ -16,7 +16,10 @@ using PeerName = std::variant<Endpoint, PublicKey>;
 // One link, and what is known of the node at its far end.
 struct Peer {
   bool dialled = false;
-  IpAddress provider;  // The block of addresses from which it dialled.
+  IpAddress from;  // If it dialled.
+  // Drawn in secret for the provider and the source that it dialled from. See room.cc.
+  std::uint64_t providers_lot = 0;
+  std::uint64_t sources_lot = 0;
   // Who is at the far end. Only Handshake decides these two.
   Bitmap seats;
   std::set<Endpoint> endpoints;  // At which it is known to listen.

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "base/provider.h"
 #include "protocol/peers/room.h"
 
 namespace driftway {
@@ -33,6 +32,8 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   roll_call_.forget();
   handshake_.enter();
   go_betweens_.enter();
+  lottery_ = outbox_.random.digest();
+  for (auto& [link, peer] : peers_) draw_lots(peer, lottery_);
   assign_places(peers_, overlay_.roles().is_member());
   maintain_at_ = {};
 }
@@ -57,7 +58,7 @@ void Peers::link_to_members() {
 void Peers::on_opened(const LinkOpened& opened) {
   const SteadyTime now = outbox_.now.steady;
   Peer& peer = peers_[opened.link] = {.dialled = opened.dialled.has_value(),
-                                      .provider = provider_of(opened.from),
+                                      .from = opened.from,
                                       .overlay = opened.dialled && overlay_endpoints_.contains(*opened.dialled),
                                       .via = opened.dialled,
                                       .heard_at = now,
@@ -66,6 +67,7 @@ void Peers::on_opened(const LinkOpened& opened) {
   handshake_.greet(opened.link, peer);
   if (opened.dialled) return dialler_.on_opened(*opened.dialled);
   serving_.admit(peer, now);
+  draw_lots(peer, lottery_);
   if (const std::optional<LinkId> surplus = surplus_handshake(peers_)) close(*surplus);
 }
 

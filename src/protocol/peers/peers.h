@@ -99,6 +99,7 @@ class Peers {
   std::map<Generation, std::vector<Contact>> sought_;
   std::vector<Contact> member_shortcuts_;
   Claim canvassed_;
+  Digest lottery_ = outbox_.random.digest();  // For this epoch.
   std::set<PeerName> let_us_down_;
   Progress own_;
   Progress furthest_;  // That any peer has ever claimed.

@@ -6,7 +6,6 @@
 #include "protocol/sync/format1_fetch.h"
 #include "protocol/sync/ration.h"
 #include "tests/roster/founders.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -129,13 +128,53 @@ TEST_F(PeersTest, AKeylessCrowdThatCameFirstDoesNotKeepOutANodeOfAnotherProvider
   EXPECT_TRUE(peers.all().contains({kHonest}));
 }
 
-// There is nothing to tell it from the crowd.
-TEST_F(PeersTest, AKeylessCrowdFromManyProvidersPushesOutALaterNodeWithoutRelays) {
-  constexpr std::uint64_t kHonest = 200;
-  for (std::uint64_t guest = 0; guest < 3'000; ++guest) {
-    dial_in({guest}, {}, {}, Ipv4{{10, static_cast<std::uint8_t>(guest == kHonest ? 255 : guest % 200), 0, 1}});
+// Each trial stands for one of the 64 nodes that a node without relays may draw.
+class FloodTest : public PeersTest {
+ protected:
+  static constexpr Ipv4 kHonest{{10, 0, 255, 255}};
+
+  int nodes_that_keep_the_honest(const std::function<Ipv4(std::uint16_t)>& address_of_dial, bool finishes = true) {
+    const auto dial = [&](const Ipv4& from) {
+      const LinkId link{++links_used};
+      finishes ? dial_in(link, {}, {}, from) : peers.on_opened({.link = link, .from = from});
+      return link;
+    };
+    int keeping = 0;
+    for (int node = 0; node < 64; ++node) {
+      peers.enter(context);
+      close_all();
+      std::uint16_t dials = 0;
+      while (dials < 300) dial(address_of_dial(dials++));
+      const LinkId honest = dial(kHonest);
+      while (dials < 800 && peers.all().contains(honest)) dial(address_of_dial(dials++));
+      keeping += peers.all().contains(honest) ? 1 : 0;
+      outbox.end();
+    }
+    return keeping;
   }
-  KNOWN_BUG("connection-flood-keeps-guests-out", peers.all().contains({kHonest}));
+
+  static Ipv4 at_provider(int number) {
+    return {{static_cast<std::uint8_t>(11 + number / 256), static_cast<std::uint8_t>(number), 0, 1}};
+  }
+};
+
+// 32 guests stay by lot, so about a third of the nodes keep it.
+TEST_F(FloodTest, FromManyProvidersLeavesANodeWithoutRelaysItsNeighbours) {
+  EXPECT_GE(nodes_that_keep_the_honest([](std::uint16_t dial) { return at_provider(dial % 100); }), kNeighbours);
+}
+
+TEST_F(FloodTest, FromItsOwnProviderLeavesANodeWithoutRelaysItsNeighbours) {
+  const auto next_door = [](std::uint16_t dial) { return Ipv4{{10, 0, 0, static_cast<std::uint8_t>(dial % 100)}}; };
+  EXPECT_GE(nodes_that_keep_the_honest(next_door), kNeighbours);
+}
+
+TEST_F(FloodTest, OfHandshakesFromManyProvidersDoesNotCutAllOthersShort) {
+  EXPECT_GE(nodes_that_keep_the_honest([](std::uint16_t dial) { return at_provider(dial % 400); }, false), kNeighbours);
+}
+
+// A limit: each of the flood's dials is just like the honest one, so none can be kept more often than the others.
+TEST_F(FloodTest, WithEverNewProvidersLeavesANodeWithoutRelaysOnlyItsShare) {
+  EXPECT_LT(nodes_that_keep_the_honest(at_provider), 12);
 }
 
 TEST_F(PeersTest, ACrowdThatNeverGreetsDoesNotCutShortTheHandshakeOfAnotherProvider) {
