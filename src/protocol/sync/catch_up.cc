@@ -85,7 +85,8 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   if (!state_sync_) return nullptr;
   state_sync_->advance();
   std::shared_ptr<const Context> destination = state_sync_->destination();
-  if (!destination) return nullptr;
+  // An epoch that has just been sealed is left first, or the skip would seem to hide what its block showed.
+  if (!destination || head.epoch != open.context().epoch()) return nullptr;
   state_sync_.reset();
   if (destination->epoch() <= head.epoch) return nullptr;
   if (local_.settings.archive) {
