@@ -3,7 +3,7 @@
 namespace driftway::sim {
 namespace {
 
-constexpr Time kBetweenLooks{250};
+constexpr Time kBetweenSamples{250};
 constexpr Seconds kOldestWord{90};  // A minute, and what a link may hold it up for.
 constexpr Seconds kWordInTransit{5};
 
@@ -11,11 +11,11 @@ constexpr Seconds kWordInTransit{5};
 
 LatestWatch::LatestWatch(Timeline& timeline, const ReferenceLog& reference, const std::deque<Machine>& machines)
     : timeline_(timeline), reference_(reference), machines_(machines) {
-  timeline_.after(kBetweenLooks, [this] { look(); });
+  timeline_.after(kBetweenSamples, [this] { look(); });
 }
 
 void LatestWatch::look() {
-  timeline_.after(kBetweenLooks, [this] { look(); });
+  timeline_.after(kBetweenSamples, [this] { look(); });
   for (const Machine& machine : machines_) {
     Sightings& seen = seen_[machine.host];
     const Epoch before = std::exchange(seen.open, machine.head().epoch);
