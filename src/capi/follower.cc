@@ -41,16 +41,21 @@ client::Follower& running(driftway_follower* handle) {
   return handle->follower;
 }
 
+// Absolute, so that the thread finds it even if the program moves to another folder.
+std::filesystem::path path_of(std::string_view text) {
+  require(!text.contains("://"), "it takes a file, and not a URL");
+  return std::filesystem::absolute(text);
+}
+
 client::SessionOptions session_of(std::span<const driftway_setting> settings, driftway_download download, void* user) {
   client::SessionOptions options;
   std::string proxy;
   Seconds patience = kDefaultSourcePatience;
-  // The thread must find the files even if the program moves to another folder.
   for_each_setting(settings, [&](std::string_view name, std::string_view value) {
     if (name == "checkpoint") {
-      options.checkpoint = std::filesystem::absolute(value);
+      options.checkpoint = path_of(value);
     } else if (name == "state") {
-      options.state = std::filesystem::absolute(value);
+      options.state = path_of(value);
     } else if (name == "no_state") {
       options.keeps_default_state = !client::flag_value(value);
     } else if (name == "from") {

@@ -19,6 +19,7 @@ struct FetchOptions {
 };
 
 Listing fetch_once(const FetchOptions& options) {
+  const client::Filter filter = options.list.filter();  // A mistake in it needs no download to show.
   const SystemClock clock;
   client::Session session(options.session, clock);
   std::shared_ptr<const client::Snapshot> snapshot;
@@ -29,7 +30,7 @@ Listing fetch_once(const FetchOptions& options) {
     throw;
   }
   session.next_refresh();
-  return options.list.list(*snapshot, clock.now().wall);
+  return options.list.list(*snapshot, filter, clock.now().wall);
 }
 
 // Whatever goes wrong, neither the file of an earlier run nor an empty output may be left to stand for a list.
@@ -64,7 +65,6 @@ void run_fetch(FetchOptions options) {
     if (options.list.tor.hop && !is_torrc && options.list.consensus.empty()) {
       throw Error("--hop needs --format torrc or --consensus");
     }
-    options.list.filter();  // A mistake in it needs no download to show.
     if (options.follow) {
       file.follow(options.session);
     } else if (const Listing listing = fetch_once(options); options.out.empty()) {
@@ -180,6 +180,11 @@ void add_fetch_command(CLI::App& program) {
   add_filter_options(fetch, options->list);
   add_tor_options(fetch, options->list);
   add_output_options(fetch, *options);
+  for (CLI::Option* option : fetch.get_options([](CLI::Option* each) { return each->get_type_name() == "FILE"; })) {
+    option->check([](const std::string& path) {
+      return path.contains("://") && !path.starts_with("--") ? "it takes a file, and not a URL" : "";
+    });
+  }
   fetch.callback([options] { run_fetch(*options); });
 }
 

@@ -22,7 +22,7 @@ SteadyTime steady_now() { return SystemClock().now().steady; }
 // In a process group of its own, so that all of it can be ended, and with the signals of a fresh process.
 int spawn_shell(pid_t& child, std::string command, const Hook::Variables& variables) {
   std::vector<std::string> added;
-  for (const auto& [name, value] : variables) added.push_back(name + "=" + value);
+  for (const auto& [name, value] : variables) added.push_back(fmt::format("{}={}", name, value));
   std::vector<char*> environment;
   for (char** each = environ; *each != nullptr; ++each) {
     if (!variables.contains(std::string(*each, std::strcspn(*each, "=")))) environment.push_back(*each);
@@ -38,10 +38,14 @@ int spawn_shell(pid_t& child, std::string command, const Hook::Variables& variab
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);  // libcurl's sockets would stay open in it.
   std::string shell = "/bin/sh";
   std::string option = "-c";
   const std::array<char*, 4> words{shell.data(), option.data(), command.data(), nullptr};
-  const int error = posix_spawn(&child, shell.c_str(), nullptr, &attributes, words.data(), environment.data());
+  const int error = posix_spawn(&child, shell.c_str(), &actions, &attributes, words.data(), environment.data());
+  posix_spawn_file_actions_destroy(&actions);
   posix_spawnattr_destroy(&attributes);
   return error;
 }

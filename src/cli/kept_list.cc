@@ -16,10 +16,10 @@ namespace {
 constexpr Milliseconds kBetweenLooksAtList{250};
 constexpr Seconds kBetweenTriesToList{10};
 
-// Changes when the file is written, replaced or removed.
+// Changes when a plain file is written, replaced or removed.
 std::array<std::int64_t, 4> stamp_of_file(const std::filesystem::path& path) {
   struct stat status{};
-  stat(path.c_str(), &status);
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
   return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
@@ -70,11 +70,17 @@ void KeptList::announce(const Listing& listing) {
 void KeptList::follow(client::SessionOptions session) {
   const sigset_t ending = hold_ending_signals();
   log_to_standard_error();  // So that a log which nobody reads cannot keep the list from expiring.
+  auto groups_read = stamp_of_file(options_.groups);
+  client::Filter filter = options_.filter();
   const SystemClock clock;
   client::Follower follower(std::move(session), clock);
   const auto latest = [&] {
     try {
-      return options_.list(*follower.snapshot(), clock.now().wall);
+      if (const auto groups = stamp_of_file(options_.groups); groups != groups_read) {
+        filter = options_.filter();
+        groups_read = groups;
+      }
+      return options_.list(*follower.snapshot(), filter, clock.now().wall);
     } catch (const std::exception& cause) {
       tell("{} allows no relay: {}", path_.string(), cause.what());
       return options_.refusal(cause.what());

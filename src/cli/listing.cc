@@ -108,9 +108,8 @@ client::Filter ListOptions::filter() const {
   return parsed;
 }
 
-Listing ListOptions::list(const client::Snapshot& snapshot, WallTime now) const {
+Listing ListOptions::list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const {
   const Verdict& whole = snapshot.verdict;
-  const client::Filter parsed = filter();
   client::Choice choice(whole, parsed, client::Spelling::kOption);
   TorConsensus joined;
   Routers routers;

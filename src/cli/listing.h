@@ -22,9 +22,9 @@ struct ListOptions {
 
   client::Filter filter() const;  // Reads the groups. Throws Error, naming the option.
 
-  // Reads the groups and the consensus afresh, and tells what the filters removed and what the rest stand on. Throws
-  // Error, and so also if there are too few relays.
-  Listing list(const client::Snapshot& snapshot, WallTime now) const;
+  // Reads the consensus afresh, and tells what the filters removed and what the rest stand on. Throws Error, and so
+  // also if there are too few relays.
+  Listing list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const;
   Listing refusal(std::string cause) const;  // It lists only relays that do not exist.
 };
 

@@ -142,12 +142,12 @@ bool ClientFiles::add_mirrors_of_other_states(Client& client) const {
   return is_any_new;
 }
 
-void ClientFiles::save(Client& client, WallTime now) {
+void ClientFiles::save(Client& client, WallTime now, const std::stop_token& stop) {
   if (state_.empty() && !is_default_) return;
   const auto update = [&] {
     if (state_.empty()) throw Error("HOME is not set");
     fs::create_directories(fs::absolute(state_).parent_path());
-    const UpdateLock lock(state_);
+    const UpdateLock lock(state_, stop);
     resume(client, now);
     if (client.statement() == nullptr) return;
     if (!doubt_.empty()) require_current(client, now, doubt_);

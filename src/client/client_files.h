@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <stop_token>
 
 #include "client/client.h"
 
@@ -34,7 +35,7 @@ class ClientFiles {
   // Brings `client` up to what other runs have saved meanwhile, and saves it. Throws Error unless its verdict is then
   // safe to show: valid, not behind one that an earlier run showed, and kept from being rolled back by a later run.
   // Where the default state cannot say what was shown, only the current verdict is safe.
-  void save(Client& client, WallTime now);
+  void save(Client& client, WallTime now, const std::stop_token& stop);
 
  private:
   void resume(Client& client, WallTime now);

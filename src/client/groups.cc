@@ -4,11 +4,9 @@
 
 #include <boost/algorithm/string.hpp>
 #include <ranges>
-#include <set>
 
 #include "base/error.h"
 #include "base/quoted_text.h"
-#include "files/content.h"
 #include "files/csv_reader.h"
 #include "geo/country_codes.h"
 
@@ -33,21 +31,16 @@ Groups::Groups() {
   for (const auto& [name, list] : kBuiltInGroups) members_.emplace(name, countries_in(list));
 }
 
+// A group has one row. If rows added up, one with a mistyped name would silently drop out of its group.
 void Groups::read(const std::filesystem::path& path) {
-  std::set<std::string> used;
   read_csv(path, {.required = {"group", "countries"}}, [&](const CsvRow& row) {
     const std::string name = group_name(row.text("group"));
-    if (std::ranges::count(std::views::keys(kBuiltInGroups), name) != 0) throw Invalid("{} is built in", name);
-    if (used.contains(name)) throw Invalid("{} grows after an earlier row has used it", quoted_text(name));
+    if (members_.contains(name)) throw Invalid("there already is a group {}", quoted_text(name));
+    const std::string cell = boost::replace_all_copy(std::string(row.text("countries")), "\u00a0", " ");
     std::vector<std::string> items;
-    boost::split(items, row.text("countries"), boost::is_any_of(" ,;\r\n\t"));
-    for (const std::string& item : items) {
-      const std::string visible = visible_part(item);
-      if (visible.empty()) continue;
-      if (visible.starts_with('@')) used.insert(group_name(visible));
-      const std::vector<Country> more = countries_in(visible);
-      std::ranges::copy(more, std::back_inserter(members_[name]));
-    }
+    boost::split(items, cell, [](char letter) { return std::string_view(" ,;\t\r\n").contains(letter); });
+    std::erase(items, "");
+    members_.emplace(name, countries_in(boost::join(items, ",")));
   });
 }
 

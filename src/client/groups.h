@@ -15,7 +15,7 @@ class Groups {
   Groups();  // The built-in ones.
 
   // Adds those of a CSV file with the columns `group` and `countries`. Throws Error, with the line, if a row is wrong
-  // or adds to a built-in group.
+  // or repeats a name.
   void read(const std::filesystem::path& path);
 
   // Of one code or group or more, with commas between them. Throws Invalid.

@@ -20,7 +20,7 @@ Session::Session(SessionOptions options, const Clock& clock)
 std::shared_ptr<const Snapshot> Session::saved() {
   if (options_.diagnostics || !client_.is_valid(now())) return nullptr;
   try {
-    save();
+    save({});
     return snapshot_of(client_.verdict(now()));
   } catch (const Failure&) {
     return nullptr;  // A refresh either mends that or tells of it.
@@ -37,11 +37,11 @@ std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
   if (!client_.is_valid(now()) && options_.sources.empty() && files_.add_mirrors_of_other_states(client_)) {
     ask_sources(stop);
   }
-  save();
+  save(stop);
   Verdict verdict = client_.verdict(now());
   for (bool lacks_diagnostics = options_.diagnostics; lacks_diagnostics;) {
     verdict = download_diagnostics(client_, options_.sources, *options_.new_transport(stop));
-    save();  // Another run may have shown a later verdict meanwhile.
+    save(stop);  // Another run may have shown a later verdict meanwhile.
     lacks_diagnostics = client_.verdict(now()).epoch != verdict.epoch;
   }
   if (!client_.is_current(now())) {
@@ -59,7 +59,9 @@ WallTime Session::next_refresh() {
 
 // The file may have been renewed since the start. Nothing that the client holds is still valid, so none of it is kept.
 void Session::replace_expired_checkpoint(const std::stop_token& stop) {
-  client_ = failing_as(Cause::kBadFile, [&] { return files_.open(now()); });
+  if (std::error_code unseen; std::filesystem::is_regular_file(options_.checkpoint, unseen)) {
+    client_ = failing_as(Cause::kBadFile, [&] { return files_.open(now()); });
+  }
   files_.replace_expired(client_, now(), [&](const Checkpoint& start, const Client& state) {
     const std::vector<std::string> sources =
         options_.sources.empty() ? draw_mirrors(state.checkpoint().mirrors, random_, state.former_mirrors())
@@ -80,8 +82,8 @@ void Session::ask_sources(const std::stop_token& stop) {
   if (told < problems.size()) options_.notice(fmt::format("passed over {} more", problems.size() - told));
 }
 
-void Session::save() {
-  failing_as(Cause::kBadFile, [&] { files_.save(client_, now()); });
+void Session::save(const std::stop_token& stop) {
+  failing_as(Cause::kBadFile, [&] { files_.save(client_, now(), stop); });
 }
 
 std::shared_ptr<const Snapshot> Session::snapshot_of(Verdict verdict) {

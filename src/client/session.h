@@ -45,7 +45,7 @@ class Session {
   WallTime now() const { return clock_->now().wall; }  // Read at each step, since a sleep may come between any two.
   void replace_expired_checkpoint(const std::stop_token& stop);
   void ask_sources(const std::stop_token& stop);
-  void save();
+  void save(const std::stop_token& stop);
   std::shared_ptr<const Snapshot> snapshot_of(Verdict verdict);
 
   SessionOptions options_;

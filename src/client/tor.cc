@@ -55,7 +55,8 @@ std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice&
     for (const TorRouter* router : by_address[verdict.relays[row].addresses.ipv4]) {
       if (own ? router->fingerprint == own : !audited.contains(router->fingerprint)) candidates[row].push_back(router);
     }
-    std::ranges::stable_sort(candidates[row], std::greater{}, &TorRouter::bandwidth);
+    std::ranges::sort(candidates[row], std::greater{},
+                      [](const TorRouter* each) { return std::pair(each->bandwidth, each); });
   }
   return candidates;
 }

@@ -112,7 +112,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 
 // On a file of its own: `path` is replaced, and others may lock its folder. The holder removes it, so a lock that was
 // taken on a removed file counts for nothing.
-UpdateLock::UpdateLock(const std::filesystem::path& path) {
+UpdateLock::UpdateLock(const std::filesystem::path& path, const std::stop_token& stop) {
   const std::optional<fs::path> target = plain_file_at(path);
   if (!target) return;
   path_ = target->string() + ".lock";
@@ -135,6 +135,7 @@ UpdateLock::UpdateLock(const std::filesystem::path& path) {
       file_ = file.release();
       return;
     }
+    if (stop.stop_requested()) throw Error("it was stopped while another run held {}", path_.string());
     std::this_thread::sleep_for(kBetweenLockTries);
   }
   throw Error("another run has held {} for {} s. It may be stopped. If there is none, delete that file", path_.string(),

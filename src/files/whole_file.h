@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -21,10 +22,10 @@ std::string read_file(const std::filesystem::path& path);
 void write_file_atomically(const std::filesystem::path& path, std::string_view content);
 
 // Held from the reading of a file to its replacing, so that no other process's update is lost. It waits for its turn,
-// for up to a minute.
+// for up to a minute, or until `stop`.
 class UpdateLock {
  public:
-  explicit UpdateLock(const std::filesystem::path& path);
+  explicit UpdateLock(const std::filesystem::path& path, const std::stop_token& stop = {});
   UpdateLock(const UpdateLock&) = delete;
   UpdateLock& operator=(const UpdateLock&) = delete;
   ~UpdateLock();

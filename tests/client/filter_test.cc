@@ -222,13 +222,13 @@ TEST(Groups, AreBuiltInOrTheUsersOwn) {
   const std::filesystem::path file = std::filesystem::temp_directory_path() / fmt::format("groups-{}.csv", getpid());
   const auto read = [&](std::string_view rows) {
     write_file_atomically(file, fmt::format("group,countries\n{}", rows));
-    Groups().read(file);
+    groups = {};
     groups.read(file);
   };
-  read("Nordic,IS NO\n@nordic,\"SE, FI\"\navoid,@nordic @five-eyes\n");
+  read("Nordic,\"IS NO\u00a0SE, FI\"\n@avoid,@nordic @five-eyes\n");
   EXPECT_EQ(groups.countries_in("@nordic,CH"), parse_countries("IS,NO,SE,FI,CH"));
   EXPECT_EQ(groups.countries_in("@avoid").size(), 9U);
-  for (const char* rows : {"eu,CH\n", "a,UK\n", "a,\n", "a,DE,FR\n", "a,@b\nb,DE\n", "a,DE\nb,@a\na,FR\n"}) {
+  for (const char* rows : {"eu,CH\n", "a,UK\n", "a,\n", "a,DE,FR\n", "a,@b\nb,DE\n", "a,DE\na,FR\n"}) {
     EXPECT_THAT([&] { read(rows); }, ::testing::ThrowsMessage<Error>(HasSubstr(", line "))) << rows;
   }
   std::filesystem::remove(file);

@@ -129,6 +129,14 @@ TEST_F(FollowerTest, SaysWhyItHasNoVerdict) {
   EXPECT_EQ(failure_of([&] { Follower(options, clock).stop(); }), Cause::kBadFile);
 }
 
+TEST_F(FollowerTest, IsNotHeldByAnotherRunsLockOnceItIsStopped) {
+  const UpdateLock held(options.state);
+  std::stop_source stopped;
+  stopped.request_stop();
+  EXPECT_THAT([&] { client::Session(options, clock).refresh(stopped.get_token()); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("it was stopped")));
+}
+
 TEST_F(FollowerTest, ShowsNoVerdictThatItCouldNotSave) {
   options.state = options.checkpoint / "state";
   Follower follower(options, clock);

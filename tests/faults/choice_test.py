@@ -88,6 +88,20 @@ class ChoiceTest(MirrorsTest):
         groups.write_text("group,countries\nmine,NL @five-eyes\n")
         typed = [row["id"] for row in self.rows("--country", "NL,AU,CA,GB,NZ,US")]
         self.assertEqual(self.fetch("--groups", groups, "--country", "@mine", "--format", "ids").stdout.split(), typed)
+        piped = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, "--groups", "/dev/stdin"]
+        ids = run(*piped, "--country", "@mine", "--format", "ids", input=groups.read_text(), env=self.environment)
+        self.assertEqual(ids.split(), typed)
+
+        self.follow(self.honest, "--groups", groups, "--country", "@mine")
+        for rows, text in (("mine,NL", "Epoch "), ("yours,NL", NOBODY), ("mine,DE", "Epoch "), ("mine,SG", NOBODY)):
+            groups.with_suffix(".new").write_text(f"group,countries\n{rows}\n")
+            groups.with_suffix(".new").rename(groups)
+            self.await_list(text)
+
+    def test_a_hook_that_failed_is_run_again(self):
+        self.fetch()
+        self.follow(self.honest, "--hook", f"mkdir {self.folder}/first && exit 1; {self.hook[1]}")
+        self.await_call(f"{self.last} ")
 
     def test_a_consensus_gives_flags_and_bandwidth_unless_it_is_cut(self):
         consensus = self.consensus(lambda place: "Exit Fast" if place % 2 else "Guard")

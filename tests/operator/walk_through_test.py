@@ -84,7 +84,7 @@ class WalkThrough(OperatorTest):
         mirror = f"http://127.0.0.1:{server.server_port}"
         fetch = ["fetch", "--checkpoint", self.genesis, "--no-state", "--all", "--from", mirror]
         self.assertIn(b"\nada,", run(*fetch, "--country", "DE"))
-        self.assertNotIn(b"\nada,", run(*fetch, "--not-in", "DE"))
+        self.assertIn("--not-in leaves no relay", failure(*fetch, "--not-in", "DE"))
         bundle = root / "v1/epochs/latest/bundle"
         altered = bytearray(bundle.read_bytes())
         altered[100] ^= 1
