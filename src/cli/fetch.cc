@@ -18,7 +18,7 @@ struct FetchOptions {
   bool follow = false;
 };
 
-Listing fetch_once(const FetchOptions& options) {
+RelayList fetch_once(const FetchOptions& options) {
   const client::Filter filter = options.list.filter();  // A mistake in it needs no download to show.
   const SystemClock clock;
   client::Session session(options.session, clock);
@@ -35,7 +35,7 @@ Listing fetch_once(const FetchOptions& options) {
 
 // Whatever goes wrong, neither the file of an earlier run nor an empty output may be left to stand for a list.
 void refuse(const FetchOptions& options, KeptList& file, const char* cause) {
-  const Listing refusal = options.list.refusal(cause);
+  const RelayList refusal = options.list.refusal(cause);
   try {
     if (!options.out.empty()) file.keep(refusal);
     if (options.out.empty() && (options.list.format == "ids" || options.list.format == "torrc"))
@@ -67,7 +67,7 @@ void run_fetch(FetchOptions options) {
     }
     if (options.follow) {
       file.follow(options.session);
-    } else if (const Listing listing = fetch_once(options); options.out.empty()) {
+    } else if (const RelayList listing = fetch_once(options); options.out.empty()) {
       write_output(listing.text);
     } else {
       file.keep(listing);

@@ -36,7 +36,7 @@ sigset_t hold_ending_signals() {
 
 }  // namespace
 
-void KeptList::keep(const Listing& listing) {
+void KeptList::keep(const RelayList& listing) {
   if (listing.text == written_) return;
   try {
     write_file_atomically(path_, listing.text);
@@ -47,7 +47,7 @@ void KeptList::keep(const Listing& listing) {
   announce(listing);
 }
 
-void KeptList::refuse_in_place(const Listing& refusal) {
+void KeptList::refuse_in_place(const RelayList& refusal) {
   struct stat entry{};
   std::error_code failure;
   if (refusal.text == written_ || lstat(path_.c_str(), &entry) != 0) return;
@@ -59,7 +59,7 @@ void KeptList::refuse_in_place(const Listing& refusal) {
   announce(refusal);
 }
 
-void KeptList::announce(const Listing& listing) {
+void KeptList::announce(const RelayList& listing) {
   written_ = listing.text;
   hook_.call({{"DRIFTWAY_FILE", path_},
               {"DRIFTWAY_RELAYS", std::to_string(listing.relays)},
@@ -100,7 +100,7 @@ void KeptList::follow(client::SessionOptions session) {
     if (const auto present = inputs(); is_due || present != listed) {
       const bool is_first = !std::exchange(listed, present);
       retry_at = SteadyTime::max();
-      const Listing listing = latest();
+      const RelayList listing = latest();
       try {
         keep(listing);
       } catch (const std::exception& cause) {

@@ -13,7 +13,7 @@ class KeptList {
 
   // Replaces the file and calls the hook, unless this has already written the same. Throws Error if it cannot. The old
   // list must not outlive its verdict, so it is then made a refusal where it lies, which a full disk allows.
-  void keep(const Listing& listing);
+  void keep(const RelayList& listing);
 
   // Keeps the session's latest verdict listed, and a refusal while there is none, until SIGTERM or SIGINT. Nobody will
   // see to its expiry after that, so it leaves a refusal.
@@ -22,8 +22,8 @@ class KeptList {
   bool finish() { return hook_.finish(); }  // Waits for the hook, and returns whether it succeeded.
 
  private:
-  void announce(const Listing& listing);
-  void refuse_in_place(const Listing& refusal);
+  void announce(const RelayList& listing);
+  void refuse_in_place(const RelayList& refusal);
 
   const ListOptions& options_;
   std::filesystem::path path_;

@@ -108,7 +108,7 @@ client::Filter ListOptions::filter() const {
   return parsed;
 }
 
-Listing ListOptions::list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const {
+RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const {
   const Verdict& whole = snapshot.verdict;
   client::Choice choice(whole, parsed, client::Spelling::kOption);
   TorConsensus joined;
@@ -129,7 +129,7 @@ Listing ListOptions::list(const client::Snapshot& snapshot, const client::Filter
   return {listed_as(*this, chosen, routers, comment), chosen.relays.size(), whole.epoch};
 }
 
-Listing ListOptions::refusal(std::string cause) const {
+RelayList ListOptions::refusal(std::string cause) const {
   return {.text = listed_as(*this, client::nobody(), {}, "It could choose no relay, so this allows none."),
           .refusal = std::move(cause)};
 }

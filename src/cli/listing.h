@@ -6,7 +6,7 @@
 
 namespace driftway {
 
-struct Listing {
+struct RelayList {
   std::string text;
   std::size_t relays = 0;
   std::optional<Epoch> epoch;  // Empty for a refusal.
@@ -24,8 +24,8 @@ struct ListOptions {
 
   // Reads the consensus afresh, and tells what the filters removed and what the rest stand on. Throws Error, and so
   // also if there are too few relays.
-  Listing list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const;
-  Listing refusal(std::string cause) const;  // It lists only relays that do not exist.
+  RelayList list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const;
+  RelayList refusal(std::string cause) const;  // It lists only relays that do not exist.
 };
 
 }  // namespace driftway
