@@ -10,30 +10,46 @@ namespace driftway::rule3 {
 namespace {
 
 constexpr std::int64_t kFewestInCrowd = 10;
-constexpr int kRounds = 4;  // Proof spreads one cohort further in each.
+constexpr std::int64_t kVoice = scoring::Rivals::kFullVoice;
+//  // Proof spreads one cohort further in each.
 
 struct Dissenter {
   std::uint32_t witness = 0;
   Share weight = 0;
+  Share depth = 0;
+};
+
+// What other towns say of a cohort, or of one stray.
+struct Word {
+  Share lag = 0;
+  Share lonely = 0;  // How few they are.
+  Share crowd = 0;   // How far it outnumbers them.
 };
 
 class Court {
  public:
   Court(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts)
-      : evidence_(evidence), changes_(changes), cohorts_(cohorts), dissenters_(cohorts.sides.size()) {
+      : evidence_(evidence),
+        changes_(changes),
+        cohorts_(cohorts),
+        dissenters_(cohorts.sides.size()),
+        words_(cohorts.size()),
+        lags_(evidence.size()),
+        voices_(cohorts.sides.size()),
+        sound_(evidence.size()) {
     result_.of_cohort.resize(cohorts.size());
-    result_.lag.resize(evidence.size());
     result_.believed.resize(evidence.size());
     for (std::uint32_t witness = 0; witness < evidence.size(); ++witness) find_dissent(witness);
-    for (std::uint32_t cohort = 0; cohort < cohorts.size(); ++cohort) read_record(cohort);
+    read_conduct();
     weigh_dissent();
-    add_up();
-    result_.lag = map_indices(evidence.size(), [&](std::uint32_t relay) { return lag_of(relay); });
-    weigh_dissent();
+    add_up(false);
     for (int round = 0; round < kRounds; ++round) {
-      for_each_index(cohorts.size(), [&](std::uint32_t cohort) { hear_other_towns(cohort, round < 2); });
+      if (round < kLagRounds) {
+        hear_other_towns();
+        weigh_dissent();
+      }
+      add_up(true);
       if (round == 0) raise_alarm();
-      add_up();
     }
     refuse();
   }
@@ -43,187 +59,243 @@ class Court {
  private:
   std::int64_t size_of(std::uint32_t cohort) const { return std::ssize(cohorts_.members[cohort]); }
   bool is_anchor(std::uint32_t cohort) const { return kWhole * size_of(cohort) > kAnchor * evidence_.size(); }
-  bool is_sound(std::uint32_t relay) const {
-    const std::uint32_t cohort = cohorts_.cohort_of[relay];
-    return cohort != Cohorts::kNone && result_.of_cohort[cohort].total < kSound;
-  }
-  Share share_among(std::span<const std::uint32_t> relays, const auto& holds) const {
-    return share_of(std::ranges::count_if(relays, holds), std::ssize(relays));
+  Share share_in(std::uint32_t cohort, Kind kind) const {
+    const auto is_of_kind = [&](std::uint32_t relay) { return changes_.kinds[relay] == kind; };
+    return share_of(std::ranges::count_if(cohorts_.members[cohort], is_of_kind), size_of(cohort));
   }
 
-  // A witness dissents from each side near it whose cohort has shown it no good time. Bad peering is common and
-  // shallow, so a time weighs by how slow it is, unless it is news.
+  // A witness dissents from each side near it whose cohort has shown it no good time.
   void find_dissent(std::uint32_t witness) {
     const Ticks line = evidence_.relays[witness].line;
-    boost::container::flat_set<std::uint32_t> good{cohorts_.cohort_of[witness], Cohorts::kNone};
+    const auto is_other = [&](const Timing& timing) {
+      const std::uint32_t cohort = cohorts_.cohort_of[timing.partner];
+      return timing.km < kNextKm && timing.asked && cohort != Cohorts::kNone && cohort != cohorts_.cohort_of[witness];
+    };
+    if (std::ranges::none_of(evidence_.timings_of(witness), is_other)) return;
+    boost::container::flat_set<std::uint32_t> good;
     for (const Timing& timing : evidence_.timings_of(witness)) {
       if (timing.quick || (timing.km < kNextKm && timing.slower() - line < kSlowestLine)) {
         good.insert(cohorts_.cohort_of[timing.partner]);
       }
     }
-    boost::container::flat_map<std::uint32_t, Share> weights;  // By side.
+    boost::container::flat_map<std::uint32_t, std::pair<Share, Share>> weights;  // By side.
     for (const Timing& timing : evidence_.timings_of(witness)) {
-      if (!timing.asked || timing.km >= kNextKm || good.contains(cohorts_.cohort_of[timing.partner])) continue;
+      if (!is_other(timing) || good.contains(cohorts_.cohort_of[timing.partner])) continue;
       if (changes_.is_set_aside(witness, timing)) continue;
       const bool is_seat = changes_.kinds[timing.partner] != Kind::kNew;
       if (is_seat && !evidence_.standing(witness).seated) continue;
       const bool is_news = is_seat && changes_.is_slower(timing.slower() - kShift, timing);
       const Share depth = ramp(timing.slower() - line - kSlowestLine, kRift - kSlowestLine);
-      const Share weight = is_news ? kNews : kShallow + (kWhole - kShallow) * depth / kWhole;
-      Share& most = weights[cohorts_.side_of[timing.partner]];
-      most = std::max(most, timing.km < kTownKm ? weight : weight / 2);
+      Share weight = is_news ? kNews : kShallow + (kWhole - kShallow) * depth / kWhole;
+      if (cohorts_.cohort_of[witness] == Cohorts::kNone && !is_news) weight = weight * kStrayVoice / kWhole;
+      if (is_seat && !is_news) weight = weight * kOld / kWhole;
+      auto& most = weights[cohorts_.side_of[timing.partner]];
+      most = std::max(most, std::pair(timing.km < kTownKm ? weight : weight * kNextVoice / kWhole, is_news   ? -1
+                                                                                                   : is_seat ? 0
+                                                                                                             : depth));
     }
-    for (const auto& [side, weight] : weights) dissenters_[side].push_back({witness, weight});
+    for (const auto& [side, weight] : weights) dissenters_[side].push_back({witness, weight.first, weight.second});
   }
 
-  void read_record(std::uint32_t cohort) {
-    const std::vector<std::uint32_t>& members = cohorts_.members[cohort];
-    Charge& charge = result_.of_cohort[cohort];
-    charge.moved = kMovedCharge *
-                   share_among(members, [&](std::uint32_t relay) { return changes_.kinds[relay] == Kind::kMoved; }) /
-                   kWhole;
-    charge.sticky = kSticky *
-                    share_among(members, [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; }) /
-                    kWhole;
-    std::int64_t early = 0;
-    std::int64_t strangers = kFewestInCrowd;
-    for (const std::uint32_t relay : members) {
+  void read_conduct() {
+    struct Conduct {
+      Share silent = 0;
+      Share early = 0;
+    };
+    std::vector<Share> silences;
+    std::vector<Conduct> conduct(cohorts_.size());
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      std::int64_t refused = 0;
+      std::int64_t early = 0;
+      std::int64_t strangers = kFewestInCrowd;
+      std::int64_t silent = 0;
+      std::int64_t others = kMostPartners;
+      for (const std::uint32_t relay : cohorts_.members[cohort]) {
+        refused += evidence_.standing(relay).misses > 0 ? 1 : 0;
+        for (const Timing& timing : evidence_.timings_of(relay)) {
+          if (!timing.heard || cohorts_.cohort_of[timing.partner] == cohort) continue;
+          if (timing.km >= kSilKm) {
+            ++others;
+            silent += timing.said == kSilence && !timing.early ? 1 : 0;
+          }
+          if (!timing.stranger || timing.km < kFalseKm) continue;
+          ++strangers;
+          early += timing.early || timing.said < evidence_.fastest(timing.km) ? 1 : 0;
+        }
+      }
+      conduct[cohort] = {share_of(silent, others), share_of(early, strangers)};
+      if (size_of(cohort) >= kFewestInCrowd) silences.push_back(conduct[cohort].silent);
+      result_.of_cohort[cohort].record = kShiftCharge * 0 + kMovedCharge * share_in(cohort, Kind::kMoved) / kWhole +
+                                         kSticky * refused / size_of(cohort);
+    }
+    const Share usual = scoring::quantile(silences, 2).value_or(0);
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      result_.of_cohort[cohort].amiss =
+          kEarly * std::max<Share>(conduct[cohort].early - kEarlyFrom, 0) / kWhole +
+          std::clamp<Share>(kSilent * (conduct[cohort].silent - usual - 10) / kWhole, 0, kMostSilent);
+    }
+  }
+
+  // Calls visit(relay, timing, voice) for their pairs with sound cohorts of other towns. The n pairs with one side
+  // share their routes, so they weigh √n, and no more than that side has relays.
+  void for_other_towns(std::span<const std::uint32_t> relays, const auto& visit) {
+    const std::uint32_t cohort = cohorts_.cohort_of[relays.front()];
+    std::vector<std::pair<std::uint32_t, const Timing*>> pairs;
+    std::vector<std::uint32_t> met;
+    for (const std::uint32_t relay : relays) {
       for (const Timing& timing : evidence_.timings_of(relay)) {
-        if (!timing.stranger || !timing.heard) continue;
-        ++strangers;
-        early += timing.early ? 1 : 0;
+        if (!timing.heard || timing.km < kTownKm || sound_[timing.partner] == 0) continue;
+        if (cohorts_.cohort_of[timing.partner] == cohort) continue;
+        pairs.emplace_back(relay, &timing);
+        if (voices_[cohorts_.side_of[timing.partner]]++ == 0) met.push_back(cohorts_.side_of[timing.partner]);
       }
     }
-    charge.early = kEarly * std::max<Share>(share_of(early, strangers) - kColluders, 0) / kWhole;
-  }
-
-  // Against its own past, or else against the typical curve. Only cohorts of some size have a say.
-  Share lag_of(std::uint32_t relay) const {
-    Share slow = 0;
-    std::int64_t pairs = 2;
-    const bool seated = evidence_.standing(relay).seated;
-    for (const Timing& timing : evidence_.timings_of(relay)) {
-      if (!timing.heard || timing.km < kTownKm || !is_sound(timing.partner)) continue;
-      if (changes_.is_set_aside(relay, timing) ||
-          kWhole * size_of(cohorts_.cohort_of[timing.partner]) < 4 * evidence_.size())
-        continue;
-      if (seated ? !timing.has_past() : timing.km > 1500) continue;
-      const Ticks typical = evidence_.typical(timing.km);
-      ++pairs;
-      slow += !seated ? ramp(evidence_.testimony(timing) - typical, typical / 2 + 12 * kMs)
-              : changes_.is_slower(timing.said, timing) ? kWhole
-                                                        : 0;
+    for (const std::uint32_t side : met) {
+      const std::int64_t most = kVoice * std::ssize(cohorts_.sides[side].relays);
+      voices_[side] = std::min<std::int64_t>(square_root(voices_[side] * kVoice * kVoice), most) / voices_[side];
     }
-    return slow / pairs;
+    for (const auto& [relay, timing] : pairs) visit(relay, *timing, voices_[cohorts_.side_of[timing->partner]]);
+    for (const std::uint32_t side : met) voices_[side] = 0;
   }
 
-  // A dissenter that others find slower than the side has the bad route itself.
+  Word word_on(std::span<const std::uint32_t> relays) {
+    Share lag = 0;
+    std::int64_t heard = 2 * kVoice;
+    std::int64_t near = 0;
+    boost::container::flat_map<std::uint32_t, Share> company;  // By side.
+    for_other_towns(relays, [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
+      if (timing.km < kCompanyKm)
+        company.try_emplace(cohorts_.side_of[timing.partner], timing.abroad ? kWhole : kDomestic);
+      near += timing.km < kRegionKm ? voice : 0;
+      const bool is_stackable = timing.km < kSeatLagKm && !is_anchor(cohorts_.cohort_of[timing.partner]);
+      if (changes_.kinds[relay] != Kind::kNew && is_stackable) return;
+      if (const std::optional<Share> its = changes_.lag(evidence_, relay, timing)) {
+        lag += *its * voice;
+        heard += voice;
+      }
+    });
+    Share surplus = kWhole * std::ssize(relays);
+    for (const auto& [side, weight] : company) surplus -= kCompany * weight * std::ssize(cohorts_.sides[side].relays);
+    return {.lag = lag / heard,
+            .lonely = share_of(5 * kVoice, 5 * kVoice + near),
+            .crowd = std::clamp<Share>(share_of(surplus, kCrowd * evidence_.size()), 0, kMostCrowd)};
+  }
+
+  void hear_other_towns() {
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      if (!is_anchor(cohort)) words_[cohort] = word_on(cohorts_.members[cohort]);
+    }
+    std::vector<bool> done(evidence_.size());
+    for (const std::vector<Dissenter>& dissenters : dissenters_) {
+      for (const Dissenter& dissenter : dissenters) {
+        const std::uint32_t witness = dissenter.witness;
+        if (done[witness]) continue;
+        done[witness] = true;
+        const std::uint32_t cohort = cohorts_.cohort_of[witness];
+        lags_[witness] = cohort == Cohorts::kNone
+                             ? word_on({&witness, 1}).lag
+                             : words_[cohort].lag + kAmissLag * result_.of_cohort[cohort].amiss / kWhole;
+      }
+    }
+  }
+
+  // Of two who contradict each other, the one that other towns find slower is likelier to lie, or to have the bad
+  // route.
   void weigh_dissent() {
     const std::size_t sides = cohorts_.sides.size();
-    std::vector<Share> raw(sides);
     std::vector<Share> against(sides);
     std::vector<Share> heads(sides);
-    std::vector<Share> remembered(sides);
     for (std::size_t side = 0; side < sides; ++side) {
-      const std::vector<std::uint32_t>& relays = cohorts_.sides[side].relays;
-      Share lag = 0;
-      for (const std::uint32_t relay : relays) {
-        lag += result_.lag[relay];
-        remembered[side] += evidence_.standing(relay).dispute * kWhole / 100;
-      }
-      heads[side] = kWhole * std::ssize(relays);
-      for (const auto [witness, weight] : dissenters_[side]) {
-        raw[side] += weight;
-        against[side] += weight * (kWhole - ramp(result_.lag[witness] - lag / std::ssize(relays), kLag)) / kWhole;
-      }
+      heads[side] = kWhole * std::ssize(cohorts_.sides[side].relays);
+      for (const Dissenter& dissenter : dissenters_[side]) against[side] += dissenter.weight;
     }
-    result_.usual_dissent = usual_rate(raw, heads);
+    result_.usual_dissent = usual_rate(against, heads);
     result_.dissent.assign(sides, 0);
+    outnumbered_.assign(cohorts_.size(), 0);
     std::vector<Share> sums(cohorts_.size());
-    std::vector<std::int64_t> outnumbered(cohorts_.size());
     for (std::size_t side = 0; side < sides; ++side) {
       const auto& [cohort, kind, relays] = cohorts_.sides[side];
       const std::int64_t size = std::ssize(relays);
+      Share blame = 0;
+      const Share lag = words_[cohort].lag + kAmissLag * result_.of_cohort[cohort].amiss / kWhole;
+      for (const auto [witness, weight, depth] : dissenters_[side])
+        blame +=
+            weight * std::clamp<Share>(kEven + kUnrest * unrest_ / kWhole +
+                                           (depth < 0 ? kEvenNews : kEvenDeep * depth / kWhole) +
+                                           share_of(lag - lags_[witness], kLag),
+                                       kBlameFloor * depth / kWhole + kUnrestFloor * unrest_ / kWhole, kMostDissent);
       const Share scattered = kScatter * std::max<Share>(result_.usual_dissent - 10, 0) / kWhole *
                               (kind == Kind::kSteady ? size : std::min<std::int64_t>(size, kRemote));
       const Share allowed =
           kBase + kRoot * static_cast<Share>(square_root(size * kWhole * kWhole)) / kWhole + scattered;
-      const Share level = std::min(share_of(against[side], std::min(allowed, heads[side] / 2)), kMostDissent);
-      result_.dissent[side] = std::max(level, remembered[side] / size);
+      Share remembered = 0;
+      for (const std::uint32_t relay : relays) remembered += evidence_.standing(relay).dispute * kWhole / 100;
+      result_.dissent[side] =
+          std::max(blame / std::max(against[side], std::min(allowed, heads[side] / 2)), remembered / size);
       sums[cohort] += result_.dissent[side] * size;
-      outnumbered[cohort] += against[side] > heads[side] ? size : 0;
+      outnumbered_[cohort] += blame > kWhole * heads[side] ? size : 0;
     }
-    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort)
       result_.of_cohort[cohort].dissent = sums[cohort] / size_of(cohort);
-      result_.of_cohort[cohort].outnumbered = 4 * outnumbered[cohort] > size_of(cohort);
-    }
   }
 
-  // The n pairs with one side share their routes, so they weigh √n, and no more than that side has relays.
-  void hear_other_towns(std::uint32_t cohort, bool for_oddness) {
-    if (is_anchor(cohort)) return;
-    const auto counts = [&](std::uint32_t relay, const Timing& timing) {
-      return timing.heard && timing.km >= kTownKm && timing.km < kRegionKm && is_sound(timing.partner) &&
-             cohorts_.cohort_of[timing.partner] != cohort && !changes_.is_set_aside(relay, timing);
-    };
-    boost::container::flat_map<std::uint32_t, std::int64_t> voices;  // By side. At first, its pairs.
-    Share company = 0;
-    std::int64_t unseated = 0;
-    for (const std::uint32_t relay : cohorts_.members[cohort]) {
-      unseated += changes_.kinds[relay] == Kind::kNew ? 1 : 0;
-      for (const Timing& timing : evidence_.timings_of(relay)) {
-        const std::uint32_t side = cohorts_.side_of[timing.partner];
-        if (!counts(relay, timing) || voices[side]++ > 0 || timing.km > 2000) continue;
-        company += (timing.abroad ? kWhole : kDomestic) * std::ssize(cohorts_.sides[side].relays);
-      }
-    }
-    constexpr std::int64_t kVoice = scoring::Rivals::kFullVoice;
-    for (auto& [side, voice] : voices) {
-      voice = std::min<std::int64_t>(square_root(voice * kVoice * kVoice),
-                                     kVoice * std::ssize(cohorts_.sides[side].relays)) /
-              voice;
-    }
+  Share proof_of(std::uint32_t cohort) {
     scoring::Tally tally(evidence_.faint_rivals);
-    constexpr std::int64_t kPresumed = 5 * kVoice;
-    std::int64_t late = kPresumed * kLonely / kLate;
-    std::int64_t all = kPresumed;
-    for (const std::uint32_t relay : cohorts_.members[cohort]) {
-      for (const Timing& timing : evidence_.timings_of(relay)) {
-        if (!counts(relay, timing)) continue;
-        const std::int64_t voice = voices.at(cohorts_.side_of[timing.partner]);
-        tally.add(timing.offset, evidence_.testimony(timing), static_cast<std::uint16_t>(voice));
-        late += timing.said > kLateFactor * evidence_.typical(timing.km) / kWhole + kLateExtra ? voice : 0;
-        all += voice;
-      }
-    }
-    Charge& charge = result_.of_cohort[cohort];
-    charge.proof = std::min(share_of(tally.proof(), kProof), kMostProof);
-    if (!for_oddness || 2 * unseated <= size_of(cohort)) return;
-    charge.odd = kLate * late / all;
-    charge.crowd =
-        std::clamp<Share>(share_of(kWhole * size_of(cohort) - 6 * company, kCrowd * evidence_.size()), 0, 2500);
+    for_other_towns(cohorts_.members[cohort], [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
+      if (timing.km >= kRegionKm || changes_.is_set_aside(relay, timing)) return;
+      tally.add(timing.offset, evidence_.testimony(timing), static_cast<std::uint16_t>(voice));
+    });
+    return std::min(share_of(tally.proof(), kProof), kMostProof);
   }
 
-  // Any world has a few odd cohorts. Where many have appeared, most of them lie.
+  // Any world has a few late crowds that nobody disputes or proves. Where there are many, most of them lie.
   void raise_alarm() {
-    Share odd = 0;  // Of the roster.
+    std::int64_t odd = 0;
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       const Charge& charge = result_.of_cohort[cohort];
-      if (size_of(cohort) < kFewestInCrowd || 2 * charge.dissent > kWhole) continue;
-      odd += std::min(kWhole * size_of(cohort), kOddCap * evidence_.size()) *
-             ramp(charge.odd + charge.crowd / 2 + charge.early - charge.proof, kOddFull) / kWhole;
+      if (size_of(cohort) < kFewestInCrowd || charge.dissent > kAlarmDissent || is_anchor(cohort) ||
+          2 * share_in(cohort, Kind::kNew) <= kWhole)
+        continue;
+      if (words_[cohort].lag + charge.amiss + words_[cohort].lonely * kAlarmLonely / kWhole < kAlarmLag ||
+          2 * proof_of(cohort) > kWhole)
+        continue;
+      odd += std::min(kWhole * size_of(cohort), kOddCap * evidence_.size());
     }
+    std::int64_t disputed = 0;
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      const Charge& charge = result_.of_cohort[cohort];
+      if (size_of(cohort) < kFewestInCrowd || charge.dissent < kDisputed || is_anchor(cohort) ||
+          2 * share_in(cohort, Kind::kNew) <= kWhole)
+        continue;
+      if (4 * outnumbered_[cohort] > size_of(cohort) || 2 * proof_of(cohort) > kWhole) continue;
+      disputed += std::min(kWhole * size_of(cohort), kDisputeCap * evidence_.size());
+    }
+    unrest_ = ramp(disputed / evidence_.size() - kUnrestFrom, kUnrestRange);
     result_.alarm = ramp(odd / evidence_.size() - kAlarmFrom, kAlarmRange);
   }
 
-  void add_up() {
+  void add_up(bool with_proof) {
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      if (is_anchor(cohort)) continue;
       Charge& charge = result_.of_cohort[cohort];
-      const Share strangeness = charge.odd * (kWhole + kAlarm * result_.alarm / kWhole) / kWhole +
-                                std::max<Share>(charge.crowd - kWhole + result_.alarm, 0);
-      charge.total = is_anchor(cohort)
-                         ? 0
-                         : charge.dissent + charge.early + charge.moved + charge.sticky + strangeness - charge.proof;
+      const Word& word = words_[cohort];
+      const Share size = ramp(logarithm(size_of(cohort)), logarithm(kBigCohort));
+      const Share late = (kLate * std::max<Share>(word.lag - kLateFrom, 0) + kLonely * word.lonely) / kWhole;
+      const Share odd = late * (kLateBase + size * (kWhole - kLateBase) / kWhole) / kWhole +
+                        kCrowdCharge * word.crowd / kWhole +
+                        kSizeCharge * ramp(size_of(cohort), kSizeFull * evidence_.size() / kWhole) / kWhole +
+                        result_.alarm * size / kWhole * (kAlarm + kAlarmLate * late / kWhole) / kWhole +
+                        kUnrestOdd * unrest_ / kWhole * size / kWhole;
+      charge.odd = odd * share_in(cohort, Kind::kNew) / kWhole;
+      const Share gross = charge.dissent + charge.record + charge.amiss + charge.odd +
+                          kShiftCharge * std::max<Share>(word.lag - kShiftFrom, 0) / kWhole *
+                              (kWhole - share_in(cohort, Kind::kNew)) / kWhole;
+      charge.proof = with_proof && gross >= kSound ? proof_of(cohort) : 0;
+      charge.total = gross - charge.proof;
+    }
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      for (const std::uint32_t relay : cohorts_.members[cohort])
+        sound_[relay] = result_.of_cohort[cohort].total < kSound ? 1 : 0;
     }
   }
 
@@ -239,7 +311,7 @@ class Court {
       const Charge& charge = result_.of_cohort[cohort];
       if (charge.total < kWhole) {
         believe(cohort);
-      } else if (charge.outnumbered || size_of(cohort) < kFewestInCrowd) {
+      } else if (4 * outnumbered_[cohort] > size_of(cohort) || size_of(cohort) < kFewestInCrowd) {
         room -= size_of(cohort);
       } else {
         accused.push_back(cohort);
@@ -260,6 +332,12 @@ class Court {
   const Changes& changes_;
   const Cohorts& cohorts_;
   std::vector<std::vector<Dissenter>> dissenters_;  // By side.
+  std::vector<Word> words_;                         // By cohort, as is the next.
+  std::vector<std::int64_t> outnumbered_;           // Its members in sides that have more dissenters than relays.
+  std::vector<Share> lags_;                         // By dissenter: its cohort's, if it has one.
+  std::vector<std::int64_t> voices_;                // By side. Zero between calls.
+  std::vector<std::uint8_t> sound_;                 // By relay: its cohort's charge is low enough for it to give proof.
+  Share unrest_ = 0;
   Charges result_;
 };
 

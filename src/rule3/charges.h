@@ -9,20 +9,16 @@ namespace driftway::rule3 {
 
 struct Charge {
   Share dissent = 0;  // Its neighbours have been shown no good time.
-  Share early = 0;    // Strangers say that it beats light.
-  Share moved = 0;
-  Share odd = 0;  // It has no seats, and is late or far from everybody.
-  Share crowd = 0;
-  Share sticky = 0;
-  Share proof = 0;  // Other towns rule out its worst rival.
+  Share record = 0;   // It has moved, or was refused last time.
+  Share amiss = 0;    // It ignores probes, or strangers find it faster than its claim allows.
+  Share odd = 0;      // It has no seats, and is late or a crowd far from everybody.
+  Share proof = 0;    // Other towns rule out its worst rival.
   Share total = 0;
-  bool outnumbered = false;
 };
 
 struct Charges {
   std::vector<Charge> of_cohort;
-  std::vector<Share> dissent;  // By side. It is 1 at the side's allowance.
-  std::vector<Share> lag;      // By relay: how slow the undisputed find it.
+  std::vector<Share> dissent;  // By side.
   std::vector<bool> believed;  // By relay.
   Share usual_dissent = 0;     // For each relay of the middle town.
   Share alarm = 0;

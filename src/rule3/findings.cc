@@ -81,7 +81,7 @@ void state_support(const Hearing& hearing, std::uint32_t relay, Finding& finding
   finding.within_km = within_km(hearing, relay);
   if (finding.estimate) reconcile(hearing.evidence.subjects[relay].claim, finding);
   if (finding.within_km > kFalseKm) return;  // It only stands with its cohort.
-  finding.basis = hearing.elsewhere[relay] >= kOwnProof ? Basis::kOtherPlaces : Basis::kOwnTown;
+  finding.basis = hearing.vote_elsewhere(relay) >= kOwnProof ? Basis::kOtherPlaces : Basis::kOwnTown;
   finding.margin = margin_of(hearing, relay);
 }
 
@@ -107,7 +107,8 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
     std::vector<std::uint32_t> crowds(hearing.evidence.towns.size());
     for (std::uint32_t relay = first; relay < end; ++relay) {
       Finding& finding = findings[relay];
-      const std::vector<Sighting> sightings = sightings_of(hearing, relay, crowds);
+      const std::vector<Sighting> sightings =
+          kLocate == 0 ? std::vector<Sighting>{} : sightings_of(hearing, relay, crowds);
       if (kLocate != 0 && !sightings.empty() && sightings.front().time.answered()) {
         Location location = finder.around(estimator.estimate(sightings), sightings);
         finding.estimate = location.estimate;
@@ -120,7 +121,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
         finding.reason = Reason::kOtherCountry;
       }
       finding.status = status_of(finding.reason);
-      if (finding.status == Status::kVerified) state_support(hearing, relay, finding);
+      if (kLocate != 0 && finding.status == Status::kVerified) state_support(hearing, relay, finding);
     }
   });
   return findings;

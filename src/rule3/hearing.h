@@ -13,14 +13,16 @@ struct Hearing {
   Changes changes;
   Cohorts cohorts;
   Charges charges;
-  std::vector<Share> votes;      // By relay, as are the rest: the believed witnesses' share against its worst rival.
-  std::vector<Share> elsewhere;  // The same of other towns alone.
-  std::vector<bool> passes;      // With its cohort, or by its vote.
-  std::vector<bool> objected;    // It passes, but too many of its town object to relays like it.
+  std::vector<Share> votes;    // By relay, as are the rest: the believed witnesses' share against its worst rival.
+  std::vector<bool> passes;    // With its cohort, or by its vote.
+  std::vector<bool> objected;  // It passes, but too many of its town object to relays like it.
 
   Hearing(const LatencyModel& model, std::span<const Subject> subjects, const Draw& draw,
           const Measurements& measurements);
 
+  void decide();
+  Share vote(std::uint32_t relay) const;
+  Share vote_elsewhere(std::uint32_t relay, const std::vector<bool>* troubled = nullptr) const;
   bool is_believed(const Timing& timing) const { return timing.heard && charges.believed[timing.partner]; }
 };
 

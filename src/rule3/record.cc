@@ -58,6 +58,15 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   return standing;
 }
 
+// A witness that has long been refused is a newcomer again, unless its town has nobody else who could verify it.
+void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
+  for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
+    const auto holds_it = [&](std::uint32_t relay) { return standings[relay].seated && standings[relay].misses == 0; };
+    if (std::ranges::none_of(town, holds_it)) continue;
+    for (const std::uint32_t relay : town) standings[relay].witness &= standings[relay].misses < kMemory;
+  }
+}
+
 // It lies among the witnesses who can place it, and not beyond them all.
 bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
   constexpr std::size_t kWays = scoring::kDirections;
@@ -134,6 +143,7 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
   std::vector<Standing> standings = map_indices(findings.size(), [&](std::uint32_t relay) {
     return after(hearing, relay, findings[relay].status == Status::kVerified, epoch);
   });
+  dismiss_witnesses(hearing, standings);
   admit_witnesses(hearing, standings);
   give_tags(standings);
   std::vector<std::uint32_t> tags;

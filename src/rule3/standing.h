@@ -25,7 +25,7 @@ struct Slot {
   bool operator==(const Slot&) const = default;
 };
 
-inline constexpr std::size_t kSlots = 34;
+inline constexpr std::size_t kSlots = 37;
 
 // The default is a newcomer's.
 struct Standing {
