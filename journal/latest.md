@@ -24,6 +24,8 @@ Only the last was built. The others lost on argument, and the chances are exact 
 | Seats sign the time, and gossip carries it | Exact for every node, but a new message of 8 KB a minute, which needs right clocks and which 0.3.0 does not send. |
 | **Half of the seats, or of the draws, asked in order until the ayes lead by eight** | Sound while colluders hold at most a sixth of the seats. A healthy network needs no more links than before. |
 
+The simulator's checker finds the old rule wrong in 3 of seeds 1 to 90.
+
 ## What it costs
 
 - In a stall with under half of the seats up, `latest` answers 503 and clients fall back on `held`. No rule can avoid that and keep the promise, since the node sees just what it would on the small side of a partition.

@@ -128,6 +128,7 @@ BUGS = [
         "fate_of(saved_report.value_or(Digest{}))",
     ),
     Bug("one-peer-asked-only", "protocol/peers/gossip.cc", "lapsed_.push_back(request);", ""),
+    Bug("word-never-expires", "protocol/sync/catch_up.h", " && level_.holds()", ""),
     Bug("openings-unchecked", "protocol/epoch/sealer.cc", " || !verify_opening(sharing, *sum, seat, opening)", ""),
     Bug("speculation-on-other-bytes", "protocol/epoch/speculation.cc", "pooled[section] == expected && ", ""),
     # Last, because nearly everything is compiled again.

@@ -27,6 +27,7 @@ std::vector<LinkId> without_the_lucky(const PeerTable& peers, std::span<const Li
     by_source.try_emplace({peers.at(link).providers_lot, peers.at(link).sources_lot}, link);
   std::map<std::uint64_t, std::size_t> turns_taken;
   std::vector<std::tuple<std::size_t, std::uint64_t, LinkId>> turns;
+  turns.reserve(by_source.size());
   for (const auto& [lots, link] : by_source) turns.emplace_back(turns_taken[lots.first]++, lots.first, link);
   std::ranges::sort(turns);
   std::vector<LinkId> rest(links.begin(), links.end());
