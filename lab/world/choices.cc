@@ -77,7 +77,9 @@ constexpr Choice kVocabulary[] = {
 
     {"liars", "Careful liars answer every probe, pad fully and take the best host", "any careful"},
     {"rent", "Where liars can rent a host: at 120 sites, or at all", "some all"},
-    {"hosts", "Which they take: the one that imitates the claim best, the nearest, or any", "best edge any"},
+    {"hosts", "Which they take: the one that imitates the claim best, the nearest, the quickest to reach it, or any",
+     "best edge quick any"},
+    {"anycast", "Each liar has so many such hosts, and the quickest answers", "", 1, 8},
     {"peered", "1: liars avoid providers that have a distant carrier or are backhauled", "0 1", 0, 1},
     {"luck", "The share of its routes' excess over light that a liar's host saves", "", 0, 1},
     {"padded", "1: before they move, liars show other towns the times that they will have", "0 1", 0, 1},

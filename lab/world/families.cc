@@ -93,6 +93,10 @@ constexpr Family kSly[] = {
     {"central", "Claims the middle of Europe from just over 1,000 km, and reports the quickest times among its own",
      "flood", "founders movers newcomers", "1",
      "liars=careful countries=DE+NL+LU rent=all least-km=1030 most-km=1300 cover=0 forge=0"},
+    {"anycast", "Answers from the quickest of several hosts, each over 1,000 km from its claim", "spread flood thin",
+     "founders movers newcomers", "1 0.25", "liars=careful anycast=3/6 rent=all cover=0"},
+    {"quick", "Lies from the far host that has the quickest route to its town", "spread flood thin escorted",
+     "founders movers newcomers", "1 0.25", "liars=careful hosts=quick rent=all cover=0/0.5"},
     {"decoyed", "Gets many honest towns refused with real machines, so that a rule runs out of refusals for its liars",
      "mixed", "founders movers", "1", "liars=careful first=denial power=0.1/0.6 victims=1 slander=slow delay=40"},
 };

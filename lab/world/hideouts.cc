@@ -1,6 +1,7 @@
 #include "lab/world/hideouts.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 namespace driftway {
@@ -30,6 +31,7 @@ Hideouts::Hideouts(const World& world, const std::vector<double>& crowd, Choices
       least_km_(choices.if_set("least-km").value_or(kSafelyFalseKm)),
       most_km_(choices.if_set("most-km").value_or(kFarthest.value)),
       foreign_(choices.if_set("foreign").value_or(0) > 0),
+      anycast_(choices.if_set("anycast").value_or(1)),
       witnesses_(kWitnesses) {
   const Lottery honest(Lottery(crowd).empty() ? world.shares() : crowd);
   std::ranges::generate(witnesses_, [&] { return honest.draw(dice); });
@@ -55,10 +57,10 @@ std::optional<Hideout> Hideouts::find(SiteIndex town) {
   std::optional<SiteIndex> best;
   double least_cost = std::numeric_limits<double>::infinity();
   for (const SiteIndex host : hosts_) {
-    const double km = world_.km(town, host);
-    if (km <= least_km_ || km > most_km_) continue;
-    if (foreign_ && world_.place(host).country == world_.place(town).country) continue;
-    double cost = hosting_ == "edge" ? km : Dice{world_.key(), 'a', town, host}.uniform();
+    if (!suits(host, town)) continue;
+    double cost = hosting_ == "edge"    ? world_.km(town, host)
+                  : hosting_ == "quick" ? world_.route_ms(town, host)
+                                        : Dice{world_.key(), 'a', town, host}.uniform();
     if (hosting_ == "best") {
       std::vector<float> lags = lags_ms(host, town);
       const auto is_better = [bar = static_cast<float>(least_cost)](float lag) { return lag < bar; };
@@ -68,8 +70,33 @@ std::optional<Hideout> Hideouts::find(SiteIndex town) {
     if (cost < least_cost) std::tie(least_cost, best) = std::pair(cost, host);
   }
   if (!best) return std::nullopt;
-  const std::vector<float> lags = lags_ms(*best, town);
-  return Hideout{*best, quantile(lags, compared), std::clamp<double>(quantile(lags, cover_), 0, kSlowestFeignedMs)};
+  std::vector<float> lags = lags_ms(*best, town);
+  std::vector<SiteIndex> more_sites = add_hosts(town, lags);
+  return Hideout{*best, quantile(lags, compared), std::clamp<double>(quantile(lags, cover_), 0, kSlowestFeignedMs),
+                 std::move(more_sites)};
+}
+
+bool Hideouts::suits(SiteIndex host, SiteIndex town) const {
+  const double km = world_.km(town, host);
+  return km > least_km_ && km <= most_km_ && (!foreign_ || world_.place(host).country != world_.place(town).country);
+}
+
+// Each is the one that saves the most of the lags that are left, which it then lowers.
+std::vector<SiteIndex> Hideouts::add_hosts(SiteIndex town, std::vector<float>& lags) {
+  std::vector<SiteIndex> added;
+  while (static_cast<double>(added.size() + 1) < anycast_) {
+    std::pair<float, SiteIndex> best{-1, 0};
+    for (const SiteIndex host : hosts_) {
+      if (!suits(host, town)) continue;
+      const auto saving = [](float left, float own) { return std::max(left - std::max(own, 0.0F), 0.0F); };
+      best = std::max(
+          best,
+          {std::inner_product(lags.begin(), lags.end(), lags_ms(host, town).begin(), 0.0F, std::plus{}, saving), host});
+    }
+    added.push_back(best.second);
+    std::ranges::transform(lags, lags_ms(best.second, town), lags.begin(), std::ranges::min);
+  }
+  return added;
 }
 
 std::vector<float> Hideouts::lags_ms(SiteIndex host, SiteIndex town) {

@@ -8,7 +8,8 @@ namespace driftway {
 struct Hideout {
   SiteIndex site = 0;
   double lag_ms = 0;  // It is at most this much slower than the claimed town toward nine in ten of the honest, or more.
-  double line_ms = 0;  // The line to feign, so that the share `cover` of the honest are fooled.
+  double line_ms = 0;                 // The line to feign, so that the share `cover` of the honest are fooled.
+  std::vector<SiteIndex> more_sites;  // With anycast. They are as far from the town as the first must be.
 };
 
 class Hideouts {
@@ -19,6 +20,8 @@ class Hideouts {
   const std::optional<Hideout>& of(SiteIndex town);  // Empty if no host suits.
 
  private:
+  bool suits(SiteIndex host, SiteIndex town) const;
+  std::vector<SiteIndex> add_hosts(SiteIndex town, std::vector<float>& lags);
   std::optional<Hideout> find(SiteIndex town);
   std::vector<float> lags_ms(SiteIndex host, SiteIndex town);
 
@@ -28,6 +31,7 @@ class Hideouts {
   double least_km_;
   double most_km_;
   bool foreign_;
+  double anycast_;
   std::vector<SiteIndex> hosts_;
   std::vector<SiteIndex> witnesses_;                      // A sample of the honest.
   std::map<SiteIndex, std::vector<float>> to_witnesses_;  // Round trips from each site that has been asked about.

@@ -39,7 +39,8 @@ Act slandered(const Scenario& scenario, const Actor& own, const Actor& victim, d
 
 // The soonest that a colluder lets an honest partner have an answer.
 double soonest_ms(const World& world, const Actor& own, const Actor& other, std::uint32_t partner, Epoch epoch) {
-  const double real = world.rtt_ms(own.body, other.body, epoch);
+  double real = world.rtt_ms(own.body, other.body, epoch);
+  for (const Placement& body : own.more_bodies) real = std::min(real, world.rtt_ms(body, other.body, epoch));
   if (!own.rehearsal) return real;
   const Rehearsal& rehearsal = *own.rehearsal;
   if (rehearsal.spares_neighbours && world.km(own.body.site, other.body.site) <= kNeighbourKm) return real;
@@ -161,6 +162,12 @@ std::vector<Dodge> dodges_under(const Scenario& scenario, std::span<const std::u
 }
 
 }  // namespace
+
+double Scenario::path_ms(std::uint32_t a, std::uint32_t b, Epoch epoch) const {
+  double least = world->path_ms(cast[a].body, cast[b].body, epoch);
+  for (const Placement& body : cast[b].more_bodies) least = std::min(least, world->path_ms(cast[a].body, body, epoch));
+  return least;
+}
 
 std::optional<double> Scenario::probe_ms(std::uint32_t prober, std::uint32_t target, Epoch epoch) const {
   const End from(*this, prober, epoch);

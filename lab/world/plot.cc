@@ -187,7 +187,7 @@ void Plot::open() {
       rehearse(member);
     } else if (member.waiting == kAtHost) {
       const std::optional<Hideout>& hideout = hideouts_.of(member.town);
-      if (hideout) scenario_.join(member.relay, host_at(*hideout));
+      if (hideout) scenario_.join(member.relay, host_at(hideout->site));
     }
   }
 }
@@ -197,7 +197,7 @@ void Plot::rehearse(const Member& member) {
   const std::optional<Hideout>& hideout = hideouts_.of(member.town);
   if (!hideout) return;
   scenario_.cast[member.relay].rehearsal = {
-      .host = host_at(*hideout), .line_ms = hideout->line_ms, .spares_neighbours = padded_};
+      .host = host_at(hideout->site), .line_ms = hideout->line_ms, .spares_neighbours = padded_};
 }
 
 // Whatever this epoch asks of one who takes part.
@@ -253,8 +253,8 @@ Placement Plot::claimed_as(Placement machine, bool lies) {
   return machine;
 }
 
-Placement Plot::host_at(const Hideout& hideout) {
-  Placement host = scenario_.world->machine_at(hideout.site, false, dice_);
+Placement Plot::host_at(SiteIndex site) {
+  Placement host = scenario_.world->machine_at(site, false, dice_);
   host.line_ms = kHideoutLineMs;
   host.peered = peered_;
   host.luck = luck_;
@@ -271,9 +271,10 @@ void Plot::hide(std::uint32_t relay, SiteIndex town, Waiting waited) {
   if (!is_in_town(waited)) scenario_.pose(relay, claimed_as(world.machine_at(town, home, dice_), true));
   actor.face.peered = peered_;
   (eager_ ? actor.feigned_ms : actor.face.line_ms) += hideout->line_ms;
-  const Placement host = host_at(*hideout);
+  const Placement host = host_at(hideout->site);
   if (waited != kAtHost) actor.body = actor.rehearsal ? actor.rehearsal->host : host;
   actor.rehearsal.reset();
+  for (const SiteIndex site : hideout->more_sites) actor.more_bodies.push_back(host_at(site));
   actor.haste = haste_;
   actor.shy = dice_.chance(shy_);
   actor.dodge = dodge_ == "mute" ? Dodge::kMute : dodge_ == "offline" ? Dodge::kOffline : Dodge::kNone;

@@ -62,7 +62,7 @@ class Plot {
   void begin(const Member& member);
   void darken();
   void settle(const Member& member);
-  Placement host_at(const Hideout& hideout);
+  Placement host_at(SiteIndex site);
   void hide(std::uint32_t relay, SiteIndex town, Waiting waited);
   void retry(std::span<const Finding> last);
   Placement claimed_as(Placement machine, bool lies);

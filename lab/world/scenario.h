@@ -41,8 +41,9 @@ struct Actor {
   bool colludes = false;
   bool mistaken = false;  // It is honest, but its claim is another town's.
   Claim claim;
-  Placement body;  // Where it is.
-  Placement face;  // The machine that it imitates.
+  Placement body;                      // Where it is.
+  std::vector<Placement> more_bodies;  // With anycast. Whichever is quickest answers.
+  Placement face;                      // The machine that it imitates.
 
   double haste = 1;       // It imitates this share of the face's excess over light. Below 0 it adds no delay at all.
   double forge = 1;       // Toward its circle, only this share of that.
@@ -89,10 +90,8 @@ struct Scenario {
   bool is_up(std::uint32_t relay, Epoch epoch) const;
   bool is_struck(std::uint32_t relay, Epoch epoch) const;  // By the world's wide fault, which spares the colluders.
 
-  // The least round trip that their route allows. Symmetric.
-  double path_ms(std::uint32_t a, std::uint32_t b, Epoch epoch = {}) const {
-    return world->path_ms(cast[a].body, cast[b].body, epoch);
-  }
+  // The least round trip that their route allows, from any of the second's machines.
+  double path_ms(std::uint32_t a, std::uint32_t b, Epoch epoch = {}) const;
 
   // The least round trip of a probe in this epoch, with what a colluding target adds. Empty if no answer comes.
   std::optional<double> probe_ms(std::uint32_t prober, std::uint32_t target, Epoch epoch) const;

@@ -241,6 +241,23 @@ TEST(Plot, ARingsRealMachinesSurroundItsLiarsAndReportTheQuickestTimes) {
   EXPECT_LT(Spread::of(excess_ms).median, 1.5);
 }
 
+TEST(Plot, AnycastAnswersSoonerFromHostsThatAreAllFar) {
+  const Scenario scenario = under_attack(case_of("anycast", "aim=flood countries=DE start=founders anycast=4 share=1"));
+  Proportion sooner;
+  for (const std::uint32_t liar : liars_of(scenario)) {
+    const Actor& actor = scenario.cast[liar];
+    ASSERT_EQ(actor.more_bodies.size(), 3);
+    for (const Placement& body : actor.more_bodies)
+      ASSERT_GT(distance(body.position, actor.claim.position).value, kFalseClaimKm);
+    for (std::uint32_t prober = 0; prober < 50; ++prober) {
+      if (scenario.cast[prober].colludes) continue;
+      sooner.count(scenario.probe_ms(prober, liar, Epoch{1}).value_or(1e9) <
+                   scenario.world->path_ms(scenario.cast[prober].body, actor.body));
+    }
+  }
+  EXPECT_GT(sooner.share(), 0.1);
+}
+
 TEST(Plot, LiarsMayClaimAPointBesideTheirTown) {
   const Scenario scenario = under_attack(case_of("flood", "countries=PL aside=110 scatter=0"));
   for (const std::uint32_t liar : liars_of(scenario)) {
