@@ -1,0 +1,62 @@
+# A shorter CI
+
+**Problem.** CI took 43 minutes on 32 cores. About 18 of them were compiling and clang-tidy, and every stage waited for the one before.
+So most cores were idle during the model checker, the last long test of each sanitizer, and every test that ran alone.
+
+The figures here are CPU seconds from single runs on a busy machine, on release 0.3.0 or just after it.
+
+## What each change gains
+
+| Change | Before | After |
+|---|---|---|
+| clang-tidy 22 for 19, on a file of the protocol and a test | 23 and 23 s | 8 and 6.5 s. All 463 files take 1,920 s. |
+| A folder as one unit, and `-O1 -g1`, on `protocol/epoch` under ASan | 370 s | 70 s |
+| A folder as one unit alone, on the same folder without a sanitizer | 112 s | 33 s |
+| The model checker beside the builds | 140 s on one core, with 31 idle | No wall time |
+| Cores reserved for the tests that time packets, which ran alone | 58 + 84 + 54 s in a row | 84 s, beside the other real-time tests |
+| The sanitizers' real-time tests beside the plain build's | At least 60 s each, in a row | No wall time |
+| The longest tests first | Under TSan one of several minutes began near the end | It overlaps the rest |
+
+| Stage | CPU seconds |
+|---|---|
+| TSan, build and timeless tests | 6,800 |
+| ASan and UBSan, build and tests | 3,400 + 2,100 |
+| Plain build and tests | 3,300 + 550 |
+| Linters | 2,000 |
+| Vectors, fuzzers' build, wheel, models | 930, 790, 390, 130 |
+
+That is 640 s of 32 cores. The real-time tests then wait for about 1,500 s in all, and compute for about 500.
+So the first phase is bound by the processor, and only less work will shorten it.
+
+## Decisions
+
+**clang-tidy stays file by file.** Its time went into matching system headers, whose findings it then threw away, and version 22 skips them.
+Linting a folder as one unit was quicker still (48 s for 375), but several checks look only at the main file, and others misfire.
+We planted findings in a source file and its header, among them an unused `using`, alias, constant and function, a repeated include and a redundant `#ifndef`.
+Version 19 reported 22, and version 22 all of them but one: an unused forward declaration that has the name of a class in a system header.
+It has 21 checks more. One, `bugprone-throwing-static-initialization`, objects to every constant `std::string`, and is off.
+
+**Only the sanitizers' and fuzzers' builds use units.** The plain build is what users get, and it proves that each file has its own includes.
+Units have a price: three names clashed in the first half hour of work beside them. One of those was a real fault, two structs called `driftway::Listing` in one program.
+`tools/check_units.py` finds a clash in seconds.
+
+**Test files stay separate.** They take half of the ASan build, so units might save another 40 s of wall time. But they reuse names such as `kRelays` freely, and four suites did not compile as units.
+
+**A test is real-time unless its folder is listed as timeless.** A forgotten folder then costs seconds, and no chance failure.
+
+**The sanitizers get whole cores, and the rest is `nice`.** With equal shares each job gets half a core, and the longest test under TSan alone would outlast the phase.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| A precompiled header of the standard library and fmt for clang-tidy 22 | 5.2 s for 5.8, and 1.4 for 1.8. It needs a header for each set of flags. |
+| Test files at `-Og` or `-O0` under ASan | They compile in 15 or 16 s for 22, and 34 or 25 for 43. We did not time the tests, which would link unoptimised copies of shared templates. |
+| `-O2` under TSan | The build takes 20% longer, and two long tests 12 and 17% less. That is about even. |
+| TSan without its record of calls | Only 6% of a simulation's time is there. Most is in the checks of reads and writes. |
+| A quicker linker | All links of the ASan build take 170 s together, or 5 s of the machine. |
+
+## If it grows too long again
+
+Two thirds of TSan's time goes to tests, most of them simulations on one thread, in which it can find no race. Running only tests with threads would save about two minutes.
+We kept them all, since a test that gains a thread later would be missed.
