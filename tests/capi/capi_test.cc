@@ -1,9 +1,12 @@
 #include <driftway_audit.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
+#include "base/clock.h"
+#include "files/whole_file.h"
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {
@@ -122,6 +125,45 @@ TEST(CInterface, RefreshesThroughTheCallersTransportAndSelects) {
   EXPECT_TRUE(has_scores());
   ASSERT_EQ(driftway_refresh(client, sources.data(), 2, download, &transport, now), 0);
   EXPECT_FALSE(has_scores());
+}
+
+TEST(CInterface, FollowsThroughTheCallersTransportAndGivesChoicesThatOutliveTheFollower) {
+  Genesis genesis = small_genesis(30, 4);
+  genesis.first_close = std::chrono::floor<Seconds>(SystemClock().now().wall) - std::chrono::hours{3};
+  Chain chain(genesis);
+  for (int epoch = 0; epoch < 4; ++epoch) chain.close();
+  Transport transport{{chain, {3}}};
+  const std::string checkpoint = fmt::format("{}/capi-{}", ::testing::TempDir(), getpid());
+  write_file_atomically(checkpoint, text_of(encode(genesis)));
+  const auto settings = std::to_array<driftway_setting>(
+      {{"checkpoint", checkpoint.c_str()}, {"no_state", "1"}, {"from", "down"}, {"from", "up"}, {"proxy", "tor:9050"}});
+
+  driftway_follower* follower = nullptr;
+  EXPECT_EQ(driftway_follow(settings.data(), 5, download, &transport, &follower), DRIFTWAY_BAD_ARGUMENT);
+  ASSERT_EQ(driftway_follow(settings.data(), 4, download, &transport, &follower), DRIFTWAY_OK) << driftway_last_error();
+  std::filesystem::remove(checkpoint);
+  std::uint64_t seen = 0;
+  EXPECT_EQ(driftway_wait(follower, &seen, -1), DRIFTWAY_OK);
+  EXPECT_EQ(driftway_wait(follower, &seen, 0), DRIFTWAY_TIMED_OUT);
+  EXPECT_EQ(driftway_check_refresh(follower), DRIFTWAY_OK) << driftway_last_error();
+  driftway_cancel(follower);
+  EXPECT_EQ(driftway_wait(follower, &seen, -1), DRIFTWAY_CANCELLED);
+  const driftway_snapshot* snapshot = nullptr;
+  ASSERT_EQ(driftway_take_snapshot(follower, &snapshot), DRIFTWAY_OK);
+  driftway_follower_free(follower);
+  EXPECT_EQ(snapshot->summary.epoch, 3U);
+
+  const auto filter = std::to_array<driftway_setting>({{"all", "1"}, {"least_count", "31"}});
+  const driftway_choice* choice = nullptr;
+  EXPECT_EQ(driftway_choose(snapshot, filter.data(), 2, &choice), DRIFTWAY_TOO_FEW_RELAYS);
+  EXPECT_EQ(choice, nullptr);
+  ASSERT_EQ(driftway_choose(snapshot, filter.data(), 1, &choice), DRIFTWAY_OK);
+  driftway_snapshot_free(snapshot);
+  std::vector<std::string> ids;
+  EXPECT_EQ(driftway_visit_choice(choice, 1, 30, collect, &ids), DRIFTWAY_BAD_ARGUMENT);
+  EXPECT_EQ(driftway_visit_choice(choice, 1, 29, collect, &ids), DRIFTWAY_OK);
+  EXPECT_EQ(ids.size(), 29U);
+  driftway_choice_free(choice);
 }
 
 // Programs that are already built pass this filter, and read these fields.
