@@ -59,6 +59,7 @@ class MirrorsTest(NetworkTest):
             "FAKETIME_TIMESTAMP_FILE": str(self.clock),
             "FAKETIME_NO_CACHE": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "NO_FAKE_STAT": "1",  # Or setting the clock would look like a change to every file.
             "TZ": "UTC",
         }
         self.honest = self.mirror(self.last)
