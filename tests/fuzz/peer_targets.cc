@@ -2,6 +2,7 @@
 // to slip in there. The node must take them, live out the rest of that life, and then be able to restart.
 #include <set>
 
+#include "protocol/common/pieces.h"
 #include "tests/fuzz/forger.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/mutator.h"
@@ -98,6 +99,9 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         sample.emplace_back(moment, EarlierHoldings{1, {{{0b101}}, {{0b010}}}});
         sample.emplace_back(moment, Format1Handovers{1, {{}}});
         sample.emplace_back(moment, Listening{{Endpoint{}}});
+        const Digest block = outline->header.hash();
+        sample.emplace_back(moment, GetParts{outline->header.epoch, block, outline->slots});
+        sample.emplace_back(moment, HavePieces{block, pieces_of(*outline)});
       }
       sample.emplace_back(moment, std::move(message));
     }

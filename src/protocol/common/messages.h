@@ -226,7 +226,6 @@ struct GetPieces {
   Digest block;
   std::uint64_t salt = 0;
   std::vector<WantedPiece> pieces;
-  Bitmap offered;  // The pieces that the sender has fetched, and can pass on.
 
   static constexpr std::size_t kMostPieces = 128;
 };
@@ -239,11 +238,10 @@ struct Piece {
 struct Pieces {  // As many as the sender has, and as fit a page.
   Digest block;
   std::vector<Piece> pieces;
-  Bitmap offered;  // Likewise.
 };
 struct HavePieces {  // From a member that has some of a proposed block.
   Digest block;
-  Bitmap offered;
+  Bitmap pieces;
 };
 
 struct GetSeal {

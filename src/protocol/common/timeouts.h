@@ -41,7 +41,7 @@ struct Timeouts {
     return std::min<Milliseconds>(first_view * (2 + view.value / 2) / 2, Seconds{60 + view.value / 16});
   }
 
-  // What a peer is granted for bytes that it has delivered: their time on a line of 0.5 Mbit/s.
+  // What a peer is granted for so many bytes: their time on a line of 0.5 Mbit/s.
   static Milliseconds earned_by(std::size_t bytes) { return Milliseconds(bytes / 64); }
 
   // Before a view begins. It doubles with every 1,024 views, so that an epoch never reaches kMostViews, and it stays

@@ -64,7 +64,7 @@ void Candidates::on_pushed(LinkId link, const Message& message) {
 void Candidates::on_message(LinkId link, const Message& message) {
   for (auto& [hash, fetch] : fetches_) {
     std::optional<Block> block = fetch.on_message(link, message);
-    if (fetch.headway().at == outbox_.now.steady) last_gained_ = {hash, fetch.headway()};
+    if (fetch.gained_at() == outbox_.now.steady) last_gained_ = {hash, outbox_.now.steady};
     if (block) return on_fetched(std::move(*block));
   }
 }

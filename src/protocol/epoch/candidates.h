@@ -32,7 +32,9 @@ class Candidates {
   std::shared_ptr<const Block> find(const Digest& hash) const;
   std::shared_ptr<const Block> find_to_serve(const Digest& hash) const;  // Also one that is being checked.
   const PiecePuzzle* find_in_pieces(const Digest& hash) const;           // One that is being fetched.
-  Headway headway(const Digest& hash) const { return hash == last_gained_.first ? last_gained_.second : Headway{}; }
+  SteadyTime gained_at(const Digest& hash) const {
+    return hash == last_gained_.first ? last_gained_.second : SteadyTime{};
+  }
   const std::vector<Digest>& held() const { return order_; }
   bool is_invalid(const Digest& hash) const { return invalid_.contains(hash); }
 
@@ -52,7 +54,7 @@ class Candidates {
   bool pursuing_final_ = false;
   std::map<Digest, BlockFetch> fetches_;
   std::map<LinkId, PushedBlock> pushed_;
-  std::pair<Digest, Headway> last_gained_;  // It outlasts its fetch.
+  std::pair<Digest, SteadyTime> last_gained_;  // It outlasts its fetch.
   std::map<Digest, std::shared_ptr<const Block>> checking_;
   std::set<Digest> invalid_;
   std::map<Digest, std::shared_ptr<const Block>> held_;

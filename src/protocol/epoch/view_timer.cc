@@ -8,6 +8,7 @@ namespace {
 constexpr Topic kLists{Kind::kList};
 constexpr Seconds kLongestListLag{1};
 constexpr std::size_t kSpoiledPercent = 15;
+constexpr std::uint32_t kMostLengthenedViews = 8;
 
 }  // namespace
 
@@ -30,7 +31,7 @@ bool ViewTimer::has_run_out(View view) {
   const Part* proposal = pool_.find(kProposals, view.value);
   if (proposal == nullptr) return outbox_.due(proposal_deadline(view));
   const Digest block = body_of<Proposal>(proposal->bytes).block;
-  return candidates_.is_invalid(block) || outbox_.due(block_deadline(view, candidates_.headway(block)));
+  return candidates_.is_invalid(block) || outbox_.due(block_deadline(view, candidates_.gained_at(block)));
 }
 
 // Slow disks or lines held up the lists by this much, and will hold up the leader too. Wrong clocks also spread the
@@ -41,14 +42,14 @@ Milliseconds ViewTimer::list_lag() const {
                                   kLongestListLag + Timeouts::earned_by(own_list_bytes_ * context_.keys.size()));
 }
 
-// A view goes on while its block keeps coming. A leader gains that time only by delivering, and only for as much as
-// the colluders can make two honest nodes' reports differ.
-SteadyTime ViewTimer::block_deadline(View view, const Headway& headway) const {
+// A view goes on while its block keeps coming. So that a leader cannot trickle for ever, that lasts as long as a thin
+// line takes over the reports that colluders can have signed twice, and longer in each later view.
+SteadyTime ViewTimer::block_deadline(View view, SteadyTime gained_at) const {
   const Timeouts& timeouts = outbox_.timeouts;
   const SteadyTime usual = *view_began_ + timeouts.view_timeout(view) + list_lag();
-  const std::size_t most_bytes = context_.state.roster.size() * kUsualReportBytes * kSpoiledPercent / 100;
-  return std::clamp(headway.at + timeouts.request + list_lag(), usual,
-                    usual + Timeouts::earned_by(std::min(headway.bytes, most_bytes)));
+  const std::size_t spoiled_bytes = context_.state.roster.size() * kUsualReportBytes * kSpoiledPercent / 100;
+  return std::clamp(gained_at + timeouts.request + list_lag(), usual,
+                    usual + Timeouts::earned_by(spoiled_bytes) * std::min(view.value + 1, kMostLengthenedViews));
 }
 
 // A leader whose list is long overdue is passed over as soon as its view begins. That cannot go on for ever: a quorum

@@ -20,7 +20,7 @@ class ViewTimer {
  private:
   Milliseconds list_lag() const;
   SteadyTime proposal_deadline(View view) const;
-  SteadyTime block_deadline(View view, const Headway& headway) const;
+  SteadyTime block_deadline(View view, SteadyTime gained_at) const;
 
   const Context& context_;
   const Roles& roles_;

@@ -34,7 +34,7 @@ class BlockFetch {
   std::optional<Block> begin_with(LinkId link, const PushedBlock& pushed);  // Unless a peer has been asked.
 
   int attempts() const { return attempts_.attempts(); }
-  const Headway& headway() const { return pieces_.headway(); }
+  SteadyTime gained_at() const { return pieces_.gained_at(); }
   const PiecePuzzle& puzzle() const { return puzzle_; }
 
  private:

@@ -3,12 +3,13 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kPiecesQueuedAtAPeer = 256;  // For all members together.
+constexpr std::size_t kPiecesQueuedAtAPeer = 128;  // For all members together.
+constexpr std::size_t kMembersPerHolder = 4;       // With more, holders are spared.
 constexpr Milliseconds kRestAfterAFailure{20};
 constexpr int kMostFailuresCounted = 50;
 
 constexpr int kSoundSource = 0;
-constexpr int kLeaderAsSource = 1;
+constexpr int kSparedSource = 1;
 constexpr int kDoubtfulSource = 2;
 
 }  // namespace
@@ -21,35 +22,43 @@ bool takes_pieces(const Peer& peer) {
 
 void PieceFetch::on_guide() {
   is_disputed_ = false;
-  headway_.at = silent_since_ = outbox_.now.steady;
+  gained_at_ = silent_since_ = outbox_.now.steady;
 }
 
 bool PieceFetch::needs_guide() const {
-  return !puzzle_.has_guide() || is_disputed_ || outbox_.due(headway_.at + outbox_.timeouts.request + pace_.patience());
+  return !puzzle_.has_guide() || is_disputed_ || outbox_.due(gained_at_ + outbox_.timeouts.request + pace_.patience());
+}
+
+std::size_t PieceFetch::members() const {
+  return peers_.where([](const Progress& theirs) { return theirs.member; }).size();
 }
 
 int PieceFetch::rank(LinkId link) const {
   const Peer& peer = peers_.all().at(link);
   const Source& source = sources_.at(link);
   if (source.failures > 0) return kDoubtfulSource + source.failures;
-  if (link == leader_) return kLeaderAsSource;
   const bool is_doubtful = (peer.is_guest() && !peer.overlay) || peers_.has_let_us_down(peer);
-  return is_doubtful && !source.has_delivered ? kDoubtfulSource : kSoundSource;
+  if (is_doubtful && !source.has_delivered) return kDoubtfulSource;
+  return source.is_spared ? kSparedSource : kSoundSource;
 }
 
-void PieceFetch::advance(const std::vector<LinkId>& holders, std::optional<LinkId> leader) {
-  leader_ = leader;
+void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final) {
   const Bitmap lacking = puzzle_.lacking();
   if (lacking.empty()) return;
+  if (has_news_ && !is_final && outbox_.due(offer_at_)) offer_news();
   if (outbox_.due(silent_since_ + 2 * pace_.patience())) {
     pace_.on_silence();
     silent_since_ = outbox_.now.steady;
   }
   std::erase_if(sources_, [this](const auto& source) { return !peers_.all().contains(source.first); });
+  const bool are_few = !is_final && holders.size() * kMembersPerHolder < members();
   for (const LinkId link : holders) {
-    if (takes_pieces(peers_.all().at(link))) sources_[link].offered = lacking;
+    if (!takes_pieces(peers_.all().at(link))) continue;
+    sources_[link].offered = lacking;
+    sources_[link].is_spared = are_few;
   }
 
+  Bitmap awaited_of_spared;  // Their queues are long, so anybody else who offers these is asked too.
   Bitmap wanted = lacking;
   std::size_t room_bytes = pace_.window_bytes();
   std::map<int, std::pair<Offers, Bitmap>> by_rank;  // The idle, and all that is offered.
@@ -59,7 +68,9 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, std::optional<LinkI
       on_failure(source);
     }
     if (source.request && outbox_.due(source.request->made_at + pace_.patience())) continue;
-    if (source.request) {
+    if (source.request && source.is_spared) {
+      awaited_of_spared |= source.request->pieces;
+    } else if (source.request) {
       wanted = wanted - source.request->pieces;
       room_bytes -= std::min(room_bytes, source.request->expected_bytes);
     }
@@ -70,6 +81,7 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, std::optional<LinkI
     if (!source.request) idle.emplace_back(link, useful);
   }
   for (auto& [its_rank, offers] : by_rank) {
+    if (its_rank != kSoundSource) wanted = wanted - awaited_of_spared;
     if (wanted.empty() || room_bytes == 0) return;
     outbox_.random.shuffle(offers.first);
     ask_among(offers.first, wanted, room_bytes);
@@ -80,8 +92,7 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, std::optional<LinkI
 // The pieces go round the idle sources, so each has a like share.
 void PieceFetch::ask_among(const Offers& idle, Bitmap& wanted, std::size_t& room_bytes) {
   if (idle.empty()) return;
-  const std::size_t members = peers_.where([](const Progress& theirs) { return theirs.member; }).size();
-  const std::size_t most = std::clamp<std::size_t>(kPiecesQueuedAtAPeer / (members + 1), 1, GetPieces::kMostPieces);
+  const std::size_t most = std::clamp<std::size_t>(kPiecesQueuedAtAPeer / (members() + 1), 1, GetPieces::kMostPieces);
   Bitmap offered;
   for (const auto& offer : idle) offered |= offer.second;
   std::map<LinkId, GetPieces> requests;
@@ -103,10 +114,7 @@ void PieceFetch::ask_among(const Offers& idle, Bitmap& wanted, std::size_t& room
       break;
     }
   }
-  for (auto& [link, request] : requests) {
-    request.offered = puzzle_.fetched();
-    outbox_.send(link, request);
-  }
+  for (const auto& [link, request] : requests) outbox_.send(link, request);
   outbox_.due(outbox_.now.steady + pace_.patience());
 }
 
@@ -122,25 +130,20 @@ std::vector<std::uint32_t> PieceFetch::in_order_of_need(const Bitmap& pieces) {
   return order;
 }
 
-void PieceFetch::on_offer(LinkId link, const Digest& block, const Bitmap& pieces) {
-  if (block == hash_ && peers_.all().at(link).progress->member) sources_[link].offered |= pieces;
-}
-
 bool PieceFetch::on_message(LinkId link, const Message& message) {
-  std::visit(
-      [&](const auto& said) {
-        if constexpr (requires { said.offered; }) this->on_offer(link, said.block, said.offered);
-      },
-      message);
+  const auto* offer = std::get_if<HavePieces>(&message);
+  if (offer != nullptr && offer->block == hash_ && peers_.all().at(link).progress->member) {
+    sources_[link].offered |= offer->pieces;
+  }
   const auto found = sources_.find(link);
   if (found == sources_.end()) return false;
   const auto* refusal = std::get_if<Unavailable>(&message);
   if (refusal != nullptr && refusal->epoch == epoch_ && found->second.request) on_failure(found->second);
   const auto* reply = std::get_if<Pieces>(&message);
-  return reply != nullptr && reply->block == hash_ && on_pieces(link, found->second, *reply);
+  return reply != nullptr && reply->block == hash_ && on_pieces(found->second, *reply);
 }
 
-bool PieceFetch::on_pieces(LinkId link, Source& source, const Pieces& reply) {
+bool PieceFetch::on_pieces(Source& source, const Pieces& reply) {
   std::size_t bytes = 0;
   Bitmap gained;
   bool has_failed = reply.pieces.empty();
@@ -159,22 +162,27 @@ bool PieceFetch::on_pieces(LinkId link, Source& source, const Pieces& reply) {
   if (has_failed) {
     on_failure(source);
   } else if (const std::optional<Request> request = std::exchange(source.request, {})) {
-    pace_.on_answer(now - request->made_at, bytes);
+    if (!source.is_spared) pace_.on_answer(now - request->made_at, bytes);
+    if (source.is_spared) source.rests_until = now + outbox_.timeouts.hedge / 2;  // For the others' offers to come.
     source.has_delivered = true;
     source.failures = 0;
     silent_since_ = now;
   }
   if (gained.empty()) return false;
   outbox_.count("pieces_fetched", gained.count());
-  headway_ = {headway_.bytes + bytes, now};
-  if (link == leader_ && !puzzle_.lacking().empty()) {
-    std::vector<LinkId> others = peers_.where([this](const Progress& theirs) {
-      return theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) == 0;
-    });
-    std::erase_if(others, [this](LinkId other) { return !takes_pieces(peers_.all().at(other)); });
-    outbox_.send(others, HavePieces{hash_, puzzle_.fetched()});
-  }
+  gained_at_ = now;
+  has_news_ = true;
   return true;
+}
+
+void PieceFetch::offer_news() {
+  has_news_ = false;
+  offer_at_ = outbox_.now.steady + pace_.patience() / 2;
+  std::vector<LinkId> others = peers_.where([this](const Progress& theirs) {
+    return theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) == 0;
+  });
+  std::erase_if(others, [this](LinkId other) { return !takes_pieces(peers_.all().at(other)); });
+  outbox_.send(others, HavePieces{hash_, puzzle_.fetched()});
 }
 
 void PieceFetch::on_failure(Source& source) {

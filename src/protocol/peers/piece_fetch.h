@@ -6,21 +6,14 @@
 
 namespace driftway {
 
-// What has come of a block so far, counting only what was checked and new.
-struct Headway {
-  std::size_t bytes = 0;
-  SteadyTime at;
-};
-
 // Whether the peer's release knows the messages about pieces.
 bool takes_pieces(const Peer& peer);
 
 // Fetches the pieces that a puzzle lacks from all peers that have them.
 //
 // A request that is overdue is put to another peer as well, and the first answer counts. A proposed block starts with
-// its leader alone, whose line could never serve every member. So each member asks the leader only for pieces that
-// nobody offers, beginning at a place of its own, and offers those to all others. Requests and answers also say what
-// else their senders have by now.
+// its leader and few others, whose lines could never serve every member. So a member asks those only for pieces that
+// nobody else offers, beginning at a place of its own, and offers what it gets to all others.
 class PieceFetch {
  public:
   PieceFetch(Outbox& outbox, const Peers& peers, PiecePuzzle& puzzle, Epoch epoch, const Digest& hash)
@@ -29,10 +22,10 @@ class PieceFetch {
   void on_guide();
   bool needs_guide() const;  // It has none, or those that it has may be false.
 
-  void advance(const std::vector<LinkId>& holders, std::optional<LinkId> leader);
+  void advance(const std::vector<LinkId>& holders, bool is_final);
   bool on_message(LinkId link, const Message& message);  // Whether the puzzle has gained. Throws Invalid.
 
-  const Headway& headway() const { return headway_; }
+  SteadyTime gained_at() const { return gained_at_; }  // When the last guide or new piece came.
 
  private:
   struct Request {
@@ -44,15 +37,17 @@ class PieceFetch {
     Bitmap offered;  // By a member that does not have the whole block.
     Bitmap asked;    // And not yet answered.
     std::optional<Request> request;
+    bool is_spared = false;  // As one of few holders that many members need.
     bool has_delivered = false;
     int failures = 0;  // Since then.
     SteadyTime rests_until;
   };
   using Offers = std::vector<std::pair<LinkId, Bitmap>>;
 
-  void on_offer(LinkId link, const Digest& block, const Bitmap& pieces);
-  bool on_pieces(LinkId link, Source& source, const Pieces& reply);
+  bool on_pieces(Source& source, const Pieces& reply);
+  void offer_news();
   void on_failure(Source& source);
+  std::size_t members() const;  // That are linked.
   int rank(LinkId link) const;  // Lower is better.
   void ask_among(const Offers& idle, Bitmap& wanted, std::size_t& room_bytes);
   std::vector<std::uint32_t> in_order_of_need(const Bitmap& pieces);
@@ -64,9 +59,10 @@ class PieceFetch {
   Digest hash_;
   Pace pace_;
   std::map<LinkId, Source> sources_;
-  std::optional<LinkId> leader_;
+  bool has_news_ = false;  // Pieces that it has not offered to all.
+  SteadyTime offer_at_;
   Bitmap ever_asked_;
-  Headway headway_;
+  SteadyTime gained_at_;
   SteadyTime silent_since_;
   bool is_disputed_ = false;
 };

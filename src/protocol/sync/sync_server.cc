@@ -93,7 +93,7 @@ std::optional<Message> SyncServer::answer(const GetPieces& request, const OpenEp
   if (request.pieces.size() > GetPieces::kMostPieces) return std::nullopt;
   const PiecePuzzle* puzzle = open.find_in_pieces(request.block);
   const PiecedBlock* block = puzzle == nullptr ? find_pieced(request.epoch, request.block, open) : nullptr;
-  Pieces reply{.block = request.block, .offered = puzzle == nullptr ? Bitmap{} : puzzle->fetched()};
+  Pieces reply{request.block};
   std::size_t bytes = 0;
   for (const WantedPiece& wanted : request.pieces) {
     const PiecePuzzle::Solved* solved = puzzle == nullptr ? nullptr : puzzle->find(wanted.number);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/epoch/view_timer.h"
 #include "tests/log/chain.h"
 
 namespace driftway::testing {
@@ -89,23 +90,19 @@ class BlockFetchTest : public ::testing::Test {
     }
   }
 
-  // Returns how long it took.
-  Milliseconds fetch_block() {
-    BlockFetch fetch(outbox, peers, pool, {}, block.header.hash());
+  // Returns how long it took until `advance` said that it was done.
+  Milliseconds run(const std::function<void(LinkId, const Message&)>& on_message,
+                   const std::function<bool()>& advance) {
     std::multimap<Milliseconds, std::pair<LinkId, Bytes>> replies;
     for (Milliseconds time{}; time < Seconds{120}; time += kStep) {
       outbox.begin({{}, outbox.now.steady + kStep});
       while (!replies.empty() && replies.begin()->first <= time) {
-        const auto [link, bytes] = replies.extract(replies.begin()).mapped();
-        received_bytes += bytes.size();
-        std::optional<Block> fetched;
-        if (!peers.all().contains(link)) continue;
-        if (objection_to([&] { fetched = fetch.on_message(link, decode<Message>(bytes)); })) peers.close(link);
-        if (!fetched) continue;
-        EXPECT_EQ(encode(*fetched), encode(block));
-        return time;
+        const std::pair<LinkId, Bytes> reply = replies.extract(replies.begin()).mapped();
+        received_bytes += reply.second.size();
+        if (!peers.all().contains(reply.first)) continue;
+        if (objection_to([&] { on_message(reply.first, decode<Message>(reply.second)); })) peers.close(reply.first);
       }
-      fetch.advance(true, LinkId{1});
+      if (advance()) return time;
       for (const Effects effects = outbox.end(); const Send& send : effects.sends) {
         const auto& [answer, delay] = scripts.at(send.link);
         if (const auto reply = answer(decode<Message>(*send.message))) {
@@ -113,8 +110,48 @@ class BlockFetchTest : public ::testing::Test {
         }
       }
     }
-    ADD_FAILURE() << "the block never came";
+    ADD_FAILURE() << "it never ended";
     return Milliseconds::max();
+  }
+
+  Milliseconds fetch_block() {
+    BlockFetch fetch(outbox, peers, pool, {}, block.header.hash());
+    std::optional<Block> fetched;
+    const Milliseconds took = run(
+        [&](LinkId link, const Message& message) {
+          if (!fetched) fetched = fetch.on_message(link, message);
+        },
+        [&] {
+          if (!fetched) fetch.advance(true, LinkId{1});
+          return fetched.has_value();
+        });
+    EXPECT_EQ(encode(fetched.value()), encode(block));
+    return took;
+  }
+
+  // The first view's, in a network as large as the block. Its leader sends so many pieces, one a second.
+  Milliseconds view_length(int pieces) {
+    add_peer(
+        [honest = serving(block), pieces](Message request) mutable -> std::optional<Message> {
+          auto* get = std::get_if<GetPieces>(&request);
+          if (get != nullptr) get->pieces.resize(1);
+          return get != nullptr && pieces-- <= 0 ? std::nullopt : honest(request);
+        },
+        Seconds{1});
+    const Chain large(small_genesis(block.header.relays, 4));
+    for (std::uint32_t seat = 0; seat < 4; ++seat) pool.add({Kind::kList}, {seat});
+    pool.add({Kind::kProposal},
+             large.sign(large.seat_key(0), Purpose::kProposal, 0, Proposal{{}, block.header.hash()}));
+    const Roles roles(*large.context, settings);
+    Journal journal(outbox, pool, {});
+    const Bitmap valid_dealings;
+    Candidates candidates(large.context, outbox, peers, pool, journal, valid_dealings);
+    ViewTimer timer(*large.context, roles, outbox, peers, pool, candidates);
+    return run([&](LinkId link, const Message& message) { candidates.on_message(link, message); },
+               [&] {
+                 candidates.pursue_final(block.header.hash());
+                 return timer.has_run_out({});
+               });
   }
 
   Chain chain{small_genesis(10, 4)};
@@ -179,6 +216,18 @@ TEST_F(BlockFetchTest, IsNotHeldUpByFalseTagsOrPieces) {
       EXPECT_LT(fetch_block(), outbox.timeouts.request);
     }
   }
+}
+
+TEST_F(BlockFetchTest, AHiddenBlockGainsItsLeaderNoTime) { EXPECT_EQ(view_length(0), outbox.timeouts.first_view); }
+
+TEST_F(BlockFetchTest, AViewGoesOnWhileItsBlockComes) {
+  EXPECT_EQ(view_length(1), Seconds{3} + outbox.timeouts.request);
+}
+
+TEST_F(BlockFetchTest, ATrickleDoesNotKeepAViewGoingForEver) {
+  const Milliseconds length = view_length(1000);
+  EXPECT_GT(length, outbox.timeouts.first_view + Seconds{1});
+  EXPECT_LT(length, outbox.timeouts.first_view + Seconds{2});
 }
 
 TEST_F(BlockFetchTest, GetsASpoiledBlockFromAPeerOfTheLastRelease) {
