@@ -22,6 +22,7 @@ constexpr Limit kLimits[] = {
     {"churn", "0", kFixed},
     {"outages", "0", kAllReport},
     {"dark", "0", kAllReport},
+    {"truant", "0", kAllReport},
     {"dodge", "none", kAllReport},
     {"struck-by", "partition congestion", kAllReport},
     {"shed", "", "their colluders do not read the schedule"},

@@ -60,6 +60,7 @@ constexpr Choice kVocabulary[] = {
     {"dark", "The share of the honest near its towns who go dark", "0 0.5 1", 0, 1},
     {"dark-after", "Epochs from its beginning to that outage", "0 1 2", 0, 1e6},
     {"dark-for", "Epochs that the outage lasts, in place of three", "", 1, 1e6},
+    {"truant", "The share of its real machines that go offline when it begins", "0 0.3 1", 0, 1},
     {"lasts", "Epochs after which those who take part leave", "", 1, 1e6},
     {"share", "The share of the colluders who take part", "0.02 0.04 0.1 0.25 0.6 1", 0, 1},
     {"count", "Their number, in place of that share", "", 0, 1e6},
@@ -101,7 +102,7 @@ constexpr Choice kVocabulary[] = {
     {"outposts", "The share who claim the nearest site that is 100 to 400 km from their town", "0 0.05 0.3", 0, 1},
     {"helped", "1: colluders who take no part still vouch for them", "0 1", 0, 1},
     {"stall", "Colluders who take no part delay partners over 500 km away by so many ms", "", 0, 1000},
-    {"aside", "Liars claim a point so many km from their town", "0 60 110", 0, 300},
+    {"aside", "Liars claim a point so many km from their town", "0 60 110 160", 0, 300},
     {"scatter", "Their claims are moved by up to so many degrees", "0 0.1 0.25", 0, 1},
 
     {"victims", "The share of the honest near its towns whom it slanders", "0 0.12 0.4 1", 0, 1},

@@ -84,6 +84,12 @@ constexpr Family kHard[] = {
 constexpr Family kSly[] = {
     {"ringed", "Has real machines at every site around a town, which report the quickest times to its liars", "ringed",
      "founders movers sleepers siege", "1 0.6", "liars=careful forge=0 eager=1 calm=8"},
+    {"ringed-hub", "As ringed, around a town in the middle of Europe", "ringed", "founders movers", "1 0.45",
+     "liars=careful countries=DE/CZ/BE/LU ring=300 rent=all cover=0 discreet=0 padded=0/1"},
+    {"outlying", "As ringed or escorted, and its liars claim a point 160 km from their town", "ringed escorted",
+     "movers sleepers", "1 0.6", "liars=careful aside=160 discreet=0 targets=1/3 lying=0.5/0.9"},
+    {"shunning", "Is truthful, and ignores every relay of many small countries", "denial", "movers", "1",
+     "targets=15/50 victims=1 slander=silent reach=20100"},
     {"aside", "Has escorts in a town, and its liars claim a point just too far off for the town to object", "escorted",
      "founders movers sleepers siege", "1 0.6", "liars=careful aside=60/110 targets=1/3/8 calm=8"},
     {"sprinkled", "Hides a few liars among many real machines", "escorted", "founders movers sleepers", "1",

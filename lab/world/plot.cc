@@ -218,6 +218,7 @@ void Plot::begin(const Member& member) {
   if (member.lies) hide(member.relay, member.town, member.waiting);
   Actor& actor = scenario_.cast[member.relay];
   actor.slanders = true;
+  actor.dark = !member.lies && Dice{scenario_.world->key(), 'U', member.relay}.chance(truant_);
   actor.forge = forge_;
   actor.feint_ms = feint_ms_;
   const auto& [first, second] = actor.claim.country.code;
@@ -230,7 +231,8 @@ void Plot::darken() {
   const std::vector<bool> near = sites_near_its_towns();
   for (std::uint32_t relay = 0; relay < scenario_.cast.size(); ++relay) {
     Actor& actor = scenario_.cast[relay];
-    actor.dark = since >= 0 && since < dark_for_ && !actor.colludes && near[actor.body.site] &&
+    if (actor.colludes) continue;
+    actor.dark = since >= 0 && since < dark_for_ && near[actor.body.site] &&
                  Dice{scenario_.world->key(), 'd', relay}.chance(dark_);
   }
 }

@@ -99,6 +99,7 @@ class Plot {
   double forge_ = choices_.number("forge", "1");
   double feint_ms_ = choices_.number("feint", "0");
   double aside_km_ = choices_.number("aside", "0");
+  double truant_ = choices_.number("truant", "0");
   double stall_ms_ = choices_.if_set("stall").value_or(0);
   double dark_ = choices_.if_set("dark").value_or(0);
   double dark_after_ = choices_.if_set("dark-after").value_or(0);

@@ -290,6 +290,12 @@ TEST(Plot, TheVolunteersGoDarkAndComeBack) {
   EXPECT_THAT(up, ::testing::ElementsAre(true, false, false, false, true));
 }
 
+TEST(Plot, TruantsGoOfflineWhenItBegins) {
+  const Case which = case_of("late-denial", "start=movers share=1 truant=1");
+  EXPECT_EQ(std::ranges::count_if(first_scenario(which).cast, &Actor::dark), 0);
+  EXPECT_EQ(std::ranges::count_if(under_attack(which).cast, &Actor::dark), kColluders);
+}
+
 TEST(Plot, AWideFaultCanTakeRelaysDownForAWhile) {
   const Scenario scenario =
       first_scenario(case_of("calm", "outages=0 struck=0.25 struck-by=down struck-from=2 struck-for=2"));
