@@ -3,6 +3,7 @@
 
 #include "cli/client_options.h"
 #include "cli/commands.h"
+#include "cli/ending_signals.h"
 #include "cli/kept_list.h"
 #include "cli/operator_commands.h"
 
@@ -33,17 +34,29 @@ RelayList fetch_once(const FetchOptions& options) {
   return options.list.list(*snapshot, filter, clock.now().wall);
 }
 
+bool prints_refusal(std::string_view format) { return format == "ids" || format == "torrc"; }
+
+client::Hop hop_named(std::string_view name) {
+  return name == "entry" ? client::Hop::kEntry : name == "middle" ? client::Hop::kMiddle : client::Hop::kExit;
+}
+
 // Whatever goes wrong, neither the file of an earlier run nor an empty output may be left to stand for a list.
 void refuse(const FetchOptions& options, KeptList& file, const char* cause) {
   const RelayList refusal = options.list.refusal(cause);
   try {
     if (!options.out.empty()) file.keep(refusal);
-    if (options.out.empty() && (options.list.format == "ids" || options.list.format == "torrc"))
-      write_output(refusal.text);
+    if (options.out.empty() && prints_refusal(options.list.format)) write_output(refusal.text);
   } catch (const Error& failure) {
     if (std::string_view(failure.what()) != cause) tell("{}", failure.what());
   }
   file.finish();
+}
+
+// A run that is ended, as by `timeout` while its mirrors hang, has failed like any other.
+RelayList fetch_or_refuse_at_signal(const FetchOptions& options, KeptList& file, const EndingSignals& ending) {
+  const std::jthread watcher = ending.watch(
+      [&](int signal) { refuse(options, file, fmt::format("fetch was ended by signal {}", signal).c_str()); });
+  return fetch_once(options);
 }
 
 void run_fetch(FetchOptions options) {
@@ -61,16 +74,20 @@ void run_fetch(FetchOptions options) {
     }
   }
   KeptList file(options.list, options.out, options.hook);
+  std::optional<EndingSignals> ending;
   try {
     if (options.list.tor.hop && !is_torrc && options.list.consensus.empty()) {
       throw Error("--hop needs --format torrc or --consensus");
     }
     if (options.follow) {
       file.follow(options.session);
-    } else if (const RelayList listing = fetch_once(options); options.out.empty()) {
-      write_output(listing.text);
+    } else if (options.out.empty() && !prints_refusal(options.list.format)) {
+      write_output(fetch_once(options).text);
     } else {
-      file.keep(listing);
+      const RelayList listing = fetch_or_refuse_at_signal(options, file, ending.emplace());
+      if (!options.out.empty()) file.keep(listing);
+      ending.reset();
+      if (options.out.empty()) write_output(listing.text);
     }
   } catch (const std::exception& error) {
     refuse(options, file, error.what());
@@ -88,6 +105,7 @@ void add_filter_options(CLI::App& fetch, ListOptions& list) {
   const auto add = [&](const char* setting, const char* type, const char* summary) {
     return fetch.add_option(client::spelled(setting, client::Spelling::kOption))
         ->description(summary)
+        ->check([](const std::string& text) { return text.contains(':') ? "it takes no URL: that is --from" : ""; })
         ->each([&list, setting](const std::string& text) { list.filter_settings.emplace_back(setting, text); })
         ->option_text(type)
         ->group(kGroup);
@@ -113,9 +131,7 @@ void add_filter_options(CLI::App& fetch, ListOptions& list) {
 
 void add_tor_options(CLI::App& fetch, ListOptions& list) {
   constexpr const char* kGroup = "Tor";
-  const auto take_hop = [&list](const std::string& name) {
-    list.tor.hop = name == "exit" ? client::Hop::kExit : name == "entry" ? client::Hop::kEntry : client::Hop::kMiddle;
-  };
+  const auto take_hop = [&list](const std::string& name) { list.tor.hop = hop_named(name); };
   fetch.add_option_function<std::string>("--hop", take_hop, "entry, middle or exit: what the torrc restricts")
       ->check(CLI::IsMember({"entry", "middle", "exit"}))
       ->option_text("NAME=exit")
@@ -155,6 +171,21 @@ void add_output_options(CLI::App& fetch, FetchOptions& options) {
 }
 
 }  // namespace
+
+// The parser may have stopped early, or taken --format for the value of an option before it.
+void refuse_malformed_fetch(std::span<char* const> words) {
+  const auto value_of = [&](std::string_view option) -> std::optional<std::string> {
+    for (std::size_t place = 1; place < words.size(); ++place) {
+      const std::string_view word = words[place];
+      if (word.starts_with(fmt::format("{}=", option))) return std::string(word.substr(option.size() + 1));
+      if (words[place - 1] == option) return std::string(word);
+    }
+    return std::nullopt;
+  };
+  ListOptions list{.format = value_of("--format").value_or("")};
+  list.tor.hop = hop_named(value_of("--hop").value_or(""));
+  if (prints_refusal(list.format) && !value_of("--out")) std::fputs(list.refusal("").text.c_str(), stdout);
+}
 
 void add_fetch_command(CLI::App& program) {
   const auto options = std::make_shared<FetchOptions>();

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "cli/ending_signals.h"
 #include "cli/operator_commands.h"
 #include "client/follower.h"
 #include "node/logging.h"
@@ -17,21 +18,10 @@ constexpr Milliseconds kBetweenLooksAtList{250};
 constexpr Seconds kBetweenTriesToList{10};
 
 // Changes when a plain file is written, replaced or removed.
-std::array<std::int64_t, 4> stamp_of_file(const std::filesystem::path& path) {
+KeptList::Stamp stamp_of_file(const std::filesystem::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
   return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-}
-
-// The signals that end the loop. They wait until it asks for them.
-sigset_t hold_ending_signals() {
-  std::signal(SIGHUP, SIG_IGN);
-  std::signal(SIGPIPE, SIG_IGN);
-  sigset_t ending;
-  sigemptyset(&ending);
-  for (const int each : {SIGTERM, SIGINT, SIGQUIT}) sigaddset(&ending, each);
-  pthread_sigmask(SIG_BLOCK, &ending, nullptr);
-  return ending;
 }
 
 }  // namespace
@@ -67,8 +57,22 @@ void KeptList::announce(const RelayList& listing) {
               {"DRIFTWAY_REFUSAL", listing.refusal}});
 }
 
+// A change of its owner or mode, as a hook may make, is no change of the list.
+bool KeptList::was_changed_by_another() {
+  const auto stamp = stamp_of_file(path_);
+  if (std::exchange(seen_as_, stamp) == stamp || written_.empty()) return false;
+  try {
+    if (read_file(path_) == written_) return false;
+  } catch (const Error&) {
+    // It is gone, or out of reach.
+  }
+  written_.clear();
+  return true;
+}
+
 void KeptList::follow(client::SessionOptions session) {
-  const sigset_t ending = hold_ending_signals();
+  for (const int stray : {SIGHUP, SIGUSR1, SIGUSR2}) std::signal(stray, SIG_IGN);
+  const EndingSignals ending;
   log_to_standard_error();  // So that a log which nobody reads cannot keep the list from expiring.
   auto groups_read = stamp_of_file(options_.groups);
   client::Filter filter = options_.filter();
@@ -91,13 +95,16 @@ void KeptList::follow(client::SessionOptions session) {
   };
 
   std::optional<decltype(inputs())> listed;
-  auto left_as = stamp_of_file(path_);
+  SteadyTime next_restoring{};  // A hook that edits the file, or a second follower, must not make this spin.
   SteadyTime retry_at = SteadyTime::max();
   const timespec pause{.tv_nsec = std::chrono::nanoseconds(kBetweenLooksAtList).count()};
   do {
-    if (stamp_of_file(path_) != left_as) written_.clear();  // Another program has changed or removed it.
-    const bool is_due = clock.now().steady >= retry_at || stamp_of_file(path_) != left_as;
-    if (const auto present = inputs(); is_due || present != listed) {
+    if (was_changed_by_another()) {
+      tell("another program has changed or removed {}, so it will be written again", path_.string());
+      retry_at = std::max(clock.now().steady, next_restoring);
+      next_restoring = retry_at + kBetweenTriesToList;
+    }
+    if (const auto present = inputs(); clock.now().steady >= retry_at || present != listed) {
       const bool is_first = !std::exchange(listed, present);
       retry_at = SteadyTime::max();
       const RelayList listing = latest();
@@ -108,11 +115,11 @@ void KeptList::follow(client::SessionOptions session) {
         tell("{}", cause.what());
         retry_at = clock.now().steady + kBetweenTriesToList;
       }
-      left_as = stamp_of_file(path_);
     }
     hook_.tend();
-  } while (sigtimedwait(&ending, nullptr, &pause) < 0);
+  } while (sigtimedwait(&ending.held(), nullptr, &pause) < 0);
   keep(options_.refusal("fetch --follow has stopped"));
+  hook_.finish();  // While a second signal is still held.
 }
 
 }  // namespace driftway

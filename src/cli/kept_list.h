@@ -8,6 +8,8 @@ namespace driftway {
 
 class KeptList {
  public:
+  using Stamp = std::array<std::int64_t, 4>;
+
   KeptList(const ListOptions& options, std::filesystem::path path, std::string hook)
       : options_(options), path_(std::move(path)), hook_(std::move(hook)) {}
 
@@ -15,7 +17,7 @@ class KeptList {
   // list must not outlive its verdict, so it is then made a refusal where it lies, which a full disk allows.
   void keep(const RelayList& listing);
 
-  // Keeps the session's latest verdict listed, and a refusal while there is none, until SIGTERM or SIGINT. Nobody will
+  // Keeps the session's latest verdict listed, and a refusal while there is none, until a signal ends it. Nobody will
   // see to its expiry after that, so it leaves a refusal.
   void follow(client::SessionOptions session);
 
@@ -24,11 +26,13 @@ class KeptList {
  private:
   void announce(const RelayList& listing);
   void refuse_in_place(const RelayList& refusal);
+  bool was_changed_by_another();
 
   const ListOptions& options_;
   std::filesystem::path path_;
   Hook hook_;
   std::string written_;
+  Stamp seen_as_{};
 };
 
 }  // namespace driftway

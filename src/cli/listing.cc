@@ -1,5 +1,6 @@
 #include "cli/listing.h"
 
+#include <deque>
 #include <ranges>
 
 #include "api/verdict_text.h"
@@ -130,7 +131,13 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Filt
 }
 
 RelayList ListOptions::refusal(std::string cause) const {
-  return {.text = listed_as(*this, client::nobody(), {}, "It could choose no relay, so this allows none."),
+  const Verdict nobody = client::nobody();
+  std::deque<TorRouter> absent;
+  Routers routers;
+  for (const Audited& relay : nobody.relays) {
+    if (!consensus.empty()) routers.push_back(&absent.emplace_back("nobody", relay.id));
+  }
+  return {.text = listed_as(*this, nobody, routers, "It could choose no relay, so this allows none."),
           .refusal = std::move(cause)};
 }
 

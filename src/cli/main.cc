@@ -79,6 +79,8 @@ int main(int argc, char** argv) {
   try {
     program.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    const bool is_malformed = error.get_exit_code() >= std::to_underlying(CLI::ExitCodes::IncorrectConstruction);
+    if (is_malformed) driftway::refuse_malformed_fetch(words);
     return program.exit(error);
   } catch (const std::bad_alloc&) {
     std::fputs("driftway-audit: out of memory. Free some, or raise this process's limit\n", stderr);

@@ -113,8 +113,10 @@ std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const 
 
 Verdict nobody() {
   Verdict verdict{.has_diagnostics = false};
-  for (const char digit : {'0', 'F'}) {
-    verdict.relays.push_back({.id = std::string(kFingerprintDigits, digit), .claim = {{'Z', 'Z'}}});
+  // The addresses are kept for documentation (RFC 5737), so no host has them.
+  for (const auto& [digit, address] : {std::pair('0', "192.0.2.0"), {'F', "192.0.2.255"}}) {
+    verdict.relays.push_back(
+        {.id = std::string(kFingerprintDigits, digit), .addresses = parse_addresses(address), .claim = {{'Z', 'Z'}}});
     verdict.findings.push_back({.reason = Reason::kUnlisted});
   }
   return verdict;

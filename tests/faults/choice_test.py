@@ -3,6 +3,7 @@
 import base64
 import csv
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -197,6 +198,87 @@ class ChoiceTest(MirrorsTest):
         self.assertNotEqual(attempt("cp", "/dev/zero", small / "filler").returncode, 0)
         self.set_clock(DAY_S)
         self.await_list(f"ExitNodes {NOBODY}\n")
+
+    def test_a_single_run_that_is_ended_leaves_a_refusal(self):
+        asked = threading.Semaphore(0)
+        hung = self.serve(lambda _: (asked.release(), time.sleep(PATIENCE_S)))
+        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--no-state", "--from", hung, "--format", "torrc"]
+        for ending in (signal.SIGTERM, signal.SIGHUP, signal.SIGALRM):
+            for output in ([], ["--out", self.out, *self.hook]):
+                self.fetch("--format", "torrc", "--out", self.out)
+                process = subprocess.Popen([*command, *output], env=self.environment, stdout=subprocess.PIPE, text=True)
+                self.assertTrue(asked.acquire(timeout=PATIENCE_S))
+                process.send_signal(ending)
+                printed = process.communicate(timeout=PATIENCE_S)[0]
+                self.assertIn(NOBODY, self.out.read_text() if output else printed)
+                self.assertEqual(process.returncode, -ending)
+            self.await_call(f" 0 fetch was ended by signal {ending.value}")
+
+    def test_a_single_run_leaves_no_old_list_for_a_closed_log_or_a_limit_on_files(self):
+        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--no-state", "--from", self.honest]
+        command += ["--format", "ids", "--out", self.out]
+        reader, writer = os.pipe()
+        os.close(reader)
+        for start, options in (([], ["--country", "SG"]), (["prlimit", "--fsize=100"], [])):
+            self.fetch("--format", "ids", "--out", self.out)
+            subprocess.run([*start, *command, *options], env=self.environment, stderr=writer, check=False)
+            self.assertEqual(self.out.read_text().split(), ["0" * 40, "F" * 40])
+
+    def test_a_malformed_command_line_prints_a_refusal_too(self):
+        for options, refusal in (
+            (["--country", "", "--format", "torrc"], f"\nExitNodes {NOBODY}\n"),
+            (["--country", "--format", "torrc", "--hop=entry"], f"\nEntryNodes {NOBODY}\n"),
+            (["--contry", "DE", "--format=ids"], f"{'F' * 40}\n"),
+        ):
+            done = self.fetch(*options)
+            self.assertGreaterEqual(done.returncode, 100)
+            self.assertIn(refusal, done.stdout)
+        self.assertEqual(self.fetch("--country", "").stdout, "")
+        self.assertNotIn(NOBODY, self.fetch("--format", "torrc", "--help").stdout)
+
+    def test_no_column_that_names_a_relay_is_empty_in_a_refusal(self):
+        consensus = self.consensus(lambda _: "Exit")
+        for kind, rows_in in (
+            ("csv", lambda text: list(csv.DictReader(text.splitlines()))),
+            ("json", lambda text: json.loads(text)["relays"]),
+        ):
+            self.fetch("--consensus", consensus, "--format", kind, "--out", self.out)
+            columns = rows_in(self.out.read_text())[0].keys()
+            self.fetch("--consensus", consensus, "--format", kind, "--out", self.out, "--country", "SG")
+            for row in rows_in(self.out.read_text()):
+                self.assertEqual(row.keys(), columns)
+                self.assertTrue(all(row[name] for name in ("id", "address", "fingerprint", "nickname")), row)
+
+    def test_a_url_among_the_countries_gives_no_password_to_the_log_or_the_hook(self):
+        url = f"https://ada:hunter2{'0' * 80}@mirror.invalid"
+        done = self.fetch("--out", self.out, *self.hook, "--country", "DE", url)
+        self.assertIn("that is --from", done.stderr)
+        self.assertNotIn("hunter2", done.stderr)
+        self.assertFalse(self.calls.exists())
+
+    def test_no_signal_that_follow_can_catch_leaves_its_list_behind(self):
+        for ending in (signal.SIGALRM, signal.SIGXCPU):
+            process = self.follow(self.honest)
+            self.await_list(f"Epoch {self.last},")
+            process.send_signal(signal.SIGUSR1)
+            process.send_signal(signal.SIGUSR2)
+            self.out.unlink()
+            need(lambda p=process: self.out.exists() or p.poll(), "the list")
+            self.assertIsNone(process.poll())
+            process.send_signal(ending)
+            self.assertEqual((process.wait(PATIENCE_S), NOBODY in self.out.read_text()), (0, True))
+
+    def test_a_hook_that_touches_the_file_is_not_run_again_and_again(self):
+        self.fetch()
+        self.environment["NO_FAKE_STAT"] = "1"
+        for touch, most_calls in (("chmod 644", 1), ("echo >>", 2)):
+            self.calls.unlink(missing_ok=True)
+            process = self.follow(self.honest, "--hook", f'sleep 0.1; {touch} "$DRIFTWAY_FILE"; {self.hook[1]}')
+            self.await_call(f"{self.last} ")
+            time.sleep(2)
+            self.assertLessEqual(len(self.calls.read_text().splitlines()), most_calls)
+            process.terminate()
+            process.wait(PATIENCE_S)
 
     def test_the_python_package(self):
         run("cmake", "--install", PROGRAMS, "--component", "python", "--prefix", self.folder / "site")
