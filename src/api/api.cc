@@ -98,7 +98,8 @@ HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
       refusal.headers.set("Allow", reads ? "GET, HEAD" : route.method);
       return refusal;
     }
-    add_query(route, query, *parameters);
+    // Sites and mailers add a query to any link that a person follows, and the page keeps its own state after "#".
+    if (route.path != "/") add_query(route, query, *parameters);
     const std::shared_ptr<const NodeView> view = sources_.view();
     return route.handle({request, sources_, caches_, audience_, *view, std::move(*parameters)});
   }

@@ -308,6 +308,7 @@ TEST_F(RoutesTest, OtherOriginsMayReadThePublicRoutesAndTheirErrors) {
 TEST_F(RoutesTest, NoRouteIgnoresAQuery) {
   log.seal();
   for (const Route& route : all_routes()) {
+    if (route.path == "/") continue;
     const std::string path = std::regex_replace(route.path, std::regex("\\{\\w+\\}"), "0");
     for (const char* query : {"?colour=red", "?epoch=0", "?&=", "?\xff"}) {
       EXPECT_EQ(error_of(local.answer({std::string(route.method), path + query})), is(kBadRequest, "query")) << path;
@@ -316,6 +317,10 @@ TEST_F(RoutesTest, NoRouteIgnoresAQuery) {
   EXPECT_THAT(*get("/v1/epochs/0/verdict.csv?Country=IS").body, HasSubstr("it takes country, status, basis"));
   EXPECT_THAT(*get("/v1/epochs/0/verdict.csv?country=IS&country=DE").body, HasSubstr("given twice"));
   EXPECT_EQ(error_of(get("/v1/epochs/0/verdict?country=IS")), is(kBadRequest, "query"));
+}
+
+TEST_F(RoutesTest, ThePageOpensFromALinkWithATrackersQuery) {
+  EXPECT_EQ(local.answer({.target = "/?utm_source=mail&fbclid=1"}).status, kOk);
 }
 
 TEST_F(RoutesTest, AQueryNarrowsTheVerdictsText) {
