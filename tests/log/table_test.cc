@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -44,7 +45,11 @@ TEST_F(TableTest, WorsensAtOnceAndImprovesAtTheFreshStart) {
   EXPECT_THAT(fresh.countries, ElementsAre(kGermany));
 }
 
-// A limit: an honest relay's one bad hour looks like the one hour that gives a lucky liar away.
+TEST_F(TableTest, RecoversWithItsVerdict) {
+  ASSERT_EQ(row(1, verified(1, {kGermany, kFrance})).margin, 1);
+  KNOWN_BUG("table-ranks-honest-below-newcomer", row(2, verified(6, {kGermany})).margin == 6);
+}
+
 TEST_F(TableTest, RemembersOneBadHourUntilTheFreshStart) {
   ASSERT_EQ(row(1, verified(1, {kGermany, kFrance})).margin, 1);
   for (std::uint32_t epoch = 2; epoch < kEpochsBetweenFreshStarts; ++epoch) {
