@@ -244,6 +244,71 @@ TEST(SharedLine, AnExportHasMostOfItsShareBesideAddressesThatHaveTakenMore) {
   }
 }
 
+// The limit again: so many stay new for long, and the export has to wait its turn for each file.
+TEST(SharedLine, ALongExportTakesMinutesBesideTwoHundredNewAddresses) {
+  Mirror mirror;
+  mirror.add_loops(200, kBlock);
+  mirror.run(300s);
+  const Mirror::Visit& auditor = mirror.add(long_export());
+  mirror.run(20min);
+  EXPECT_TRUE(auditor.took);
+  EXPECT_LE(auditor.refusals, auditor.files.size());
+}
+
+TEST(SharedLine, AnExportIsNotRefusedBesideAFewAddressesThatHaveJustBegun) {
+  constexpr std::size_t kMedium = 256 << 10;
+  constexpr std::size_t kLarge = kMebibyte + kMedium;
+  const std::vector<Mirror::Visit> exports{{{32 * kMebibyte}},
+                                           {std::vector(8, kMedium)},
+                                           {{5'000, kLarge, kLarge, kMedium, kMedium}},
+                                           {std::vector(15, kLarge), 5s}};  // Only this one may have to wait as told.
+  for (const auto& [loops, bytes] : {std::pair(4, 32 * kMebibyte), {5, 32 * kMebibyte}, {12, kLarge}}) {
+    for (const Mirror::Visit& visit : exports) {
+      Mirror mirror(4'000'000);
+      mirror.add_loops(loops, bytes);
+      mirror.run(loops * 330ms);  // Each has had a large file's worth.
+      const Mirror::Visit& auditor = mirror.add(visit);
+      mirror.run(120s);
+      EXPECT_TRUE(auditor.took) << visit.files.size() << " files beside " << loops;
+    }
+  }
+}
+
+// A small file makes its source known. That must buy a large one nothing.
+TEST(SharedLine, RefusesSomeOfABurstOfLargeFilesAfterSmallOnesAndStillServesAnUpdate) {
+  for (const auto& [rate, sources] : {std::pair(100'000U, 20U), {kDefaultRate, 60U}}) {
+    const auto admitted = [&](bool after_small_file) {
+      Mirror mirror(rate);
+      for (std::uint32_t host = 0; after_small_file && host < sources; ++host) {
+        mirror.add({.files = {5'000}, .address = host}, host * 100ms);
+      }
+      mirror.run(7s);
+      std::vector<const Mirror::Visit*> burst;
+      for (std::uint32_t host = 0; host < sources; ++host) {
+        burst.push_back(&mirror.add({.files = {32 * kMebibyte}, .address = host}));
+      }
+      const Mirror::Visit& client = mirror.add({{kUpdate}}, 1ms);
+      mirror.run(1s);
+      EXPECT_TRUE(client.took);
+      return std::ranges::count(burst, 0, &Mirror::Visit::refusals);
+    };
+    EXPECT_LT(admitted(true), sources) << rate;
+    EXPECT_EQ(admitted(true), admitted(false)) << rate;
+  }
+}
+
+TEST(SharedLine, AKeptConnectionCannotStayAmongTheClientsForEver) {
+  SharedLine line(kDefaultRate);
+  SharedLine::Instant now(1h);
+  for (int files = 0;; ++files, now += 1s) {
+    const SharedLine::Place place = line.admit(now, Ipv4{}, kUpdate).value();
+    if (place.lane != 0) break;
+    ASSERT_LT(files, 5);
+    line.queue(place, 1, kUpdate);
+    ASSERT_TRUE(line.take_turn(now));
+  }
+}
+
 TEST(SharedLine, AddressesThatAskAgainAtOnceCannotKeepOutOneThatWaitsAsTold) {
   for (const int loops : {40, 200}) {
     Mirror mirror;
@@ -267,6 +332,16 @@ TEST(SharedLine, NewAddressesKeepOutTheirLikeOnlyUntilTheyHaveTakenMore) {
     EXPECT_TRUE(client.took);
     std::cout << "served after " << seconds(client.took.value_or(0s)) << " s\n";
   }
+}
+
+TEST(SharedLine, TheNetworksOfOneIpv6SiteGainItNothing) {
+  SharedLine line(kDefaultRate);
+  const SharedLine::Instant now(1h);
+  for (int network = 0; network < 1'000; ++network) {
+    const IpAddress source = parse_ip(fmt::format("2001:db8:1:{:x}::", 64 * network));
+    if (const auto place = line.admit(now, source, kUpdate)) line.queue(*place, network, kUpdate);
+  }
+  EXPECT_TRUE(line.admit(now, parse_ip("2001:db8:2::"), kUpdate));
 }
 
 TEST(SharedLine, TheConnectionsOfOneAddressGainItNothing) {

@@ -28,7 +28,7 @@ class SharedLine {
   static constexpr std::size_t kAnswerLanes = 6;
 
   struct Place {
-    IpAddress source;
+    IpAddress source;  // An IPv4 address, or an IPv6 /48.
     std::size_t lane = 0;
   };
 
@@ -41,8 +41,8 @@ class SharedLine {
 
   // Each is empty if there is no room. A place holds until the response ends, but takes room only while it queues, so
   // a client that reads slowly keeps nobody out.
-  std::optional<Place> admit(Instant now, const IpAddress& source, std::size_t bytes);
-  std::optional<Place> admit_refusal(const IpAddress& source, std::size_t bytes) const;
+  std::optional<Place> admit(Instant now, const IpAddress& address, std::size_t bytes);
+  std::optional<Place> admit_refusal(const IpAddress& address, std::size_t bytes) const;
 
   void queue(const Place& place, Sender sender, std::size_t bytes_left);
   void leave(const Place& place, Sender sender);  // If it queues.
