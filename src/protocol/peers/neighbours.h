@@ -24,7 +24,7 @@ class Neighbours {
 
   // Whether it holds for about half of the roster or more. The draws are a fair sample of that, and one that has no
   // link counts against. They are gone through in order until the ayes lead by eight, and if that never happens half of
-  // all will do. If it holds for a quarter of the roster, one node in 6,500 is misled; for a third, one in 200.
+  // all will do. If it holds for a quarter of the roster, one node in 6,000 is misled; for a third, one in 140.
   bool sample_says(const std::function<bool(const Peer&)>& holds) const;
   // Whom to link to for that, if those that have yet to answer will all say aye.
   std::vector<const Contact*> sample(const std::function<bool(const Peer&)>& holds) const;
