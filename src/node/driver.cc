@@ -92,11 +92,20 @@ void Driver::add_counters(std::function<std::map<std::string, std::uint64_t>()> 
   counter_sources_.push_back(std::move(source));
 }
 
+// It seals nothing, so its view need not wait for its writes.
+void Driver::begin() {
+  if (std::exchange(has_begun_, true)) return;
+  environment_.links->start(*this);
+  step(Tick{});
+  Snapshot first = take_snapshot();
+  const std::lock_guard lock(view_mutex_);
+  published_ = std::move(first);
+}
+
 void Driver::run(const std::stop_token& stop) {
   const std::shared_ptr<void> mark_stopped(nullptr, [this](void*) { has_stopped_ = true; });
-  environment_.links->start(*this);
+  begin();
   environment_.on_ready();
-  step(Tick{});
   ran_at_ = environment_.clock->now().steady;
   for (SteadyTime poll_at; !stop.stop_requested();) {
     // At most one tick between two events, so that neither kind can starve the other.

@@ -23,6 +23,8 @@ class Driver final : private LinkHandler {
   Driver(const NodeConfig& config, Environment& environment);  // Reads the keys and binds the probe ports.
   ~Driver() override;
 
+  // Takes the first step, unless it has. Only then does the view have the node's seats, and say why they abstain.
+  void begin();
   void run(const std::stop_token& stop);
 
   // These are for other threads.
@@ -58,6 +60,7 @@ class Driver final : private LinkHandler {
   void publish_view();
 
   Environment& environment_;
+  bool has_begun_ = false;
   DirectoryThread directory_thread_;
   DirectoryThread::Reading directory_;  // As the protocol and the log were last told.
   CommitQueue commits_;

@@ -89,6 +89,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
   };
   spdlog::info("network {:?} ({}); relays hosted: {}", environment.network->genesis.name,
                to_hex(environment.network->id), config.relays.size());
+  driver.begin();
   serve(config.public_http, config.public_page ? Audience::kPage : Audience::kPublic);
   serve(config.local_http, Audience::kLocal);
   driver.run(stop);

@@ -143,6 +143,15 @@ TEST_F(DriverTest, OnlyMessagesWaitForACommit) {
   EXPECT_EQ(driver->view()->counters.at("link_bytes_sent"), 5);
 }
 
+TEST_F(DriverTest, TheViewShowsTheFirstStepBeforeItsWritesAreSynced) {
+  store->commits_allowed = 0;
+  prepare([](Now, const Event& /*event*/, Effects& effects) {
+    effects = {.writes = {{{Table::kHead}}}, .urgency = Urgency::kSoon, .wake_at = effects.wake_at};
+  });
+  driver->begin();
+  EXPECT_EQ(driver->view()->counters.at("steps"), 1);
+}
+
 // A steady clock that falls behind the time since boot is what a suspension leaves.
 TEST_F(DriverTest, TheProtocolHearsOfASuspensionBeforeTheNextEvent) {
   start([&](Now, const Event& event, Effects& effects) {
