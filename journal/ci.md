@@ -14,7 +14,6 @@ The figures here are CPU seconds from single runs on a busy machine, on release 
 | A folder as one unit alone, on the same folder without a sanitizer | 112 s | 33 s |
 | The model checker beside the builds | 140 s on one core, with 31 idle | No wall time |
 | Cores reserved for the tests that time packets, which ran alone | 58 + 84 + 54 s in a row | 84 s, beside the other real-time tests |
-| The sanitizers' real-time tests beside the plain build's | At least 60 s each, in a row | No wall time |
 | The longest tests first | Under TSan one of several minutes began near the end | It overlaps the rest |
 
 | Stage | CPU seconds |
@@ -40,7 +39,7 @@ It has 21 checks more. One, `bugprone-throwing-static-initialization`, objects t
 Units have a price: three names clashed in the first half hour of work beside them. One of those was a real fault, two structs called `driftway::Listing` in one program.
 `tools/check_units.py` finds a clash in seconds.
 
-**Test files stay separate.** They take half of the ASan build, so units might save another 40 s of wall time. But they reuse names such as `kRelays` freely, and four suites did not compile as units.
+**Test files stay separate.** They take half of the ASan build, so units might save another 40 s of wall time. But they reuse names such as `kRelays` freely, and three suites did not compile as units.
 
 **A test is real-time unless its folder is listed as timeless.** A forgotten folder then costs seconds, and no chance failure.
 
