@@ -27,6 +27,7 @@ from twin import Twin
 SMALL = "--family spread --set share=1 --deadline-seconds 20 --least-verified 0.3 --most-accepted 0.3"
 SHAPES = {
     "liars": Shape(12, 240, 8, 16, SMALL),
+    "few": Shape(8, 160, 8, 12, f"{SMALL} --two-reports"),  # It fits two cores.
     # Every relay has a seat, and f is 40: 32 colluders who stall, and the clients' 8, who never vote.
     "third": Shape(12, 121, 8, 16, f"{SMALL} --colluders {32 / 121} --stall"),
     # The size that accuracy is promised for, with every means that colluders have. 150 stay truthful, and vouch.
@@ -40,6 +41,7 @@ SHAPES = {
 }
 COMMITTEES = {
     "liars": "--term-epochs 3 --seats 64",
+    "few": "--term-epochs 3 --seats 16",
     "third": "--term-epochs 3 --seats 121",
     "twelve": "--term-epochs 3 --seats 240",
     **dict.fromkeys(("full", "fifty", "stalling"), "--term-epochs 3 --seats 256"),
@@ -74,6 +76,7 @@ ON_REQUEST = [
     Run("third", scenarios.wide_area),
     Run("liars", membership.everything, "--term-epochs 3 --seats 64 --most-changes 8", preloaded=True),
     Run("liars", upgrade.upgrade, starts_released=True),
+    Run("few", upgrade.side_by_side, starts_released=True),
     Run("full", membership.everything, preloaded=True),
     *(Run(shape, scenarios.outages) for shape in ("fifty", "twelve", "stalling")),
 ]

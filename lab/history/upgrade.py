@@ -1,12 +1,13 @@
-"""A network of the last release moves to this build and its rules, node by node, as CHANGELOG.md says."""
+"""Nodes of the last release and of this build share a network, which moves to the new rules as CHANGELOG.md says."""
 
 import json
+import shutil
 import struct
 import subprocess
 import time
 
 import verify
-from actions import Steps, cut, killed, spare_nodes, split
+from actions import Steps, cut, killed, paused, sleep_until_near_close, spare_nodes, split
 from cluster import Cluster, Stuck
 from namespace import Namespace
 
@@ -72,3 +73,42 @@ def upgrade(cluster: Cluster, namespace: Namespace) -> Steps:
     install(cluster, [straggler])
     yield
     fetch_as_released()
+
+
+def check_every_message_was_understood(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        if "invalid message" in (cluster.records / f"node-{node}.log").read_text():
+            raise Stuck(f"node {node} closed a link for a message that it did not take")
+
+
+def side_by_side(cluster: Cluster, namespace: Namespace) -> Steps:
+    """Half of the nodes run each build, too few to change the rules. In the end each changes to the other build."""
+    released, length = cluster.builds[0], cluster.length
+    install(cluster, cluster.nodes[::2])
+    yield
+    by_build = [cluster.nodes[::2], cluster.nodes[1::2]]
+    cut(cluster, namespace, "partition between the builds", by_build, 1.5 * length)
+    yield
+    for nodes in by_build:
+        sleep_until_near_close(cluster, 0, 0.4)
+        with killed(cluster, nodes, "SIGKILL of one build while deciding"):
+            time.sleep(1)
+        yield
+    for nodes in by_build:
+        emptied, sleeper = [node for node in nodes if node in cluster.honest][:2]
+        cluster.kill([emptied])
+        with cluster.fault("disk", "emptied store", nodes=[emptied]):
+            shutil.rmtree(cluster.store(emptied))
+        cluster.start([emptied], "--recovered")
+        yield
+        with paused(cluster, [sleeper]):
+            time.sleep(2.5 * length)
+        yield
+    for old, new in zip(by_build[1], by_build[0], strict=True):
+        cluster.kill([old, new])
+        with cluster.fault("down", "change of build", nodes=[old, new]):
+            cluster.builds |= {old: cluster.programs, new: released}
+        cluster.start([old])
+        cluster.start([new], "--moved")
+    yield
+    check_every_message_was_understood(cluster)
