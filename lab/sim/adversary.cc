@@ -9,7 +9,8 @@ constexpr std::size_t kEpochsRemembered = 3;
 constexpr std::array kTrickNames{"stall",        "echo-votes",   "false-lists",        "equivocate",     "drop-country",
                                  "slip-in-late", "hide-block",   "false-dealings",     "false-openings", "two-reports",
                                  "fill-queue",   "false-nonces", "lie-about-progress", "never-deliver",  "reconnect",
-                                 "garbage",      "replay",       "request-flood",      "guests"};
+                                 "garbage",      "replay",       "request-flood",      "guests",         "false-offers",
+                                 "trickle"};
 static_assert(kTrickNames.size() == static_cast<std::size_t>(Trick::kLast) + 1);
 
 }  // namespace
@@ -25,7 +26,8 @@ std::string_view to_string(Trick trick) { return kTrickNames.at(static_cast<std:
 Adversary::Adversary(Simulation& its_simulation, TrickMix its_mix)
     : simulation(its_simulation), mix(std::move(its_mix)), secret_(simulation.timeline.dice.next()) {
   simulation.corruption = [this](Machine& machine, std::unique_ptr<Protocol> honest) {
-    return make_peer_attacker(*this, machine, make_key_attacker(*this, machine, std::move(honest)));
+    auto with_keys = make_key_attacker(*this, machine, std::move(honest));
+    return make_peer_attacker(*this, machine, make_piece_attacker(*this, machine, std::move(with_keys)));
   };
 }
 
@@ -52,6 +54,7 @@ bool Adversary::in_first_half(LinkId link, Epoch epoch) const {
 }
 
 Effects ByzantineNode::step(Now now, Event event) {
+  now_ = now.steady;
   bool passes = on_event(event);
   if (const auto* received = std::get_if<Received>(&event); passes && received != nullptr) {
     std::optional<Message> message;
@@ -66,10 +69,18 @@ Effects ByzantineNode::step(Now now, Event event) {
     if (on_outgoing(sent.link, message))
       effects.sends.push_back({sent.link, std::make_shared<const Bytes>(encode(message))});
   }
+  while (!held_back_.empty() && held_back_.begin()->first <= now_) {
+    sends_.push_back(held_back_.extract(held_back_.begin()).mapped());
+  }
+  if (!held_back_.empty()) effects.wake_at = std::min(effects.wake_at, held_back_.begin()->first);
   std::ranges::move(std::exchange(sends_, {}), std::back_inserter(effects.sends));
   std::ranges::move(std::exchange(dials_, {}), std::back_inserter(effects.dials));
   std::ranges::move(std::exchange(closes_, {}), std::back_inserter(effects.closes));
   return effects;
+}
+
+void ByzantineNode::send_after(Time delay, LinkId link, const Message& message) {
+  held_back_.emplace(now_ + delay, Send{link, std::make_shared<const Bytes>(encode(message))});
 }
 
 void ByzantineNode::send_bytes(LinkId link, Bytes bytes) {

@@ -29,8 +29,10 @@ enum class Trick : std::uint8_t {
   kGarbage,
   kReplay,
   kRequestFlood,
-  kGuests,  // Links without a key, which offer everything and never deliver.
-  kLast = kGuests
+  kGuests,       // Links without a key, which offer everything and never deliver.
+  kFalseOffers,  // One after another, they offer every piece of a proposed block, and never deliver.
+  kTrickle,      // They add made-up pieces to a block and pages to a state, and deliver those ever more slowly.
+  kLast = kTrickle
 };
 
 std::vector<Trick> all_tricks();
@@ -85,6 +87,7 @@ class ByzantineNode : public Protocol {
 
   void send(LinkId link, const Message& message) { send_bytes(link, encode(message)); }
   void send_bytes(LinkId link, Bytes bytes);
+  void send_after(Time delay, LinkId link, const Message& message);
 
   Adversary& adversary_;
   Machine& machine_;
@@ -95,9 +98,12 @@ class ByzantineNode : public Protocol {
  private:
   std::unique_ptr<Protocol> inner_;
   std::vector<Send> sends_;
+  SteadyTime now_;
+  std::multimap<SteadyTime, Send> held_back_;
 };
 
 std::unique_ptr<Protocol> make_key_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
+std::unique_ptr<Protocol> make_piece_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
 std::unique_ptr<Protocol> make_peer_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
 
 }  // namespace driftway::sim

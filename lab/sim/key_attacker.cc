@@ -84,7 +84,9 @@ bool KeyAttacker::on_incoming(LinkId link, const Message& message) {
 void KeyAttacker::greet(LinkId link, Epoch epoch) {
   const bool first_half = adversary_.in_first_half(link, epoch);
   if (plays(Trick::kFalseDealings, epoch)) play(Trick::kFalseDealings, link, forger_->dealings(first_half));
-  if (plays(Trick::kTwoReports, epoch)) play(Trick::kTwoReports, link, forger_->reports(first_half));
+  // False offers bite only if hardly any member holds just the leader's reports.
+  const bool is_fast = plays(Trick::kFalseOffers, epoch) ? dice_.chance(0.5) : first_half;
+  if (plays(Trick::kTwoReports, epoch)) play(Trick::kTwoReports, link, forger_->reports(is_fast));
   if (plays(Trick::kFillQueue, epoch)) play(Trick::kFillQueue, link, forger_->idle_changes());
   if (plays(Trick::kFalseNonces, epoch)) play(Trick::kFalseNonces, link, forger_->nonces(draw_digest(dice_)));
 }

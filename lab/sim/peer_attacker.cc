@@ -116,8 +116,16 @@ void PeerAttacker::offer_everything(LinkId link, const Progress& theirs) {
 void PeerAttacker::flood(LinkId link, Epoch epoch) {
   for (int request = 0; request < kRequestsInAFlood; ++request) {
     const Epoch old{dice_.below(epoch.value + 2)};
-    const std::array<Message, 5> requests{GetDecision{old}, GetSeal{old}, GetHandovers{old},
+    const ReferenceLog& log = adversary_.simulation.reference;
+    const Digest block = old < log.open_epoch() && log[old].block ? log[old].block->header.hash() : Digest{};
+    GetPieces pieces{old, block};
+    while (dice_.chance(0.98)) pieces.pieces.push_back({dice_.below(4000), {1, 2, 3}});
+    const std::array<Message, 7> requests{GetDecision{old},
+                                          GetSeal{old},
+                                          GetHandovers{old},
                                           GetState{old, dice_.below(2)},
+                                          GetPieceTags{old, block},
+                                          pieces,
                                           Want{epoch, {{Kind::kReport}, first_slots(64)}}};
     send(link, requests.at(dice_.below(requests.size())));
   }

@@ -38,6 +38,19 @@ TEST(ThinLines, CarryABlockWhoseReportsWereSignedTwice) {
   EXPECT_LT(slowest_seal(scene, {1}), Seconds{15});
 }
 
+// The offers follow each other for three seconds.
+TEST(FalseOffers, DoNotKeepMembersFromAskingTheLeader) {
+  Scene scene({.honest_nodes = 6,
+               .honest_relays = 68,
+               .colluding_nodes = 12,
+               .colluding_relays = 12,
+               .seats = 80,
+               .epoch_length = Seconds{240}},
+              {{Trick::kTwoReports, Trick::kFalseOffers}});
+  scene.run_epochs(3);
+  for (const Epoch epoch : {Epoch{1}, Epoch{2}}) EXPECT_LT(slowest_seal(scene, epoch), Seconds{3});
+}
+
 // Runs a new node on a thin line until `is_done`, and returns the bytes that it took in.
 std::size_t bytes_until(Scene& scene, Machine& node, const std::function<bool()>& is_done) {
   node.installation.line.bytes_per_ms = kBytesPerMsInAMbit;

@@ -7,6 +7,7 @@ constexpr std::size_t kPiecesQueuedAtAPeer = 128;  // For all members together.
 constexpr std::size_t kMembersPerHolder = 4;       // With more, holders are spared.
 constexpr Milliseconds kRestAfterAFailure{20};
 constexpr int kMostFailuresCounted = 50;
+constexpr int kHedgesBetweenOpenRounds = 3;
 
 constexpr int kSoundSource = 0;
 constexpr int kSparedSource = 1;
@@ -21,13 +22,12 @@ bool takes_pieces(const Peer& peer) {
 }
 
 void PieceFetch::on_guide() {
-  is_disputed_ = false;
-  gained_at_ = silent_since_ = outbox_.now.steady;
+  const SteadyTime now = gained_at_ = silent_since_ = outbox_.now.steady;
+  next_guide_at_ = now + outbox_.timeouts.request + pace_.patience();
+  if (!open_round_at_) open_round_at_ = now + kHedgesBetweenOpenRounds * outbox_.timeouts.hedge;
 }
 
-bool PieceFetch::needs_guide() const {
-  return !puzzle_.has_guide() || is_disputed_ || outbox_.due(gained_at_ + outbox_.timeouts.request + pace_.patience());
-}
+bool PieceFetch::needs_guide() const { return !puzzle_.has_guide() || outbox_.due(next_guide_at_); }
 
 std::size_t PieceFetch::members() const {
   return peers_.where([](const Progress& theirs) { return theirs.member; }).size();
@@ -80,11 +80,19 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final) {
     offered |= useful;
     if (!source.request) idle.emplace_back(link, useful);
   }
+  const bool is_open_round = outbox_.due(open_round_at_.value());
+  if (is_open_round) open_round_at_ = outbox_.now.steady + kHedgesBetweenOpenRounds * outbox_.timeouts.hedge;
   for (auto& [its_rank, offers] : by_rank) {
-    if (its_rank != kSoundSource) wanted = wanted - awaited_of_spared;
-    if (wanted.empty() || room_bytes == 0) return;
-    outbox_.random.shuffle(offers.first);
-    ask_among(offers.first, wanted, room_bytes);
+    if (is_open_round && its_rank != by_rank.begin()->first) {
+      wanted = lacking;
+      room_bytes = pace_.window_bytes();
+    } else if (its_rank != kSoundSource) {
+      wanted = wanted - awaited_of_spared;
+    }
+    if (!wanted.empty() && room_bytes > 0) {
+      outbox_.random.shuffle(offers.first);
+      ask_among(offers.first, wanted, room_bytes);
+    }
     wanted = wanted - offers.second;
   }
 }
@@ -118,7 +126,8 @@ void PieceFetch::ask_among(const Offers& idle, Bitmap& wanted, std::size_t& room
   outbox_.due(outbox_.now.steady + pace_.patience());
 }
 
-// What nobody has been asked for comes first, so a line that is merely slow carries nothing twice until the end.
+// What most guides lack comes first, since a false one can name any number of pieces. Next is what nobody has been
+// asked for, so a line that is merely slow carries nothing twice until the end.
 std::vector<std::uint32_t> PieceFetch::in_order_of_need(const Bitmap& pieces) {
   const Overlay& overlay = peers_.overlay();
   const auto& seats = overlay.roles().seats;
@@ -127,6 +136,8 @@ std::vector<std::uint32_t> PieceFetch::in_order_of_need(const Bitmap& pieces) {
   std::ranges::rotate(
       order, order.begin() + static_cast<std::ptrdiff_t>(place * order.size() / overlay.context().keys.size()));
   std::ranges::stable_partition(order, [this](std::uint32_t number) { return !ever_asked_.has(number); });
+  std::ranges::stable_sort(order, std::greater{},
+                           [this](std::uint32_t number) { return puzzle_.guides_that_lack(number); });
   return order;
 }
 
@@ -147,20 +158,25 @@ bool PieceFetch::on_pieces(Source& source, const Pieces& reply) {
   std::size_t bytes = 0;
   Bitmap gained;
   bool has_failed = reply.pieces.empty();
+  bool is_disputed = false;
   for (const Piece& piece : reply.pieces) {
     has_failed |= !source.asked.has(piece.number);
     if (!source.asked.has(piece.number)) continue;
     source.asked.remove(piece.number);
     const PiecePuzzle::Fit fit = puzzle_.add(piece);
-    is_disputed_ |= fit == PiecePuzzle::Fit::kDisputed;
-    has_failed |= fit == PiecePuzzle::Fit::kDisputed || fit == PiecePuzzle::Fit::kWrong;
+    is_disputed |= fit == PiecePuzzle::Fit::kDisputed;
+    has_failed |= fit == PiecePuzzle::Fit::kWrong;
     if (fit != PiecePuzzle::Fit::kNew) continue;
     gained.add(piece.number);
     for (const Part& part : piece.parts) bytes += part.bytes.size();
   }
   const SteadyTime now = outbox_.now.steady;
+  if (is_disputed) next_guide_at_ = now;
   if (has_failed) {
     on_failure(source);
+  } else if (is_disputed) {  // The guide may be the liar.
+    source.request.reset();
+    source.rests_until = now + kRestAfterAFailure;
   } else if (const std::optional<Request> request = std::exchange(source.request, {})) {
     if (!source.is_spared) pace_.on_answer(now - request->made_at, bytes);
     if (source.is_spared) source.rests_until = now + outbox_.timeouts.hedge / 2;  // For the others' offers to come.

@@ -14,6 +14,9 @@ bool takes_pieces(const Peer& peer);
 // A request that is overdue is put to another peer as well, and the first answer counts. A proposed block starts with
 // its leader and few others, whose lines could never serve every member. So a member asks those only for pieces that
 // nobody else offers, beginning at a place of its own, and offers what it gets to all others.
+//
+// Sources are ranked, and the better hold back the worse. But an offer or a trickle costs a liar nothing, so about
+// once a second comes an *open round*, in which every rank is asked as if there were no other.
 class PieceFetch {
  public:
   PieceFetch(Outbox& outbox, const Peers& peers, PiecePuzzle& puzzle, Epoch epoch, const Digest& hash)
@@ -64,7 +67,8 @@ class PieceFetch {
   Bitmap ever_asked_;
   SteadyTime gained_at_;
   SteadyTime silent_since_;
-  bool is_disputed_ = false;
+  SteadyTime next_guide_at_;  // However much comes meanwhile: false pieces fit a false guide.
+  std::optional<SteadyTime> open_round_at_;
 };
 
 }  // namespace driftway

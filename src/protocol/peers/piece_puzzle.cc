@@ -4,6 +4,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostGuides = 4;
+constexpr std::size_t kLargestPieceBytes = kLargestMessageBytes - 4096;  // With room for a path.
 constexpr std::size_t kOneDiffersIn = 8;  // Of the parts that are held, in a piece that does not fit.
 
 std::size_t usual_part_bytes(Section section, const Genesis& genesis, std::size_t relays) {
@@ -82,9 +83,7 @@ void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
 
 PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   const std::uint32_t number = piece.number;
-  if (std::ranges::none_of(guides_, [&](const Guide& guide) { return guide.lacking.has(number); })) {
-    return Fit::kNotNeeded;
-  }
+  if (guides_that_lack(number) == 0) return Fit::kNotNeeded;
   const PieceRange range = PieceRange::of(number);
   std::vector<const Part*> parts;
   for (const Part& part : piece.parts) parts.push_back(&part);
@@ -100,6 +99,7 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
 
   const auto solved = std::make_shared<Solved>(Solved{.digest = piece_digest(*header_, number, parts)});
   for (const Part* part : parts) solved->parts.push_back(*part);
+  if (encode(solved->parts).size() > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
   const bool is_of_reports = range.section == Section::kReports;
   if (is_of_reports) {
     // Not always a lie: once in 65,535 times two reports have one tag.
@@ -143,6 +143,10 @@ Bitmap PiecePuzzle::lacking() const {
   Bitmap numbers;
   for (const Guide& guide : guides_) numbers |= guide.lacking;
   return numbers;
+}
+
+std::size_t PiecePuzzle::guides_that_lack(std::uint32_t number) const {
+  return std::ranges::count_if(guides_, [&](const Guide& guide) { return guide.lacking.has(number); });
 }
 
 Bitmap PiecePuzzle::fetched() const {

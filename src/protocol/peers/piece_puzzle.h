@@ -32,6 +32,7 @@ class PiecePuzzle {
 
   bool has_guide() const { return !guides_.empty(); }
   Bitmap lacking() const;
+  std::size_t guides_that_lack(std::uint32_t number) const;
   Bitmap fetched() const;
   WantedPiece request(std::uint32_t number, std::uint64_t salt) const;
   std::size_t expected_bytes(std::uint32_t number) const;  // Of a piece that is lacking.

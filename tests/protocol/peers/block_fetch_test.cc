@@ -67,6 +67,25 @@ class BlockFetchTest : public ::testing::Test {
     };
   }
 
+  // The first peer serves this, one piece at a time, and each a little later than the last.
+  Answer trickling(const Block& served) {
+    return [this, answer = serving(served)](const Message& request) {
+      std::optional<Message> reply = answer(request);
+      if (auto* pieces = reply ? std::get_if<Pieces>(&*reply) : nullptr) {
+        pieces->pieces.resize(1);
+        Milliseconds& delay = scripts.at({1}).second;
+        delay += delay / 8;
+      }
+      return reply;
+    };
+  }
+
+  Block with_made_up_lists() const {
+    Block forged = block;
+    for (std::uint32_t slot = 6; slot < 1024; ++slot) forged.body[Section::kLists].push_back(filled_part(slot, 3));
+    return forged;
+  }
+
   // The first is asked first.
   void add_peer(Answer answer, Milliseconds delay = Milliseconds{100}, bool knows_pieces = true) {
     const LinkId link{scripts.size() + 1};
@@ -228,6 +247,40 @@ TEST_F(BlockFetchTest, ATrickleDoesNotKeepAViewGoingForEver) {
   const Milliseconds length = view_length(1000);
   EXPECT_GT(length, outbox.timeouts.first_view + Seconds{1});
   EXPECT_LT(length, outbox.timeouts.first_view + Seconds{2});
+}
+
+TEST_F(BlockFetchTest, IsNotHeldUpByATrickleOfPiecesThatFitFalseTags) {
+  add_peer(trickling(with_made_up_lists()));
+  add_peer(serving(block));
+  EXPECT_LT(fetch_block(), 2 * outbox.timeouts.request);
+}
+
+TEST_F(BlockFetchTest, TurnsFromATrickleToAPeerOfTheLastRelease) {
+  add_peer(trickling(block));
+  add_peer(serving_without_pieces(), Milliseconds{100}, false);
+  EXPECT_LT(fetch_block(), 2 * outbox.timeouts.request);
+}
+
+TEST_F(BlockFetchTest, TurnsFromATrickleToAPeerThatWasBusyOnce) {
+  add_peer(trickling(block));
+  add_peer([honest = serving(block), is_busy = true](const Message& request) mutable -> std::optional<Message> {
+    if (std::holds_alternative<GetPieces>(request) && std::exchange(is_busy, false)) return Unavailable{};
+    return honest(request);
+  });
+  EXPECT_LT(fetch_block(), 2 * outbox.timeouts.request);
+}
+
+// With the parts that were left out as held, it could not be passed on.
+TEST_F(BlockFetchTest, TakesNoPieceThatIsLargerThanAMessage) {
+  hold_block(3000);
+  Block forged = block;
+  forged.body[Section::kNonces][0].bytes.resize(kLargestMessageBytes - 300);
+  const PiecedBlock pieced(std::make_shared<const Block>(forged));
+  PiecePuzzle puzzle(pool, chain.network);
+  puzzle.add_guide(Outline::of(forged), {.tags = pieced.tags(0)});
+  const Piece piece = pieced.piece(puzzle.request(puzzle.lacking().members().front(), 0), 0);
+  ASSERT_LE(encode(Message(Pieces{{}, {piece}})).size(), kLargestMessageBytes);
+  EXPECT_EQ(puzzle.add(piece), PiecePuzzle::Fit::kWrong);
 }
 
 TEST_F(BlockFetchTest, GetsASpoiledBlockFromAPeerOfTheLastRelease) {
