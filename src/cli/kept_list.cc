@@ -24,6 +24,14 @@ KeptList::Stamp stamp_of_file(const std::filesystem::path& path) {
   return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
+bool file_holds(const std::filesystem::path& path, std::string_view text) {
+  try {
+    return read_file(path) == text;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 void KeptList::keep(const RelayList& listing) {
@@ -61,11 +69,7 @@ void KeptList::announce(const RelayList& listing) {
 bool KeptList::was_changed_by_another() {
   const auto stamp = stamp_of_file(path_);
   if (std::exchange(seen_as_, stamp) == stamp || written_.empty()) return false;
-  try {
-    if (read_file(path_) == written_) return false;
-  } catch (const Error&) {
-    // It is gone, or out of reach.
-  }
+  if (file_holds(path_, written_)) return false;
   written_.clear();
   return true;
 }

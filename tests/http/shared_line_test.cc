@@ -283,9 +283,9 @@ TEST(SharedLine, RefusesSomeOfABurstOfLargeFilesAfterSmallOnesAndStillServesAnUp
         mirror.add({.files = {5'000}, .address = host}, host * 100ms);
       }
       mirror.run(7s);
-      std::vector<const Mirror::Visit*> burst;
+      std::vector<const Mirror::Visit*> burst(sources);
       for (std::uint32_t host = 0; host < sources; ++host) {
-        burst.push_back(&mirror.add({.files = {32 * kMebibyte}, .address = host}));
+        burst[host] = &mirror.add({.files = {32 * kMebibyte}, .address = host});
       }
       const Mirror::Visit& client = mirror.add({{kUpdate}}, 1ms);
       mirror.run(1s);
