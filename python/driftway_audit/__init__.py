@@ -17,13 +17,14 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timezone
-from typing import Any, overload
+from typing import Any, TypeVar, overload
 
 from . import _library
 
 __all__ = ["Choice", "Code", "DriftwayError", "Follower", "Relay", "Snapshot"]
 
 _BETWEEN_SIGNAL_CHECKS_S = 0.2  # Python handles Ctrl-C only between calls into C.
+_Self = TypeVar("_Self")
 
 
 class Code(enum.IntEnum):
@@ -71,7 +72,17 @@ class Relay:
     radius_km: float | None
 
 
-class Choice(Sequence[Relay]):
+class _Owner:
+    """It frees a handle when it goes, so a second object must never hold that handle."""
+
+    def __copy__(self: _Self) -> _Self:
+        return self
+
+    def __deepcopy__(self: _Self, _: object) -> _Self:
+        return self
+
+
+class Choice(_Owner, Sequence[Relay]):
     """The relays that passed a filter, in the order of their ids. It is never empty."""
 
     account: str  # What each filter removed, in words.
@@ -103,7 +114,7 @@ class Choice(Sequence[Relay]):
         return relays
 
 
-class Snapshot:
+class Snapshot(_Owner):
     """One checked verdict. It never changes, so threads may share it."""
 
     epoch: int
@@ -149,7 +160,7 @@ class Snapshot:
         return Choice(handle)
 
 
-class Follower:
+class Follower(_Owner):
     """Keeps the verdict fresh on a thread of its own. Any thread may use it, but not the child of a fork.
 
     The arguments are the options of `driftway-audit fetch`, and `sources` is its `--from`.
@@ -225,7 +236,7 @@ def _cancel_followers() -> None:
         follower.cancel()
 
 
-def _freed_with(owner: object, free: Callable[[Any], object], handle: Any) -> Any:
+def _freed_with(owner: _Owner, free: Callable[[Any], object], handle: Any) -> Any:
     # Not at exit, when a daemon thread may still be using it.
     weakref.finalize(owner, free, handle).atexit = False  # type: ignore[misc]
     return handle

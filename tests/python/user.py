@@ -3,6 +3,7 @@
 The ids are those that fetch lists for `--country @eu --not-in PL`.
 """
 
+import copy
 import os
 import random
 import sys
@@ -42,6 +43,14 @@ class User(unittest.TestCase):
         relay = random.choice(choice)
         self.assertEqual((relay.status, len(relay.addresses), relay.score), ("verified", 1, None))
         self.assertIsNotNone(self.snapshot(diagnostics=True).choose()[0].score)
+
+    def test_a_copy_outlives_its_original(self):
+        for duplicate in (copy.copy, copy.deepcopy):
+            follower = duplicate(Follower(CHECKPOINT, sources=SOURCE))
+            follower.wait()
+            snapshot = duplicate(follower.snapshot())
+            choice = duplicate(snapshot.choose(country="@eu", not_in="PL"))
+            self.assertEqual([relay.id for relay in choice], IDS)
 
     def test_errors_have_codes(self):
         snapshot = self.snapshot(no_state=True)
