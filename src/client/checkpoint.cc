@@ -1,6 +1,7 @@
 #include "client/checkpoint.h"
 
 #include "client/failure.h"
+#include "log/term.h"
 
 namespace driftway::client {
 
@@ -40,15 +41,16 @@ void Checkpoint::learn_mirrors(const Verdict& checked) {
 
 std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked) {
   std::vector<Digest> passed;
+  Term term{network, term_epochs, term_start, committee};
   for (const Handover& handover : handovers) {
     const Statement& statement = handover.seal.statement;
-    if (statement.epoch >= epoch || statement.epoch + 1 != term_start + term_epochs) continue;
+    if (statement.epoch >= epoch || !term.ends_with(handover)) continue;
     const bool known =
         checked != nullptr && statement == *checked && committee_hash(handover.successor) == statement.next_committee;
-    if (!known) handover.check(network, committee);
+    known ? term.pass_to(handover.successor) : term.hand_over(handover);
     passed.push_back(committee_id());
-    term_start = statement.epoch + 1;
-    committee = handover.successor;
+    term_start = term.start;
+    committee = term.committee;
   }
   return passed;
 }

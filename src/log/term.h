@@ -22,8 +22,11 @@ struct Term {
   void hand_over(const auto& handover) {
     require(ends_with(handover), "a handover is not from the end of its term");
     handover.check(network, committee);
+    pass_to(handover.successor);
+  }
+  void pass_to(const CommitteeKeys& proven_successor) {
     start = end();
-    committee = handover.successor;
+    committee = proven_successor;
   }
 };
 

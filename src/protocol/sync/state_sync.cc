@@ -1,5 +1,8 @@
 #include "protocol/sync/state_sync.h"
 
+#include "log/earlier_logs.h"
+#include "log/term.h"
+
 namespace driftway {
 
 StateSync::StateSync(Outbox& outbox, Peers& peers, const Context& from, const std::optional<TrustedCommittee>& trusted)
@@ -33,18 +36,14 @@ void StateSync::on_message(LinkId link, const Message& message) {
 void StateSync::on_handovers(LinkId link, const Handovers& reply) {
   const Genesis& genesis = network_->genesis;
   const Epoch before = committees_.rbegin()->first;
+  Term term{network_->id, genesis.term_epochs, before, committees_.at(before)};
   for (const Handover& handover : reply.handovers) {
-    const Epoch epoch = handover.seal.statement.epoch;
-    const auto& [term_start, committee] = *committees_.rbegin();
-    if (epoch + 1 != term_start + genesis.term_epochs) continue;
-    handover.check(network_->id, committee);
-    if (trusted_ && genesis.term_start(trusted_->epoch) == epoch + 1) {
-      trusted_->check(committee_hash(handover.successor));
-    }
+    if (!term.ends_with(handover)) continue;
+    term.hand_over(handover);
+    if (trusted_ && genesis.term_start(trusted_->epoch) == term.start) trusted_->check(committee_hash(term.committee));
     if (committees_.size() > 1) committees_.erase(committees_.begin());
-    committees_[epoch + 1] = handover.successor;
-    outbox_.store(write_of(Table::kSeal, epoch, handover.seal));
-    outbox_.store(write_of(Table::kCommittee, epoch + 1, handover.successor));
+    committees_[term.start] = term.committee;
+    for (Write& write : writes_of_handover(0, handover)) outbox_.store(std::move(write));
   }
   const std::optional<Decision>& recent = reply.recent;
   if (!recent || recent->header.epoch <= from_ || !committees_.contains(genesis.term_start(recent->header.epoch))) {
