@@ -1,6 +1,7 @@
 # Voting tickets
 
-This is the design for version 3. It is model-checked, and **not built yet**. [version-3.md](version-3.md) has the other sealed bytes that change with it.
+Tickets are model-checked and built, but **no released version of the rules has them**. They are behind `Rules::has_tickets`, which version 3 will set, and only the simulator and tests set it today.
+[version-3.md](version-3.md) has the other sealed bytes that change with it.
 
 ## The problem
 
@@ -14,7 +15,7 @@ Tickets turn the question round. The log names the one store that may vote for e
 1. A *ticket* is a random number that a store draws for one key and one epoch. The store syncs it beside its votes, and then signs it for that epoch alone.
    It comes fresh from the kernel, since a cloned process would repeat its own generator.
 2. Each key has one *slot*: its seat if it has one, and otherwise its place in the roster. So a seat whose relay has left keeps a slot.
-3. Members list tickets as they list reports, and a block holds exactly those that f + 1 lists name. A key without a slot puts its ticket in its enrolment.
+3. Members list tickets as they list reports, and a block holds exactly those that f + 1 lists name. A key without a slot gets its first ticket from its enrolment.
 4. The state *names* one ticket for each slot: the key's ticket in the last block, or else the one that was named before. A ticket follows its key from slot to slot.
 5. A store lists, proposes and votes for a seat only if it holds the named ticket. Dealings, openings and seal signatures need none, since repeating them harms nothing.
 6. A store keeps the named ticket and those of the open epoch, and forgets the rest as it enters an epoch.
@@ -37,7 +38,7 @@ The stamp must stay. A backup holds the ticket of its own epoch, and could vote 
 A node raises an alarm when it sees a ticket for its key that it did not draw, unless it has lost a disk in that epoch. Whichever machine lacks the named ticket draws at once.
 That is most of an hour before the other draws, so the other sees it. The two then take turns, and both have raised the alarm within two epochs.
 
-Two clones of a relay without a seat hold the same ticket, and draw none. So a store also draws when a block has a report by its key that differs from its own.
+Two clones of a relay without a seat hold the same ticket, and draw none. So a store also draws at once if its key has lately signed a report elsewhere.
 
 ### What remains possible
 
@@ -45,26 +46,26 @@ Two clones of a relay without a seat hold the same ticket, and draw none. So a s
   A stall or an absence lengthens this. A false `--moved` or `--new` counts likewise. [No design can do without this](bugs/cloned-node-votes-until-noticed.md).
 - A second node with the same key can take its ticket. If that node then vanishes, the seat misses an epoch.
 - If more than f seats lose their tickets at once, the log pauses until a store returns or the network is relaunched. With 256 seats and 567 relays or more, that is today's limit too.
-  **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. The test of that becomes one that demands no fork, a clear pause and a working relaunch.
+  **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. With tickets they pause. Only the nodes that lack a ticket know why, and the others say how many seats they have heard from.
 
 ## The sealed bytes
 
 ```
-Ticket      u64                                  Signed for purpose 11, in place of the nonce
-Change      request, optional<Succession>, u64 ticket
-State       ..., list<u64> tickets               By slot
+Ticket      u64                       Signed for purpose 11, in place of the nonce
+State       ..., list<u64> tickets    By slot. It is there if the top bit of `rules` is set.
 ```
 
 With n seats, a seat's slot is its number, and that of any other relay is n plus its place in the roster. The roster slot of a seated key is unused: no part may have it, and the state has 0 there.
-The block's fifth section holds `Signed<Ticket>` parts by slot. A ticket part of 0 is invalid, and so is an enrolment with 0.
+The block's fifth section holds `Signed<Ticket>` parts by slot. A ticket part of 0 is invalid.
 
 The next state's ticket for a key is the first of these that exists:
 
 1. The block's ticket in the key's slot of this epoch.
 2. This state's ticket in that slot. The lookup is in this epoch's committee and roster, since a block can remove a relay that the same epoch has drawn for a seat.
-3. The ticket in the key's enrolment.
+3. The first eight bytes of `H("ticket", possession)` of the key's enrolment. The store salts that proof afresh, so `Change` keeps its bytes.
 
-Enrolments are no longer salted. A store holds `list<Key key, u64 ticket, u32 drawn_in, bool suspended>` under one new table.
+A store holds `list<Key key, u64 ticket, u32 drawn_in, bool suspended>` under one new table. `Head::hosted` still names the keys that may vote, and now follows from that list.
+`relaunch` lets a folder speak for a key only if it holds the ticket that the newest state names.
 
 ## The switch
 
@@ -73,13 +74,13 @@ Tickets begin at the epoch S at which version 3 starts.
 - Before S, new nodes behave as old ones. They send no tickets, which old nodes would take for quarantines.
 - Old nodes help to seal the state of S, so it keeps today's bytes. It counts as naming the blank ticket in every slot.
 - When a store first enters S or a later epoch, the old guard judges once more, with its checks for skips. Each key that it finds free gets the blank ticket.
-  Version 3 records every relay's last report, listed or not, so those checks take its arrears to be 0.
-- That commit empties the old guard's records and raises the store's format. Otherwise the `--recover` of 0.3.0 would leave the tickets valid.
+  A key that it had only suspended gets a suspended one.
+- That commit empties the old guard's records. The store's format stays, since `--recover` still marks the head as 0.3.0 does, and that mark erases the tickets at the next start.
 
 So each key has one authority in each epoch. Today's gaps last until a key's first ticket, which is in the block of S if its node is up.
 
-The old guard stays for one release, for the epochs before S. The next refuses a network that has not switched. It deletes `quarantine`, `census` and `missed_release`,
-most of `vote_guard`, vote copying, `census.pml` and `quarantine.pml`. That is about 700 lines of C++.
+The old guard stays for one release, for the epochs before S. The next refuses a network that has not switched. It deletes `quarantine`, `quarantine_guard`, `census` and `missed_release`,
+vote copying, `census.pml` and `quarantine.pml`. That is about 700 lines of C++.
 
 ## Costs
 
@@ -113,4 +114,28 @@ A list names the seats' tickets in one run of three or four bytes. A seat's tick
 With `CHURN` it also has draws of committees, slots, departures and enrolments. [spec/README.md](../spec/README.md) lists the sizes and the planted bugs.
 
 It checks that no epoch forks, that a sound store never loses its ticket, and that any store regains its vote after one calm epoch.
-The alarm, the store's format and churn before the switch are only argued. The old guard is taken to be sound.
+The alarm and churn before the switch are left to the simulator. The old guard is taken to be sound.
+
+## The code
+
+| File in `src/` | Its job |
+|---|---|
+| `log/tickets` | Slots, valid parts, and the next state's tickets |
+| `protocol/epoch/held_tickets` | What a store holds, and the safety argument |
+| `protocol/epoch/ticket_guard` | When to draw |
+
+`tests/lab_sim/tickets_test.cc` has a scenario for each story above, and `driftway-lab simulate --tickets` plays every fault and trick under tickets, or across the switch.
+The simulator's checker works out for itself which store drew the named ticket, and fails any other that signs.
+Of the first 240 seeds, with 3,210 epochs, 230 recovered and 9 ended in a pause for want of tickets. One failed, and the checker was at fault: it did not know that an image from before a `--recover` has its tickets.
+
+`lab/sim/plant_bugs.py` plants 17 bugs in this code, most of them the model's. The scenarios catch all 17.
+
+## Before version 3 turns them on
+
+- They have not run on real processes, or beside 0.3.0.
+- A slot can exceed the roster by the number of seats, so `Set` must hold more numbers than the roster has relays. Today both end at 100,000.
+- If version 3 replaces arrears, it must record every relay's last report, listed or not. The old guard's checks for a skip across the switch can then take arrears to be 0.
+- `tickets_after` looks up every key of the roster after the close. Time it at 100,000 relays.
+- The manual's section on quarantine, assumption A, and the history check's reader of the fifth section describe only nonces.
+- `test_the_log_survives_one_large_lost_disk` must become a real run of `Tickets.LostByMoreThanFSeatsPauseTheLogUntilARelaunch`.
+- Two known issues then close: [skip-pauses-the-log](bugs/skip-pauses-the-log.md) and [returned-disk-finds-no-sign](bugs/returned-disk-finds-no-sign.md). Each already has a passing twin under tickets.

@@ -1,13 +1,13 @@
 # The sealed bytes of version 3
 
-This is a design, and **none of it is built**. It covers all that version 3 changes in the log, but for [tickets](tickets.md) and the rule itself.
+This is a design, and **none of it is built**. It covers all that version 3 changes in the log, but for [tickets](tickets.md), which are built, and the rule itself.
 Every figure is computed. R is the size of the roster.
 
 ## What must not change
 
 - Nodes of 0.3.0 help to seal the state of the first new epoch, S. So that state keeps today's bytes, and the block of S is the first in the new form.
 - `Statement`, `Header`, `Seal`, `Handover` and the receipt's path keep their layout, so that today's clients go on. Only the meaning of `state`, `next_state` and `other_parts` changes, and clients do not open those.
-- A state in the new form has the top bit of `rules` set. A reader learns the form from there, and a block's form from its state. A stored or sent block is tagged, since its reader may lack the state.
+- A state in the new form has the top bit of `rules` set, as one with tickets does today. A reader learns the form from there, and a block's form from its state. A stored or sent block is tagged, since its reader may lack the state.
 
 ## Lists
 
@@ -163,5 +163,5 @@ Any other follows by judging at most 23 blocks, and keepers hold whole terms. Th
 
 1. Freeze version 2: copy its `State`, `Block`, `List` and `Report` beside the old rules, and convert on reading, keeping each one's own hash.
 2. The new `Set`, holdings and hash trees, which change every block.
-3. Tickets, then changes, then the listing.
+3. Changes, then the listing. Turn tickets on.
 4. One-byte times and the larger committee, each of which may lose its measurement.

@@ -31,7 +31,7 @@ byte named[4];   /* In each node's fullest answer. One that names fewer permits 
 #define REMEMBERS ((NODES & ~declared & SELF) != 0)
 #define IS_CERTIFIED(vote) (SEATS_OF(voters[vote]) + FAULTY >= QUORUM)
 
-/* VoteGuard::need, copying_seats and vote_to_copy, for a node that takes `held` to be in quarantine. */
+/* QuarantineGuard::need, copying_seats and vote_to_copy, for a node that takes `held` to be in quarantine. */
 #ifdef COLLUDERS_NOT_COUNTED
 #define ARE_FEW(held) (SEATS_OF(held) < QUORUM)
 #else

@@ -54,7 +54,7 @@ byte losses;
 #define SITS (DISK.epoch == WATCHED && (DISK.committee >> _pid & 1))
 #define MAY_VOTE (SITS && !DISK.voted && DISK.nonce == 0)
 
-/* VoteGuard::vote_to_copy, whichever nonces the node has seen, and whether or not it is needed. The faulty seat obliges.
+/* QuarantineGuard::vote_to_copy, whichever nonces the node has seen, and whether or not it is needed. The faulty seat obliges.
    The census, which only forbids more, is left to census.pml. */
 #define MISSING(block) (DISK.committee & ~backers[block] | 1 << _pid)
 #if defined(QUORUM_MAY_FORGET)

@@ -6,7 +6,7 @@ target_link_libraries(network_bench PRIVATE driftway_lab_sim)
 set(check _ZN8driftway16dealing_is_validERKNS_7ContextERKNS_4PartE)
 set(sum _ZN8driftway15summed_dealingsERKNS_9BySectionISt6vectorINS_4PartESaIS2_EEEE)
 set(opening _ZN8driftway14verify_openingERKNS_7SharingERKNS_15EncryptedSharesENS_6NumberINS_7SeatTagEjEERKNS_7OpeningE)
-set(make _ZN8driftway13make_protocolERKSt10shared_ptrIKNS_7NetworkEENS_12NodeSettingsES0_IKNS_9DirectoryEERKNS_7ArchiveERKNS_6OpaqueINS_9DigestTagELm32EEE)
+set(make _ZN8driftway13make_protocolERKSt10shared_ptrIKNS_7NetworkEENS_12NodeSettingsES0_IKNS_9DirectoryEERKNS_7ArchiveERKNS_6OpaqueINS_9DigestTagELm32EEESt8functionIFSF_vEE)
 target_compile_definitions(network_bench PRIVATE CHECK_SYMBOL="${check}" SUM_SYMBOL="${sum}"
                                                  OPENING_SYMBOL="${opening}" MAKE_SYMBOL="${make}")
 target_link_options(network_bench PRIVATE LINKER:--wrap=${check},--wrap=${sum},--wrap=${opening},--wrap=${make})

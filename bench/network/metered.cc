@@ -127,10 +127,11 @@ decltype(make_protocol) metered_make asm("__wrap_" MAKE_SYMBOL);
 
 std::unique_ptr<Protocol> metered_make(const std::shared_ptr<const Network>& network, NodeSettings settings,
                                        std::shared_ptr<const Directory> directory, const Archive& archive,
-                                       const Digest& entropy) {
+                                       const Digest& entropy, std::function<Digest()> fresh_entropy) {
   Meter::Reading& reading = meter().readings[settings.relays.at(0).key.public_key()];
-  return std::make_unique<Metered>(real_make(network, std::move(settings), std::move(directory), archive, entropy),
-                                   reading);
+  return std::make_unique<Metered>(
+      real_make(network, std::move(settings), std::move(directory), archive, entropy, std::move(fresh_entropy)),
+      reading);
 }
 
 }  // namespace driftway::bench

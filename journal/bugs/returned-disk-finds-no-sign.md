@@ -6,4 +6,4 @@ Known issue: A seat may vote twice, which counts against f | A disk comes back w
 - **Found by** a model, by reading. It had been filed with [a clone](cloned-node-votes-until-noticed.md), which is a limit. This is not.
 - **Cause.** A node that skips never reads the other disk's nonce, and goes by its keys' last reports. The other disk may have been freed and have voted without a saved report. A second `--new` for a founder's key that has voted, but has no saved report yet, is the same case.
 - **Why it is not mended yet.** The state of version 2 holds nothing else about a key. Holding every key back after a skip would [pause the log](skip-pauses-the-log.md) far more often.
-- **Version 3 removes it.** With [tickets](../tickets.md) the state names the other disk, so the old one abstains however far it skips.
+- **Version 3 removes it.** With [tickets](../tickets.md) the state names the other disk, so the old one abstains however far it skips. `Tickets.HoldBackADiskThatSkipsThoughTheOtherLeftNoReport` shows that.

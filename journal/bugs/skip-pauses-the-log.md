@@ -8,4 +8,4 @@ Known issue: The log waits for a seat that is down, or pauses until a relaunch |
 - **Tried.** Sparing them, as before, and sparing only nodes with no slot. [Each](skip-spares-a-node-without-slots.md) forked an epoch on real nodes, which is worse.
 - **Not tried.** Reading the skipped blocks of the term, or sealing each relay's last report apart from its place in the pool.
 - **Why it is not mended yet.** Reading the skipped blocks means fetching and judging a term of them, which is what the skip avoids, and would still miss earlier terms. Any other mend changes the sealed state.
-- **Version 3 removes it.** With [tickets](../tickets.md) the state names the store that may vote, so a sound store votes at once after any skip. The model checks that, for a seat whose relay has left too.
+- **Version 3 removes it.** With [tickets](../tickets.md) the state names the store that may vote, so a sound store votes at once after any skip. The model checks that, for a seat whose relay has left too. So does `Tickets.LetASoundSeatVoteAtOnceAfterASkip`.

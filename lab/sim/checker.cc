@@ -1,5 +1,6 @@
 #include "lab/sim/checker.h"
 
+#include "protocol/epoch/census.h"
 #include "protocol/epoch/journal.h"
 
 namespace driftway::sim {
@@ -33,6 +34,7 @@ std::string name_of(Topic topic) {
 }  // namespace
 
 bool are_too_many_in_quarantine(std::size_t seats, const Context& context) {
+  if (context.has_tickets()) return !is_quorum(context.keys.size() - seats, context.keys.size());
   std::set<PublicKey> relays(context.keys.begin(), context.keys.end());
   for (const Relay& relay : context.state.roster) relays.insert(relay.entry.key);
   const std::size_t all = context.keys.size();
@@ -40,6 +42,10 @@ bool are_too_many_in_quarantine(std::size_t seats, const Context& context) {
 }
 
 void Checker::on_recovery(const Machine& machine) {
+  TicketsOfAHost& tickets = tickets_[machine.host];
+  tickets.lost.merge(tickets.drawn);
+  tickets.drawn.clear();
+  tickets.has_lost_the_blank |= machine.disk.get({Table::kTickets}) || reference_.open().context->has_tickets();
   for (const HostedRelay& relay : machine.installation.settings.relays) on_move(relay.key.public_key());
 }
 
@@ -49,13 +55,20 @@ void Checker::on_move(const PublicKey& key) {
 }
 
 void Checker::on_revival(const Machine& machine) {
+  tickets_[machine.host].bring_back();
   for (const HostedRelay& relay : machine.installation.settings.relays) {
     const PublicKey& key = relay.key.public_key();
     if (!machine.holds_back(key)) amnesia_[key].lost_in.reset();
   }
 }
 
+void Checker::on_clone(const Machine& original, const Machine& clone) {
+  tickets_[clone.host] = tickets_[original.host];
+  on_rollback(original);
+}
+
 void Checker::on_rollback(const Machine& machine) {
+  tickets_[machine.host].bring_back();  // The image may be from before a recovery.
   for (const HostedRelay& relay : machine.installation.settings.relays) {
     amnesia_[relay.key.public_key()] = {.has_forgotten = true, .excused_through = reference_.open_epoch() + 1};
   }
@@ -91,13 +104,14 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
     }
     const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
     for (const Part& part : items.parts) epochs_[epoch].items_synced[honest.host].add(items.topic, part);
-    if (items.topic.kind != Kind::kNonce) continue;
     const Context& context = *reference_[epoch].context;
+    if (items.topic.kind != Kind::kNonce || context.has_tickets()) continue;
     for (const Part& part : items.parts) {
       const PublicKey& key = context.state.roster[part.slot].entry.key;
       if (honest.hosts(key)) epochs_[epoch].in_quarantine.insert(key);
     }
   }
+  note_tickets(honest, writes);
   for (const Items& items : kept) {
     for (const Part& part : items.parts) {
       if (is_own_promise(honest, items, part.slot)) on_signed(honest, items, part);
@@ -109,9 +123,38 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
   if (std::ranges::any_of(writes, is_about_keys)) check_keys(honest);
 }
 
-// Whether the node has just skipped epochs whose states would not show if the key had run elsewhere.
+// A ticket is the host's own if no store has had it before.
+void Checker::note_tickets(const Machine& machine, std::span<const Write> writes) {
+  for (const Write& write : writes) {
+    if (write.key.table != Table::kTickets) continue;
+    for (const HeldTicket& held : decode<HeldTickets>(write.value.value())) {
+      if (every_ticket_.insert(held.ticket).second) tickets_[machine.host].drawn.insert(held.ticket);
+    }
+  }
+}
+
+// By the log and the faults, and not by what the node believes.
+void Checker::check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch) {
+  const Ticket named = named_tickets(reference_[epoch].context->state, {key}).at(key);
+  const TicketsOfAHost& tickets = tickets_[machine.host];
+  const std::optional<Epoch> lost_in = amnesia_[key].lost_in;
+  const bool was_in_quarantine =
+      lost_in && !reference_[*lost_in].context->has_tickets() && is_in_quarantine(key, epoch);
+  demand(named == kBlankTicket ? !tickets.has_lost_the_blank && !was_in_quarantine : tickets.drawn.contains(named),
+         "Abstention: node {} signs in epoch {} under a ticket that its store did not draw, or has lost", machine.host,
+         epoch.value);
+  ++timeline_.counts["check: signatures under tickets"];
+}
+
+// Whether the log has no ticket for the key, or without tickets, whether the node has just skipped epochs whose states
+// would not show if the key had run elsewhere.
 bool Checker::has_lost_sight_of(const PublicKey& key, const Head& head) const {
+  if (head.epoch <= reference_.open_epoch() && reference_[head.epoch].context->has_tickets() &&
+      !ticket_slot_of(*reference_[head.epoch].context, key)) {
+    return true;
+  }
   if (!head.skipped || head.skipped->end != head.epoch) return false;
+  if (reference_[head.skipped->first].context->has_tickets()) return false;
   for (Epoch epoch = head.skipped->first; epoch <= head.epoch; epoch = epoch + 1) {
     const Context& context = *reference_[epoch].context;
     const std::optional<RelayIndex> index = context.relay_with(key);
@@ -144,7 +187,9 @@ void Checker::on_signed(const Machine& machine, const Items& items, const Part& 
   const std::uint32_t epoch = items.epoch.value;
   Signatures& signatures = epochs_[items.epoch];
   const PublicKey& key = signer_of(items, part.slot);
-  const bool in_quarantine = is_in_quarantine(key, items.epoch);
+  const bool has_tickets = reference_[items.epoch].context->has_tickets();
+  if (has_tickets) check_ticket_is_held(machine, key, items.epoch);
+  const bool in_quarantine = !has_tickets && is_in_quarantine(key, items.epoch);
   const bool excused = in_quarantine || items.epoch <= amnesia_[key].excused_through;
   const auto [first, is_new] = signatures.synced.try_emplace({items.topic, part.slot}, part.bytes);
   demand(first->second == part.bytes || excused, "Equivocation: node {} signed a second {} in epoch {}", node,
@@ -208,6 +253,7 @@ bool Checker::is_in_quarantine(const PublicKey& key, Epoch epoch) {
     return enrolment != nullptr && enrolment->entry.key == key;
   };
   for (Epoch earlier = amnesia.lost_in.value_or(epoch); earlier < epoch; earlier = earlier + 1) {
+    if (reference_[earlier].context->has_tickets()) break;
     const Body& body = reference_[earlier].block->body;
     if (std::ranges::any_of(body[Section::kNonces], is_its_nonce) ||
         (!reference_[earlier].context->relay_with(key) &&
@@ -279,6 +325,16 @@ void Checker::check_final_block(Epoch epoch) {
   if (inboxes.size() > 1) ++timeline_.counts["seen: epochs whose members' inboxes differed"];
 }
 
+void Checker::check_sent_nonce(const Machine& honest, const Items& items, const Part& part) {
+  const Context& context = *reference_[items.epoch].context;
+  if (context.has_tickets()) {
+    demand(!honest.hosts(key_in_slot(context.state, part.slot)) || every_ticket_.contains(body_of<Ticket>(part.bytes)),
+           "Sync: node {} sent a ticket in epoch {} before it was on its disk", honest.host, items.epoch.value);
+  } else if (items.topic == Census::kAnswers && body_of<Bitmap>(part.bytes).has(part.slot)) {
+    epochs_[items.epoch].in_quarantine.insert(context.keys.at(part.slot));  // A seat without a slot declares so.
+  }
+}
+
 void Checker::on_send(const Machine& honest, const Bytes& message) {
   demand(message.size() <= kLargestMessageBytes, "Bounds: node {} sent a message of {} bytes", honest.host,
          message.size());
@@ -290,6 +346,7 @@ void Checker::on_send(const Machine& honest, const Bytes& message) {
       demand(reference_[items.epoch].decided.has_value(), "Beacon: node {} opened epoch {} before it was final",
              honest.host, items.epoch.value);
     }
+    if (items.topic.kind == Kind::kNonce) check_sent_nonce(honest, items, part);
     demand(!is_own_promise(honest, items, part.slot) || epochs_[items.epoch].synced.contains({items.topic, part.slot}),
            "Sync: node {} sent a signature in epoch {} before it was on its disk", honest.host, items.epoch.value);
   }

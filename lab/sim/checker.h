@@ -6,11 +6,12 @@
 
 #include "lab/sim/population.h"
 #include "lab/sim/reference_log.h"
+#include "log/tickets.h"
 #include "protocol/common/pool.h"
 
 namespace driftway::sim {
 
-// Whether they and 15% of the relays can be a quorum, so that the log must pause.
+// Whether the log must pause: they and 15% of the relays can be a quorum, or with tickets, the rest are none.
 bool are_too_many_in_quarantine(std::size_t seats, const Context& context);
 
 class Checker {
@@ -25,6 +26,7 @@ class Checker {
   void on_recovery(const Machine& machine);  // Its keys are in quarantine from now on.
   void on_move(const PublicKey& key);        // Likewise, on the node that takes it in.
   void on_revival(const Machine& machine);   // It had lost nothing after all, and its keys vote again.
+  void on_clone(const Machine& original, const Machine& clone);  // Both count against f, as after a rollback.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
   std::vector<Part> inbox(Host member, Epoch epoch) const;  // The reports that it held at its cutoff.
@@ -49,7 +51,20 @@ class Checker {
     std::set<Digest> nonces;  // That its node has drawn since.
     std::optional<Epoch> excused_through;
   };
+  struct TicketsOfAHost {
+    std::set<Ticket> drawn;  // Since it last lost its disk.
+    std::set<Ticket> lost;
+    bool has_lost_the_blank = false;
 
+    void bring_back() {
+      drawn.merge(lost);
+      has_lost_the_blank = false;
+    }
+  };
+
+  void note_tickets(const Machine& machine, std::span<const Write> writes);
+  void check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch);
+  void check_sent_nonce(const Machine& honest, const Items& items, const Part& part);
   bool is_own_promise(const Machine& machine, const Items& items, std::uint32_t slot) const;
   void on_signed(const Machine& machine, const Items& items, const Part& part);
   void check_lock(const Machine& machine, Epoch epoch, const Vote& vote);
@@ -68,6 +83,8 @@ class Checker {
   std::map<Epoch, Signatures> epochs_;
   std::map<PublicKey, Amnesia> amnesia_;
   std::map<Host, std::vector<PublicKey>> free_keys_;
+  std::map<Host, TicketsOfAHost> tickets_;
+  std::set<Ticket> every_ticket_;
 };
 
 }  // namespace driftway::sim

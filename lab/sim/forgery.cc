@@ -1,6 +1,7 @@
 #include "lab/sim/forgery.h"
 
 #include "log/inclusion.h"
+#include "log/tickets.h"
 
 namespace driftway::sim {
 namespace {
@@ -56,7 +57,12 @@ Items Forger::idle_changes() const {
 
 Items Forger::nonces(const Digest& nonce) const {
   Items items{context_.epoch(), {Kind::kNonce}};
-  for (const auto& [relay, key] : roles.relays) items.parts.push_back(sign(*key, Purpose::kNonce, relay.value, nonce));
+  for (const auto& [relay, key] : roles.relays) {
+    items.parts.push_back(context_.has_tickets()
+                              ? sign(*key, Purpose::kNonce, ticket_slot_of(context_, key->public_key()).value(),
+                                     Reader(nonce.bytes).get<Ticket>())
+                              : sign(*key, Purpose::kNonce, relay.value, nonce));
+  }
   return items;
 }
 

@@ -32,7 +32,7 @@ void Machine::start() {
   if (is_up()) return;
   timeline_.note("node {} starts", host);
   protocol_ = make_protocol(installation.network, installation.settings, installation.directory, commits_.emplace(disk),
-                            draw_digest(timeline_.dice));
+                            draw_digest(timeline_.dice), [this] { return draw_digest(timeline_.dice); });
   if (installation.colludes) protocol_ = surroundings_.corrupt(*this, std::move(protocol_));
   std::vector<Addresses> addresses{installation.addresses};
   for (const HostedRelay& relay : installation.settings.relays) addresses.push_back(relay.description.addresses);

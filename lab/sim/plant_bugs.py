@@ -80,7 +80,7 @@ BUGS = [
     ),
     Bug(
         "quarantine-follows-any-seat",
-        "protocol/epoch/vote_guard.cc",
+        "protocol/epoch/quarantine_guard.cc",
         "if (sources.count() + in_quarantine_.count() != context_.keys.size())",
         "if (sources.empty())",
     ),
@@ -93,7 +93,7 @@ BUGS = [
         "  std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));\n"
         "  begin_quarantine(local, outbox, keys);",
     ),
-    Bug("colluders-not-counted", "protocol/epoch/vote_guard.cc", " + most_colluding_ <", " <"),
+    Bug("colluders-not-counted", "protocol/epoch/quarantine_guard.cc", " + most_colluding_ <", " <"),
     Bug(
         "leaver-goes-too-soon",
         "protocol/epoch/roster_changes.cc",
@@ -135,13 +135,74 @@ BUGS = [
     Bug("quorum-one-too-small", "roster/committee.h", "(seats + most_faulty()) / 2 + 1", "(seats + most_faulty()) / 2"),
 ]
 
+HELD, GUARD, NODE = "protocol/epoch/held_tickets.cc", "protocol/epoch/ticket_guard.cc", "protocol/protocol.cc"
+# Those of spec/tickets.pml that the code can have. The scenarios in tests/lab_sim/tickets_test.cc must catch them.
+BUGS_OF_TICKETS = [
+    Bug("no-ticket-needed", "protocol/epoch/vote_guard.cc", "? free_ : held_back_", "|| true ? free_ : held_back_"),
+    Bug(
+        "any-new-store-is-a-founder",
+        HELD,
+        "  forget_quarantine(local, outbox);",
+        "for (const auto& relay : local.settings.relays) tickets.push_back({relay.key.public_key()});"
+        "forget_quarantine(local, outbox);",
+    ),
+    Bug("draws-repeat", GUARD, "local_.fresh_entropy()", 'hash_of("repeated", key, context_.epoch())'),
+    Bug("no-stamp", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = false;"),
+    Bug("stamp-erases", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = true;"),
+    Bug("recover-keeps-tickets", NODE, "erase_tickets(local_, outbox_);", "local_.head.quarantine.reset();"),
+    Bug("own-signature-erases-nothing", GUARD, "erase_tickets(local_, outbox_);", ""),
+    Bug("no-renewal", GUARD, "for_seats && is_seat", "for_seats && is_seat && false"),
+    Bug("incoming-seats-do-not-draw", GUARD, "(context_.next_keys, key)", "(context_.keys, key)"),
+    Bug("only-seats-draw", GUARD, "!is_needy &&", "!(is_needy && (is_seat || context_.state.tickets.empty())) &&"),
+    Bug("leaver-has-no-slot", GUARD, "if (!slot ||", "if (!context_.relay_with(key) ||"),
+    Bug(
+        "switch-skips-old-guard",
+        NODE,
+        "if (!local_.tickets) quarantine_keys_that_reported",
+        "if (!context_->has_tickets()) quarantine_keys_that_reported",
+    ),
+    Bug(
+        "ticket-leaves-before-sync",
+        "protocol/epoch/journal.cc",
+        "&& is_promise(topic)",
+        "&& is_promise(topic) && topic.kind != Kind::kNonce",
+    ),
+    Bug(
+        "new-ticket-replaces-old",
+        HELD,
+        "if (drawn.empty()) return;",
+        "if (drawn.empty()) return; local.tickets.emplace();",
+    ),
+    Bug("no-carry-over", "log/tickets.cc", "latest = state.tickets;", "latest;"),
+    Bug(
+        "enrolment-has-no-ticket",
+        "protocol/epoch/roster_changes.cc",
+        "hold_tickets(local_, outbox_, first_tickets);",
+        "",
+    ),
+    Bug("relaunch-ignores-tickets", "protocol/moved_keys.cc", "if (has_tickets(rules, newest))", "if (false)"),
+]
 
-def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
+
+def build_with(bug: Bug, target: str, work: Path, jobs: int) -> None:
     path = work / "source/src" / bug.file
     original = path.read_text()
     path.write_text(bug.planted_in(original))
-    subprocess.run(["ninja", "--quiet", f"-j{jobs}", "-C", work / "build", "driftway-lab"], check=True)
-    path.write_text(original)
+    try:
+        subprocess.run(["ninja", "--quiet", f"-j{jobs}", "-C", work / "build", target], check=True)
+    finally:
+        path.write_text(original)
+
+
+def first_failed_scenario(bug: Bug, work: Path, jobs: int) -> str | None:
+    build_with(bug, "lab_sim_test", work, jobs)
+    command = [str(work / "build/tests/lab_sim_test"), "--gtest_filter=*Tickets.*", "--gtest_fail_fast"]
+    failed = re.search(r"FAILED  \] (\S+)", subprocess.run(command, capture_output=True, text=True, check=False).stdout)
+    return failed[1] if failed else None
+
+
+def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
+    build_with(bug, "driftway-lab", work, jobs)
     command = [str(work / "build/driftway-lab"), "simulate", f"--seeds={seeds}", f"--jobs={jobs}", "--trace-lines=0"]
     output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     found = [(int(seed), cause) for seed, cause in re.findall(r"^seed (\d+): (.*)$", output, re.MULTILINE)]
@@ -151,7 +212,7 @@ def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work", type=Path, help="a folder outside the source, for the copy and its build")
-    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in BUGS], metavar="BUG")
+    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in BUGS_OF_TICKETS + BUGS], metavar="BUG")
     parser.add_argument("--seeds", default="1..1000")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
@@ -161,7 +222,7 @@ def main() -> None:
     configure = [
         "cmake",
         "-GNinja",
-        "-DDRIFTWAY_TESTS=OFF",
+        "-DDRIFTWAY_TESTS=ON",
         "-DCMAKE_CXX_FLAGS=-w",
         "-S",
         options.work / "source",
@@ -170,10 +231,13 @@ def main() -> None:
     ]
     subprocess.run(configure, check=True, stdout=subprocess.DEVNULL)
     missed = []
-    for bug in BUGS:
+    for bug in BUGS_OF_TICKETS + BUGS:
         if options.only and bug.name not in options.only:
             continue
-        violation = first_violation(bug, options.work, options.seeds, options.jobs)
+        if bug in BUGS_OF_TICKETS:
+            violation = first_failed_scenario(bug, options.work, options.jobs)
+        else:
+            violation = first_violation(bug, options.work, options.seeds, options.jobs)
         print(f"{bug.name:30}{violation or 'NOT CAUGHT'}", flush=True)
         if violation is None:
             missed.append(bug.name)

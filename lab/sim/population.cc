@@ -21,15 +21,24 @@ Scenario draw_truth(const Shape& shape, Dice& dice) {
 
 Listing listing_of(const HostedRelay& relay) { return {relay.key.public_key(), relay.description.addresses}; }
 
+// Every node knows the version that brings tickets, so its notice begins with the first reports.
+RuleBook rules_of(const Shape& shape) {
+  RuleBook book = shape.real_audit ? RuleBook::released() : quick_rules();
+  if (shape.tickets == Tickets::kAfterAnUpgrade) book.versions.push_back(book.versions.back());
+  book.versions.back().has_tickets |= shape.tickets != Tickets::kNever;
+  return book;
+}
+
 }  // namespace
 
 std::string Shape::describe() const {
   return fmt::format(
       "{} honest relays on {} nodes, {} colluders on {}, {} followers; {} seats for {} epochs of {} s; {} recent; {} "
-      "audit; {} closed; {} kinds of address{}",
+      "audit; {} closed; {} kinds of address{}{}",
       honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, seats, term_epochs,
       epoch_length.count(), recent_epochs, real_audit ? "real" : "quick", closed_nodes, families.size(),
-      address_for_each_relay ? ", one for each relay" : "");
+      address_for_each_relay ? ", one for each relay" : "",
+      std::array{"", "; tickets", "; tickets after an upgrade"}.at(static_cast<std::size_t>(tickets)));
 }
 
 Population::Population(const Shape& shape, std::uint64_t seed)
@@ -61,7 +70,7 @@ Population::Population(const Shape& shape, std::uint64_t seed)
         {{relay.description, relay.key.public_key(), sharing_key_of(relay.key)}, Standing::of_founder()});
     directory.by_id[relay.description.id] = listing_of(relay);
   }
-  network_ = std::make_shared<const Network>(genesis, shape.real_audit ? RuleBook::released() : quick_rules());
+  network_ = std::make_shared<const Network>(genesis, rules_of(shape));
   directory_ = std::make_shared<const Directory>(std::move(directory));
   for (Installation& node : founders_) {
     node.network = network_;

@@ -7,6 +7,8 @@
 namespace driftway::sim {
 
 // Nodes are numbered in this order: honest hosts, colluding hosts, followers.
+enum class Tickets : std::uint8_t { kNever, kFromGenesis, kAfterAnUpgrade };
+
 struct Shape {
   std::uint32_t honest_nodes = 4;
   std::uint32_t honest_relays = 4;
@@ -24,6 +26,7 @@ struct Shape {
   std::uint32_t recent_epochs = NodeSettings{}.recent_epochs;
   std::uint32_t most_changes = 4;
   bool real_audit = false;
+  Tickets tickets = Tickets::kNever;
 
   std::string describe() const;
 };

@@ -78,7 +78,9 @@ void note_every_node(Simulation& simulation) {
 
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
-  Simulation simulation(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
+  Shape shape = with_addresses(draw_shape(dice, options.seats), {seed, 'a'});
+  if (options.with_tickets) shape.tickets = seed % 2 == 1 ? Tickets::kFromGenesis : Tickets::kAfterAnUpgrade;
+  Simulation simulation(shape, seed);
   const Adversary adversary(simulation, draw_mix(dice));
   Senders senders(simulation);
   Faults faults(simulation);

@@ -11,6 +11,7 @@ struct TrialOptions {
   std::uint32_t seats = 0;  // 0: a small committee, drawn by the seed.
   std::uint32_t faulty_epochs = 12;
   std::size_t trace_lines = 60;
+  bool with_tickets = false;  // Odd seeds begin with them, and even ones switch to them among the faults.
 };
 
 struct TrialResult {

@@ -22,7 +22,8 @@ enum class Table : std::uint8_t {
   kQuarantine,    // Under epoch 0: QuarantinedKeys, the earlier ones, and an epoch whose block may free them.
   kEarlierState,  // See earlier_logs.h.
   kQueue,         // Under epoch 0: since when each roster change has waited.
-  kLast = kQueue
+  kTickets,       // Under epoch 0: each HeldTicket, once the store has entered an epoch with tickets.
+  kLast = kTickets
 };
 
 struct Key {
@@ -49,6 +50,15 @@ struct QuarantinedKeys {
   std::vector<PublicKey> keys;  // Sorted.
 };
 
+// See protocol/epoch/held_tickets.h.
+struct HeldTicket {
+  PublicKey key;
+  Ticket ticket;
+  Epoch drawn_in;
+  bool is_suspended = false;
+};
+using HeldTickets = std::vector<HeldTicket>;
+
 // Epochs from `first` up to, but not including, `end`.
 struct EpochRange {
   Epoch first;
@@ -60,7 +70,7 @@ struct Head {
   Epoch epoch;  // The first that is not sealed.
   std::optional<Epoch> last_complete;
   std::optional<Quarantine> quarantine;
-  std::optional<std::vector<PublicKey>> hosted;  // Sorted: the keys of the last start whose votes are all here.
+  std::optional<std::vector<PublicKey>> hosted;  // Sorted: the keys whose votes are all here, and that may vote.
   std::optional<EpochRange> skipped;             // Still to be fetched, newest first.
 };
 

@@ -19,7 +19,8 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
       thresholds{keys.size()},
       sharing{network->id, state.epoch, {}, static_cast<std::uint32_t>(thresholds.one_honest())},
       leader_order(Random(state.beacon, "leaders").permutation(keys.size())),
-      next_committee(committee_hash(keys_of(next_committee_of(*network, state)))) {
+      next_keys(keys_of(next_committee_of(*network, state))),
+      next_committee(committee_hash(next_keys)) {
   for (const Entry& member : state.committee) sharing.recipients.push_back(member.sharing_key);
   for (std::uint32_t relay = 0; relay < state.roster.size(); ++relay) by_key.push_back({relay});
   std::ranges::sort(by_key, {}, [this](RelayIndex relay) -> auto& { return state.roster[relay.value].entry.key; });

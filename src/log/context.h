@@ -29,6 +29,7 @@ struct Context {
   Scope scope(Purpose purpose) const { return {network->id, purpose, state.epoch}; }
   Seat leader(View view) const { return {leader_order[view.value % leader_order.size()]}; }
   bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
+  bool has_tickets() const { return rules != nullptr && rules->has_tickets; }
   std::vector<Subject> subjects() const;
   std::optional<RelayIndex> relay_with(const PublicKey& key) const;
 
@@ -43,7 +44,8 @@ struct Context {
   Thresholds thresholds;
   Sharing sharing;
   std::vector<std::uint32_t> leader_order;
-  Digest next_committee;  // The hash of the next epoch's committee.
+  CommitteeKeys next_keys;  // The next epoch's committee,
+  Digest next_committee;    // and its hash.
   std::vector<RelayIndex> by_key;
 };
 

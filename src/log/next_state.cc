@@ -1,6 +1,6 @@
 #include "log/next_state.h"
 
-#include <set>
+#include "log/tickets.h"
 
 namespace driftway {
 namespace {
@@ -54,6 +54,7 @@ State state_after(const Context& context, const Block& block, const Judgement& j
              .roster = std::move(roster),
              .former = state.former};
   advance_roster(next, context, block.body, judgement, unlisted);
+  if (context.has_tickets()) next.tickets = tickets_after(context, block.body, next);
   next.upgrade =
       context.rules->upgrade_after(state.upgrade, signals_of(context, block.body, next.committee, judgement.complete));
   if (next.upgrade && next.upgrade->starts == next.epoch) next.rules = std::exchange(next.upgrade, {})->version;

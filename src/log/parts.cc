@@ -1,5 +1,7 @@
 #include "log/parts.h"
 
+#include "log/tickets.h"
+
 namespace driftway {
 namespace {
 
@@ -22,7 +24,8 @@ void check_dealing(const Context& context, const Part& part) {
 
 void check_list(const Context& context, const Part& part) {
   const auto list = checked_from_seat<List>(context, Purpose::kList, {part.slot}, part.bytes);
-  require(std::max({list.reports.bound(), list.listed.bound(), list.nonces.bound()}) <= context.state.roster.size(),
+  require(std::max(list.reports.bound(), list.listed.bound()) <= context.state.roster.size() &&
+              list.nonces.bound() <= nonce_slots(context),
           "the list names a relay outside the roster");
   require(list.listings.size() <= 2 * context.genesis().most_changes, "the list names too many listings");
   require(std::ranges::adjacent_find(list.listings, std::greater_equal{}) == list.listings.end(),
@@ -46,6 +49,14 @@ void check_nonce(const Context& context, const Part& part) {
 
 }  // namespace
 
+std::size_t nonce_slots(const Context& context) {
+  return context.has_tickets() ? ticket_slots(context.state) : context.state.roster.size();
+}
+
+const PublicKey& signer_of_nonce(const Context& context, std::uint32_t slot) {
+  return context.has_tickets() ? key_in_slot(context.state, slot) : context.state.roster.at(slot).entry.key;
+}
+
 Digest part_hash(ByteView bytes) { return hash_bytes("part", bytes); }
 
 std::uint32_t change_slot(const Context& context, std::string_view id) {
@@ -64,7 +75,7 @@ void check_part(const Context& context, Section section, const Part& part) {
     case Section::kChanges:
       return check_change(context, part);
     case Section::kNonces:
-      return check_nonce(context, part);
+      return context.has_tickets() ? check_ticket(context, part) : check_nonce(context, part);
   }
 }
 

@@ -20,7 +20,8 @@ struct BySection {
 };
 
 // The encoding of a Signed<Report>, Signed<Dealing>, Signed<List> or Signed<Change>, or of a Signed<Digest>: the nonce
-// of a node in quarantine, in the slot of the relay that signed it.
+// of a node in quarantine, in the slot of the relay that signed it. Under rules with tickets, that last section has a
+// Signed<Ticket> instead, in the slots of tickets.h.
 struct Part {
   std::uint32_t slot = 0;
   Bytes bytes;
@@ -42,8 +43,11 @@ struct List {
   Bitmap listed;                 // The relays that are in the member's directory.
   std::uint32_t directory_size = 0;
   bool previous_was_late = false;
-  Bitmap nonces;  // By relay.
+  Bitmap nonces;  // By slot.
 };
+
+std::size_t nonce_slots(const Context& context);
+const PublicKey& signer_of_nonce(const Context& context, std::uint32_t slot);
 
 Digest part_hash(ByteView bytes);
 

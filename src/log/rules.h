@@ -22,6 +22,8 @@ struct Rules {
   ChangeRules changes{};
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
   decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;
+  // Off in every released version. Version 3 turns it on, and no later one may turn it off: see journal/tickets.md.
+  bool has_tickets = false;
 };
 
 // The versions that a program knows, from 1 up.

@@ -5,6 +5,9 @@
 
 namespace driftway {
 
+// Names the one store that may vote for a key (tickets.h). The blank one, 0, is for keys that have yet to log another.
+using Ticket = Number<struct TicketTag, std::uint64_t>;
+
 // All that the log carries into an epoch. With genesis, it is enough to follow the log from there.
 struct State {
   Epoch epoch;
@@ -16,6 +19,11 @@ struct State {
   Committee committee;
   Roster roster;
   FormerRelays former;
+  std::vector<Ticket> tickets;  // By slot. Empty until an epoch with tickets has been sealed.
+
+  // Without tickets it has the bytes that it had before they came. With them the top bit of `rules` is set.
+  void write(Writer& writer) const;
+  static State read(Reader& reader);
 
   static constexpr std::string_view kDomain = "state";
   Digest hash() const { return hash_of(kDomain, *this); }

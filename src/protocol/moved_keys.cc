@@ -1,6 +1,7 @@
 #include "protocol/moved_keys.h"
 
 #include "protocol/common/items.h"
+#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/journal.h"
 
 namespace driftway {
@@ -31,12 +32,16 @@ class Signers {
   }
 
   // `journals` has what each folder that stopped in the epoch holds of it.
-  void tell(Survivors& survivors, const State& state, const std::map<const Archive*, Signers>& journals) const {
+  void tell(Survivors& survivors, const State& state, bool has_tickets,
+            const std::map<const Archive*, Signers>& journals) const {
     for (const auto& signed_in : slots_) {
       const Topic topic = signed_in.first;
       for (const std::uint32_t slot : signed_in.second.members()) {
-        if (slot >= (is_by_relays(topic) ? state.roster.size() : state.committee.size())) continue;
-        const PublicKey& key = is_by_relays(topic) ? state.roster[slot].entry.key : state.committee[slot].key;
+        // As slots of tickets, the seats come first, and then the roster.
+        const bool is_ticket = has_tickets && topic.kind == Kind::kNonce;
+        const std::size_t place = slot + (is_by_relays(topic) && !is_ticket ? state.committee.size() : 0);
+        if (place >= (is_by_relays(topic) ? ticket_slots(state) : state.committee.size())) continue;
+        const PublicKey& key = key_in_slot(state, static_cast<std::uint32_t>(place));
         survivors.note_signature(key, state.epoch, [&](const Survivor& survivor) {
           return journals.contains(survivor.store) && !journals.at(survivor.store).has(topic, slot);
         });
@@ -57,7 +62,12 @@ class Signers {
   std::map<Topic, Bitmap> slots_;
 };
 
-void note_signers(Survivors& survivors, const State& state) {
+bool has_tickets(const RuleBook& rules, const State& state) {
+  const Rules* its_rules = rules.find(state.rules);
+  return !state.tickets.empty() || (its_rules != nullptr && its_rules->has_tickets);
+}
+
+void note_signers(Survivors& survivors, const RuleBook& rules, const State& state) {
   Signers signers;
   std::map<const Archive*, Signers> journals;
   bool has_block = false;
@@ -73,19 +83,28 @@ void note_signers(Survivors& survivors, const State& state) {
     if (block) signers.add(*block);
     has_block |= block.has_value();
   });
-  signers.tell(survivors, state, journals);
+  signers.tell(survivors, state, has_tickets(rules, state), journals);
 }
 
 }  // namespace
 
-void note_keys_that_moved(Survivors& survivors, const State& newest) {
+void note_keys_that_moved(Survivors& survivors, const RuleBook& rules, const State& newest) {
   survivors.note_roster(newest.roster);
-  note_signers(survivors, newest);
+  if (has_tickets(rules, newest)) {
+    survivors.take_keys("the log has given to another store", [&](const Survivor& survivor) {
+      std::vector<PublicKey> lost;
+      for (const auto& [key, ticket] : named_tickets(newest, survivor.keys)) {
+        if (!holds_ticket(*survivor.store, key, ticket)) lost.push_back(key);
+      }
+      return lost;
+    });
+  }
+  note_signers(survivors, rules, newest);
   for (const Epoch epoch : survivors.earlier_epochs_to_search(newest.epoch)) {
     std::optional<State> state;
     survivors.any(
         [&](const Survivor& each) { return (state = each.store->load<State>(Table::kState, epoch)).has_value(); });
-    if (state) note_signers(survivors, *state);
+    if (state) note_signers(survivors, rules, *state);
   }
 }
 

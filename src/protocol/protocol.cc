@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "protocol/epoch/held_tickets.h"
+#include "protocol/epoch/quarantine.h"
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/checkpoint.h"
 #include "protocol/sync/sync_server.h"
@@ -30,8 +32,10 @@ std::shared_ptr<const Context> load_context(std::shared_ptr<const Network> netwo
 class Node final : public Protocol {
  public:
   Node(const std::shared_ptr<const Network>& network, NodeSettings settings, std::shared_ptr<const Directory> directory,
-       const Archive& archive, const Digest& entropy)
-      : local_{std::move(settings), archive, std::move(directory), load_head(*network, archive)},
+       const Archive& archive, const Digest& entropy, std::function<Digest()> fresh_entropy)
+      : local_{std::move(settings),      archive,
+               std::move(directory),     load_head(*network, archive),
+               std::move(fresh_entropy), archive.load<HeldTickets>(Table::kTickets)},
         context_(load_context(network, archive, local_.head.epoch)),
         outbox_(Timeouts(network->genesis.epoch_length), entropy),
         peers_(outbox_, local_.settings, context_),
@@ -49,13 +53,7 @@ class Node final : public Protocol {
     outbox_.begin(now);
     if (!open_ || was_away) catch_up_.on_wake();
     if (was_away) catch_up_.on_stall();
-    if (!open_) {
-      quarantine_new_keys(local_, outbox_, *context_);
-      for (const HostedRelay& relay : local_.settings.relays) {
-        if (is_in_quarantine(local_, relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
-      }
-      enter(context_);
-    }
+    if (!open_) start();
     std::visit([this](auto& held) { this->handle(held); }, event);
     advance();
     return outbox_.end();
@@ -76,6 +74,7 @@ class Node final : public Protocol {
   void handle(const Received& received);
   void handle(const Submitted& submitted);
 
+  void start();
   void enter(std::shared_ptr<const Context> context);
   void advance();
   void repair();
@@ -141,12 +140,26 @@ void Node::handle(const Submitted& submitted) {
   outbox_.effects.admission = std::move(admission);
 }
 
+void Node::start() {
+  if (!local_.tickets) {
+    quarantine_new_keys(local_, outbox_, *context_);
+  } else if (local_.head.quarantine) {
+    erase_tickets(local_, outbox_);
+  }
+  for (const HostedRelay& relay : local_.settings.relays) {
+    if (is_in_quarantine(local_, relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
+  }
+  enter(context_);
+}
+
 void Node::enter(std::shared_ptr<const Context> context) {
   open_.reset();
   local_.key_watch.on_new_epoch(context_->epoch(), *context, Roles(*context, local_.settings));
   context_ = std::move(context);
   hold_to_checkpoint(local_, *context_, outbox_);
-  quarantine_keys_that_reported_elsewhere(local_, outbox_, *context_);
+  if (!local_.tickets) quarantine_keys_that_reported_elsewhere(local_, outbox_, *context_);
+  if (!local_.tickets && context_->has_tickets()) exchange_quarantine_for_tickets(local_, outbox_);
+  if (local_.tickets) keep_named_tickets(local_, outbox_, context_->state);
   peers_.enter(context_);
   retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
   inheritance_.enter(*context_);
@@ -170,7 +183,7 @@ void Node::advance() {
   catch_up_.confirm(*open_);
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
-    quarantine_keys_that_a_skip_hides(local_, outbox_, *context_, *destination);
+    if (!local_.tickets) quarantine_keys_that_a_skip_hides(local_, outbox_, *context_, *destination);
     enter(std::move(destination));
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
@@ -248,11 +261,12 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
     }
     std::ranges::sort(*head.hosted);
   }
-  if (origin == Origin::kDoubted) writes.push_back(suspend_free_keys(archive, head));
-  if (origin == Origin::kMoved) revive_suspended_keys(archive, head);
-  if (origin == Origin::kMoved || origin == Origin::kRecovered) writes.push_back({kSuspendedKeys});
-  if (origin == Origin::kRecovered || origin == Origin::kDoubted) {
-    head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
+  if (origin != Origin::kRecovered && archive.get({Table::kTickets})) {
+    writes.push_back(set_tickets_suspended(archive, head, origin == Origin::kDoubted));
+  } else if (origin != Origin::kNew) {
+    if (origin == Origin::kMoved) revive_suspended_keys(archive, head);
+    writes.push_back(origin == Origin::kDoubted ? suspend_free_keys(archive, head) : Write{kSuspendedKeys});
+    if (origin != Origin::kMoved) head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
   }
   writes.push_back(write_of(Table::kHead, {}, head));
   return writes;
@@ -260,8 +274,9 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
 
 std::unique_ptr<Protocol> make_protocol(const std::shared_ptr<const Network>& network, NodeSettings settings,
                                         std::shared_ptr<const Directory> directory, const Archive& archive,
-                                        const Digest& entropy) {
-  return std::make_unique<Node>(network, std::move(settings), std::move(directory), archive, entropy);
+                                        const Digest& entropy, std::function<Digest()> fresh_entropy) {
+  return std::make_unique<Node>(network, std::move(settings), std::move(directory), archive, entropy,
+                                std::move(fresh_entropy));
 }
 
 }  // namespace driftway

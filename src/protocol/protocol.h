@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/random.h"
 #include "protocol/events.h"
 #include "protocol/settings.h"
 #include "protocol/view.h"
@@ -31,9 +32,10 @@ enum class Origin : std::uint8_t {
 std::vector<Write> prepare_store(const Network& network, const Archive& archive, Origin origin, const Digest& entropy,
                                  const std::optional<std::set<PublicKey>>& keys = {});
 
-// `archive` is a prepared store that outlives the node. `entropy` is secret, and fresh at each start.
+// `archive` is a prepared store that outlives the node. `entropy` is secret, and fresh at each start. Tickets are drawn
+// from `fresh_entropy`, since a clone of a running process would repeat whatever followed from a seed.
 std::unique_ptr<Protocol> make_protocol(const std::shared_ptr<const Network>& network, NodeSettings settings,
                                         std::shared_ptr<const Directory> directory, const Archive& archive,
-                                        const Digest& entropy);
+                                        const Digest& entropy, std::function<Digest()> fresh_entropy = system_entropy);
 
 }  // namespace driftway

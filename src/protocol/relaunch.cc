@@ -81,7 +81,7 @@ Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const O
   const Context context(network, newest_state(*network, survivors));
   const State& state = context.state;
   const auto [kept, is_decided] = last_block_of(context, survivors);
-  note_keys_that_moved(survivors, state);
+  note_keys_that_moved(survivors, network->rules, state);
   survivors.check_none_is_past(state.epoch, network->genesis.term_epochs);
   Salvage found{.epoch = state.epoch,
                 .closes_at = state.closes_at,

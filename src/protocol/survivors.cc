@@ -107,6 +107,12 @@ void Survivors::note_roster(const Roster& roster) {
   }
 }
 
+void Survivors::take_keys(std::string_view cause, const std::function<std::vector<PublicKey>(const Survivor&)>& of) {
+  each([&](const Survivor& survivor) {
+    for (const PublicKey& key : of(survivor)) take(all_[&survivor - all_.data()], key, cause);
+  });
+}
+
 std::size_t Survivors::check_heard(const CommitteeKeys& committee, Epoch epoch) {
   const auto is_heard = [&](const PublicKey& key) {
     return std::ranges::any_of(all_, [&](const Survivor& survivor) { return survivor.keys.contains(key); });

@@ -59,6 +59,8 @@ class Survivors {
   void note_signature(const PublicKey& key, Epoch epoch, const std::function<bool(const Survivor&)>& lacks_it = {});
   void note_roster(const Roster& roster);  // The newest: its last reports, and whom the directory has elsewhere.
 
+  void take_keys(std::string_view cause, const std::function<std::vector<PublicKey>(const Survivor&)>& of);
+
   // Each records a doubt if a final block may be missing.
   std::size_t check_heard(const CommitteeKeys& committee, Epoch epoch);  // Returns the number of seats heard from.
   void check_none_is_past(Epoch stalled, std::uint32_t term_epochs);

@@ -14,6 +14,11 @@ TEST_P(Seed, KeepsEveryPromise) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
+TEST_P(Seed, KeepsEveryPromiseWithTickets) {
+  const TrialResult result = run_trial(GetParam(), {.with_tickets = true});
+  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
+}
+
 INSTANTIATE_TEST_SUITE_P(Fixed, Seed, testing::Range(1, 13), testing::PrintToStringParamName());
 
 TEST(Trial, ASeedReplaysExactly) {

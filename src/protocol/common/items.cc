@@ -35,8 +35,9 @@ bool takes_topic(const Progress& progress, Topic topic) {
 std::size_t slots_on(const Context& context, Topic topic) {
   switch (topic.kind) {
     case Kind::kReport:
-    case Kind::kNonce:
       return context.state.roster.size();
+    case Kind::kNonce:
+      return nonce_slots(context);
     case Kind::kChange:
       return kChangeSlots;
     case Kind::kProposal:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "log/archive.h"
@@ -18,6 +19,8 @@ struct LocalState {
   const Archive& archive;
   std::shared_ptr<const Directory> directory;
   Head head;
+  std::function<Digest()> fresh_entropy;
+  std::optional<HeldTickets> tickets;  // Once it has them, none of what follows about quarantine is used.
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
   KeyWatch key_watch;

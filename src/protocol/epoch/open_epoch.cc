@@ -1,7 +1,10 @@
 #include "protocol/epoch/open_epoch.h"
 
 #include "protocol/common/items.h"
+#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/list.h"
+#include "protocol/epoch/quarantine_guard.h"
+#include "protocol/epoch/ticket_guard.h"
 
 namespace driftway {
 namespace {
@@ -41,15 +44,14 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       subscriptions_(outbox, peers, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
-      census_(*context_, roles_, outbox, pool_, gossip_, publisher_),
-      guard_(*context_, roles_, local, outbox, pool_, publisher_, census_),
+      guard_(make_guard()),
       changes_(*context_, local, outbox, pool_, publisher_),
       reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
       dealer_(context_, roles_, local, outbox, pool_, publisher_, cutoff_),
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_),
       proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, candidates_, dealer_.valid()),
-      voter_(*context_, outbox, pool_, journal_, publisher_, guard_, candidates_, view_timer_, proposer_, changes_),
+      voter_(*context_, outbox, pool_, journal_, publisher_, *guard_, candidates_, view_timer_, proposer_, changes_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
       sealer_(context_, roles_, outbox, peers, publisher_, subscriptions_),
       decision_requests_(outbox, peers) {
@@ -60,6 +62,12 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
     candidates_.restore(local.archive.load<Block>(Table::kBlock, context_->epoch()).value());
     finalization_ = finalization_of(*decision);
   }
+}
+
+std::unique_ptr<VoteGuard> OpenEpoch::make_guard() {
+  if (local_.tickets)
+    return std::make_unique<TicketGuard>(*context_, roles_, local_, outbox_, pool_, cutoff_, publisher_);
+  return std::make_unique<QuarantineGuard>(*context_, roles_, local_, outbox_, pool_, gossip_, publisher_);
 }
 
 Progress OpenEpoch::progress() const {
@@ -78,7 +86,7 @@ void OpenEpoch::describe(NodeView& view) const {
   view.view = voter_.view();
   view.leader = context_->leader(voter_.view());
   for (const auto& [seat, key] : roles_.seats) view.seats.push_back(seat);
-  view.abstains_because = guard_.reason_to_abstain();
+  view.abstains_because = guard_->reason_to_abstain();
   view.voting = roles_.is_member() && view.abstains_because.empty();
   view.waits_because = reason_to_wait();
   view.incomplete_because = local_.incomplete_because;
@@ -89,7 +97,7 @@ void OpenEpoch::describe(NodeView& view) const {
 
 std::string OpenEpoch::reason_to_wait() const {
   if (stage_ != Stage::kClosed || !local_.caught_up_at) return {};
-  std::string quarantines = guard_.reason_to_pause();
+  std::string quarantines = guard_->reason_to_pause();
   const std::size_t listed = pool_.held({Kind::kList}).count();
   if (!quarantines.empty() || !roles_.is_member() || listed >= context_->thresholds.quorum()) return quarantines;
   return fmt::format("this node has heard from {} of the {} seats, and it takes {}", listed, context_->keys.size(),
@@ -138,7 +146,7 @@ void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {
   const Topic topic = items.topic;
-  if (topic == Census::kAnswers && follows_votes()) return census_.on_answers(items.parts);
+  if (topic == Census::kAnswers && follows_votes()) return guard_->on_answers(items.parts);
   if (!takes_topic(progress(), topic)) return;
   for (const Part& item : items.parts) {
     if (pool_.held(topic).has(item.slot)) continue;
@@ -148,14 +156,19 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
       continue;
     }
     check_item(*context_, topic, item);
-    guard_.check_new_item(topic, item.slot);
-    if (topic.kind == Kind::kReport || topic.kind == Kind::kNonce) {
-      local_.key_watch.on_unknown_part(*context_, roles_, {item.slot});
-    }
+    guard_->check_new_item(topic, item.slot);
+    if (topic.kind == Kind::kReport) note_unknown_part(Section::kReports, item.slot);
+    if (topic.kind == Kind::kNonce) note_unknown_part(Section::kNonces, item.slot);
     pool_.add(topic, item);
     gossip_.on_new_item(link, item);
     if (topic.kind == Kind::kList) offer_listed_reports(link, item);
   }
+}
+
+void OpenEpoch::note_unknown_part(Section section, std::uint32_t slot) {
+  const std::optional<RelayIndex> relay =
+      section == Section::kReports ? RelayIndex{slot} : context_->relay_with(signer_of_nonce(*context_, slot));
+  if (relay) local_.key_watch.on_unknown_part(*context_, roles_, *relay);
 }
 
 void OpenEpoch::submit(const Part& report) {
@@ -207,7 +220,7 @@ void OpenEpoch::advance_until_decided() {
   decision_requests_.advance(peers_.that_reached(epoch, Stage::kDecided), {},
                              [&](PeerRequest& request) { request.ask(GetDecision{epoch}); });
 
-  guard_.advance();
+  guard_->advance();
   cutoff_.advance();
   if (local_.caught_up_at && !std::exchange(changes_requested_, true)) {
     changes_.publish_requests();
@@ -222,14 +235,14 @@ void OpenEpoch::advance_until_decided() {
   reporter_.advance();
   if (reporter_.has_planned()) local_.last_measured = epoch;
   dealer_.advance(stage_ == Stage::kClosed);
-  const Bitmap unlisted = guard_.acting_seats() - pool_.held({Kind::kList});
+  const Bitmap unlisted = guard_->acting_seats() - pool_.held({Kind::kList});
   if (stage_ == Stage::kClosed && !unlisted.empty() && cutoff_.is_confirmed() &&
       outbox_.due(std::max(cutoff_.opened_at(), *local_.caught_up_at) + outbox_.timeouts.settle)) {
     publish_lists(unlisted);
     outbox_.note_step("listed");
   }
   if (follows_votes()) voter_.advance();
-  if (follows_votes() && !guard_.votes()) {  // Others may be able to get the block only through this node.
+  if (follows_votes() && !guard_->votes()) {  // Others may be able to get the block only through this node.
     candidates_.pursue(voter_.consensus().wanted_blocks(), context_->leader(voter_.view()));
   }
   if (!candidates_.held().empty()) speculation_.on_valid_proposal(candidates_.find(candidates_.held().back()));
@@ -252,12 +265,12 @@ void OpenEpoch::decide(const CertifiedVote& finalization, const std::shared_ptr<
   }
   const BySection<Bitmap> pooled = pool_.slots_shared_with(block->body);
   for (const Section section : {Section::kReports, Section::kNonces}) {
-    for (const std::uint32_t relay : (slots_of(block->body[section]) - pooled[section]).members()) {
-      local_.key_watch.on_unknown_part(*context_, roles_, {relay});
+    for (const std::uint32_t slot : (slots_of(block->body[section]) - pooled[section]).members()) {
+      note_unknown_part(section, slot);
     }
   }
-  guard_.check_final_parts(block->body, pooled);
-  guard_.check_certificate(finalization, voter_.consensus());
+  guard_->check_final_parts(block->body, pooled);
+  guard_->check_certificate(finalization, voter_.consensus());
   const Decision decision{block->header, finalization.vote.view, finalization.certificate};
   outbox_.note_step("decided");
   subscriptions_.publish(decision, *block);
@@ -279,7 +292,11 @@ void OpenEpoch::commit_seal() {
   const Epoch epoch = statement.epoch;
   head.epoch = epoch + 1;
   if (statement.complete) head.last_complete = epoch;
-  end_quarantine_if_served(local_, outbox_, context_->state, *final_block_, context_->state);
+  if (local_.tickets) {
+    keep_named_tickets(local_, outbox_, outcome.next);
+  } else {
+    end_quarantine_if_served(local_, outbox_, context_->state, *final_block_, context_->state);
+  }
 
   outbox_.store(write_of(Table::kSeal, epoch, sealer_.seal()));
   outbox_.store(write_of(Table::kOpenings, epoch, sealer_.openings()));

@@ -22,7 +22,7 @@ class OpenEpoch {
 
   // By the final block of an earlier epoch, which the node has skipped.
   bool may_free_keys() const { return stage_ < Stage::kDecided; }
-  void free_keys_by(const State& its_state, const Block& block) { guard_.free_keys_by(its_state, block); }
+  void free_keys_by(const State& its_state, const Block& block) { guard_->free_keys_by(its_state, block); }
 
   const Context& context() const { return *context_; }
   void describe(NodeView& view) const;  // Fills in what only the open epoch knows.
@@ -37,6 +37,8 @@ class OpenEpoch {
 
  private:
   bool follows_votes() const { return roles_.is_member() || peers_.uses_go_betweens(); }
+  std::unique_ptr<VoteGuard> make_guard();
+  void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
   void offer_listed_reports(LinkId link, const Part& list);
   bool may_push_blocks(LinkId link) const;
@@ -60,8 +62,7 @@ class OpenEpoch {
   Subscriptions subscriptions_;
   Publisher publisher_;
   Cutoff cutoff_;
-  Census census_;
-  VoteGuard guard_;
+  const std::unique_ptr<VoteGuard> guard_;
   RosterChanges changes_;
   Reporter reporter_;
   Dealer dealer_;

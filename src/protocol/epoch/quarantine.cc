@@ -260,8 +260,16 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& it
   store_quarantine(local, outbox, local.quarantine.nonce);
 }
 
+void forget_quarantine(LocalState& local, Outbox& outbox) {
+  give_up_missed_release(local, outbox);
+  local.quarantine = {};
+  local.earlier_quarantines.clear();
+  local.suspended_keys.clear();
+  for (const Key& key : {Key{Table::kQuarantine}, kEarlierQuarantines, kSuspendedKeys}) outbox.store({key});
+}
+
 Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay) {
-  return Enrolment::of(relay.key, relay.description, local.quarantine.nonce);
+  return Enrolment::of(relay.key, relay.description, local.tickets ? local.fresh_entropy() : local.quarantine.nonce);
 }
 
 }  // namespace driftway

@@ -15,7 +15,7 @@
 // many nodes at once. So the keys that were free are noted as suspended until the log has freed them, and the
 // operator's word that the folder is the only one revives them.
 //
-// vote_guard.h says what a seat may do meanwhile.
+// quarantine_guard.h says what a seat may do meanwhile. Under rules with tickets, held_tickets.h replaces both.
 #pragma once
 
 #include "protocol/common/local_state.h"
@@ -62,6 +62,8 @@ std::vector<PublicKey> keys_enrolled_elsewhere(const LocalState& local, const Co
 // elsewhere in between, or was or is in arrears, or is no longer in the roster, stays in quarantine.
 void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& its_state, const Block& final_block,
                               const State& newest);
+
+void forget_quarantine(LocalState& local, Outbox& outbox);  // Once tickets have taken its place.
 
 Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay);
 

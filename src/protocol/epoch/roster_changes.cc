@@ -1,6 +1,7 @@
 #include "protocol/epoch/roster_changes.h"
 
 #include "log/inclusion.h"
+#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/quarantine.h"
 
 namespace driftway {
@@ -103,7 +104,16 @@ void RosterChanges::publish_requests() {
 
   std::vector<Part> parts;
   parts.reserve(by_slot.size());
-  for (auto& [slot, part] : by_slot) parts.push_back(std::move(part));
+  std::map<PublicKey, Ticket> first_tickets;
+  for (auto& [slot, part] : by_slot) {
+    const auto change = body_of<Change>(part.bytes);
+    const auto* enrolment = std::get_if<Enrolment>(&change.request);
+    if (local_.tickets && enrolment != nullptr && !ticket_slot_of(context_, enrolment->entry.key)) {
+      first_tickets.emplace(enrolment->entry.key, ticket_of(*enrolment));
+    }
+    parts.push_back(std::move(part));
+  }
+  hold_tickets(local_, outbox_, first_tickets);
   publisher_.publish(kChanges, std::move(parts));
 }
 

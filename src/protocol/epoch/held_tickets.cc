@@ -1,0 +1,79 @@
+#include "protocol/epoch/held_tickets.h"
+
+#include "protocol/epoch/quarantine.h"
+
+namespace driftway {
+namespace {
+
+std::map<PublicKey, Ticket> named_for(const HeldTickets& tickets, const State& state) {
+  std::set<PublicKey> keys;
+  for (const HeldTicket& held : tickets) keys.insert(held.key);
+  return named_tickets(state, keys);
+}
+
+bool is_named(const HeldTicket& held, const std::map<PublicKey, Ticket>& named) {
+  const auto found = named.find(held.key);
+  return found != named.end() && found->second == held.ticket;
+}
+
+std::vector<PublicKey> keys_that_may_vote(const HeldTickets& tickets, const std::map<PublicKey, Ticket>& named) {
+  std::set<PublicKey> keys;
+  for (const HeldTicket& held : tickets) {
+    if (!held.is_suspended && is_named(held, named)) keys.insert(held.key);
+  }
+  return {keys.begin(), keys.end()};
+}
+
+void store_tickets(const LocalState& local, Outbox& outbox) {
+  outbox.store(write_of(Table::kTickets, {}, local.tickets.value()));
+  outbox.store(write_of(Table::kHead, {}, local.head));
+}
+
+}  // namespace
+
+Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspended) {
+  auto tickets = archive.load<HeldTickets>(Table::kTickets).value();
+  for (HeldTicket& held : tickets) held.is_suspended = is_suspended;
+  const auto state = archive.load_required<State>(Table::kState, head.epoch, "state");
+  head.hosted = keys_that_may_vote(tickets, named_for(tickets, state));
+  return write_of(Table::kTickets, {}, tickets);
+}
+
+void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox) {
+  HeldTickets& tickets = local.tickets.emplace();
+  for (const PublicKey& key : local.head.hosted.value()) tickets.push_back({key, kBlankTicket});
+  for (const PublicKey& key : local.suspended_keys) tickets.push_back({key, kBlankTicket, {}, true});
+  forget_quarantine(local, outbox);
+  store_tickets(local, outbox);
+}
+
+void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state) {
+  HeldTickets& tickets = local.tickets.value();
+  const std::map<PublicKey, Ticket> named = named_for(tickets, state);
+  const std::size_t forgotten = std::erase_if(
+      tickets, [&](const HeldTicket& held) { return held.drawn_in != state.epoch && !is_named(held, named); });
+  const std::vector<PublicKey> voting = keys_that_may_vote(tickets, named);
+  if (std::exchange(local.head.hosted, voting) != voting || forgotten != 0) store_tickets(local, outbox);
+}
+
+void hold_tickets(LocalState& local, Outbox& outbox, const std::map<PublicKey, Ticket>& drawn) {
+  if (drawn.empty()) return;
+  for (const auto& [key, ticket] : drawn) local.tickets.value().push_back({key, ticket, local.head.epoch});
+  outbox.store(write_of(Table::kTickets, {}, *local.tickets));
+}
+
+void erase_tickets(LocalState& local, Outbox& outbox) {
+  local.tickets.emplace();
+  local.head.hosted.emplace();
+  local.head.quarantine.reset();
+  store_tickets(local, outbox);
+  outbox.commit(Urgency::kBeforeSends);
+}
+
+bool holds_ticket(const Archive& archive, const PublicKey& key, Ticket ticket) {
+  const auto tickets = archive.load<HeldTickets>(Table::kTickets);
+  if (!tickets) return ticket == kBlankTicket;
+  return !keys_that_may_vote(*tickets, {{key, ticket}}).empty();
+}
+
+}  // namespace driftway

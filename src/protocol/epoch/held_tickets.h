@@ -1,0 +1,36 @@
+// The tickets that a store holds, which say for which keys it may vote (log/tickets.h).
+//
+// A store draws a ticket at random for one key and one epoch, and syncs it before it signs it. It votes for a key only
+// while it holds the ticket that the epoch's state names.
+//
+// Safety. That state is final, and names one ticket for each seat. One store drew it, and records every vote cast under
+// it. A new disk or a second node lacks it, a folder that may be a copy suspends it, and a store that may have lost
+// votes erases it. So a seat never contradicts itself. spec/tickets.pml checks this.
+//
+// Each function keeps Head::hosted equal to the keys that may vote in the head's epoch.
+#pragma once
+
+#include "log/tickets.h"
+#include "protocol/common/local_state.h"
+#include "protocol/common/outbox.h"
+
+namespace driftway {
+
+// Before a start, on a store that has tickets. Only the operator's word that the folder is no copy ends a suspension.
+Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspended);
+
+// As the store enters its first epoch with tickets, once the quarantine has judged it. Its free keys get the blank one.
+void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox);
+
+// In the commit that moves the head to `state`, and at each start. Forgets the tickets that no state can name any more.
+void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state);
+
+// The caller publishes them in the same step, which holds the step's messages back until both are on the disk.
+void hold_tickets(LocalState& local, Outbox& outbox, const std::map<PublicKey, Ticket>& drawn);
+
+void erase_tickets(LocalState& local, Outbox& outbox);
+
+// Whether the folder holds that ticket, and has not suspended it. One that has none yet counts as holding blank ones.
+bool holds_ticket(const Archive& archive, const PublicKey& key, Ticket ticket);
+
+}  // namespace driftway

@@ -1,0 +1,344 @@
+#include "protocol/relaunch.h"
+#include "tests/lab_sim/scene.h"
+
+namespace driftway::sim {
+namespace {
+
+using testing::HasSubstr;
+
+Shape with_tickets(Shape shape = {}) {
+  shape.tickets = Tickets::kFromGenesis;
+  return shape;
+}
+
+std::vector<HostedRelay>& relays_on(Machine& machine) { return machine.installation.settings.relays; }
+PublicKey first_key_on(Machine& machine) { return relays_on(machine).front().key.public_key(); }
+
+bool holds_any_seat_back(const Machine& machine) { return !machine.view().abstains_because.empty(); }
+
+void start_as(Scene& scene, Machine& machine, Origin origin) {
+  scene.faults.kill(machine, {});
+  machine.prepare(origin);
+  origin == Origin::kMoved ? scene.simulation.checker.on_revival(machine)
+                           : scene.simulation.checker.on_recovery(machine);
+  machine.start();
+}
+
+// As an image of its whole disk, on another machine.
+Machine& clone_of(Scene& scene, Machine& original, const Disk& image) {
+  Installation copy = original.installation;
+  copy.accepts_links = false;
+  Machine& clone = scene.simulation.add_machine(copy);
+  clone.disk = image;
+  scene.simulation.checker.on_clone(original, clone);
+  clone.start();
+  return clone;
+}
+
+void drop_from_directories(Scene& scene, const HostedRelay& relay) {
+  for (Machine& machine : scene.simulation.machines) {
+    auto directory = std::make_shared<Directory>(*machine.installation.directory);
+    directory->by_id.erase(relay.description.id);
+    machine.set_directory(directory);
+  }
+}
+
+TEST(Tickets, AreRenewedBySeatsAndIncomingSeatsAlone) {
+  Scene scene(with_tickets({.honest_nodes = 12, .honest_relays = 12, .seats = 4}));
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.last_sealed().block->body[Section::kNonces].size(), 12);  // Nobody keeps the blank one.
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    scene.run_epochs(1);
+    const Context& context = *scene.last_sealed().context;
+    std::set<PublicKey> expected(context.keys.begin(), context.keys.end());
+    expected.insert(context.next_keys.begin(), context.next_keys.end());
+    std::set<PublicKey> renewed;
+    for (const Part& part : scene.last_sealed().block->body[Section::kNonces]) {
+      renewed.insert(key_in_slot(context.state, part.slot));
+    }
+    EXPECT_EQ(renewed, expected);
+    for (Machine& machine : scene.simulation.machines) {
+      EXPECT_FALSE(machine.has_quarantine());
+      EXPECT_LE(machine.disk.load<HeldTickets>(Table::kTickets).value().size(), 2);
+    }
+  }
+  scene.simulation.reference.check_recompute(scene.node(0));
+}
+
+TEST(Tickets, CostALostOrRestoredDiskOneEpoch) {
+  for (const Loss loss : {Loss::kEmptied, Loss::kRestored}) {
+    Scene scene(with_tickets(seven_nodes()));
+    scene.run_epochs(2);
+    scene.simulation.run_for(Seconds{10});
+    scene.faults.lose_disk(scene.node(2), loss, Disk(scene.node(2).disk));
+    scene.run_to_close(Seconds{-1});
+    EXPECT_FALSE(scene.node(2).view().voting);
+    scene.run_epochs(1);
+    scene.run_to_close(Seconds{-1});
+    EXPECT_TRUE(scene.node(2).view().voting);
+  }
+}
+
+TEST(Tickets, OutlastAPowerCutEverywhereAtAnyMoment) {
+  Scene scene(with_tickets(seven_nodes()));
+  for (const int offset_ms : {-60'000, -10'001, -10'000, -9'990, -100, 0, 100, 200, 300, 400, 600}) {
+    scene.run_epochs(1);
+    scene.run_to_close(Time{offset_ms});
+    scene.faults.cut_all_power(Seconds{20});
+    scene.simulation.run_for(Seconds{30});
+    scene.run_epochs(1);
+    for (Machine& machine : scene.simulation.machines) ASSERT_FALSE(machine.has_quarantine()) << offset_ms;
+  }
+}
+
+// Three sound seats of four are up. The first has left the roster, or is unlisted.
+TEST(Tickets, LetASoundSeatVoteAtOnceAfterASkip) {
+  for (const bool has_left : {false, true}) {
+    Scene scene(with_tickets({.term_epochs = 20, .recent_epochs = 2}));
+    HostedRelay& relay = relays_on(scene.node(0)).front();
+    scene.run_epochs(1);
+    relay.leaving = has_left;
+    if (!has_left) drop_from_directories(scene, relay);
+    scene.node(0).restart();
+    scene.run_epochs(2);
+    scene.node(0).kill();
+    scene.run_epochs(5);
+    scene.node(1).kill();
+    scene.node(0).start();
+    const Epoch open = scene.open_epoch();
+    scene.run_to_close(Seconds{30});
+    EXPECT_GT(scene.open_epoch(), open) << has_left;
+  }
+}
+
+TEST(Tickets, HoldBackADiskThatSkipsThoughTheOtherLeftNoReport) {
+  Scene scene(with_tickets({.term_epochs = 20, .recent_epochs = 2}));
+  Machine& node = scene.node(0);
+  scene.run_epochs(1);
+  scene.simulation.run_for(Seconds{10});
+  const Disk unmounted = node.disk;
+  scene.faults.lose_disk(node, Loss::kEmptied, {});
+  scene.run_epochs(1);
+  ASSERT_FALSE(node.has_quarantine());
+  scene.faults.kill(node, kUntilHealed);
+  scene.run_epochs(5);
+  scene.faults.lose_disk(node, Loss::kRolledBack, unmounted);
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_EQ(node.head().epoch, scene.open_epoch());
+  EXPECT_FALSE(node.view().voting);
+}
+
+TEST(Tickets, GiveASeatWhoseRelayHasLeftItsVoteBack) {
+  Scene scene(with_tickets({.term_epochs = 20}));
+  Machine& node = scene.node(0);
+  relays_on(node).front().leaving = true;
+  scene.run_epochs(2);
+  ASSERT_FALSE(scene.simulation.reference.open().context->relay_with(first_key_on(node)));
+  scene.faults.lose_disk(node, Loss::kEmptied, {});
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(node.view().voting);
+}
+
+TEST(Tickets, LetAJoinerVoteThoughItMissesTheEpochThatDrawsIt) {
+  Scene scene(with_tickets({.seats = 5}));
+  scene.run_epochs(1);
+  scene.list(scene.start_newcomer());
+  scene.run_epochs(1);
+  Machine& joiner = scene.node(4);
+  joiner.kill();
+  ASSERT_EQ(scene.state().roster.size(), 5);
+  scene.run_epochs(1);
+  ASSERT_EQ(scene.state().committee.size(), 5);
+  joiner.start();
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(joiner.view().voting);
+}
+
+TEST(Tickets, EndAnImagesVoteWithTheEpochAfterItWasTaken) {
+  Scene scene(with_tickets({.term_epochs = 20}));
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});
+  const Disk image = scene.node(0).disk;
+  scene.run_epochs(2);
+  Machine& clone = clone_of(scene, scene.node(0), image);
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_TRUE(clone.view().caught_up);
+  EXPECT_FALSE(clone.view().voting);
+  EXPECT_TRUE(scene.node(0).view().voting);
+}
+
+TEST(Tickets, LetOneOfTwoMachinesVoteAndAlarmBothWithinTwoEpochs) {
+  for (const bool is_clone : {false, true}) {
+    for (const bool has_seat : {false, true}) {
+      Scene scene(with_tickets({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20}));
+      scene.run_epochs(2);
+      scene.simulation.run_for(Seconds{2});
+      Machine& first = *std::ranges::find_if(scene.simulation.machines,
+                                             [&](const Machine& each) { return each.view().voting == has_seat; });
+      Machine& second = clone_of(scene, first, first.disk);
+      if (!is_clone) scene.faults.lose_disk(second, Loss::kEmptied, {});
+      std::set<const Machine*> alarmed;
+      for (int epoch = 0; epoch < 5; ++epoch) {
+        scene.run_epochs(1);
+        scene.simulation.run_for(Seconds{20});
+        ASSERT_TRUE(first.has_quarantine() || second.has_quarantine() || (is_clone && !has_seat && epoch == 0));
+        for (const Machine* machine : {&first, &second}) {
+          if (!machine->view().signed_elsewhere.empty()) alarmed.insert(machine);
+        }
+        EXPECT_TRUE(epoch == 0 || alarmed.size() == 2) << is_clone << has_seat << epoch;
+      }
+    }
+  }
+}
+
+TEST(Tickets, InDoubtEverywherePauseTheLogUntilTheNodesAreStartedAsMoved) {
+  Scene scene(with_tickets(seven_nodes()));
+  for (Time offset{-100}; offset < Time{400}; offset += Time{100}) {
+    scene.run_epochs(1);
+    scene.run_to_close(offset);
+    for (Machine& machine : scene.simulation.machines) start_as(scene, machine, Origin::kDoubted);
+    scene.simulation.run_for(Seconds{600});
+    const Epoch paused = scene.open_epoch();
+    ASSERT_THAT(scene.node(0).view().abstains_because, HasSubstr("--moved"));
+    for (Machine& machine : scene.simulation.machines) start_as(scene, machine, Origin::kMoved);
+    scene.simulation.run_for(Seconds{60});
+    ASSERT_GT(scene.open_epoch(), paused);
+  }
+}
+
+TEST(Tickets, ThatWereErasedAreNotRevived) {
+  Scene scene(with_tickets());
+  scene.run_epochs(2);
+  Machine& node = scene.node(0);
+  start_as(scene, node, Origin::kDoubted);
+  node.kill();
+  node.prepare(Origin::kRecovered);
+  node.prepare(Origin::kMoved);
+  node.start();
+  scene.run_to_close(Seconds{-1});
+  EXPECT_FALSE(node.view().voting);
+}
+
+TEST(Tickets, AreErasedByAnImageThatMeetsItsOwnList) {
+  Scene scene(with_tickets());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-1});
+  const Disk image = scene.node(0).disk;
+  for (const Host host : {2, 3}) scene.faults.kill(scene.node(host), kUntilHealed);
+  scene.simulation.run_for(Seconds{30});
+  scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, image);
+  scene.simulation.run_for(Seconds{30});
+  EXPECT_TRUE(scene.node(0).has_quarantine());
+}
+
+TEST(Tickets, AreDrawnAtOnceByARelayWithoutASeatThatHasLostItsDisk) {
+  Scene scene(with_tickets({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20}));
+  scene.run_epochs(2);
+  Machine& node =
+      *std::ranges::find_if(scene.simulation.machines, [](const Machine& each) { return each.view().seats.empty(); });
+  scene.faults.lose_disk(node, Loss::kEmptied, {});
+  scene.run_epochs(1);
+  EXPECT_FALSE(node.has_quarantine());
+}
+
+// Without tickets such a network goes on, by copying votes.
+TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
+  Scene scene(with_tickets({.honest_nodes = 3, .honest_relays = 7, .seats = 7, .term_epochs = 20}));
+  scene.run_epochs(2);
+  const Digest last_block = scene.last_sealed().statement->block;
+  Machine& large = scene.node(0);
+  ASSERT_EQ(relays_on(large).size(), 3);
+  scene.faults.lose_disk(large, Loss::kEmptied, {});
+  EXPECT_THROW(scene.run_epochs(1), Paused);
+  EXPECT_THAT(large.view().abstains_because, HasSubstr("relaunch"));
+  EXPECT_THAT(scene.node(1).view().waits_because, HasSubstr("heard from 4 of the 7 seats"));
+
+  const std::array<OldFolder, 3> folders{{{"a", &large.disk}, {"b", &scene.node(1).disk}, {"c", &scene.node(2).disk}}};
+  const Salvage found = salvage(large.installation.network, folders);
+  EXPECT_EQ(found.seats_heard, 4);
+  EXPECT_EQ(found.last_block, last_block);
+  EXPECT_NO_THROW(relaunched(large.installation.network->genesis, found, {}, kBeginning));
+}
+
+// The state hides the reports of an unlisted relay, and the blocks in between are gone.
+TEST(Tickets, KeepAFolderFromSpeakingForAKeyThatAnotherStoreHasTaken) {
+  Scene scene(with_tickets({.term_epochs = 20}));
+  drop_from_directories(scene, relays_on(scene.node(0)).front());
+  scene.run_epochs(3);
+  const Disk old = scene.node(0).disk;
+  scene.run_epochs(3);
+  Disk newest = scene.node(1).disk;
+  for (Epoch epoch; epoch < scene.open_epoch(); epoch = epoch + 1) {
+    newest.commit(std::array{Write{{Table::kBlock, epoch}}, Write{{Table::kDecision, epoch}}});
+  }
+  const std::array<OldFolder, 2> folders{{{"old", &old}, {"newest", &newest}}};
+  EXPECT_THAT([&] { salvage(scene.node(1).installation.network, folders); },
+              testing::ThrowsMessage<Error>(HasSubstr("hold 1 seats")));
+}
+
+class SwitchToTickets : public testing::Test {
+ protected:
+  void SetUp() override {
+    scene.run_epochs(2);
+    starts = scene.state().upgrade.value().starts;
+  }
+  void run_to(Epoch epoch) { scene.run_epochs(epoch.value - scene.open_epoch().value); }
+
+  Scene scene{{.honest_nodes = 7,
+               .honest_relays = 7,
+               .seats = 7,
+               .term_epochs = 20,
+               .recent_epochs = 2,
+               .tickets = Tickets::kAfterAnUpgrade}};
+  Epoch starts;
+};
+
+TEST_F(SwitchToTickets, CostsNoVoteAndKeepsTheOldBytesUntilItsFirstBlock) {
+  for (; scene.open_epoch() < starts + 2; scene.run_epochs(1)) {
+    scene.run_to_close(Seconds{-1});
+    EXPECT_EQ(scene.state().tickets.empty(), scene.open_epoch() <= starts);
+    for (const Machine& machine : scene.simulation.machines) EXPECT_FALSE(holds_any_seat_back(machine));
+  }
+  EXPECT_TRUE(scene.record(starts - 1).block->body[Section::kNonces].empty());
+  scene.simulation.reference.check_recompute(scene.node(0));
+}
+
+TEST_F(SwitchToTickets, CostsANodeThatMissesItNoVote) {
+  scene.faults.kill(scene.node(0), kUntilHealed);
+  run_to(starts + 3);
+  scene.node(0).start();
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(scene.node(0).view().voting);
+}
+
+TEST_F(SwitchToTickets, GivesAKeyInQuarantineNoBlankTicket) {
+  run_to(starts - 1);
+  scene.run_to_close(Time{-1});
+  scene.faults.lose_disk(scene.node(0), Loss::kEmptied, {});
+  run_to(starts);
+  scene.run_to_close(Seconds{-1});
+  EXPECT_FALSE(scene.node(0).view().voting);
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(scene.node(0).view().voting);
+}
+
+// The other disk is freed before the switch, reports, and stops before it has logged a ticket.
+TEST_F(SwitchToTickets, GivesNoBlankTicketToADiskThatSkipsItAfterAnotherRan) {
+  Machine& node = scene.node(0);
+  const Disk unmounted = node.disk;
+  scene.faults.lose_disk(node, Loss::kEmptied, {});
+  run_to(starts - 1);
+  scene.run_to_close();
+  scene.faults.kill(node, kUntilHealed);
+  run_to(starts + 3);
+  ASSERT_EQ(named_tickets(scene.state(), {first_key_on(node)}).begin()->second, kBlankTicket);
+  scene.faults.lose_disk(node, Loss::kRolledBack, unmounted);
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_EQ(node.head().epoch, scene.open_epoch());
+  EXPECT_FALSE(node.view().voting);
+}
+
+}  // namespace
+}  // namespace driftway::sim
