@@ -10,7 +10,8 @@ namespace driftway {
 
 inline constexpr std::string_view kWhatADoubtCosts =
     "Its keys do not vote until the log has freed them, which takes an epoch or two. Should the log be waiting for "
-    "them, start the node once with --moved, but only if the folder was never restored and no copy of it will run";
+    "them, start the node once with --moved, but only if the folder was never restored, its keys have not run "
+    "elsewhere since, and no copy of it will run";
 
 // Opens a node's store. With no `origin` it must be there already: a node that made one over a lost one would forget
 // its votes. kNew makes one for `keys`, and refuses if there is one. kRecovered makes one or takes what is there,

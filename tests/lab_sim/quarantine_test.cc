@@ -494,6 +494,29 @@ TEST(Doubt, LetsNoKeyBeRevivedThatWasInQuarantineForAnotherCause) {
   EXPECT_TRUE(node.holds_back(own));
 }
 
+// A disk comes back with new inodes, and was never restored. It replays the epochs in between, or skips them.
+TEST(Doubt, LetsNoKeyBeRevivedThatWasSeenToRunElsewhere) {
+  for (const std::uint32_t recent_epochs : {20U, 2U}) {
+    Scene scene({.term_epochs = 20, .recent_epochs = recent_epochs});
+    Machine& node = scene.node(0);
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{10});
+    node.kill();
+    const Disk unmounted = node.disk;
+    empty_disk(scene, 0);
+    scene.run_epochs(5);
+    scene.simulation.run_for(Seconds{10});
+    scene.faults.kill(node, {});
+    node.disk = unmounted;
+    scene.simulation.checker.on_rollback(node);
+    doubt_folder(scene, node);
+    ASSERT_TRUE(scene.simulation.run_until([&] { return node.view().caught_up; }, Seconds{30}));
+    start_as_moved(scene, node);
+    scene.simulation.run_for(Seconds{5});
+    EXPECT_TRUE(node.has_quarantine()) << recent_epochs;
+  }
+}
+
 TEST(Doubt, IsForgottenOnceTheLogHasFreedTheKey) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);

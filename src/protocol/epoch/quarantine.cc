@@ -147,6 +147,10 @@ bool is_in_quarantine(const LocalState& local, const PublicKey& key) {
 void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicKey> keys) {
   const std::set<PublicKey> named(keys.begin(), keys.end());
   const auto is_named = [&](const PublicKey& key) { return named.contains(key); };
+  if (std::erase_if(local.suspended_keys, is_named) != 0) {  // There is now more against them than a doubt.
+    outbox.store({kSuspendedKeys, encode(local.suspended_keys)});
+    outbox.commit(Urgency::kBeforeSends);
+  }
   if (std::erase_if(local.head.hosted.value(), is_named) == 0) return;
   store_quarantine(local, outbox, outbox.random.digest());
   outbox.commit(Urgency::kBeforeSends);
@@ -193,7 +197,7 @@ void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, 
   for (const HostedRelay& hosted : local.settings.relays) {
     const PublicKey& key = hosted.key.public_key();
     const std::optional<RelayIndex> index = context.relay_with(key);
-    if (!index || is_in_quarantine(local, key)) continue;
+    if (!index || (is_in_quarantine(local, key) && !std::ranges::binary_search(local.suspended_keys, key))) continue;
     const Relay& relay = context.state.roster[index->value];
     const Addresses& addresses = local.enrolled_at[key] = relay.entry.description.addresses;
     const bool has_moved = addresses != hosted.description.addresses && enrolled_before.contains(key) &&
