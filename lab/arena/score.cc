@@ -24,8 +24,8 @@ std::vector<bool> picked_by_default(const Round& round) {
     tables[claim.country].findings.push_back(round.findings[relay]);
   }
   std::vector<bool> picked(round.findings.size());
-  for (auto& [country, table] : tables) {
-    for (const Audited& relay : client::filtered(std::move(table), {.claimed = {country}}).relays) {
+  for (const auto& [country, table] : tables) {
+    for (const Audited& relay : client::filtered(table, {.claimed = {country}}).relays) {
       picked[std::stoul(relay.id)] = true;
     }
   }

@@ -19,6 +19,7 @@ Towns::Towns(std::span<const Subject> subjects) : town_of(subjects.size()), clai
     site.relays.push_back(relay);
   }
   std::vector<const Site*> busiest;
+  busiest.reserve(sites.size());
   for (const auto& [position, site] : sites) busiest.push_back(&site);
   std::ranges::stable_sort(busiest, std::greater{}, &Site::witnesses);
 

@@ -140,6 +140,7 @@ std::vector<StudyState::Entry<AnyStanding>> StudyState::end_epoch(const StudyRos
   last_epoch_ = next_epoch();
   is_of_older_rule_ = false;
   std::vector<Entry<AnyStanding>> entries;
+  entries.reserve(roster.ids.size());
   for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
     entries.push_back({roster.ids[relay], roster.claims[relay], standings[relay]});
   }

@@ -82,7 +82,7 @@ Digest piece_digest(const Header& header, std::uint32_t number, std::span<const 
     leaves[report->slot - range.first] = report_leaf(part_hash(report->bytes));
   }
   // In the whole tree a short last piece is paired with nothing until it is as high as the others.
-  const int rise = std::bit_width(std::min(header.relays, kReportsInAPiece) - 1) - std::bit_width(leaves.size() - 1);
+  const auto rise = std::bit_width(std::min(header.relays, kReportsInAPiece) - 1) - std::bit_width(leaves.size() - 1);
   return merkle_root(MerkleTree(std::move(leaves)).root(), 0, std::size_t{1} << rise, std::vector<Digest>(rise));
 }
 

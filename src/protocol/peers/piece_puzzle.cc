@@ -86,6 +86,7 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   if (guides_that_lack(number) == 0) return Fit::kNotNeeded;
   const PieceRange range = PieceRange::of(number);
   std::vector<const Part*> parts;
+  parts.reserve(piece.parts.size());
   for (const Part& part : piece.parts) parts.push_back(&part);
   require(piece.as_held.bound() <= range.end - range.first, "a part is not of its piece");
   for (const std::uint32_t offset : piece.as_held.members()) {
