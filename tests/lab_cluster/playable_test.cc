@@ -32,6 +32,7 @@ void expect_same_as_arena(const Plan& plan) {
     const Scenario& wire = layout.scenario(epoch);
     ASSERT_EQ(roster_of(arena).ids, founders.ids);
     ASSERT_EQ(roster_of(arena).claims, founders.claims);
+    plot.see(schedule);
     const Measurements measured = arena.measure(schedule, epoch);
     for (std::uint32_t prober = 0; prober < plan.relays; ++prober) {
       for (std::uint32_t entry = schedule.first[prober]; entry < schedule.first[prober + 1]; ++entry) {
@@ -84,7 +85,7 @@ TEST(Playable, EveryChoiceIsPlayedOrRefused) {
     if (choice.name == "aim") continue;  // The families have them all.
     for (const std::string& value : values) {
       SCOPED_TRACE(fmt::format("{}={}", choice.name, value));
-      Plan plan = plan_playing("stay-behind", "calm=1 victims=1 struck=0.2", 3);
+      Plan plan = plan_playing("stay-behind", "calm=2 victims=1 struck=0.2", 4);
       plan.settings[std::string(choice.name)] = value;
       try {
         expect_same_as_arena(plan);
