@@ -85,7 +85,7 @@ TEST(Playable, EveryChoiceIsPlayedOrRefused) {
     if (choice.name == "aim") continue;  // The families have them all.
     for (const std::string& value : values) {
       SCOPED_TRACE(fmt::format("{}={}", choice.name, value));
-      Plan plan = plan_playing("stay-behind", "calm=2 victims=1 struck=0.2", 4);
+      Plan plan = plan_playing("stay-behind", "calm=2 countries=DE share=1 lying=0.5 victims=1 struck=0.2", 4);
       plan.settings[std::string(choice.name)] = value;
       try {
         expect_same_as_arena(plan);
