@@ -149,3 +149,36 @@ It verifies 447 of the 539 anchors as founders.
 - **Careful liars nearly double what it accepts** in the usual families, from 4.1% to 7.5%.
 - **In wild worlds it accuses the honest.** In one epoch of one calm case, 23% of them were `rejected`.
 - A launch by history is its safest setting: no case accepted over 1%.
+
+## Attacks on the drafts of version 3
+
+A model that had not written the rule read two of its drafts, and turned what it saw into choices and families. These are the `sly` group, `shedding` and `long-movers`.
+Figures are the mean and the worst % accepted, on four or eight seeds from 3300000. Those seeds have been used to mend the rule, so they are no longer unseen.
+
+| The idea | Family | First draft | Second draft |
+|---|---|---|---|
+| The schedule favours small towns. Take every site around a town, and be its "other towns". | `ringed` | 37, 87 | 1, 6 in a running network, but 22, 96 on other seeds |
+| The same around a hub, so that the liars stand with a believed cohort | `ringed-hub` | Not played | 84, 97 with 600 founders. Version 2 gave 88, 94. |
+| Objectors are heard within a radius. Claim a point just beyond it. | `aside`, `outlying` | 37, 91 at 60 and 110 km | 48, 96 for movers at 160 km |
+| Stay under the share of a group that a witness objects to | `sprinkled` | 14, 34 | 0.4, 2.5 in a running network |
+| Declare a cable fault by outnumbering those who show none | `feint` | 12, 94 | 0.1, 0.5 in a running network |
+| Fill the ceiling on refusals with honest towns | `decoyed` | 10, 46 | 6, 44 in a running network |
+| Answer from several far hosts | `anycast` | 12, 37 | 0.5, 2.8 in a running network |
+| Let every kept pair be replaced by one that only knows the false time | `shedding` | 22, 62 | 29, 67, with no escorts |
+| Ignore chosen countries, so that their silence is held against them | `shunning` | Not played | 87% verified, and 80 at worst |
+
+Three lessons carry over to any rule.
+
+- **A radius is a line to step over.** Hearing objectors to 150 km, in place of 50, moved the attack to 160 km.
+- **Memory must add to the founders' test, and not replace it.** A seat that had shed its past was verified though all 22 honest witnesses within 25 km found it slow.
+- **Odds for one relay are not a bound on a crowd.** A proof that fails once in 100 let 0.3% of false claims into the proven tier, and 4% of those with six lucky hosts each.
+
+What gained nothing:
+
+- Colluders who go offline to make a town look dark (`truant`).
+- Reports that the honest beat light (`slander=hasty`). They got at most 0.01% rejected.
+- Slowing the honest town from the ring, so that it seems to have moved. It looked like a win, but the same cases won without the slander.
+- Creeping by 1 to 3 ms in an epoch, against the second draft.
+- `search`, in four cases of 24 steps. Where no liar passes, its gain is flat, and it wanders. Every win above came from reading the rule.
+
+Not played: address families, which the arena does not have, and liars who choose their moment by the schedule.
