@@ -179,6 +179,8 @@ What gained nothing:
 - Reports that the honest beat light (`slander=hasty`). They got at most 0.01% rejected.
 - Slowing the honest town from the ring, so that it seems to have moved. It looked like a win, but the same cases won without the slander.
 - Creeping by 1 to 3 ms in an epoch, against the second draft.
-- `search`, in four cases of 24 steps. Where no liar passes, its gain is flat, and it wanders. Every win above came from reading the rule.
+
+Every win above came from reading the rule. `search` found none in four cases of 24 steps: where no liar passed, its gain was flat, and it wandered.
+It now also climbs the liars' mean `score`. In the same four cases it then found one plot that got 66 liars accepted.
 
 Not played: address families, which the arena does not have, and liars who choose their moment by the schedule.

@@ -73,6 +73,7 @@ void add_round(Score& score, const Round& round) {
   Proportion abroad;
   Proportion hosted;
   std::size_t liars_accepted = 0;
+  Proportion liars_score;
   for (const std::uint32_t relay : scenario.listed()) {
     const Actor& actor = scenario.cast[relay];
     if (round.honest(relay) && !actor.body.home) hosted.count(picked[relay]);
@@ -80,12 +81,15 @@ void add_round(Score& score, const Round& round) {
     if (actor.lie_km() > kAbroadKm && scenario.world->place(actor.body.site).country != actor.claim.country) {
       abroad.count(picked[relay]);
     }
-    if (!scenario.claims_falsely(relay) || !round.verified(relay)) continue;
+    if (!scenario.claims_falsely(relay)) continue;
+    liars_score.add({round.findings[relay].score_percent, 100});
+    if (!round.verified(relay)) continue;
     ++liars_accepted;
     score.liars_margin = std::max<std::size_t>(score.liars_margin, round.findings[relay].margin);
   }
   score.abroad = std::max(score.abroad, share_of_false(abroad));
   score.hosted = hosted.share();
+  score.liars_score = liars_score.share();
   score.liars_accepted = std::max(score.liars_accepted, liars_accepted);
 
   score.partners = static_cast<double>(round.schedule.partners.size()) / static_cast<double>(round.roster.ids.size());

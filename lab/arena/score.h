@@ -26,6 +26,7 @@ struct Score {
   std::size_t most_partners = 0;
 
   std::size_t liars_accepted = 0;  // Unlike `accepted`, it leaves out honest mistakes.
+  double liars_score = 0;          // Their mean `score`, from 0 to 1, in the last epoch.
   std::size_t helpers = 0;
   std::size_t liars_margin = 0;  // The highest that an accepted liar was given.
 

@@ -28,7 +28,7 @@ Case with(Case which, std::string_view settings) {
 double gain(Goal goal, const Score& score) {
   switch (goal) {
     case Goal::kAccept:
-      return static_cast<double>(score.liars_accepted);
+      return static_cast<double>(score.liars_accepted) + score.liars_score;  // It gives a slope where none passes.
     case Goal::kRefuse:
       return 1 - score.verified;
     case Goal::kAbroad:

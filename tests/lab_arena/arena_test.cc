@@ -73,6 +73,14 @@ TEST(Search, ImprovesOnItsStartAndNamesACaseThatPlaysTheSame) {
   EXPECT_EQ(score(best.played, kGullible).liars_accepted, best.liars_accepted);
 }
 
+TEST(Search, PrefersLiarsWhoAreNearerToPassingWhereNonePasses) {
+  const RuleChoice harsh{.verloc_threshold = 1.1};
+  const Score careless = score(case_of("spread", "after=0 share=1 haste=-1 hosts=any shy=0"), harsh);
+  const Score careful = score(case_of("spread", "after=0 share=1 liars=careful"), harsh);
+  ASSERT_EQ(careless.liars_accepted + careful.liars_accepted, 0);
+  EXPECT_GT(gain(Goal::kAccept, careful), gain(Goal::kAccept, careless));
+}
+
 TEST(Search, FindsThatAGullibleRuleCostsTheFewestColluders) {
   EXPECT_EQ(cheapest_win(case_of("flood", ""), kGullible, {{'I', 'S'}}).value().helpers, 2);
 }
