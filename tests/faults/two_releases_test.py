@@ -1,0 +1,111 @@
+"""This build beside the last release. The tests are skipped unless RELEASED_PROGRAMS names that release's build."""
+
+import os
+import shutil
+import signal
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from known_bugs import promise
+from network import PROGRAM, NetworkTest, need, run, until
+
+RELEASED = Path(os.environ.get("RELEASED_PROGRAMS", "")).resolve() / "driftway-audit"
+BUILDS = (RELEASED, PROGRAM)
+
+
+def all_reach(nodes, epoch):
+    return until(lambda: all(node.latest() >= epoch for node in nodes), 60)
+
+
+@unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
+class TwoReleasesTest(NetworkTest):
+    def found(self, builds):
+        """The release makes all settings and the genesis, for the founders and the machines that there are already."""
+        with mock.patch("network.PROGRAM", RELEASED):
+            founders = [self.machine() for _ in builds]
+            self.make_genesis("--term-epochs", 3, epoch_seconds=4)
+        for node, build in zip(founders, builds, strict=True):
+            node.program = build
+            node.start("--new")
+        need(lambda: all(node.latest() >= 1 for node in founders), "the first verdict")
+        return founders
+
+    def check_one_log(self, nodes):
+        last = max(node.latest() for node in nodes) + 1
+        promise(all_reach(nodes, last), "the log stalled")
+        for epoch in range(last + 1):
+            told = [node.get(f"/v1/epochs/{epoch}") for node in nodes]
+            for field in ("block", "verdict"):
+                promise(len({each[field] for each in told if each.get(field)}) <= 1, f"two of epoch {epoch}'s {field}")
+        for node in nodes:
+            promise("invalid message" not in node.log.read_text(), f"{node.name} closed a link")
+
+    def check_latecomers_learn_from(self, founding):
+        """Each build has a joiner, a follower that replays and one that skips."""
+        with mock.patch("network.PROGRAM", RELEASED):
+            late = [self.machine(relays, founder=False) for relays in (1, 1, 0, 0, 0, 0)]
+        founders = self.found([founding] * 4)
+        need(lambda: founders[0].epoch() >= 5, "some epochs")
+        for index, node in enumerate(late):
+            node.program = BUILDS[index % 2]
+            if index >= 4:
+                node.set("recent_epochs", 2)
+            node.start("--new")
+        promise(all_reach(late, 6), "a latecomer did not catch up")
+        promise(all("skipped from" in node.log.read_text() for node in late[4:]), "none skipped")
+        promise(until(lambda: all(node.status().get("voting") for node in late[:2])), "a joiner got no vote")
+        self.check_one_log(self.machines)
+
+    def test_latecomers_of_both_learn_from_the_release(self):
+        self.check_latecomers_learn_from(RELEASED)
+
+    def test_latecomers_of_both_learn_from_this_build(self):
+        self.check_latecomers_learn_from(PROGRAM)
+
+    def test_a_node_that_is_cut_off_or_paused_among_released_ones_serves_no_old_latest(self):
+        nodes = self.found([PROGRAM, RELEASED, RELEASED, RELEASED])
+        node, other = nodes[:2]
+        for is_paused in (False, True):
+            node.process.send_signal(signal.SIGSTOP) if is_paused else node.move_to_side(1)
+            missed = other.epoch() + 3
+            promise(all_reach([other], missed), "the others stalled")
+            node.process.send_signal(signal.SIGCONT)
+            promise(not until(lambda old=missed: 0 <= node.latest() < old, 3), "it calls an old verdict the latest")
+            node.move_to_side(0)
+            promise(all_reach([node], missed), "it did not catch up")
+        self.check_one_log(nodes)
+
+    def test_a_backup_does_not_vote_whichever_build_ran_before_and_since(self):
+        nodes = self.found([RELEASED, RELEASED, PROGRAM, PROGRAM])
+        node, backup = nodes[0], self.folder / "backup"
+
+        def run_for_an_epoch(build):
+            node.program = build
+            node.start(*(["--moved"] if build == RELEASED else []))
+            epoch = nodes[1].epoch()
+            need(lambda: node.epoch() > epoch and node.status().get("voting"), "its vote")
+            node.stop(signal.SIGKILL)
+
+        node.stop()
+        for before, since in ((RELEASED, PROGRAM), (PROGRAM, RELEASED), (RELEASED, RELEASED)):
+            run_for_an_epoch(before)
+            run("cp", "-a", node.data, backup)
+            run_for_an_epoch(since)
+            run("cp", "-a", f"{backup}/.", node.data)
+            shutil.rmtree(backup)
+            node.program = PROGRAM
+            node.move_to_side(1)
+            node.start()
+            need(lambda: not node.is_running() or node.epoch() >= 0, "the node to start or stop")
+            promise(not node.is_running() or "lost votes" in node.status()["abstains_because"], "the backup may vote")
+            node.stop()
+            node.move_to_side(0)
+            if node.process.returncode != 0:
+                need(lambda: node.tool("node", "--recover", "--prepare-only").returncode == 0, "the recovery")
+        node.start()
+        self.check_one_log(nodes)
+
+
+if __name__ == "__main__":
+    unittest.main()
