@@ -66,5 +66,5 @@ if(DRIFTWAY_TESTS)
 
   # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.
   driftway_timeless(audit base beacon files fuzz/seeds geo lab_arena lab_churn lab_sim lab_verloc lab_world layout log
-                    protocol roster vectors)
+                    protocol roster rule3 vectors)
 endif()

@@ -1,4 +1,4 @@
-// Step 4: which cohorts to believe. Charge = dissent + strangeness - proof, and a charge of 1 refuses a cohort.
+// Step 4: which cohorts to believe. A charge of 1 refuses a cohort, unless it is larger than the colluders can be.
 #pragma once
 
 #include <vector>
@@ -10,23 +10,35 @@ namespace driftway::rule3 {
 struct Charge {
   Share dissent = 0;  // Its neighbours have been shown no good time.
   Share record = 0;   // It has moved, or was refused last time.
-  Share amiss = 0;    // It ignores probes, or strangers find it faster than its claim allows.
-  Share odd = 0;      // It has no seats, and is late or a crowd far from everybody.
-  Share proof = 0;    // Other towns rule out its worst rival.
-  Share total = 0;
+  Share early = 0;    // Strangers find it faster than its claim allows.
+  Share odd = 0;      // It has no seats, and is late or a crowd.
+  Share proof = 0;    // Other towns rule out its worst rival. It is sought only where it is needed.
+
+  Share gross() const { return dissent + record + early + odd; }
+  bool refuses() const { return gross() - proof >= kWhole; }
 };
 
 struct Charges {
   std::vector<Charge> of_cohort;
-  std::vector<Share> dissent;  // By side.
-  std::vector<bool> believed;  // By relay.
-  Share usual_dissent = 0;     // For each relay of the middle town.
+  std::vector<Share> dissent;          // By side.
+  std::vector<std::uint8_t> believed;  // By relay.
+  Share usual_dissent = 0;             // For each relay of the middle town.
   Share alarm = 0;
 };
 
 Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts);
 
-// The rate of `against` in the middle one of some groups, which have so many `heads`.
-Share usual_rate(std::span<const Share> against, std::span<const Share> heads);
+// How much word against it each of some groups may have. Scattered liars and slanderers trouble all towns alike, so the
+// middle one's rate is allowed everywhere.
+class Allowance {
+ public:
+  Allowance(std::span<const Share> against, std::span<const Share> heads);  // By group.
+
+  Share usual_rate() const { return usual_rate_; }
+  Share of(Share heads) const;
+
+ private:
+  Share usual_rate_ = 0;
+};
 
 }  // namespace driftway::rule3

@@ -104,7 +104,7 @@ Cohorts::Cohorts(const Evidence& evidence, const Changes& changes)
     }
     const auto [side, is_new] =
         side_at.try_emplace({cohort, evidence.towns.town_of[relay], changes.kinds[relay]}, sides.size());
-    if (is_new) sides.push_back({cohort, changes.kinds[relay]});
+    if (is_new) sides.push_back({cohort});
     cohort_of[relay] = cohort;
     side_of[relay] = side->second;
     members[cohort].push_back(relay);

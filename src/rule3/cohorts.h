@@ -11,7 +11,6 @@ namespace driftway::rule3 {
 // A cohort's relays of one kind in one town.
 struct Side {
   std::uint32_t cohort = 0;
-  Kind kind = Kind::kNew;
   std::vector<std::uint32_t> relays;
 };
 

@@ -15,10 +15,9 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
       timings_(measurements.size()),
       first_(draw.schedule.first),
       count_(roster.size()) {
-  constexpr Kilometres kRounding{15};  // Of two claims to the grid.
   for (Kilometres km; km <= kFarthest; ++km.value) {
     const LatencyModel::Knot knot = model.at(km);
-    curves_.push_back({scoring::ticks_of(fibre_time(km - kNextKm - kRounding.value)), scoring::ticks_of(knot.fastest),
+    curves_.push_back({scoring::ticks_of(fibre_time(km - kNextKm - kRoundingKm)), scoring::ticks_of(knot.fastest),
                        scoring::ticks_of(knot.typical)});
   }
   const Measurements said = incoming(draw.schedule, measurements);
@@ -27,6 +26,10 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
   mark(draw);
   find_present(draw.schedule, measurements, said);
   for_each_index(size(), [&](std::uint32_t relay) { read(relay, measurements, said); });
+}
+
+std::int32_t Evidence::reach_km(Ticks time) const {
+  return static_cast<std::int32_t>(count_leading(curves_, [time](const Curves& at) { return at.fastest <= time; }));
 }
 
 void Evidence::mark(const Draw& draw) {

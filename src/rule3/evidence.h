@@ -11,7 +11,20 @@
 
 namespace driftway::rule3 {
 
+inline constexpr std::int32_t kRoundingKm = 15;  // Of two claims to the grid, and of their distance.
 inline constexpr Ticks kSilence = RoundTrip::kNoAnswer;
+
+// A weighted mean that starts with two voices for what is presumed, so that a few pairs decide nothing.
+struct Mean {
+  Share sum = 0;
+  std::int64_t voices = 0;
+
+  void add(Share value, std::int64_t voice) {
+    sum += value * voice;
+    voices += voice;
+  }
+  Share share(Share presumed = 0) const { return (sum + 2 * presumed * kVoice) / (voices + 2 * kVoice); }
+};
 
 // A relay's pair with one partner. Silence is slow, and so is a time that beats light.
 struct Timing {
@@ -63,6 +76,7 @@ class Evidence {
   }
   Ticks fastest(std::int32_t km) const { return curves_[km].fastest; }
   Ticks typical(std::int32_t km) const { return curves_[km].typical; }
+  std::int32_t reach_km(Ticks time) const;  // The fastest curve is slower from here on.
   Ticks testimony(const Timing& timing) const { return timing.said - relays[timing.partner].sure_line; }
 
  private:

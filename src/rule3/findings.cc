@@ -11,8 +11,6 @@
 namespace driftway::rule3 {
 namespace {
 
-constexpr std::uint16_t kVoice = scoring::Rivals::kFullVoice;
-
 // Fastest first. A witness cannot make a relay look nearer than the relay itself measured. The k witnesses of one town
 // share their routes, and weigh √k.
 std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, std::vector<std::uint32_t>& crowds) {
@@ -33,16 +31,19 @@ std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, 
   return sightings;
 }
 
-// The least circle beyond which the vote rules out every place.
-std::uint16_t within_km(const Hearing& hearing, std::uint32_t relay) {
-  if (hearing.votes[relay] < kBar) return kFarthest.value;
+scoring::Tally tally_of(const Hearing& hearing, std::uint32_t relay) {
   scoring::Tally tally(hearing.evidence.rivals, 0);
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (hearing.is_believed(timing) && timing.km < kRegionKm)
-      tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
+    if (hearing.may_vote(relay, timing)) tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
   }
+  return tally;
+}
+
+// The least circle beyond which the vote rules out every place.
+std::uint16_t within_km(const scoring::Tally& tally, bool passed_by_vote) {
+  if (tally.proof() < kBar && !passed_by_vote) return kFarthest.value;
   std::size_t circle = scoring::kFalseCircle;
-  while (circle > 0 && tally.least_share(circle - 1) >= kNewBar) --circle;
+  while (circle > 0 && tally.least_share(circle - 1) >= 2 * kBar) --circle;
   return scoring::kCirclesKm[circle];
 }
 
@@ -61,7 +62,6 @@ void reconcile(const Claim& claim, Finding& finding) {
   const std::int32_t apart = distance(estimate.position, claim.position).value;
   while (finding.within_km < apart)
     finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
-  constexpr std::int32_t kRoundingKm = 9;  // Of the claim to the grid, and of the distance.
   const std::int32_t widest = apart + finding.within_km;
   if (estimate.radius_km > widest) {
     const Kilometres within{finding.within_km};
@@ -77,11 +77,11 @@ void reconcile(const Claim& claim, Finding& finding) {
       std::min(std::clamp<std::int32_t>(estimate.radius_km, apart + kRoundingKm, widest), kFarthest.value);
 }
 
-void state_support(const Hearing& hearing, std::uint32_t relay, Finding& finding) {
-  finding.within_km = within_km(hearing, relay);
+void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::Tally& tally, Finding& finding) {
+  finding.within_km = within_km(tally, hearing.votes[relay] < kWhole);
   if (finding.estimate) reconcile(hearing.evidence.subjects[relay].claim, finding);
   if (finding.within_km > kFalseKm) return;  // It only stands with its cohort.
-  finding.basis = hearing.vote_elsewhere(relay) >= kOwnProof ? Basis::kOtherPlaces : Basis::kOwnTown;
+  finding.basis = hearing.proof_elsewhere(relay) == kWhole ? Basis::kOtherPlaces : Basis::kOwnTown;
   finding.margin = margin_of(hearing, relay);
 }
 
@@ -93,7 +93,8 @@ Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t rel
   if (!seen.up) return seen.asked ? Reason::kOffline : Reason::kTooFewWitnesses;
   if (proofs.beats_light(relay)) return Reason::kContradicted;
   if (hearing.passes[relay]) return hearing.objected[relay] ? Reason::kContested : Reason::kSupported;
-  if (hearing.cohorts.cohort_of[relay] != Cohorts::kNone && !hearing.charges.believed[relay]) return Reason::kContested;
+  if (hearing.cohorts.cohort_of[relay] != Cohorts::kNone && hearing.charges.believed[relay] == 0)
+    return Reason::kContested;
   const auto can_tell = [&](const Timing& timing) { return hearing.is_believed(timing) && timing.km < kFalseKm / 2; };
   return std::ranges::any_of(hearing.evidence.timings_of(relay), can_tell) ? Reason::kInconclusive
                                                                            : Reason::kTooFewWitnesses;
@@ -107,21 +108,21 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
     std::vector<std::uint32_t> crowds(hearing.evidence.towns.size());
     for (std::uint32_t relay = first; relay < end; ++relay) {
       Finding& finding = findings[relay];
-      const std::vector<Sighting> sightings =
-          kLocate == 0 ? std::vector<Sighting>{} : sightings_of(hearing, relay, crowds);
-      if (kLocate != 0 && !sightings.empty() && sightings.front().time.answered()) {
+      const std::vector<Sighting> sightings = sightings_of(hearing, relay, crowds);
+      if (!sightings.empty() && sightings.front().time.answered()) {
         Location location = finder.around(estimator.estimate(sightings), sightings);
         finding.estimate = location.estimate;
         finding.countries = std::move(location.countries);
       }
-      finding.score_percent = static_cast<std::uint8_t>(100 * hearing.votes[relay] / kWhole);
+      const scoring::Tally tally = tally_of(hearing, relay);
+      finding.score_percent = static_cast<std::uint8_t>(times(100, tally.proof()));
       finding.reason = reason_of(hearing, proofs, relay);
       if (finding.reason == Reason::kSupported &&
           !scoring::leaves_possible(finding.countries, hearing.evidence.subjects[relay].claim.country)) {
         finding.reason = Reason::kOtherCountry;
       }
       finding.status = status_of(finding.reason);
-      if (kLocate != 0 && finding.status == Status::kVerified) state_support(hearing, relay, finding);
+      if (finding.status == Status::kVerified) state_support(hearing, relay, tally, finding);
     }
   });
   return findings;

@@ -6,61 +6,117 @@
 namespace driftway::rule3 {
 namespace {
 
-constexpr std::uint16_t kVoice = scoring::Rivals::kFullVoice;
+bool is_stray_witness(const Hearing& hearing, std::uint32_t relay) {
+  return hearing.evidence.standing(relay).witness && hearing.cohorts.cohort_of[relay] == Cohorts::kNone;
+}
 
+// Bad routes to other towns can drown the word of a newcomer's own, so that also counts alone, at two thirds.
 Share vote_on(const Hearing& hearing, std::uint32_t relay, Share slack) {
   const Evidence& evidence = hearing.evidence;
+  if (hearing.charges.believed[relay] != 0 && hearing.changes.kinds[relay] != Kind::kMoved) return kWhole;
+  scoring::Tally all(evidence.rivals);
+  scoring::Tally town(evidence.rivals);
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (!hearing.may_vote(relay, timing) || hearing.changes.kinds[timing.partner] == Kind::kMoved) continue;
+    const auto time = static_cast<Ticks>(share_of(evidence.testimony(timing), slack));
+    all.add(timing.offset, time, kVoice);
+    if (timing.km < kNextKm) town.add(timing.offset, time, kVoice);
+  }
+  return std::max(all.proof(), evidence.standing(relay).witness ? 0 : town.proof() * 2 / 3);
+}
+
+// A slow home and a good host just over kFalseKm away give the same times. Such homes are few and scattered. So stray
+// witnesses get slack for their lines, but those without a seat only if few in their town need it.
+void allow_for_lines(const Hearing& hearing, Share bar, std::vector<Share>& votes) {
+  for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
+    std::int64_t believed = 0;
+    std::vector<std::pair<std::uint32_t, Share>> marginal;
+    for (const std::uint32_t relay : town) {
+      believed += hearing.charges.believed[relay];
+      if (votes[relay] >= bar || !is_stray_witness(hearing, relay)) continue;
+      const Share vote = vote_on(hearing, relay, kSlack);
+      if (hearing.changes.kinds[relay] != Kind::kNew) {
+        votes[relay] = vote;
+      } else if (vote >= bar) {
+        marginal.emplace_back(relay, vote);
+      }
+    }
+    if (std::ssize(marginal) > kChance + believed / kGrowth) continue;
+    for (const auto& [relay, vote] : marginal) votes[relay] = vote;
+  }
+}
+
+// Colluders in many small towns can be most of a relay's rings, but not of its jurors. So those refuse it if many are
+// placed to tell it from some rival, and few do, with its line taken off.
+bool jury_refuses(const Evidence& evidence, const Changes& changes, std::uint32_t relay) {
   scoring::Tally tally(evidence.rivals);
   for (const Timing& timing : evidence.timings_of(relay)) {
-    if (!hearing.is_believed(timing) || timing.km >= kRegionKm || hearing.changes.is_set_aside(relay, timing)) continue;
-    tally.add(timing.offset, static_cast<Ticks>(evidence.testimony(timing) * kWhole / slack), kVoice);
+    if (!timing.juror || !timing.heard || changes.is_set_aside(relay, timing)) continue;
+    tally.add(timing.offset, evidence.testimony(timing) - evidence.relays[relay].line, kVoice);
   }
-  return tally.proof();
+  return std::ranges::any_of(scoring::kFarRivals, [&](scoring::Tally::Rival rival) {
+    return tally.weight(rival) >= 3 * kFew / 2 * scoring::Tally::kOneWitness && tally.share(rival) < kQuick;
+  });
 }
 
-// Its own country counts for less, since escorts would be there.
+// Otherwise it could choose an address that only its friends can time.
+bool has_common_family(const Evidence& evidence, std::uint32_t relay) {
+  std::int64_t lead = 0;
+  for (const std::uint32_t other : evidence.towns.relays[evidence.towns.town_of[relay]]) {
+    if (!evidence.standing(other).witness) continue;
+    lead += (evidence.subjects[other].families & evidence.subjects[relay].families) != 0 ? kWhole - kBar : -kBar;
+  }
+  return lead >= 0;
+}
+
+// The fewer witnesses report, the larger a part of them the colluders can be.
+Share bar_of(const Evidence& evidence) {
+  std::int64_t witnesses = 0;
+  std::int64_t filed = 0;
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    witnesses += evidence.standing(relay).witness ? 1 : 0;
+    filed += evidence.standing(relay).witness && evidence.relays[relay].filed ? 1 : 0;
+  }
+  return std::max(kBar, times(times(kColluders, kSlack), share_of(witnesses, filed)));
+}
+
 }  // namespace
-Share Hearing::vote_elsewhere(std::uint32_t relay, const std::vector<bool>* troubled) const {
-  const Hearing& hearing = *this;
-  const Ticks grace = evidence.standing(relay).witness ? kGrace : 0;
-  scoring::Tally tally(evidence.faint_rivals);
-  for (const Timing& timing : evidence.timings_of(relay)) {
-    if (!hearing.is_believed(timing) || timing.km < kNextKm || timing.km >= kRegionKm) continue;
-    if (hearing.changes.is_set_aside(relay, timing)) continue;
-    if (troubled != nullptr && (*troubled)[evidence.towns.town_of[timing.partner]] &&
-        (kTroubledAbroad != 0 || !timing.abroad))
-      continue;
-    tally.add(timing.offset, evidence.testimony(timing) - grace, timing.abroad ? kVoice : kVoice * kDomestic / kWhole);
-  }
-  return tally.proof();
-}
 
+// A relay without a seat is also held to the mean of its last votes, so that it cannot wait for a lucky panel.
 Hearing::Hearing(const LatencyModel& model, std::span<const Subject> subjects, const Draw& draw,
                  const Measurements& measurements)
-    : evidence(model, subjects, draw, measurements), changes(evidence), cohorts(evidence, changes) {
-  decide();
-}
-void Hearing::decide() {
-  if (kStage != 2 || passes.empty()) charges = charge(evidence, changes, cohorts);
-  passes.assign(evidence.size(), false);
-  const auto is_stray_witness = [&](std::uint32_t relay) {
-    return evidence.standing(relay).witness && cohorts.cohort_of[relay] == Cohorts::kNone;
-  };
-  votes = map_indices(evidence.size(), [&](std::uint32_t relay) {
-    if (kLocate == 0 && charges.believed[relay] && changes.kinds[relay] != Kind::kMoved) return kWhole;
-    const bool is_calm = charges.usual_dissent < kCalm || changes.kinds[relay] == Kind::kSteady;
-    return vote_on(*this, relay, is_stray_witness(relay) && is_calm ? kSlack : kWhole);
-  });
+    : evidence(model, subjects, draw, measurements),
+      changes(evidence),
+      cohorts(evidence, changes),
+      charges(charge(evidence, changes, cohorts)) {
+  votes = map_indices(evidence.size(), [&](std::uint32_t relay) { return vote_on(*this, relay, kWhole); });
+  const Share bar = bar_of(evidence);
+  allow_for_lines(*this, bar, votes);
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const Standing& standing = evidence.standing(relay);
-    const bool moved = changes.kinds[relay] == Kind::kMoved;
-    const Share bar = !is_stray_witness(relay) && !charges.believed[relay] ? kNewBar : moved ? kMovedBar : kBar;
-    const std::int64_t tries = standing.seated ? 0 : std::min<std::int64_t>(standing.misses, kProbation);
-    const Share mean = (votes[relay] + tries * standing.mean_vote * kWhole / 100) / (tries + 1);
-    passes[relay] =
-        evidence.relays[relay].valid && ((charges.believed[relay] && !moved) || std::min(votes[relay], mean) >= bar);
+    const bool is_trusted = charges.believed[relay] != 0 || is_stray_witness(*this, relay);
+    const Share vote = standing.seated || charges.believed[relay] != 0
+                           ? votes[relay]
+                           : std::min(votes[relay], standing.mean_vote_with(votes[relay]));
+    const bool has_one_family = evidence.subjects[relay].families != (kIpv4 | kIpv6);
+    passes.push_back(evidence.relays[relay].valid && vote >= (is_trusted ? bar : bar + kBar) &&
+                     (standing.witness || !has_one_family || has_common_family(evidence, relay)) &&
+                     !jury_refuses(evidence, changes, relay));
   }
-  objected = kStage == 1 ? std::vector<bool>(evidence.size()) : find_objected(*this);
+  objected = find_objected(*this);
+}
+
+// Its own country counts for less, since escorts would be there. One that has just come gets no grace, and needs more.
+Share Hearing::proof_elsewhere(std::uint32_t relay, const std::vector<bool>& barred) const {
+  const bool is_settled = evidence.standing(relay).witness && changes.kinds[relay] != Kind::kMoved;
+  scoring::Tally tally(evidence.faint_rivals);
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (!may_vote(relay, timing) || timing.km < kNextKm) continue;
+    if (!barred.empty() && !timing.abroad && barred[evidence.towns.town_of[timing.partner]]) continue;
+    tally.add(timing.offset, evidence.testimony(timing) - (is_settled ? kShift : 0),
+              timing.abroad ? kVoice : times(kVoice, kFaint));
+  }
+  return ramp(tally.proof(), (is_settled ? 1 : 2) * kColluders);
 }
 
 }  // namespace driftway::rule3

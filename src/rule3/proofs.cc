@@ -38,12 +38,21 @@ Proofs::Proofs(const Evidence& evidence, const Draw& draw)
           std::ranges::count_if(evidence.subjects, [](const Subject& subject) { return subject.standing.witness; }),
           kRejectionOdds)) {}
 
+// The host and the juror may each be half a direction off, so the host is taken to be a whole one nearer to the juror.
+// No place beyond the circle is nearer to a juror inside it.
 bool Proofs::is_proven(std::uint32_t relay) const {
-  std::array<std::int64_t, scoring::kDirections> jurors{};
+  constexpr std::size_t kWays = scoring::kDirections;
+  constexpr std::array<Share, kWays> kCosines = {1000, 1000, 924,  708, 383, 0,   -382, -707,
+                                                 -923, -707, -382, 0,   383, 708, 924,  1000};
+  std::array<std::int64_t, kWays> jurors{};
   for (const Timing& timing : evidence_.timings_of(relay)) {
     if (!timing.juror || !timing.heard || timing.km >= kFalseKm) continue;
-    const std::int16_t* floors = evidence_.rivals.from(timing.offset, scoring::kFalseCircle).floors;
-    for (std::size_t way = 0; way < jurors.size(); ++way) jurors[way] += timing.said < floors[way] ? 1 : 0;
+    const std::int64_t reach = square(evidence_.reach_km(timing.said) + kRoundingKm);
+    for (std::size_t turn = 0; turn < kWays; ++turn) {
+      const std::int64_t apart =
+          square(timing.km) + square(kFalseKm) - times(2 * std::int64_t{kFalseKm} * timing.km, kCosines[turn]);
+      jurors[(timing.offset.direction + turn) % kWays] += apart > reach ? 1 : 0;
+    }
   }
   return std::ranges::min(jurors) >= jurors_needed_;
 }

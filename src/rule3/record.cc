@@ -7,8 +7,6 @@
 namespace driftway::rule3 {
 namespace {
 
-constexpr std::int64_t kPercent = 100;
-
 std::uint8_t one_more(std::uint8_t count) { return count == UINT8_MAX ? count : count + 1; }
 
 // Tags are handed out in turn, so that one is not soon used again.
@@ -36,23 +34,23 @@ void give_tags(std::vector<Standing>& standings) {
 Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
   Standing standing = hearing.evidence.standing(relay);
   standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
-  if (!hearing.evidence.relays[relay].up) return standing;  // An epoch without evidence costs nothing else.
+  standing.absences = hearing.evidence.relays[relay].up ? 0 : one_more(standing.absences);
+  if (standing.absences > 0) return standing;  // An epoch without evidence costs nothing else.
 
   const bool moved =
       standing.seated && (hearing.changes.kinds[relay] == Kind::kMoved || hearing.changes.in_fault[relay]);
-  if (!verified || std::exchange(standing.moved, moved) != moved) standing.streak = 0;
+  if (!verified || standing.moved != moved) standing.streak = 0;
   standing.moved = moved;
   if (verified) {
     standing.streak = one_more(standing.streak);
     standing.misses = standing.dispute = standing.mean_vote = 0;
     standing.seated = standing.witness;
   } else {
-    const std::int64_t tries = std::min<std::int64_t>(standing.misses, kProbation);
-    standing.mean_vote = (hearing.votes[relay] * kPercent / kWhole + tries * standing.mean_vote) / (tries + 1);
+    standing.mean_vote = standing.mean_vote_with(hearing.votes[relay]);
     standing.misses = one_more(standing.misses);
     const std::uint32_t side = hearing.cohorts.side_of[relay];
-    const Share dissent = side == Cohorts::kNone ? kWhole * standing.dispute / kPercent : hearing.charges.dissent[side];
-    standing.dispute = std::max<Share>(dissent - kMostDissent / kMemory, 0) * kPercent / kWhole;
+    const Share dissent = side == Cohorts::kNone ? standing.dispute : hearing.charges.dissent[side];
+    standing.dispute = std::max<Share>(dissent - 2 * kWhole / kMemory, 0);
   }
   if (standing.misses >= kMemory) standing.seated = standing.moved = false;
   return standing;
@@ -127,6 +125,13 @@ void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& me
 
 }  // namespace
 
+std::int64_t Standing::mean_vote_with(std::int64_t vote) const {
+  const std::int64_t tries = std::min<std::int64_t>(misses, kProbation);
+  return (vote + tries * mean_vote) / (tries + 1);
+}
+
+// A witness that version 2 refuses starts as one that a dispute has refused, and any other that it has verified is
+// seated.
 Standing Standing::carried_over(const driftway::Standing& version2) {
   const bool refused = !version2.verified_since && version2.refusals > 0;
   return {.witness = version2.witness,
@@ -135,7 +140,7 @@ Standing Standing::carried_over(const driftway::Standing& version2) {
           .verified_since = version2.verified_since,
           .streak = version2.streak,
           .misses = refused ? std::uint8_t{1} : std::uint8_t{0},
-          .dispute = static_cast<std::uint8_t>(refused ? kPercent : 0)};
+          .dispute = static_cast<std::uint16_t>(refused ? kWhole : 0)};
 }
 
 std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Measurements& measurements,

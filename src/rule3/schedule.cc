@@ -95,7 +95,7 @@ class Drawing {
       }
       if (crowd > 0) odds[town] = (witnesses_[town].size() << 16) * square_root(square_root(crowd << 32)) / crowd;
     }
-    const std::int64_t jury_reach = chord_squared(Kilometres{kJuryKm});
+    const std::int64_t jury_reach = chord_squared(Kilometres{kReachKm});
     around_.resize(towns_.size());
     for (std::uint32_t town = 0; town < towns_.size(); ++town) {
       std::vector<std::pair<std::int64_t, std::uint32_t>> nearest;
