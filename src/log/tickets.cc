@@ -52,9 +52,12 @@ std::vector<Ticket> tickets_after(const Context& context, const Body& body, cons
     }
   }
   // By this epoch's slots, since the block may remove a relay that has been drawn for the next committee.
+  std::uint32_t expected = 0;  // The roster keeps its order, which spares nearly every search.
   const auto latest_of = [&](const PublicKey& key) {
+    const bool is_expected = expected < state.roster.size() && state.roster[expected].entry.key == key;
+    const std::optional<RelayIndex> relay = is_expected ? RelayIndex{expected} : context.relay_with(key);
+    if (relay) expected = relay->value + 1;
     if (const auto seat = of_seats.find(key); seat != of_seats.end()) return seat->second;
-    const std::optional<RelayIndex> relay = context.relay_with(key);
     return relay ? latest[context.keys.size() + relay->value] : of_enrolments.at(key);
   };
 
