@@ -84,7 +84,7 @@ vote copying, `census.pml` and `quarantine.pml`. That is about 700 lines of C++.
 
 ## Costs
 
-These are computed, and not measured.
+These sizes are computed.
 
 | | 9,000 relays | 30,000 |
 |---|---|---|
@@ -94,7 +94,8 @@ These are computed, and not measured.
 | The most that 15% colluders can add to a block | 0.1 MB | 0.35 MB |
 | State | 74 KB | 242 KB |
 
-A list names the seats' tickets in one run of three or four bytes. A seat's ticket shares its report's sync, and nothing is added after the close.
+A list names the seats' tickets in one run of three or four bytes. A seat's ticket shares its report's sync, so no sync is added after the close.
+Passing the tickets to the next state takes 4 ms at 9,000 relays, 14 ms at 30,000 and 45 ms at 99,000, in three runs on a busy machine. Searching for every key took 93 ms at that size.
 
 ## Options
 
@@ -126,16 +127,25 @@ The alarm and churn before the switch are left to the simulator. The old guard i
 
 `tests/lab_sim/tickets_test.cc` has a scenario for each story above, and `driftway-lab simulate --tickets` plays every fault and trick under tickets, or across the switch.
 The simulator's checker works out for itself which store drew the named ticket, and fails any other that signs.
-Of the first 240 seeds, with 3,210 epochs, 230 recovered and 9 ended in a pause for want of tickets. One failed, and the checker was at fault: it did not know that an image from before a `--recover` has its tickets.
+Under tickets it also restores backups without `--recover`, and remounts many folders at once.
+
+| Seeds | Epochs | Recovered | Paused for want of tickets | Failed |
+|---|---|---|---|---|
+| 1 to 640, before those two faults were added | 8,526 | 608 | 31 | Seed 215. The checker did not know that an image from before a `--recover` has its tickets, and is mended. |
+| 1,001 to 1,240 | 3,115 | 227 | 12 | Seed 1,140. A node was paused across a seal, then cut off, and said that it was caught up as it resumed. It held its ticket throughout. |
+
+No seed forked. About 5% pause, where the last sweep without tickets had 2.6%: these networks are small, and no longer copy votes.
 
 `lab/sim/plant_bugs.py` plants 17 bugs in this code, most of them the model's. The scenarios catch all 17.
 
+Tickets ran once on real processes, in a build whose version 3 was version 2 with tickets. It started from the four stores of `tests/released/rule2.tar.xz`, and one node ran 0.3.0.
+That node stopped at the switch, and voted at once when it was upgraded. The network then came through the death of every process, one lost disk, and new inodes everywhere followed by `--moved`. The log recomputed from genesis.
+
 ## Before version 3 turns them on
 
-- They have not run on real processes, or beside 0.3.0.
+- They have not run on real processes under load or at scale, and no test keeps the one small run.
 - A slot can exceed the roster by the number of seats, so `Set` must hold more numbers than the roster has relays. Today both end at 100,000.
 - If version 3 replaces arrears, it must record every relay's last report, listed or not. The old guard's checks for a skip across the switch can then take arrears to be 0.
-- `tickets_after` looks up every key of the roster after the close. Time it at 100,000 relays.
 - The manual's section on quarantine, assumption A, and the history check's reader of the fifth section describe only nonces.
 - `test_the_log_survives_one_large_lost_disk` must become a real run of `Tickets.LostByMoreThanFSeatsPauseTheLogUntilARelaunch`.
 - Two known issues then close: [skip-pauses-the-log](bugs/skip-pauses-the-log.md) and [returned-disk-finds-no-sign](bugs/returned-disk-finds-no-sign.md). Each already has a passing twin under tickets.

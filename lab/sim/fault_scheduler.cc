@@ -47,6 +47,8 @@ FaultScheduler::FaultScheduler(Simulation& simulation, Faults& faults, Senders& 
       [this](Machine& /*machine*/) { faults_.cut_all_power(draw_duration()); },
       [this](Machine& /*machine*/) { senders_.at_next_saved = [this] { faults_.cut_all_power(draw_duration()); }; },
   };
+  if (simulation.shape.tickets != Tickets::kNever)
+    kinds_.emplace_back([this](Machine& /*machine*/) { remount_many(); });
   const double breadth = dice_.between(0.15, 0.8);
   std::erase_if(kinds_, [&](const auto& /*kind*/) { return !dice_.chance(breadth); });
   if (simulation.shape.address_for_each_relay && simulation.shape.closed_nodes == 0) {
@@ -159,7 +161,19 @@ void FaultScheduler::lose_disk(Machine& machine) {
     spare_faults_ -= relays;
     forgetful_.insert(machine.host);
   }
-  faults_.lose_disk(machine, static_cast<Loss>(dice_.below(3)), backups_.at(machine.host));
+  const std::uint32_t losses = simulation_.shape.tickets == Tickets::kNever ? 3 : 4;
+  faults_.lose_disk(machine, static_cast<Loss>(dice_.below(losses)), backups_.at(machine.host));
+}
+
+// Sound folders fall into doubt. Their operators vouch for them in the end, unless they have since restored a backup.
+void FaultScheduler::remount_many() {
+  for (Machine* machine : simulation_.honest_machines()) {
+    if (dice_.chance(0.4) || is_recovering(*machine) || !machine->disk.has(Table::kTickets, {})) continue;
+    faults_.lose_disk(*machine, Loss::kDoubted, machine->disk);
+    faults_.lag(draw_duration(), [this, machine] {
+      if (!forgetful_.contains(machine->host)) faults_.start_as_moved(*machine);
+    });
+  }
 }
 
 // It is the only one, so that a node which has lost its disk can still find the others.

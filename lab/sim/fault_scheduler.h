@@ -22,6 +22,7 @@ class FaultScheduler {
   bool is_recovering(const Machine& machine) const;
   bool can_afford_loss_of(const Machine& machine) const;
   void lose_many_disks();
+  void remount_many();
   void lose_disk(Machine& machine);
   void move_first_node();
   void change_roster(Machine& machine);

@@ -102,7 +102,7 @@ void Faults::cut_all_power(Time duration) {
 }
 
 void Faults::lose_disk(Machine& machine, Loss loss, const Disk& backup) {
-  constexpr std::array kNames{"emptied store", "restored store", "rolled-back store"};
+  constexpr std::array kNames{"emptied store", "restored store", "rolled-back store", "doubted store"};
   const char* name = kNames.at(static_cast<std::size_t>(loss));
   machine.lose_power();
   timeline_.note("node {}: {}", machine.host, name);
@@ -110,10 +110,19 @@ void Faults::lose_disk(Machine& machine, Loss loss, const Disk& backup) {
   if (loss == Loss::kRolledBack) {
     simulation_.checker.on_rollback(machine);
   } else {
-    machine.prepare(Origin::kRecovered);
+    machine.prepare(loss == Loss::kDoubted ? Origin::kDoubted : Origin::kRecovered);
     simulation_.checker.on_recovery(machine);
   }
   down_for(name, machine, timeline_.draw({}, Seconds{3}));
+}
+
+void Faults::start_as_moved(Machine& machine) {
+  simulation_.disturb({});
+  machine.kill();
+  timeline_.note("node {} is vouched for", machine.host);
+  machine.prepare(Origin::kMoved);
+  simulation_.checker.on_revival(machine);
+  machine.start();
 }
 
 void Faults::take_in(Machine& old_node, std::size_t index, Machine& taker, Time old_node_is_down_for) {

@@ -16,13 +16,7 @@ PublicKey first_key_on(Machine& machine) { return relays_on(machine).front().key
 
 bool holds_any_seat_back(const Machine& machine) { return !machine.view().abstains_because.empty(); }
 
-void start_as(Scene& scene, Machine& machine, Origin origin) {
-  scene.faults.kill(machine, {});
-  machine.prepare(origin);
-  origin == Origin::kMoved ? scene.simulation.checker.on_revival(machine)
-                           : scene.simulation.checker.on_recovery(machine);
-  machine.start();
-}
+void doubt(Scene& scene, Machine& machine) { scene.faults.lose_disk(machine, Loss::kDoubted, machine.disk); }
 
 // As an image of its whole disk, on another machine.
 Machine& clone_of(Scene& scene, Machine& original, const Disk& image) {
@@ -197,11 +191,11 @@ TEST(Tickets, InDoubtEverywherePauseTheLogUntilTheNodesAreStartedAsMoved) {
   for (Time offset{-100}; offset < Time{400}; offset += Time{100}) {
     scene.run_epochs(1);
     scene.run_to_close(offset);
-    for (Machine& machine : scene.simulation.machines) start_as(scene, machine, Origin::kDoubted);
+    for (Machine& machine : scene.simulation.machines) doubt(scene, machine);
     scene.simulation.run_for(Seconds{600});
     const Epoch paused = scene.open_epoch();
     ASSERT_THAT(scene.node(0).view().abstains_because, HasSubstr("--moved"));
-    for (Machine& machine : scene.simulation.machines) start_as(scene, machine, Origin::kMoved);
+    for (Machine& machine : scene.simulation.machines) scene.faults.start_as_moved(machine);
     scene.simulation.run_for(Seconds{60});
     ASSERT_GT(scene.open_epoch(), paused);
   }
@@ -211,7 +205,7 @@ TEST(Tickets, ThatWereErasedAreNotRevived) {
   Scene scene(with_tickets());
   scene.run_epochs(2);
   Machine& node = scene.node(0);
-  start_as(scene, node, Origin::kDoubted);
+  doubt(scene, node);
   node.kill();
   node.prepare(Origin::kRecovered);
   node.prepare(Origin::kMoved);
