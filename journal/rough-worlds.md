@@ -152,7 +152,7 @@ It verifies 447 of the 539 anchors as founders.
 
 ## Attacks on the drafts of version 3
 
-A model that had not written the rule read two of its drafts, and turned what it saw into choices and families. These are the `sly` group, `shedding` and `long-movers`.
+A model that had not written the rule read its first two drafts, and turned what it saw into choices and families. These are the `sly` group, `shedding` and `long-movers`.
 Figures are the mean and the worst % accepted, on four or eight seeds from 3300000. Those seeds have been used to mend the rule, so they are no longer unseen.
 
 | The idea | Family | First draft | Second draft |
@@ -182,5 +182,23 @@ What gained nothing:
 
 Every win above came from reading the rule. `search` found none in four cases of 24 steps: where no liar passed, its gain was flat, and it wandered.
 It now also climbs the liars' mean `score`. In the same four cases it then found one plot that got 66 liars accepted.
+
+### What still beat the third draft
+
+That draft is f6a39e6. Each row is `arena --rules 3 --first-seed 3300020 --seeds 8` with the anchors' files, and the mean and worst % accepted.
+C stands for `liars=careful share=1 calm=2 after=1`, and R for `countries=DE/CZ/BE/LU ring=300 rent=all cover=0 discreet=0`.
+
+| `--family` and `--set` | Second draft | Third draft |
+|---|---|---|
+| `ringed`, C R `start=movers padded=1 lying=0.25` | 91, 97 | 88, 93. In the worst case 0.5% were proven. |
+| `ringed`, C R `start=movers lying=0.25 anycast=6 least-km=1030 luck=0.33` | 75, 94 | 74, 93. In the worst case 1.4% were proven. |
+| `ringed`, R `liars=careful after=0 count=600 start=founders lying=0.5` | 84, 97 | 70, 94 |
+| `late-movers`, C `aim=empty` | 39, 97 | 43, 96 |
+| `ringed`, C `start=sleepers aside=160 discreet=0` | 41, 94 | 39, 93 |
+| `aside`, C `start=movers aside=160 lying=0.5/0.9 targets=1/3` | 48, 96 | 36, 97 |
+| `edge`, four seeds from 3300030. The third draft played only the first epoch. | 29, 81 | 18, 70 |
+| `shedding`, `aim=spread/flood/thin`, the same seeds. The third draft played no epoch after the move. | 29, 67 | 5, 15 |
+
+The seeds are those that found these attacks, so a fall may not carry over.
 
 Not played: address families, which the arena does not have, and liars who choose their moment by the schedule.
