@@ -28,7 +28,8 @@ constexpr const char* kFence =
 bool may_have_uncounted_votes(Connection& connection) {
   if (sqlite::Query(connection, "SELECT 1 FROM sqlite_schema WHERE name = 'fence'").next_row()) return false;
   const std::optional<Epoch> open = epoch_of_newest_state(connection);
-  return open && decode<State>(value_of(connection, {Table::kState, *open}).value()).rules == RuleVersion{1};
+  const std::optional<Bytes> state = open ? value_of(connection, {Table::kState, *open}) : std::nullopt;
+  return !state || decode<State>(*state).rules == RuleVersion{1};
 }
 
 std::uint64_t number_at(Connection& connection, const Key& key) {

@@ -505,6 +505,13 @@ TEST_F(StoreOfRelease3, IsInDoubtOnceIfTheReleaseBeforeCouldHaveVotedOnIt) {
   EXPECT_FALSE(may_be_a_copy(folder));
 }
 
+TEST_F(StoreOfRelease3, IsInDoubtIfItHasLostItsState) {
+  leave_under({2});
+  sqlite::Connection(file, SQLITE_OPEN_READWRITE)
+      .execute("INSERT INTO entries SELECT ~kind, epoch, slot, NULL FROM entries WHERE epoch = 5");
+  EXPECT_TRUE(may_be_a_copy(folder));
+}
+
 TEST_F(StoreTest, TakesNoValueFromAProgramThatCountsNoCommits) {
   sqlite::Connection other(file, SQLITE_OPEN_READWRITE);
   EXPECT_THAT(failure_of([&] { other.execute("INSERT OR REPLACE INTO entries VALUES (1, 2, 3, NULL)"); }),
