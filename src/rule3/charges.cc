@@ -88,11 +88,9 @@ class Court {
       if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
       const bool news =
           is_seat && changes_.kinds[witness] == Kind::kSteady && changes_.is_news(timing.slower(), timing);
-      const Share voice =
-          times(own == Cohorts::kNone && !news ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
+      const Share voice = times(own == Cohorts::kNone ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
-      strongest = std::max(
-          strongest, {news ? 2 * voice : voice, ramp(excess(timing), kRift - kSlowestLine), news, is_seat, witness});
+      strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, is_seat, witness});
     }
     for (const auto& [side, dissenter] : by_side) dissenters_[side].push_back(dissenter);
   }
