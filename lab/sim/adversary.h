@@ -30,7 +30,7 @@ enum class Trick : std::uint8_t {
   kReplay,
   kRequestFlood,
   kGuests,       // Links without a key, which offer everything and never deliver.
-  kFalseOffers,  // One after another, they offer every piece of a proposed block, and never deliver.
+  kFalseOffers,  // They say that they have a proposed block or its pieces, and never deliver.
   kTrickle,      // They add made-up pieces to a block and pages to a state, and deliver those ever more slowly.
   kLast = kTrickle
 };

@@ -35,17 +35,27 @@ class PieceAttacker final : public ByzantineNode {
 
   const std::map<std::uint32_t, Part> made_up_ = made_up_pieces();
   std::set<LinkId> members_;
+  std::map<LinkId, Progress> told_;
   std::set<Digest> offered_;
+  std::vector<Digest> claimed_;
   std::map<Digest, Outline> outlines_;
   std::map<LinkId, Time> drips_;
 };
 
+// In odd epochs all claim at once to hold the block, and in even ones they offer its pieces in turn.
 void PieceAttacker::offer(const Digest& block) {
   if (!offered_.insert(block).second) return;
   adversary_.count(Trick::kFalseOffers);
+  if (adversary_.simulation.reference.open_epoch().value % 2 == 1) {
+    claimed_ = {block};
+    for (auto& [link, progress] : told_) {
+      progress.blocks = claimed_;
+      send(link, progress);
+    }
+    return;
+  }
   HavePieces have{block};
-  auto& [hash, pieces] = have;
-  for (std::uint32_t number = 0; PieceRange::exists(number); ++number) pieces.add(number);
+  for (std::uint32_t number = 0; PieceRange::exists(number); ++number) have.pieces.add(number);
   const int turn = static_cast<int>(machine_.host - adversary_.simulation.shape.honest_nodes);
   for (const LinkId link : members_) send_after(kBetweenOffers * turn, link, have);
 }
@@ -88,8 +98,9 @@ void PieceAttacker::add_made_up_tags(PieceTags& tags) {
 }
 
 bool PieceAttacker::on_outgoing(LinkId link, Message& message) {
-  if (auto* progress = std::get_if<Progress>(&message); progress != nullptr && plays(Trick::kFalseOffers)) {
-    progress->blocks.clear();
+  if (auto* progress = std::get_if<Progress>(&message); progress != nullptr) {
+    if (plays(Trick::kFalseOffers)) progress->blocks = claimed_;
+    told_[link] = *progress;
   }
   if (std::holds_alternative<HavePieces>(message)) return !plays(Trick::kFalseOffers);
   if (!plays(Trick::kTrickle)) return true;

@@ -38,7 +38,7 @@ TEST(ThinLines, CarryABlockWhoseReportsWereSignedTwice) {
   EXPECT_LT(slowest_seal(scene, {1}), Seconds{15});
 }
 
-// The offers follow each other for three seconds.
+// The colluders spread their seats over many nodes, and so are most of the peers.
 TEST(FalseOffers, DoNotKeepMembersFromAskingTheLeader) {
   Scene scene({.honest_nodes = 6,
                .honest_relays = 68,
@@ -47,8 +47,8 @@ TEST(FalseOffers, DoNotKeepMembersFromAskingTheLeader) {
                .seats = 80,
                .epoch_length = Seconds{240}},
               {{Trick::kTwoReports, Trick::kFalseOffers}});
-  scene.run_epochs(3);
-  for (const Epoch epoch : {Epoch{1}, Epoch{2}}) EXPECT_LT(slowest_seal(scene, epoch), Seconds{3});
+  scene.run_epochs(4);
+  for (const Epoch epoch : {Epoch{1}, Epoch{2}, Epoch{3}}) EXPECT_LT(slowest_seal(scene, epoch), Seconds{3});
 }
 
 // Runs a new node on a thin line until `is_done`, and returns the bytes that it took in.

@@ -15,7 +15,7 @@ void BlockFetch::advance(bool is_final, std::optional<LinkId> proposer) {
     return generation_of(epoch_) != 0 || (is_final && theirs.has_reached(epoch_, Stage::kDecided)) ||
            (theirs.member && theirs.epoch == epoch_ && std::ranges::count(theirs.blocks, hash_) != 0);
   });
-  pieces_.advance(holders, is_final);
+  pieces_.advance(holders, is_final, is_final ? std::nullopt : proposer);
   if (!pieces_.needs_guide()) return;
   const bool joins_tree = needs_tags_since_ && !is_final && !attempts_.has_begun();
   if (joins_tree && waits_for_holders(holders.size())) return;

@@ -12,6 +12,7 @@ constexpr int kHedgesBetweenOpenRounds = 3;
 constexpr int kSoundSource = 0;
 constexpr int kSparedSource = 1;
 constexpr int kDoubtfulSource = 2;
+constexpr int kRankOfItsOwn = kDoubtfulSource + kMostFailuresCounted + 1;
 
 }  // namespace
 
@@ -42,7 +43,7 @@ int PieceFetch::rank(LinkId link) const {
   return source.is_spared ? kSparedSource : kSoundSource;
 }
 
-void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final) {
+void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final, std::optional<LinkId> proposer) {
   const Bitmap lacking = puzzle_.lacking();
   if (lacking.empty()) return;
   if (has_news_ && !is_final && outbox_.due(offer_at_)) offer_news();
@@ -58,6 +59,8 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final) {
     sources_[link].is_spared = are_few;
   }
 
+  const bool is_open_round = outbox_.due(open_round_at_.value());
+  if (is_open_round) open_round_at_ = outbox_.now.steady + kHedgesBetweenOpenRounds * outbox_.timeouts.hedge;
   Bitmap awaited_of_spared;  // Their queues are long, so anybody else who offers these is asked too.
   Bitmap wanted = lacking;
   std::size_t room_bytes = pace_.window_bytes();
@@ -76,12 +79,10 @@ void PieceFetch::advance(const std::vector<LinkId>& holders, bool is_final) {
     }
     const Bitmap useful = source.offered & lacking;
     if (useful.empty() || !outbox_.due(source.rests_until)) continue;
-    auto& [idle, offered] = by_rank[rank(link)];
+    auto& [idle, offered] = by_rank[is_open_round && link == proposer ? kRankOfItsOwn : rank(link)];
     offered |= useful;
     if (!source.request) idle.emplace_back(link, useful);
   }
-  const bool is_open_round = outbox_.due(open_round_at_.value());
-  if (is_open_round) open_round_at_ = outbox_.now.steady + kHedgesBetweenOpenRounds * outbox_.timeouts.hedge;
   for (auto& [its_rank, offers] : by_rank) {
     if (is_open_round && its_rank != by_rank.begin()->first) {
       wanted = lacking;

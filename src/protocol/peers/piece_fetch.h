@@ -16,7 +16,8 @@ bool takes_pieces(const Peer& peer);
 // nobody else offers, beginning at a place of its own, and offers what it gets to all others.
 //
 // Sources are ranked, and the better hold back the worse. But an offer or a trickle costs a liar nothing, so about
-// once a second comes an *open round*, in which every rank is asked as if there were no other.
+// once a second comes an *open round*, in which every rank is asked as if there were no other. The proposer then has
+// a rank of its own, or it could be lost among liars who claim to hold its block.
 class PieceFetch {
  public:
   PieceFetch(Outbox& outbox, const Peers& peers, PiecePuzzle& puzzle, Epoch epoch, const Digest& hash)
@@ -25,7 +26,7 @@ class PieceFetch {
   void on_guide();
   bool needs_guide() const;  // It has none, or those that it has may be false.
 
-  void advance(const std::vector<LinkId>& holders, bool is_final);
+  void advance(const std::vector<LinkId>& holders, bool is_final, std::optional<LinkId> proposer);
   bool on_message(LinkId link, const Message& message);  // Whether the puzzle has gained. Throws Invalid.
 
   SteadyTime gained_at() const { return gained_at_; }  // When the last guide or new piece came.
