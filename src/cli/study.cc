@@ -128,7 +128,7 @@ void run_judge(const StudyOptions& options) {
                      measurements.size()));
   }
   // The verdict goes first: if it cannot be written, the same command can be run again.
-  write_output(verdict_csv(roster, judgement));
+  write_output(verdict_csv(roster, judgement, by_rule3.proven));
   if (!judgement.complete) {
     state.record_incomplete(roster);
   } else if (state.has_rule3()) {

@@ -1,6 +1,8 @@
 #include "rule3/findings.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "audit/hearing.h"
 #include "audit/locate_land.h"
@@ -15,19 +17,27 @@ namespace {
 // share their routes, and weigh √k.
 std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, std::vector<std::uint32_t>& crowds) {
   const Towns& towns = hearing.evidence.towns;
-  std::vector<std::pair<Ticks, std::uint32_t>> ranked;
+  static constexpr auto kVoices = [] {
+    std::array<std::uint16_t, kMostPartners + 1> voices{};
+    for (std::size_t k = 1; k < voices.size(); ++k) voices[k] = square_root(square(Sighting::kFullVoice) / k);
+    return voices;
+  }();
+  boost::container::small_vector<std::uint64_t, kMostPartners> ranked;  // The time, and then the witness.
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (hearing.is_believed(timing)) ranked.emplace_back(timing.raw, timing.partner);
+    if (hearing.is_believed(timing)) ranked.push_back(std::uint64_t{timing.raw} << 32 | timing.partner);
   }
-  std::ranges::sort(ranked);
-  for (const auto& [time, witness] : ranked) ++crowds[towns.town_of[witness]];
+  boost::sort::pdqsort_branchless(ranked.begin(), ranked.end());
+  const auto crowd_of = [&](std::uint32_t witness) -> std::uint32_t& { return crowds[towns.town_of[witness]]; };
+  for (const std::uint32_t witness : ranked) ++crowd_of(witness);
   std::vector<Sighting> sightings;
-  for (const auto& [time, witness] : ranked) {
-    const auto voice = square_root(square(Sighting::kFullVoice) / crowds[towns.town_of[witness]]);
-    sightings.push_back(
-        {towns.claimed[witness], {static_cast<std::uint16_t>(time)}, static_cast<std::uint16_t>(voice)});
+  sightings.reserve(ranked.size());
+  for (const std::uint64_t rank : ranked) {
+    const auto witness = static_cast<std::uint32_t>(rank);
+    sightings.push_back({towns.claimed[witness],
+                         {static_cast<std::uint16_t>(rank >> 32)},
+                         kVoices[std::min<std::size_t>(crowd_of(witness), kMostPartners)]});
   }
-  for (const auto& [time, witness] : ranked) crowds[towns.town_of[witness]] = 0;
+  for (const std::uint32_t witness : ranked) crowd_of(witness) = 0;
   return sightings;
 }
 

@@ -44,9 +44,11 @@ bool Proofs::is_proven(std::uint32_t relay) const {
   constexpr std::size_t kWays = scoring::kDirections;
   constexpr std::array<Share, kWays> kCosines = {1000, 1000, 924,  708, 383, 0,   -382, -707,
                                                  -923, -707, -382, 0,   383, 708, 924,  1000};
+  const auto is_juror = [](const Timing& timing) { return timing.juror && timing.heard && timing.km < kFalseKm; };
+  if (std::ranges::count_if(evidence_.timings_of(relay), is_juror) < jurors_needed_) return false;
   std::array<std::int64_t, kWays> jurors{};
   for (const Timing& timing : evidence_.timings_of(relay)) {
-    if (!timing.juror || !timing.heard || timing.km >= kFalseKm) continue;
+    if (!is_juror(timing)) continue;
     const std::int64_t reach = square(evidence_.reach_km(timing.said) + kRoundingKm);
     for (std::size_t turn = 0; turn < kWays; ++turn) {
       const std::int64_t apart =

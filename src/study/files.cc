@@ -241,13 +241,16 @@ std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule) {
   return text;
 }
 
-std::string verdict_csv(const StudyRoster& roster, const Judgement& judgement) {
+std::string verdict_csv(const StudyRoster& roster, const Judgement& judgement, const std::vector<bool>& proven) {
   auto unjudged = finding_cells({});
   unjudged[std::ranges::find(kFindingColumns, "reason") - kFindingColumns.begin()] = "incomplete";
   CsvWriter writer;
   writer.cell("id").row(kFindingColumns);
   for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
-    writer.cell(roster.ids[relay]).row(judgement.complete ? finding_cells(judgement.findings[relay]) : unjudged);
+    auto cells = judgement.complete ? finding_cells(judgement.findings[relay]) : unjudged;
+    if (!proven.empty() && proven[relay])
+      cells[std::ranges::find(kFindingColumns, "basis") - kFindingColumns.begin()] = "proven";
+    writer.cell(roster.ids[relay]).row(cells);
   }
   return writer.take();
 }

@@ -50,6 +50,6 @@ Schedule schedule_sampled(std::size_t relays, std::span<const LatencySample> sam
 std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule);
 
 // In an incomplete epoch every relay is unverified, for the reason "incomplete".
-std::string verdict_csv(const StudyRoster& roster, const Judgement& judgement);
+std::string verdict_csv(const StudyRoster& roster, const Judgement& judgement, const std::vector<bool>& proven = {});
 
 }  // namespace driftway
