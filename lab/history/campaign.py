@@ -41,7 +41,7 @@ SHAPES = {
 }
 COMMITTEES = {
     "liars": "--term-epochs 3 --seats 64",
-    "few": "--term-epochs 3 --seats 16",
+    "few": "--term-epochs 3 --seats 48",  # So that one node's seats and the clients' silent ones are at most f.
     "third": "--term-epochs 3 --seats 121",
     "twelve": "--term-epochs 3 --seats 240",
     **dict.fromkeys(("full", "fifty", "stalling"), "--term-epochs 3 --seats 256"),

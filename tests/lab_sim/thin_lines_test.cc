@@ -1,6 +1,7 @@
 // That nothing gives up on bytes that are on their way, however thin the line. Times are virtual.
 #include "protocol/common/timeouts.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -49,6 +50,18 @@ TEST(FalseOffers, DoNotKeepMembersFromAskingTheLeader) {
               {{Trick::kTwoReports, Trick::kFalseOffers}});
   scene.run_epochs(4);
   for (const Epoch epoch : {Epoch{1}, Epoch{2}, Epoch{3}}) EXPECT_LT(slowest_seal(scene, epoch), Seconds{3});
+}
+
+TEST(ThinLines, BringTheDealingsLittleMoreThanOnce) {
+  const auto bytes_taken_in = [](std::size_t bytes_per_ms) {
+    Scene scene({.honest_nodes = 8, .honest_relays = 64, .seats = 64, .epoch_length = Seconds{60}});
+    for (Machine& node : scene.simulation.machines) thin(node, scene, bytes_per_ms);
+    scene.simulation.disturb(kUntilHealed);
+    EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({0}); }, Seconds{600}));
+    return scene.node(0).view().counters["peer_received_bytes"];
+  };
+  KNOWN_BUG("slowest-lines-carry-dealings-again",
+            bytes_taken_in(kBytesPerMsInAMbit / 32) < 2 * bytes_taken_in(10 * kBytesPerMsInAMbit));
 }
 
 // Runs a new node on a thin line until `is_done`, and returns the bytes that it took in.
