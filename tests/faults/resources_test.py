@@ -1,15 +1,20 @@
 import contextlib
 import fcntl
+import math
 import os
 import pty
+import select
 import signal
 import socket
+import struct
 import subprocess
 import termios
 import unittest
 
 from known_bugs import promise
 from network import PROGRAM, PUBLIC_PORT, NetworkTest, need, until
+
+READERS_SIDE_BYTES = 4095
 
 
 def fill(stream):
@@ -20,6 +25,18 @@ def fill(stream):
         while True:
             size += os.write(stream, bytes(4096))
     os.set_blocking(stream, True)
+    return size
+
+
+def fill_terminal(reader, writer, most=math.inf):
+    """Writes while the terminal polls as writable, and returns how many bytes that took.
+
+    The kernel moves the first bytes to the reader's side in its own time, and the room left depends on that.
+    """
+    size = os.write(writer, bytes(READERS_SIDE_BYTES))
+    need(lambda: fcntl.ioctl(reader, termios.FIONREAD, bytes(4)) == struct.pack("i", size), "the terminal")
+    while size < most and select.select([], [writer], [], 0)[1]:
+        size += os.write(writer, bytes(1))
     return size
 
 
@@ -67,9 +84,7 @@ class ResourcesTest(NetworkTest):
         self.make_genesis(epoch_seconds=3)
         reader, writer = pty.openpty()
         # It then polls as writable, but has no room for a line.
-        size = fill(writer)
-        termios.tcflush(reader, termios.TCIFLUSH)
-        os.write(writer, bytes(size - 200))
+        fill_terminal(reader, writer, most=fill_terminal(*pty.openpty()) - 20)
         self.start_logging_to(node, writer, start_new_session=True, preexec_fn=take_terminal)
         promise(until(lambda: node.latest() >= 1, 60), "the node waits for its terminal")
         os.close(reader)
