@@ -34,7 +34,7 @@ Time slowest_seal(Scene& scene, Epoch epoch) {
 TEST(ThinLines, CarryABlockWhoseReportsWereSignedTwice) {
   Scene scene(crowd(), {{Trick::kTwoReports}});
   scene.run_epochs(1);
-  for (Machine& node : scene.simulation.machines) thin(node, scene, kBytesPerMsInAMbit);
+  for (Machine& node : scene.simulation.machines) thin(node, scene, kBytesPerMsInAMbit / 2);
   scene.run_epochs(1);
   EXPECT_LT(slowest_seal(scene, {1}), Seconds{15});
 }
