@@ -35,6 +35,7 @@ class BlockFetch {
 
   int attempts() const { return attempts_.attempts(); }
   SteadyTime gained_at() const { return pieces_.gained_at(); }
+  std::vector<LinkId> sources() const { return pieces_.sources(); }
   const PiecePuzzle& puzzle() const { return puzzle_; }
 
  private:

@@ -30,6 +30,14 @@ void PieceFetch::on_guide() {
 
 bool PieceFetch::needs_guide() const { return !puzzle_.has_guide() || outbox_.due(next_guide_at_); }
 
+std::vector<LinkId> PieceFetch::sources() const {
+  std::vector<LinkId> links;
+  for (const auto& [link, source] : sources_) {
+    if (source.has_delivered) links.push_back(link);
+  }
+  return links;
+}
+
 std::size_t PieceFetch::members() const {
   return peers_.where([](const Progress& theirs) { return theirs.member; }).size();
 }

@@ -30,6 +30,7 @@ class PieceFetch {
   bool on_message(LinkId link, const Message& message);  // Whether the puzzle has gained. Throws Invalid.
 
   SteadyTime gained_at() const { return gained_at_; }  // When the last guide or new piece came.
+  std::vector<LinkId> sources() const;                 // The peers that have delivered.
 
  private:
   struct Request {

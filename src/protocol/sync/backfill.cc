@@ -28,7 +28,9 @@ void Backfill::on_message(LinkId link, const Message& message) {
   if (fetch_ && !block_) {
     if (std::optional<Block> block = fetch_->on_message(link, message)) {
       block_ = std::make_shared<const Block>(std::move(*block));
-      holder_ = link;
+      // They take turns with the states, since each serves old epochs only at a ration while it probes.
+      const std::vector<LinkId> sources = fetch_->sources();
+      holder_ = sources.empty() ? link : sources[epoch_.value % sources.size()];
     }
   }
   request_.on_message(link, message);
