@@ -200,5 +200,7 @@ C stands for `liars=careful share=1 calm=2 after=1`, and R for `countries=DE/CZ/
 | `shedding`, `aim=spread/flood/thin`, the same seeds. The third draft played no epoch after the move. | 29, 67 | 5, 15 |
 
 The seeds are those that found these attacks, so a fall may not carry over.
+On four fresh seeds from 3300100 it gave 95.4 / 17.3 in `sly` with `launch`, 95.8 / 2.7 in `hard`, and 95.1 / 5.6 in `long`. There `shedding` accepted 17% on average, and 64% at worst.
+In `shedding` with seed 3300102, one relay had 167 partners, where the schedule allows 160.
 
 Not played: address families, which the arena does not have, and liars who choose their moment by the schedule.
