@@ -49,7 +49,11 @@ struct Surroundings {
 class Drawing {
  public:
   Drawing(std::span<const Subject> subjects, const Digest& beacon)
-      : subjects_(subjects), towns_(subjects), random_(beacon, "schedule 3"), picked_(subjects.size()) {
+      : subjects_(subjects),
+        towns_(subjects),
+        random_(beacon, "schedule 3"),
+        picks_(subjects.size()),
+        picked_(subjects.size()) {
     survey();
     result_.panels.resize(subjects.size());
     std::array<std::vector<std::uint32_t>, 2> order;  // Witnesses, and then newcomers.
@@ -127,8 +131,9 @@ class Drawing {
   }
 
   bool pair(std::uint32_t relay, std::uint32_t witness) {
-    if (witness == relay || picked_[witness] >= most_picked_) return false;
+    if (witness == relay || picks_[relay] >= kMostPicks || picked_[witness] >= most_picked_) return false;
     if ((subjects_[relay].families & subjects_[witness].families) == 0) return false;
+    ++picks_[relay];
     ++picked_[witness];
     pairs_.push_back({relay, witness});
     return true;
@@ -202,6 +207,7 @@ class Drawing {
   std::vector<std::uint32_t> everyone_;                // All witnesses.
   std::unordered_map<std::uint32_t, std::uint32_t> by_tag_;
   std::vector<Surroundings> around_;                                // By town.
+  std::vector<std::size_t> picks_;                                  // By relay: how many it has picked.
   std::vector<std::size_t> picked_;                                 // By relay: how often others have picked it.
   std::size_t most_picked_ = (kMostPartners - kMostPicks) * 3 / 4;  // At first. The rest is for newcomers.
   std::vector<Pair> pairs_;

@@ -29,6 +29,20 @@ TEST(Schedule3, GivesNobodyTooManyPartnersInAFlood) {
   for (const std::uint32_t relay : network.all()) EXPECT_LE(schedule.partners_of({relay}).size(), kMostPartners);
 }
 
+// Its seats then keep their middle rings, and draw jurors as well.
+TEST(Schedule3, GivesNobodyTooManyPartnersWhenATownBecomesCentral) {
+  Network network;
+  network.run();
+  for (const std::uint32_t relay : network.in(kCities[5])) {
+    network.subjects[relay].standing.verified_since.reset();
+    network.subjects[relay].standing.misses = 1;
+  }
+  network.add(1000, kFrankfurt, Standing::of_founder());
+  network.add(2000, kCities[5]);
+  const Schedule schedule = draw(network.subjects, {}).schedule;
+  for (const std::uint32_t relay : network.all()) ASSERT_LE(schedule.partners_of({relay}).size(), kMostPartners);
+}
+
 TEST(Schedule3, PairsOnlyRelaysWithAFamilyInCommon) {
   Network network;
   for (const std::uint32_t relay : network.all()) network.subjects[relay].families = relay % 2 == 0 ? kIpv4 : kIpv6;
