@@ -8,4 +8,6 @@ set_tests_properties(
   Epochs.WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs
   RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports
   RemoteArchiveTest.OutwaitsARationThatOtherExportsUseUpForOverAMinute
+  ThinLines.BringAnOldEpochLittleMoreThanOnce
+  ThinLines.CarryABlockWhoseReportsWereSignedTwice
   PROPERTIES COST 60)
