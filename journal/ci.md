@@ -22,9 +22,9 @@ The figures here are CPU seconds from single runs on a busy machine, on release 
 | ASan and UBSan, build and tests | 3,400 + 2,100 |
 | Plain build and tests | 3,300 + 550 |
 | Linters | 2,000 |
-| Vectors, fuzzers' build, wheel, models | 930, 790, 390, 130 |
+| The last release, vectors, fuzzers' build, wheel, models | 1,100, 930, 790, 390, 130 |
 
-That is 640 s of 32 cores. The real-time tests then wait for about 1,500 s in all, and compute for about 500.
+That is 670 s of 32 cores. The real-time tests then wait for about 1,500 s in all, and compute for about 500.
 So the first phase is bound by the processor, and only less work will shorten it.
 
 ## Decisions
@@ -57,5 +57,5 @@ Units have a price: three names clashed in the first half hour of work beside th
 
 ## If it grows too long again
 
-Two thirds of TSan's time goes to tests, most of them simulations on one thread, in which it can find no race. Running only tests with threads would save about two minutes.
+Most of TSan's time goes to tests, most of them simulations on one thread, in which it can find no race. Running only tests with threads would save about two minutes.
 We kept them all, since a test that gains a thread later would be missed.
