@@ -132,7 +132,7 @@ Under tickets it also restores backups without `--recover`, and remounts many fo
 | Seeds | Epochs | Recovered | Paused for want of tickets | Failed |
 |---|---|---|---|---|
 | 1 to 640, before those two faults were added | 8,526 | 608 | 31 | Seed 215. The checker did not know that an image from before a `--recover` has its tickets, and is mended. |
-| 1,001 to 1,240 | 3,115 | 227 | 12 | Seed 1,140. A node was paused across a seal, then cut off, and said that it was caught up as it resumed. It held its ticket throughout. |
+| 1,001 to 1,240 | 3,115 | 227 | 12 | Seed 1,140. A node was paused across a seal, then cut off, and said that it was caught up as it resumed. It held its ticket throughout, and [the cause](bugs/words-that-waited-pass-for-new.md) is mended. |
 
 No seed forked. About 5% pause, where the last sweep without tickets had 2.6%: these networks are small, and no longer copy votes.
 

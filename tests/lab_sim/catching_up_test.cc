@@ -169,6 +169,36 @@ TEST(CatchingUp, ANodeThatIsCutOffCallsItsVerdictTheLatestOnlyUntilTheClose) {
   }
 }
 
+// The last words that wait for it on its links are from before the seal, and none follows to correct them.
+TEST(CatchingUp, ANodeThatIsCutOffWhilePausedDoesNotTakeWaitingWordsForNewOnes) {
+  for (const Host host : {0, 16}) {
+    Scene scene(sixteen_nodes_and_a_follower());
+    scene.run_epochs(2);
+    Machine& node = scene.node(host);
+    scene.run_to_close(Seconds{-30});
+    node.pause();
+    scene.run_to_close(Seconds{-1});
+    scene.faults.partition({{{host, 1}}}, kUntilHealed);
+    scene.simulation.run_for(Seconds{25});
+    node.resume();
+    ASSERT_LT(node.view().epoch, scene.open_epoch());
+    EXPECT_FALSE(scene.simulation.run_until([&] { return node.view().caught_up; }, Seconds{60})) << host;
+    scene.faults.heal();
+    EXPECT_TRUE(scene.simulation.run_until([&] { return all_current(scene, {&node}); }, kTimeToHeal));
+  }
+}
+
+TEST(CatchingUp, ANodeThatHasLostItsLinksInAPauseTakesTheFirstWordsOnNewOnes) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  for (Host host = 4; host < 7; ++host) scene.node(host).kill();
+  scene.run_to_close(Seconds{5});
+  scene.node(0).pause();
+  scene.simulation.run_for(Seconds{100});
+  scene.node(0).resume();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, Seconds{10}));
+}
+
 TEST(CatchingUp, NodesOnTheSmallSideOfAPartitionDoNotVouchForEachOther) {
   Scene scene(sixteen_nodes_and_a_follower());
   scene.run_epochs(2);

@@ -13,6 +13,12 @@ inline constexpr std::size_t kNeighbours = 8;  // All eight are colluders for on
 // What a peer's conduct is charged to, since it keeps this when it reconnects.
 using PeerName = std::variant<Endpoint, PublicKey>;
 
+// When a peer must have spoken for its word to count.
+struct Lately {
+  SteadyTime since;
+  SteadyTime backlog_ends{};  // What is read before this may have waited on its link from before `since`.
+};
+
 // One link, and what is known of the node at its far end.
 struct Peer {
   bool dialled = false;
@@ -34,6 +40,11 @@ struct Peer {
   bool is_guest() const { return !dialled && !place; }
   bool knows_us() const { return progress && proof; }  // Both ends have said which seats they hold.
   std::optional<PeerName> name() const { return endpoints.empty() ? key : std::optional<PeerName>(*endpoints.begin()); }
+  // A peer says how far it is only once it has been greeted, so a new link has no backlog.
+  bool has_spoken(const Lately& lately) const {
+    return progress && progress_at >= lately.since &&
+           (progress_at >= lately.backlog_ends || greeted_at >= lately.since);
+  }
 
   std::optional<Endpoint> via;  // What was dialled: by this node, or by the peer once it has said so.
   Digest challenge;
@@ -44,6 +55,7 @@ struct Peer {
   std::optional<ProveKeys> proof;  // Its last.
   std::set<PublicKey> keys;        // All that have been checked.
   std::optional<std::vector<const SecretKey*>> told_keys;
+  SteadyTime greeted_at;
   SteadyTime heard_at;
   SteadyTime progress_at;
   SteadyTime wanted_at;

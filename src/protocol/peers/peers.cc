@@ -61,6 +61,7 @@ void Peers::on_opened(const LinkOpened& opened) {
                                       .from = opened.from,
                                       .overlay = opened.dialled && overlay_endpoints_.contains(*opened.dialled),
                                       .via = opened.dialled,
+                                      .greeted_at = now,
                                       .heard_at = now,
                                       .wanted_at = now};
   if (opened.dialled) peer.endpoints = {*opened.dialled};
@@ -248,17 +249,18 @@ std::optional<LinkId> Peers::link_to(Seat seat) const {
   return std::nullopt;
 }
 
-Bitmap Peers::seats_that_say(const Claim& holds, SteadyTime since) const {
-  Bitmap seats = roll_call_.seats_that(holds, since);
+Bitmap Peers::seats_that_say(const Claim& holds, const Lately& lately) const {
+  Bitmap seats = roll_call_.seats_that(holds, lately.since);
   for (const auto& [link, peer] : peers_) {
-    if (peer.progress && peer.progress_at >= since && holds(*peer.progress)) seats |= peer.seats;
+    if (peer.has_spoken(lately) && holds(*peer.progress)) seats |= peer.seats;
   }
   for (const auto& [seat, key] : overlay_.roles().seats) seats.remove(seat.value);
   return seats;
 }
 
 bool Peers::quorum_says(const Claim& holds, SteadyTime since) const {
-  return seats_that_say(holds, since).count() + overlay_.roles().seats.size() >= overlay_.context().thresholds.quorum();
+  return seats_that_say(holds, {since}).count() + overlay_.roles().seats.size() >=
+         overlay_.context().thresholds.quorum();
 }
 
 }  // namespace driftway

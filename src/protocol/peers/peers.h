@@ -57,8 +57,8 @@ class Peers {
   bool has_lost(Seat seat) const { return handshake_.has_met(seat) && !link_to(seat); }  // In this epoch.
 
   using Claim = std::function<bool(const Progress&)>;
-  // The seats of other nodes whose last word bears the claim out, and came since `since`.
-  Bitmap seats_that_say(const Claim& holds, SteadyTime since) const;
+  // The seats of other nodes whose last word bears the claim out, and is recent enough.
+  Bitmap seats_that_say(const Claim& holds, const Lately& lately) const;
   // Whether they are a quorum with this node's own seats, for which the caller answers.
   bool quorum_says(const Claim& holds, SteadyTime since = {}) const;
   void call_roll() { roll_call_.call(); }  // In every step in which the node waits for the seats' word.

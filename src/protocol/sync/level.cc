@@ -57,21 +57,21 @@ bool Level::heeds_draws() const {
 // The first to answer may be liars, or seats of a past committee that have lost their disks since. So unless the word
 // is a quorum's and undisputed, those who are further get time to show it, and no more: f of them cannot hold a node
 // back.
-bool Level::seats_agree(SteadyTime since) const {
+bool Level::seats_agree(const Lately& lately) const {
   const Context& context = peers_.overlay().context();
-  const std::size_t level = peers_.seats_that_say(no_further(), since).count() + remembering_seats();
+  const std::size_t level = peers_.seats_that_say(no_further(), lately).count() + remembering_seats();
   if (2 * level < context.keys.size()) return false;
   if (level >= context.thresholds.quorum() && peers_.newest_heard() <= context.epoch()) return true;
-  return peers_.seats_that_say(std::not_fn(no_further()), since).count() <= context.thresholds.most_faulty() &&
+  return peers_.seats_that_say(std::not_fn(no_further()), {lately.since}).count() <= context.thresholds.most_faulty() &&
          outbox_.due(std::max(awake_since_, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request);
 }
 
-bool Level::peers_agree(SteadyTime since) const {
-  since = std::max(since, outbox_.now.steady - usual_age());
+bool Level::peers_agree(Lately lately) const {
+  lately.since = std::max(lately.since, outbox_.now.steady - usual_age());
   const auto agrees = [&, claim = vouches()](const Peer& peer) {
-    return peer.progress_at >= since && claim(*peer.progress);
+    return peer.has_spoken(lately) && claim(*peer.progress);
   };
-  return seats_agree(since) || (heeds_draws() && peers_.neighbours().sample_says(agrees));
+  return seats_agree(lately) || (heeds_draws() && peers_.neighbours().sample_says(agrees));
 }
 
 void Level::advance(const OpenEpoch& open) {
@@ -79,15 +79,16 @@ void Level::advance(const OpenEpoch& open) {
   const Epoch epoch = open.context().epoch();
   const SteadyTime close = open.closes_by();
   const bool is_in_doubt = heard_until_ < now + lease() / 2 && !(has_heard_of_epoch_ && close > now + lease() / 2);
-  // No seal is missed in a stall that ends before the close. After a later one, what peers said meanwhile arrives in
-  // order, so their first words are stale.
+  // No seal is missed in a stall that ends before the close. After a later one, the words that waited may all be from
+  // before the seal: the last is no proof, since the link may have been cut behind it.
   const SteadyTime stalled_at = close > now ? SteadyTime{} : stall_ended_;
-  const bool may_look = local_.head.epoch == epoch && outbox_.due(stalled_at + outbox_.timeouts.request);
+  const SteadyTime backlog_ends = stalled_at + outbox_.timeouts.request;
+  const bool may_look = local_.head.epoch == epoch && outbox_.due(backlog_ends);
   const bool is_urgent = std::exchange(has_news_, false) && is_in_doubt;
   if (may_look && (outbox_.due(look_at_) || is_urgent)) {
     look_at_ = now + lease() / kLooksInALease;
     outbox_.due(look_at_);
-    if (peers_agree(std::max(awake_since_, stalled_at))) {
+    if (peers_agree({std::max(awake_since_, stalled_at), backlog_ends})) {
       has_heard_of_epoch_ = true;
       heard_until_ = now + lease();
     } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {

@@ -26,15 +26,15 @@ class Level {
   void advance(const OpenEpoch& open);
 
   bool holds() const { return outbox_.now.steady < std::max(heard_until_, open_until_); }
-  bool peers_agree() const { return peers_agree(awake_since_); }  // By what they say now.
+  bool peers_agree() const { return peers_agree({awake_since_}); }  // By what they say now.
 
  private:
   Peers::Claim no_further() const;
   Peers::Claim vouches() const;
   std::size_t remembering_seats() const;
   bool heeds_draws() const;
-  bool seats_agree(SteadyTime since) const;
-  bool peers_agree(SteadyTime since) const;
+  bool seats_agree(const Lately& lately) const;
+  bool peers_agree(Lately lately) const;
   Milliseconds usual_age() const { return 3 * outbox_.timeouts.heartbeat / 2; }  // Of a peer's last word, at most.
   Milliseconds lease() const { return outbox_.timeouts.silence - usual_age(); }
 
