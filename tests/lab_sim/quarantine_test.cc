@@ -159,6 +159,24 @@ TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
   scene.run_epochs(6);
 }
 
+TEST(Quarantine, ADeclarationWithoutASlotOutlivesARollback) {
+  Scene scene({.term_epochs = 8});
+  scene.run_epochs(1);
+  for (const Host host : {0, 1}) {
+    scene.node(host).installation.settings.relays.front().leaving = true;
+    scene.node(host).restart();
+  }
+  scene.run_epochs(2);
+  const Disk backup = scene.node(0).disk;
+  for (const Host host : {0, 1}) empty_disk(scene, host);
+  scene.run_to_close(Seconds{-10});
+  scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, backup);
+  scene.simulation.run_for(Seconds{4});
+  scene.node(0).kill();
+  scene.run_epochs(1);
+  EXPECT_GT(scene.count("check: votes in quarantine"), 0);
+}
+
 TEST(Quarantine, ASeatWhoseRelayHasLeftDoesNotTakeAFreeOneWithIt) {
   Scene scene({.honest_nodes = 3, .honest_relays = 4, .seats = 4, .term_epochs = 8});
   std::vector<HostedRelay>& leavers = scene.node(0).installation.settings.relays;
