@@ -146,8 +146,7 @@ TEST(Quarantine, StatusSaysHowManySeatsAStalledEpochLacks) {
   EXPECT_EQ(scene.node(6).view().waits_because, "this node has heard from 4 of the 7 seats, and it takes 5");
 }
 
-TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
-  Scene scene({.term_epochs = 8});
+void let_two_seats_leave(Scene& scene) {
   scene.run_epochs(1);
   for (const Host host : {0, 1}) {
     scene.node(host).installation.settings.relays.front().leaving = true;
@@ -155,18 +154,18 @@ TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
   }
   scene.run_epochs(2);
   ASSERT_EQ(scene.state().roster.size(), 2);
+}
+
+TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
+  Scene scene({.term_epochs = 8});
+  let_two_seats_leave(scene);
   for (const Host host : {0, 1}) empty_disk(scene, host);
   scene.run_epochs(6);
 }
 
 TEST(Quarantine, ADeclarationWithoutASlotOutlivesARollback) {
   Scene scene({.term_epochs = 8});
-  scene.run_epochs(1);
-  for (const Host host : {0, 1}) {
-    scene.node(host).installation.settings.relays.front().leaving = true;
-    scene.node(host).restart();
-  }
-  scene.run_epochs(2);
+  let_two_seats_leave(scene);
   const Disk backup = scene.node(0).disk;
   for (const Host host : {0, 1}) empty_disk(scene, host);
   scene.run_to_close(Seconds{-10});
