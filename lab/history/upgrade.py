@@ -39,6 +39,7 @@ def upgrade(cluster: Cluster, namespace: Namespace) -> Steps:
     released, length = cluster.builds[0], cluster.length
     straggler = min(cluster.honest, key=lambda node: len(cluster.cast[node]["relays"]))
     others = [node for node in cluster.dice.sample(cluster.nodes, len(cluster.nodes)) if node != straggler]
+    first_rules = cluster.status(straggler)["rules"]
 
     def fetch_as_released() -> None:
         command = [released / "driftway-audit", "fetch", "--checkpoint", cluster.home(0) / "genesis", "--all"]
@@ -68,7 +69,7 @@ def upgrade(cluster: Cluster, namespace: Namespace) -> Steps:
     with cluster.fault("down", "too old for the rules", nodes=[straggler]):
         cluster.wait_until("two epochs of the new rules", lambda: cluster.status(others[0])["epoch"] > starts + 1)
         left = cluster.status(straggler)
-        if "upgrade" not in left["abstains_because"] or cluster.status(others[0])["rules"] != 2:
+        if "upgrade" not in left["abstains_because"] or cluster.status(others[0])["rules"] <= first_rules:
             raise Stuck(f"the old node did not stop at the switch: {left}")
     install(cluster, [straggler])
     yield
