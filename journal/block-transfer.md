@@ -52,6 +52,7 @@ A piece of 128 reports is a subtree of the header's root, so it is checked by it
 ### What each step gained
 
 Seconds from the close to the seal, at 99%, with `network_bench --two-reports --line-mbit 10`. Each is one run on a busy machine, and the processor time in it is measured, so differences under half a second mean little.
+In the first two rows a long message still passed the two lines one after the other.
 
 | Step | 300 nodes | 150 nodes | Most pieces sent by one node |
 |---|---|---|---|
@@ -74,7 +75,7 @@ On real processes, with the command in [the bug's page](bugs/two-reports-stall-t
 
 | Where | Before | Now | Test, on a line of 1 Mbit/s |
 |---|---|---|---|
-| A view | Ran out while its block came | Goes on while pieces come, up to a bound. Counting the bytes first gave too little time at 2 Mbit/s, and cost a trickling leader nothing. | |
+| A view | Ran out while its block came | Goes on while pieces come, up to a bound. A first version gave time for each byte. By calculation that was too little at 2 Mbit/s, and a trickling leader gained as much. | |
 | Gossip | A request ran out after 2 s, and pages were 512 KB | Pages are 8 KB, and a request stands while the line is busy with new items | 1.67 times the reports' bytes before, and under 1.25 now |
 | A state | Late pages were dropped, and each new peer began again | Late pages count, the furthest peer goes on, and the open epoch rests during a proven skip | 14 times the epoch's bytes before, and under 2 now |
 
