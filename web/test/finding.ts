@@ -143,7 +143,16 @@ async function stall(page: Page): Promise<void> {
   await page.goto(`${PAGE}#/?relay=ada`);
   await drawn(page);
   await page.locator("footer").scrollIntoViewIfNeeded();
-  assert.ok((await page.getByText("was to close").boundingBox())!.y >= 0);
+  await page.getByText("was to close").waitFor();
+  // Found and measured in one step, since the page draws the warning anew at each tick.
+  const inSight = await page.evaluate(() => {
+    const holders = Array.from(document.querySelectorAll("body *")).filter((each) =>
+      each.textContent?.includes("was to close"),
+    );
+    const box = holders[holders.length - 1].getBoundingClientRect();
+    return box.height > 0 && box.y >= 0;
+  });
+  assert.ok(inSight);
 }
 
 export async function testFinding(): Promise<void> {

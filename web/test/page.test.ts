@@ -134,7 +134,10 @@ await test("all text has a contrast of 4.5, in both schemes", async () => {
     await visit({ colorScheme }, async (page) => {
       await openOverview(page);
       const paper = luminance(await page.evaluate(() => getComputedStyle(document.body).backgroundColor));
-      const inks = await page.locator("body *").evaluateAll((all) => all.map((each) => getComputedStyle(each).color));
+      // In one step, since the page redraws its clock, and an element that it has dropped has no colour.
+      const inks = await page.evaluate(() =>
+        Array.from(document.querySelectorAll("body *"), (each) => getComputedStyle(each).color),
+      );
       for (const ink of new Set(inks)) {
         const ratio = (luminance(ink) + 0.05) / (paper + 0.05);
         assert.ok(Math.max(ratio, 1 / ratio) >= 4.5, ink);
