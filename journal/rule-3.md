@@ -111,6 +111,9 @@ Three cases of `blackout` verify nobody in their worst epoch. In tuning, such ca
 `escorted` accepts 20.6 and `empty` 18.8, which is two thirds of the mean. Single cases make much of the rest: one `flood` at 95%, one `siege` at 94% and one `late-movers` at 59%. They were not looked into.
 The tuning seeds flattered it, with about 96.1 / 3.5 in kind worlds.
 
+The second generator, which is kept for judging, was played once, on seed 1. As means of worst epochs, version 3 verified 78.5% and accepted 11.1%,
+where version 2 verified 80.4% and accepted 24.0%. It rejected at most 0.01% of the honest, for 8.9%. Neither kept the promise in any of the 34 cases.
+
 ## What each part gains
 
 These were measured on tuning seeds while the rule changed, on 110 to 400 cases, so differences under about 0.5 in acceptance are noise. They were not repeated on the final rule.
