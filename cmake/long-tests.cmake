@@ -8,6 +8,8 @@ set_tests_properties(
   Epochs.WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs
   RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports
   RemoteArchiveTest.OutwaitsARationThatOtherExportsUseUpForOverAMinute
+  SharedLine.ALongExportTakesMinutesBesideTwoHundredNewAddresses
+  SharedLine.AnExportHasMostOfItsShareBesideAddressesThatHaveTakenMore
   ThinLines.BringAnOldEpochLittleMoreThanOnce
   ThinLines.CarryABlockWhoseReportsWereSignedTwice
   PROPERTIES COST 60)
