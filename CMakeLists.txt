@@ -46,7 +46,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit src/rule3 src/roster src/past/rule1 src/probe src/log
+  src/geo src/beacon src/audit src/past/rule2 src/roster src/past/rule1 src/probe src/log
   src/files src/client src/capi
   src/past/format1 src/protocol src/past/format1_tools src/store
   src/study src/config src/explain web src/api
@@ -66,5 +66,5 @@ if(DRIFTWAY_TESTS)
 
   # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.
   driftway_timeless(audit base beacon files fuzz/seeds geo lab_arena lab_churn lab_sim lab_verloc lab_world layout log
-                    protocol roster rule3 vectors)
+                    protocol roster rule2 vectors)
 endif()

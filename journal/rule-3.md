@@ -1,6 +1,6 @@
 # Version 3 of the rule
 
-A model designed it. The code is `src/rule3`. Pairs such as 96.0 / 3.0 are % of the honest verified / % of false claims accepted, as means of each case's worst epoch.
+A model designed it. The code is `src/audit`. Pairs such as 96.0 / 3.0 are % of the honest verified / % of false claims accepted, as means of each case's worst epoch.
 A case is *safe* if it accepts at most 1%.
 
 ## The problem
@@ -71,7 +71,7 @@ This is an argument, and not a theorem. Assume that no host beats the curve, and
 6. **An outage opens no town to arrivals**, once it is beyond the network's rate by three standard deviations. The same holds for perfect movers only while the missing are at most a quarter of the town.
 7. **Refusal.** As many colluders on the spot get an unproven town refused. Nothing caps that overall.
 
-`tests/rule3/attacks_test.cc` has a case for most of these.
+`tests/audit/attacks_test.cc` has a case for most of these.
 
 ## Results
 

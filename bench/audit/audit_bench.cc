@@ -2,11 +2,11 @@
 // its threads, and the rest use one.
 #include <benchmark/benchmark.h>
 
-#include "audit/locate.h"
 #include "base/parallel.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
 #include "lab/world/plot.h"
+#include "past/rule2/locate.h"
 
 namespace driftway {
 namespace {
@@ -43,7 +43,7 @@ void verdict(benchmark::State& state) {
 
 void positions(benchmark::State& state) {
   const Inputs in(state);
-  const scoring::Evidence evidence(in.parameters.model, in.subjects, in.schedule, in.measurements);
+  const rule2::Evidence evidence(in.parameters.model, in.subjects, in.schedule, in.measurements);
   while (state.KeepRunning()) {
     benchmark::DoNotOptimize(locate(in.parameters.model, evidence, in.honest));
   }

@@ -5,7 +5,7 @@ Status: fixed
 - **Known from the project's own records.** The history check failed on it with slow disks, power cuts and changes of membership.
 - **Cause.** One epoch reversed a relay's record, which moves a charge by 0.7. "Verified last time" was also read from three different fields. That this caused those failures is inferred, since their records are gone.
 - **Fix.** `src/audit/record.h` alone reads the standing. Credit and debt wear each other down over up to four epochs. A fault that lasts longer still changes the record.
-- **Tests.** `tests/audit/record_test.cc`, and the `Outage` tests.
+- **Tests.** `tests/rule2/record_test.cc`, and the `Outage` tests.
 
 The same scenarios later ran under version 2, with no violation. Their times were then judged under both versions, as recorded and [with the faults mended](campaigns-fail-by-chance.md).
 These are new runs, so they show that a cause is possible, and not that it was the one.

@@ -132,7 +132,7 @@ std::unique_ptr<Rule> RuleChoice::make() const {
   if (verloc_threshold) return std::make_unique<VerlocRule>(*verloc_threshold);
   if (!split(program, ' ').empty()) return std::make_unique<ProgramRule>(program);
   if (version == 3) return std::make_unique<Rule3>();
-  return std::make_unique<BuiltInRule>(version == 1 ? scoring::rule1::judge : judge);
+  return std::make_unique<BuiltInRule>(version == 1 ? rule1::judge : judge);
 }
 
 }  // namespace driftway::arena

@@ -4,7 +4,7 @@
 // It has no memory, and it may use floating point.
 #pragma once
 
-#include "audit/audit.h"
+#include "past/rule2/audit.h"
 
 namespace driftway::verloc {
 

@@ -5,8 +5,8 @@
 #include <limits>
 #include <memory>
 
-#include "audit/audit.h"
 #include "lab/world/world.h"
+#include "past/rule2/audit.h"
 
 namespace driftway {
 

@@ -1,260 +1,285 @@
 #include "audit/charges.h"
 
-#include <algorithm>
-#include <tuple>
-#include <utility>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
-#include "audit/record.h"
-#include "base/parallel.h"
+#include "audit/quantile.h"
 
-namespace driftway::scoring {
+namespace driftway::rule3 {
 namespace {
 
-// An exposed cohort's pair with a witness of another cohort in its region.
-struct Ballot {
-  const Timing* timing = nullptr;
-  std::uint32_t cohort = 0;  // The witness's.
-  std::uint16_t voice = 0;
+struct Dissenter {
+  Share voice = 0;
+  Share depth = 0;  // Of the rift, from kSlowestLine to kRift.
+  bool news = false;
+  bool at_seat = false;
+  std::uint32_t witness = 0;
+
+  auto operator<=>(const Dissenter&) const = default;
 };
 
-struct Case {
-  std::uint32_t cohort = 0;
-  std::vector<Ballot> ballots;
+struct Word {
+  Mean lateness;
+  Share shift = 0;
+
+  Share lag() const { return lateness.share() + shift; }
 };
 
-// An anchor is too large to be all liars, but a few can join it by a chain of claims. So it does not shield a side that
-// is disputed or late, unless that is too large by itself.
-void cut_branches(const Evidence& evidence, const Dissent& dissent, Cohorts& cohorts) {
-  std::vector<std::int64_t> pairs(cohorts.sides.size(), kPresumedPairs);
-  std::vector<std::int64_t> late(cohorts.sides.size());
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    if (cohorts.kind_of(relay) != Cohort::Kind::kAnchor) continue;
-    for (const Timing& timing : evidence.timings_of(relay)) {
-      if (!timing.from_other_town() || cohorts.kind_of(timing.witness) != Cohort::Kind::kAnchor) continue;
-      ++pairs[cohorts.side_of[relay]];
-      late[cohorts.side_of[relay]] += timing.late && !timing.impossible ? kWhole : 0;
+class Court {
+ public:
+  // Other towns are heard twice, the second time without those whom the first refuses. Proof spreads one cohort further
+  // in each round.
+  Court(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts)
+      : evidence_(evidence),
+        changes_(changes),
+        cohorts_(cohorts),
+        dissenters_(cohorts.sides.size()),
+        voices_(cohorts.sides.size()) {
+    result_.of_cohort.resize(cohorts.size());
+    result_.believed.resize(evidence.size());
+    for (std::uint32_t witness = 0; witness < evidence.size(); ++witness) find_dissent(witness);
+    for (std::uint32_t cohort = 0; cohort < cohorts.size(); ++cohort) read_record(cohort);
+    weigh_dissent();
+    believe();
+    for (const bool is_first : {true, false}) {
+      hear_other_towns();
+      weigh_dissent();
+      weigh_oddness();
+      seek_proof();
+      if (is_first) raise_alarm();
     }
+    seek_proof();
   }
-  for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) {
-    if (cohorts.all[cohorts.sides[side].cohort].kind != Cohort::Kind::kAnchor) continue;
-    if (kWhole * cohorts.sides[side].size > kAnchorShare * evidence.size()) continue;
-    if (dissent.charge(side) >= kWhole || late[side] >= kLateShare * pairs[side]) cohorts.cut_off(evidence, side);
-  }
-}
 
-// The n pairs with one side share a route, so they weigh √n, and never more than that side has relays.
-std::vector<Case> open_cases(const Evidence& evidence, const Cohorts& cohorts, std::uint32_t first = 0) {
-  std::vector<Case> cases;
-  std::vector<std::int64_t> pairs(cohorts.sides.size());
-  std::vector<std::uint16_t> voices(cohorts.sides.size());
-  for (std::uint32_t cohort = first; cohort < cohorts.all.size(); ++cohort) {
-    if (cohorts.all[cohort].kind != Cohort::Kind::kExposed) continue;
-    std::vector<Ballot>& ballots = cases.emplace_back(cohort).ballots;
-    for (const std::uint32_t relay : cohorts.all[cohort].relays) {
-      for (const Timing& timing : evidence.timings_of(relay)) {
-        const std::uint32_t other = cohorts.cohort_of[timing.witness];
-        if (other == cohort || !timing.votes() || !evidence.relays[timing.witness].vouches) continue;
-        // The links of a chain of claims must not prove its end, so a branch takes no good word from outlying towns.
-        const bool is_link = cohorts.sides[cohorts.side_of[timing.witness]].outlying && timing.from_other_town();
-        if (cohorts.all[cohort].is_branch && is_link && !timing.late) continue;
-        ballots.push_back({&timing, other});
-        ++pairs[cohorts.side_of[timing.witness]];
+  Charges take() { return std::move(result_); }
+
+ private:
+  std::int64_t size_of(std::uint32_t cohort) const { return std::ssize(cohorts_.members[cohort]); }
+  bool is_anchor(std::uint32_t cohort) const {
+    return size_of(cohort) > times(evidence_.size(), times(kColluders, kSlack));
+  }
+  Share share_in(std::uint32_t cohort, Kind kind) const {
+    const auto is_of_kind = [&](std::uint32_t relay) { return changes_.kinds[relay] == kind; };
+    return share_of(std::ranges::count_if(cohorts_.members[cohort], is_of_kind), size_of(cohort));
+  }
+
+  // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
+  // seats.
+  void find_dissent(std::uint32_t witness) {
+    const std::uint32_t own = cohorts_.cohort_of[witness];
+    const auto is_other = [&](const Timing& timing) {
+      const std::uint32_t cohort = cohorts_.cohort_of[timing.partner];
+      return timing.km < kNextKm && timing.asked && cohort != Cohorts::kNone && cohort != own;
+    };
+    if (std::ranges::none_of(evidence_.timings_of(witness), is_other)) return;
+    const auto excess = [&](const Timing& timing) {
+      return timing.slower() - evidence_.relays[witness].line - kSlowestLine;
+    };
+    boost::container::flat_set<std::uint32_t> good;
+    for (const Timing& timing : evidence_.timings_of(witness)) {
+      if (timing.quick || (timing.km < kNextKm && excess(timing) < 0)) good.insert(cohorts_.cohort_of[timing.partner]);
+    }
+    boost::container::flat_map<std::uint32_t, Dissenter> by_side;
+    for (const Timing& timing : evidence_.timings_of(witness)) {
+      if (!is_other(timing) || good.contains(cohorts_.cohort_of[timing.partner]) ||
+          changes_.is_set_aside(witness, timing))
+        continue;
+      const bool is_seat = changes_.kinds[timing.partner] != Kind::kNew;
+      if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
+      const bool news =
+          is_seat && changes_.kinds[witness] == Kind::kSteady && changes_.is_news(timing.slower(), timing);
+      const Share voice = times(own == Cohorts::kNone ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
+      Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
+      strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, is_seat, witness});
+    }
+    for (const auto& [side, dissenter] : by_side) dissenters_[side].push_back(dissenter);
+  }
+
+  // Strangers are drawn evenly, so the colluders are only their share of them. Twice that share costs a charge of 1.
+  void read_record(std::uint32_t cohort) {
+    if (is_anchor(cohort)) return;
+    std::int64_t refused = 0;
+    std::int64_t early = 0;
+    std::int64_t strangers = kFew;
+    for (const std::uint32_t relay : cohorts_.members[cohort]) {
+      refused += evidence_.standing(relay).misses > 0 ? 1 : 0;
+      for (const Timing& timing : evidence_.timings_of(relay)) {
+        if (!timing.stranger || !timing.heard || timing.km < kFalseKm) continue;
+        ++strangers;
+        early += timing.early || timing.said < evidence_.fastest(timing.km) ? 1 : 0;
       }
     }
-    for (Ballot& ballot : ballots) {
-      const std::uint32_t side = cohorts.side_of[ballot.timing->witness];
-      if (const std::int64_t alike = std::exchange(pairs[side], 0); alike > 0) {
-        const auto root = static_cast<std::int64_t>(square_root(square(Rivals::kFullVoice) * alike));
-        voices[side] = std::max<std::int64_t>(std::min(root, Rivals::kFullVoice * cohorts.sides[side].size) / alike, 1);
+    Charge& charge = result_.of_cohort[cohort];
+    charge.early = std::max<Share>(share_of(share_of(early, strangers), kColluders) - kWhole, 0);
+    charge.record = 2 * share_in(cohort, Kind::kMoved) + kDoubt * refused / size_of(cohort);
+  }
+
+  // Calls visit(relay, timing, voice) for their pairs with the believed of other towns and cohorts. The n pairs with
+  // one side share their routes, so they weigh √n, and no more than that side has relays.
+  void for_other_towns(std::span<const std::uint32_t> relays, const auto& visit) {
+    const std::uint32_t cohort = cohorts_.cohort_of[relays.front()];
+    std::vector<std::pair<std::uint32_t, const Timing*>> pairs;
+    std::vector<std::uint32_t> met;
+    for (const std::uint32_t relay : relays) {
+      for (const Timing& timing : evidence_.timings_of(relay)) {
+        if (!timing.heard || timing.km < kTownKm || result_.believed[timing.partner] == 0) continue;
+        if (cohorts_.cohort_of[timing.partner] == cohort) continue;
+        pairs.emplace_back(relay, &timing);
+        if (voices_[cohorts_.side_of[timing.partner]]++ == 0) met.push_back(cohorts_.side_of[timing.partner]);
       }
-      ballot.voice = voices[side];
+    }
+    for (const std::uint32_t side : met) {
+      const std::int64_t most = kVoice * std::ssize(cohorts_.sides[side].relays);
+      voices_[side] =
+          std::min(static_cast<std::int64_t>(square_root(voices_[side] * kVoice * kVoice)), most) / voices_[side];
+    }
+    for (const auto& [relay, timing] : pairs) visit(relay, *timing, voices_[cohorts_.side_of[timing->partner]]);
+    for (const std::uint32_t side : met) voices_[side] = 0;
+  }
+
+  // Colluders nearby can make anybody seem to have shifted. They cannot stack an anchor, or the rest of the world.
+  Word word_on(std::span<const std::uint32_t> relays) {
+    Changes::Lag lag(changes_);
+    for_other_towns(relays, [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
+      lag.add_lateness(relay, timing, voice);
+      if (timing.km >= kRegionKm || is_anchor(cohorts_.cohort_of[timing.partner])) lag.add_shift(relay, timing, voice);
+    });
+    return {lag.lateness(), lag.shift()};
+  }
+
+  void hear_other_towns() {
+    words_.resize(cohorts_.size());
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      if (!is_anchor(cohort)) words_[cohort] = word_on(cohorts_.members[cohort]);
+    }
+    for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
+      if (cohorts_.cohort_of[relay] == Cohorts::kNone && evidence_.standing(relay).witness)
+        stray_lags_[relay] = word_on({&relay, 1}).lag();
     }
   }
-  return cases;
-}
 
-std::int64_t memory_of(const Evidence& evidence, const Cohort& cohort) {
-  std::int64_t sum = 0;
-  for (const std::uint32_t relay : cohort.relays) {
-    const Standing& standing = evidence.subjects[relay].standing;
-    if (has_credit(standing)) sum -= kMemory;
-    if (has_fresh_debt(standing)) sum += kMemory;
+  // Of two who contradict each other, the one that other towns find later is likelier to lie, or to have the bad route.
+  // That cannot wholly excuse a deep rift, since a liar at a hub is later than nobody. Seats get the benefit of an old
+  // quarrel, so that a close case does not flap.
+  Share blame_by(const Dissenter& dissenter, std::uint32_t cohort) const {
+    if (words_.empty()) return kEven;
+    const std::uint32_t own = cohorts_.cohort_of[dissenter.witness];
+    const Share later =
+        words_[cohort].lag() - (own == Cohorts::kNone ? stray_lags_[dissenter.witness] : words_[own].lag());
+    const Share credit = dissenter.at_seat ? kDoubt / 2 : 0;
+    const Share even = kEven + (dissenter.news ? 2 * kDoubt : times(kDoubt, dissenter.depth) - credit);
+    return std::clamp(even + share_of(later, kLag), dissenter.news ? 0 : dissenter.depth / 2, 2 * kEven);
   }
-  return sum / cohort.size();
-}
 
-std::int64_t late_share(const Case& exposed, const std::vector<bool>& heard) {
-  std::int64_t all = kPresumedPairs * Rivals::kFullVoice;
-  std::int64_t late = all / 10;
-  for (const Ballot& ballot : exposed.ballots) {
-    if (!heard[ballot.cohort] || !ballot.timing->from_other_town()) continue;
-    all += ballot.voice;
-    late += ballot.timing->late ? ballot.voice : 0;
-  }
-  return kWhole * late / all;
-}
-
-// In its own towns only proven cohorts vote, since any other is a party to the dispute.
-std::int64_t proof_share(const Case& exposed, const Evidence& evidence, const Rivals& rivals,
-                         const std::vector<bool>& trusted, const std::vector<bool>& proven) {
-  Tally tally(rivals);
-  for (const Ballot& ballot : exposed.ballots) {
-    if ((ballot.timing->from_other_town() ? trusted : proven)[ballot.cohort]) {
-      tally.add(ballot.timing->offset, evidence.testimony(*ballot.timing), ballot.voice);
+  // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent outlasts its authors.
+  void weigh_dissent() {
+    const std::size_t sides = cohorts_.sides.size();
+    std::vector<Share> against(sides);
+    std::vector<Share> heads(sides);
+    for (std::size_t side = 0; side < sides; ++side) {
+      heads[side] = kWhole * std::ssize(cohorts_.sides[side].relays);
+      for (const Dissenter& dissenter : dissenters_[side]) against[side] += dissenter.voice;
+    }
+    const Allowance allowance(against, heads);
+    result_.usual_dissent = allowance.usual_rate();
+    result_.dissent.clear();
+    std::vector<Share> sums(cohorts_.size());
+    for (std::size_t side = 0; side < sides; ++side) {
+      const auto& [cohort, relays] = cohorts_.sides[side];
+      Share blame = 0;
+      for (const Dissenter& dissenter : dissenters_[side]) blame += dissenter.voice * blame_by(dissenter, cohort);
+      blame /= std::max(against[side], std::min(allowance.of(heads[side]), heads[side] / 2));
+      Share remembered = 0;
+      for (const std::uint32_t relay : relays) remembered += evidence_.standing(relay).dispute;
+      sums[cohort] +=
+          std::ssize(relays) * result_.dissent.emplace_back(std::max(blame, remembered / std::ssize(relays)));
+    }
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      if (!is_anchor(cohort)) result_.of_cohort[cohort].dissent = sums[cohort] / size_of(cohort);
     }
   }
-  return tally.proof();
-}
 
-// A mean lets the members in undisputed places speak for the rest, and pooled pairs lend them the others' proof. So a
-// side with the most dissent that counts must answer alone. The rest of its cohort can prove it only if that is proven.
-void cut_disputed(const Evidence& evidence, const Dissent& dissent, const Rivals& rivals, std::vector<bool> heard,
-                  std::vector<bool> trusted, Cohorts& cohorts, std::vector<Case>& cases, Charges& charges) {
-  const auto first = static_cast<std::uint32_t>(cohorts.all.size());
-  for (const Case& exposed : cases) {
-    const std::vector<std::uint32_t> sides = cohorts.all[exposed.cohort].sides;
-    if (sides.size() == 1 || charges.of[exposed.cohort].total() >= kWhole) continue;
-    for (const std::uint32_t side : sides) {
-      if (dissent.charge(side) < kMostDissent) continue;
-      cohorts.cut_off(evidence, side);
-      trusted[exposed.cohort] = charges.proven[exposed.cohort];
+  // A test for admission, which is never held against seats. A few late relays are common, and a late crowd is not.
+  // Under an alarm, one that has no neighbours to ask is presumed late.
+  void weigh_oddness() {
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      if (is_anchor(cohort)) continue;
+      const Share lateness = words_[cohort].lateness.share(result_.alarm);
+      const Share late = times(std::max<Share>(lateness - kUsualLag, 0), kLate);
+      const Share size = ramp(logarithm(size_of(cohort) + kFew / 2), logarithm(kLargeTown / 4));
+      const Share odd = times(times(late, size), kWhole + times(kAlarm, result_.alarm)) +
+                        times(kDoubt, ramp(kWhole * size_of(cohort), kCrowd * evidence_.size()));
+      result_.of_cohort[cohort].odd = times(odd, share_in(cohort, Kind::kNew));
     }
   }
-  for (std::vector<bool>* by_cohort : {&heard, &trusted, &charges.proven}) by_cohort->resize(cohorts.all.size());
-  charges.accepted.resize(cohorts.all.size(), true);
-  for (Case& exposed : open_cases(evidence, cohorts, first)) {
-    const Cohort& cohort = cohorts.all[exposed.cohort];
-    charges.of.push_back({.late_share = late_share(exposed, heard),
-                          .memory = memory_of(evidence, cohort),
-                          .outvoted = dissent.outvotes(cohort)});
-    cases.push_back(std::move(exposed));
+
+  Share proof_of(std::uint32_t cohort) {
+    scoring::Tally tally(evidence_.faint_rivals);
+    for_other_towns(cohorts_.members[cohort], [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
+      if (timing.km >= kRegionKm || changes_.is_set_aside(relay, timing)) return;
+      tally.add(timing.offset, evidence_.testimony(timing), static_cast<std::uint16_t>(voice));
+    });
+    return std::min(share_of(tally.proof(), kProof), kMostProof);
   }
-  // Those that are proven first then vote on the others of their towns.
-  for (int round = 1; round < kProofRounds; ++round) {
-    std::vector<bool> proven = charges.proven;
-    for (const Case& exposed : std::span(cases).last(cohorts.all.size() - first)) {
-      Charge& charge = charges.of[exposed.cohort];
-      charge.dissent = kMostDissent + (dissent.outvotes(cohorts.all[exposed.cohort], charges.proven) ? kWhole : 0);
-      charge.proof_share = proof_share(exposed, evidence, rivals, trusted, charges.proven);
-      proven[exposed.cohort] = charge.total() < kWhole;
+
+  void seek_proof() {
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      Charge& charge = result_.of_cohort[cohort];
+      charge.proof = charge.gross() >= kWhole ? proof_of(cohort) : 0;
     }
-    charges.proven = std::move(proven);
+    believe();
   }
-  std::erase_if(cases, [&](const Case& exposed) { return cohorts.all[exposed.cohort].relays.empty(); });
-}
 
-// The charge at which a cohort with no record is refused. Late crowds beyond what bad routes explain are evidence of
-// more like them, with better hosts.
-std::int64_t refusal_bar(const Cohorts& cohorts, const std::vector<Case>& cases, const Charges& charges) {
-  const std::int64_t roster = std::ssize(cohorts.cohort_of);
-  std::int64_t surplus = -kUsualLate * roster;
-  for (const Case& exposed : cases) {
-    const Charge& charge = charges.of[exposed.cohort];
-    if (charge.outvoted || charge.from_outside() < kWhole) continue;
-    surplus += std::min(kWhole * cohorts.all[exposed.cohort].size(), kUsualLate * roster);
-  }
-  return kWhole - std::clamp<std::int64_t>(kWhole * surplus / (kSurplusRange * roster + 1), 0, kWhole);
-}
-
-bool is_mostly(const Cohorts& cohorts, const Cohort& cohort, std::int64_t Side::* part) {
-  std::int64_t members = 0;
-  for (const std::uint32_t side : cohort.sides) members += cohorts.sides[side].*part;
-  return 2 * members > cohort.size();
-}
-
-// The refused cannot be many more than the colluders, and the strays who may be liars have used up some of that
-// room. The outvoted go first, and then the most charged. Both parties to a dispute may be refused though only one
-// lies, so the larger takes less room by its opponents, down to half.
-void refuse(const Evidence& evidence, const Cohorts& cohorts, const Dissent& dissent, const std::vector<Case>& cases,
-            Charges& charges) {
-  const std::int64_t roster = std::ssize(cohorts.cohort_of);
-  std::int64_t room = kCeiling * roster / kWhole;
-  std::int64_t passing = 0;  // Room that only new refusals lack.
-  std::int64_t lapsed = 0;   // Strays in credit, of which a wide fault makes many.
-  for (std::uint32_t relay = 0; relay < roster; ++relay) {
-    if (cohorts.kind_of(relay) != Cohort::Kind::kStray || !cohorts.present[relay]) continue;
-    if (dissent.dissents(relay) == false) continue;  // A slow line explains it.
-    ++(has_credit(evidence.subjects[relay].standing) ? lapsed : passing);
-  }
-  passing += std::min(lapsed, kMostCarried * roster / kWhole);
-  const std::int64_t bar = refusal_bar(cohorts, cases, charges);
-  std::vector<std::uint32_t> list;
-  for (const Case& exposed : cases) {
-    const Charge& charge = charges.of[exposed.cohort];
-    if (charge.total() >= (charge.memory < 0 ? kWhole : bar)) list.push_back(exposed.cohort);
-  }
-  std::ranges::sort(list, {}, [&](std::uint32_t cohort) {
-    return std::tuple(!charges.of[cohort].outvoted, -charges.of[cohort].total(), cohort);
-  });
-  for (const std::uint32_t cohort : list) {
-    const Cohort& refused = cohorts.all[cohort];
-    const std::int64_t opponents = charges.of[cohort].outvoted ? 0 : dissent.opponents(refused);
-    const std::int64_t needed = refused.size() - std::min(opponents, refused.size() / 2);
-    // The ceiling protects those whom a few can dispute, and not those whom their own towns outnumber. A fault can make
-    // any number of strays, and outvote any number in credit, so neither lifts a refusal.
-    const bool outvoted = charges.of[cohort].outvoted;
-    const bool stays = is_mostly(cohorts, refused, &Side::in_debt) && charges.of[cohort].total() >= kWhole;
-    if (needed > room - (stays ? 0 : passing) && !outvoted) continue;
-    if (outvoted && is_mostly(cohorts, refused, &Side::in_credit)) {
-      passing += needed;
-    } else {
-      room -= needed;
+  void believe() {
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      for (const std::uint32_t relay : cohorts_.members[cohort])
+        result_.believed[relay] = result_.of_cohort[cohort].refuses() ? 0 : 1;
     }
-    charges.accepted[cohort] = charges.proven[cohort] = false;
   }
-}
+
+  // Any world has a few late groups that nobody disputes or proves. Where there are many, most of them lie. No one
+  // group counts for much, so a slow country raises no alarm.
+  void raise_alarm() {
+    Share late = 0;  // In relays.
+    for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      const Charge& charge = result_.of_cohort[cohort];
+      if (size_of(cohort) < kFew || 2 * charge.dissent > kWhole || 2 * share_in(cohort, Kind::kNew) <= kWhole) continue;
+      if (words_[cohort].lateness.share() + charge.early < kAlarmLag || 2 * proof_of(cohort) > kWhole) continue;
+      late += std::min(kWhole * size_of(cohort), kAlarmFrom * evidence_.size() / 2);
+    }
+    result_.alarm = ramp(late - kAlarmFrom * evidence_.size(), kCrowd * evidence_.size());
+  }
+
+  const Evidence& evidence_;
+  const Changes& changes_;
+  const Cohorts& cohorts_;
+  std::vector<std::vector<Dissenter>> dissenters_;  // By side.
+  std::vector<Word> words_;                         // By cohort. Empty until other towns are heard.
+  std::vector<Share> stray_lags_ = std::vector<Share>(evidence_.size());  // By relay.
+  std::vector<std::int64_t> voices_;                                      // By side. Zero between calls.
+  Charges result_;
+};
 
 }  // namespace
 
-Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohorts& cohorts, Dissent& dissent) {
-  cut_branches(evidence, dissent, cohorts);
-  std::vector<Case> cases = open_cases(evidence, cohorts);
-  Charges charges{.of = std::vector<Charge>(cohorts.all.size())};
-  for (const Cohort& cohort : cohorts.all) {
-    charges.accepted.push_back(cohort.kind != Cohort::Kind::kStray);
-    charges.proven.push_back(cohort.kind == Cohort::Kind::kAnchor);
+// No town counts for so many that it can be the middle one alone.
+Allowance::Allowance(std::span<const Share> against, std::span<const Share> heads) {
+  std::vector<Share> rates;
+  for (std::size_t group = 0; group < heads.size(); ++group) {
+    if (heads[group] < kFew * kWhole || heads[group] <= against[group]) continue;
+    rates.insert(rates.end(), std::min(heads[group] / kWhole, std::int64_t{kLargeTown}),
+                 share_of(against[group], heads[group]));
   }
-
-  std::vector<bool> heard = charges.proven;
-  for (const Case& exposed : cases) {
-    const Cohort& cohort = cohorts.all[exposed.cohort];
-    charges.of[exposed.cohort] = {
-        .dissent = dissent.charge(cohort), .memory = memory_of(evidence, cohort), .outvoted = dissent.outvotes(cohort)};
-    heard[exposed.cohort] = !charges.of[exposed.cohort].outvoted;
-  }
-  std::vector<bool> trusted = charges.proven;
-  for (const Case& exposed : cases) {
-    charges.of[exposed.cohort].late_share = late_share(exposed, heard);
-    trusted[exposed.cohort] = heard[exposed.cohort] && charges.of[exposed.cohort].may_prove();
-  }
-
-  // Only cohorts that nobody disputes testify at first, and then those that they prove.
-  const Rivals rivals(model, Rivals::Subject::kCohort);
-  const auto spread_proof = [&] {
-    in_parallel(cases.size(), loop_threads, [&](std::size_t number) {
-      const Case& exposed = cases[number];
-      charges.of[exposed.cohort].proof_share = proof_share(exposed, evidence, rivals, trusted, charges.proven);
-    });
-    for (const Case& exposed : cases) {
-      const Charge& charge = charges.of[exposed.cohort];
-      trusted[exposed.cohort] = charge.may_prove();
-      charges.proven[exposed.cohort] = charge.total() < kWhole && charge.proof_share >= kProofShare;
-    }
-  };
-  spread_proof();
-
-  // Those first proven cohorts test the dissenters. The mean over a wide cohort hides that it has lost its busiest
-  // towns to them, so that counts apart.
-  dissent.dismiss_laggards(charges.proven);
-  for (const Case& exposed : cases) {
-    const Cohort& cohort = cohorts.all[exposed.cohort];
-    charges.of[exposed.cohort].dissent =
-        dissent.charge(cohort) + (dissent.outvotes(cohort, charges.proven) ? kWhole : 0);
-  }
-  for (int round = 1; round < kProofRounds; ++round) spread_proof();
-  cut_disputed(evidence, dissent, rivals, heard, trusted, cohorts, cases, charges);
-  refuse(evidence, cohorts, dissent, cases, charges);
-  return charges;
+  usual_rate_ = scoring::quantile(rates, 2).value_or(0);
 }
 
-}  // namespace driftway::scoring
+Share Allowance::of(Share heads) const {
+  const Share scattered = times(heads, times(kScatter, std::max<Share>(usual_rate_ - kWhole / 100, 0)));
+  return kBase + times(static_cast<Share>(square_root(heads * kWhole)), kRoot) + scattered;
+}
+
+Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts) {
+  return Court(evidence, changes, cohorts).take();
+}
+
+}  // namespace driftway::rule3

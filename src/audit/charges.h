@@ -1,38 +1,44 @@
-// Step 4: each exposed cohort's charge, which is dissent plus lateness less proof. Step 5: which cohorts are refused.
+// Step 4: which cohorts to believe. A charge of 1 refuses a cohort, unless it is larger than the colluders can be.
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
-#include "audit/dissent.h"
+#include "audit/cohorts.h"
 
-namespace driftway::scoring {
+namespace driftway::rule3 {
 
 struct Charge {
-  std::int64_t dissent = 0;
-  std::int64_t late_share = 0;   // Of its pairs with other towns.
-  std::int64_t proof_share = 0;  // Of the trusted cohorts' vote on its worst rival, all its pairs pooled.
-  std::int64_t memory = 0;       // Negative if most of it was verified last time, and positive if lately refused.
-  bool outvoted = false;
+  Share dissent = 0;  // Its neighbours have been shown no good time.
+  Share record = 0;   // It has moved, or was refused last time.
+  Share early = 0;    // Strangers find it faster than its claim allows.
+  Share odd = 0;      // It has no seats, and is late or a crowd.
+  Share proof = 0;    // Other towns rule out its worst rival. It is sought only where it is needed.
 
-  std::int64_t from_outside() const {
-    return kWhole * late_share / kLateShare - std::min(kWhole * proof_share / kProofShare, kMostProof) + memory;
-  }
-  std::int64_t total() const { return dissent + from_outside(); }
-
-  // Credit keeps a close case verified, but gives it no say about others.
-  bool may_prove() const { return total() - std::min<std::int64_t>(memory, 0) < kWhole; }
+  Share gross() const { return dissent + record + early + odd; }
+  bool refuses() const { return gross() - proof >= kWhole; }
 };
 
-// All by cohort.
 struct Charges {
-  std::vector<Charge> of;
-  std::vector<bool> accepted;
-  std::vector<bool> proven;  // Accepted, and by more than its own word.
+  std::vector<Charge> of_cohort;
+  std::vector<Share> dissent;          // By side.
+  std::vector<std::uint8_t> believed;  // By relay.
+  Share usual_dissent = 0;             // For each relay of the middle town.
+  Share alarm = 0;
 };
 
-// Cuts from their cohorts the sides that must answer alone, and leaves in `dissent` only the dissenters who
-// counted.
-Charges bring_charges(const LatencyModel& model, const Evidence& evidence, Cohorts& cohorts, Dissent& dissent);
+Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts);
 
-}  // namespace driftway::scoring
+// How much word against it each of some groups may have. Scattered liars and slanderers trouble all towns alike, so the
+// middle one's rate is allowed everywhere.
+class Allowance {
+ public:
+  Allowance(std::span<const Share> against, std::span<const Share> heads);  // By group.
+
+  Share usual_rate() const { return usual_rate_; }
+  Share of(Share heads) const;
+
+ private:
+  Share usual_rate_ = 0;
+};
+
+}  // namespace driftway::rule3

@@ -1,26 +1,20 @@
 #include "audit/cohorts.h"
 
-#include <algorithm>
-#include <limits>
 #include <map>
 #include <numeric>
-#include <utility>
+#include <tuple>
 
-#include "audit/record.h"
-#include "base/parallel.h"
-
-namespace driftway::scoring {
+namespace driftway::rule3 {
 namespace {
 
-constexpr int kMostPasses = 10;  // It settles in four or five. The bound is against reports made to keep it moving.
-constexpr std::uint32_t kNone = std::numeric_limits<std::uint32_t>::max();
+constexpr int kMostRounds = 8;  // Labels nearly always settle in fewer.
 
-struct Link {
-  std::uint32_t to = 0;
-  std::int32_t gain = 0;  // Of being in one group.
+struct Tie {
+  std::uint32_t other = 0;
+  std::int32_t gain = 0;
 };
-using Graph = std::vector<std::vector<Link>>;
-using Labels = std::vector<std::uint32_t>;
+using Ties = std::vector<std::vector<Tie>>;  // By node.
+using Labels = std::vector<std::uint32_t>;   // By node.
 
 Labels each_alone(std::size_t nodes) {
   Labels labels(nodes);
@@ -28,215 +22,94 @@ Labels each_alone(std::size_t nodes) {
   return labels;
 }
 
-// Each node in turn takes the label with which it gains most. Returns whether any moved.
-bool settle(const Graph& graph, Labels& labels) {
+// Each node in turn takes the label with which it gains most, or a new one. Labels are then numbered from 0.
+Labels settle(Labels labels, const Ties& ties) {
   std::vector<std::int64_t> gains(labels.size());
-  for (int pass = 0; pass < kMostPasses; ++pass) {
-    bool moved = false;
-    for (std::size_t node = 0; node < graph.size(); ++node) {
+  bool changed = true;
+  for (int round = 0; round < kMostRounds && std::exchange(changed, false); ++round) {
+    for (std::size_t node = 0; node < labels.size(); ++node) {
       std::uint32_t best = labels[node];
-      std::int64_t lead = 0;  // Of its label over the most that any other could gain. Nearly always it is enough.
-      for (const Link& link : graph[node]) lead += labels[link.to] == best ? link.gain : -std::max(link.gain, 0);
-      if (lead >= 0) continue;
-      for (const Link& link : graph[node]) gains[labels[link.to]] += link.gain;
-      for (const Link& link : graph[node]) best = gains[labels[link.to]] > gains[best] ? labels[link.to] : best;
-      for (const Link& link : graph[node]) gains[labels[link.to]] = 0;
-      moved |= std::exchange(labels[node], best) != best;
+      for (const Tie tie : ties[node]) gains[labels[tie.other]] += tie.gain;
+      for (const Tie tie : ties[node]) best = gains[labels[tie.other]] > gains[best] ? labels[tie.other] : best;
+      if (gains[best] < 0) {
+        best = static_cast<std::uint32_t>(gains.size());
+        gains.push_back(0);
+      }
+      for (const Tie tie : ties[node]) gains[labels[tie.other]] = 0;
+      changed |= std::exchange(labels[node], best) != best;
     }
-    if (!moved) return pass > 0;
   }
-  return true;
+  Labels numbers(gains.size(), Cohorts::kNone);
+  for (std::uint32_t next = 0; std::uint32_t& label : labels) {
+    if (numbers[label] == Cohorts::kNone) numbers[label] = next++;
+    label = numbers[label];
+  }
+  return labels;
 }
 
-// Relays settle, then their groups do, and so on in turn.
-Labels cluster(const Graph& relays) {
-  Labels labels = each_alone(relays.size());
-  for (int pass = 0; pass < kMostPasses; ++pass) {
-    settle(relays, labels);
-    Graph groups(relays.size());
-    for (std::size_t relay = 0; relay < relays.size(); ++relay) {
-      for (const Link& link : relays[relay]) {
-        if (labels[link.to] != labels[relay]) groups[labels[relay]].push_back({labels[link.to], link.gain});
+// Relays settle, and then whole groups do, until no two groups gain by merging.
+Labels cluster(const Ties& ties) {
+  Labels labels = each_alone(ties.size());
+  for (int round = 0; round < kMostRounds && !labels.empty(); ++round) {
+    labels = settle(std::move(labels), ties);
+    Ties between(std::ranges::max(labels) + 1);
+    for (std::size_t node = 0; node < ties.size(); ++node) {
+      for (const Tie tie : ties[node]) {
+        if (labels[tie.other] != labels[node]) between[labels[node]].push_back({labels[tie.other], tie.gain});
       }
     }
-    Labels merged = each_alone(relays.size());
-    if (!settle(groups, merged)) break;
+    const Labels merged = settle(each_alone(between.size()), between);
+    if (merged == each_alone(between.size())) break;
     for (std::uint32_t& label : labels) label = merged[label];
   }
   return labels;
 }
 
-Graph pairs_within(const Evidence& evidence, Kilometres reach) {
-  return map_indices(evidence.size(), [&](std::uint32_t relay) {
-    std::vector<Link> links;
-    if (!evidence.relays[relay].founded) return links;
-    links.reserve(evidence.timings_of(relay).size());
+// A pair gains if it is quick, and costs less the farther apart its ends are.
+Ties ties_of(const Evidence& evidence, const Changes& changes) {
+  const auto may_join = [&](std::uint32_t relay) {
+    return evidence.standing(relay).witness && evidence.relays[relay].valid;
+  };
+  Ties ties(evidence.size());
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     for (const Timing& timing : evidence.timings_of(relay)) {
-      // On the witness's word alone, a liar would be quick with every honest relay that had no time to ask it.
-      if (!timing.within(reach) || (timing.quick && !timing.told)) continue;
-      links.push_back({timing.witness, static_cast<std::int32_t>((timing.quick ? kWhole : 0) - kQuickShare)});
-    }
-    return links;
-  });
-}
-
-// A witness with nobody near it is a cohort of one.
-void form_cohorts(const Evidence& evidence, Cohorts& cohorts) {
-  const Graph graph = pairs_within(evidence, kNear);
-  const Labels labels = cluster(graph);
-  std::vector<std::uint32_t> cohort_of_label(evidence.size(), kNone);
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    std::int64_t gain = 0;
-    for (const Link& link : graph[relay]) gain += labels[link.to] == labels[relay] ? link.gain : 0;
-    const bool is_member = gain > 0 || (evidence.relays[relay].founded && graph[relay].empty());
-    std::uint32_t own = kNone;
-    std::uint32_t& cohort = is_member ? cohort_of_label[labels[relay]] : own;
-    if (cohort == kNone) {
-      cohort = static_cast<std::uint32_t>(cohorts.all.size());
-      cohorts.all.push_back({is_member ? Cohort::Kind::kExposed : Cohort::Kind::kStray});
-    }
-    cohorts.all[cohort].relays.push_back(relay);
-    cohorts.cohort_of.push_back(cohort);
-  }
-}
-
-// Friends in other towns can join liars to the cohort of their town's honest, but not to their party.
-void form_parties(const Evidence& evidence, Cohorts& cohorts) {
-  Graph graph = pairs_within(evidence, kNextTown);
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    std::erase_if(graph[relay],
-                  [&](const Link& link) { return cohorts.cohort_of[link.to] != cohorts.cohort_of[relay]; });
-  }
-  cohorts.party_of = cluster(graph);
-}
-
-void find_anchors(const Evidence& evidence, Cohorts& cohorts) {
-  for (Cohort& cohort : cohorts.all) {
-    if (cohort.kind == Cohort::Kind::kExposed && kWhole * cohort.size() > kAnchorShare * evidence.size()) {
-      cohort.kind = Cohort::Kind::kAnchor;
+      if (timing.km >= kNearKm || !may_join(relay) || !may_join(timing.partner)) continue;
+      if (!timing.quick && changes.is_set_aside(relay, timing)) continue;
+      const Share cost = kQuick - kQuick * timing.km / (2 * kNearKm);
+      ties[relay].push_back({timing.partner, static_cast<std::int32_t>((timing.quick ? kWhole : 0) - cost)});
     }
   }
-  // Either end of such a pair may be misplaced. It is not the anchor's, if most of its neighbours are nearer to it than
-  // light could make them from the other claim.
-  const auto beats_light = [&](const Timing& timing) {
-    if (!timing.impossible || cohorts.kind_of(timing.witness) != Cohort::Kind::kAnchor) return false;
-    std::int64_t lead = 0;
-    for (const Timing& own : evidence.timings_of(timing.witness)) {
-      if (own.within(kNextTown)) lead += own.time < evidence.light(timing) ? 1 : -1;
-    }
-    return lead > 0;
-  };
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    cohorts.outruns.push_back(cohorts.kind_of(relay) != Cohort::Kind::kAnchor &&
-                              std::ranges::any_of(evidence.timings_of(relay), beats_light));
-  }
-}
-
-// The line is a least time, which liars cannot lengthen if an anchor has timed the relay from nearby. From afar, an
-// ordinary route can look like congestion. Its outlying towns may be a chain of colluders.
-void find_present(const Evidence& evidence, Cohorts& cohorts) {
-  const auto by_near_anchor = [&](const Timing& timing) {
-    return timing.within(kFalse) && cohorts.kind_of(timing.witness) == Cohort::Kind::kAnchor &&
-           !cohorts.sides[cohorts.side_of[timing.witness]].outlying;
-  };
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    const bool congested = cohorts.kind_of(relay) == Cohort::Kind::kStray &&
-                           evidence.relays[relay].line > ticks_of(kCongested) &&
-                           std::ranges::any_of(evidence.timings_of(relay), by_near_anchor);
-    cohorts.present.push_back(evidence.relays[relay].founded && !congested);
-  }
-}
-
-void form_sides(const Evidence& evidence, Cohorts& cohorts) {
-  cohorts.side_of.resize(evidence.size());
-  for (std::uint32_t town = 0; town < evidence.towns.relays.size(); ++town) {
-    std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> sides;  // By cohort and party.
-    for (const std::uint32_t relay : evidence.towns.relays[town]) {
-      const std::uint32_t cohort = cohorts.cohort_of[relay];
-      const auto [found, is_new] = sides.try_emplace({cohort, cohorts.party_of[relay]}, cohorts.sides.size());
-      const std::uint32_t side = found->second;
-      if (is_new) {
-        cohorts.sides.push_back({cohort, town, cohorts.party_of[relay]});
-        cohorts.all[cohort].sides.push_back(side);
-      }
-      ++cohorts.sides[side].size;
-      cohorts.sides[side].outrunners += cohorts.outruns[relay] ? 1 : 0;
-      const Standing& standing = evidence.subjects[relay].standing;
-      cohorts.sides[side].in_credit += has_credit(standing) ? 1 : 0;
-      cohorts.sides[side].in_debt += has_debt(standing) ? 1 : 0;
-      cohorts.side_of[relay] = side;
-    }
-  }
-}
-
-// Escorts join liars to the party of the honest, who still cannot be quick with them.
-void find_rifts(const Evidence& evidence, Cohorts& cohorts) {
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    std::int64_t pairs = 0;
-    std::int64_t slow = 0;
-    std::int64_t silent = 0;
-    for (const Timing& timing : evidence.timings_of(relay)) {
-      if (!timing.within(kNextTown) || !timing.told || cohorts.party_of[timing.witness] != cohorts.party_of[relay])
-        continue;
-      ++pairs;
-      slow += evidence.without_lines(relay, timing) >= ticks_of(kRift) ? 1 : 0;
-      silent += timing.time == Timing::kSilence ? 1 : 0;
-    }
-    const auto are_many = [&](std::int64_t some) {
-      return evidence.relays[relay].testifies && some >= kLeastRifts && kWhole * some >= kRiftShare * pairs;
-    };
-    Side& side = cohorts.sides[cohorts.side_of[relay]];
-    side.objectors += are_many(slow) ? 1 : 0;
-    side.shunned += are_many(silent) ? 1 : 0;
-    cohorts.shunned.push_back(are_many(silent));
-  }
-}
-
-// The middle is the town from which the anchor's members are nearest in sum. Colluders can be most of them, so a core
-// counts only if it is itself too large to be all liars.
-void find_outlying(const Towns& towns, const Cohort& anchor, std::vector<Side>& sides) {
-  const auto apart = [&](std::uint32_t from, std::uint32_t to) {
-    return distance(towns.centres[sides[from].town], towns.centres[sides[to].town]);
-  };
-  std::pair middle{std::numeric_limits<std::int64_t>::max(), kNone};
-  for (const std::uint32_t side : anchor.sides) {
-    std::int64_t sum = 0;
-    for (const std::uint32_t other : anchor.sides) sum += sides[other].size * apart(side, other).value;
-    middle = std::min(middle, {sum, side});
-  }
-  const auto is_near = [&](std::uint32_t side) { return apart(middle.second, side) < kCore; };
-  std::int64_t core = 0;
-  for (const std::uint32_t side : anchor.sides) core += is_near(side) ? sides[side].size : 0;
-  const bool has_core = kWhole * core > kAnchorShare * std::ssize(towns.town_of);
-  for (const std::uint32_t side : anchor.sides) sides[side].outlying = !has_core || !is_near(side);
+  return ties;
 }
 
 }  // namespace
 
-Cohorts::Cohorts(const Evidence& evidence) {
-  form_cohorts(evidence, *this);
-  form_parties(evidence, *this);
-  find_anchors(evidence, *this);
-  form_sides(evidence, *this);
-  find_rifts(evidence, *this);
-  for (const Cohort& cohort : all) {
-    if (cohort.kind == Cohort::Kind::kAnchor) find_outlying(evidence.towns, cohort, sides);
+Cohorts::Cohorts(const Evidence& evidence, const Changes& changes)
+    : cohort_of(evidence.size(), kNone), side_of(evidence.size(), kNone) {
+  const Ties ties = ties_of(evidence, changes);
+  const Labels labels = cluster(ties);
+  Labels cohort_of_label(evidence.size(), kNone);
+  std::map<std::tuple<std::uint32_t, std::uint32_t, Kind>, std::uint32_t> side_at;
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    const Evidence::Relay& seen = evidence.relays[relay];
+    if (!evidence.standing(relay).witness || !seen.valid || !seen.up) continue;
+    std::int64_t gain = 0;
+    for (const Tie tie : ties[relay]) gain += labels[tie.other] == labels[relay] ? tie.gain : 0;
+    if (gain <= 0 && !ties[relay].empty()) continue;  // One with no neighbour at all is a cohort by itself.
+
+    std::uint32_t& cohort = cohort_of_label[labels[relay]];
+    if (cohort == kNone) {
+      cohort = size();
+      members.emplace_back();
+    }
+    const auto [side, is_new] =
+        side_at.try_emplace({cohort, evidence.towns.town_of[relay], changes.kinds[relay]}, sides.size());
+    if (is_new) sides.push_back({cohort});
+    cohort_of[relay] = cohort;
+    side_of[relay] = side->second;
+    members[cohort].push_back(relay);
+    sides[side->second].relays.push_back(relay);
   }
-  find_present(evidence, *this);
 }
 
-void Cohorts::cut_off(const Evidence& evidence, std::uint32_t side) {
-  const auto number = static_cast<std::uint32_t>(all.size());
-  Cohort& former = all[std::exchange(sides[side].cohort, number)];
-  Cohort branch{.kind = Cohort::Kind::kExposed, .sides = {side}, .is_branch = former.kind == Cohort::Kind::kAnchor};
-  for (const std::uint32_t relay : evidence.towns.relays[sides[side].town]) {
-    if (side_of[relay] != side) continue;
-    branch.relays.push_back(relay);
-    cohort_of[relay] = number;
-  }
-  std::erase(former.sides, side);
-  std::erase_if(former.relays, [&](std::uint32_t relay) { return side_of[relay] == side; });
-  all.push_back(std::move(branch));
-}
-
-}  // namespace driftway::scoring
+}  // namespace driftway::rule3

@@ -178,4 +178,9 @@ Location RegionFinder::around(Position estimate, std::span<const Sighting> sight
   return {Estimate{estimate, static_cast<std::uint16_t>(radius.value)}, countries.sorted()};
 }
 
+bool leaves_possible(std::span<const Country> countries, Country claimed) {
+  return countries.empty() ||
+         std::ranges::any_of(countries, [claimed](Country place) { return counts_under(place, claimed); });
+}
+
 }  // namespace driftway

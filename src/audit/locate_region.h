@@ -8,10 +8,18 @@
 #include <span>
 #include <vector>
 
-#include "audit/locate.h"
+#include "audit/finding.h"
 #include "audit/locate_sighting.h"
+#include "geo/latency_model.h"
 
 namespace driftway {
+
+struct Location {
+  std::optional<Estimate> estimate;  // Empty if no believed witness got an answer.
+  std::vector<Country> countries;    // As in Finding.
+};
+
+bool leaves_possible(std::span<const Country> countries, Country claimed);  // An empty list rules out none.
 
 class RegionFinder {
  public:

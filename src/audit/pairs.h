@@ -1,16 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
-#include "audit/audit.h"
 #include "audit/bisect.h"
+#include "audit/schedule.h"
 
 namespace driftway {
-
-struct Pair {
-  std::uint32_t a = 0;
-  std::uint32_t b = 0;
-};
 
 // The schedule in which exactly these pairs time each other. Order, repeats and pairs of one relay make no difference.
 Schedule schedule_of(std::size_t relays, std::span<const Pair> pairs);

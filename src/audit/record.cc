@@ -1,143 +1,153 @@
 #include "audit/record.h"
 
-#include <algorithm>
-#include <limits>
+#include <map>
 
-#include "audit/constants.h"
+#include "base/parallel.h"
 
-namespace driftway::scoring {
+namespace driftway::rule3 {
 namespace {
 
-// Standing is sealed, and has no room for a field. So the top three bits of `contradictions` hold more.
-struct Marks {
-  static constexpr int kMostContradictions = 0x1f;
-  static constexpr int kForgotten = 3;
+std::uint8_t one_more(std::uint8_t count) { return count == UINT8_MAX ? count : count + 1; }
 
-  int contradictions = 0;
-  bool dissented = false;  // When it was last heard. For a newcomer, the bit is held_its_town().
-  int unheard = 0;         // In spans of kDissentEpochs.
-
-  explicit Marks(const Standing& standing)
-      : contradictions(standing.contradictions & kMostContradictions),
-        dissented((standing.contradictions >> 5 & 1) != 0),
-        unheard(standing.contradictions >> 6) {}
-
-  // Credit takes the first refusals, so fewer of those than contradictions show that it had some.
-  bool show_former_credit(const Standing& standing) const { return standing.refusals < contradictions; }
-
-  void store(Standing& standing) const {
-    standing.contradictions = static_cast<std::uint8_t>(unheard << 6 | (dissented ? 1 : 0) << 5 | contradictions);
+// Tags are handed out in turn, so that one is not soon used again.
+void give_tags(std::vector<Standing>& standings) {
+  std::vector<bool> taken(Slot::kTags);
+  taken[0] = true;
+  std::uint32_t next = 0;
+  std::vector<Standing*> untagged;
+  for (Standing& standing : standings) {
+    if (standing.tag >= Slot::kTags || taken[standing.tag]) {
+      untagged.push_back(&standing);
+    } else {
+      taken[standing.tag] = true;
+      next = std::max(next, standing.tag);
+    }
   }
-};
-
-void increment(std::uint8_t& count) {
-  if (count < std::numeric_limits<std::uint8_t>::max()) ++count;
+  require(standings.size() < Slot::kTags, "the roster is too large");
+  for (Standing* standing : untagged) {
+    while (taken[next]) next = (next + 1) % Slot::kTags;
+    taken[next] = true;
+    standing->tag = next;
+  }
 }
 
-// Debt that has outlived kMemoryEpochs is paid off without becoming fresh again.
-void pay_debt(Standing& standing) {
-  const int floor = has_fresh_debt(standing) ? 0 : kMemoryEpochs;
-  const int left = std::min(standing.refusals - floor, kDeepestRecord) - 1;
-  standing.refusals = static_cast<std::uint8_t>(left == 0 ? 0 : floor + left);
-}
+Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
+  Standing standing = hearing.evidence.standing(relay);
+  standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
+  standing.absences = hearing.evidence.relays[relay].up ? 0 : one_more(standing.absences);
+  if (standing.absences > 0) return standing;  // An epoch without evidence costs nothing else.
 
-void record_verified(Reason reason, Epoch epoch, Standing& standing) {
-  standing.verified_since = standing.verified_since.value_or(epoch);
-  standing.moved = false;
-  const bool had_fallen = fell_from_credit(standing);
-  if (reason == Reason::kCarriedOver) {
-    standing.streak = 1;
-  } else if (has_debt(standing)) {
-    pay_debt(standing);
+  const bool moved =
+      standing.seated && (hearing.changes.kinds[relay] == Kind::kMoved || hearing.changes.in_fault[relay]);
+  if (!verified || standing.moved != moved) standing.streak = 0;
+  standing.moved = moved;
+  if (verified) {
+    standing.streak = one_more(standing.streak);
+    standing.misses = standing.dispute = standing.mean_vote = 0;
+    standing.seated = standing.witness;
   } else {
-    increment(standing.streak);
+    standing.mean_vote = standing.mean_vote_with(hearing.votes[relay]);
+    standing.misses = one_more(standing.misses);
+    const std::uint32_t side = hearing.cohorts.side_of[relay];
+    const Share dissent = side == Cohorts::kNone ? standing.dispute : hearing.charges.dissent[side];
+    standing.dispute = std::max<Share>(dissent - 2 * kWhole / kMemory, 0);
   }
-  // Good hours in a long fault must not erase that, so it keeps the sign until it has credit again.
-  if (had_fallen && !has_debt(standing)) standing.streak = std::max<std::uint8_t>(standing.streak, 1);
-  Marks marks(standing);
-  marks.contradictions = had_fallen && has_debt(standing) ? standing.refusals + 1 : 0;
-  marks.store(standing);
+  if (standing.misses >= kMemory) standing.seated = standing.moved = false;
+  return standing;
 }
 
-// A newcomer's credit counts toward standing, so it loses all of it. A witness keeps its last while a congested line
-// would explain its times.
-void record_refused(Reason reason, Standing& standing) {
-  if (!standing.witness) standing.streak = 0;
-  if (!has_credit(standing)) return increment(standing.refusals);
-  const int least = reason == Reason::kInconclusive ? 1 : 0;
-  standing.streak = static_cast<std::uint8_t>(std::max(std::min<int>(standing.streak, kDeepestRecord) - 1, least));
+// A witness that has long been refused is a newcomer again, unless its town has nobody else who could verify it.
+void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
+  for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
+    const auto holds_it = [&](std::uint32_t relay) { return standings[relay].seated && standings[relay].misses == 0; };
+    if (std::ranges::none_of(town, holds_it)) continue;
+    for (const std::uint32_t relay : town) standings[relay].witness &= standings[relay].misses < kMemory;
+  }
+}
+
+// It lies among the witnesses who can place it, and not beyond them all.
+bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
+  constexpr std::size_t kWays = scoring::kDirections;
+  std::uint32_t ways = 0;  // Twice round.
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (!hearing.is_believed(timing) || timing.km >= kRegionKm) continue;
+    const auto aside = static_cast<std::int32_t>(square_root(square(timing.km) + square(kFalseKm)));
+    if (hearing.evidence.testimony(timing) < hearing.evidence.fastest(aside))
+      ways |= (1U << kWays | 1U) << timing.offset.direction;
+  }
+  for (std::size_t first = 0; first < kWays; ++first) {
+    if ((ways >> first) % (1U << (kWays / 2 - 1)) == 0) return false;
+  }
+  return true;
+}
+
+// The longest verified first, and only so fast that a crowd of newcomers cannot soon outvote a town. A town's first
+// witness must be surrounded, or newcomers on one machine could vouch for each other from town to town.
+void admit_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
+  for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
+    const auto seats = std::ranges::count_if(town, [&](std::uint32_t relay) { return standings[relay].seated; });
+    std::multimap<int, std::uint32_t, std::greater<>> waiting;  // By streak.
+    for (const std::uint32_t relay : town) {
+      const Standing& standing = standings[relay];
+      if (standing.witness || !standing.verified_since || standing.streak < kProbation) continue;
+      if (seats > 0 || is_surrounded(hearing, relay)) waiting.emplace(standing.streak, relay);
+    }
+    for (std::int64_t room = 1 + seats / kGrowth; const auto& [streak, relay] : waiting) {
+      if (room-- > 0) standings[relay].witness = standings[relay].seated = true;
+    }
+  }
+}
+
+// Each pair keeps the least time that either end reports, so neither can make its past look slow. While an end is in
+// doubt, its times are no standard. Once a relay has stayed verified for long after a move, its new times are.
+void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& measurements, std::uint32_t relay,
+                std::span<const std::uint32_t> tags, std::span<const std::uint8_t> in_doubt, Standing& standing) {
+  const bool settles = standing.moved && standing.streak >= kMemory;
+  for (std::size_t place = 0; place < kSlots; ++place) {
+    const std::uint32_t witness = draw.panels[relay][place];
+    Slot& slot = standing.panel[place];
+    if (witness == Draw::kNobody) {
+      slot = {};
+      continue;
+    }
+    const bool is_kept = !settles && slot.tag() != 0 && slot.tag() == hearing.evidence.standing(witness).tag;
+    std::uint32_t steps = is_kept ? slot.steps() : Slot::kUntimed;
+    if (in_doubt[relay] == 0 && in_doubt[witness] == 0) {
+      for (const auto [from, to] : {Pair{relay, witness}, Pair{witness, relay}}) {
+        const RoundTrip trip = measurements[entry_of(draw.schedule, {from}, {to}).value()];
+        steps = std::min<std::uint32_t>(steps, trip.unmarked().units / Slot::kStep);
+      }
+    }
+    slot = Slot::of(tags[witness], steps);
+  }
+  if (settles) standing.moved = false;
 }
 
 }  // namespace
 
-bool has_fresh_debt(const Standing& standing) { return has_debt(standing) && standing.refusals <= kMemoryEpochs; }
-
-bool was_too_slow(const Standing& standing) { return Marks(standing).contradictions > 0; }
-
-bool fell_from_credit(const Standing& standing) {
-  return standing.witness && Marks(standing).show_former_credit(standing);
+std::int64_t Standing::mean_vote_with(std::int64_t vote) const {
+  const std::int64_t tries = std::min<std::int64_t>(misses, kProbation);
+  return (vote + tries * mean_vote) / (tries + 1);
 }
 
-// An epoch that was carried over begins a streak, so an older `since` needs one more.
-bool is_steady(const Standing& standing, Epoch epoch) {
-  if (!standing.verified_since || *standing.verified_since + kSteadyEpochs > epoch) return false;
-  return standing.streak >= kSteadyEpochs + (*standing.verified_since + kSteadyEpochs < epoch ? 1 : 0);
-}
-
-bool is_forgotten(const Standing& standing) { return Marks(standing).unheard == Marks::kForgotten; }
-
-bool was_dissenting(const Standing& standing) { return standing.witness && Marks(standing).dissented; }
-
-bool held_its_town(const Standing& standing) { return !standing.witness && Marks(standing).dissented; }
-
-void admit(Standing& standing) {
-  Marks marks(standing);
-  marks.dissented = false;
-  marks.unheard = 0;
-  marks.store(standing);
-  standing.witness = true;
-}
-
-void reinstate(Standing& standing) {
-  standing.witness = true;
-  standing.streak = std::max<std::uint8_t>(standing.streak, 1);
-  standing.refusals = 0;
-  Marks(Standing{}).store(standing);
-}
-
-void record_dissent(std::optional<bool> dissents, Epoch epoch, Standing& standing) {
-  if (!standing.witness && (!held_its_town(standing) || is_forgotten(standing))) return;
-  Marks marks(standing);
-  const int aged = std::min(marks.unheard + (epoch.value % kDissentEpochs == 0 ? 1 : 0), Marks::kForgotten);
-  marks.unheard = dissents ? 0 : aged;
-  if (standing.witness) {
-    marks.dissented = dissents.value_or(marks.dissented && aged < Marks::kForgotten);
-  } else if (dissents == true) {
-    marks.unheard = Marks::kForgotten;
+std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Measurements& measurements,
+                             std::span<const Finding> findings, Epoch epoch) {
+  std::vector<Standing> standings = map_indices(findings.size(), [&](std::uint32_t relay) {
+    return after(hearing, relay, findings[relay].status == Status::kVerified, epoch);
+  });
+  dismiss_witnesses(hearing, standings);
+  admit_witnesses(hearing, standings);
+  give_tags(standings);
+  std::vector<std::uint32_t> tags;
+  std::vector<std::uint8_t> in_doubt;
+  for (const Standing& standing : standings) {
+    tags.push_back(standing.tag);
+    in_doubt.push_back(standing.moved || (standing.seated && standing.misses > 0) ? 1 : 0);
   }
-  marks.store(standing);
+  for_each_index(draw.panels.size(), [&](std::uint32_t relay) {
+    keep_times(hearing, draw, measurements, relay, tags, in_doubt, standings[relay]);
+  });
+  return standings;
 }
 
-// An epoch without evidence costs nothing but `since`, whether the relay was down or its witnesses were. Only a long
-// run of contradictions costs a witness its standing.
-void record(const AuditParameters& parameters, Reason reason, Epoch epoch, Standing& standing) {
-  const Status status = status_of(reason);
-  if (status == Status::kVerified) return record_verified(reason, epoch, standing);
-  standing.verified_since.reset();
-  if (reason == Reason::kOffline || reason == Reason::kTooFewWitnesses) return;
-  record_refused(reason, standing);
-  if (status != Status::kRejected && reason != Reason::kInconclusive) return;
-  Marks marks(standing);
-  if (++marks.contradictions < std::min<int>(parameters.epochs_to_dismissal, Marks::kMostContradictions + 1)) {
-    marks.store(standing);
-  } else if (held_its_town(standing) || (standing.witness && marks.show_former_credit(standing))) {
-    marks.contradictions = 0;
-    marks.dissented = true;
-    standing = {.refusals = standing.refusals, .moved = standing.moved};
-    marks.store(standing);
-  } else {
-    standing = {};
-  }
-}
-
-}  // namespace driftway::scoring
+}  // namespace driftway::rule3

@@ -8,11 +8,15 @@
 #include <cstdint>
 #include <vector>
 
-#include "audit/constants.h"
 #include "geo/latency_model.h"
 #include "geo/sphere.h"
 
 namespace driftway::scoring {
+
+inline constexpr std::int64_t kWhole = 1000;  // Shares are in thousandths.
+inline constexpr Kilometres kFalse{1000};     // A claim this far off must not be verified.
+inline constexpr Kilometres kRegion{2500};    // Beyond it, routes vary by more than a lie of kFalse adds.
+inline constexpr std::array kCirclesKm = {250, 500, 1000, 1800, 4500};  // Of rivals. The first three are `within_km`.
 
 using Ticks = std::int32_t;  // A time in RoundTrip::kUnit.
 Ticks ticks_of(Microseconds time);

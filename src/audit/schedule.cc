@@ -1,246 +1,221 @@
-// Each relay draws witnesses from widening rings around its claim, since only a near witness can expose a lie, and a
-// few strangers from the whole roster, since they are the one sample that no choice of claims can stack.
+// Each relay keeps a panel of witnesses from widening rings around its claim, since only a near witness can expose a
+// lie, and only a pair with a past can show a move. Strangers and jurors are drawn anew and evenly, so that no choice
+// of claims, keys or conduct can stack them.
 #include <algorithm>
-#include <array>
 #include <numeric>
-#include <utility>
+#include <unordered_map>
 
-#include "audit/audit.h"
-#include "audit/bisect.h"
 #include "audit/constants.h"
-#include "audit/pairs.h"
+#include "audit/rule3.h"
 #include "audit/towns.h"
 #include "base/random.h"
 
-namespace driftway {
+namespace driftway::rule3 {
 namespace {
 
-using scoring::kNewcomerPicks;
-using scoring::kRingEndsKm;
-using scoring::kWitnessPicks;
-using scoring::Towns;
+constexpr std::size_t kRings = kPanelPicks.size();
+constexpr std::size_t kTriesPerRing = 6;
 
-constexpr std::size_t kRings = kWitnessPicks.size();  // The last is the whole roster.
-using PicksByRing = std::array<std::size_t, kRings>;
-constexpr std::size_t kDrawsPerPick = 8;
-constexpr std::size_t kKeptForNewcomers = 30;  // Of each witness's partners.
-constexpr std::size_t kDecidingPicks = 20;     // A newcomer's nearest.
-constexpr std::size_t kFarPicks = kWitnessPicks[kRings - 2] + kWitnessPicks[kRings - 1];
-
-// The witnesses of one town that have the same address families.
-struct Group {
-  Point centre;
-  Families families = 0;
-  std::vector<std::uint32_t> witnesses;
-  std::uint64_t odds = 0;
-};
-
-// Distinct witnesses for one relay, in the order of their drawing.
-class Hand {
- public:
-  explicit Hand(std::size_t relays) : is_held_(relays) {}
-
-  std::size_t size() const { return picks_.size(); }
-
-  void add(std::uint32_t witness) {
-    if (std::exchange(is_held_[witness], 1) == 0) picks_.push_back(witness);
-  }
-
-  std::vector<std::uint32_t> take() {
-    for (const std::uint32_t witness : picks_) is_held_[witness] = 0;
-    std::vector<std::uint32_t> taken = picks_;
-    picks_.clear();
-    return taken;
-  }
-
- private:
-  std::vector<std::uint32_t> picks_;
-  std::vector<std::uint8_t> is_held_;  // By relay.
-};
-
-struct Ring {
-  std::vector<const Group*> groups;
-  std::vector<std::uint64_t> odds_so_far;
-  std::size_t witnesses = 0;
-
-  void reserve(std::size_t most_groups) {
-    groups.reserve(most_groups);
-    odds_so_far.reserve(most_groups);
-  }
-
-  void add(const Group& group, std::uint64_t odds) {
-    odds_so_far.push_back((groups.empty() ? 0 : odds_so_far.back()) + odds);
-    groups.push_back(&group);
-    witnesses += group.witnesses.size();
-  }
-
-  // Adds witnesses to `picks` until it holds `end`, or the ring has no more to give.
-  void draw(std::uint32_t relay, std::size_t end, Random& random, Hand& picks) const {
-    const auto pick = [&](std::uint32_t witness) {
-      if (witness != relay) picks.add(witness);
-    };
-    const std::size_t wanted = end - picks.size();
-    if (witnesses <= wanted) {
-      for (const Group* group : groups) std::ranges::for_each(group->witnesses, pick);
-      return;
-    }
-    for (std::size_t tries = 0; tries < wanted * kDrawsPerPick && picks.size() < end; ++tries) {
-      const std::uint64_t drawn = random.below(odds_so_far.back());
-      const Group& group = *groups[count_leading(odds_so_far, [drawn](std::uint64_t odds) { return odds <= drawn; })];
-      pick(group.witnesses[random.below(group.witnesses.size())]);
-    }
-  }
-};
-
-using Rings = std::array<Ring, kRings>;
-
-using Picks = std::vector<std::uint32_t>;  // From the nearest ring outward.
-
-// A witness among k within the first ring's radius has odds of k^(-3/4), so that a ring's picks spread over its towns.
-std::vector<Group> group_witnesses(std::span<const Subject> subjects, const Towns& towns) {
-  std::vector<Group> groups;
-  for (std::size_t town = 0; town < towns.centres.size(); ++town) {
-    for (Families families = kIpv4; families <= (kIpv4 | kIpv6); ++families) {
-      Group group{towns.centres[town], families};
-      std::ranges::copy_if(towns.relays[town], std::back_inserter(group.witnesses), [&](std::uint32_t relay) {
-        return subjects[relay].standing.witness && subjects[relay].families == families;
-      });
-      if (!group.witnesses.empty()) groups.push_back(std::move(group));
-    }
-  }
-  const std::int64_t near = chord_squared(Kilometres{kRingEndsKm.front()});
-  for (Group& group : groups) {
-    std::uint64_t crowd = 0;
-    for (const Group& other : groups) {
-      if (chord_squared(group.centre, other.centre) < near) crowd += other.witnesses.size();
-    }
-    group.odds = (std::uint64_t{group.witnesses.size()} << 16) * square_root(square_root(crowd << 32)) / crowd;
-  }
-  return groups;
-}
-
-Ring ring_of_everyone(Families families, const std::vector<Group>& groups) {
-  Ring everyone;
-  for (const Group& group : groups) {
-    if ((group.families & families) != 0) everyone.add(group, group.witnesses.size());
-  }
-  return everyone;
-}
-
-Rings rings_around(const Point& centre, const Ring& everyone) {
-  std::array<std::int64_t, kRingEndsKm.size()> ends{};
-  std::ranges::transform(kRingEndsKm, ends.begin(), [](std::int32_t km) { return chord_squared(Kilometres{km}); });
-  Rings rings;
-  for (Ring& ring : rings) ring.reserve(everyone.groups.size());
-  for (const Group* group : everyone.groups) {
-    const std::int64_t away = chord_squared(centre, group->centre);
-    rings[std::ranges::count_if(ends, [away](std::int64_t end) { return end <= away; })].add(*group, group->odds);
-  }
-  rings.back() = everyone;
+// The ring of each pick, from the nearest outward.
+std::vector<std::size_t> rings_of(const std::array<std::size_t, kRings>& picks) {
+  std::vector<std::size_t> rings;
+  for (std::size_t ring = 0; ring < kRings; ++ring) rings.insert(rings.end(), picks[ring], ring);
   return rings;
 }
 
-// What a thin ring cannot supply is drawn from the next.
-Picks pick_ringed(std::uint32_t relay, const PicksByRing& quotas, const Rings& rings, Random& random, Hand& hand) {
-  std::size_t end = 0;
-  for (std::size_t ring = 0; ring < kRings; ++ring) {
-    end += quotas[ring];
-    rings[ring].draw(relay, end, random, hand);
-  }
-  return hand.take();
-}
-
-std::vector<Picks> pick_for_all(std::span<const Subject> subjects, Random& random) {
-  const Towns towns(subjects);
-  const std::vector<Group> groups = group_witnesses(subjects, towns);
-  std::array<Ring, (kIpv4 | kIpv6) + 1> everyone;  // By the families of the relay that picks.
-  for (std::size_t families = 0; families < everyone.size(); ++families) {
-    everyone[families] = ring_of_everyone(families, groups);
-  }
-  std::vector<Picks> picks(subjects.size());
-  Hand hand(subjects.size());
-  for (std::size_t town = 0; town < towns.centres.size(); ++town) {
-    std::array<std::optional<Rings>, everyone.size()> rings;
-    for (const std::uint32_t relay : towns.relays[town]) {
-      const Families families = subjects[relay].families & (kIpv4 | kIpv6);
-      if (!rings[families]) rings[families] = rings_around(towns.centres[town], everyone[families]);
-      const PicksByRing& quotas = subjects[relay].standing.witness ? kWitnessPicks : kNewcomerPicks;
-      picks[relay] = pick_ringed(relay, quotas, *rings[families], random, hand);
-    }
-  }
-  return picks;
-}
-
-// Turns picks into pairs while both ends have room.
-class Pairing {
+// Towns, each with its odds.
+class Urn {
  public:
-  explicit Pairing(std::size_t relays) : load_(relays) { pairs_.reserve(relays * kMostPartners / 2); }
-
-  // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first. Before
-  // those come the farthest picks, so that no crowd nearby can take all of a witness's partners.
-  void pair_witnesses(std::span<const std::uint32_t> witnesses, const std::vector<Picks>& picks) {
-    constexpr std::size_t kMost = kMostPartners - kKeptForNewcomers;
-    // Sorted out first, since going through all the relays' picks for each rank would miss the cache every time.
-    std::vector<std::vector<Pair>> by_rank(std::reduce(kWitnessPicks.begin(), kWitnessPicks.end()));
-    for (std::vector<Pair>& pairs : by_rank) pairs.reserve(witnesses.size());
-    for (const std::uint32_t relay : witnesses) {
-      for (std::size_t rank = kFarPicks; const std::uint32_t witness : picks[relay]) {
-        by_rank[rank++ % by_rank.size()].push_back({relay, witness});
-      }
-    }
-    for (std::vector<Pair>& pairs : by_rank) {
-      for (const auto [relay, witness] : std::exchange(pairs, {})) add(relay, witness, kMost);
-    }
+  void add(std::uint32_t town, std::uint64_t odds) {
+    sums_.push_back(total() + odds);
+    towns_.push_back(town);
   }
-
-  // A newcomer gets most of its nearest picks or none: in a crowd of newcomers, none is judged by a lucky few.
-  void pair_newcomers(std::span<const std::uint32_t> newcomers, const std::vector<Picks>& picks) {
-    std::vector<std::uint32_t> admitted;
-    for (const std::uint32_t relay : newcomers) {
-      const auto deciding = std::span(picks[relay]).first(std::min(kDecidingPicks, picks[relay].size()));
-      const auto has_room = [&](std::uint32_t witness) { return load_[witness] < kMostPartners; };
-      if (3 * static_cast<std::size_t>(std::ranges::count_if(deciding, has_room)) < 2 * deciding.size()) continue;
-      for (const std::uint32_t witness : deciding) add(relay, witness, kMostPartners);
-      admitted.push_back(relay);
-    }
-    for (const std::uint32_t relay : admitted) {
-      const std::vector<std::uint32_t>& ringed = picks[relay];
-      for (std::size_t rank = kDecidingPicks; rank < ringed.size(); ++rank) add(relay, ringed[rank], kMostPartners);
-    }
+  std::uint64_t total() const { return sums_.empty() ? 0 : sums_.back(); }
+  std::uint32_t draw(Random& random) const {
+    const std::uint64_t drawn = random.below(total());
+    return towns_[count_leading(sums_, [drawn](std::uint64_t sum) { return sum <= drawn; })];
   }
-
-  Schedule schedule() const { return schedule_of(load_.size(), pairs_); }
 
  private:
-  void add(std::uint32_t relay, std::uint32_t witness, std::size_t most) {
-    if (load_[relay] >= most || load_[witness] >= most) return;
-    ++load_[relay];
-    ++load_[witness];
-    pairs_.push_back({relay, witness});
-  }
-
-  std::vector<std::uint16_t> load_;  // By relay. A pair picked from both ends counts twice.
-  std::vector<Pair> pairs_;
+  std::vector<std::uint32_t> towns_;
+  std::vector<std::uint64_t> sums_;
 };
 
-Pairing pair_all(std::span<const Subject> subjects, const Digest& beacon) {
-  Random random(beacon, "schedule");
-  const std::vector<Picks> picks = pick_for_all(subjects, random);
-  std::vector<std::uint32_t> witnesses;
-  std::vector<std::uint32_t> newcomers;
-  for (const std::uint32_t relay : random.permutation(subjects.size())) {
-    (subjects[relay].standing.witness ? witnesses : newcomers).push_back(relay);
+struct Surroundings {
+  std::array<Urn, kRings> rings;
+  Urn jury;  // Empty unless the town is central: a whole jury's pool is near enough to tell.
+};
+
+class Drawing {
+ public:
+  Drawing(std::span<const Subject> subjects, const Digest& beacon)
+      : subjects_(subjects),
+        towns_(subjects),
+        random_(beacon, "schedule 3"),
+        picks_(subjects.size()),
+        picked_(subjects.size()) {
+    survey();
+    result_.panels.resize(subjects.size());
+    std::array<std::vector<std::uint32_t>, 2> order;  // Witnesses, and then newcomers.
+    for (const std::uint32_t relay : random_.permutation(subjects.size())) {
+      order[subjects[relay].standing.witness ? 0 : 1].push_back(relay);
+    }
+    for (const std::vector<std::uint32_t>& relays : order) {
+      for (const std::uint32_t relay : relays) keep_panel(relay);
+      for (const std::uint32_t relay : relays) pick_evenly(relay);
+      fill_panels(relays);
+      most_picked_ = kMostPartners - kMostPicks;
+    }
+    for (const std::vector<std::uint32_t>& relays : order) pick_extras(relays);
+    result_.schedule = schedule_of(subjects.size(), pairs_);
   }
-  Pairing pairing(subjects.size());
-  pairing.pair_witnesses(witnesses, picks);
-  pairing.pair_newcomers(newcomers, picks);
-  return pairing;
-}
+
+  Draw take() { return std::move(result_); }
+
+ private:
+  static constexpr std::size_t kMostPicks = 60;
+
+  // A witness among k within kNextKm has odds of k^(-3/4), so that a ring's picks spread over its towns.
+  void survey() {
+    witnesses_.resize(towns_.size());
+    std::uint64_t all = 0;
+    for (std::uint32_t relay = 0; relay < subjects_.size(); ++relay) {
+      if (!subjects_[relay].standing.witness) continue;
+      witnesses_[towns_.town_of[relay]].push_back(relay);
+      everyone_.push_back(relay);
+      const auto [holder, is_first] = by_tag_.try_emplace(subjects_[relay].standing.tag, relay);
+      if (!is_first || holder->first == 0) holder->second = Draw::kNobody;
+      ++all;
+    }
+    result_.jury_pool = static_cast<std::uint32_t>(all * kJuryPool / kWhole);
+
+    std::array<std::int64_t, kRingEndsKm.size()> ends{};
+    std::ranges::transform(kRingEndsKm, ends.begin(), [](std::int32_t km) { return chord_squared(Kilometres{km}); });
+    std::vector<std::uint64_t> odds(towns_.size());
+    for (std::uint32_t town = 0; town < towns_.size(); ++town) {
+      std::uint64_t crowd = 0;
+      for (std::uint32_t other = 0; other < towns_.size(); ++other) {
+        if (apart(town, other) < ends.front()) crowd += witnesses_[other].size();
+      }
+      if (crowd > 0) odds[town] = (witnesses_[town].size() << 16) * square_root(square_root(crowd << 32)) / crowd;
+    }
+    const std::int64_t jury_reach = chord_squared(Kilometres{kReachKm});
+    around_.resize(towns_.size());
+    for (std::uint32_t town = 0; town < towns_.size(); ++town) {
+      std::vector<std::pair<std::int64_t, std::uint32_t>> nearest;
+      for (std::uint32_t other = 0; other < towns_.size(); ++other) {
+        if (witnesses_[other].empty()) continue;
+        const std::int64_t away = apart(town, other);
+        const std::size_t ring = std::ranges::count_if(ends, [away](std::int64_t end) { return end <= away; });
+        around_[town].rings[ring].add(other, ring == ends.size() ? witnesses_[other].size() : odds[other]);
+        if (away < jury_reach) nearest.emplace_back(away, other);
+      }
+      std::ranges::sort(nearest);
+      Urn jury;
+      for (const auto& [away, other] : nearest) {
+        if (jury.total() < result_.jury_pool) jury.add(other, witnesses_[other].size());
+      }
+      if (jury.total() >= result_.jury_pool) around_[town].jury = std::move(jury);
+    }
+  }
+
+  std::int64_t apart(std::uint32_t a, std::uint32_t b) const {
+    return chord_squared(towns_.centres[a], towns_.centres[b]);
+  }
+  const Surroundings& around(std::uint32_t relay) const { return around_[towns_.town_of[relay]]; }
+  bool is_central(std::uint32_t relay) const { return around(relay).jury.total() > 0; }
+
+  std::uint32_t draw_from(const Urn& urn) {
+    const std::vector<std::uint32_t>& town = witnesses_[urn.draw(random_)];
+    return town[random_.below(town.size())];
+  }
+
+  bool pair(std::uint32_t relay, std::uint32_t witness) {
+    if (witness == relay || picks_[relay] >= kMostPicks || picked_[witness] >= most_picked_) return false;
+    if ((subjects_[relay].families & subjects_[witness].families) == 0) return false;
+    ++picks_[relay];
+    ++picked_[witness];
+    pairs_.push_back({relay, witness});
+    return true;
+  }
+
+  // The beacon redraws a part of a verified relay's panel. A seat that was not verified keeps all of its past, so it
+  // cannot shed that by waiting. Anybody else gets new witnesses, and is judged by the mean of its votes.
+  void keep_panel(std::uint32_t relay) {
+    const Standing& standing = subjects_[relay].standing;
+    const bool verified = standing.verified_since.has_value();
+    const bool frozen = standing.seated && (standing.moved || !verified);
+    for (std::size_t slot = 0; slot < kSlots; ++slot) {
+      const auto holder = by_tag_.find(standing.panel[slot].tag());
+      const bool kept = holder != by_tag_.end() && holder->second != Draw::kNobody &&
+                        (frozen || (verified && random_.below(kRotation) != 0)) && pair(relay, holder->second);
+      result_.panels[relay][slot] = kept ? holder->second : Draw::kNobody;
+    }
+  }
+
+  // A draw that fails is not repeated, so nothing makes any witness likelier than its even share.
+  void pick_evenly(std::uint32_t relay) {
+    for (std::int32_t pick = 0; pick < kStrangers && !everyone_.empty(); ++pick) {
+      const std::uint32_t stranger = everyone_[random_.below(everyone_.size())];
+      if (pair(relay, stranger)) result_.strangers.push_back(pairs_.back());
+    }
+    for (std::int32_t pick = 0; pick < kJurors && is_central(relay); ++pick) {
+      if (pair(relay, draw_from(around(relay).jury))) result_.jurors.push_back(pairs_.back());
+    }
+  }
+
+  // What a thin ring cannot supply comes from the next.
+  std::uint32_t pick(std::uint32_t relay, std::size_t first_ring) {
+    for (const Urn& ring : std::span(around(relay).rings).subspan(first_ring)) {
+      for (std::size_t tries = 0; tries < kTriesPerRing && ring.total() > 0; ++tries) {
+        const std::uint32_t witness = draw_from(ring);
+        if (std::ranges::count(result_.panels[relay], witness) == 0 && pair(relay, witness)) return witness;
+      }
+    }
+    return Draw::kNobody;
+  }
+
+  // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first. A jury
+  // takes the place of the rings that it spans.
+  void fill_panels(std::span<const std::uint32_t> relays) {
+    for (std::size_t slot = 0; const std::size_t ring : rings_of(kPanelPicks)) {
+      const bool is_spanned = ring < kRingEndsKm.size() && kRingEndsKm[ring] > kNearKm;
+      for (const std::uint32_t relay : relays) {
+        std::uint32_t& witness = result_.panels[relay][slot];
+        if (witness == Draw::kNobody && !(is_spanned && is_central(relay))) witness = pick(relay, ring);
+      }
+      ++slot;
+    }
+  }
+
+  // For those in doubt. Among a central town's founders there is little.
+  void pick_extras(std::span<const std::uint32_t> relays) {
+    for (const std::size_t ring : rings_of(kExtraPicks)) {
+      for (const std::uint32_t relay : relays) {
+        const Standing& standing = subjects_[relay].standing;
+        const bool untried = standing.witness && standing.misses == 0;
+        const bool in_doubt = standing.seated ? standing.misses > 0 : !(untried && is_central(relay));
+        if (in_doubt && standing.misses < kMemory) pick(relay, ring);
+      }
+    }
+  }
+
+  std::span<const Subject> subjects_;
+  Towns towns_;
+  Random random_;
+  std::vector<std::vector<std::uint32_t>> witnesses_;  // By town.
+  std::vector<std::uint32_t> everyone_;                // All witnesses.
+  std::unordered_map<std::uint32_t, std::uint32_t> by_tag_;
+  std::vector<Surroundings> around_;                                // By town.
+  std::vector<std::size_t> picks_;                                  // By relay: how many it has picked.
+  std::vector<std::size_t> picked_;                                 // By relay: how often others have picked it.
+  std::size_t most_picked_ = (kMostPartners - kMostPicks) * 3 / 4;  // At first. The rest is for newcomers.
+  std::vector<Pair> pairs_;
+  Draw result_;
+};
 
 }  // namespace
 
-Schedule draw_schedule(const AuditParameters& /*parameters*/, std::span<const Subject> subjects, const Digest& beacon) {
-  return pair_all(subjects, beacon).schedule();
-}
+Draw draw(std::span<const Subject> subjects, const Digest& beacon) { return Drawing(subjects, beacon).take(); }
 
-}  // namespace driftway
+}  // namespace driftway::rule3

@@ -1,34 +1,59 @@
+// What the rule remembers of a relay from one epoch to the next.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
 #include "base/numbers.h"
 
-namespace driftway {
+namespace driftway::rule3 {
 
-// What the audit remembers of a relay from one epoch to the next. The default is a newcomer's.
+// One kept pair: a witness, by its tag, and the least time that either end has reported. Zero is an empty slot.
+struct Slot {
+  static constexpr int kTimeBits = 12;
+  static constexpr std::uint32_t kTags = 1U << (32 - kTimeBits);
+  static constexpr std::uint32_t kUntimed = (1U << kTimeBits) - 1;
+  static constexpr std::int32_t kStep = 5;  // In RoundTrip::kUnit, so times of up to 409 ms fit.
+
+  std::uint32_t bits = 0;
+
+  static Slot of(std::uint32_t tag, std::uint32_t steps) { return {tag << kTimeBits | steps}; }
+  std::uint32_t tag() const { return bits >> kTimeBits; }
+  std::uint32_t steps() const { return bits & kUntimed; }
+  bool operator==(const Slot&) const = default;
+};
+
+inline constexpr std::size_t kSlots = 37;
+
+// The default is a newcomer's.
 struct Standing {
-  bool witness = false;
+  bool witness = false;  // Its reports count.
+  bool seated = false;   // It is a witness that has been verified, so it is judged against its own past.
+  bool moved = false;    // Its times have left that past, which is kept as it was until they return.
   std::optional<Epoch> verified_since;
-  std::uint8_t streak = 0;          // Epochs verified in a row, but for one that ended a refusal.
-  std::uint8_t refusals = 0;        // Epochs not verified. One without evidence changes neither count.
-  std::uint8_t contradictions = 0;  // Those of them in which its witnesses found it too slow.
-  bool moved = false;               // Its address changed, and it has not been verified at the new one.
+  std::uint8_t streak = 0;      // Epochs verified in a row. While it has moved, only those since.
+  std::uint8_t misses = 0;      // Epochs in a row in which it was up and not verified.
+  std::uint8_t absences = 0;    // Epochs in a row in which it was offline.
+  std::uint16_t dispute = 0;    // The dissent that got it refused, which fades. In thousandths, as is the next.
+  std::uint16_t mean_vote = 0;  // Of its last misses.
+  std::uint32_t tag = 0;        // Names it in others' panels, wherever it is in the roster. Zero until it is judged.
+  std::array<Slot, kSlots> panel{};
 
-  bool has_voice() const { return witness && !moved; }
-  bool was_refused_within(int epochs) const { return refusals > 0 && refusals <= epochs; }
+  static Standing of_founder() { return {.witness = true}; }
 
-  // The same history, but no voice until the claim is verified again.
+  // It keeps its past, and so must answer from the new address as it did from the old.
   Standing at_new_address() const {
     Standing kept = *this;
-    kept.moved = true;
+    kept.moved = seated;
+    kept.streak = 0;
     kept.verified_since.reset();
     return kept;
   }
 
-  static Standing of_founder() { return {.witness = true}; }
+  std::int64_t mean_vote_with(std::int64_t vote) const;
+
   bool operator==(const Standing&) const = default;
 };
 
-}  // namespace driftway
+}  // namespace driftway::rule3

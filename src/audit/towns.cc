@@ -1,33 +1,41 @@
 #include "audit/towns.h"
 
+#include <algorithm>
 #include <map>
 
-#include "geo/places.h"
+#include "audit/constants.h"
 
-namespace driftway::scoring {
+namespace driftway::rule3 {
 
-Towns::Towns(std::span<const Subject> subjects) {
-  static const PlaceIndex index(Spacing::k60Km);
-  std::map<Position, std::uint32_t> site_at;
-  std::map<std::uint32_t, std::uint32_t> town_of_place;
-  std::vector<std::uint32_t> town_of_site;
-  const auto town_near = [&](const Point& point) {
-    const auto [town, is_new] = town_of_place.try_emplace(index.nearest(point), centres.size());
-    if (is_new) {
-      centres.push_back(point_at(places(Spacing::k60Km)[town->first].position));
-      relays.emplace_back();
-    }
-    return town->second;
+Towns::Towns(std::span<const Subject> subjects) : town_of(subjects.size()), claimed(subjects.size()) {
+  struct Site {
+    std::int64_t witnesses = 0;
+    std::vector<std::uint32_t> relays;
   };
+  std::map<Position, Site> sites;
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
-    const Position position = subjects[relay].claim.position;
-    const auto [site, is_new] = site_at.try_emplace(position, site_at.size());
-    claimed.push_back(point_at(position));
-    if (is_new) town_of_site.push_back(town_near(claimed.back()));
-    site_of.push_back(site->second);
-    town_of.push_back(town_of_site[site->second]);
-    relays[town_of.back()].push_back(relay);
+    Site& site = sites[subjects[relay].claim.position];
+    site.witnesses += subjects[relay].standing.witness ? 1 : 0;
+    site.relays.push_back(relay);
   }
+  std::vector<const Site*> busiest;
+  busiest.reserve(sites.size());
+  for (const auto& [position, site] : sites) busiest.push_back(&site);
+  std::ranges::stable_sort(busiest, std::greater{}, &Site::witnesses);
+
+  const std::int64_t reach = chord_squared(Kilometres{kTownKm});
+  for (const Site* site : busiest) {
+    const Point point = point_at(subjects[site->relays.front()].claim.position);
+    const auto is_near = [&](const Point& centre) { return chord_squared(centre, point) < reach; };
+    const auto town = static_cast<std::uint32_t>(std::ranges::find_if(centres, is_near) - centres.begin());
+    if (town == size()) centres.push_back(point);
+    for (const std::uint32_t relay : site->relays) {
+      town_of[relay] = town;
+      claimed[relay] = point;
+    }
+  }
+  relays.resize(size());
+  for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) relays[town_of[relay]].push_back(relay);
 }
 
-}  // namespace driftway::scoring
+}  // namespace driftway::rule3

@@ -1,22 +1,23 @@
-// Groups claims by the nearest inhabited place, so that work grows with the map and not with pairs of relays.
+// Groups claims into towns, so that work grows with the map and not with pairs of relays.
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "audit/audit.h"
+#include "audit/rule3.h"
 #include "geo/sphere.h"
 
-namespace driftway::scoring {
+namespace driftway::rule3 {
 
+// The point that most witnesses claim is a town's centre, and takes all claims within kTownKm. So does the next.
 struct Towns {
-  std::vector<Point> centres;                      // By town. Only towns that somebody claims are here.
+  std::vector<Point> centres;                      // By town.
   std::vector<std::vector<std::uint32_t>> relays;  // By town, ascending.
   std::vector<std::uint32_t> town_of;              // By relay.
-  std::vector<std::uint32_t> site_of;              // By relay. Each claimed point is numbered as it first appears.
   std::vector<Point> claimed;                      // By relay.
 
   explicit Towns(std::span<const Subject> subjects);
+  std::uint32_t size() const { return static_cast<std::uint32_t>(centres.size()); }
 };
 
-}  // namespace driftway::scoring
+}  // namespace driftway::rule3

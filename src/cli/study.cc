@@ -7,13 +7,13 @@
 #include <limits>
 #include <memory>
 
-#include "audit/audit.h"
 #include "base/quoted_text.h"
 #include "cli/commands.h"
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
 #include "geo/latency_fit.h"
 #include "geo/zone_map.h"
+#include "past/rule2/audit.h"
 #include "study/files.h"
 #include "study/model_csv.h"
 #include "study/state.h"

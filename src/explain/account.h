@@ -1,11 +1,11 @@
 // Why one relay got its finding, as the rule saw it.
 #pragma once
 
-#include "audit/explanation.h"
 #include "explain/spells.h"
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "log/verdict.h"
+#include "past/rule2/explanation.h"
 
 namespace driftway {
 

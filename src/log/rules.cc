@@ -5,7 +5,6 @@
 namespace driftway {
 
 RuleBook RuleBook::released() {
-  namespace rule1 = scoring::rule1;
   const std::array<Rules, kNewestRules.value> versions{
       Rules{draw_schedule, rule1::judge, rule1::explain, rule1::draw_committee, rule1::suspended_relays,
             ChangeRules{.remember = rule1::remember, .new_listing_clears_arrears = false}, rule1::expire_stated,

@@ -3,8 +3,8 @@
 #include <functional>
 #include <vector>
 
-#include "audit/explanation.h"
 #include "log/table.h"
+#include "past/rule2/explanation.h"
 #include "roster/change.h"
 #include "roster/committee.h"
 #include "roster/upgrade.h"

@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "audit/standing.h"
 #include "base/address.h"
 #include "base/bitmap.h"
 #include "beacon/sharing_key.h"
 #include "geo/claim.h"
+#include "past/rule2/standing.h"
 
 namespace driftway {
 

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "audit/audit.h"
 #include "files/csv_reader.h"
 #include "geo/latency_check.h"
+#include "past/rule2/audit.h"
 
 namespace driftway {
 

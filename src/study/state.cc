@@ -4,6 +4,7 @@
 
 #include "files/whole_file.h"
 #include "past/format1/upgrade.h"
+#include "past/rule2/carry_over.h"
 
 namespace driftway {
 namespace {
@@ -104,7 +105,7 @@ void StudyState::save(const std::filesystem::path& folder) const {
 void StudyState::switch_to_rule3() {
   has_rule3_ = true;
   for (const auto& [id, claim, standing] : std::exchange(entries_, {})) {
-    rule3_entries_.push_back({id, claim, rule3::Standing::carried_over(standing)});
+    rule3_entries_.push_back({id, claim, rule3::carried_over(standing)});
     is_of_older_rule_ = true;
   }
 }

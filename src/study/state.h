@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "audit/audit.h"
+#include "audit/rule3.h"
 #include "files/whole_file.h"
-#include "rule3/rule3.h"
+#include "past/rule2/audit.h"
 #include "study/files.h"
 
 namespace driftway {

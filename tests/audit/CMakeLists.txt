@@ -1,1 +1,1 @@
-driftway_test(audit driftway_audit)
+driftway_test(audit driftway_rule2)

@@ -1,168 +1,112 @@
-// A small made-up network for tests, in integers, so that it is the same on every machine.
+// A small made-up network for version 3 of the rule, in integers, so that it is the same on every machine.
 #pragma once
 
-#include <array>
+#include <functional>
+#include <ranges>
 
-#include "audit/audit.h"
-#include "base/random.h"
-#include "geo/sphere.h"
+#include "audit/rule3.h"
+#include "tests/rule2/network.h"
 
-namespace driftway::test {
+namespace driftway::rule3 {
 
-inline constexpr Claim kFrankfurt{{'D', 'E'}, {501, 87}};
-inline constexpr Claim kReykjavik{{'I', 'S'}, {641, -219}};
-inline constexpr Claim kMadrid{{'E', 'S'}, {404, -37}};
+using test::kCities;
+using test::kFrankfurt;
+using test::kMadrid;
+using test::kReykjavik;
 
-inline constexpr std::array<Claim, 20> kCities = {{
-    kFrankfurt,
-    kReykjavik,
-    kMadrid,
-    {{'N', 'L'}, {524, 49}},
-    {{'D', 'E'}, {525, 134}},
-    {{'F', 'R'}, {489, 23}},
-    {{'G', 'B'}, {515, -1}},
-    {{'C', 'H'}, {474, 85}},
-    {{'A', 'T'}, {482, 164}},
-    {{'S', 'E'}, {593, 181}},
-    {{'F', 'I'}, {602, 249}},
-    {{'P', 'L'}, {522, 210}},
-    {{'R', 'O'}, {444, 261}},
-    {{'L', 'U'}, {496, 61}},
-    {{'U', 'S'}, {407, -740}},
-    {{'U', 'S'}, {390, -775}},
-    {{'U', 'S'}, {341, -1182}},
-    {{'C', 'A'}, {455, -736}},
-    {{'S', 'G'}, {13, 1039}},
-    {{'J', 'P'}, {357, 1397}},
-}};
+using Relays = std::ranges::iota_view<std::uint32_t, std::uint32_t>;
+using Tamper = std::function<void(std::uint32_t from, std::uint32_t to, RoundTrip& time)>;
 
-inline constexpr Claim kHelsinki = kCities[10];
-inline constexpr Claim kJohannesburg{{'Z', 'A'}, {-262, 280}};
+inline bool among(Relays relays, std::uint32_t relay) { return relay >= relays.front() && relay <= relays.back(); }
+
+inline void delay(RoundTrip& time, int ms) {
+  if (time.answered()) time = RoundTrip::of(time.time() + Milliseconds{ms});
+}
 
 struct Network {
-  AuditParameters parameters = AuditParameters::built_in();
+  struct Machine {
+    Position site;  // Where it really is.
+    bool colludes = false;
+    bool pads = true;
+    bool down = false;
+  };
+
+  LatencyModel model = LatencyModel::built_in();
   std::vector<Subject> subjects;
-  std::vector<Position> sites;  // Where each relay really is.
+  std::vector<Machine> machines;
   Epoch epoch{1};
+  Draw drawn;
+  Judgement last;
 
-  // Honest founders, dealt round the cities in turn.
-  explicit Network(std::size_t relays) {
-    for (std::size_t relay = 0; relay < relays; ++relay) {
-      const Claim& city = kCities[relay % kCities.size()];
-      add(city, city.position, Standing::of_founder());
-    }
+  // Honest founders, so many in each city.
+  explicit Network(std::uint32_t each = 50) {
+    for (const Claim& city : kCities) add(each, city, Standing::of_founder());
   }
 
-  std::uint32_t add(const Claim& claim, Position site, const Standing& standing = {}) {
-    subjects.push_back({.claim = claim, .standing = standing});
-    sites.push_back(site);
-    return static_cast<std::uint32_t>(sites.size() - 1);
+  Relays add(std::uint32_t count, const Claim& claim, const Standing& standing = {}) {
+    subjects.resize(subjects.size() + count, {.claim = claim, .standing = standing});
+    machines.resize(subjects.size(), {.site = claim.position});
+    return {size() - count, size()};
   }
 
-  // Adds `count` alike, and returns the first.
-  std::uint32_t add_many(int count, const Claim& claim, Position site, const Standing& standing) {
-    for (int added = 0; added < count; ++added) add(claim, site, standing);
-    return static_cast<std::uint32_t>(sites.size() - count);
+  // They collude, and are at `host`.
+  Relays hide(Relays relays, const Claim& host) {
+    for (const std::uint32_t relay : relays) machines[relay] = {.site = host.position, .colludes = true};
+    return relays;
   }
 
-  bool lies(std::uint32_t relay) const { return sites[relay] != subjects[relay].claim.position; }
+  std::uint32_t size() const { return static_cast<std::uint32_t>(subjects.size()); }
+  Relays all() const { return {0U, size()}; }
 
-  // Liars forge times with each other, and toward the rest add the delay that suits their claim.
-  void imitate(std::uint32_t from, std::uint32_t to, RoundTrip& time) const {
-    if (!lies(from) && !lies(to)) return;
-    const Kilometres away = distance(subjects[from].claim.position, subjects[to].claim.position);
-    const RoundTrip suitable = RoundTrip::of(parameters.model.at(away).typical);
-    time.units = lies(from) && lies(to) ? suitable.units : std::max(time.units, suitable.units);
+  // The first relays that claim a city.
+  Relays in(const Claim& city) const {
+    const auto first = std::ranges::find(subjects, city, &Subject::claim);
+    const auto end = std::find_if(first, subjects.end(), [&](const Subject& each) { return each.claim != city; });
+    return {static_cast<std::uint32_t>(first - subjects.begin()), static_cast<std::uint32_t>(end - subjects.begin())};
   }
 
-  Digest beacon() const { return hash_of("test beacon", epoch); }
-  Schedule schedule() const { return draw_schedule(parameters, subjects, beacon()); }
+  // A pair keeps its route, which is between the model's fastest and its typical one. Colluders forge their times with
+  // each other, and toward the rest add the delay that suits their claims.
+  RoundTrip time(std::uint32_t from, std::uint32_t to) const {
+    if (machines[from].down) return {};
+    if (machines[to].down) return {RoundTrip::kNoAnswer};
+    const std::int64_t luck = (std::min(from, to) * 7919U + std::max(from, to) * 104729U) % 101;
+    const auto between = [&](Position a, Position b) {
+      const LatencyModel::Knot knot = model.at(distance(a, b));
+      return knot.fastest + (knot.typical - knot.fastest) * luck / 100;
+    };
+    const Microseconds real = between(machines[from].site, machines[to].site);
+    const Microseconds suitable = between(subjects[from].claim.position, subjects[to].claim.position);
+    if (machines[from].colludes && machines[to].colludes) return RoundTrip::of(suitable);
+    return RoundTrip::of(machines[from].pads && machines[to].pads ? std::max(real, suitable) : real);
+  }
 
-  // Each round trip falls evenly around the model's typical one, and never below its fastest.
-  Measurements measure(const Schedule& pairs) const {
-    Random random(beacon(), "routes");
+  Measurements measure(const Tamper& tamper = {}) const {
     Measurements measurements;
-    for (std::uint32_t relay = 0; relay < sites.size(); ++relay) {
-      for (const RelayIndex partner : pairs.partners_of({relay})) {
-        const LatencyModel::Knot knot = parameters.model.at(distance(sites[relay], sites[partner.value]));
-        const Microseconds spread = 2 * (knot.typical - knot.fastest);
-        measurements.push_back(RoundTrip::of(knot.fastest + Microseconds{random.below(spread.count() + 1)}));
+    for (const std::uint32_t relay : all()) {
+      for (const RelayIndex partner : drawn.schedule.partners_of({relay})) {
+        measurements.push_back(time(relay, partner.value));
+        if (tamper) tamper(relay, partner.value, measurements.back());
       }
     }
     return measurements;
   }
 
-  // Runs an epoch. `tamper(from, to, round_trip)` may change each report.
-  template <typename Tamper>
-  Judgement run(Tamper tamper) {
-    const Schedule pairs = schedule();
-    Measurements measurements = measure(pairs);
-    for (std::uint32_t relay = 0; relay < sites.size(); ++relay) {
-      for (std::uint32_t entry = pairs.first[relay]; entry < pairs.first[relay + 1]; ++entry) {
-        tamper(relay, pairs.partners[entry].value, measurements[entry]);
-      }
+  void run(int epochs = 1, const Tamper& tamper = {}) {
+    for (; epochs > 0; --epochs, epoch = epoch + 1) {
+      drawn = draw(subjects, hash_of("test beacon", epoch));
+      last = judge(model, subjects, drawn, measure(tamper), epoch);
+      for (const std::uint32_t relay : all()) subjects[relay].standing = last.standings[relay];
     }
-    Judgement judgement = judge(parameters, subjects, pairs, measurements, epoch);
-    for (std::size_t relay = 0; relay < sites.size(); ++relay) subjects[relay].standing = judgement.standings[relay];
-    epoch = epoch + 1;
-    return judgement;
   }
 
-  Judgement run() {
-    return run([](std::uint32_t, std::uint32_t, RoundTrip&) {});
+  std::ptrdiff_t count(Relays relays, Status status) const {
+    return std::ranges::count_if(relays, [&](std::uint32_t relay) { return last.findings.at(relay).status == status; });
   }
-
-  Judgement run_with_imitation() {
-    return run([this](std::uint32_t from, std::uint32_t to, RoundTrip& time) { imitate(from, to, time); });
-  }
-
-  // The model's median for where the two are, or between liars for where they claim to be. Toward the rest, liars add
-  // the delay that suits their claim.
-  RoundTrip median(std::uint32_t from, std::uint32_t to) const {
-    RoundTrip time = RoundTrip::of(parameters.model.at(distance(sites[from], sites[to])).typical);
-    imitate(from, to, time);
-    return time;
-  }
-
-  // An epoch of those times, but for what `tamper` changes.
-  Judgement run_at_medians(auto tamper) {
-    return run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      time = median(from, to);
-      tamper(from, to, time);
-    });
-  }
-
-  Judgement run_at_medians() {
-    return run_at_medians([](std::uint32_t, std::uint32_t, RoundTrip&) {});
-  }
-
-  // Founders, `each` in every city but `town`, which has `there`.
-  static Network with(const Claim& town, int there, int each = 50) {
-    Network network(0);
-    for (const Claim& city : kCities)
-      network.add_many(city == town ? 0 : each, city, city.position, Standing::of_founder());
-    network.add_many(there, town, town.position, Standing::of_founder());
-    return network;
-  }
-
-  int liars_verified(const Judgement& judgement) const {
-    int count = 0;
-    for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
-      const bool is_far = distance(sites[relay], subjects[relay].claim.position).value > 1000;
-      count += is_far && judgement.findings[relay].status == Status::kVerified ? 1 : 0;
-    }
-    return count;
-  }
-
-  // How many relays with this claim, among the liars or among the rest, are verified.
-  int verified(const Judgement& judgement, const Claim& claim, bool lying) const {
-    int count = 0;
-    for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
-      const bool is_verified = judgement.findings[relay].status == Status::kVerified;
-      count += is_verified && subjects[relay].claim == claim && lies(relay) == lying ? 1 : 0;
-    }
-    return count;
+  std::ptrdiff_t verified(Relays relays) const { return count(relays, Status::kVerified); }
+  std::ptrdiff_t proven(Relays relays) const {
+    return std::ranges::count_if(relays, [&](std::uint32_t relay) { return last.proven.at(relay); });
   }
 };
 
-}  // namespace driftway::test
+}  // namespace driftway::rule3

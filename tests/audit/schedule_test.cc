@@ -1,99 +1,113 @@
 #include <gtest/gtest.h>
 
-#include <set>
-
-#include "audit/pairs.h"
-#include "geo/integer_math.h"
+#include "base/codec.h"
 #include "tests/audit/network.h"
 
-namespace driftway::test {
+namespace driftway::rule3 {
 namespace {
 
-void expect_well_formed(const Network& network, const Schedule& schedule) {
-  ASSERT_EQ(schedule.first.size(), network.subjects.size() + 1);
-  for (std::uint32_t relay = 0; relay < network.subjects.size(); ++relay) {
-    const auto partners = schedule.partners_of({relay});
-    ASSERT_LE(partners.size(), kMostPartners);
-    ASSERT_EQ(std::ranges::adjacent_find(partners, std::greater_equal{}), partners.end());
-    for (const RelayIndex partner : partners) {
-      ASSERT_NE(partner.value, relay);
-      ASSERT_TRUE(entry_of(schedule, partner, {relay}));
-      ASSERT_NE(network.subjects[relay].families & network.subjects[partner.value].families, 0);
-    }
+std::ptrdiff_t kept(const Draw::Panel& before, const Draw::Panel& after) {
+  return std::ranges::count_if(before, [&](std::uint32_t witness) {
+    return witness != Draw::kNobody && std::ranges::count(after, witness) > 0;
+  });
+}
+
+std::ptrdiff_t filled(const Draw::Panel& panel) { return kept(panel, panel); }
+
+TEST(Schedule3, FollowsTheBeacon) {
+  const Network network;
+  const auto partners = [&](int beacon) { return draw(network.subjects, hash_of("beacon", beacon)).schedule.partners; };
+  EXPECT_EQ(partners(1), partners(1));
+  EXPECT_NE(partners(1), partners(2));
+}
+
+TEST(Schedule3, GivesNobodyTooManyPartnersInAFlood) {
+  Network network(5);
+  network.add(2000, kReykjavik);
+  network.add(500, kMadrid, Standing::of_founder());
+  const Schedule schedule = draw(network.subjects, {}).schedule;
+  for (const std::uint32_t relay : network.all()) EXPECT_LE(schedule.partners_of({relay}).size(), kMostPartners);
+}
+
+// Its seats then keep their middle rings, and draw jurors as well.
+TEST(Schedule3, GivesNobodyTooManyPartnersWhenATownBecomesCentral) {
+  Network network;
+  network.run();
+  for (const std::uint32_t relay : network.in(kCities[5])) {
+    network.subjects[relay].standing.verified_since.reset();
+    network.subjects[relay].standing.misses = 1;
+  }
+  network.add(1000, kFrankfurt, Standing::of_founder());
+  network.add(2000, kCities[5]);
+  const Schedule schedule = draw(network.subjects, {}).schedule;
+  for (const std::uint32_t relay : network.all()) ASSERT_LE(schedule.partners_of({relay}).size(), kMostPartners);
+}
+
+TEST(Schedule3, PairsOnlyRelaysWithAFamilyInCommon) {
+  Network network;
+  for (const std::uint32_t relay : network.all()) network.subjects[relay].families = relay % 2 == 0 ? kIpv4 : kIpv6;
+  const Schedule schedule = draw(network.subjects, {}).schedule;
+  for (const std::uint32_t relay : network.all()) {
+    EXPECT_GE(schedule.partners_of({relay}).size(), 20U);
+    for (const RelayIndex partner : schedule.partners_of({relay})) ASSERT_EQ(relay % 2, partner.value % 2);
   }
 }
 
-TEST(Schedule, IsSymmetricSortedAndBoundedAtEverySize) {
-  for (const std::size_t relays : {0, 1, 2, 3, 25, 200, 3000}) {
-    const Network network(relays);
-    expect_well_formed(network, network.schedule());
+TEST(Schedule3, CopesWithNoRelaysAndNoWitnesses) {
+  EXPECT_TRUE(draw({}, {}).schedule.partners.empty());
+  Network network(0);
+  network.add(10, kMadrid);
+  network.run();
+  EXPECT_FALSE(network.last.complete);
+}
+
+TEST(Schedule3, RedrawsAPartOfAVerifiedRelaysPanel) {
+  Network network;
+  network.run();
+  const Draw before = network.drawn;
+  network.run();
+  std::ptrdiff_t same = 0;
+  std::ptrdiff_t all = 0;
+  for (const std::uint32_t relay : network.all()) {
+    same += kept(before.panels[relay], network.drawn.panels[relay]);
+    all += filled(before.panels[relay]);
   }
+  EXPECT_GT(100 * same, 80 * all);
+  EXPECT_LT(100 * same, 95 * all);
 }
 
-TEST(Schedule, FollowsTheBeacon) {
-  Network network(500);
-  const Schedule first = network.schedule();
-  EXPECT_EQ(network.schedule().partners, first.partners);
-  network.epoch = network.epoch + 1;
-  EXPECT_NE(network.schedule().partners, first.partners);
+TEST(Schedule3, ASeatCannotShedItsPastByWaitingOffline) {
+  Network network;
+  network.run(2);
+  const std::uint32_t relay = network.in(kMadrid).front();
+  network.machines[relay].down = true;
+  network.run();
+  const auto panel = network.subjects[relay].standing.panel;
+  network.run(12);
+  EXPECT_EQ(network.subjects[relay].standing.panel, panel);
 }
 
-TEST(Schedule, PairsOnlyWithinAFamilyAndStillServesARareOne) {
-  Network network(1000);
-  for (std::size_t relay = 0; relay < 1000; relay += 23) network.subjects[relay].families = kIpv4 | kIpv6;
-  network.subjects[1].families = kIpv6;
-  network.subjects[2].families = 0;
-  const Schedule schedule = network.schedule();
-  expect_well_formed(network, schedule);
-  EXPECT_GE(schedule.partners_of({1}).size(), 15);
+TEST(Schedule3, PanelsSurviveAChangeInTheRostersOrder) {
+  Network network;
+  network.run();
+  Draw::Panel before = network.drawn.panels.front();
+  for (std::uint32_t& witness : before) witness = witness == Draw::kNobody ? witness : network.size() - 1 - witness;
+  std::ranges::reverse(network.subjects);
+  EXPECT_GT(3 * kept(before, draw(network.subjects, {}).panels.back()), 2 * filled(before));
 }
 
-TEST(Schedule, AFloodOfNewcomersCannotOverloadAPlacesWitnesses) {
-  Network network(400);
-  for (int count = 0; count < 1000; ++count) network.add(kReykjavik, kFrankfurt.position);
-  const Schedule schedule = network.schedule();
-  expect_well_formed(network, schedule);
-  const auto neighbours = [&](std::uint32_t relay) {
-    return std::ranges::count_if(schedule.partners_of({relay}), [&](RelayIndex partner) {
-      return partner.value < 400 && network.subjects[partner.value].claim == kReykjavik;
-    });
-  };
-  EXPECT_GE(neighbours(1), 17);
-  for (std::uint32_t relay = 400; relay < 1400; ++relay) {
-    EXPECT_TRUE(schedule.partners_of({relay}).empty() || neighbours(relay) >= 13) << relay;
-  }
+TEST(Schedule3, ATagThatTwoRelaysHoldIsGivenToOne) {
+  Network network(10);
+  network.run();
+  network.add(1, kMadrid, network.subjects.front().standing);
+  network.run();
+  EXPECT_NE(network.subjects.front().standing.tag, network.subjects.back().standing.tag);
 }
 
-TEST(Pairs, OrderAndRepeatsMakeNoDifference) {
-  const Schedule schedule = schedule_of(4, std::array<Pair, 5>{{{2, 0}, {1, 1}, {0, 2}, {0, 1}, {2, 0}}});
-  EXPECT_EQ(schedule.first, (std::vector<std::uint32_t>{0, 2, 3, 4, 4}));
-  EXPECT_EQ(schedule.partners, (std::vector<RelayIndex>{{1}, {2}, {0}, {0}}));
-  EXPECT_EQ(entry_of(schedule, {2}, {0}), 3);
-  EXPECT_FALSE(entry_of(schedule, {1}, {2}));
-  EXPECT_EQ(incoming(schedule, {{1}, {2}, {10}, {20}}), (Measurements{{10}, {20}, {1}, {2}}));
-}
-
-TEST(Pairs, ExactlyTheGivenPairsHaveEntries) {
-  Random random({}, "pairs");
-  for (std::uint32_t relays = 1; relays < 40; ++relays) {
-    std::vector<Pair> pairs(random.below(square(relays)));
-    std::set<std::pair<std::uint32_t, std::uint32_t>> expected;
-    for (auto& [a, b] : pairs) {
-      a = random.below(relays);
-      b = random.below(relays);
-      if (a != b) expected.insert({{a, b}, {b, a}});
-    }
-    const Schedule schedule = schedule_of(relays, pairs);
-    std::uint32_t entries = 0;
-    for (std::uint32_t from = 0; from < relays; ++from) {
-      for (std::uint32_t to = 0; to < relays; ++to) {
-        const auto entry = expected.contains({from, to}) ? std::optional(entries++) : std::nullopt;
-        ASSERT_EQ(entry_of(schedule, {from}, {to}), entry);
-      }
-    }
-    EXPECT_EQ(schedule.partners.size(), entries);
-  }
+TEST(Schedule3, AStandingIsSmall) {
+  const Standing standing{.verified_since = Epoch{1}};
+  EXPECT_LE(encode(standing).size(), 170U);
 }
 
 }  // namespace
-}  // namespace driftway::test
+}  // namespace driftway::rule3

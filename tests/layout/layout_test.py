@@ -13,6 +13,7 @@ BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 # All that today's code knows of old rules and formats. Shorten this if you can, and think twice before adding to it.
 DOORS_TO_THE_PAST = {
     "past/rule1": {"log/rules"},
+    "past/rule2": {"cli/study", "explain/account", "log/rules", "roster/entry", "study/files", "study/state"},
     "past/format1": {
         *("cli/recompute", "cli/relaunch", "config/node_files", "node/inherit", "study/state"),  # Old files.
         *("store/block_columns", "store/entries"),

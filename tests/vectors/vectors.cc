@@ -7,11 +7,11 @@
 
 #include <future>
 
-#include "audit/audit.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "geo/places.h"
 #include "past/rule1/rule1.h"
+#include "past/rule2/audit.h"
 
 namespace driftway {
 namespace {
@@ -148,7 +148,7 @@ std::string all_vectors(decltype(&judge) rule) {
 
 int main(int argc, char** argv) {
   std::vector<std::future<std::string>> threads(argc > 1 ? std::stoul(argv[1]) : 1);
-  const auto rule = argc > 2 && std::stoul(argv[2]) == 1 ? driftway::scoring::rule1::judge : driftway::judge;
+  const auto rule = argc > 2 && std::stoul(argv[2]) == 1 ? driftway::rule1::judge : driftway::judge;
   for (std::size_t number = 0; auto& thread : threads) {
     thread = std::async(std::launch::async, [rule, loop_threads = ++number] {
       driftway::loop_threads = loop_threads;

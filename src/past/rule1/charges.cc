@@ -6,7 +6,7 @@
 
 #include "base/parallel.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 // An exposed cohort's pair with a witness of another cohort in its region.
@@ -174,4 +174,4 @@ Charges bring_charges(const LatencyModel& model, const Evidence& evidence, const
   return charges;
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -5,7 +5,7 @@
 
 #include "past/rule1/dissent.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 struct Charge {
   std::int64_t dissent = 0;
@@ -30,4 +30,4 @@ struct Charges {
 // Leaves in `dissent` only the dissenters who counted.
 Charges bring_charges(const LatencyModel& model, const Evidence& evidence, const Cohorts& cohorts, Dissent& dissent);
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

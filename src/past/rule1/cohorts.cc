@@ -7,7 +7,7 @@
 
 #include "base/parallel.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 constexpr int kMostPasses = 10;  // It settles in four or five. The bound is against reports made to keep it moving.
@@ -156,4 +156,4 @@ Cohorts::Cohorts(const Evidence& evidence) {
   form_sides(evidence, *this);
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -8,7 +8,7 @@
 
 #include "past/rule1/evidence.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 struct Cohort {
   enum class Kind : std::uint8_t {
@@ -49,4 +49,4 @@ struct Cohorts {
   Cohort::Kind kind_of(std::uint32_t relay) const { return all[cohort_of[relay]].kind; }
 };
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -5,8 +5,11 @@
 #include <cstdint>
 
 #include "base/numbers.h"
+#include "past/rule2/constants.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
+
+using namespace rule2;  // All that version 2 left as it was.
 
 // Shares and charges are in thousandths.
 inline constexpr std::int64_t kWhole = 1000;
@@ -71,4 +74,4 @@ inline constexpr std::int64_t kGrowth = 16;      // A town gains one witness an 
 inline constexpr int kSteadyEpochs = 8;          // Verified for so long, a relay may have one congested hour,
 inline constexpr std::int64_t kMostCarried = 8;  // unless more of the roster need that than congestion explains.
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -1,10 +1,10 @@
 #include "past/rule1/cut_off.h"
 
-#include "audit/quantile.h"
 #include "base/parallel.h"
 #include "past/rule1/constants.h"
+#include "past/rule2/quantile.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 constexpr int kPasses = 3;  // The first settles nearly all, unless the sides are almost even.
@@ -60,4 +60,4 @@ std::vector<bool> find_cut_off(std::span<const Subject> subjects, const Towns& t
   return cut_off;
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

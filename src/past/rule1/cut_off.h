@@ -1,12 +1,13 @@
 // Who was cut off from the rest of the network. Such a relay says nothing about its town by being slow with it.
 #pragma once
 
-#include "audit/towns.h"
+#include "past/rule1/constants.h"
+#include "past/rule2/towns.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 // By relay. `heard` is `told`, turned around.
 std::vector<bool> find_cut_off(std::span<const Subject> subjects, const Towns& towns, const Schedule& schedule,
                                const Measurements& told, const Measurements& heard);
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <set>
 
-#include "audit/quantile.h"
+#include "past/rule2/quantile.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 // From the lower quartile, over witnesses, of the share of their town that is outside its largest side.
@@ -181,4 +181,4 @@ bool Dissent::outvotes(const Cohort& cohort, const std::vector<bool>& by) const 
              });
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

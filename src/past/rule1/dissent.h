@@ -8,7 +8,7 @@
 
 #include "past/rule1/cohorts.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 // The arguments must outlive it.
 class Dissent {
@@ -44,4 +44,4 @@ class Dissent {
   std::vector<std::vector<std::uint32_t>> neighbours_;  // Likewise: the same from other towns within kNextTown.
 };
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

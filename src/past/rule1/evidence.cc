@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "audit/pairs.h"
-#include "audit/quantile.h"
 #include "base/parallel.h"
 #include "geo/zone_map.h"
 #include "past/rule1/cut_off.h"
+#include "past/rule2/pairs.h"
+#include "past/rule2/quantile.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 constexpr Milliseconds kRounding{1};  // What claims on a grid of 0.1 degree can take off light's time.
@@ -49,7 +49,7 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
     const LatencyModel::Knot knot = model.at(km);
     curves_.push_back({ticks_of(fibre_time(km) - kRounding), ticks_of(knot.fastest), ticks_of(knot.typical)});
   }
-  const Measurements heard = incoming(schedule, measurements);
+  const Measurements heard = rule2::incoming(schedule, measurements);
   const std::vector<bool> cut_off = find_cut_off(subjects, towns, schedule, measurements, heard);
   for (RelayIndex index; const Subject& subject : subjects) {
     Relay relay{
@@ -128,4 +128,4 @@ void Evidence::find_scaling() {
   scaling = std::clamp(kWhole * *decile / kUsualDecile, kWhole - kMostScaling, kWhole + kMostScaling);
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -7,12 +7,12 @@
 #include <span>
 #include <vector>
 
-#include "audit/audit.h"
-#include "audit/rivals.h"
-#include "audit/towns.h"
 #include "past/rule1/constants.h"
+#include "past/rule2/audit.h"
+#include "past/rule2/rivals.h"
+#include "past/rule2/towns.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 // A relay's pair with one witness.
 struct Timing {
@@ -97,4 +97,4 @@ class Evidence {
   std::int64_t lenient_factor_ = 0;
 };
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -1,11 +1,11 @@
 #include <algorithm>
 #include <memory>
 
-#include "audit/by_town.h"
 #include "past/rule1/judge.h"
 #include "past/rule1/rule1.h"
+#include "past/rule2/by_town.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 std::uint8_t percent_of(std::int64_t share) { return static_cast<std::uint8_t>(100 * share / kWhole); }
@@ -90,4 +90,4 @@ Explainer explain(const AuditParameters& parameters, std::span<const Subject> su
              RelayIndex relay) { return record->explain(relay); };
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -5,7 +5,7 @@
 #include "geo/zone_map.h"
 #include "past/rule1/veto.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 std::vector<bool> find_believed(const Evidence& evidence, const Cohorts& cohorts, const Charges& charges) {
@@ -186,4 +186,4 @@ Families Hearing::vouched_families(std::uint32_t relay) const {
   return stands ? own : first;
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -4,7 +4,7 @@
 #include "past/rule1/charges.h"
 #include "past/rule1/locate.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 // The vote on one relay. Bad routes to far places can drown the voice of a few neighbours, so that also counts alone.
 struct Vote {
@@ -55,4 +55,4 @@ class Hearing {
   std::uint16_t margin_of(std::uint32_t relay) const;
 };
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

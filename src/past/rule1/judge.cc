@@ -4,11 +4,11 @@
 #include <algorithm>
 #include <limits>
 
-#include "audit/by_town.h"
 #include "base/parallel.h"
 #include "past/rule1/rule1.h"
+#include "past/rule2/by_town.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 // Each relay counts alike, however many partners it has. Otherwise whoever holds the busiest witnesses could veto an
@@ -124,4 +124,4 @@ Judgement judge(const AuditParameters& parameters, std::span<const Subject> subj
   return sorted.in_roster_order(judgement_of(parameters, hearing, epoch));
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -3,10 +3,10 @@
 
 #include "past/rule1/hearing.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 bool has_enough(const AuditParameters& parameters, const Schedule& schedule, const Measurements& measurements);
 
 Judgement judgement_of(const AuditParameters& parameters, const Hearing& hearing, Epoch epoch);
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

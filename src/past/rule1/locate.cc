@@ -4,11 +4,11 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <map>
 
-#include "audit/locate_position.h"
-#include "audit/locate_region.h"
 #include "base/parallel.h"
+#include "past/rule2/locate_position.h"
+#include "past/rule2/locate_region.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 constexpr int kNeighbourhoodTenths = 5;  // Witnesses in one square of this size are taken to share their routes.
@@ -93,4 +93,4 @@ std::vector<Location> locate(const LatencyModel& model, const Evidence& evidence
   return locations;
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

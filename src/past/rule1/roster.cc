@@ -1,6 +1,6 @@
 #include "past/rule1/rule1.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
   const std::size_t drawn = std::min<std::size_t>(seats, roster.size());
@@ -40,4 +40,4 @@ std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, cons
   return backed ? std::optional(signals.proposed) : std::nullopt;
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

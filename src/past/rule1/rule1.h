@@ -1,14 +1,14 @@
-// Version 1 of the rules, where today's differ from it. Released epochs must recompute, so nothing here may change a
-// result, not even a wrong one. It shares the schedule, the map, the rivals and the estimates with today's rules:
-// before one of those changes, copy it here. tests/vectors/version1.txt and tests/released pin the whole.
+// Version 1 of the rules, where version 2 differs from it. Released epochs must recompute, so nothing here may change a
+// result, not even a wrong one. It shares the schedule, the map, the rivals and the estimates with version 2.
+// tests/vectors/version1.txt and tests/released pin the whole.
 #pragma once
 
-#include "audit/explanation.h"
+#include "past/rule2/explanation.h"
 #include "roster/committee.h"
 #include "roster/former.h"
 #include "roster/upgrade.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
                 const Measurements& measurements, Epoch epoch);
@@ -26,4 +26,4 @@ inline void expire_stated(Roster& /*roster*/, const Roster& /*before*/, Epoch /*
 
 std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, const Signals& signals);
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -2,7 +2,7 @@
 
 #include "base/parallel.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 namespace {
 
 // By relay: its mean lag toward believed witnesses who are not near, less its own line.
@@ -57,4 +57,4 @@ std::vector<bool> find_vetoed(const Evidence& evidence, const Cohorts& cohorts, 
   return vetoed;
 }
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

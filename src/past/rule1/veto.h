@@ -6,9 +6,9 @@
 
 #include "past/rule1/cohorts.h"
 
-namespace driftway::scoring::rule1 {
+namespace driftway::rule1 {
 
 // By relay: those that show both signs, if many of their side do.
 std::vector<bool> find_vetoed(const Evidence& evidence, const Cohorts& cohorts, const std::vector<bool>& believed);
 
-}  // namespace driftway::scoring::rule1
+}  // namespace driftway::rule1

@@ -1,0 +1,162 @@
+#include "audit/changes.h"
+
+#include "audit/quantile.h"
+#include "base/parallel.h"
+
+namespace driftway::rule3 {
+namespace {
+
+// Well over the median of what is added to one kept pair of each relay.
+Ticks noise_of(const Evidence& evidence) {
+  const auto shows_it = [](const Timing& timing) { return timing.has_past() && timing.said != kSilence; };
+  std::vector<Ticks> added;
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    const auto timings = evidence.timings_of(relay);
+    const auto kept = std::ranges::find_if(timings, shows_it);
+    if (kept != timings.end()) added.push_back(kept->said - kept->best);
+  }
+  return std::clamp(2 * scoring::quantile(added, 2).value_or(0), 0, kSlowestLine);
+}
+
+struct Census {
+  std::int64_t all = 0;
+  std::int64_t slow_abroad = 0;
+  std::int64_t same_abroad = 0;
+  std::int64_t offline = 0;
+
+  void add(const Census& other) {
+    all += other.all;
+    slow_abroad += other.slow_abroad;
+    same_abroad += other.same_abroad;
+    offline += other.offline;
+  }
+
+  // Beyond the whole network's rate by one and three standard deviations.
+  bool lacks_many(const Census& network) const {
+    const Share usual = share_of(network.offline * all, network.all);
+    return kWhole * (offline - 1) > usual + 3 * static_cast<Share>(square_root(kWhole * usual));
+  }
+};
+
+}  // namespace
+
+// Each round hardly hears those whom the last suspects, so a relay is not blamed for its partners' moves.
+Changes::Changes(const Evidence& evidence)
+    : kinds(evidence.size()), in_fault(evidence.size()), evidence_(evidence), noise_(noise_of(evidence)) {
+  const auto weigh = [&] {
+    auto shifts = map_indices(evidence.size(), [&](std::uint32_t relay) { return shift_of(relay); });
+    for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+      if (evidence.standing(relay).seated) kinds[relay] = shifts[relay].moved ? Kind::kMoved : Kind::kSteady;
+    }
+    return shifts;
+  };
+  weigh();
+  find_faults(weigh());
+  if (std::ranges::count(in_fault, true) > 0) weigh();
+  delays_ =
+      map_indices(evidence.size(), [&](std::uint32_t relay) { return in_fault[relay] ? delay_abroad(relay) : 0; });
+}
+
+// It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
+// rival. It is back only at half of that.
+Changes::Shift Changes::shift_of(std::uint32_t relay) const {
+  const Standing& standing = evidence_.standing(relay);
+  if (!standing.seated) return borders_of(relay);
+  Mean outside;
+  Mean abroad;
+  std::array<std::int32_t, scoring::kDirections> told{};
+  std::array<std::int32_t, scoring::kDirections> told_and_slower{};
+  for (const Timing& timing : evidence_.timings_of(relay)) {
+    if (!timing.heard || !timing.has_past() || timing.km < kNextKm || is_set_aside(relay, timing)) continue;
+    if (!evidence_.standing(timing.partner).seated) continue;
+    const std::int32_t voice = kinds[timing.partner] == Kind::kMoved ? kVoice / kFew : kVoice;
+    const bool slower = is_slower(timing.said, timing);
+    outside.add(slower ? kWhole : 0, voice);
+    if (timing.abroad) abroad.add(slower ? kWhole : 0, voice);
+    if (timing.km >= kRegionKm) continue;
+    const std::int16_t* floors = evidence_.rivals.from(timing.offset, scoring::kFalseCircle).floors;
+    const auto past = static_cast<Ticks>(share_of(timing.best - evidence_.relays[timing.partner].sure_line, kSlack));
+    for (std::size_t way = 0; way < told.size(); ++way) {
+      told[way] += past < floors[way] ? voice : 0;
+      told_and_slower[way] += past < floors[way] && slower ? voice : 0;
+    }
+  }
+  Share shifted = outside.share();
+  for (std::size_t way = 0; way < told.size(); ++way) {
+    shifted = std::max(shifted, Mean{kWhole * told_and_slower[way], told[way]}.share() / 2);
+  }
+  Shift shift = abroad.voices == 0
+                    ? borders_of(relay)
+                    : Shift{.slow_abroad = 2 * abroad.sum > kWhole * abroad.voices,
+                            .same_abroad = abroad.voices >= 2 * kVoice && 2 * abroad.sum < kShifted * abroad.voices};
+  shift.moved = shifted > (standing.moved ? kShifted / 2 : kShifted);
+  return shift;
+}
+
+// By how much all but a few of its pairs abroad are slower than the fastest curve and its line. Those few may be with
+// liars who are in its own country.
+Ticks Changes::delay_abroad(std::uint32_t relay) const {
+  std::vector<Ticks> delays;
+  for (const Timing& timing : evidence_.timings_of(relay)) {
+    if (timing.heard && timing.abroad) delays.push_back(timing.slower() - evidence_.fastest(timing.km));
+  }
+  return scoring::quantile(std::move(delays), kFew).value_or(0) - evidence_.relays[relay].line;
+}
+
+// With no past, a relay is slow abroad if even its best pair there is, though some of those are short.
+Changes::Shift Changes::borders_of(std::uint32_t relay) const {
+  const auto is_short = [](const Timing& timing) { return timing.heard && timing.abroad && timing.km < kReachKm; };
+  if (std::ranges::none_of(evidence_.timings_of(relay), is_short)) return {};
+  const Ticks delay = delay_abroad(relay);
+  return {.slow_abroad = delay > kSlowestLine - kShift, .same_abroad = delay < 2 * kShift};
+}
+
+// A fault is a delay abroad that a country's whole region shows at once, with nobody missing. A few witnesses who do
+// not show it are enough to refute it, however many feign it.
+void Changes::find_faults(std::span<const Shift> shifts) {
+  const Towns& towns = evidence_.towns;
+  std::vector<Census> by_town(towns.size());
+  Census network;
+  for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
+    const Standing& standing = evidence_.standing(relay);
+    if (!standing.witness || standing.absences >= kMemory) continue;
+    const Census own{1, shifts[relay].slow_abroad ? 1 : 0, shifts[relay].same_abroad ? 1 : 0,
+                     evidence_.relays[relay].up ? 0 : 1};
+    by_town[towns.town_of[relay]].add(own);
+    network.add(own);
+  }
+  const auto country_of = [&](std::uint32_t relay) { return evidence_.subjects[relay].claim.country; };
+  const std::int64_t reach = chord_squared(Kilometres{kReachKm});
+  for (std::uint32_t town = 0; town < towns.size(); ++town) {
+    const Census& own = by_town[town];
+    const bool are_few = own.offline > kChance && 4 * own.offline <= own.all;
+    outages.push_back(!own.lacks_many(network) ? Outage::kNone : are_few ? Outage::kOfFew : Outage::kOfMany);
+    if (own.slow_abroad == 0) continue;
+    const Country country = country_of(towns.relays[town].front());
+    Census region;
+    for (std::uint32_t other = 0; other < towns.size(); ++other) {
+      const bool is_near = chord_squared(towns.centres[town], towns.centres[other]) < reach;
+      if (is_near && country_of(towns.relays[other].front()) == country) region.add(by_town[other]);
+    }
+    if (2 * region.slow_abroad <= region.all - region.offline) continue;
+    if (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network)) continue;
+    for (const std::uint32_t relay : towns.relays[town]) in_fault[relay] = country_of(relay) == country;
+  }
+}
+
+// A fault's delay is taken off. Being quick earns little, since a liar at a hub is quick toward most of the world.
+void Changes::Lag::add_lateness(std::uint32_t relay, const Timing& timing, std::int64_t voice) {
+  if (timing.km >= kRegionKm || (timing.abroad && changes_.in_fault[timing.partner])) return;
+  const Evidence& evidence = changes_.evidence_;
+  const Ticks time =
+      std::max(evidence.testimony(timing) - (timing.abroad ? changes_.delays_[relay] : 0), 0) + kSteadying;
+  const Ticks typical = evidence.typical(timing.km) + kSteadying;
+  lateness_.add(std::clamp(2 * share_of(time - typical, time + typical), -kUsualLag, 3 * kWhole / 2), voice);
+}
+
+void Changes::Lag::add_shift(std::uint32_t relay, const Timing& timing, std::int64_t voice) {
+  if (changes_.kinds[relay] == Kind::kNew || !timing.has_past() || changes_.is_set_aside(relay, timing)) return;
+  shift_.add(changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
+}
+
+}  // namespace driftway::rule3

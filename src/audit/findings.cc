@@ -1,0 +1,162 @@
+#include "audit/findings.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
+#include "audit/locate_land.h"
+#include "audit/locate_position.h"
+#include "audit/locate_region.h"
+#include "base/parallel.h"
+
+namespace driftway::rule3 {
+namespace {
+
+// Fastest first. A witness cannot make a relay look nearer than the relay itself measured. The k witnesses of one town
+// share their routes, and weigh √k.
+std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, std::vector<std::uint32_t>& crowds) {
+  const Towns& towns = hearing.evidence.towns;
+  static constexpr auto kVoices = [] {
+    std::array<std::uint16_t, kMostPartners + 1> voices{};
+    for (std::size_t k = 1; k < voices.size(); ++k) voices[k] = square_root(square(Sighting::kFullVoice) / k);
+    return voices;
+  }();
+  boost::container::small_vector<std::uint64_t, kMostPartners> ranked;  // The time, and then the witness.
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (hearing.is_believed(timing)) ranked.push_back(std::uint64_t{timing.raw} << 32 | timing.partner);
+  }
+  boost::sort::pdqsort_branchless(ranked.begin(), ranked.end());
+  const auto crowd_of = [&](std::uint32_t witness) -> std::uint32_t& { return crowds[towns.town_of[witness]]; };
+  for (const std::uint32_t witness : ranked) ++crowd_of(witness);
+  std::vector<Sighting> sightings;
+  sightings.reserve(ranked.size());
+  for (const std::uint64_t rank : ranked) {
+    const auto witness = static_cast<std::uint32_t>(rank);
+    sightings.push_back({towns.claimed[witness],
+                         {static_cast<std::uint16_t>(rank >> 32)},
+                         kVoices[std::min<std::size_t>(crowd_of(witness), kMostPartners)]});
+  }
+  for (const std::uint32_t witness : ranked) crowd_of(witness) = 0;
+  return sightings;
+}
+
+scoring::Tally tally_of(const Hearing& hearing, std::uint32_t relay) {
+  scoring::Tally tally(hearing.evidence.rivals, 0);
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (hearing.may_vote(relay, timing)) tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
+  }
+  return tally;
+}
+
+// The least circle beyond which the vote rules out every place.
+std::uint16_t within_km(const scoring::Tally& tally, bool passed_by_vote) {
+  if (tally.proof() < kBar && !passed_by_vote) return kFarthest.value;
+  std::size_t circle = scoring::kFalseCircle;
+  while (circle > 0 && tally.least_share(circle - 1) >= 2 * kBar) --circle;
+  return scoring::kCirclesKm[circle];
+}
+
+// The bar's share of the believed witnesses who found it quick.
+std::uint16_t margin_of(const Hearing& hearing, std::uint32_t relay) {
+  const std::int64_t backers = std::ranges::count_if(hearing.evidence.timings_of(relay), [&](const Timing& timing) {
+    return timing.quick && hearing.is_believed(timing);
+  });
+  return static_cast<std::uint16_t>(std::max(backers * kBar / kWhole, std::min<std::int64_t>(backers, 1)));
+}
+
+// The estimate and `within_km` come from the same times by different routes, and a row must not contradict itself. So
+// the distance is widened until it holds the estimate, and then the region is cut to that distance from the claim.
+void reconcile(const Claim& claim, Finding& finding) {
+  Estimate& estimate = finding.estimate.value();
+  const std::int32_t apart = distance(estimate.position, claim.position).value;
+  while (finding.within_km < apart)
+    finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
+  const std::int32_t widest = apart + finding.within_km;
+  if (estimate.radius_km > widest) {
+    const Kilometres within{finding.within_km};
+    const Land& land = Land::for_search(within);
+    std::vector<Country> near{claim.country};
+    for (const Land::Patch& patch : land.touching(point_at(claim.position), within))
+      near.insert(near.end(), patch.countries.begin(), patch.countries.end());
+    for (const Land::Patch* patch : land.outskirts_touching(point_at(claim.position), within))
+      near.push_back(patch->countries.front());
+    std::erase_if(finding.countries, [&](Country country) { return std::ranges::count(near, country) == 0; });
+  }
+  estimate.radius_km =
+      std::min(std::clamp<std::int32_t>(estimate.radius_km, apart + kRoundingKm, widest), kFarthest.value);
+}
+
+void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::Tally& tally, Finding& finding) {
+  finding.within_km = within_km(tally, hearing.votes[relay] < kWhole);
+  if (finding.estimate) reconcile(hearing.evidence.subjects[relay].claim, finding);
+  if (finding.within_km > kFalseKm) return;  // It only stands with its cohort.
+  finding.basis = hearing.proof_elsewhere(relay) == kWhole ? Basis::kOtherPlaces : Basis::kOwnTown;
+  finding.margin = margin_of(hearing, relay);
+}
+
+}  // namespace
+
+Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t relay) {
+  const Evidence::Relay& seen = hearing.evidence.relays[relay];
+  if (!seen.valid) return Reason::kOutsideCountry;
+  if (!seen.up) return seen.asked ? Reason::kOffline : Reason::kTooFewWitnesses;
+  if (proofs.beats_light(relay)) return Reason::kContradicted;
+  if (hearing.passes[relay]) return hearing.objected[relay] ? Reason::kContested : Reason::kSupported;
+  if (hearing.cohorts.cohort_of[relay] != Cohorts::kNone && hearing.charges.believed[relay] == 0)
+    return Reason::kContested;
+  const auto can_tell = [&](const Timing& timing) { return hearing.is_believed(timing) && timing.km < kFalseKm / 2; };
+  return std::ranges::any_of(hearing.evidence.timings_of(relay), can_tell) ? Reason::kInconclusive
+                                                                           : Reason::kTooFewWitnesses;
+}
+
+std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& hearing, const Proofs& proofs) {
+  const PositionEstimator estimator(model);
+  const RegionFinder finder(model, RegionFinder::Search::kTownsAndOutskirts);
+  std::vector<Finding> findings(hearing.evidence.size());
+  in_batches(findings.size(), [&](std::uint32_t first, std::uint32_t end) {
+    std::vector<std::uint32_t> crowds(hearing.evidence.towns.size());
+    for (std::uint32_t relay = first; relay < end; ++relay) {
+      Finding& finding = findings[relay];
+      const std::vector<Sighting> sightings = sightings_of(hearing, relay, crowds);
+      if (!sightings.empty() && sightings.front().time.answered()) {
+        Location location = finder.around(estimator.estimate(sightings), sightings);
+        finding.estimate = location.estimate;
+        finding.countries = std::move(location.countries);
+      }
+      const scoring::Tally tally = tally_of(hearing, relay);
+      finding.score_percent = static_cast<std::uint8_t>(times(100, tally.proof()));
+      finding.reason = reason_of(hearing, proofs, relay);
+      if (finding.reason == Reason::kSupported &&
+          !leaves_possible(finding.countries, hearing.evidence.subjects[relay].claim.country)) {
+        finding.reason = Reason::kOtherCountry;
+      }
+      finding.status = status_of(finding.reason);
+      if (finding.status == Status::kVerified) state_support(hearing, relay, tally, finding);
+    }
+  });
+  return findings;
+}
+
+// A pair with both families in common was timed on both, and its time is the slower. A family is vouched for if a third
+// of the relay's quickest partners timed it, and the one with more of them always is.
+Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
+  const Evidence& evidence = hearing.evidence;
+  if (evidence.subjects[relay].families != (kIpv4 | kIpv6)) return evidence.subjects[relay].families;
+  const auto timings = evidence.timings_of(relay);
+  const bool has_quick =
+      std::ranges::any_of(timings, [&](const Timing& timing) { return timing.quick && hearing.is_believed(timing); });
+  std::int64_t all = 0;
+  std::int64_t ipv4 = 0;
+  std::int64_t ipv6 = 0;
+  for (const Timing& timing : timings) {
+    if (!hearing.is_believed(timing) || (has_quick ? !timing.quick : timing.said == kSilence)) continue;
+    const Families families = evidence.subjects[timing.partner].families;
+    ++all;
+    ipv4 += (families & kIpv4) != 0 ? 1 : 0;
+    ipv6 += (families & kIpv6) != 0 && !timing.ipv6_silent ? 1 : 0;
+  }
+  if (all > 0 && 3 * std::min(ipv4, ipv6) >= all) return kIpv4 | kIpv6;
+  return ipv4 >= ipv6 ? kIpv4 : kIpv6;
+}
+
+}  // namespace driftway::rule3

@@ -1,0 +1,31 @@
+// What can be said with a proof, whoever is believed. Both tests count only partners that this epoch's beacon drew
+// evenly from a known pool, of which the colluders are a bounded part.
+#pragma once
+
+#include "audit/evidence.h"
+
+namespace driftway::rule3 {
+
+class Proofs {
+ public:
+  Proofs(const Evidence& evidence, const Draw& draw);
+
+  // Every far place is ruled out by more jurors than the colluders can expect to hold. If at most kColluders of the
+  // roster lie or are misplaced, a relay that is over kFalseKm away, and does not beat the fastest curve, passes with
+  // a chance of at most 1 in kProofOdds.
+  bool is_proven(std::uint32_t relay) const;
+
+  // More strangers than the colluders can expect to hold say that it beat light. That befalls a true claim with a
+  // chance of at most 1 in kRejectionOdds, and no route, line or load can bring it about.
+  bool beats_light(std::uint32_t relay) const;
+
+ private:
+  const Evidence& evidence_;
+  std::int64_t jurors_needed_;
+  std::int64_t strangers_needed_;
+};
+
+// The least count that a sum of independent trials with this mean reaches less often than 1 in `odds`.
+std::int64_t unlikely_count(Share mean, std::int64_t odds);
+
+}  // namespace driftway::rule3

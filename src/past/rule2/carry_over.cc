@@ -1,0 +1,18 @@
+#include "past/rule2/carry_over.h"
+
+#include "audit/constants.h"
+
+namespace driftway::rule3 {
+
+Standing carried_over(const driftway::Standing& version2) {
+  const bool refused = !version2.verified_since && version2.refusals > 0;
+  return {.witness = version2.witness,
+          .seated = version2.witness && !refused && version2.streak > 0,
+          .moved = version2.witness && version2.moved,
+          .verified_since = version2.verified_since,
+          .streak = version2.streak,
+          .misses = refused ? std::uint8_t{1} : std::uint8_t{0},
+          .dispute = static_cast<std::uint16_t>(refused ? kWhole : 0)};
+}
+
+}  // namespace driftway::rule3

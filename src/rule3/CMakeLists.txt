@@ -1,1 +1,0 @@
-driftway_library(rule3 driftway_audit)

@@ -1,0 +1,1 @@
+driftway_test(rule2 driftway_rule2)

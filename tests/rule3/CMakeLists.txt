@@ -1,1 +1,0 @@
-driftway_test(rule3 driftway_rule3)
