@@ -57,7 +57,9 @@ Json json_of(const Rival& rival) {
 
 Json group_of(const Account& account) {
   if (!account.group) return {};
-  const auto share = [&](std::uint8_t percent) { return account.group->anchor ? Json() : Json(percent / 100.0); };
+  const auto share = [&](std::optional<std::uint8_t> percent) {
+    return account.group->anchor || !percent ? Json() : Json(*percent / 100.0);
+  };
   return {{"members", account.group->members},
           {"members_in_town", account.group->members_in_town},
           {"dissenters", account.dissenters},

@@ -37,6 +37,7 @@ class Court {
         voices_(cohorts.sides.size()) {
     result_.of_cohort.resize(cohorts.size());
     result_.believed.resize(evidence.size());
+    result_.dissenters.resize(cohorts.sides.size());
     for (std::uint32_t witness = 0; witness < evidence.size(); ++witness) find_dissent(witness);
     for (std::uint32_t cohort = 0; cohort < cohorts.size(); ++cohort) read_record(cohort);
     weigh_dissent();
@@ -92,11 +93,15 @@ class Court {
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
       strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, is_seat, witness});
     }
-    for (const auto& [side, dissenter] : by_side) dissenters_[side].push_back(dissenter);
+    for (const auto& [side, dissenter] : by_side) {
+      dissenters_[side].push_back(dissenter);
+      result_.dissenters[side].push_back({witness});
+    }
   }
 
   // Strangers are drawn evenly, so the colluders are only their share of them. Twice that share costs a charge of 1.
   void read_record(std::uint32_t cohort) {
+    result_.of_cohort[cohort].anchor = is_anchor(cohort);
     if (is_anchor(cohort)) return;
     std::int64_t refused = 0;
     std::int64_t early = 0;

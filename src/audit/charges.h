@@ -8,11 +8,12 @@
 namespace driftway::rule3 {
 
 struct Charge {
-  Share dissent = 0;  // Its neighbours have been shown no good time.
-  Share record = 0;   // It has moved, or was refused last time.
-  Share early = 0;    // Strangers find it faster than its claim allows.
-  Share odd = 0;      // It has no seats, and is late or a crowd.
-  Share proof = 0;    // Other towns rule out its worst rival. It is sought only where it is needed.
+  Share dissent = 0;    // Its neighbours have been shown no good time.
+  Share record = 0;     // It has moved, or was refused last time.
+  Share early = 0;      // Strangers find it faster than its claim allows.
+  Share odd = 0;        // It has no seats, and is late or a crowd.
+  Share proof = 0;      // Other towns rule out its worst rival. It is sought only where it is needed.
+  bool anchor = false;  // It is too large to be charged.
 
   Share gross() const { return dissent + record + early + odd; }
   bool refuses() const { return gross() - proof >= kWhole; }
@@ -24,6 +25,7 @@ struct Charges {
   std::vector<std::uint8_t> believed;  // By relay.
   Share usual_dissent = 0;             // For each relay of the middle town.
   Share alarm = 0;
+  std::vector<std::vector<RelayIndex>> dissenters;  // By side. Only for explanation.cc.
 };
 
 Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts);

@@ -40,14 +40,6 @@ std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, 
   return sightings;
 }
 
-scoring::Tally tally_of(const Hearing& hearing, std::uint32_t relay) {
-  scoring::Tally tally(hearing.evidence.rivals, 0);
-  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (hearing.may_vote(relay, timing)) tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
-  }
-  return tally;
-}
-
 // The least circle beyond which the vote rules out every place.
 std::uint16_t within_km(const scoring::Tally& tally, bool passed_by_vote) {
   if (tally.proof() < kBar && !passed_by_vote) return kFarthest.value;
@@ -95,6 +87,14 @@ void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::T
 }
 
 }  // namespace
+
+scoring::Tally tally_of(const Hearing& hearing, std::uint32_t relay) {
+  scoring::Tally tally(hearing.evidence.rivals, 0);
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (hearing.may_vote(relay, timing)) tally.add(timing.offset, hearing.evidence.testimony(timing), kVoice);
+  }
+  return tally;
+}
 
 Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t relay) {
   const Evidence::Relay& seen = hearing.evidence.relays[relay];

@@ -6,6 +6,7 @@
 
 namespace driftway::rule3 {
 
+scoring::Tally tally_of(const Hearing& hearing, std::uint32_t relay);  // The vote that its score is of.
 Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t relay);
 
 // By relay, but for `since`.

@@ -65,6 +65,8 @@ class Objection {
     return slow >= 2 * kFaint || (is_doubted && proof_of(relay) < kWhole);
   }
 
+  std::vector<std::vector<RelayIndex>> take_objectors() { return std::move(objectors_); }
+
  private:
   bool has_arrived(std::uint32_t relay) const {
     return kinds_[relay] == Kind::kMoved || !evidence_.standing(relay).witness;
@@ -159,6 +161,7 @@ class Objection {
     for (const auto& [group, met] : by_group) {
       const Share objection = met.objection();
       against_[group] += objection;
+      if (objection > 0) objectors_[group / kKinds].push_back({witness});
       backers_[group] += times(kWhole - objection, ramp(met.pairs, 4));
     }
   }
@@ -167,6 +170,7 @@ class Objection {
   void hear_all() {
     against_.assign(evidence_.towns.size() * kKinds, 0);
     backers_.assign(against_.size(), 0);
+    objectors_.assign(evidence_.towns.size(), {});
     for (std::uint32_t witness = 0; witness < evidence_.size(); ++witness) hear(witness);
     const Allowance allowance(against_, backers_);
     doubted_.clear();
@@ -187,15 +191,16 @@ class Objection {
   std::vector<bool> troubled_;                                              // By town. Empty until it is known.
   std::vector<std::optional<Share>> proofs_;                                // By relay, as is the next. Few are needed.
   std::vector<std::optional<Share>> lags_;
+  std::vector<std::vector<RelayIndex>> objectors_;  // By town.
 };
 
 }  // namespace
 
-std::vector<bool> find_objected(const Hearing& hearing) {
+Objections find_objections(const Hearing& hearing) {
   Objection objection(hearing);
   std::vector<bool> objected(hearing.evidence.size());
   for (std::uint32_t relay = 0; relay < objected.size(); ++relay) objected[relay] = objection.holds_against(relay);
-  return objected;
+  return {std::move(objected), objection.take_objectors()};
 }
 
 }  // namespace driftway::rule3

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "audit/finding.h"
+#include "audit/explanation.h"
 #include "audit/pairs.h"
 #include "audit/standing.h"
 #include "base/address.h"
@@ -44,5 +44,10 @@ Draw draw(std::span<const Subject> subjects, const Digest& beacon);
 
 Judgement judge(const LatencyModel& model, std::span<const Subject> subjects, const Draw& draw,
                 const Measurements& measurements, Epoch epoch);
+
+// Judges a complete epoch once, and then answers for any relay in well under a millisecond. The draw must outlive the
+// result, which may be called from several threads.
+Explainer explain(const LatencyModel& model, std::vector<Subject> subjects, const Draw& draw,
+                  const Measurements& measurements, Epoch epoch);
 
 }  // namespace driftway::rule3

@@ -100,7 +100,7 @@ Account EpochAccounts::account_of(RelayIndex relay) const {
                   .finding = verdict_.findings[relay.value],
                   .obstacle = seen.obstacle,
                   .withheld = listed.only(listed.families() ^ audited.addresses.families()),
-                  .witness = seen.standing.witness,
+                  .witness = seen.witness,
                   .reported = reported_.has(relay.value),
                   .shares_family = std::ranges::any_of(subjects_, could_witness),
                   .testimonies = testimonies_on(relay, seen.ballots),

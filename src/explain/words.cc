@@ -335,9 +335,10 @@ class Narrator {
       say("The group is larger than the colluders can be, so it needs no proof from other towns.");
       return;
     }
+    if (!group.proof_percent || !group.late_percent) return;
     say("From other towns, {}% of the vote proves the group's place, and {}% of the round trips are far too slow for "
         "it.",
-        group.proof_percent, group.late_percent);
+        *group.proof_percent, *group.late_percent);
   }
 
   void name_dissenters(const Explanation::Group& group) {

@@ -24,7 +24,7 @@ class Record {
 
   Explanation explain(RelayIndex index) const {
     const std::uint32_t relay = sorted_.numbers[index.value];
-    Explanation seen{.finding = judgement_.findings[relay], .standing = judgement_.standings[relay]};
+    Explanation seen{.finding = judgement_.findings[relay], .witness = judgement_.standings[relay].witness};
     const auto [vote, near] = hearing_.vote_on(relay);
     auto rivals = kFarRivals;
     std::ranges::sort(rivals, {},

@@ -26,7 +26,7 @@ class Record {
 
   Explanation explain(RelayIndex index) const {
     const std::uint32_t relay = sorted_.numbers[index.value];
-    Explanation seen{.finding = judgement_.findings[relay], .standing = judgement_.standings[relay]};
+    Explanation seen{.finding = judgement_.findings[relay], .witness = judgement_.standings[relay].witness};
     const Vote both = hearing_.vote_on(relay);
     const Tally& vote = both.all;
     const auto [deciding, bar] = both.best(hearing_.bar_for(relay));

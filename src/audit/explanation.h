@@ -1,0 +1,82 @@
+// What the rule saw of one relay, for a reader. Nothing here is sealed, and anyone can derive it from the block.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "audit/finding.h"
+
+namespace driftway {
+
+struct Explanation {
+  // One partner's part in the vote.
+  struct Ballot {
+    bool believed = false;     // It is a witness whose own claim stands.
+    std::uint32_t weight = 0;  // On the first of `rivals`. 0 if it is not placed to tell that place from the claim.
+    bool supports = false;     // The pair was too quick for the relay to be at that rival.
+
+    // From version 3 on.
+    bool juror = false;
+    bool stranger = false;
+    bool beats_light = false;            // By the partner's report.
+    std::optional<Microseconds> before;  // The pair's least time in earlier epochs, if it was kept.
+    bool slower = false;                 // Than that, by more than queues explain.
+  };
+
+  // A far place that the claim must be told from.
+  struct Rival {
+    Kilometres distance;
+    std::uint16_t bearing_tenths = 0;  // Of a degree, clockwise from north.
+    std::uint8_t score_percent = 0;    // The share of the weight that says "too quick to be there".
+    bool ruled_out = false;
+  };
+
+  // Witnesses that are quick with each other, and so stand or fall together.
+  struct Group {
+    enum class Charge : std::uint8_t { kDissent, kRecord, kTooFast, kOdd };
+
+    std::uint32_t members = 0;
+    std::uint32_t members_in_town = 0;          // Those in the relay's town.
+    std::vector<RelayIndex> dissenters;         // Witnesses of that town who are slow with all of them.
+    std::vector<RelayIndex> absent;             // Those who have just gone absent, if that counts against it.
+    bool disputed = false;                      // Some dissent counts against it, in whichever town.
+    std::optional<std::uint8_t> late_percent;   // Of its pairs with other towns, those that are far too slow.
+    std::optional<std::uint8_t> proof_percent;  // Of other towns' weight, the share that rules out its worst rival.
+    bool refused = false;
+    bool anchor = false;  // It is larger than the colluders can be, so it needs no proof and has neither percentage.
+    std::vector<Charge> charges;  // The heaviest first. Version 3 has these in place of the percentages.
+  };
+
+  // What kept it unverified, where its times do not show that.
+  enum class Obstacle : std::uint8_t {
+    kNone,
+    kRareFamily,  // It is new at its address, and too few witnesses around it share an address family with it.
+    kRationed,    // It won its vote only narrowly, and its town has all the narrow winners that it may have.
+    kPastVotes,   // It won this vote, but not the mean of its last ones.
+    kJury,        // Its jurors could tell its claim from a far place, and too few did.
+    kObjection    // Its town objects to it, or to too many like it.
+  };
+
+  // What its past shows, from version 3 on.
+  struct Past {
+    bool moved = false;
+    bool in_fault = false;       // Its whole region is slow abroad, so those pairs are set aside.
+    bool in_outage = false;      // Unusually many witnesses of its town are offline.
+    std::uint8_t streak = 0;     // Epochs verified in a row, with this one.
+    std::uint8_t probation = 0;  // The streak that a witness needs.
+    std::uint8_t memory = 0;     // Epochs for which a move or a refusal is remembered.
+  };
+
+  Finding finding;
+  Obstacle obstacle = Obstacle::kNone;
+  bool witness = false;               // After the epoch.
+  std::vector<Ballot> ballots;        // In step with Schedule::partners_of.
+  std::vector<Rival> rivals;          // The least ruled out first. Empty if the claim was not put to the vote.
+  std::optional<Group> group;         // Empty for a relay that is judged alone.
+  std::vector<RelayIndex> objectors;  // With kObjection: the witnesses who find a part of its town far too slow.
+  std::optional<Past> past;
+};
+
+using Explainer = std::function<Explanation(RelayIndex)>;
+
+}  // namespace driftway
