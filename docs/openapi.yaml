@@ -64,7 +64,7 @@ paths:
       parameters: &filter
         - {name: country, in: query, explode: false, description: Only relays that claim one of these., schema: {type: array, items: {type: string}}}
         - {name: status, in: query, explode: false, schema: {type: array, items: {enum: [verified, rejected, unverified]}}}
-        - {name: basis, in: query, explode: false, schema: {type: array, items: {enum: [other-places, own-town]}}}
+        - {name: basis, in: query, explode: false, schema: {type: array, items: {enum: [proven, other-places, own-town]}}}
       responses:
         "200": {description: One row a relay., content: {text/csv: {}}}
         "304": *unchanged
@@ -321,7 +321,7 @@ components:
         since: *maybeInteger
         margin: *whole
         within_km: *maybeInteger
-        basis: &basis {enum: [other-places, own-town, null]}
+        basis: &basis {enum: [proven, other-places, own-town, null]}
       minProperties: 16
     Heading:
       type: object
@@ -433,6 +433,7 @@ components:
             anchor: {type: boolean, description: It is too large to be colluders. Both shares are then null.}
             refused: {type: boolean}
           minProperties: 8
+        objectors: {type: array, items: {type: string}, description: "If its town's objection kept it unverified, the witnesses who object."}
         history_from: {type: integer, description: The first of the 48 epochs that end with this one.}
         history:
           description: Its findings in those epochs, as far as the node keeps them.
@@ -445,7 +446,7 @@ components:
           description: The latency model's knots. It is straight between them.
           type: array
           items: {required: [distance_km, fastest_ms, typical_ms, slow_ms], additionalProperties: {type: number}}
-      minProperties: 17
+      minProperties: 18
     Witness:
       type: object
       additionalProperties: false
@@ -457,6 +458,8 @@ components:
         asked: {type: boolean}
         rtt_ms: {type: [number, "null"], description: What it measured. Null if it did not ask or got no answer.}
         own_rtt_ms: {type: [number, "null"], description: What the explained relay measured.}
+        earlier_rtt_ms: {type: [number, "null"], description: "The pair's least time in earlier epochs, if the rule remembers it."}
+        role: {enum: [juror, stranger, null], description: "Set if this epoch drew it evenly from the region's witnesses, or from all."}
         voice: {type: number, description: "1 if it is believed, and 0 if not."}
         weight: {type: number, description: Its share of the vote on the first rival.}
         vote: {enum: [for, against, cannot tell, not believed, not asked, no report]}
@@ -464,7 +467,7 @@ components:
         fastest_ms: {type: number, description: The model's 2nd percentile at that distance.}
         typical_ms: {type: number, description: Its median.}
         slow_ms: {type: number, description: Its 90th percentile.}
-      minProperties: 14
+      minProperties: 16
     Partners:
       type: object
       additionalProperties: false

@@ -39,6 +39,10 @@ Json json_of(const Testimony& testimony) {
             {"asked", testimony.heard.asked()},
             {"rtt_ms", in_ms(testimony.heard)},
             {"own_rtt_ms", in_ms(testimony.told)},
+            {"earlier_rtt_ms", testimony.ballot.before ? Json(in_ms(*testimony.ballot.before)) : Json()},
+            {"role", testimony.ballot.juror      ? Json("juror")
+                     : testimony.ballot.stranger ? Json("stranger")
+                                                 : Json()},
             {"voice", testimony.believed ? 1 : 0},
             {"weight", rounded(testimony.weight)},
             {"vote", vote_of(testimony)}};
@@ -167,6 +171,7 @@ HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
                         {"witnesses", json_of(known.testimonies)},
                         {"rivals", json_of(known.rivals)},
                         {"group", group_of(known)},
+                        {"objectors", known.objectors},
                         {"history_from", EpochAccounts::history_from(epoch)},
                         {"history", json_of(known.history)},
                         {"model", json_of(parameters.model.knots)}});

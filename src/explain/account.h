@@ -20,6 +20,7 @@ struct Testimony {
   bool believed = false;
   double weight = 0;  // Its share of the vote on the first rival.
   bool supports = false;
+  Explanation::Ballot ballot;  // As the rule gave it.
 };
 
 // A far place that the claim must be told from.
@@ -48,8 +49,10 @@ struct Account {
   std::optional<Explanation::Group> group;
   std::vector<std::string> dissenters;  // The ids of the group's.
   std::vector<std::string> absent;      // Likewise.
-  std::vector<PastFinding> history;     // Oldest first, ending with this epoch.
-  std::optional<Spell> spell;           // Unless it is verified.
+  std::vector<std::string> objectors;
+  std::optional<Explanation::Past> past;
+  std::vector<PastFinding> history;  // Oldest first, ending with this epoch.
+  std::optional<Spell> spell;        // Unless it is verified.
 };
 
 inline const Place& nearest_town(const Point& point) {

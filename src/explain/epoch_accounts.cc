@@ -82,7 +82,8 @@ std::vector<Testimony> EpochAccounts::testimonies_on(RelayIndex relay,
                            .reported = reported_.has(partner.value),
                            .believed = ballot.believed,
                            .weight = ballot.weight == 0 ? 0 : ballot.weight / all_weight,
-                           .supports = ballot.supports});
+                           .supports = ballot.supports,
+                           .ballot = ballot});
   }
   std::ranges::sort(testimonies, {}, [](const Testimony& each) { return std::tie(each.distance, each.partner.id); });
   return testimonies;
@@ -105,6 +106,7 @@ Account EpochAccounts::account_of(RelayIndex relay) const {
                   .shares_family = std::ranges::any_of(subjects_, could_witness),
                   .testimonies = testimonies_on(relay, seen.ballots),
                   .group = seen.group,
+                  .past = seen.past,
                   .history = histories_[relay.value]};
   if (const auto spell = spells_.by_id.find(audited.id); spell != spells_.by_id.end()) account.spell = spell->second;
   for (const Explanation::Rival& rival : seen.rivals) {
@@ -114,6 +116,7 @@ Account EpochAccounts::account_of(RelayIndex relay) const {
     for (const RelayIndex each : seen.group->dissenters) account.dissenters.push_back(verdict_.relays[each.value].id);
     for (const RelayIndex each : seen.group->absent) account.absent.push_back(verdict_.relays[each.value].id);
   }
+  for (const RelayIndex each : seen.objectors) account.objectors.push_back(verdict_.relays[each.value].id);
   return account;
 }
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 
+#include "explain/past_words.h"
 #include "geo/zone_map.h"
 
 namespace driftway {
@@ -57,13 +58,14 @@ std::vector<Country> likeliest_first(std::vector<Country> countries, Position po
 bool votes(const Testimony& each) { return each.weight > 0 && each.believed && each.heard.asked(); }
 bool objects(const Testimony& each) { return votes(each) && !each.supports; }
 
-// A millisecond is left for the rounding of the claims. A pair counts at its slower report.
+// Version 3 says so itself. Before it, a pair counts at its slower report, with a millisecond for the claims' rounding.
 bool beats_light(const Testimony& each) {
+  if (each.ballot.beats_light) return true;
   const RoundTrip slower{each.told.asked() ? std::max(each.heard.units, each.told.units) : each.heard.units};
   return slower.answered() && slower.time() + Milliseconds{1} < fibre_time(each.distance);
 }
 // Whatever its weight: that is only on one rival, which it may be unable to tell from the claim.
-bool finds_too_fast(const Testimony& each) { return each.believed && beats_light(each); }
+bool finds_too_fast(const Testimony& each) { return each.ballot.beats_light || (each.believed && beats_light(each)); }
 bool finds_too_slow(const Testimony& each) { return objects(each) && !beats_light(each); }
 
 class Narrator {
@@ -75,14 +77,17 @@ class Narrator {
     answer();
     say_since_when();
     describe_proof();
+    tell_of_changes(account_, words_);
     describe_group();
+    if (!account_.objectors.empty())
+      say("Witnesses who find some relays of its town far too slow: {}.", some_ids(account_.objectors));
     count_witnesses();
     name_objectors("fast", finds_too_fast);
     name_objectors("slow", finds_too_slow);
     quote_chief_witness();
     list_rivals();
     give_estimate();
-    if (!account_.witness) say("It is not a witness for others. That takes being verified for some epochs in a row.");
+    tell_of_probation(account_, words_);
     if (!account_.reported) {
       say("The log holds no report from it. It is judged by what others measured, but it was a witness for nobody.");
       advise(
@@ -109,6 +114,10 @@ class Narrator {
 
   std::ptrdiff_t answered() const {
     return count([](const Testimony& each) { return each.heard.answered(); });
+  }
+
+  std::ptrdiff_t jurors() const {
+    return count([](const Testimony& each) { return each.ballot.juror && each.heard.asked(); });
   }
 
   // Most of its partners did not ask it, or those who did not weigh more than those who object.
@@ -146,7 +155,7 @@ class Narrator {
                was_passed_over() ? "Too few of its partners asked it" : "Its line was probably congested");
         break;
       case Reason::kContradicted:
-        if (count(finds_too_fast) > count(finds_too_slow)) return answer_too_fast("Rejected", claim);
+        if (account_.past || count(finds_too_fast) > count(finds_too_slow)) return answer_too_fast("Rejected", claim);
         say("Rejected: by the weight of the witnesses who can tell, it answers too slowly to be at its claim, {}.",
             claim);
         advise_on_slowness();
@@ -173,6 +182,7 @@ class Narrator {
         advise("Have the directory corrected. The relay keeps its standing meanwhile.");
         break;
       case Reason::kContested:
+        if (account_.obstacle == Explanation::Obstacle::kObjection) return answer_objected(claim);
         say("Unverified: its claim, {}, is contested. {}", claim,
             !account_.group ? "Some witnesses of its town support it, but many find it far too slow, and other towns' "
                               "witnesses do not place it there. Liars look like that when real machines there vouch "
@@ -200,6 +210,17 @@ class Narrator {
           "town may have only a few such relays, and this one has them.",
           claim);
       advise_on_slowness();
+    } else if (account_.obstacle == Explanation::Obstacle::kPastVotes) {
+      say("Unverified: this epoch's witnesses support its claim, {}, but those of the last few did not. It is held to "
+          "their mean, so that a liar cannot wait for a lucky draw.",
+          claim);
+      advise("Keep it running. If its answers stay as fast, the mean rises in each epoch.");
+    } else if (account_.obstacle == Explanation::Obstacle::kJury) {
+      say("Unverified: its usual witnesses support its claim, {}, but its {} jurors do not. Those are drawn afresh "
+          "from "
+          "all the witnesses of its region, so that friends cannot be most of them, and too few found it fast enough.",
+          claim, jurors());
+      advise_on_slowness();
     } else if (2 * count(finds_too_fast) > answered()) {
       answer_too_fast("Unverified", claim);
     } else if (was_passed_over()) {
@@ -207,16 +228,30 @@ class Narrator {
     } else if (finding_.reason == Reason::kInconclusive) {
       say("Unverified: its answers were not fast enough to tell its claim, {}, from every far place.", claim);
       advise_on_slowness();
-      advise("Witnesses are drawn afresh in each epoch, so a near miss may pass next time.");
+      advise("Some of its witnesses change in each epoch, so a near miss may pass next time.");
     } else {
       say("Unverified: too few believed witnesses are placed to tell its claim, {}, from far places.", claim);
       advise_on_loneliness();
     }
   }
 
+  void answer_objected(const std::string& claim) {
+    say("Unverified: its claim, {}, is contested. Some witnesses of its town support it, but too many object to it or "
+        "to relays like it, or are missing. Liars look like that when real machines there vouch for them, so the "
+        "town's word is not enough.",
+        claim);
+    advise_on_slowness();
+    advise("Keep it running: a dispute ends when other places prove the claim, or the objections stop.");
+  }
+
   void answer_too_fast(std::string_view status, const std::string& claim) {
     say("{}: it answers {} of its witnesses faster than light could travel between their claims and its own, {}.",
         status, count(finds_too_fast), claim);
+    if (account_.past && finding_.status == Status::kRejected) {
+      say("{} of them were drawn at random from the whole network, which is more than colluders could expect to be. No "
+          "bad route or busy machine makes an answer too fast.",
+          count([](const Testimony& each) { return each.ballot.stranger && each.ballot.beats_light; }));
+    }
     advise_on_claim();
     advise("If they are right, check that its address leads to that machine alone, and not to a proxy or by anycast.");
   }
@@ -308,7 +343,17 @@ class Narrator {
     const bool is_proved = has_proof(account_);
     if (is_proved) {
       say("It is held to be within {} km of the claim, {}.", finding_.within_km,
-          finding_.basis == Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone");
+          finding_.basis >= Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone");
+    }
+    if (finding_.basis > Basis::kOtherPlaces) {
+      say("Its claim is proven. Of its {} jurors, who are drawn at random, more ruled out each place 1000 km away than "
+          "colluders could expect to be.",
+          jurors());
+    }
+    if (const auto accusers = count(finds_too_fast); accusers > 0) {
+      say("Witnesses who report an answer faster than light could travel between the two claims: {}. That many may be "
+          "lying, or be misplaced themselves.",
+          accusers);
     }
     if (is_proved && finding_.margin > 0)
       say("For it to be far off, {} of its witnesses would have to be lying.", finding_.margin);
@@ -331,6 +376,7 @@ class Narrator {
         : is_vetoed() ? "The group stands, but does not speak for this relay."
                       : "The group stands.");
     name_dissenters(group);
+    if (group.refused) name_charges(group);
     if (group.anchor) {
       say("The group is larger than the colluders can be, so it needs no proof from other towns.");
       return;
@@ -341,13 +387,26 @@ class Narrator {
         *group.proof_percent, *group.late_percent);
   }
 
+  void name_charges(const Explanation::Group& group) {
+    constexpr std::array kCharges{"witnesses who claim the same place find it slow",
+                                  "its members have moved, or were refused in the last epoch",
+                                  "far witnesses find it faster than its claims allow",
+                                  "it has no record yet, and other towns find it late or it is a large crowd"};
+    std::vector<std::string_view> charges;
+    for (const auto charge : group.charges) charges.emplace_back(kCharges.at(std::to_underlying(charge)));
+    if (charges.empty()) return;
+    say("What counts against the group, the weightiest first: {}. Other towns do not prove its place well enough to "
+        "outweigh that.",
+        fmt::join(charges, "; "));
+  }
+
   void name_dissenters(const Explanation::Group& group) {
     if (!account_.dissenters.empty()) {
       say("Witnesses who claim the same town, but have shown no time with the group that is quick enough for both to "
           "be there: {}.",
           some_ids(account_.dissenters));
     }
-    if (!group.refused) return;
+    if (!group.refused || !group.charges.empty()) return;
     if (!account_.absent.empty()) {
       say("Witnesses of its town who were in good standing or dissented when last heard, and are absent now: {}. They "
           "count against a side with no record, so that an outage does not hand it their town.",
@@ -413,7 +472,7 @@ class Narrator {
     if (!witness.heard.answered()) return "got no answer, which counts as slow";
     const double time_ms = in_ms(witness.heard.time());
     if (beats_light(witness)) return fmt::format("measured {:.1f} ms, which is faster than light", time_ms);
-    const bool own_is_slower = witness.told.answered() && witness.told.units > witness.heard.units;
+    const bool own_is_slower = !account_.past && witness.told.answered() && witness.told.units > witness.heard.units;
     return fmt::format("measured {:.1f} ms{}, which {} {}", time_ms,
                        own_is_slower ? fmt::format(", and the relay itself {:.1f} ms", in_ms(witness.told.time())) : "",
                        witness.supports ? "is too fast to have come from" : "does not rule out",
@@ -466,7 +525,7 @@ bool has_proof(const Account& account) {
   const Finding& finding = account.finding;
   const auto backs = [](const Testimony& each) { return votes(each) && each.supports; };
   return finding.basis != Basis::kNone && finding.reason != Reason::kCarriedOver &&
-         (finding.basis == Basis::kOtherPlaces || std::ranges::any_of(account.testimonies, backs));
+         (finding.basis >= Basis::kOtherPlaces || std::ranges::any_of(account.testimonies, backs));
 }
 
 Words words_for(const Account& account) { return Narrator(account).tell(); }

@@ -3,7 +3,7 @@
 export const STATUSES = ["verified", "unverified", "rejected"] as const;
 export type Status = (typeof STATUSES)[number];
 
-export type Basis = "other-places" | "own-town" | null;
+export type Basis = "proven" | "other-places" | "own-town" | null;
 
 export interface Place {
   lat: number;
@@ -82,6 +82,7 @@ export interface Witness extends Place, Expected {
   asked: boolean;
   rtt_ms: number | null;
   own_rtt_ms: number | null;
+  earlier_rtt_ms: number | null;
   weight: number;
   vote: "for" | "against" | "cannot tell" | "not believed" | "not asked" | "no report";
 }
@@ -114,6 +115,7 @@ export interface Explanation extends VerdictId {
   witnesses: Witness[];
   rivals: Rival[];
   group: Group | null;
+  objectors: string[];
   history_from: number;
   history: { epoch: number; status: Status; reason: string; score: number; basis: Basis }[];
   model: Expected[];

@@ -18,11 +18,12 @@ export const GRADE_NAMES: Record<Grade, string> = {
 export function basisOf({ status, reason, basis }: Judged): string {
   if (status !== "verified") return "";
   if (reason === "carried-over") return "its record";
+  if (basis === "proven") return "proven";
   return basis === null ? "its group" : basis === "own-town" ? "own town only" : "other places";
 }
 
 export const gradeOf = (relay: Judged): Grade =>
-  relay.status === "verified" && basisOf(relay) !== "other places" ? "vouched" : relay.status;
+  relay.status === "verified" && !["proven", "other places"].includes(basisOf(relay)) ? "vouched" : relay.status;
 
 export function statusBadge(relay: Judged): HTMLElement {
   const made = badge(gradeOf(relay), relay.status);

@@ -14,6 +14,7 @@ function proofOf({ finding, group, has_proof }: Explanation): [value: string, no
   if (finding.reason === "carried-over") return ["Its record", "Not proved in this epoch"];
   if (!has_proof || !finding.within_km) return ["None of its own", "It stands with its group"];
   const within = `Within ${whole(finding.within_km)} km`;
+  if (finding.basis === "proven") return [within, "A random jury proves it within 1,000 km"];
   if (group?.anchor) return [within, "Its group is too large to be colluders"];
   return [within, finding.basis === "other-places" ? "Other places prove it" : "Only its own town vouches"];
 }
@@ -81,13 +82,16 @@ function relaysAtAddress(explanation: Explanation): HTMLElement {
 
 /** Those who contradict the relay or its group, each a link to their side of it. */
 function dispute(explanation: Explanation): HTMLElement[] {
-  const { finding, group, witnesses } = explanation;
+  const { finding, group, witnesses, objectors } = explanation;
   const contested = finding?.reason === "contested";
-  if (!group || !(contested || group.dissenters.length > 0)) return [];
   const side = (sentence: string, ids: string[]): HTMLElement[] => {
     const links = ids.map((id) => html("li", {}, relayLink({ id }, explanation)));
     return ids.length === 0 ? [] : [html("p", {}, sentence), html("ul", { class: "dissenters" }, ...links)];
   };
+  if (objectors.length > 0) {
+    return [card("Who disputes it", ...side("These witnesses find some relays of its town far too slow:", objectors))];
+  }
+  if (!group || !(contested || group.dissenters.length > 0)) return [];
   const against = witnesses.filter(({ vote }) => contested && vote === "against").map(({ id }) => id);
   const outcome = group.refused
     ? "Its group is refused."
@@ -154,10 +158,6 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
       advice,
     ),
     ...dispute(explanation),
-    card(
-      "Witnesses",
-      html("p", { class: "quiet" }, `${question} Both ends time a pair, and the slower time counts.`),
-      witnessTable(explanation),
-    ),
+    card("Witnesses", html("p", { class: "quiet" }, question), witnessTable(explanation)),
   ];
 }

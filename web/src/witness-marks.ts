@@ -53,6 +53,12 @@ export function witnessTable(explanation: Explanation): HTMLElement {
         cell: reported,
       },
       {
+        title: "Least before",
+        style: "number wide",
+        key: (row) => row.earlier_rtt_ms ?? Infinity,
+        cell: (row) => (row.earlier_rtt_ms === null ? "–" : `${millis(row.earlier_rtt_ms)} ms`),
+      },
+      {
         title: "Usual",
         style: "number wide",
         key: (row) => row.typical_ms,
@@ -65,7 +71,7 @@ export function witnessTable(explanation: Explanation): HTMLElement {
         cell: (row) => (kindOf(row) === "idle" ? html("span", { class: "quiet" }, row.vote) : badge(kindOf(row))),
       },
     ],
-    6,
+    7,
     "witnesses-by",
   );
   table.show(explanation.witnesses);
