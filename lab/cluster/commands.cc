@@ -74,6 +74,17 @@ void add_machine_options(CLI::App& command, Plan& plan) {
       "Colluders attack the probes with keys, addresses, packets and reports. It implies --two-reports");
 }
 
+void add_loss_options(CLI::App& command, LossPlan& loss) {
+  CLI::Option* lose =
+      command.add_option("--lose", loss.share, "Kill honest nodes with this share of all relays, for good")
+          ->check(between(0, 0.99));
+  command.add_option("--lose-at", loss.at, "In epochs from the first close: 1.5 is the middle of epoch 2")
+      ->check(between(0.1, kMostEpochs))
+      ->needs(lose);
+  command.add_flag("--lose-region", loss.one_region, "The lost are the relays nearest to one place")->needs(lose);
+  command.add_option("--back-after-seconds", loss.back_after_seconds, "The lost return after this long")->needs(lose);
+}
+
 // NOLINTBEGIN(concurrency-mt-unsafe): there is no other thread yet.
 void slow_down_disks_of_children(std::uint32_t iops) {
   // The loader would only warn of a missing library.
@@ -102,6 +113,7 @@ void add_run(CLI::App& program) {
   command.add_option("--out", options->out, "A folder for the nodes' files and the results")->required();
   add_network_options(command, options->plan);
   add_machine_options(command, options->plan);
+  add_loss_options(command, options->plan.loss);
   command
       .add_option("--disk-iops", options->disk_iops, "Operations a second of each node's disk. A sync takes 9 or more")
       ->check(CLI::PositiveNumber);
@@ -134,6 +146,7 @@ void add_plan(CLI::App& program) {
   command.add_option("--out", options->out, "The plan's file")->required();
   add_network_options(command, options->plan);
   add_machine_options(command, options->plan);
+  add_loss_options(command, options->plan.loss);
   command
       .add_option("--calibration-seconds", options->plan.calibration_seconds,
                   "To measure the real paths in, before the warm-up")

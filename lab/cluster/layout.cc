@@ -77,6 +77,7 @@ Layout::Layout(Plan plan) : plan_(std::move(plan)), scenarios_(playable_scenario
     by_ip_.emplace(machines_[node].more_ips.emplace_back(parse_ip(address)), node);
   }
   place_relays();
+  choose_the_lost();
   fit_lines();
   for (const Machine& each : machines_) {
     if (plan_.first_port + kFirstProbePortOffset + each.relays.size() > kLastPort) {
@@ -93,6 +94,11 @@ void Layout::place_relays() {
     (scenario().cast[relay].colludes && plan_.nodes() > 1 ? colluding : honest).push_back(relay);
   }
   const std::vector<std::uint32_t> lone = take_lone_relays(plan_, honest);
+  if (plan_.loss.one_region && !honest.empty()) {
+    const Position centre = scenario().cast[honest.front()].body.position;
+    std::ranges::stable_sort(
+        honest, {}, [&](std::uint32_t relay) { return distance(centre, scenario().cast[relay].body.position); });
+  }
   if (lone.size() + (colluding.empty() ? 1 : 2) > plan_.nodes()) {
     throw Error("{} nodes are too few for {} lone relays and the rest", plan_.nodes(), lone.size());
   }
@@ -104,6 +110,18 @@ void Layout::place_relays() {
   deal_out(lone, std::span(machines_).subspan(nodes - colluding_nodes, lone.size()), false);
   deal_out(colluding, std::span(machines_).last(colluding_nodes), plan_.uneven);
   for (Machine& each : std::span(machines_).last(colluding_nodes)) each.colludes = true;
+}
+
+void Layout::choose_the_lost() {
+  std::vector<NodeIndex> order = some_nodes(plan_, 1, hash_of("lab loss", plan_.seed));
+  if (plan_.loss.one_region) std::ranges::sort(order);
+  double wanted = plan_.loss.share * plan_.relays;
+  for (const NodeIndex node : order) {
+    Machine& each = machines_[node];
+    each.is_lost = wanted > 0 && !each.colludes;
+    if (each.is_lost) wanted -= static_cast<double>(each.relays.size());
+  }
+  if (wanted > 0) throw Error("there are too few honest relays for --lose {}", plan_.loss.share);
 }
 
 void Layout::fit_lines() {

@@ -14,6 +14,7 @@ struct Machine {
   std::vector<IpAddress> more_ips;
   std::vector<std::uint32_t> relays;  // Never empty. For its links, the machine stands where the first one does.
   bool colludes = false;              // Colluders have machines of their own, unless there is only one.
+  bool is_lost = false;               // By the plan's loss, at its time.
   double line_mbit = 0;
 };
 
@@ -43,6 +44,7 @@ class Layout {
  private:
   Endpoint endpoint(NodeIndex node, std::size_t port_offset) const;
   void place_relays();
+  void choose_the_lost();
   void fit_lines();
 
   Plan plan_;

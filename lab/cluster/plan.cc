@@ -16,16 +16,17 @@ namespace driftway::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultPlan, kill_at, kill_share, down_seconds, from_epoch, stall, two_reports, evade,
                                    stalling_third, wrong_clocks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossPlan, share, at, one_region, back_after_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settings, mesh, least_verified, most_accepted,
                                    epochs, epoch_seconds, deadline_seconds, seats, term_epochs, most_changes,
                                    first_close_ms, warm_up_seconds, calibration_seconds, addresses, spare_addresses,
                                    more_addresses, first_port, uneven, lone_seats, lone_relays, worker_threads, lines,
-                                   faults, downloads)
+                                   faults, loss, downloads)
 
 Plan read_plan(const std::filesystem::path& file) {
   auto given = read_json<nlohmann::json>(file);
-  if (given.is_object()) given.emplace("more_addresses", nlohmann::json::array());  // 0.2.0 wrote none.
+  if (given.is_object()) given.emplace("loss", LossPlan{});  // 0.3.0 writes none, and takes none.
   const auto fail = [&](const std::string& key, std::string_view cause) {
     throw Error("{}: {} {}", file.string(), quoted_text(key), cause);
   };
@@ -47,7 +48,11 @@ Plan read_plan(const std::filesystem::path& file) {
   return plan;
 }
 
-void write_plan(const std::filesystem::path& file, const Plan& plan) { write_json(file, plan); }
+void write_plan(const std::filesystem::path& file, const Plan& plan) {
+  nlohmann::json written = plan;
+  if (plan.loss.share == 0) written.erase("loss");
+  write_json(file, written);
+}
 
 std::vector<std::string> read_addresses(const std::filesystem::path& file) {
   const std::string content = read_text_file(file);

@@ -26,6 +26,16 @@ struct FaultPlan {
   double wrong_clocks = 0;       // The share of nodes that is 90 s fast or slow.
 };
 
+// Whole honest nodes die at one moment, as when a provider drops its relays.
+struct LossPlan {
+  double share = 0;                      // Of all relays, at least.
+  double at = 1.5;                       // In epochs from the first close: 1.5 is the middle of epoch 2.
+  bool one_region = false;               // They are the relays nearest to one place.
+  std::uint32_t back_after_seconds = 0;  // 0 is never.
+
+  Epoch epoch() const { return {static_cast<std::uint32_t>(at) + 1}; }
+};
+
 struct LinePlan {
   double mbit = 100;
   double slow_mbit = 10;
@@ -66,11 +76,13 @@ struct Plan {
   std::uint32_t worker_threads = 2;
   LinePlan lines;
   FaultPlan faults;
+  LossPlan loss;
   std::uint32_t downloads = 0;  // Of the verdict, by each node's clients after each close.
 
   std::uint32_t nodes() const { return static_cast<std::uint32_t>(addresses.size()); }
   Case played() const { return {family, seed, relays, colluders, settings, mesh.read(), true}; }
   WallTime first_close() const { return WallTime{Milliseconds{first_close_ms}}; }
+  WallTime loss_time() const { return first_close() + Milliseconds{std::llround(1000 * loss.at * epoch_seconds)}; }
   Digest committee_seed() const { return hash_of("lab committee", seed); }
 };
 

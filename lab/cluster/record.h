@@ -21,13 +21,16 @@ struct EpochRecord {
   std::string block;
   bool complete = false;
   std::uint32_t reports_saved = 0;
-  std::uint32_t view = 0;  // In which the block was finalized: above 0, a leader was replaced.
+  std::uint32_t view = 0;        // In which the block was finalized: above 0, a leader was replaced.
+  std::uint32_t lost_seats = 0;  // On the nodes of the plan's loss.
+  std::uint32_t colluding_seats = 0;
   Accuracy accuracy;
   std::uint32_t dead_addresses = 0;  // Offered as verified, though nothing answers there.
 
-  double wait_seconds = 0;  // From the close until the verdict had been downloaded.
-  bool was_down = false;    // During that wait.
-  StepsMs steps_ms;         // Of that wait. It is filled in when the node stops.
+  double wait_seconds = 0;        // From the close until the verdict had been downloaded.
+  double since_loss_seconds = 0;  // Likewise from the time of the plan's loss.
+  bool was_down = false;          // During that wait.
+  StepsMs steps_ms;               // Of that wait. It is filled in when the node stops.
   bool had_seat = false;
   Usage usage_so_far;
   Histogram probe_error_us;  // Its honest relays' minima, less the least round trip that was injected.

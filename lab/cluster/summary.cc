@@ -8,6 +8,7 @@ namespace driftway::lab {
 namespace {
 
 constexpr double kMegabyte = 1e6;
+constexpr double kLongestRecoverySeconds = 120;
 constexpr double kMicrosecondsInMs = 1000;
 
 bool among(const std::vector<std::uint32_t>& values, std::uint32_t value) {
@@ -35,6 +36,18 @@ NodeSummary summarize_node(const Machine& machine, const NodeRecord& record) {
   node.cpu_seconds = (after.cpu_seconds - before.cpu_seconds) / epochs;
   node.traffic_mb = (after.traffic_bytes - before.traffic_bytes) / epochs / kMegabyte;
   return node;
+}
+
+// If the lost return, the log may have paused, and the next epoch then be cut short.
+void excuse_the_loss(const Layout& layout, Excuses& excuses) {
+  const LossPlan& loss = layout.plan().loss;
+  if (loss.back_after_seconds > 0) {
+    excuses.partitioned_epochs.insert(excuses.partitioned_epochs.end(), {loss.epoch().value, loss.epoch().value + 1});
+    return;
+  }
+  for (NodeIndex node = 0; node < layout.plan().nodes(); ++node) {
+    if (layout.machine(node).is_lost) excuses.lost_nodes.push_back(node);
+  }
 }
 
 }  // namespace
@@ -77,6 +90,8 @@ EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records) {
       summary.complete = served.complete;
       summary.reports_saved = served.reports_saved;
       summary.view = served.view;
+      summary.lost_seats = served.lost_seats;
+      summary.colluding_seats = served.colluding_seats;
       summary.accuracy = served.accuracy;
       summary.dead_addresses = served.dead_addresses;
     }
@@ -88,6 +103,7 @@ EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records) {
       waits_seconds.push_back(served.wait_seconds);
       (served.had_seat ? summary.seated_steps : summary.unseated_steps).push_back(served.steps_ms);
     }
+    summary.since_loss_seconds = std::max(summary.since_loss_seconds, served.since_loss_seconds);
     summary.longest_wait_seconds = std::max(summary.longest_wait_seconds, served.wait_seconds);
   }
   summary.probe_error_ms = probe_error_us.spread(kMicrosecondsInMs);
@@ -100,7 +116,8 @@ EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records) {
   return summary;
 }
 
-Summary summarize(const Layout& layout, std::span<const NodeRecord> records, const Excuses& excuses) {
+Summary summarize(const Layout& layout, std::span<const NodeRecord> records, Excuses excuses) {
+  excuse_the_loss(layout, excuses);
   const Plan& plan = layout.plan();
   Summary summary;
   for (Epoch epoch; epoch.value <= plan.epochs; epoch = epoch + 1) {
@@ -111,6 +128,13 @@ Summary summarize(const Layout& layout, std::span<const NodeRecord> records, con
     }
     for (const std::string& cause : broken_in(plan, merged, among(excuses.partitioned_epochs, epoch.value))) {
       summary.broken.push_back(fmt::format("epoch {}: {}", epoch.value, cause));
+    }
+    if (plan.loss.back_after_seconds > 0 && epoch == plan.loss.epoch()) {
+      summary.recovery_seconds = merged.since_loss_seconds - plan.loss.back_after_seconds;
+      if (std::min(summary.recovery_seconds, merged.longest_wait_seconds) > kLongestRecoverySeconds) {
+        summary.broken.push_back(
+            fmt::format("the log went on only {:.0f} s after the return", summary.recovery_seconds));
+      }
     }
     if (epoch.value > 0) summary.epochs.push_back(std::move(merged));
   }

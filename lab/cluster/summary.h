@@ -9,12 +9,14 @@ namespace driftway::lab {
 struct EpochSummary {
   std::uint32_t epoch = 0;
   std::uint32_t nodes = 0;  // That served it.
-  bool identical = true;    // Their verdicts and their blocks. The next seven are the first node's.
+  bool identical = true;    // Their verdicts and their blocks. The next nine are the first node's.
   std::string verdict;
   std::string block;
   bool complete = false;
   std::uint32_t reports_saved = 0;
   std::uint32_t view = 0;
+  std::uint32_t lost_seats = 0;
+  std::uint32_t colluding_seats = 0;
   Accuracy accuracy;
   std::uint32_t dead_addresses = 0;
   Accuracy in_process;  // What the same plot gives without packets, and with other beacons.
@@ -22,6 +24,7 @@ struct EpochSummary {
   double least_probe_error_ms = 0;    // Below zero, an answer came sooner than the world allows.
   Spread wait_seconds;                // Of the nodes that were up from the close on.
   double longest_wait_seconds = 0;    // Of any node.
+  double since_loss_seconds = 0;      // Until the last node served it.
   std::vector<StepsMs> seated_steps;  // Of the nodes that were up, as is the next.
   std::vector<StepsMs> unseated_steps;
   std::uint64_t downloads = 0;
@@ -48,6 +51,7 @@ struct Summary {
   std::uint32_t restarts = 0;
   std::uint32_t kills = 0;
   std::uint32_t leader_kills = 0;
+  double recovery_seconds = 0;      // From the return of the lost until every node served the epoch that they left.
   std::vector<std::string> broken;  // Empty if every promise held.
 };
 
@@ -59,6 +63,6 @@ struct Excuses {
 
 EpochSummary summarize_epoch(Epoch epoch, std::span<const NodeRecord> records);
 std::vector<std::string> broken_in(const Plan& plan, const EpochSummary& epoch, bool partitioned = false);
-Summary summarize(const Layout& layout, std::span<const NodeRecord> records, const Excuses& excuses = {});
+Summary summarize(const Layout& layout, std::span<const NodeRecord> records, Excuses excuses = {});
 
 }  // namespace driftway::lab

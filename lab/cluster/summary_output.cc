@@ -6,11 +6,12 @@
 namespace driftway::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochSummary, epoch, nodes, identical, verdict, block, complete, reports_saved, view,
-                                   accuracy, dead_addresses, in_process, probe_error_ms, least_probe_error_ms,
-                                   wait_seconds, longest_wait_seconds, downloads, failed_downloads, download_ms)
+                                   lost_seats, colluding_seats, accuracy, dead_addresses, in_process, probe_error_ms,
+                                   least_probe_error_ms, wait_seconds, longest_wait_seconds, downloads,
+                                   failed_downloads, download_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSummary, node, relays, colludes, line_mbit, restarts, seated_epochs, cpu_seconds,
                                    traffic_mb, peak_memory_mb, probe_error_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, epochs, nodes, restarts, kills, leader_kills, broken)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, epochs, nodes, restarts, kills, leader_kills, recovery_seconds, broken)
 
 namespace {
 
@@ -62,6 +63,7 @@ std::string epoch_text(const EpochSummary& epoch) {
       fmt::format("Epoch {}: {}, verdict {} {} {} nodes\n", epoch.epoch, epoch.complete ? "complete" : "incomplete",
                   epoch.verdict.substr(0, kHashDigitsShown), epoch.identical ? "on" : "and ANOTHER among", epoch.nodes);
   text += row("reports saved", fmt::format("{}, in view {}", epoch.reports_saved, epoch.view));
+  text += row("seats", fmt::format("{} colluding, {} on lost nodes", epoch.colluding_seats, epoch.lost_seats));
   if (epoch.complete) {
     text += row("honest relays verified", text_of(epoch.accuracy.honest_verified));
     text += row("false claims accepted", text_of(epoch.accuracy.false_accepted));
@@ -95,6 +97,10 @@ std::string closing_text(const Summary& summary) {
   text += costs_text("All nodes", summary.nodes);
   text += costs_text(fmt::format("Nodes with at most {} relays, always seated", kFewRelays), small_seated);
   text += costs_text(fmt::format("Nodes with at most {} relays, never seated", kFewRelays), small_unseated);
+  if (summary.recovery_seconds > 0) {
+    text +=
+        fmt::format("Every node served the epoch of the loss {:.1f} s after the return\n", summary.recovery_seconds);
+  }
   return text + fmt::format("{} restarts; {} planned kills, {} of them of the leader\n", summary.restarts,
                             summary.kills, summary.leader_kills);
 }

@@ -49,7 +49,7 @@ Supervisor::Supervisor(const Layout& layout, const Network& network, NodeIndex n
     : layout_(layout),
       node_(node),
       paths_(std::move(paths)),
-      patience_(patience),
+      patience_(patience + Seconds{layout.plan().loss.back_after_seconds}),
       recovered_(recovered),
       inspector_(layout, network, paths_),
       seen_{.record = record_so_far(network, node, paths_)},
@@ -74,6 +74,7 @@ void Supervisor::supervise(const std::stop_token& stop) {
   try {
     while (!stop.stop_requested()) {
       strike();
+      suffer_the_loss();
       keep_running();
       watch_status();
       if (!seen_.done) watch_verdict(stop);
@@ -142,6 +143,16 @@ void Supervisor::strike() {
       went_down(time_of(faults.down_seconds));
     }
   }
+}
+
+void Supervisor::suffer_the_loss() {
+  const Plan& plan = layout_.plan();
+  if (!layout_.machine(node_).is_lost || now() < plan.loss_time() || std::exchange(was_lost_, true)) return;
+  ++seen_.record.kills;
+  went_down(Seconds{plan.loss.back_after_seconds});
+  if (plan.loss.back_after_seconds > 0) return;
+  starts_at_ = WallTime::max();
+  seen_.done = true;
 }
 
 void Supervisor::watch_status() {

@@ -44,6 +44,7 @@ class Supervisor {
   void keep_running();
   void went_down(Milliseconds for_time);
   void strike();
+  void suffer_the_loss();
   void watch_status();
   void watch_verdict(const std::stop_token& stop);
   void fetch_again();
@@ -70,6 +71,7 @@ class Supervisor {
   std::set<Epoch> seated_;
   std::set<std::pair<Epoch, std::size_t>> moments_past_;
   bool served_all_ = false;
+  bool was_lost_ = false;
   std::future<Surge> surge_;  // After the last epoch in the record.
 
   mutable std::mutex mutex_;
