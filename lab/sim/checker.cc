@@ -64,6 +64,10 @@ void Checker::on_revival(const Machine& machine) {
 
 void Checker::on_clone(const Machine& original, const Machine& clone) {
   tickets_[clone.host] = tickets_[original.host];
+  for (auto& [epoch, signatures] : epochs_) {
+    signatures.items_synced[clone.host] = signatures.items_synced[original.host];
+    signatures.blocks_synced[clone.host] = signatures.blocks_synced[original.host];
+  }
   on_rollback(original);
 }
 

@@ -1,6 +1,5 @@
 // The recipes of docs/operating.md, followed by what a node says of itself.
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -111,19 +110,6 @@ TEST(TakeIn, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
     scene.run_epochs(1);
     EXPECT_TRUE(scene.node(0).holds_back(key) || scene.node(4).holds_back(key));
   }
-}
-
-TEST(TakeIn, ACloneOfARunningNodeDoesNotVoteBesideIt) {
-  Scene scene({});
-  scene.run_epochs(1);
-  scene.simulation.run_for(Seconds{10});
-  Installation copy = scene.node(0).installation;
-  copy.accepts_links = false;
-  Machine& clone = scene.simulation.add_machine(copy);
-  clone.disk = scene.node(0).disk;
-  clone.start();
-  ASSERT_TRUE(scene.simulation.run_until([&] { return clone.view().caught_up; }, Seconds{60}));
-  KNOWN_BUG("clone-votes-beside-its-original", !clone.view().voting || !scene.node(0).view().voting);
 }
 
 // In one world the node lost power, and in the other it is paused and has a clone. The node that starts has the same

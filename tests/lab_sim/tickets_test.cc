@@ -162,6 +162,33 @@ TEST(Tickets, EndAnImagesVoteWithTheEpochAfterItWasTaken) {
   EXPECT_TRUE(scene.node(0).view().voting);
 }
 
+// Two seats of seven are down, so the log needs the original's vote. Images from just before a close hold two tickets.
+TEST(Tickets, MakeACloneGiveWayToItsRunningOriginal) {
+  for (const int offset_ms : {-200'000, -20'000, -1'000, -100, 0, 100, 300}) {
+    Scene scene(with_tickets(seven_nodes()));
+    scene.run_epochs(3);
+    for (const Host host : {5, 6}) scene.faults.kill(scene.node(host), kUntilHealed);
+    scene.run_to_close(Time{offset_ms});
+    const Epoch open = scene.open_epoch();
+    Machine& clone = clone_of(scene, scene.node(0), scene.node(0).disk);
+    scene.simulation.run_for(Seconds{10});
+    EXPECT_TRUE(clone.has_quarantine()) << offset_ms;
+    EXPECT_TRUE(!clone.view().signed_elsewhere.empty() || clone.view().counters.contains("forgotten_signatures")) << offset_ms;
+    EXPECT_FALSE(scene.node(0).view().counters.contains("forgotten_signatures")) << offset_ms;
+    EXPECT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > open + 1; }, Seconds{500})) << offset_ms;
+  }
+}
+
+TEST(Tickets, AreNotGivenUpToANodeThatHasTheKeyAndNoTicket) {
+  Scene scene(with_tickets({.term_epochs = 20}));
+  scene.run_epochs(3);
+  scene.faults.lose_disk(clone_of(scene, scene.node(0), scene.node(0).disk), Loss::kEmptied, {});
+  scene.simulation.run_for(Seconds{20});
+  scene.node(0).restart();
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(scene.node(0).view().voting);
+}
+
 TEST(Tickets, LetOneOfTwoMachinesVoteAndAlarmBothWithinTwoEpochs) {
   for (const bool is_clone : {false, true}) {
     for (const bool has_seat : {false, true}) {

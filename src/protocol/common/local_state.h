@@ -23,6 +23,7 @@ struct LocalState {
   std::optional<HeldTickets> tickets;  // Once it has them, none of what follows about quarantine is used.
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
+  Epoch caught_up_in;  // The last time.
   KeyWatch key_watch;
   QuarantinedKeys quarantine;
   std::vector<QuarantinedKeys> earlier_quarantines;  // Each with the keys that have been in ever since.

@@ -62,6 +62,12 @@ void hold_tickets(LocalState& local, Outbox& outbox, const std::map<PublicKey, T
   outbox.store(write_of(Table::kTickets, {}, *local.tickets));
 }
 
+void suspend_tickets(LocalState& local, Outbox& outbox, const std::set<PublicKey>& keys) {
+  for (HeldTicket& held : local.tickets.value()) held.is_suspended |= keys.contains(held.key);
+  std::erase_if(local.head.hosted.value(), [&](const PublicKey& key) { return keys.contains(key); });
+  store_tickets(local, outbox);
+}
+
 void erase_tickets(LocalState& local, Outbox& outbox) {
   local.tickets.emplace();
   local.head.hosted.emplace();

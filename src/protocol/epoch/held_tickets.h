@@ -28,6 +28,7 @@ void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state);
 // The caller publishes them in the same step, which holds the step's messages back until both are on the disk.
 void hold_tickets(LocalState& local, Outbox& outbox, const std::map<PublicKey, Ticket>& drawn);
 
+void suspend_tickets(LocalState& local, Outbox& outbox, const std::set<PublicKey>& keys);
 void erase_tickets(LocalState& local, Outbox& outbox);
 
 // Whether the folder holds that ticket, and has not suspended it. One that has none yet counts as holding blank ones.

@@ -66,7 +66,8 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
 
 std::unique_ptr<VoteGuard> OpenEpoch::make_guard() {
   if (local_.tickets)
-    return std::make_unique<TicketGuard>(*context_, roles_, local_, outbox_, pool_, cutoff_, publisher_);
+    return std::make_unique<TicketGuard>(*context_, roles_, local_, outbox_, pool_, cutoff_, publisher_,
+                                         peers_.roll_call());
   return std::make_unique<QuarantineGuard>(*context_, roles_, local_, outbox_, pool_, gossip_, publisher_);
 }
 

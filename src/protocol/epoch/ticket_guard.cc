@@ -3,9 +3,16 @@
 #include "protocol/epoch/held_tickets.h"
 
 namespace driftway {
+namespace {
+
+constexpr int kCallsForTwins = 4;  // A twin's links may be coming and going, since peers keep one for each key.
+
+}  // namespace
 
 void TicketGuard::advance() {
+  roll_call_.votes_for(free_);
   if (!local_.caught_up_at) return;
+  look_for_twins();
   const bool seats_are_due =
       !has_drawn_for_seats_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
   if (has_drawn_for_the_needy_ && !seats_are_due) return;
@@ -16,6 +23,35 @@ void TicketGuard::advance() {
   }
   has_drawn_for_seats_ |= seats_are_due;
   draw(seats_are_due);
+}
+
+void TicketGuard::look_for_twins() {
+  if (const Bitmap twins = roll_call_.take_twins() & free_; !twins.empty()) give_way(twins);
+  awaits_twins_ = false;
+  if (free_.empty() || context_.epoch() > local_.caught_up_in + 1) return;
+  if (calling_since_ < local_.caught_up_at) {
+    calling_since_ = outbox_.now.steady;
+    calls_ = 0;
+  }
+  const auto is_due = [this](int call) { return outbox_.due(*calling_since_ + call * outbox_.timeouts.request); };
+  for (; calls_ < kCallsForTwins && is_due(calls_); ++calls_) roll_call_.call_twins(local_.fresh_entropy());
+  awaits_twins_ = !is_due(1);
+}
+
+void TicketGuard::give_way(const Bitmap& seats) {
+  std::set<PublicKey> keys;
+  for (const std::uint32_t seat : seats.members()) {
+    keys.insert(context_.keys[seat]);
+    if (const auto relay = context_.relay_with(context_.keys[seat]))
+      local_.key_watch.on_unknown_part(context_, roles_, *relay);
+  }
+  suspend_tickets(local_, outbox_, keys);
+  sort_seats();
+  roll_call_.votes_for(free_);
+  has_drawn_for_the_needy_ = false;
+  outbox_.warn(fmt::format(
+      "epoch {}: another node votes for {} of this node's seats, from an image of the same disk. Stop one of the two.",
+      context_.epoch().value, seats.count()));
 }
 
 void TicketGuard::draw(bool for_seats) {

@@ -2,6 +2,7 @@
 
 #include "protocol/epoch/cutoff.h"
 #include "protocol/epoch/vote_guard.h"
+#include "protocol/peers/roll_call.h"
 
 namespace driftway {
 
@@ -10,22 +11,36 @@ namespace driftway {
 // A seat, or one of the next epoch, draws as late as is safe: an image of the disk can vote until a ticket that it
 // lacks is named. Any key draws at once if it lacks its ticket, has only the blank one, or has lately signed elsewhere.
 // So two nodes with one key take it from each other in turn, and both notice.
+//
+// An image that starts beside its original holds the same ticket. So a node that has just caught up calls for twins
+// before it votes, and again in the next epoch, for which the image may hold a ticket too. The caller gives way.
 class TicketGuard final : public VoteGuard {
  public:
   TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Pool& pool,
-              const Cutoff& cutoff, Publisher& publisher)
-      : VoteGuard(context, roles, local, outbox), pool_(pool), cutoff_(cutoff), publisher_(publisher) {}
+              const Cutoff& cutoff, Publisher& publisher, RollCall& roll_call)
+      : VoteGuard(context, roles, local, outbox),
+        pool_(pool),
+        cutoff_(cutoff),
+        publisher_(publisher),
+        roll_call_(roll_call) {}
 
   void advance() override;
+  Bitmap acting_seats() const override { return awaits_twins_ ? Bitmap{} : VoteGuard::acting_seats(); }
 
  private:
   void hold_every_key_back() override;
   std::string why_seats_are_held_back() const override;
+  void look_for_twins();
+  void give_way(const Bitmap& seats);
   void draw(bool for_seats);
 
   const Pool& pool_;
   const Cutoff& cutoff_;
   Publisher& publisher_;
+  RollCall& roll_call_;
+  std::optional<SteadyTime> calling_since_;
+  int calls_ = 0;
+  bool awaits_twins_ = false;
   bool has_drawn_for_the_needy_ = false;
   bool has_drawn_for_seats_ = false;
 };

@@ -75,10 +75,14 @@ std::vector<LinkId> Handshake::on_identify(Peer& peer, const Identify& identify)
   peer.via = identify.proof.body.dialled;
   // A node may dial several of this one's addresses before it can tell that they are one node's.
   std::vector<LinkId> replaced;
-  for (const auto& [other_link, other] : peers_) {
+  for (auto& [other_link, other] : peers_) {
     if (other.key != identify.key) continue;
     peer.allowance = other.allowance;
-    if (other.session != peer.session || other.via == peer.via) replaced.push_back(other_link);
+    if (other.session != peer.session) {
+      other.give_up_place();  // If it is a twin's, the two must be able to find each other (roll_call.h).
+    } else if (other.via == peer.via) {
+      replaced.push_back(other_link);
+    }
   }
   peer.key = identify.key;
   peer.keys.insert(identify.key);

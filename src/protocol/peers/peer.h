@@ -38,6 +38,11 @@ struct Peer {
   bool is_relay = false;  // It dialled with a key that the log or the directory has.
 
   bool is_guest() const { return !dialled && !place; }
+  void give_up_place() {  // It is then as if it had dialled without a key.
+    key.reset();
+    drawn_place.reset();
+    is_relay = false;
+  }
   bool knows_us() const { return progress && proof; }  // Both ends have said which seats they hold.
   std::optional<PeerName> name() const { return endpoints.empty() ? key : std::optional<PeerName>(*endpoints.begin()); }
   // A peer says how far it is only once it has been greeted, so a new link has no backlog.

@@ -62,6 +62,7 @@ class Peers {
   // Whether they are a quorum with this node's own seats, for which the caller answers.
   bool quorum_says(const Claim& holds, SteadyTime since = {}) const;
   void call_roll() { roll_call_.call(); }  // In every step in which the node waits for the seats' word.
+  RollCall& roll_call() { return roll_call_; }
 
   const Neighbours& neighbours() const { return neighbours_; }
   bool most_neighbours(const std::function<bool(LinkId)>& holds) const { return neighbours_.most(holds); }

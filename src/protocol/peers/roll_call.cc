@@ -13,12 +13,18 @@ constexpr int kRequestsToExpiry = 8;
 // In the time of one request. However many call, this bounds what a node signs, sends and remembers for them.
 constexpr int kCallsServed = 16;
 
+// The nonce of a call for twins begins with this, so the answer signs what it is an answer to.
+constexpr std::array<std::uint8_t, 8> kForTwins{'t', 'w', 'i', 'n', 's', ' ', 'v', '1'};
+
+bool is_for_twins(const Digest& nonce) { return std::equal(kForTwins.begin(), kForTwins.end(), nonce.bytes.begin()); }
+
 }  // namespace
 
 void RollCall::forget() {
   waiting_.clear();
   routes_.clear();
   heard_.clear();
+  voting_ = twins_ = {};
   call_at_.reset();
 }
 
@@ -63,10 +69,23 @@ void RollCall::call() {
   if (wanted.empty()) return;
   const std::vector<LinkId> links = onward_links();
   for (const LinkId link : links | std::views::take(kLinksCalled)) {
-    const Digest nonce = outbox_.random.digest();
-    routes_[nonce] = {std::nullopt, wanted, now};
-    outbox_.send(link, CallSeats{context.epoch(), nonce, wanted, kMostSteps});
+    send_call(link, outbox_.random.digest(), wanted);
   }
+}
+
+void RollCall::call_twins(const Digest& fresh_entropy) {
+  Random nonces(fresh_entropy, "twins");
+  const std::vector<LinkId> links = onward_links();
+  for (const LinkId link : links | std::views::take(kLinksCalled)) {
+    Digest nonce = nonces.digest();
+    std::ranges::copy(kForTwins, nonce.bytes.begin());
+    send_call(link, nonce, voting_);
+  }
+}
+
+void RollCall::send_call(LinkId link, const Digest& nonce, const Bitmap& wanted) {
+  routes_[nonce] = {std::nullopt, wanted, outbox_.now.steady};
+  outbox_.send(link, CallSeats{peers_.overlay().context().epoch(), nonce, wanted, kMostSteps});
 }
 
 void RollCall::on_message(LinkId link, const Message& message) {
@@ -90,6 +109,7 @@ void RollCall::on_answer(const SeatAnswer& answer) {
   Route& route = found->second;
   route.awaited.remove(answer.seat.value);
   if (route.back) return outbox_.send(*route.back, answer);
+  if (is_for_twins(presence.nonce)) return twins_.add(answer.seat.value);
   heard_[answer.seat] = {
       {.epoch = answer.epoch, .stage = presence.stage, .close_is_out_of_reach = presence.close_is_out_of_reach},
       route.made_at};
@@ -114,9 +134,11 @@ void RollCall::advance(const Progress& own) {
 
 void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {
   const Context& context = peers_.overlay().context();
+  const bool for_twins = is_for_twins(call.nonce);
+  if (for_twins && routes_.contains(call.nonce)) return;  // Or this node could be made to take itself for its twin.
   const Presence presence{call.nonce, own.stage, own.close_is_out_of_reach};
   for (const auto& [seat, key] : peers_.overlay().roles().seats) {
-    if (!call.wanted.has(seat.value)) continue;
+    if (!call.wanted.has(seat.value) || (for_twins && !voting_.has(seat.value))) continue;
     call.wanted.remove(seat.value);
     outbox_.send(link,
                  SeatAnswer{call.epoch, seat, Signed<Presence>::by(*key, context.scope(Purpose::kLink), presence)});
@@ -129,7 +151,7 @@ void RollCall::serve(LinkId link, CallSeats call, const Progress& own) {
   std::map<LinkId, CallSeats> onward;
   for (const LinkId holder : links) {
     const Bitmap held = call.wanted & peers_.all().at(holder).seats;
-    call.wanted = call.wanted - held;
+    if (!for_twins) call.wanted = call.wanted - held;  // The first holder may be the caller.
     if (!held.empty()) onward[holder] = {call.epoch, call.nonce, held, 0};
   }
   if (call.steps_left > 1 && !call.wanted.empty() && !links.empty()) {

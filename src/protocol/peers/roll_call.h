@@ -3,6 +3,8 @@
 //
 // A call walks over a few links. Each node on the way answers for its own seats and passes it to the wanted seats that
 // it has links to. Answers come back the same way, signed over the caller's nonce, so none can be forged or replayed.
+//
+// A node can also call its own seats. Only a twin answers: another process that would vote for the same seat.
 #pragma once
 
 #include <map>
@@ -28,6 +30,10 @@ class RollCall {
   // Those that have answered a call which was made since `since`, and not long ago.
   Bitmap seats_that(const std::function<bool(const Progress&)>& holds, SteadyTime since) const;
 
+  void votes_for(Bitmap seats) { voting_ = std::move(seats); }
+  void call_twins(const Digest& fresh_entropy);  // Of those seats.
+  Bitmap take_twins() { return std::exchange(twins_, {}); }
+
  private:
   struct Route {
     std::optional<LinkId> back;  // Empty for this node's own call.
@@ -41,6 +47,7 @@ class RollCall {
 
   bool is_fresh(SteadyTime made_at) const;
   std::vector<LinkId> onward_links() const;
+  void send_call(LinkId link, const Digest& nonce, const Bitmap& wanted);
   void serve(LinkId link, CallSeats call, const Progress& own);
   void on_answer(const SeatAnswer& answer);
 
@@ -49,6 +56,8 @@ class RollCall {
   std::map<LinkId, CallSeats> waiting_;  // The last call over each link.
   std::map<Digest, Route> routes_;       // By nonce.
   std::map<Seat, Word> heard_;
+  Bitmap voting_;
+  Bitmap twins_;
   bool is_needed_ = false;  // In this step.
   std::optional<SteadyTime> call_at_;
   SteadyTime serve_at_;

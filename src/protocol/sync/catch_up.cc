@@ -52,6 +52,7 @@ void CatchUp::confirm(const OpenEpoch& open) {
   level_.advance(open);
   if (local_.caught_up_at || !level_.holds() || !has_passed_checkpoint(local_)) return;
   local_.caught_up_at = outbox_.now.steady;
+  local_.caught_up_in = context.epoch();
   outbox_.notice(fmt::format("caught up with the network at epoch {}", context.epoch().value));
 }
 
