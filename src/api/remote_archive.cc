@@ -54,12 +54,8 @@ Epoch RemoteArchive::epoch_named(std::string_view name) const {
 Epoch RemoteArchive::last_complete() const { return epoch_named("latest"); }
 
 Epoch RemoteArchive::last_held_after(Epoch epoch) const {
-  try {
-    if (const Epoch held = epoch_named("held"); held > epoch) return held;
-  } catch (const Error&) {  // A node of 0.2.0 has no such name.
-    return last_complete();
-  }
-  return last_complete();
+  const Epoch held = epoch_named("held");
+  return held > epoch ? held : last_complete();
 }
 
 }  // namespace driftway

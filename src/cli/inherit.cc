@@ -48,11 +48,11 @@ class InheritedStore final : public Archive {
   mutable std::set<Key> damaged_;
 };
 
-void inherit_from(const InheritOptions& options, const auto& old_network, std::uint8_t format) {
+void inherit_from(const InheritOptions& options, const auto& old_network, const NetworkId& old_id, std::uint8_t format) {
   const NodeConfig config = read_config(options.config);
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
   const InheritedStore old(options.data, format);
-  check_network_of(old, options.data, old_network.id);
+  check_network_of(old, options.data, old_id);
   const std::unique_ptr<Store> store = open_data_folder(config, *network, std::nullopt);
   write_output(
       fmt::format("copied {} epochs into {}\n", inherit(*store, *network, old, old_network), config.data.string()));
@@ -61,8 +61,9 @@ void inherit_from(const InheritOptions& options, const auto& old_network, std::u
 
 void run_inherit(const InheritOptions& options) {
   log_to_standard_error();
-  if (const auto old = read_format1_genesis_file(options.genesis)) return inherit_from(options, *old, format1::kFormat);
-  inherit_from(options, *read_genesis_file(options.genesis), kFormatVersion);
+  if (const auto old = read_format1_genesis_file(options.genesis)) return inherit_from(options, *old, id_of(*old), format1::kFormat);
+  const std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
+  inherit_from(options, *network, network->id, kFormatVersion);
 }
 
 }  // namespace

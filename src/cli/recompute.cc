@@ -14,8 +14,7 @@
 #include "node/epoch_export.h"
 #include "node/inherit.h"
 #include "node/keeper_fetch.h"
-#include "past/format1/audit.h"
-#include "past/format1_tools/verdict_text.h"
+#include "past/format1_tools/door.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
@@ -46,7 +45,6 @@ struct Inherited final : Archive {
   EarlierLog log;
 };
 
-template <typename AnyHead>
 Source open_folder(const LogOptions& options, const NetworkId& network, std::uint8_t format) {
   std::optional<Epoch> epoch = named_epoch(options);
   std::unique_ptr<Archive> archive;
@@ -61,13 +59,13 @@ Source open_folder(const LogOptions& options, const NetworkId& network, std::uin
     return {std::make_unique<Inherited>(std::move(archive), *generation), *epoch};
   }
   check_network_of(*archive, options.data, network);
-  if (!epoch) epoch = archive->load_required<AnyHead>(Table::kHead, {}, "head").last_complete;
+  if (!epoch) epoch = start_of_head(*archive).last_complete;
   if (!epoch) throw Error("{} holds no complete epoch: name one with --epoch", options.data.string());
   return {std::move(archive), *epoch};
 }
 
 Source open_source(const LogOptions& options, const std::shared_ptr<const Network>& network) {
-  if (options.node.empty()) return open_folder<Head>(options, network->id, kFormatVersion);
+  if (options.node.empty()) return open_folder(options, network->id, kFormatVersion);
   const std::optional<Epoch> named = named_epoch(options);
   auto remote = std::make_unique<RemoteArchive>(options.node, network->genesis.term_epochs);
   const auto checked = [&](Epoch claimed) {
@@ -85,18 +83,17 @@ Source open_source(const LogOptions& options, const std::shared_ptr<const Networ
 void show_epoch(Epoch epoch) { tell("checked epoch {}", epoch.value); }
 void show_progress(const Outcome& outcome) { show_epoch(outcome.statement.epoch); }
 
-auto check_file(const LogOptions& options, const NetworkId& network, const auto& read, const auto& check) {
+auto check_file(const LogOptions& options, const NetworkId& network, const auto& check) {
   const std::optional<Epoch> wanted = named_epoch(options);
   const std::string bytes = read_file(options.file);
   try {
-    Reader start(bytes_of(bytes));  // Every export starts with its format and its network.
+    Reader start(bytes_of(bytes));  // Every export starts with its format, its network and its epoch.
     start.get<std::uint8_t>();
     if (const auto found = start.get<NetworkId>(); found != network) {
       throw Invalid("it is of network {}, but the genesis file is that of {}", to_hex(found), to_hex(network));
     }
-    const auto exported = read(bytes_of(bytes));
-    if (wanted && *wanted != exported.epoch) throw Invalid("it holds epoch {}", exported.epoch.value);
-    return check(exported);
+    if (const auto found = start.get<Epoch>(); wanted.value_or(found) != found) throw Invalid("it holds epoch {}", found.value);
+    return check(bytes_of(bytes));
   } catch (const Invalid& cause) {
     throw Error("{} fails the check: {}", options.file.string(), binary_fault(bytes, cause));
   }
@@ -119,12 +116,12 @@ void write_result(const LogOptions& options, const std::string& summary, const s
   write_output(verdict());
 }
 
-void tell_limits(const format1::CheckedEpoch& checked) {
+void tell_limits(const format1::Audit& checked) {
   tell(
       "epoch {} is of format 1, whose rule this program lacks: it passes the checks of seals, hashes and signatures, "
       "but is not judged again",
-      checked.stored.seal.statement.epoch.value);
-  if (!checked.stored.contents) {
+      checked.epoch.value);
+  if (!checked.had_block) {
     tell("this copy does not hold its block");
   } else if (!checked.had_roster) {
     tell("this copy does not hold its roster, so only the committee's signatures vouch for its reports");
@@ -132,17 +129,16 @@ void tell_limits(const format1::CheckedEpoch& checked) {
 }
 
 void recompute_format1(const LogOptions& options, const format1::Network& network) {
-  format1::CheckedEpoch checked;
+  format1::Audit checked;
   if (options.file.empty()) {
-    const Source source = open_folder<format1::Head>(options, network.id, format1::kFormat);
-    checked = format1::check_log(network, *source.archive, source.epoch, show_epoch);
+    const Source source = open_folder(options, id_of(network), format1::kFormat);
+    checked = format1::audit_log(network, *source.archive, source.epoch, show_epoch);
   } else {
-    checked = check_file(options, network.id, format1::Export::from_file,
-                         [&](const format1::Export& exported) { return format1::check_export(network, exported); });
+    checked = check_file(options, id_of(network), [&](ByteView file) { return format1::audit_export(network, file); });
   }
   tell_limits(checked);
-  write_result(options, summary_of(checked.stored.seal.statement), [&] {
-    const std::optional<Bytes>& verdict = checked.stored.verdict;
+  write_result(options, summary_of(checked), [&] {
+    const std::optional<Bytes>& verdict = checked.verdict_bytes;
     if (!verdict) {
       throw Error(
           "this copy holds the verdict's hash, but not the verdict. Use the data folder of a node that sealed "
@@ -155,14 +151,12 @@ void recompute_format1(const LogOptions& options, const format1::Network& networ
 // Each returns the summary of the file that it has written.
 std::string export_format1(const LogOptions& options, const format1::Network& network) {
   if (!options.node.empty()) throw Error("a log of format 1 is read from a node's folder: give --data, and not --node");
-  const Source source = open_folder<format1::Head>(options, network.id, format1::kFormat);
-  const format1::Export exported = format1::export_of(network, *source.archive, source.epoch);
-  format1::CheckedEpoch checked = format1::check_export(network, exported);
-  if (!checked.had_roster) checked = format1::check_log(network, *source.archive, source.epoch, show_epoch);
+  const Source source = open_folder(options, id_of(network), format1::kFormat);
+  const auto [file, checked] = format1::export_file(network, *source.archive, source.epoch, show_epoch);
   tell_limits(checked);
-  if (!checked.stored.verdict) tell("this copy does not hold its verdict");
-  write_file_atomically(options.out, text_of(encode(exported)));
-  return summary_of(checked.stored.seal.statement);
+  if (!checked.verdict_bytes) tell("this copy does not hold its verdict");
+  write_file_atomically(options.out, text_of(file));
+  return summary_of(checked);
 }
 
 std::string export_current(const LogOptions& options, const std::shared_ptr<const Network>& network) {
@@ -184,8 +178,7 @@ void run_recompute(const LogOptions& options) {
     const Source source = open_source(options, network);
     outcome = recompute(network, *source.archive, source.epoch, show_progress);
   } else {
-    outcome = check_file(options, network->id, decode<EpochExport>,
-                         [&](const EpochExport& exported) { return recompute(network, exported); });
+    outcome = check_file(options, network->id, [&](ByteView file) { return recompute(network, decode<EpochExport>(file)); });
   }
   write_result(options, summary_of(outcome.statement), [&] {
     return options.format == "bytes" ? std::string(text_of(outcome.verdict))
@@ -195,7 +188,7 @@ void run_recompute(const LogOptions& options) {
 
 void run_export(const LogOptions& options) {
   if (options.data.empty() && options.node.empty()) throw Error("export needs --data or --node");
-  const std::optional<format1::Network> old = read_format1_genesis_file(options.genesis);
+  const auto old = read_format1_genesis_file(options.genesis);
   try {
     write_summary_of(options.out,
                      old ? export_format1(options, *old) : export_current(options, read_genesis_file(options.genesis)));

@@ -10,8 +10,7 @@
 #include "files/whole_file.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
-#include "past/format1/upgrade.h"
-#include "past/format1_tools/salvage.h"
+#include "past/format1_tools/door.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
@@ -55,19 +54,19 @@ bool has_lost_commits(const std::string& folder, std::uint8_t format) try {
 
 // The old network's settings as a genesis of today's format, and what its stores hold.
 std::pair<Genesis, Salvage> salvage_folders(const RelaunchOptions& options, const Directory& directory) {
-  const std::optional<format1::Network> old = read_format1_genesis_file(options.genesis);
+  const auto old = read_format1_genesis_file(options.genesis);
   const std::shared_ptr<const Network> network = old ? nullptr : read_genesis_file(options.genesis);
   const std::uint8_t format = old ? format1::kFormat : kFormatVersion;
   allow_many_descriptors();
   std::list<OldStore> stores;
   std::vector<OldFolder> folders;
   for (const std::string& folder : options.data) {
-    check_network_of(stores.emplace_back(folder, format), folder, old ? old->id : network->id);
+    check_network_of(stores.emplace_back(folder, format), folder, old ? id_of(*old) : network->id);
     folders.push_back({folder, &stores.back(), has_lost_commits(folder, format)});
   }
   SalvageOptions terms{.directory = &directory, .tell = [](const std::string& line) { tell("{}", line); }};
   if (options.accept_loss_from) terms.accept_loss_from = Epoch{*options.accept_loss_from};
-  if (old) return {format1::upgraded(old->genesis), format1::salvage(*old, folders, terms)};
+  if (old) return {format1::next_genesis(*old), format1::salvage(*old, folders, terms)};
   return {network->genesis, salvage(network, folders, terms)};
 }
 

@@ -79,11 +79,11 @@ std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {
   }
 }
 
-std::optional<format1::Network> read_format1_genesis_file(const fs::path& file) {
+std::shared_ptr<const format1::Network> read_format1_genesis_file(const fs::path& file) {
   const std::string bytes = read_file(file);
-  if (!format1::is_genesis(bytes_of(bytes))) return std::nullopt;
+  if (!format1::is_genesis(bytes_of(bytes))) return nullptr;
   try {
-    return format1::Network(bytes_of(bytes));
+    return format1::network_of(bytes_of(bytes));
   } catch (const Invalid& cause) {
     throw Error("{} is not a genesis file: {}", file.string(), cause.what());
   }

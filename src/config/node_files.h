@@ -5,7 +5,7 @@
 
 #include "config/config.h"
 #include "log/context.h"
-#include "past/format1/network.h"
+#include "past/format1/door.h"
 #include "roster/directory.h"
 
 namespace driftway {
@@ -16,7 +16,8 @@ void write_key_file(const std::filesystem::path& file, const SecretKey& key);  /
 std::vector<SecretKey> read_keys_of(const NodeConfig& config);                 // By relay. No two may be the same.
 
 std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);           // Holds encode(genesis).
-std::optional<format1::Network> read_format1_genesis_file(const std::filesystem::path& file);  // Empty if it is newer.
+// Null if it is newer.
+std::shared_ptr<const format1::Network> read_format1_genesis_file(const std::filesystem::path& file);
 
 Directory read_directory_file(const std::filesystem::path& file);
 std::string directory_text(const Directory& directory);

@@ -1,8 +1,7 @@
 #include "node/inherit.h"
 
 #include "log/replay.h"
-#include "past/format1/audit.h"
-#include "past/format1_tools/salvage.h"
+#include "past/format1_tools/door.h"
 #include "protocol/epoch/journal.h"
 #include "protocol/sync/predecessor.h"
 
@@ -11,34 +10,19 @@ namespace {
 
 constexpr std::size_t kCommitBytes = 16 << 20;
 
-Epoch open_epoch_of(const Archive& old) {
-  struct Start {  // Of a head, in every format.
-    NetworkId network;
-    Epoch epoch;
-  };
-  return Reader(old.get({Table::kHead}).value()).get<Start>().epoch;
-}
-
-// A folder that stopped earlier lacks it, and so may a follower's if it was never decided.
-template <typename AnyBlock>
-std::optional<Predecessor> find_last_block(const Archive& old, std::vector<AnyBlock> blocks, const auto& genesis,
-                                           const Digest& hash) {
-  const Epoch open = open_epoch_of(old);
-  for (const Epoch epoch : {open, open - std::min(open.value, 1U)}) {
-    if (std::optional<AnyBlock> block = old.load<AnyBlock>(Table::kBlock, epoch)) blocks.push_back(std::move(*block));
-  }
-  const auto found = std::ranges::find(blocks, hash, [](const AnyBlock& block) { return block.header.hash(); });
-  return found == blocks.end() ? std::nullopt : std::optional(Predecessor(*found, genesis));
-}
-
 std::optional<Predecessor> predecessor_in(const Archive& old, const Network& network, const Digest& last_block) {
-  return find_last_block(old, read_journal(old, open_epoch_of(old)).blocks, network.genesis, last_block);
+  const Epoch open = start_of_head(old).epoch;
+  return find_last_block(old, open, read_journal(old, open).blocks, last_block).transform([&](const Block& last) {
+    return Predecessor(last, network.genesis);
+  });
 }
 
-std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network,
-                                          const Digest& last_block) {
-  return find_last_block(old, format1::journaled_blocks(old, open_epoch_of(old)), network.genesis, last_block);
+std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network, const Digest& last_block) {
+  return ending_in(network, old, start_of_head(old).epoch, last_block).transform([](ByteView ending) { return Predecessor(ending); });
 }
+
+NetworkId id_of(const Network& network) { return network.id; }
+std::optional<Digest> predecessor_of(const Network& network) { return network.genesis.predecessor; }
 
 // Where an old network comes in this one's succession.
 struct Place {
@@ -50,7 +34,7 @@ Place place_of(const Archive& store, const Network& network, const Archive& old,
   std::optional<Digest> sought = network.genesis.predecessor;
   if (!sought) throw Error("this node's genesis was not made by a relaunch");
   for (Generation generation = 1; sought && generation <= kOldestGeneration; ++generation) {
-    if (sought == old_network.genesis.predecessor) return {generation};
+    if (sought == predecessor_of(old_network)) return {generation};
     std::optional<Predecessor> predecessor = load_predecessor(store, generation);
     if (!predecessor) predecessor = predecessor_in(old, old_network, *sought);
     if (!predecessor) {
@@ -58,7 +42,7 @@ Place place_of(const Archive& store, const Network& network, const Archive& old,
           "the old folder lacks the block that this node's genesis continues. If it is the right folder, try again "
           "once the node has run for an epoch, and has had that block from another");
     }
-    if (predecessor->network == old_network.id) return {generation, std::move(predecessor)};
+    if (predecessor->network == id_of(old_network)) return {generation, std::move(predecessor)};
     sought = predecessor->before;
   }
   throw Error("this node's genesis continues another network");
@@ -66,18 +50,13 @@ Place place_of(const Archive& store, const Network& network, const Archive& old,
 
 // The relaunch may have kept a block that was only notarized, and that another then beat.
 bool has_rival_of(const Predecessor& log, const Archive& old) {
-  const auto is_rival = [&](const auto& decision) { return decision && decision->header.hash() != log.last_block; };
-  return log.format1 ? is_rival(old.load<format1::Decision>(Table::kDecision, log.last))
-                     : is_rival(old.load<Decision>(Table::kDecision, log.last));
+  if (log.format1) return format1::decided_block(old, log.last).value_or(log.last_block) != log.last_block;
+  const auto decision = old.load<Decision>(Table::kDecision, log.last);
+  return decision && decision->header.hash() != log.last_block;
 }
 
 std::vector<Write> whole_epoch(const Predecessor& log, const Archive& old, Generation generation, Epoch epoch) {
-  if (log.format1) {
-    const auto is_there = [&](Table table) { return old.get({table, epoch}).has_value(); };
-    if (!std::ranges::all_of(std::array{Table::kOpenings, Table::kDecision, Table::kBlock, Table::kSeal}, is_there))
-      return {};
-    return writes_of(generation, format1::load_epoch(old, epoch));
-  }
+  if (log.format1) return format1::writes_of_stored_epoch(old, filed_under(generation, epoch));
   std::vector<Write> writes;
   for (const Table table : {Table::kOpenings, Table::kState, Table::kDecision, Table::kBlock, Table::kSeal}) {
     writes.push_back({key_of_filed(table, filed_under(generation, epoch)), old.get({table, epoch})});
@@ -127,7 +106,7 @@ std::size_t copy_logs(Store& store, const Genesis& genesis, const Place& place, 
 void check_nothing_is_left_behind(const Place& place, const Archive& old) {
   Epoch first;  // That the new network does not have.
   if (place.predecessor) first = place.predecessor->last + (has_rival_of(*place.predecessor, old) ? 0 : 1);
-  if (open_epoch_of(old) <= first && !old.get({Table::kDecision, first})) return;
+  if (start_of_head(old).epoch <= first && !old.get({Table::kDecision, first})) return;
   throw Error(
       "the old folder shows that epoch {} became final, which the relaunch left out. Keep the folder, which may be the "
       "only copy. Unless that loss was accepted, tell the other operators: a relaunch that includes it would mend it",
@@ -152,6 +131,12 @@ void check_nothing_is_left_behind(const Archive& store, const Network& network, 
 void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
                                   const format1::Network& old_network) {
   check_nothing_is_left_behind(place_of(store, network, old, old_network), old);
+}
+
+StartOfHead start_of_head(const Archive& archive) {
+  const std::optional<Bytes> head = archive.get({Table::kHead});
+  if (!head) throw Error("the store is empty: it was never prepared");
+  return Reader(*head).get<StartOfHead>();
 }
 
 std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier) {

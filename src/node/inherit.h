@@ -2,7 +2,7 @@
 
 #include "log/context.h"
 #include "log/earlier_logs.h"
-#include "past/format1/network.h"
+#include "past/format1/door.h"
 
 namespace driftway {
 
@@ -18,6 +18,13 @@ void check_nothing_is_left_behind(const Archive& store, const Network& network, 
                                   const Network& old_network);
 void check_nothing_is_left_behind(const Archive& store, const Network& network, const Archive& old,
                                   const format1::Network& old_network);
+
+struct StartOfHead {  // In every format.
+  NetworkId network;
+  Epoch epoch;
+  std::optional<Epoch> last_complete;
+};
+StartOfHead start_of_head(const Archive& archive);
 
 // The generation under which the archive keeps the log of `earlier`, if it does.
 std::optional<Generation> find_earlier_log(const Archive& archive, const NetworkId& earlier);

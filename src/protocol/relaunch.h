@@ -28,6 +28,17 @@ Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const O
 // entries that this one refuses.
 std::map<std::string, std::string> remove_unfit(Salvage& salvaged, const Directory& directory);
 
+// The block that a relaunch named, from a store with that open epoch and those blocks in its journal. One that stopped
+// earlier lacks it, and so may a follower's if it was never decided.
+template <typename AnyBlock>
+std::optional<AnyBlock> find_last_block(const Archive& old, Epoch open, std::vector<AnyBlock> blocks, const Digest& hash) {
+  for (const Epoch epoch : {open, open - std::min(open.value, 1U)}) {
+    if (std::optional<AnyBlock> block = old.load<AnyBlock>(Table::kBlock, epoch)) blocks.push_back(std::move(*block));
+  }
+  const auto found = std::ranges::find(blocks, hash, [](const AnyBlock& block) { return block.header.hash(); });
+  return found == blocks.end() ? std::nullopt : std::optional(std::move(*found));
+}
+
 // A new network that names the salvaged block as its predecessor. Its relays keep their standing.
 Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee_seed, WallTime first_close);
 

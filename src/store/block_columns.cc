@@ -1,7 +1,7 @@
 #include "store/block_columns.h"
 
 #include "log/block.h"
-#include "past/format1/structures.h"
+#include "past/format1/door.h"
 
 namespace driftway {
 namespace {
@@ -14,17 +14,15 @@ struct Row {
   std::uint8_t partners = 0;
 };
 
-template <typename AnyBlock>
 struct Columns {
   std::vector<Row> rows;
   Bytes noise;  // For each row, its signature and then its low bytes.
-  AnyBlock without_reports;
+  Block without_reports;
   Bytes high_bytes;
 };
 
-template <typename AnyBlock>
-Bytes from_columns(ByteView encoded_columns, auto reports) {
-  auto columns = decode<Columns<AnyBlock>>(encoded_columns);
+std::vector<Part> reports_of(const Columns& columns) {
+  std::vector<Part> reports;
   Reader noise(columns.noise);
   Reader high_bytes(columns.high_bytes);
   for (const Row& row : columns.rows) {
@@ -35,16 +33,16 @@ Bytes from_columns(ByteView encoded_columns, auto reports) {
     for (std::size_t at = 0; at < row.partners; ++at) {
       round_trips[at] = static_cast<std::uint16_t>(high[at] << 8 | low[at]);
     }
-    columns.without_reports.body[reports].push_back(
+    reports.push_back(
         {row.slot, encode(row.epoch, row.relay, row.newest_rules, round_trips, signature)});
   }
-  return encode(columns.without_reports);
+  return reports;
 }
 
 }  // namespace
 
 Bytes block_to_columns(ByteView encoded_block) {
-  Columns<Block> columns{.without_reports = decode<Block>(encoded_block)};
+  Columns columns{.without_reports = decode<Block>(encoded_block)};
   for (const Part& part : std::exchange(columns.without_reports.body[Section::kReports], {})) {
     const auto [report, signature] = decode<Signed<Report>>(part.bytes);
     require(report.round_trips.size() <= UINT8_MAX, "a report is too long");
@@ -60,8 +58,16 @@ Bytes block_to_columns(ByteView encoded_block) {
 }
 
 Bytes block_from_columns(ByteView encoded_columns, std::uint8_t format) {
-  return format == format1::kFormat ? from_columns<format1::Block>(encoded_columns, format1::kReports)
-                                    : from_columns<Block>(encoded_columns, Section::kReports);
+  if (format == format1::kFormat) {
+    Reader reader(encoded_columns);
+    Columns columns{reader.get<std::vector<Row>>(), reader.get<Bytes>()};
+    const auto with_reports = format1::read_block_without_reports(reader);
+    columns.high_bytes = reader.get<Bytes>();
+    return with_reports(reports_of(columns));
+  }
+  auto columns = decode<Columns>(encoded_columns);
+  columns.without_reports.body[Section::kReports] = reports_of(columns);
+  return encode(columns.without_reports);
 }
 
 }  // namespace driftway

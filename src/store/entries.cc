@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "past/format1/structures.h"
+#include "past/format1/door.h"
 #include "store/folder.h"
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "files/whole_file.h"
-#include "past/format1/upgrade.h"
+#include "past/format1/door.h"
 #include "past/rule2/carry_over.h"
 
 namespace driftway {
@@ -34,6 +34,12 @@ std::filesystem::path file_in(const std::filesystem::path& folder) {
   if (exists(found) && !is_directory(found)) throw Error("--state: {} is not a folder", folder.string());
   return folder / kFileName;
 }
+
+struct Format1Standing {
+  Standing upgraded;
+
+  static Format1Standing read(Reader& reader) { return {format1::read_standing(reader)}; }
+};
 
 }  // namespace
 
@@ -76,8 +82,8 @@ StudyState StudyState::load(const std::filesystem::path& folder) {
     require(hash_bytes(state.is_of_older_rule_ ? "study state" : line, body) == expected, "it is damaged");
     state.last_epoch_ = Reader(body).get<Epoch>();
     if (is_format1) {
-      for (const auto& [id, claim, standing] : decode<Saved<format1::Standing>>(body).entries) {
-        state.entries_.push_back({id, claim, format1::upgraded(standing)});
+      for (const auto& [id, claim, standing] : decode<Saved<Format1Standing>>(body).entries) {
+        state.entries_.push_back({id, claim, standing.upgraded});
       }
     } else if (state.has_rule3_) {
       for (const auto& [id, claim, standing] : decode<Saved<rule3::Standing>>(body).entries) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/common/pieces.h"
+#include "past/format1/structures.h"
 #include "tests/fuzz/forger.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/mutator.h"
@@ -97,7 +98,7 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         sample.emplace_back(moment, Subscribe{outline->header.epoch});
         sample.emplace_back(moment, Holdings{{{0b101}}, {{0b010}}});
         sample.emplace_back(moment, EarlierHoldings{1, {{{0b101}}, {{0b010}}}});
-        sample.emplace_back(moment, Format1Handovers{1, {{}}});
+        sample.emplace_back(moment, Format1Handovers{1, {{encode(format1::Handover{})}}});
         sample.emplace_back(moment, Listening{{Endpoint{}}});
         const Digest block = outline->header.hash();
         sample.emplace_back(moment, GetParts{outline->header.epoch, block, outline->slots});

@@ -15,7 +15,7 @@ struct ReleasedExport {
 };
 
 std::vector<Handover> handovers_up_to(const Genesis& genesis, const Archive& archive, Epoch epoch) {
-  std::vector<Handover> handovers = load_handovers(genesis.term_epochs, archive, {}, epoch);
+  std::vector<Handover> handovers = driftway::load_handovers<Handover>(genesis.term_epochs, archive, {}, epoch);
   if (handovers.size() != epoch.value / genesis.term_epochs) {
     throw Error("this copy of the log does not hold the seal of epoch {}, or the committee after it",
                 (handovers.size() + 1) * genesis.term_epochs - 1);

@@ -58,6 +58,4 @@ StoredEpoch load_epoch(const Archive& archive, Epoch epoch);
 // Files one that has its block among a node's earlier logs.
 std::vector<Write> writes_of(Generation generation, const StoredEpoch& stored);
 
-inline constexpr auto load_handovers = driftway::load_handovers<Handover>;
-
 }  // namespace driftway::format1

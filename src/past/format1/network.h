@@ -5,8 +5,6 @@
 
 namespace driftway::format1 {
 
-inline bool is_genesis(ByteView file) { return !file.empty() && file.front() == kFormat; }
-
 // Every method throws Invalid unless what it is given is genuine.
 struct Network {
   explicit Network(ByteView genesis_file);

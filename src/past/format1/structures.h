@@ -2,12 +2,9 @@
 // those used here, such as Certificate, Part, Vote and Openings, are the same in both formats.
 #pragma once
 
-#include "log/archive.h"
+#include "past/format1/door.h"
 
 namespace driftway::format1 {
-
-inline constexpr std::uint8_t kFormat = 1;
-inline constexpr std::size_t kLargestRoster = 1 << 15;
 
 // Encoded as today's, with a lower bound on its members.
 struct Set : Bitmap {
@@ -156,6 +153,12 @@ using Body = std::array<std::vector<Part>, kSectionCount>;
 struct Block {
   Header header;
   Body body;
+};
+
+struct StoredEnding {
+  NetworkId none;  // Zeros, where that of a later format begins with its network.
+  Block last;
+  Genesis genesis;
 };
 
 struct Decision {

@@ -1,4 +1,4 @@
-#include "past/format1_tools/verdict_text.h"
+#include "past/format1_tools/door.h"
 
 #include <fmt/ranges.h>
 

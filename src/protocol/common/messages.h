@@ -2,7 +2,7 @@
 #pragma once
 
 #include "log/earlier_logs.h"
-#include "past/format1/structures.h"
+#include "past/format1/door.h"
 #include "protocol/common/epoch_set.h"
 #include "protocol/events.h"
 #include "protocol/view.h"
@@ -263,7 +263,7 @@ struct Handovers {
 };
 struct Format1Handovers {  // In its place, for an earlier log of that format.
   Generation generation = 0;
-  std::vector<format1::Handover> handovers;
+  std::vector<format1::EncodedHandover> handovers;
 };
 struct GetState {
   Epoch epoch;

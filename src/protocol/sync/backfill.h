@@ -1,6 +1,5 @@
 #pragma once
 
-#include "past/format1/network.h"
 #include "protocol/peers/block_fetch.h"
 #include "protocol/sync/keepers.h"
 #include "protocol/sync/state_download.h"

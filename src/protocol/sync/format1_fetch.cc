@@ -1,7 +1,5 @@
 #include "protocol/sync/format1_fetch.h"
 
-#include "past/format1/audit.h"
-
 namespace driftway {
 namespace {
 
@@ -41,8 +39,7 @@ void Format1Fetch::check(Bytes stored) {
       [stored = std::move(stored), log = log_, epoch = epoch_, committee = committee_] {
         std::vector<Write> writes;
         objection_to([&] {
-          const auto checked = check_epoch(*log.format1, committee, epoch, decode<format1::StoredEpoch>(stored));
-          writes = writes_of(log.generation, checked.stored);
+writes = writes_of_fetched_epoch(*log.format1, committee, filed_under(log.generation, epoch), stored);
         });
         return writes;
       },

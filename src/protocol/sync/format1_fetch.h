@@ -4,7 +4,7 @@
 
 namespace driftway {
 
-// Fetches and checks one epoch of an inherited log of format 1. It comes as one format1::StoredEpoch, in the pages of a
+// Fetches and checks one epoch of an inherited log of format 1. It comes whole, in the pages of a
 // state, with the roster and the verdict if the peer has them.
 class Format1Fetch {
  public:

@@ -138,24 +138,21 @@ void Inheritance::on_handovers(LinkId link, Log& log, const std::vector<AnyHando
       lifetime_,
       [handovers, name = log.retention.log(), last = log.last,
        term = Term{log.retention.log().network, genesis().term_epochs, log.term, log.committee}]() mutable {
-        return objection_to([&] {
+        std::vector<Write> writes;
+        objection_to([&] {
           require(std::is_same_v<AnyHandover, Handover> == !name.format1, "the handover is of another format");
-          for (const AnyHandover& handover : handovers) {
-            require(term.end() <= last, "the handover is out of turn");
-            term.hand_over(handover);
-          }
+          require(term.start.value + handovers.size() * term.epochs <= last.value, "the handover is out of turn");
+          writes = follow_handovers(term, name.generation, handovers);
         });
+        return std::pair(std::move(term), std::move(writes));
       },
-      [this, &log, handovers](const std::optional<std::string>& objection) {
+      [this, &log](std::pair<Term, std::vector<Write>> followed) {
         checking_ = false;
-        if (objection) return;
-        for (const AnyHandover& handover : handovers) {
-          for (Write& write : writes_of_handover(log.retention.log().generation, handover)) {
-            outbox_.store(std::move(write));
-          }
-        }
-        log.term = handovers.back().seal.statement.epoch + 1;
-        log.committee = handovers.back().successor;
+        auto& [term, writes] = followed;
+        if (writes.empty()) return;
+        for (Write& write : writes) outbox_.store(std::move(write));
+        log.term = term.start;
+        log.committee = std::move(term.committee);
         request_.restart();
       });
 }

@@ -3,45 +3,32 @@
 namespace driftway {
 namespace {
 
-struct OfFormat2 {
+struct Ending {
   Block last;
   Genesis genesis;
-};
-
-struct OfFormat1 {
-  NetworkId none;  // Zeros, where the other begins with its network.
-  format1::Block last;
-  format1::Genesis genesis;
 };
 
 }  // namespace
 
 Predecessor::Predecessor(ByteView encoded) : encoded_(encoded.begin(), encoded.end()) {
-  const auto take = [this](const auto& both, const NetworkId& of_genesis, bool is_whole) {
-    require(is_whole && both.last.header.network == of_genesis, "the block is not one of that network");
-    network = of_genesis;
-    last = both.last.header.epoch;
-    last_block = both.last.header.hash();
-    before = both.genesis.predecessor;
-  };
-  if (Reader(encoded).get<NetworkId>() == NetworkId{}) {
-    const auto both = decode<OfFormat1>(encoded);
-    format1 = std::make_shared<const format1::Network>(encode(both.genesis));
-    take(both, format1->id, format1::body_matches_header(both.last));
-  } else {
-    const auto both = decode<OfFormat2>(encoded);
-    take(both, both.genesis.network(), both.last.body_matches_header());
+  if (const std::optional<format1::Ending> old = format1::read_ending(encoded)) {
+    format1 = old->network;
+    std::tie(network, last, last_block, before) = std::tuple(id_of(*format1), old->last, old->last_block, predecessor_of(*format1));
+    return;
   }
+  const auto [block, genesis] = decode<Ending>(encoded);
+  network = genesis.network();
+  require(block.body_matches_header() && block.header.network == network, "the block is not one of that network");
+  last = block.header.epoch;
+  last_block = block.header.hash();
+  before = genesis.predecessor;
 }
 
 Predecessor::Predecessor(const Block& last_of_log, const Genesis& genesis)
-    : Predecessor(encode(OfFormat2{last_of_log, genesis})) {}
-
-Predecessor::Predecessor(const format1::Block& last_of_log, const format1::Genesis& genesis)
-    : Predecessor(encode(OfFormat1{{}, last_of_log, genesis})) {}
+    : Predecessor(encode(Ending{last_of_log, genesis})) {}
 
 CommitteeKeys Predecessor::first_committee() const {
-  return format1 ? format1->first_committee() : keys_of(first_state(decode<OfFormat2>(encoded_).genesis).committee);
+  return format1 ? first_committee_of(*format1) : keys_of(first_state(decode<Ending>(encoded_).genesis).committee);
 }
 
 std::vector<Write> Predecessor::writes(Generation generation) const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/earlier_logs.h"
-#include "past/format1/network.h"
+#include "past/format1/door.h"
 
 namespace driftway {
 
@@ -11,7 +11,6 @@ class Predecessor {
  public:
   explicit Predecessor(ByteView encoded);  // Throws Invalid unless the block is whole, and of that genesis.
   Predecessor(const Block& last_of_log, const Genesis& genesis);
-  Predecessor(const format1::Block& last_of_log, const format1::Genesis& genesis);
 
   // It is filed as a state, and so is served in pages.
   static Key key(Generation generation) {

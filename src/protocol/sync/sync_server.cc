@@ -1,7 +1,6 @@
 #include "protocol/sync/sync_server.h"
 
 #include "log/replay.h"
-#include "past/format1/audit.h"
 
 namespace driftway {
 namespace {
@@ -151,7 +150,7 @@ std::optional<Bytes> SyncServer::filed_as_state(Epoch filed) const {
   if (!is_of_format1(filed) || !local_.archive.get({Table::kOpenings, filed})) {
     return local_.archive.get(key_of_filed(Table::kState, filed));
   }
-  return encode(format1::load_epoch(EarlierLog(local_.archive, generation_of(filed)), own_number_of(filed)));
+  return format1::encode_epoch(EarlierLog(local_.archive, generation_of(filed)), own_number_of(filed));
 }
 
 std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpoch& /*open*/) {
