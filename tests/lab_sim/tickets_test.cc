@@ -273,7 +273,7 @@ TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
   scene.faults.lose_disk(large, Loss::kEmptied, {});
   EXPECT_THROW(scene.run_epochs(1), Paused);
   EXPECT_THAT(large.view().abstains_because, HasSubstr("relaunch"));
-  EXPECT_THAT(scene.node(1).view().waits_because, HasSubstr("heard from 4 of the 7 seats"));
+  EXPECT_THAT(scene.node(1).view().waits_because, HasSubstr("3 of the 7 seats lack their tickets"));
 
   const std::array<OldFolder, 3> folders{{{"a", &large.disk}, {"b", &scene.node(1).disk}, {"c", &scene.node(2).disk}}};
   const Salvage found = salvage(large.installation.network, folders);

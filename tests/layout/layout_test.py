@@ -15,10 +15,8 @@ DOORS_TO_THE_PAST = {
     "past/rule1": {"log/rules"},
     "past/rule2": {"cli/study", "explain/account", "log/rules", "roster/entry", "study/files", "study/state"},
     "past/format1": {
-        *("cli/recompute", "cli/relaunch", "config/node_files", "node/inherit", "study/state"),  # Old files.
-        *("store/block_columns", "store/entries"),
-        *("protocol/common/messages", "protocol/sync/backfill", "protocol/sync/format1_fetch"),  # Inherited logs.
-        *("protocol/sync/predecessor", "protocol/sync/sync_server"),
+        *("config/node_files", "store/block_columns", "store/entries", "study/state"),  # Old files.
+        *("node/inherit", "protocol/common/messages", "protocol/sync/predecessor"),  # Inherited logs.
     },
     "past/format1_tools": {"cli/recompute", "cli/relaunch", "node/inherit"},
 }
@@ -55,6 +53,15 @@ class LayoutTest(unittest.TestCase):
                 if not file.is_relative_to("past"):
                     doors.setdefault(folder, set()).add(str(file.with_suffix("")))
         self.assertEqual(doors, DOORS_TO_THE_PAST)
+
+    def test_no_structure_of_format_1_shows_through_its_doors(self) -> None:
+        headers = {
+            header
+            for file in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cc")]
+            for header in re.findall(r'^#include "(past/format1.*)"', file.read_text(), re.M)
+            if file.name == "door.h" or not file.is_relative_to(SOURCE / "past")
+        }
+        self.assertEqual(headers, {"past/format1/door.h", "past/format1_tools/door.h"})
 
 
 if __name__ == "__main__":

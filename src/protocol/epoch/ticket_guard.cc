@@ -7,6 +7,12 @@ namespace {
 
 constexpr int kCallsForTwins = 4;  // A twin's links may be coming and going, since peers keep one for each key.
 
+// Two bits of a ticket are not random. The second decides nothing, but lets every node say why the log has paused.
+constexpr std::uint64_t kNotBlank = 1;
+constexpr std::uint64_t kLacksTheNamedOne = 2;
+
+constexpr Topic kTickets{Kind::kNonce};
+
 }  // namespace
 
 void TicketGuard::advance() {
@@ -55,7 +61,6 @@ void TicketGuard::give_way(const Bitmap& seats) {
 }
 
 void TicketGuard::draw(bool for_seats) {
-  constexpr Topic kTickets{Kind::kNonce};
   const std::map<std::string, Epoch> signed_elsewhere = local_.key_watch.signed_elsewhere(context_.epoch());
   std::map<PublicKey, Ticket> drawn;
   std::vector<Part> parts;
@@ -63,12 +68,14 @@ void TicketGuard::draw(bool for_seats) {
     const PublicKey& key = relay.key.public_key();
     const std::optional<std::uint32_t> slot = ticket_slot_of(context_, key);
     if (!slot || pool_.held(kTickets).has(*slot)) continue;
-    const bool is_needy = !std::ranges::binary_search(local_.head.hosted.value(), key) ||
+    const bool lacks_it = !std::ranges::binary_search(local_.head.hosted.value(), key);
+const bool is_needy = lacks_it ||
                           context_.state.tickets.empty() || context_.state.tickets[*slot] == kBlankTicket ||
                           signed_elsewhere.contains(relay.description.id);
     const bool is_seat = *slot < context_.keys.size() || std::ranges::count(context_.next_keys, key) != 0;
     if (!is_needy && !(for_seats && is_seat)) continue;
-    const Ticket ticket{Reader(local_.fresh_entropy().bytes).get<std::uint64_t>() | 1U};  // Never blank.
+    const std::uint64_t random = Reader(local_.fresh_entropy().bytes).get<std::uint64_t>() << 2;
+    const Ticket ticket{random | kNotBlank | (lacks_it ? kLacksTheNamedOne : 0)};
     drawn.emplace(key, ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, *slot, ticket));
   }
@@ -81,6 +88,23 @@ void TicketGuard::hold_every_key_back() {
   erase_tickets(local_, outbox_);
   sort_seats();
   has_drawn_for_the_needy_ = false;
+}
+
+std::string TicketGuard::reason_to_pause() const {
+  const std::size_t seats = context_.keys.size();
+  const Bitmap& listed = pool_.held({Kind::kList});
+  Bitmap lacking = held_back_;
+  for (std::uint32_t seat = 0; seat < seats; ++seat) {
+    const Part* drawn = pool_.find(kTickets, seat);
+    if (drawn != nullptr && (body_of<Ticket>(drawn->bytes).value & kLacksTheNamedOne) != 0) lacking.add(seat);
+  }
+  const std::size_t count = (lacking - listed).count();
+  const std::size_t quorum = context_.thresholds.quorum();
+  if (seats - count < quorum) {
+    return fmt::format("{} of the {} seats lack their tickets, too many to go on without risking a fork: the log is paused until a relaunch, unless their old disks return, or sound folders that were taken for copies are started with --moved", count, seats);
+  }
+  if (held_back_.empty() || listed.count() >= quorum) return {};
+  return fmt::format("this node has heard from {} of the {} seats, and it takes {}. Its own lack their tickets: if its folder is sound, start it with --moved", listed.count(), seats, quorum);
 }
 
 std::string TicketGuard::why_seats_are_held_back() const {

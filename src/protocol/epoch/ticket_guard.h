@@ -26,6 +26,7 @@ class TicketGuard final : public VoteGuard {
 
   void advance() override;
   Bitmap acting_seats() const override { return awaits_twins_ ? Bitmap{} : VoteGuard::acting_seats(); }
+  std::string reason_to_pause() const override;
 
  private:
   void hold_every_key_back() override;

@@ -21,6 +21,7 @@ class VoteGuard {
   bool votes() const { return !acting_seats().empty(); }
 
   std::string reason_to_abstain() const;  // Empty if all of the node's seats vote by themselves.
+  virtual std::string reason_to_pause() const = 0;  // Empty unless the epoch waits for seats that may have lost votes.
 
   // Each holds all the seats back if it shows a free one's signature on something that the node has no record of.
   virtual void check_new_item(Topic topic, std::uint32_t slot);  // From a peer, checked, and not in the pool.
@@ -32,7 +33,6 @@ class VoteGuard {
   virtual void free_keys_by(const State& /*earlier*/, const Block& /*its_block*/) {}
   virtual Bitmap copying_seats() const { return {}; }
   virtual std::optional<Vote> vote_to_copy(Topic /*topic*/) const { return std::nullopt; }
-  virtual std::string reason_to_pause() const { return {}; }
 
  protected:
   VoteGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox)
