@@ -239,6 +239,8 @@ components:
         last_complete: &maybeInteger {type: [integer, "null"]}
         verdict_age_ms: *maybeInteger
         verdict_expired: {type: boolean}
+        directory_published_ms: *maybeInteger
+        directory_stale: {type: boolean, description: Only a signed directory has dates.}
         troubles: {type: array, items: {type: string}, description: What the operator must see to.}
         last_epoch_incomplete: {type: boolean}
         incomplete_because: {type: string, description: "What the last epoch lacked. Empty after a restart."}
@@ -257,7 +259,7 @@ components:
         waiting_changes: *whole
         probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
-      minProperties: 31
+      minProperties: 33
     HostedRelays:
       type: object
       required: [relays]

@@ -1,1 +1,1 @@
-driftway_library(api driftway_client driftway_explain driftway_files driftway_http_server driftway_page)
+driftway_library(api driftway_client driftway_directory driftway_explain driftway_files driftway_http_server driftway_page)

@@ -1,5 +1,6 @@
 // How this node is doing.
 #include "api/route.h"
+#include "directory/directory_file.h"
 #include "http/json.h"
 
 namespace driftway {
@@ -21,6 +22,10 @@ Milliseconds time_without_new_verdict(const Call& call) {
 
 bool verdict_expired(const Call& call) {
   return verdict_age(call) > call.genesis().valid_epochs * call.genesis().epoch_length;
+}
+
+bool directory_stale(const Call& call) {
+  return call.view.directory_dates && call.sources.clock.now().wall > call.view.directory_dates->valid_until;
 }
 
 // Epoch 0 measures nothing, so it does not count.
@@ -70,6 +75,8 @@ std::vector<std::string> troubles(const Call& call) {
                                                               "this node is cut off from them, or its clock is fast"));
   }
   if (!view.directory_problem.empty()) found.push_back("it keeps the last good directory: " + view.directory_problem);
+  if (view.directory_dates && directory_stale(call))
+    found.push_back(stale_directory_words(view.directory_dates->published_at));
   if (verdict_expired(call)) found.emplace_back("the network's last verdict is too old for clients to use");
   if (!view.last_complete && last_epoch_incomplete(call)) {
     found.emplace_back("the network has no verdict, since too few of its relays have measured each other");
@@ -100,6 +107,8 @@ HttpResponse status(const Call& call) {
       {"last_complete", or_null(view.last_complete)},
       {"verdict_age_ms", age ? Json(age->count()) : Json()},
       {"verdict_expired", verdict_expired(call)},
+      {"directory_published_ms", view.directory_dates ? Json(unix_ms(view.directory_dates->published_at)) : Json()},
+      {"directory_stale", directory_stale(call)},
       {"troubles", troubles(call)},
       {"last_epoch_incomplete", last_epoch_incomplete(call)},
       {"incomplete_because", view.incomplete_because},
@@ -179,6 +188,12 @@ HttpResponse metrics(const Call& call) {
   gauge("last_epoch_incomplete", "1 if too little was measured for a verdict.", int{last_epoch_incomplete(call)});
   gauge("verdict_age_seconds", "Since the last complete epoch closed, or epoch 0 if there is none.",
         std::chrono::floor<Seconds>(time_without_new_verdict(call)).count());
+  gauge("directory_stale", "1 if the node's signed directory is past the time until which it was valid.",
+        int{directory_stale(call)});
+  if (view.directory_dates) {
+    gauge("directory_age_seconds", "Since the node's signed directory was published.",
+          std::chrono::floor<Seconds>(call.sources.clock.now().wall - view.directory_dates->published_at).count());
+  }
   gauge("troubles", "What `status` would tell the operator to see to, apart from relays.", troubles(call).size());
   gauge("relays_running_elsewhere", "Relays of this node whose keys another node has just signed with.",
         view.signed_elsewhere.size());

@@ -11,6 +11,7 @@
 #include "cli/free_ports.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
+#include "files/utc_time.h"
 #include "http/client/client.h"
 #include "net/reach.h"
 #include "node/data_folder.h"
@@ -78,15 +79,29 @@ class Doctor {
   }
 
   std::string directory() {
-    if (config_.directory.empty()) return "none is needed without relays";
-    std::packaged_task<Directory()> read([file = config_.directory] { return read_directory_file(file); });
-    std::future<Directory> result = read.get_future();
+    if (config_.directory.empty() && config_.directory_url.empty()) return "none is needed without relays";
+    DirectoryFeed feed = network_
+                             ? directory_feed(config_, *network_)
+                             : DirectoryFeed{config_.directory, config_.directory_url, {{}, config_.directory_key}};
+    feed.writes_spare = false;
+    const Now now = SystemClock().now();
+    std::packaged_task<DirectoryWatch()> read([feed, now] {
+      DirectoryWatch watch(feed, now);
+      watch.poll(now);
+      return watch;
+    });
+    std::future<DirectoryWatch> result = read.get_future();
     std::thread(std::move(read)).detach();
-    if (result.wait_for(kLongestRead) != std::future_status::ready) {
+    if (feed.url.empty() && result.wait_for(kLongestRead) != std::future_status::ready) {
       throw Error("a read of {} does not return", config_.directory.string());
     }
-    directory_ = result.get();
-    return fmt::format("{} relays", directory_->by_id.size());
+    const DirectoryWatch watch = result.get();
+    if (!watch.problem().empty()) throw Error("{}", watch.problem());
+    const std::size_t relays = directory_.emplace(*watch.directory()).by_id.size();
+    const std::optional<Edition>& edition = watch.edition();
+    if (!edition) return fmt::format("{} relays", relays);
+    if (now.wall > edition->valid_until) throw Error("{}", stale_directory_words(edition->published_at));
+    return fmt::format("{} relays, published at {}", relays, utc_text(edition->published_at));
   }
 
   std::string keys() const { return fmt::format("{} different ones", read_keys_of(config_).size()); }

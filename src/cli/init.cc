@@ -69,9 +69,16 @@ fs::path key_file_of(const InitOptions& options, const Description& relay) {
 NodeConfig config_of(const InitOptions& options, std::span<const Description> relays) {
   NodeConfig config{.genesis = "genesis.bin",
                     .data = options.data,
-                    .directory = "directory.csv",
                     .peer_listen = listeners(relays, options.port),
                     .public_http = listeners(relays.first(1), options.public_http_port)};
+  if (!options.directory_key.empty()) {
+    config.directory_key = parse_option("--directory-key", [&] { return from_hex<PublicKey>(options.directory_key); });
+  }
+  if (parse_option("--directory", [&] { return is_directory_url(options.directory, config.directory_key); })) {
+    config.directory_url = options.directory;
+  } else {
+    config.directory = options.directory;
+  }
   if (options.local_http_port != 0) config.local_http = {{parse_ip("127.0.0.1"), options.local_http_port}};
   for (const Description& relay : relays) {
     RelayConfig& added = config.relays.emplace_back(relay, key_file_of(options, relay));
@@ -118,7 +125,8 @@ void run_init(const InitOptions& options) {
     if (!options.network.empty()) requests.push_back(founding_request(options.network, key, relay.description));
   }
   write_file_atomically(config_file, config_text(config));
-  tell("wrote {}. Put the network's genesis.bin and Driftway's directory.csv beside it", config_file.string());
+  tell("wrote {}. Put the network's genesis.bin{} beside it", config_file.string(),
+       config.directory == InitOptions().directory ? " and Driftway's directory.csv" : "");
   const auto hidden = std::ranges::find_if(config.relays, [](const auto& each) { return !each.probe_listen.empty(); });
   if (hidden != config.relays.end()) {
     tell("this machine does not have {}. Unless a NAT forwards TCP and UDP port {} from there, correct the address",
@@ -140,7 +148,9 @@ void run_request(const RequestOptions& options) {
     requests.push_back(founding_request(options.network, read_key_file(relay.key_file), relay.description));
   }
   if (requests.empty()) throw Error("{} has no [[relay]] that is not leaving", options.config.string());
-  write_output(requests_text(requests));
+  if (options.tor_keys.empty()) return write_output(requests_text(requests));
+  const std::vector<TorIdentity> identities(options.tor_keys.begin(), options.tor_keys.end());
+  write_output(endorsed_requests_text(requests, identities, SystemClock().now().wall));
 }
 
 }  // namespace driftway

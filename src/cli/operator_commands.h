@@ -19,6 +19,8 @@ void run_keygen(const std::filesystem::path& key_file);
 struct InitOptions {
   std::filesystem::path folder = ".";
   std::filesystem::path data = "data";
+  std::string directory = "directory.csv";  // Or a URL.
+  std::string directory_key;
   std::filesystem::path key;     // Empty: make one.
   std::string network;           // Empty unless the relay is a founder.
   std::filesystem::path relays;  // CSV of many, instead of the next five.
@@ -37,6 +39,7 @@ void run_init(const InitOptions& options);
 struct RequestOptions {
   std::filesystem::path config = kDefaultConfig;
   std::string network;
+  std::vector<std::string> tor_keys;
 };
 void run_request(const RequestOptions& options);
 
@@ -55,6 +58,22 @@ struct GenesisOptions {
   bool force = false;
 };
 void run_genesis(const GenesisOptions& options);
+
+struct DirectoryOptions {
+  std::filesystem::path consensus;  // One of these three.
+  std::filesystem::path onionoo;
+  std::filesystem::path directory;
+  std::vector<std::string> requests;
+  std::filesystem::path exclude;
+  std::string network;            // Before there is a genesis.
+  std::filesystem::path genesis;  // `out` needs it, and `key`.
+  std::filesystem::path key;
+  std::filesystem::path out;
+  std::uint32_t valid_epochs = 24;
+  std::string format = "csv";
+  bool force = false;
+};
+void run_directory(const DirectoryOptions& options);
 
 struct NodeOptions {
   std::filesystem::path config = kDefaultConfig;

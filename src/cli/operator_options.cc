@@ -58,6 +58,8 @@ void add_init(CLI::App& program) {
   });
   init.option("--dir", options.folder, "DIR", "Where to write node.toml and the keys");
   init.option("--data", options.data, "DIR", "The data folder, relative to --dir");
+  init.option("--directory", options.directory, "FILE|URL", "Where the node finds Driftway's directory");
+  init.option("--directory-key", options.directory_key, "HEX64", "The public key that signs it; a URL needs one");
   init.option("--key", options.key, "FILE", "Use this key instead of making one")->excludes(many);
   init.option("--network", options.network, "NAME", "For a founder: also write request.csv, signed for this name");
   init.number("--port", options.port, "TCP for peers, and UDP for probes");
@@ -69,10 +71,14 @@ void add_init(CLI::App& program) {
   const Command keygen(program, kOperators, "keygen", "Make a key file, and print its public key", run_keygen);
   keygen.option("--out,out", *keygen.options, "FILE", "It must not exist yet")->required();
 
-  const Command request(program, kOperators, "request", "Print the founding requests of a node's relays, as CSV",
+  const Command request(program, kOperators, "request", "Print the requests of a node's relays to be listed, as CSV",
                         run_request);
   request.config(request.options->config);
-  request.option("--network", request.options->network, "NAME", "The name that the genesis will have")->required();
+  request.option("--network", request.options->network, "NAME", "The network's name, as in its genesis")->required();
+  request.app
+      ->add_option("--tor-key", request.options->tor_keys,
+                   "Each relay's keys/secret_id_key, to prove that its id is yours")
+      ->type_name("FILE");
 }
 
 void add_node(CLI::App& program) {
@@ -145,6 +151,43 @@ void add_genesis(CLI::App& program) {
   command.app->add_flag("--force", options.force, kForceHelp);
 }
 
+void add_directory(CLI::App& program) {
+  const Command command(program, kMaintainers, "directory", "Make the directory that nodes follow, and sign it",
+                        run_directory);
+  DirectoryOptions& options = *command.options;
+  CLI::Option* consensus = command.option("--consensus", options.consensus, "FILE", "A Tor consensus that you trust");
+  CLI::Option* onionoo =
+      command.option("--onionoo", options.onionoo, "FILE", "Or an Onionoo details document")->excludes(consensus);
+  CLI::Option* csv =
+      command.option("--directory", options.directory, "FILE", "Or a CSV of id,key,address that you vouch for")
+          ->excludes(consensus, onionoo);
+  CLI::Option* requests =
+      command.app
+          ->add_option("--requests", options.requests, "Files that `request --tor-key` wrote, or folders of them")
+          ->type_name("PATH")
+          ->excludes(csv);
+  command.option("--exclude", options.exclude, "FILE", "CSV with a column id: relays to leave out");
+  CLI::Option* genesis = command.option("--genesis", options.genesis, "FILE", "The network's genesis file");
+  CLI::Option* name =
+      command.option("--network", options.network, "NAME", "Its name, before it has one")->excludes(genesis);
+  CLI::Option* key = command.option("--key", options.key, "FILE", "The directory key, from keygen");
+  CLI::Option* out =
+      command.option("--out", options.out, "FILE", "Replace the signed edition here, and print only the changes")
+          ->needs(key, genesis);
+  key->needs(out);
+  command.number("--valid-epochs", options.valid_epochs, "After so long, nodes call this edition stale")
+      ->check(CLI::Range(1, 100'000))
+      ->needs(out);
+  command.option("--format", options.format, "", "Of what is printed")->check(CLI::IsMember({"csv", "json"}));
+  command.app->add_flag("--force", options.force, "Go on with a source that is old, or that may not be whole");
+  command.app->parse_complete_callback([=] {
+    if (!csv->empty()) return;
+    if (consensus->empty() && onionoo->empty()) throw CLI::RequiredError("--consensus, --onionoo or --directory");
+    if (requests->empty()) throw CLI::RequiredError("--requests");
+    if (genesis->empty() && name->empty()) throw CLI::RequiredError("--genesis or --network");
+  });
+}
+
 void add_log_options(const Command<LogOptions>& command) {
   LogOptions& options = *command.options;
   command.option("--genesis", options.genesis, "FILE", "The network's genesis file, the only thing trusted")
@@ -178,6 +221,7 @@ void add_operator_commands(CLI::App& program) {
   add_node(program);
   add_explain(program);
   add_genesis(program);
+  add_directory(program);
   add_auditing(program);
 }
 

@@ -36,6 +36,11 @@ std::string summary_of(const LocalNode& node) {
   if (const std::string waits = node.status.value("waits_because", ""); !waits.empty()) line("waiting", waits);
   line("roster", fmt::format("{} relays, {} of them on this node; {} reports so far", number("roster_size"),
                              number("enrolled_relays"), number("reports_held")));
+  if (!node.status.value("directory_published_ms", Json()).is_null()) {
+    line("directory",
+         fmt::format("published at {}{}", utc_text(WallTime{Milliseconds{number("directory_published_ms")}}),
+                     node.status.at("directory_stale") == true ? ", and stale" : ""));
+  }
   if (const Json& upgrade = node.status.at("upgrade"); !upgrade.is_null()) {
     line("upgrade", fmt::format("version {} of the rules starts at epoch {}", upgrade.at("rules").get<int>(),
                                 upgrade.at("starts").get<std::int64_t>()));

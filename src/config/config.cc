@@ -9,6 +9,7 @@
 #include "files/claim_csv.h"
 #include "files/content.h"
 #include "files/utc_time.h"
+#include "http/client/url_text.h"
 
 namespace driftway {
 namespace {
@@ -23,7 +24,7 @@ constexpr std::uint32_t kMostHttpMbit = 10'000;
 const std::initializer_list<std::string_view> kNodeKeys{
     "genesis",   "data",        "directory",  "peer_listen",   "public_http",    "local_http",
     "seeds",     "public_page", "archive",    "recent_epochs", "worker_threads", "probes_per_second",
-    "http_mbit", "mirror_port", "checkpoint", "relay"};
+    "http_mbit", "mirror_port", "checkpoint", "directory_key", "relay"};
 
 TrustedCommittee parse_checkpoint(std::string_view text) {
   const std::size_t space = text.find(' ');
@@ -72,6 +73,18 @@ RelayConfig relay_in(const TomlTable& table, const NodeConfig& node) {
     table.fail("probe_listen", "expected one ADDRESS:PORT for each family that `address` has");
   }
   return relay;
+}
+
+void read_directory_settings(const TomlTable& top, NodeConfig& config) {
+  if (top.has("directory_key")) {
+    config.directory_key = top.checked("directory_key", [&] { return from_hex<PublicKey>(top.text("directory_key")); });
+  }
+  const std::string setting = top.text("directory");
+  if (top.checked("directory", [&] { return is_directory_url(setting, config.directory_key); })) {
+    config.directory_url = setting;
+  } else {
+    config.directory = top.path("directory");
+  }
 }
 
 void read_relays(const TomlTable& top, const fs::path& file, NodeConfig& config) {
@@ -143,11 +156,18 @@ void name_mirror(NodeConfig& config) {
   first->description.mirror_port = config.mirror_port.value_or(public_port_of(*first, config.public_http));
 }
 
+bool is_directory_url(const std::string& setting, const std::optional<PublicKey>& directory_key) {
+  if (!setting.contains("://")) return false;
+  require(scheme_of(setting) == "http" || scheme_of(setting) == "https", "expected a file, or a URL of http or https");
+  require(directory_key.has_value(), "a URL needs the directory key too, which the network's maintainers publish");
+  return true;
+}
+
 NodeConfig read_config(const fs::path& file) {
   const toml::table document = parse_file(file);
   const TomlTable top(document, file.string(), kNodeKeys);
   NodeConfig config{.genesis = top.path("genesis"), .data = top.path("data")};
-  if (top.has("directory") || top.has("relay")) config.directory = top.path("directory");
+  if (top.has("directory") || top.has("directory_key") || top.has("relay")) read_directory_settings(top, config);
 
   config.peer_listen = endpoints_in(top, "peer_listen");
   if (top.has("relay") && config.peer_listen.empty()) top.fail("peer_listen", "a node with relays needs it");

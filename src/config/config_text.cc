@@ -56,6 +56,13 @@ std::string config_text(const NodeConfig& config) {
     add("directory", in_quotes(config.directory.string()),
         "Your copy of Driftway's directory: a CSV of id,key,address. It is read again whenever it changes.");
   }
+  if (!config.directory_url.empty()) {
+    add("directory", in_quotes(config.directory_url.with_secret()), "Where the node downloads Driftway's directory.");
+  }
+  if (config.directory_key) {
+    add("directory_key", in_quotes(to_hex(*config.directory_key)),
+        "It signs the directory, and so decides who is listed.");
+  }
   add("peer_listen", list_of(config.peer_listen), "TCP, for other nodes. It must be open at every relay's address.");
   add("public_http", list_of(config.public_http),
       "Serves verdicts and the log, read-only, to anyone. Clients learn of it from the verdict, so open its port.");

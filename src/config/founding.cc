@@ -3,9 +3,12 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "base/parallel.h"
 #include "base/quoted_text.h"
+#include "directory/directory_file.h"
 #include "files/claim_csv.h"
 #include "files/csv_writer.h"
 #include "files/utc_time.h"
@@ -13,24 +16,76 @@
 namespace driftway {
 namespace {
 
-Entry checked_entry(std::string_view network_name, const CsvRow& row) {
-  FoundingRequest request;
-  const std::string_view hex = row.text("request");
+constexpr std::chrono::hours kMostEndorsedAhead{1};
+
+struct RequestRow {
+  explicit RequestRow(const CsvRow& row)
+      : where(row.where()),
+        id(row.text("id")),
+        listing(listing_in(row)),
+        request(row.text("request")),
+        endorsement(row.optional_text("endorsement")) {}
+
+  std::string where;
+  std::string id;
+  Listing listing;
+  std::string request;
+  std::string endorsement;
+};
+
+template <typename Value>
+Value decoded_cell(std::string_view hex, std::string_view otherwise) {
   try {
-    request = decode<FoundingRequest>(from_hex(hex));
+    return decode<Value>(from_hex(hex));
   } catch (const Invalid& cause) {
-    throw Invalid("request is not as `init` wrote it: {}", cause.what());
+    throw Invalid("{}: {}", otherwise, cause.what());
   }
+}
+
+FoundingRequest signed_request(std::string_view network_name, const RequestRow& row) {
+  const auto request = decoded_cell<FoundingRequest>(row.request, "request is not as `init` wrote it");
   const Entry& entry = request.body.entry;
   if (!request.is_by(entry.key, founding_scope(network_name))) {
     throw Invalid("request is altered, or was signed for a network other than {}", quoted_text(network_name));
   }
-  request.body.check();
   // People review these columns, so they must not say something other than what was signed.
-  require(row.text("id") == entry.description.id, "id is not the signed one");
-  require(boost::iequals(row.text("key"), to_hex(entry.key)), "key is not the signed one");
-  require(parse_addresses(row.text("address")) == entry.description.addresses, "address is not the signed one");
-  return entry;
+  require(row.id == entry.description.id, "id is not the signed one");
+  require(row.listing.key == entry.key, "key is not the signed one");
+  require(row.listing.addresses == entry.description.addresses, "address is not the signed one");
+  return request;
+}
+
+// It covers the request's own signature, and so the network's name.
+Digest endorsed_digest(const FoundingRequest& request) { return hash_of("endorsed request", request); }
+
+EndorsedRequest endorsed_request(std::string_view network_name, const RequestRow& row, WallTime now) {
+  require(!row.endorsement.empty(), "nothing shows that it is from this id's owner, who must use `request --tor-key`");
+  const auto endorsement = decoded_cell<Endorsement>(row.endorsement, "endorsement is not as `request` wrote it");
+  endorsement.check(row.id, endorsed_digest(signed_request(network_name, row)));
+  require(endorsement.made_at > WallTime{} && endorsement.made_at <= now + kMostEndorsedAhead,
+          "it was endorsed under a wrong clock, or this machine has one");
+  return {row.id, {row.listing, std::chrono::floor<Seconds>(endorsement.made_at)}};
+}
+
+std::set<std::filesystem::path> files_under(std::span<const std::filesystem::path> paths) {
+  std::set<std::filesystem::path> files;
+  for (const std::filesystem::path& path : paths) {
+    if (!exists(path)) throw Error("there is no file or folder {}", path.string());
+    if (!is_directory(path)) {
+      files.insert(path);
+      continue;
+    }
+    for (const auto& found : std::filesystem::recursive_directory_iterator(path)) {
+      if (found.is_regular_file()) files.insert(found.path());
+    }
+  }
+  return files;
+}
+
+CsvWriter& request_cells(CsvWriter& csv, const FoundingRequest& request) {
+  const Entry& entry = request.body.entry;
+  csv.cell(entry.description.id).cell(to_hex(entry.key)).cell(to_string(entry.description.addresses));
+  return csv.cell(to_hex(encode(request)));
 }
 
 }  // namespace
@@ -42,11 +97,54 @@ FoundingRequest founding_request(std::string_view network_name, const SecretKey&
 std::string requests_text(std::span<const FoundingRequest> requests) {
   CsvWriter csv;
   csv.row({"id", "key", "address", "request"});
+  for (const FoundingRequest& request : requests) request_cells(csv, request).end_row();
+  return csv.take();
+}
+
+std::string endorsed_requests_text(std::span<const FoundingRequest> requests, std::span<const TorIdentity> identities,
+                                   WallTime now) {
+  std::map<std::string, const TorIdentity*> by_id;
+  for (const TorIdentity& identity : identities) by_id.emplace(identity.fingerprint(), &identity);
+  CsvWriter csv;
+  csv.row({"id", "key", "address", "request", "endorsement"});
   for (const FoundingRequest& request : requests) {
-    const Entry& entry = request.body.entry;
-    csv.row({entry.description.id, to_hex(entry.key), to_string(entry.description.addresses), to_hex(encode(request))});
+    const std::string& id = request.body.entry.description.id;
+    if (!by_id.contains(id)) {
+      throw Error("a relay's id must be its Tor fingerprint, but {} is not that of any key given: {}", quoted_text(id),
+                  fmt::join(std::views::keys(by_id), ", "));
+    }
+    request_cells(csv, request).row({to_hex(encode(by_id[id]->endorse(endorsed_digest(request), now)))});
   }
   return csv.take();
+}
+
+std::vector<EndorsedRequest> read_endorsed_requests(std::string_view network_name,
+                                                    std::span<const std::filesystem::path> paths, WallTime now,
+                                                    std::vector<std::string>& skipped) {
+  std::vector<RequestRow> rows;
+  const CsvColumns columns{
+      .required = {"id", "key", "address", "request"}, .optional = {"endorsement"}, .skipped = &skipped};
+  for (const std::filesystem::path& file : files_under(paths)) {
+    try {
+      read_csv(file, columns, [&](CsvRow& row) { rows.emplace_back(row); });
+    } catch (const Error& cause) {
+      skipped.push_back(fmt::format("the rest of a file: {}", cause.what()));
+    }
+  }
+  using Checked = std::variant<EndorsedRequest, std::string>;
+  const auto check = [&](std::uint32_t index) -> Checked {
+    try {
+      return endorsed_request(network_name, rows[index], now);
+    } catch (const Invalid& cause) {
+      return fmt::format("{}, for {}: {}", rows[index].where, quoted_text(rows[index].id), cause.what());
+    }
+  };
+  std::vector<EndorsedRequest> requests;
+  for (Checked& checked : map_indices(rows.size(), check)) {
+    if (auto* request = std::get_if<EndorsedRequest>(&checked)) requests.push_back(std::move(*request));
+    if (auto* cause = std::get_if<std::string>(&checked)) skipped.push_back(std::move(*cause));
+  }
+  return requests;
 }
 
 Roster read_founders(std::string_view network_name, std::span<const std::filesystem::path> request_files) {
@@ -56,7 +154,9 @@ Roster read_founders(std::string_view network_name, std::span<const std::filesys
   for (const std::filesystem::path& file : request_files) {
     const std::size_t before = founders.size();
     read_csv(file, {.required = {"id", "key", "address", "request"}}, [&](CsvRow& row) {
-      const Entry entry = checked_entry(network_name, row);
+      const Enrolment enrolment = signed_request(network_name, RequestRow(row)).body;
+      enrolment.check();
+      const Entry& entry = enrolment.entry;
       if (const auto [first, fresh] = where_id.emplace(entry.description.id, row.where()); !fresh) {
         throw Invalid("id {} is also in {}", quoted_text(entry.description.id), first->second);
       }

@@ -5,29 +5,13 @@
 
 #include <set>
 
-#include "base/quoted_text.h"
 #include "files/access.h"
 #include "files/content.h"
-#include "files/csv_reader.h"
-#include "files/csv_writer.h"
 #include "files/whole_file.h"
 
 namespace driftway {
-namespace {
 
 namespace fs = std::filesystem;
-
-template <typename Parse>
-auto column(const CsvRow& row, std::string_view name, Parse parse) {
-  const std::string_view cell = row.text(name);
-  try {
-    return parse(cell);
-  } catch (const Invalid& cause) {
-    throw Invalid("{}: {}", name, cause.what());
-  }
-}
-
-}  // namespace
 
 SecretKey read_key_file(const fs::path& file) {
   const std::string text = visible_part(read_text_file(file));
@@ -89,23 +73,13 @@ std::shared_ptr<const format1::Network> read_format1_genesis_file(const fs::path
   }
 }
 
-Directory read_directory_file(const fs::path& file) {
-  Directory directory;
-  read_csv(file, {.required = {"id", "key", "address"}}, [&](CsvRow& row) {
-    const Listing listing{column(row, "key", from_hex<PublicKey>), column(row, "address", parse_addresses)};
-    if (!directory.by_id.emplace(row.text("id"), listing).second) {
-      throw Invalid("id {} appears twice", quoted_text(row.text("id")));
-    }
-  });
-  if (directory.by_id.empty()) throw Error("{} lists no relay", file.string());
-  return directory;
-}
-
-std::string directory_text(const Directory& directory) {
-  CsvWriter csv;
-  csv.row({"id", "key", "address"});
-  for (const auto& [id, listing] : directory.by_id) csv.row({id, to_hex(listing.key), to_string(listing.addresses)});
-  return csv.take();
+DirectoryFeed directory_feed(const NodeConfig& config, const Network& network) {
+  return {.file = config.directory,
+          .url = config.directory_url,
+          .trust = {network.id, config.directory_key},
+          .spare = config.data / "last-good-directory.csv",
+          .between_downloads = Milliseconds{network.genesis.epoch_length} / DirectoryWatch::kDownloadsAnEpoch,
+          .download_mbit = config.http_mbit};
 }
 
 }  // namespace driftway

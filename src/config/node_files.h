@@ -4,9 +4,9 @@
 #include <filesystem>
 
 #include "config/config.h"
+#include "directory/directory_watch.h"
 #include "log/context.h"
 #include "past/format1/door.h"
-#include "roster/directory.h"
 
 namespace driftway {
 
@@ -19,7 +19,6 @@ std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& fi
 // Null if it is newer.
 std::shared_ptr<const format1::Network> read_format1_genesis_file(const std::filesystem::path& file);
 
-Directory read_directory_file(const std::filesystem::path& file);
-std::string directory_text(const Directory& directory);
+DirectoryFeed directory_feed(const NodeConfig& config, const Network& network);
 
 }  // namespace driftway

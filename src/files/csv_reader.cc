@@ -115,11 +115,14 @@ class Cursor final : public CsvRow {
       if (!records_.next()) return false;
       // Files that were joined repeat the header, each with its byte-order mark.
     } while (std::ranges::equal(records_.cells(), header_.names, {}, without_invisibles, without_invisibles));
+    return true;
+  }
+
+  void refuse_extra_cells() const {
     if (records_.cells().size() > header_.names.size()) {
       throw Invalid("the row has {} cells, but the header has {}; a cell that holds {} must be in quotes",
                     records_.cells().size(), header_.names.size(), quoted_text({&header_.separator, 1}));
     }
-    return true;
   }
 
   bool has_column(std::string_view name) const override {
@@ -225,7 +228,15 @@ void parse_csv(std::string_view content, std::string_view name, const CsvColumns
   try {
     for (const std::string_view column : columns.required) cursor.bind(column);
     for (const std::string_view column : columns.optional) cursor.bind(column);
-    while (cursor.next()) handle(cursor);
+    while (cursor.next()) {
+      try {
+        cursor.refuse_extra_cells();
+        handle(cursor);
+      } catch (const Invalid& cause) {
+        if (columns.skipped == nullptr) throw;
+        columns.skipped->push_back(fmt::format("{}: {}", cursor.where(), cause.what()));
+      }
+    }
   } catch (const Error& error) {
     throw Error("{}: {}", cursor.where(), error.what());
   }

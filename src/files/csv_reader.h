@@ -16,6 +16,7 @@ struct CsvColumns {
   std::vector<std::string_view> required;  // In lower case, as are the optional ones.
   std::vector<std::string_view> optional;
   std::string_view preferred_prefix;  // Where the header has a column's name with this before it, that one is read.
+  std::vector<std::string>* skipped = nullptr;  // If set, a row that is Invalid is named here, and the reading goes on.
 };
 
 // One row, valid during the call that receives it. `column` is one of the names in CsvColumns.

@@ -1,10 +1,10 @@
-// Polls the directory file on a thread of its own, so that a mount that hangs stops nothing else.
+// Polls the directory on a thread of its own, so that a mount or a server that hangs stops nothing else.
 #pragma once
 
 #include <future>
 #include <thread>
 
-#include "config/directory_watch.h"
+#include "directory/directory_watch.h"
 
 namespace driftway {
 
@@ -13,10 +13,11 @@ class DirectoryThread {
   struct Reading {
     std::shared_ptr<const Directory> directory;  // The same pointer until it changes.
     std::string problem;                         // As DirectoryWatch's.
+    std::optional<Edition> edition;
   };
 
   // As DirectoryWatch. A file whose first read hangs counts as bad.
-  DirectoryThread(const std::filesystem::path& file, const std::filesystem::path& spare);
+  explicit DirectoryThread(const DirectoryFeed& feed);
   DirectoryThread(const DirectoryThread&) = delete;
   ~DirectoryThread();  // Leaves a thread behind that is stuck in a read.
 
@@ -29,6 +30,7 @@ class DirectoryThread {
     std::chrono::steady_clock::time_point polled_at = std::chrono::steady_clock::now();
   };
 
+  bool can_hang_;  // A download may take long, but has bounds of its own.
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::shared_future<void> ended_;
   std::jthread thread_;

@@ -50,7 +50,7 @@ NodeSettings settings_of(const NodeConfig& config) {
 
 Driver::Driver(const NodeConfig& config, Environment& environment)
     : environment_(environment),
-      directory_thread_(config.directory, config.data / "last-good-directory.csv"),
+      directory_thread_(directory_feed(config, *environment.network)),
       directory_{directory_thread_.latest().directory},
       commits_(*environment.store),
       committer_(*environment.store, [this](std::exception_ptr cause) {
@@ -225,6 +225,7 @@ Driver::Snapshot Driver::take_snapshot() const {
   auto view = std::make_shared<NodeView>(protocol_->view());
   view->probe_warning = probes_->warning();
   view->directory_problem = directory_.problem;
+  if (const auto& edition = directory_.edition) view->directory_dates = {edition->published_at, edition->valid_until};
   for (const auto& source : counter_sources_) {
     for (const auto& [name, value] : source()) view->counters[name] += value;
   }

@@ -9,6 +9,11 @@ namespace driftway {
 
 enum class Stage : std::uint8_t { kOpen, kClosed, kDecided, kSealed, kLast = kSealed };
 
+struct DirectoryDates {
+  WallTime published_at;
+  WallTime valid_until;
+};
+
 struct NodeView {
   Epoch epoch;  // The one that the node is working on. Every earlier one is sealed, and so is this one at kSealed.
   Stage stage{};
@@ -36,6 +41,7 @@ struct NodeView {
   std::size_t waiting_changes = 0;                // Joins, departures and new claims that the last block left over.
   std::string probe_warning;                      // From the driver.
   std::string directory_problem;                  // Likewise.
+  std::optional<DirectoryDates> directory_dates;  // Likewise. Only a signed directory has any.
   std::optional<Seconds> disk_hangs_for;          // Likewise.
   std::map<std::string, std::uint64_t> counters;  // Since the start, named as metrics are.
 };

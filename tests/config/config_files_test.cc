@@ -1,7 +1,7 @@
 #include "config/config.h"
-#include "config/directory_watch.h"
 #include "config/founding.h"
 #include "config/node_files.h"
+#include "directory/directory_watch.h"
 #include "files/utc_time.h"
 #include "tests/config/small_network.h"
 
@@ -186,7 +186,8 @@ TEST(DirectoryFile, NamesTheRowAndColumnOfAMistake) {
   };
   EXPECT_EQ(read("127.0.0.1 ::1;a;" + key).by_id.at("a").addresses.families(), kIpv4 | kIpv6);
   EXPECT_THAT(failure_of([&] { read("127.0.0.1;a;beef"); }), HasSubstr("line 2: key: expected 64 hex digits"));
-  EXPECT_THAT(failure_of([&] { read("127.0.0.1:80;a;" + key); }), HasSubstr("line 2: address: "));
+  EXPECT_EQ(to_string(read("127.0.0.1:80 [::1]:443;a;" + key).by_id.at("a").addresses), "127.0.0.1 ::1");
+  EXPECT_THAT(failure_of([&] { read("127.0.0.1:http;a;" + key); }), HasSubstr("line 2: address: "));
   EXPECT_THAT(failure_of([&] { read("::1;a;" + key + "\n::1;a;" + key); }),
               HasSubstr("line 3: id \"a\" appears twice"));
   EXPECT_THROW(read(""), Error);
@@ -194,25 +195,25 @@ TEST(DirectoryFile, NamesTheRowAndColumnOfAMistake) {
 
 TEST(DirectoryWatchTest, TakesASettledChangeAndKeepsTheLastGoodCopy) {
   SmallNetwork network(3);
-  DirectoryWatch watch(network.config.directory, network.scratch / "spare.csv");
-  EXPECT_FALSE(watch.poll());
+  DirectoryWatch watch({.file = network.config.directory, .spare = network.scratch / "spare.csv"}, {});
+  EXPECT_FALSE(watch.poll({}));
 
   network.directory.by_id.erase("relay-0");
   network.scratch.write("directory.csv", directory_text(network.directory));
-  EXPECT_FALSE(watch.poll());
-  EXPECT_TRUE(watch.poll());
-  EXPECT_FALSE(watch.poll());
+  EXPECT_FALSE(watch.poll({}));
+  EXPECT_TRUE(watch.poll({}));
+  EXPECT_FALSE(watch.poll({}));
 
   fs::remove(network.config.directory);
-  EXPECT_FALSE(watch.poll());
-  EXPECT_FALSE(watch.poll());
+  EXPECT_FALSE(watch.poll({}));
+  EXPECT_FALSE(watch.poll({}));
   EXPECT_THAT(watch.problem(), testing::HasSubstr("No such file"));
   EXPECT_EQ(watch.directory()->by_id.size(), 2);
 
-  const DirectoryWatch restarted(network.config.directory, network.scratch / "spare.csv");
+  const DirectoryWatch restarted({.file = network.config.directory, .spare = network.scratch / "spare.csv"}, {});
   EXPECT_EQ(restarted.directory()->by_id, watch.directory()->by_id);
   EXPECT_EQ(restarted.problem(), watch.problem());
-  EXPECT_THROW(DirectoryWatch(network.config.directory, network.scratch / "none.csv"), Error);
+  EXPECT_THROW(DirectoryWatch({.file = network.config.directory, .spare = network.scratch / "none.csv"}, {}), Error);
 }
 
 class FoundingTest : public testing::Test {

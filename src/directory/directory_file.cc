@@ -1,0 +1,158 @@
+#include "directory/directory_file.h"
+
+#include <boost/algorithm/string.hpp>
+
+#include "base/quoted_text.h"
+#include "files/content.h"
+#include "files/csv_records.h"
+#include "files/csv_writer.h"
+#include "files/utc_time.h"
+#include "files/whole_file.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::string_view kSignedMark = "# driftway-directory ";
+constexpr std::chrono::hours kMostClockError{1};
+
+Scope edition_scope(const NetworkId& network) { return {hash_of("directory", network), Purpose::kList, {}}; }
+
+// Line ends do not count, since a checkout or a transfer may change them.
+Digest hash_of_rows(std::string_view csv) {
+  std::string lines;
+  lines.reserve(csv.size() + 1);
+  while (!csv.empty()) {
+    const std::string_view line = csv.substr(0, first_line_size(csv));
+    csv.remove_prefix(line.size());
+    const std::size_t last = line.find_last_not_of("\r\n");
+    if (last != std::string_view::npos) lines.append(line.substr(0, last + 1)).push_back('\n');
+  }
+  return hash_bytes("directory rows", bytes_of(lines));
+}
+
+std::vector<std::string> words_in(std::string_view text, std::string_view separators) {
+  std::vector<std::string> words;
+  boost::split(words, text, [&](char letter) { return separators.contains(letter); });
+  std::erase(words, "");
+  return words;
+}
+
+Edition parse_signed_line(std::string_view line) {
+  const std::vector<std::string> words = words_in(line, " \t\r\n,;\"");
+  require(!words.empty() && words.front() == "1", "it is of a version that this program does not know");
+  const auto field = [&](std::string_view start) {
+    const auto found = std::ranges::find_if(words, [&](const std::string& word) { return word.starts_with(start); });
+    if (found == words.end()) throw Invalid("it lacks {}", start);
+    return found->substr(start.size());
+  };
+  const Signed<Edition> edition{
+      {from_hex<NetworkId>(field("network=")), parse_utc(field("published=")), parse_utc(field("valid-until=")),
+       from_hex<Digest>(field("rows=")), from_hex<PublicKey>(field("signer="))},
+      from_hex<Signature>(field("signature="))};
+  require(edition.is_by(edition.body.signer, edition_scope(edition.body.network)), "its signature is wrong");
+  return edition.body;
+}
+
+Addresses addresses_without_ports(std::string_view cell) {
+  std::vector<std::string> words = words_in(cell, " \t\r\n");
+  for (std::string& word : words) {
+    if (word.contains("]:") || std::ranges::count(word, ':') == 1) word = to_string(parse_endpoint(word).ip);
+    if (word.starts_with('[') && word.ends_with(']')) word = word.substr(1, word.size() - 2);
+  }
+  return parse_addresses(boost::join(words, " "));
+}
+
+template <typename Parse>
+auto column(const CsvRow& row, std::string_view name, Parse parse) {
+  const std::string_view cell = row.text(name);
+  try {
+    return parse(cell);
+  } catch (const Invalid& cause) {
+    throw Invalid("{}: {}", name, cause.what());
+  }
+}
+
+// From the signed line on. Empty if there is none.
+std::string_view signed_part(std::string_view text, std::string_view name) {
+  text = as_text(text, name);
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n\""), text.size()));
+  return text.starts_with(kSignedMark) ? text : std::string_view();
+}
+
+}  // namespace
+
+std::optional<Edition> edition_of(std::string_view text, std::string_view name, const DirectoryTrust& trust) {
+  text = signed_part(text, name);
+  if (text.empty() && trust.signer) throw Error("{} is not a signed directory", name);
+  if (text.empty()) return std::nullopt;
+  Edition edition;
+  try {
+    edition = parse_signed_line(text.substr(0, first_line_size(text)).substr(kSignedMark.size()));
+  } catch (const Invalid& cause) {
+    throw Error("{}: cannot use its signed first line: {}", name, cause.what());
+  }
+  if (trust.signer && edition.signer != trust.signer) {
+    throw Error("{} is signed with key {}, and not with {}", name, to_hex(edition.signer), to_hex(*trust.signer));
+  }
+  if (trust.network && edition.network != trust.network) {
+    throw Error("{} was made for another network, {}", name, to_hex(edition.network));
+  }
+  return edition;
+}
+
+DirectoryCopy parse_directory(std::string_view text, std::string_view name, const DirectoryTrust& trust) {
+  DirectoryCopy copy{.edition = edition_of(text, name, trust)};
+  const std::string_view part = signed_part(text, name);
+  if (copy.edition && hash_of_rows(part.substr(first_line_size(part))) != copy.edition->rows) {
+    throw Error("{} is cut short or was edited: its rows are not the ones that were signed", name);
+  }
+  parse_csv(text, name, {.required = {"id", "key", "address"}}, [&](CsvRow& row) {
+    const Listing listing = listing_in(row);
+    if (!copy.directory.by_id.emplace(row.text("id"), listing).second) {
+      throw Invalid("id {} appears twice", quoted_text(row.text("id")));
+    }
+  });
+  if (copy.directory.by_id.empty()) throw Error("{} lists no relay", name);
+  return copy;
+}
+
+Directory read_directory_file(const std::filesystem::path& file) {
+  return parse_directory(read_file(file), file.string()).directory;
+}
+
+void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now) {
+  if (edition.published_at <= now + kMostClockError) return;
+  throw Error("{} is dated {}, which is in the future: this machine's clock is wrong, or its signer's was", name,
+              utc_text(edition.published_at));
+}
+
+std::string stale_directory_words(WallTime published_at) {
+  return fmt::format(
+      "its directory is stale, so it may miss joins and bans. The newest that it has seen is from {}: "
+      "check the setting `directory`, and tell the network's maintainers",
+      utc_text(published_at));
+}
+
+Listing listing_in(const CsvRow& row) {
+  return {column(row, "key", from_hex<PublicKey>), column(row, "address", addresses_without_ports)};
+}
+
+std::string directory_text(const Directory& directory) {
+  CsvWriter csv;
+  csv.row({"id", "key", "address"});
+  for (const auto& [id, listing] : directory.by_id) csv.row({id, to_hex(listing.key), to_string(listing.addresses)});
+  return csv.take();
+}
+
+std::string signed_directory_text(std::string_view csv, Edition edition, const SecretKey& key) {
+  edition.published_at = std::chrono::floor<Seconds>(edition.published_at);
+  edition.valid_until = std::chrono::floor<Seconds>(edition.valid_until);
+  edition.rows = hash_of_rows(csv);
+  edition.signer = key.public_key();
+  return fmt::format("{}1 network={} published={} valid-until={} rows={} signer={} signature={}\n{}", kSignedMark,
+                     to_hex(edition.network), utc_text(edition.published_at), utc_text(edition.valid_until),
+                     to_hex(edition.rows), to_hex(edition.signer),
+                     to_hex(key.sign(edition_scope(edition.network), encode(edition))), csv);
+}
+
+}  // namespace driftway

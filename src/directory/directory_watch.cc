@@ -1,0 +1,115 @@
+#include "directory/directory_watch.h"
+
+#include <sys/stat.h>
+
+#include "files/csv_records.h"
+#include "files/utc_time.h"
+#include "files/whole_file.h"
+#include "http/client/changed_file.h"
+
+namespace driftway {
+namespace {
+
+std::string through_signed_line(std::string_view text) {
+  const std::size_t mark = text.find('#');
+  return std::string(text.substr(0, mark + first_line_size(text.substr(mark))));
+}
+
+}  // namespace
+
+DirectoryWatch::DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop)
+    : feed_(std::move(feed)), seen_(stamp()) {
+  if (feed_.file.empty() && feed_.url.empty()) {
+    directory_ = std::make_shared<const Directory>();
+    read_ = seen_;
+    return;
+  }
+  take_spare();
+  if (feed_.url.empty()) {
+    read(now.wall);
+  } else if (!directory_) {
+    poll(now, stop);
+  }
+  if (!directory_) throw Error("{}", problem_);
+}
+
+DirectoryWatch::Stamp DirectoryWatch::stamp() const {
+  struct stat status = {};
+  if (stat(feed_.file.c_str(), &status) != 0) return {};
+  return {static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+void DirectoryWatch::take_spare() {
+  try {
+    const std::string text = read_file(feed_.spare);
+    DirectoryCopy copy = parse_directory(text, feed_.spare.string(), feed_.trust);
+    directory_ = std::make_shared<const Directory>(std::move(copy.directory));
+    edition_ = copy.edition;
+    if (edition_) kept_start_ = through_signed_line(text);
+  } catch (const Error&) {
+    return;  // There is none yet, or it is from before a change of key or network.
+  }
+}
+
+void DirectoryWatch::take(std::string_view text, const std::string& name, WallTime now) {
+  DirectoryCopy fresh = parse_directory(text, name, feed_.trust);
+  if (feed_.trust.signer && fresh.edition && fresh.edition != edition_) {
+    refuse_future_edition(*fresh.edition, name, now);
+    if (edition_ && fresh.edition->published_at <= edition_->published_at) {
+      throw Error("{} is an older copy: it was published at {}, and the one in use at {}", name,
+                  utc_text(fresh.edition->published_at), utc_text(edition_->published_at));
+    }
+  }
+  if (!directory_ || fresh.directory.by_id != directory_->by_id) {
+    directory_ = std::make_shared<const Directory>(std::move(fresh.directory));
+  }
+  edition_ = fresh.edition;
+  kept_start_.clear();
+  if (feed_.writes_spare) write_file_atomically(feed_.spare, text);
+  if (edition_) kept_start_ = through_signed_line(text);
+}
+
+void DirectoryWatch::read(WallTime now) {
+  try {
+    const std::string text = read_file(feed_.file);
+    if (directory_ && stamp() != seen_) return;
+    take(text, feed_.file.string(), now);
+    read_ = seen_;
+    problem_.clear();
+  } catch (const Error& cause) {
+    read_.reset();
+    problem_ = cause.what();
+  }
+}
+
+void DirectoryWatch::download(WallTime now, const std::stop_token& stop) {
+  bool has_answered = false;
+  try {
+    // Nothing is probed before there is a directory.
+    const auto text = download_changed_file(feed_.url, kept_start_, directory_ ? feed_.download_mbit : 0, stop);
+    has_answered = true;
+    excused_failures_ = kDownloadsAnEpoch;
+    if (text) take(*text, feed_.url.shown(), now);
+    problem_.clear();
+  } catch (const Error& cause) {
+    if (has_answered || excused_failures_ == 0) {
+      problem_ = cause.what();
+    } else {
+      --excused_failures_;
+    }
+  }
+}
+
+bool DirectoryWatch::poll(Now now, const std::stop_token& stop) {
+  const std::shared_ptr<const Directory> before = directory_;
+  if (feed_.url.empty()) {
+    const Stamp present = stamp();
+    if (std::exchange(seen_, present) == present && read_ != present) read(now.wall);
+  } else if (now.steady >= download_due_) {
+    download_due_ = now.steady + feed_.between_downloads;
+    download(now.wall, stop);
+  }
+  return directory_ != before;
+}
+
+}  // namespace driftway

@@ -1,0 +1,60 @@
+// Follows the directory that a node's settings name, in a file or at a URL.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "base/clock.h"
+#include "directory/directory_file.h"
+#include "http/client/url.h"
+
+namespace driftway {
+
+struct DirectoryFeed {
+  std::filesystem::path file;  // This or the next. With neither, the directory is empty and never changes.
+  Url url;
+  DirectoryTrust trust;
+  // Each good copy is kept here. It serves a start at which the source is bad, and shows which editions are older.
+  std::filesystem::path spare;
+  bool writes_spare = true;
+  Milliseconds between_downloads{};
+  std::uint32_t download_mbit = 0;  // So that probes do not queue behind a download. 0: no limit.
+};
+
+class DirectoryWatch {
+ public:
+  static constexpr int kDownloadsAnEpoch = 12;
+
+  // Throws Error if neither the source nor the spare is good. With a good spare it leaves a URL to the first poll.
+  DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop = {});
+
+  const std::shared_ptr<const Directory>& directory() const { return directory_; }  // The last good one.
+  const std::optional<Edition>& edition() const { return edition_; }
+
+  // True if the directory has changed. A changed file is read once two calls in a row find it the same, so that one
+  // that is still being written is not taken for a shorter list. A source that cannot be used is tried again.
+  bool poll(Now now, const std::stop_token& stop = {});
+
+  // Why the source is not in use, or has no spare. A server that has answered before may be away for an epoch first.
+  const std::string& problem() const { return problem_; }
+
+ private:
+  using Stamp = std::array<std::int64_t, 4>;
+  Stamp stamp() const;
+  void take_spare();
+  void read(WallTime now);
+  void download(WallTime now, const std::stop_token& stop);
+  void take(std::string_view text, const std::string& name, WallTime now);
+
+  DirectoryFeed feed_;
+  std::optional<Stamp> read_;
+  Stamp seen_;
+  std::optional<SteadyTime> download_due_;
+  int excused_failures_ = 0;
+  std::string kept_start_;  // The signed line of the copy in use, once that is in the spare too.
+  std::shared_ptr<const Directory> directory_;
+  std::optional<Edition> edition_;
+  std::string problem_;
+};
+
+}  // namespace driftway

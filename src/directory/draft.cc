@@ -1,0 +1,119 @@
+#include "directory/draft.h"
+
+#include "base/quoted_text.h"
+#include "directory/directory_file.h"
+#include "files/csv_writer.h"
+#include "files/utc_time.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::chrono::hours kOldestSource{27};  // Tor uses a consensus for its three hours, and a day more.
+// An Onionoo document that was filtered, as by country, looks whole. Tor loses far fewer than this in an hour.
+constexpr std::size_t kMostLostPercent = 10;
+
+// Takes out the excluded, and returns the ids of the others that the last edition had and the draft lacks.
+std::vector<std::string> settle_removals(Draft& draft, const DraftBasis& basis) {
+  for (const std::string& id : basis.excluded) {
+    if (draft.relays.erase(id) == 0) draft.notes.push_back("there is no relay " + quoted_text(id) + " to exclude");
+  }
+  std::vector<std::string> lost;
+  for (const auto& [id, relay] : basis.last) {
+    if (!draft.relays.contains(id) && !basis.excluded.contains(id)) lost.push_back(id);
+  }
+  return lost;
+}
+
+}  // namespace
+
+Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest> requests, const DraftBasis& basis,
+                     WallTime now) {
+  ListedRelays wishes = basis.last;
+  for (const auto& [id, asked] : requests) {
+    if (ListedRelay& wish = wishes[id]; asked.endorsed_at >= wish.endorsed_at) wish = asked;
+  }
+  std::map<std::string_view, Addresses> running;
+  for (const TorRouter& router : source.routers) running.emplace(router.fingerprint, router.addresses);
+
+  Draft draft{.skipped = source.skipped};
+  for (const auto& [id, wish] : wishes) {
+    const Addresses& asked = wish.listing.addresses;
+    const auto router = running.find(id);
+    const Addresses addresses = router == running.end() ? Addresses{} : router->second.only(asked.families());
+    if (addresses.families() == 0) {
+      draft.skipped.push_back(fmt::format("relay {}: Tor does not list it as running{}", quoted_text(id),
+                                          router == running.end() ? "" : " at " + to_string(asked)));
+      continue;
+    }
+    if (addresses != asked) {
+      draft.notes.push_back(fmt::format("relay {} is listed at {}, where Tor has it, and not at {}", quoted_text(id),
+                                        to_string(addresses), to_string(asked)));
+    }
+    draft.relays[id] = {{wish.listing.key, addresses}, wish.endorsed_at};
+  }
+
+  const std::size_t lost = settle_removals(draft, basis).size();
+  if (lost > 1 && 100 * lost > kMostLostPercent * basis.last.size()) {
+    draft.doubts.push_back(fmt::format("{} of the last edition's {} relays are gone, so this may be only a part of Tor",
+                                       lost, basis.last.size()));
+  }
+  if (now > source.valid_after + kOldestSource) {
+    draft.doubts.push_back(fmt::format("Tor's list is from {}, which is over a day ago", utc_text(source.valid_after)));
+  }
+  return draft;
+}
+
+Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBasis& basis) {
+  const bool is_signed = edition_of(text, name) && parse_directory(text, name).edition;
+  Draft draft;
+  std::set<std::string> named;
+  std::set<std::string> disputed;
+  std::string id;
+  parse_csv(text, name, {.required = {"id", "key", "address"}, .skipped = &draft.skipped}, [&](CsvRow& row) {
+    id = row.text("id");
+    named.insert(id);
+    const Listing listing = listing_in(row);
+    if (draft.relays.emplace(id, ListedRelay{listing}).first->second.listing == listing) return;
+    disputed.insert(id);
+    throw Invalid("id {} has another row that differs, so neither is taken", quoted_text(id));
+  });
+  for (const std::string& each : disputed) draft.relays.erase(each);
+  for (const auto& relay : basis.last) {
+    if (named.contains(relay.first)) draft.relays.insert(relay);
+  }
+
+  const auto before = basis.last.find(id);
+  const bool ends_in_a_change = before != basis.last.end() && before->second.listing != draft.relays.at(id).listing;
+  const std::vector<std::string> lost = settle_removals(draft, basis);
+  if (is_signed) return draft;
+  if (!lost.empty()) {
+    draft.doubts.push_back(fmt::format("{} may be cut short: it lacks {} of the relays listed so far, such as {}", name,
+                                       lost.size(), quoted_text(lost.front())));
+  } else if (ends_in_a_change && !text.ends_with('\n') && !text.ends_with('\r')) {
+    draft.doubts.push_back(
+        fmt::format("{} may be cut short: its last row changes {}, and has no line end", name, quoted_text(id)));
+  }
+  return draft;
+}
+
+std::string edition_rows(const ListedRelays& relays) {
+  CsvWriter csv;
+  csv.row({"id", "key", "address", "endorsed"});
+  for (const auto& [id, relay] : relays) {
+    csv.row({id, to_hex(relay.listing.key), to_string(relay.listing.addresses),
+             relay.endorsed_at ? utc_text(*relay.endorsed_at) : ""});
+  }
+  return csv.take();
+}
+
+ListedRelays parse_edition_rows(std::string_view text, std::string_view name) {
+  ListedRelays relays;
+  parse_csv(text, name, {.required = {"id", "key", "address"}, .optional = {"endorsed"}}, [&](CsvRow& row) {
+    const std::string_view time = row.optional_text("endorsed");
+    relays.emplace(row.text("id"),
+                   ListedRelay{listing_in(row), time.empty() ? std::nullopt : std::optional(parse_utc(time))});
+  });
+  return relays;
+}
+
+}  // namespace driftway

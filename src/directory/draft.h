@@ -1,0 +1,51 @@
+// The next edition of the directory, from the last one and what a maintainer has collected (docs/directory.md).
+//
+// Only a source that shows where it ends can remove a relay unasked. CSV does not, so a missing request removes nobody,
+// and a missing row of a CSV source is a doubt.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "files/tor_consensus.h"
+#include "roster/directory.h"
+
+namespace driftway {
+
+struct ListedRelay {
+  Listing listing;
+  std::optional<WallTime> endorsed_at;  // Published too, so that an old request cannot bring back a replaced key.
+};
+using ListedRelays = std::map<std::string, ListedRelay>;  // By id.
+
+// An operator's request whose signature and endorsement have been checked.
+struct EndorsedRequest {
+  std::string id;
+  ListedRelay asked;
+};
+
+struct Draft {
+  ListedRelays relays;
+  std::vector<std::string> skipped;  // Each names a row or a relay, and says why it was not taken.
+  std::vector<std::string> notes;    // Such as that a relay is listed at other addresses than it asked for.
+  std::vector<std::string> doubts;   // Signs that the source is not whole, or not current.
+};
+
+struct DraftBasis {
+  ListedRelays last;  // Of the last edition.
+  std::set<std::string> excluded;
+};
+
+// The routers that have a request, or had one. Each has the source's addresses, in the families that it asked for.
+Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest> requests, const DraftBasis& basis,
+                     WallTime now);
+
+// From CSV of id,key,address, for whose keys the maintainer vouches. A relay with a bad row keeps its last listing.
+// Throws Error, naming the file.
+Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBasis& basis);
+
+// The rows of an edition: CSV of id,key,address,endorsed.
+std::string edition_rows(const ListedRelays& relays);
+ListedRelays parse_edition_rows(std::string_view text, std::string_view name);
+
+}  // namespace driftway

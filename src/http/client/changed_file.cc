@@ -1,0 +1,33 @@
+#include "http/client/changed_file.h"
+
+#include "http/client/client.h"
+#include "http/client/transfer.h"
+#include "http/message.h"
+
+namespace driftway {
+
+std::optional<std::string> download_changed_file(const Url& url, std::string_view known_start, std::uint32_t mbit,
+                                                 const std::stop_token& stop) {
+  constexpr int kBetweenLooksMs = 100;
+  HttpTransfer transfer(kDefaultSourcePatience);
+  CURL* handle = transfer.prepare(url, "", HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload);
+  curl_easy_setopt(handle, CURLOPT_MAX_RECV_SPEED_LARGE, curl_off_t{mbit} * 1'000'000 / 8);
+  const auto hang_up = [handle](CURLM* running) {
+    curl_multi_remove_handle(running, handle);
+    curl_multi_cleanup(running);
+  };
+  const std::unique_ptr<CURLM, decltype(hang_up)> multi(curl_multi_init(), hang_up);
+  curl_multi_add_handle(multi.get(), handle);
+
+  for (int count = 0; !stop.stop_requested() && curl_multi_perform(multi.get(), &count) == CURLM_OK;) {
+    if (!known_start.empty() && transfer.body().starts_with(known_start)) return std::nullopt;
+    if (const CURLMsg* ended = curl_multi_info_read(multi.get(), &count)) {
+      if (transfer.status(ended->data.result) == std::to_underlying(HttpStatus::kOk)) return std::move(transfer.body());
+      throw Error("{}", transfer.cause());
+    }
+    curl_multi_poll(multi.get(), nullptr, 0, kBetweenLooksMs, nullptr);
+  }
+  throw Error("the download of {} was broken off", url);
+}
+
+}  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_test(directory driftway_directory)

@@ -1,0 +1,86 @@
+#include "directory/draft.h"
+
+#include "directory/onionoo.h"
+#include "tests/support/fixtures.h"
+
+namespace driftway::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Key;
+
+std::string row(std::string_view id, std::string_view address) {
+  return fmt::format("{},{},{}\n", id, std::string(64, 'a'), address);
+}
+
+std::string three_rows() {
+  return "id,key,address\n" + row("a", "192.0.2.11") + row("b", "192.0.2.22 2001:db8::22") + row("c", "192.0.2.33");
+}
+
+TEST(DraftFromCsv, EveryCutIsRefusedOrDoubtedOrChangesNothing) {
+  const std::string whole = three_rows();
+  const DraftBasis basis{draft_from_csv(whole, "d.csv", {}).relays};
+  for (std::size_t size = whole.find('\n'); size <= whole.size(); ++size) {
+    const Draft draft = draft_from_csv(whole.substr(0, size), "d.csv", basis);
+    EXPECT_EQ(draft.doubts.empty(), edition_rows(draft.relays) == edition_rows(basis.last)) << size;
+  }
+}
+
+TEST(DraftFromCsv, NamesBadRowsAndKeepsTheirRelaysAsTheyWere) {
+  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays, {"c"}};
+  const Draft draft = draft_from_csv("id,key,address\n" + row("a", "nowhere") + row("b", "::1") + row("b", "::2") +
+                                         row("d", "::1,more") + row("e", "192.0.2.5:443"),
+                                     "d.csv", basis);
+  EXPECT_THAT(draft.skipped,
+              ElementsAre(HasSubstr("line 2: address"), HasSubstr("line 4: id \"b\""), HasSubstr("line 5")));
+  ASSERT_THAT(draft.relays, ElementsAre(Key("a"), Key("b"), Key("e")));
+  EXPECT_EQ(draft.relays.at("b").listing, basis.last.at("b").listing);
+  EXPECT_THAT(draft.doubts, ElementsAre());
+}
+
+TEST(DraftFromTor, FollowsTorsAddressesInTheFamiliesThatWereAskedFor) {
+  const auto router = [](const char* id) { return TorRouter{"", id, parse_addresses("192.0.2.9 2001:db8::9")}; };
+  const auto request = [](const char* id, const char* at) {
+    return EndorsedRequest{id, {{{}, parse_addresses(at)}, WallTime{}}};
+  };
+  const std::array requests{request("A", "192.0.2.9"), request("B", "192.0.2.1 2001:db8::9"), request("D", "::1")};
+  const Draft draft = draft_from_tor({.routers = {router("A"), router("B"), router("C")}}, requests, {}, {});
+  ASSERT_THAT(draft.relays, ElementsAre(Key("A"), Key("B")));
+  EXPECT_EQ(to_string(draft.relays.at("A").listing.addresses), "192.0.2.9");
+  EXPECT_EQ(to_string(draft.relays.at("B").listing.addresses), "192.0.2.9 2001:db8::9");
+  EXPECT_THAT(draft.notes, ElementsAre(HasSubstr("\"B\"")));
+  EXPECT_THAT(draft.skipped, ElementsAre(HasSubstr("\"D\"")));
+}
+
+std::string details(std::string_view more = "") {
+  return fmt::format(R"({{"relays_published":"2027-01-08 12:00:00","relays":[
+      {{"fingerprint":"{0}","running":true,"or_addresses":["192.0.2.1:9001","[2001:db8::1]:443"],"flags":["Fast"]}},
+      {{"fingerprint":"{0}","running":false,"or_addresses":["192.0.2.2:9001"]}},
+      {{"fingerprint":"abc","running":true,"or_addresses":["192.0.2.3:9001"]}},
+      7],{1}"bridges":[]}})",
+                     std::string(40, 'e'), more);
+}
+
+TEST(Onionoo, GivesTheRunningRelaysAndNamesTheMalformed) {
+  const TorConsensus read = parse_onionoo_details(details(), "d.json");
+  ASSERT_EQ(read.routers.size(), 1);
+  EXPECT_EQ(read.routers[0].fingerprint, std::string(40, 'E'));
+  EXPECT_EQ(to_string(read.routers[0].addresses), "192.0.2.1 2001:db8::1");
+  EXPECT_THAT(read.skipped, ElementsAre(HasSubstr("d.json, relay 3"), HasSubstr("d.json, relay 4")));
+}
+
+TEST(Onionoo, RefusesEveryCutAndAPage) {
+  const auto failure = [](const std::string& text) {
+    return failure_of([&] { parse_onionoo_details(text, "d.json"); });
+  };
+  for (std::size_t size = 0; size < details().size(); ++size) {
+    ASSERT_THAT(failure(details().substr(0, size)), HasSubstr("cut short")) << size;
+  }
+  EXPECT_THAT(failure(details(R"("relays_truncated":9,)")), HasSubstr("`limit`"));
+  EXPECT_THAT(failure(details(R"("relays_skipped":9,)")), HasSubstr("`offset`"));
+  EXPECT_THAT(failure("[]"), HasSubstr("no array named \"relays\""));
+}
+
+}  // namespace
+}  // namespace driftway::test

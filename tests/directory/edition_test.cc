@@ -1,0 +1,95 @@
+// Signed editions, and what a node does with one.
+#include "directory/directory_watch.h"
+#include "tests/support/fixtures.h"
+
+namespace driftway::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr WallTime kNoon{Seconds{1'800'000'000}};
+constexpr NetworkId kNetwork{7};
+
+SecretKey maintainer() { return SecretKey(KeySeed{1}); }
+
+std::string plain_text(int relays) {
+  Directory directory;
+  for (int relay = 0; relay < relays; ++relay) {
+    directory.by_id[fmt::format("r{}", relay)] = {{}, parse_addresses("192.0.2.123")};
+  }
+  return directory_text(directory);
+}
+
+std::string edition_text(int relays, WallTime at, NetworkId network = kNetwork, const SecretKey& key = maintainer()) {
+  return signed_directory_text(plain_text(relays), {network, at, at + Seconds{60}}, key);
+}
+
+struct Following : testing::Test {
+  DirectoryWatch start_on(std::string_view text) const {
+    scratch.write("directory.csv", text);
+    return {feed, {kNoon}};
+  }
+  std::size_t relays_after(DirectoryWatch& watch, std::string_view text) const {
+    std::filesystem::rename(scratch.write("next.csv", text), feed.file);
+    watch.poll({kNoon});
+    watch.poll({kNoon});
+    return watch.directory()->by_id.size();
+  }
+
+  Scratch scratch;
+  DirectoryFeed feed{.file = scratch / "directory.csv",
+                     .trust = {kNetwork, maintainer().public_key()},
+                     .spare = scratch / "spare.csv"};
+};
+
+TEST_F(Following, NoCutOfAnEditionIsAShorterDirectoryEvenWithoutAKey) {
+  feed.trust.signer.reset();
+  DirectoryWatch watch = start_on(edition_text(3, kNoon));
+  const std::string next = edition_text(4, kNoon + Seconds{1});
+  for (std::size_t size = 0; size + 1 < next.size(); ++size) {
+    ASSERT_EQ(relays_after(watch, next.substr(0, size)), 3) << size;
+    ASSERT_NE(watch.problem(), "") << size;
+  }
+  EXPECT_EQ(relays_after(watch, next), 4);
+  EXPECT_EQ(watch.problem(), "");
+}
+
+TEST_F(Following, RefusesWhatIsNotTheMaintainersNextEditionAlsoAfterARestart) {
+  const WallTime later = kNoon + Seconds{1};
+  std::string redated = edition_text(2, kNoon - Seconds{1});
+  redated.replace(redated.find("T07:"), 4, "T08:");
+  DirectoryWatch watch = start_on(edition_text(3, kNoon));
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {edition_text(2, kNoon - Seconds{1}), "older copy"},
+           {edition_text(2, kNoon), "older copy"},
+           {edition_text(2, later, NetworkId{8}), "another network"},
+           {edition_text(2, later, kNetwork, SecretKey(KeySeed{2})), "is signed with key"},
+           {edition_text(2, kNoon + Seconds{7200}), "in the future"},
+           {edition_text(2, later) + "x," + std::string(64, '0') + ",::1\n", "was edited"},
+           {redated, "signature is wrong"},
+           {plain_text(2), "not a signed directory"}}) {
+    EXPECT_EQ(relays_after(watch, text), 3) << cause;
+    EXPECT_THAT(watch.problem(), HasSubstr(cause));
+    const DirectoryWatch restarted = start_on(text);
+    EXPECT_EQ(restarted.directory()->by_id.size(), 3) << cause;
+    EXPECT_THAT(restarted.problem(), HasSubstr(cause));
+  }
+  EXPECT_EQ(relays_after(watch, edition_text(2, later)), 2);
+}
+
+TEST_F(Following, ANewKeyIsNotHeldToTheDatesOfTheOldOne) {
+  start_on(edition_text(3, kNoon));
+  const SecretKey successor(KeySeed{2});
+  feed.trust.signer = successor.public_key();
+  EXPECT_THROW(start_on(edition_text(3, kNoon)), Error);
+  EXPECT_EQ(start_on(edition_text(2, kNoon - Seconds{9}, kNetwork, successor)).directory()->by_id.size(), 2);
+}
+
+TEST_F(Following, AnEditionOutlivesOtherLineEndsAndAByteOrderMark) {
+  std::string saved = "\ufeff";
+  for (const char letter : edition_text(3, kNoon)) saved += letter == '\n' ? "\r\n" : std::string(1, letter);
+  EXPECT_EQ(start_on(saved).directory()->by_id.size(), 3);
+}
+
+}  // namespace
+}  // namespace driftway::test

@@ -1,0 +1,201 @@
+"""A maintainer makes the directory from Tor's lists and the operators' requests, and nodes follow it at a URL."""
+
+import contextlib
+import csv
+import functools
+import http.server
+import json
+import signal
+import threading
+import time
+import unittest
+
+from network import PROGRAM, NetworkTest, attempt, need, run, until
+from tor_documents import Router, consensus, onionoo, strangers
+
+URL = "http://10.0.0.1:8080/directory.csv"
+
+
+class Files(http.server.SimpleHTTPRequestHandler):
+    def handle(self):
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
+    def log_message(self, *_):
+        pass
+
+
+class DirectoryFeedTest(NetworkTest):
+    def setUp(self):
+        super().setUp()
+        self.requests, self.published = self.folder / "requests", self.folder / "www" / "directory.csv"
+        self.requests.mkdir()
+        self.published.parent.mkdir()
+        self.signer = run(PROGRAM, "keygen", self.folder / "directory.key").strip()
+        self.routers = []
+
+    def tor_relay(self, founder=True):
+        """A machine with one relay, whose id is the fingerprint of keys that Tor itself makes."""
+        machine = self.machine(0)
+        machine.config.unlink()
+        tor = [
+            "tor",
+            "--ignore-missing-torrc",
+            "-f",
+            "/none",
+            "--defaults-torrc",
+            "/none",
+            "--ORPort",
+            "127.0.0.1:9001",
+        ]
+        run(*tor, "--list-fingerprint", "--DisableNetwork", 1, "--DataDirectory", machine.folder / "tor")
+        router = Router((machine.folder / "tor/fingerprint").read_text().split()[1], machine.addresses[0])
+        self.routers.append(router)
+        self.init(machine.folder, router, *(["--network", "trial"] if founder else []))
+        (self.requests / machine.name).write_text(self.request(machine.folder, machine).stdout)
+        return machine
+
+    def init(self, folder, router, *options):
+        relay = ["--id", router.fingerprint, "--address", router.ipv4, "--country", "DE", "--lat", 50.1, "--lon", 8.7]
+        following = ["--directory", URL, "--directory-key", self.signer]
+        return run(PROGRAM, "init", "--dir", folder, "--force", *relay, *following, *options).split(",")[-2]
+
+    def request(self, folder, owner, network="trial"):
+        key = owner.folder / "tor/keys/secret_id_key"
+        return attempt(PROGRAM, "request", "--config", folder / "node.toml", "--network", network, "--tor-key", key)
+
+    def publish_directory(self):
+        """No node gets a copy."""
+
+    def publish(self, *options, kind=consensus, text=None):
+        source = self.folder / "source"
+        source.write_text(kind(self.routers) if text is None else text)
+        signing = ["--genesis", self.genesis, "--key", self.folder / "directory.key", "--out", self.published]
+        return attempt(
+            PROGRAM, "directory", f"--{kind.__name__}", source, "--requests", self.requests, *signing, *options
+        )
+
+    def listed(self):
+        return {row["id"]: row["key"] for row in csv.DictReader(self.published.read_text().splitlines()[1:])}
+
+    def serve(self):
+        server = http.server.ThreadingHTTPServer(
+            ("10.0.0.1", 8080), functools.partial(Files, directory=self.published.parent)
+        )
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.server_close)
+        return server
+
+    def test_a_new_row_reaches_ten_nodes_with_no_copying(self):
+        nodes = [self.tor_relay() for _ in range(10)]
+        self.make_genesis(epoch_seconds=4)
+        self.assertEqual(self.publish().stdout.count("added"), 10)
+        self.serve()
+        for node in nodes:
+            node.start("--new")
+        need(lambda: all(node.epoch() >= 1 for node in nodes), "the first seal")
+
+        newcomer = self.tor_relay(founder=False)
+        newcomer.start("--new")
+        changes = json.loads(self.publish("--format", "json", kind=onionoo).stdout)["relays"]
+        self.assertEqual([(row["id"], row["change"]) for row in changes], [(self.routers[-1].fingerprint, "added")])
+        self.assertTrue(until(lambda: all("now lists 11 relays" in node.log.read_text() for node in nodes)))
+        self.assertTrue(until(lambda: all(node.status().get("roster_size") == 11 for node in self.machines)))
+        self.assertEqual(list(self.folder.glob("n*/directory.csv")), [])
+
+    def test_a_node_refuses_an_older_copy_and_says_when_its_own_is_stale(self):
+        node = self.tor_relay()
+        self.make_genesis(epoch_seconds=3)
+        self.publish()
+        older = self.published.read_text()
+        self.tor_relay(founder=False)
+        self.publish("--valid-epochs", 1)
+        server = self.serve()
+        node.start("--new")
+        self.assertTrue(until(lambda: "directory is stale" in node.tool("status").stderr))
+        self.assertRegex(node.tool("doctor").stdout, "FAIL +directory: .*stale")
+        self.assertIn(b"\ndriftway_directory_stale 1\n", node.request("/metrics")[1])
+        held = node.status()["directory_published_ms"]
+
+        newer = self.published.read_text()
+        node.stop(signal.SIGKILL)
+        self.published.write_text(older)
+        node.start()
+        self.assertTrue(until(lambda: "is an older copy" in node.tool("status").stderr))
+        self.assertRegex(node.tool("doctor").stdout, "FAIL +directory: .*older copy")
+        self.assertEqual(node.status()["directory_published_ms"], held)
+
+        self.published.write_text(newer)
+        self.publish("--valid-epochs", 1000)
+        self.assertTrue(until(lambda: "directory" not in " ".join(node.status()["troubles"])))
+        self.assertIn(b"\ndriftway_directory_stale 0\n", node.request("/metrics")[1])
+
+        server.shutdown()  # It still listens, and never answers.
+        node.stop()
+        node.start()
+        self.assertTrue(until(lambda: node.status().get("directory_published_ms", 0) > held))
+        node.stop()
+        self.assertEqual(node.process.returncode, 0)
+
+    def test_only_its_owner_can_bind_a_key_to_an_id(self):
+        owner, other = self.tor_relay(), self.tor_relay()
+        self.make_genesis()
+        self.publish()
+        before, router = self.listed(), self.routers[0]
+
+        second = self.folder / "second"
+        second_key = self.init(second, router, "--network", "trial")
+        self.assertIn("must be its Tor fingerprint", self.request(second, other).stderr)
+        header, row = (second / "request.csv").read_text().splitlines()
+        endorsements = [(self.requests / each.name).read_text().split(",")[-1] for each in (owner, other)]
+        rows = "".join(f"{row},{endorsement}" for endorsement in ["\n", *endorsements])
+        (self.requests / "x").write_text(f"{header},endorsement\n{rows}")
+        (self.requests / "y").write_text(self.request(second, owner, network="other").stdout)
+        (self.requests / "z").write_bytes(b"\0junk")
+        done = self.publish()
+        for cause in (
+            "line 2, .*nothing shows",
+            "line 3, .*another request",
+            "line 4, .*another relay's",
+            "y, .*network other",
+            "z: ",
+        ):
+            self.assertRegex(done.stderr, cause)
+        self.assertEqual((done.returncode, self.listed()), (0, before))
+
+        time.sleep(1)  # Endorsements are dated to the second.
+        (self.requests / "a").write_text(self.request(second, owner).stdout)
+        self.assertIn(f"{second_key},10.0.1.1,new-key", self.publish().stdout)
+
+        # The maintainer is left with the owner's old request, and with none from the other.
+        (self.requests / "a").unlink()
+        (self.requests / other.name).write_text(header + "\n")
+        self.assertEqual(self.publish().returncode, 0)
+        self.assertEqual(self.listed(), before | {router.fingerprint: second_key})
+
+    def test_both_formats_give_one_directory_and_no_part_of_either_passes_for_it(self):
+        for _ in range(4):
+            self.tor_relay()
+        self.make_genesis()
+        ours, self.routers = self.routers, strangers(9996) + self.routers
+        for kind in (consensus, onionoo):
+            self.published.unlink(missing_ok=True)
+            whole = kind(self.routers)
+            done = self.publish(kind=kind, text=whole.replace("198.18.3.255", "198.18.3.256").replace("\n", "\r\n"))
+            self.assertRegex(done.stderr, r"skipped .*source, (line|relay) \d+: .*198.18.3.256")
+            self.assertEqual(list(self.listed()), sorted(router.fingerprint for router in ours))
+            edition = self.published.read_text()
+            for text, cause in (
+                (whole[: whole.index("\n", len(whole) // 2) + 1], "cut short"),
+                (whole[:-3], "cut short"),
+                (kind(self.routers[:-2]), "2 of the last edition's 4"),
+                (kind(self.routers, hours_old=30), "over a day ago"),
+            ):
+                done = self.publish(kind=kind, text=text)
+                self.assertIn(cause, done.stderr)
+                self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
+            self.assertEqual(self.publish("--force", kind=kind, text=kind(ours[:1])).stdout.count("removed"), 3)
+
+
+if __name__ == "__main__":
+    unittest.main()
