@@ -25,6 +25,7 @@ void add_log_targets(Targets& targets);
 void add_wire_targets(Targets& targets);
 void add_file_targets(Targets& targets);
 void add_format1_targets(Targets& targets);
+void add_rule_target(Targets& targets);
 const Targets& all_targets();
 
 // Throws something other than Error, so it is a fault.
