@@ -1,4 +1,5 @@
 #include "base/clock.h"
+#include "base/loopback.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
 #include "config/founding.h"
@@ -23,6 +24,13 @@ void tell_of_shared_ports(std::span<const Description> founders) {
   }
 }
 
+// Such a network is on one machine, and no client relies on it.
+bool is_rehearsal(std::span<const Description> founders) {
+  return std::ranges::all_of(founders, [](const Description& founder) {
+    return std::ranges::all_of(founder.addresses.all(), [](const IpAddress& ip) { return is_loopback(ip); });
+  });
+}
+
 Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
   const std::vector<std::filesystem::path> files(options.requests.begin(), options.requests.end());
   Roster founders = read_founders(options.genesis.name, files);
@@ -43,14 +51,16 @@ Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
   }
   tell_of_shared_ports(descriptions);
   doubts.check_addresses(descriptions);
-  if (options.history.empty()) {
-    tell("every founder gets standing. --history and --standing-before give it only to old claims");
-  } else {
+  if (!options.history.empty()) {
     const WallTime before = parse_option("--standing-before", [&] { return parse_utc(options.standing_before); });
     doubts.check_standing_before(before);
     for (const auto& [id, cause] : grant_standing(founders, options.history, before)) {
       tell("founder {:?} gets no standing: {}", id, cause);
     }
+  } else if (!options.trust_every_founder && !is_rehearsal(descriptions)) {
+    throw Error(
+        "say which founders are witnesses from the first epoch, since liars among those can vouch for each other. "
+        "Give --history and --standing-before to take only old claims, or --trust-every-founder to take all");
   }
   return founders;
 }

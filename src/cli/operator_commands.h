@@ -55,6 +55,7 @@ struct GenesisOptions {
   std::filesystem::path model;
   std::filesystem::path history;
   std::string standing_before;
+  bool trust_every_founder = false;
   bool force = false;
 };
 void run_genesis(const GenesisOptions& options);

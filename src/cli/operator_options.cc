@@ -148,6 +148,10 @@ void add_genesis(CLI::App& program) {
                      .option("--standing-before", options.standing_before, "DATE",
                              "Give standing only to founders whose claim is older than this")
                      ->needs(history));
+  command.app
+      ->add_flag("--trust-every-founder", options.trust_every_founder,
+                 "Give all founders standing, with no history. Liars among them can then vouch for each other")
+      ->excludes(history);
   command.app->add_flag("--force", options.force, kForceHelp);
 }
 

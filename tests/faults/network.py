@@ -230,7 +230,7 @@ class NetworkTest(unittest.TestCase):
         self.publish_directory()
         requests = sorted(self.folder.glob("*/request.csv"))
         timing = ["--epoch-seconds", epoch_seconds, "--first-close", utc(first_close_in)]
-        named = ["--network", "trial", "--seed", "5e" * 32, "--force", "--out", self.genesis]
+        named = ["--network", "trial", "--seed", "5e" * 32, "--force", "--trust-every-founder", "--out", self.genesis]
         run(PROGRAM, "genesis", *requests, *named, *timing, *options)
 
     def launch(self, nodes: int, *options: object, epoch_seconds: int = 6) -> list[Machine]:

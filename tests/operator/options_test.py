@@ -124,10 +124,27 @@ class Options(OperatorTest):
             with self.subTest(name):
                 requests = [self.folder / each / "request.csv" for each in ("ada", name)]
                 command = ["genesis", *requests, "--network", "trial", "--seed", SEED, "--out", self.genesis]
+                command += ["--trust-every-founder"]
                 self.assertRegex(failure(*command), f"(?s){message}.*--force")
                 self.assertFalse(self.genesis.exists())
                 run(*command, "--force")
                 self.genesis.unlink()
+
+    def test_genesis_gives_no_standing_unasked_to_a_network_that_is_not_on_loopback(self) -> None:
+        claim = ["--network", "trial", "--country", "DE", "--lat", 50.1, "--lon", 8.7]
+        for name, address in {"ada": "192.0.2.1", "ben": "2001:db8::2"}.items():
+            run("init", "--dir", self.folder / name, "--id", name, "--address", address, *claim)
+        history = self.folder / "history.csv"
+        history.write_text("id,country,since\nada,DE,2020-01-01\n")
+        by_history = ["--history", history, "--standing-before", "2021-01-01"]
+        requests = self.folder.glob("*/request.csv")
+        command = ["genesis", *requests, "--network", "trial", "--seed", SEED, "--out", self.genesis]
+        self.assertRegex(failure(*command, "--force"), "--history .* --trust-every-founder")
+        self.assertIn("excludes", failure(*command, *by_history, "--trust-every-founder"))
+        self.assertFalse(self.genesis.exists())
+        self.assertIn(b"2, of which 1 have standing", run(*command, *by_history))
+        self.genesis.unlink()
+        self.assertIn(b"2, of which 2 have standing", run(*command, "--trust-every-founder"))
 
     def test_genesis_names_each_founder_that_gets_no_standing(self) -> None:
         founders = [self.enlist(f"r{number}", "--network", "trial") for number in range(1, 6)]
