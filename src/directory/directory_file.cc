@@ -17,14 +17,14 @@ constexpr std::chrono::hours kMostClockError{1};
 
 Scope edition_scope(const NetworkId& network) { return {hash_of("directory", network), Purpose::kList, {}}; }
 
-// Line ends do not count, since a checkout or a transfer may change them.
+// The white space at a line's end does not count, since a checkout, a transfer or an editor may change it.
 Digest hash_of_rows(std::string_view csv) {
   std::string lines;
   lines.reserve(csv.size() + 1);
   while (!csv.empty()) {
     const std::string_view line = csv.substr(0, first_line_size(csv));
     csv.remove_prefix(line.size());
-    const std::size_t last = line.find_last_not_of("\r\n");
+    const std::size_t last = line.find_last_not_of(" \t\r\n");
     if (last != std::string_view::npos) lines.append(line.substr(0, last + 1)).push_back('\n');
   }
   return hash_bytes("directory rows", bytes_of(lines));

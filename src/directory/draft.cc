@@ -73,6 +73,7 @@ Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBa
     id = row.text("id");
     named.insert(id);
     const Listing listing = listing_in(row);
+    Description{id, listing.addresses, 1, 1, {{'Z', 'Z'}}}.check();  // With any ports and claim, it could enrol.
     if (draft.relays.emplace(id, ListedRelay{listing}).first->second.listing == listing) return;
     disputed.insert(id);
     throw Invalid("id {} has another row that differs, so neither is taken", quoted_text(id));

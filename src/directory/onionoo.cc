@@ -32,39 +32,60 @@ TorRouter router_in(const Details& relay) {
   return router;
 }
 
-// Exit policies and families are most of a document, and would take gigabytes as a tree.
-bool is_needed(int depth, Details::parse_event_t event, const Details& parsed) {
-  constexpr int kInRelay = 3;
-  if (depth != kInRelay || event != Details::parse_event_t::key) return true;
-  const auto& key = parsed.get_ref<const std::string&>();
-  return key == "fingerprint" || key == "or_addresses" || key == "running";
-}
+// Takes each relay as the parser meets it, and keeps it out of the tree. Exit policies and families are most of a
+// document, and the parser would also search all the relays so far after each one.
+class RelayTaker {
+ public:
+  explicit RelayTaker(std::string_view name) : name_(name) {}
 
-TorConsensus consensus_in(const Details& document, std::string_view name) {
-  const Details& relays = member_of(document, "relays", Details::value_t::array);
+  bool operator()(int depth, Details::parse_event_t event, const Details& parsed) {
+    using enum Details::parse_event_t;
+    if (depth == 1 && event == key) is_in_relays_ = parsed == "relays";
+    if (depth == 3 && event == key) {
+      const auto& field = parsed.get_ref<const std::string&>();
+      return field == "fingerprint" || field == "or_addresses" || field == "running";
+    }
+    if (depth != 2 || (event != object_end && event != array_end && event != value)) return true;
+    if (is_in_relays_) take(parsed);
+    return false;
+  }
+
+  TorConsensus consensus;
+
+ private:
+  void take(const Details& relay) {
+    ++count_;
+    try {
+      if (member_of(relay, "running", Details::value_t::boolean) == true) consensus.routers.push_back(router_in(relay));
+    } catch (const Invalid& cause) {
+      consensus.skipped.push_back(fmt::format("{}, relay {}: {}", name_, count_, cause.what()));
+    }
+  }
+
+  std::string_view name_;
+  bool is_in_relays_ = false;
+  std::size_t count_ = 0;
+};
+
+TorConsensus consensus_in(std::string_view text, std::string_view name) {
+  RelayTaker taker(name);
+  const Details document = Details::parse(text, std::ref(taker));
+  member_of(document, "relays", Details::value_t::array);
   for (const char* missing : {"relays_skipped", "relays_truncated"}) {
     if (document.contains(missing) && document[missing] != 0) {
       throw Invalid("it has {}; get it again without `offset` and `limit`", missing);
     }
   }
   const std::string published = member_of(document, "relays_published", Details::value_t::string);
-  TorConsensus consensus{.valid_after = parse_utc(published)};
-  for (std::size_t index = 0; index < relays.size(); ++index) {
-    try {
-      if (member_of(relays[index], "running", Details::value_t::boolean) == false) continue;
-      consensus.routers.push_back(router_in(relays[index]));
-    } catch (const Invalid& cause) {
-      consensus.skipped.push_back(fmt::format("{}, relay {}: {}", name, index + 1, cause.what()));
-    }
-  }
-  return consensus;
+  taker.consensus.valid_after = parse_utc(published);
+  return std::move(taker.consensus);
 }
 
 }  // namespace
 
 TorConsensus parse_onionoo_details(std::string_view text, std::string_view name) {
   try {
-    return consensus_in(Details::parse(text, is_needed), name);
+    return consensus_in(text, name);
   } catch (const Details::parse_error& cause) {
     if (cause.byte > text.size()) throw Error("{}: its JSON does not end, so it is cut short; get it again", name);
     throw Error("{}, line {}: this is not JSON in UTF-8", name,

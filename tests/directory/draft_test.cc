@@ -29,11 +29,13 @@ TEST(DraftFromCsv, EveryCutIsRefusedOrDoubtedOrChangesNothing) {
 
 TEST(DraftFromCsv, NamesBadRowsAndKeepsTheirRelaysAsTheyWere) {
   const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays, {"c"}};
-  const Draft draft = draft_from_csv("id,key,address\n" + row("a", "nowhere") + row("b", "::1") + row("b", "::2") +
-                                         row("d", "::1,more") + row("e", "192.0.2.5:443"),
-                                     "d.csv", basis);
+  const Draft draft =
+      draft_from_csv("id,key,address\n" + row("a", "nowhere") + row("b", "::1") + row("b", "::2") +
+                         row("d", "::1,more") + row("e", "192.0.2.5:443") + row("f\u00e9", "::1") + row("g", "0.0.0.0"),
+                     "d.csv", basis);
   EXPECT_THAT(draft.skipped,
-              ElementsAre(HasSubstr("line 2: address"), HasSubstr("line 4: id \"b\""), HasSubstr("line 5")));
+              ElementsAre(HasSubstr("line 2: address"), HasSubstr("line 4: id \"b\""), HasSubstr("line 5"),
+                          HasSubstr("line 7: an id"), HasSubstr("line 8: 0.0.0.0")));
   ASSERT_THAT(draft.relays, ElementsAre(Key("a"), Key("b"), Key("e")));
   EXPECT_EQ(draft.relays.at("b").listing, basis.last.at("b").listing);
   EXPECT_THAT(draft.doubts, ElementsAre());

@@ -87,7 +87,7 @@ TEST_F(Following, ANewKeyIsNotHeldToTheDatesOfTheOldOne) {
 
 TEST_F(Following, AnEditionOutlivesOtherLineEndsAndAByteOrderMark) {
   std::string saved = "\ufeff";
-  for (const char letter : edition_text(3, kNoon)) saved += letter == '\n' ? "\r\n" : std::string(1, letter);
+  for (const char letter : edition_text(3, kNoon)) saved += letter == '\n' ? " \r\n" : std::string(1, letter);
   EXPECT_EQ(start_on(saved).directory()->by_id.size(), 3);
 }
 

@@ -2,6 +2,7 @@
 #include "config/config.h"
 #include "config/founding.h"
 #include "config/node_files.h"
+#include "directory/onionoo.h"
 #include "files/whole_file.h"
 #include "study/model_csv.h"
 #include "study/state.h"
@@ -50,6 +51,10 @@ void read_history(const fs::path& file) {
   Roster founders = History::get().network->genesis.founders;
   grant_standing(founders, file, History::get().network->genesis.first_close);
 }
+
+constexpr std::string_view kOnionoo = R"({"relays_published":"2027-01-08 12:00:00","relays":[{"running":true,
+"fingerprint":"000102030405060708090A0B0C0D0E0F10111213","or_addresses":["192.0.2.1:9001","[2001:db8::1]:443"],
+"exit_policy_summary":{"reject":["1-65535"]}}],"bridges":[]})";
 
 void read_directory(const fs::path& file) {
   const Directory directory = read_directory_file(file);
@@ -115,6 +120,9 @@ void add_file_targets(Targets& targets) {
   add("round_trips_csv", read_samples, text(kRoundTrips));
   add("model_csv", read_latency_model, [] { return model_csv(LatencyModel::built_in()); });
   add("directory_csv", read_directory, [] { return directory_text(*History::get().directory); });
+  add("directory_edition", read_directory,
+      [] { return signed_directory_text(directory_text(*History::get().directory), {}, testing::key_of(0)); });
+  add("onionoo", [](const fs::path& file) { parse_onionoo_details(read_file(file), "details"); }, text(kOnionoo));
   add("requests_csv", [](const fs::path& file) { read_founders("test", std::array{file}); }, sample_requests);
   add("history_csv", read_history, text(kHistory));
   add("config", read_settings, sample_config);
