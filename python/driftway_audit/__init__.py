@@ -17,11 +17,11 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timezone
-from typing import Any, TypeVar, overload
+from typing import Any, Literal, TypeVar, overload
 
 from . import _library
 
-__all__ = ["Choice", "Code", "DriftwayError", "Follower", "Relay", "Snapshot"]
+__all__ = ["Choice", "Code", "DriftwayError", "Follower", "Relay", "Router", "Snapshot"]
 
 _BETWEEN_SIGNAL_CHECKS_S = 0.2  # Python handles Ctrl-C only between calls into C.
 _Self = TypeVar("_Self")
@@ -53,6 +53,16 @@ class DriftwayError(Exception):
 
 
 @dataclass(frozen=True, slots=True)
+class Router:
+    """A relay as a Tor consensus has it."""
+
+    fingerprint: str
+    nickname: str
+    flags: tuple[str, ...]
+    bandwidth: int  # Its weight, which is about kilobytes a second.
+
+
+@dataclass(frozen=True, slots=True)
 class Relay:
     """One row of the verdict. The last four are None without `diagnostics`."""
 
@@ -66,6 +76,7 @@ class Relay:
     margin: int
     within_km: int  # 20015 if nothing is proven, and 0 unless verified.
     basis: str
+    router: Router | None  # None without a `consensus`.
     score: float | None
     latitude: float | None
     longitude: float | None
@@ -141,8 +152,15 @@ class Snapshot(_Owner):
         least_count: int | None = None,
         any_evidence: bool = False,
         all: bool = False,
+        groups: str | os.PathLike[str] | None = None,
+        consensus: str | os.PathLike[str] | None = None,
+        hop: Literal["entry", "middle", "exit"] | None = None,
+        flags: str | Iterable[str] | None = None,
+        least_bandwidth: int | None = None,
     ) -> Choice:
         """The filters are those of `driftway-audit fetch`. A country is a code such as "IS", or a group such as "@eu".
+
+        Each call reads the files `groups` and `consensus` again.
 
         Raises TOO_FEW_RELAYS, naming the filter, if no relay passes, and EXPIRED if the verdict has expired meanwhile.
         """
@@ -154,6 +172,11 @@ class Snapshot(_Owner):
             ("least_count", least_count),
             ("any_evidence", any_evidence),
             ("all", all),
+            ("groups", groups),
+            ("consensus", consensus),
+            ("hop", hop),
+            ("flags", _joined(flags)),
+            ("least_bandwidth", least_bandwidth),
         )
         handle = ctypes.POINTER(_library.Choice)()
         _check(_library.choose(self._handle, settings, len(settings), ctypes.byref(handle)))
@@ -247,8 +270,8 @@ def _check(code: int) -> None:
         raise DriftwayError(Code(code), _library.last_error().decode(errors="replace"))
 
 
-def _joined(countries: str | Iterable[str] | None) -> str | None:
-    return countries if countries is None or isinstance(countries, str) else ",".join(countries)
+def _joined(words: str | Iterable[str] | None) -> str | None:
+    return words if words is None or isinstance(words, str) else ",".join(words)
 
 
 def _settings(*given: tuple[str, str | int | os.PathLike[str] | None]) -> "ctypes.Array[_library.Setting]":
@@ -261,6 +284,13 @@ def _settings(*given: tuple[str, str | int | os.PathLike[str] | None]) -> "ctype
             raise DriftwayError(Code.BAD_ARGUMENT, f"{name} has a null character")
         settings.append(_library.Setting(name.encode(), text))
     return (_library.Setting * len(settings))(*settings)
+
+
+def _router_of(router: _library.Router) -> Router | None:
+    if router.fingerprint is None:
+        return None
+    flags = tuple(router.flags.decode().split(","))
+    return Router(router.fingerprint.decode(), router.nickname.decode(), flags, router.bandwidth)
 
 
 def _relay_of(relay: _library.Relay) -> Relay:
@@ -276,5 +306,6 @@ def _relay_of(relay: _library.Relay) -> Relay:
         relay.margin,
         relay.within_km,
         relay.basis.decode(),
+        _router_of(relay.router),
         *[None if math.isnan(each) else each for each in estimates],
     )

@@ -9,6 +9,10 @@ class Setting(ctypes.Structure):
     _fields_ = [("name", c_char_p), ("value", c_char_p)]
 
 
+class Router(ctypes.Structure):
+    _fields_ = [*((name, c_char_p) for name in ("fingerprint", "nickname", "flags")), ("bandwidth", c_uint32)]
+
+
 class Relay(ctypes.Structure):
     _fields_ = [
         *((name, c_char_p) for name in ("id", "addresses", "country", "status", "reason", "possible_countries")),
@@ -17,6 +21,7 @@ class Relay(ctypes.Structure):
         ("margin", c_uint16),
         ("within_km", c_uint16),
         ("basis", c_char_p),
+        ("router", Router),
     ]
 
 

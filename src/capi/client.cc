@@ -71,7 +71,7 @@ int select_relays(driftway_client* handle, const driftway_filter* filter, client
     std::vector<driftway_setting> lists;
     if (asked.countries != nullptr) lists.push_back({"country", asked.countries});
     if (asked.excluded_countries != nullptr) lists.push_back({"not_in", asked.excluded_countries});
-    client::Filter parsed = filter_of(lists);
+    client::Filter parsed = selection_of(lists).filter;
     parsed.least_margin = asked.least_margin;
     parsed.breadth = asked.include_unverified == 0 ? breadth : client::Breadth::kAll;
 

@@ -34,11 +34,10 @@ void for_each_setting(std::span<const driftway_setting> settings,
   }
 }
 
-client::Filter filter_of(std::span<const driftway_setting> settings) {
-  const client::Groups groups;
-  client::Filter filter;
-  for_each_setting(settings, [&](std::string_view name, std::string_view value) { filter.set(name, value, groups); });
-  return filter;
+client::Selection selection_of(std::span<const driftway_setting> settings) {
+  client::Settings copied;
+  for_each_setting(settings, [&](std::string_view name, std::string_view value) { copied.emplace_back(name, value); });
+  return {copied, client::Spelling::kSetting};
 }
 
 std::unique_ptr<client::Transport> transport_over(driftway_download download, void* user, std::stop_token stop) {
@@ -58,7 +57,7 @@ driftway_summary summary_of(const Verdict& verdict, const Statement& statement) 
           verdict.directory_size};
 }
 
-void show(const Verdict& verdict, std::size_t row, driftway_visit visit, void* user) {
+void show(const Verdict& verdict, std::size_t row, driftway_visit visit, void* user, const TorRouter* router) {
   const Audited& relay = verdict.relays.at(row);
   const Finding& finding = verdict.findings.at(row);
   const std::string addresses = to_string(relay.addresses);
@@ -69,20 +68,23 @@ void show(const Verdict& verdict, std::size_t row, driftway_visit visit, void* u
   const std::string possible =
       fmt::format("{}", fmt::join(std::views::transform(finding.countries, &Country::text), ","));
   const std::optional<Estimate>& estimate = finding.estimate;
-  const driftway_relay shown{relay.id.c_str(),
-                             addresses.c_str(),
-                             country.c_str(),
-                             status.c_str(),
-                             reason.c_str(),
-                             possible.c_str(),
-                             verdict.has_diagnostics ? finding.score_percent / 100.0 : NAN,
-                             estimate ? estimate->position.latitude_tenths / 10.0 : NAN,
-                             estimate ? estimate->position.longitude_tenths / 10.0 : NAN,
-                             estimate ? static_cast<double>(estimate->radius_km) : NAN,
-                             finding.since ? std::int64_t{finding.since->value} : -1,
-                             finding.margin,
-                             finding.within_km,
-                             basis.c_str()};
+  driftway_relay shown{relay.id.c_str(),
+                       addresses.c_str(),
+                       country.c_str(),
+                       status.c_str(),
+                       reason.c_str(),
+                       possible.c_str(),
+                       verdict.has_diagnostics ? finding.score_percent / 100.0 : NAN,
+                       estimate ? estimate->position.latitude_tenths / 10.0 : NAN,
+                       estimate ? estimate->position.longitude_tenths / 10.0 : NAN,
+                       estimate ? static_cast<double>(estimate->radius_km) : NAN,
+                       finding.since ? std::int64_t{finding.since->value} : -1,
+                       finding.margin,
+                       finding.within_km,
+                       basis.c_str()};
+  const std::string flags = router == nullptr ? "" : fmt::to_string(fmt::join(router->flags, ","));
+  if (router != nullptr)
+    shown.router = {router->fingerprint.c_str(), router->nickname.c_str(), flags.c_str(), router->bandwidth};
   visit(user, &shown);
 }
 

@@ -5,7 +5,7 @@
 
 #include "capi/driftway_audit.h"
 #include "client/failure.h"
-#include "client/filter.h"
+#include "client/selection.h"
 #include "client/transport.h"
 #include "log/aggregate_seal.h"
 
@@ -33,12 +33,12 @@ int code_of(Work work, std::string& error) {
 // If `take` throws Invalid, this throws a Failure that names the setting.
 void for_each_setting(std::span<const driftway_setting> settings,
                       const std::function<void(std::string_view name, std::string_view value)>& take);
-client::Filter filter_of(std::span<const driftway_setting> settings);
+client::Selection selection_of(std::span<const driftway_setting> settings);
 
 std::unique_ptr<client::Transport> transport_over(driftway_download download, void* user, std::stop_token stop = {});
 
 std::int64_t seconds_of(WallTime time);
 driftway_summary summary_of(const Verdict& verdict, const Statement& statement);
-void show(const Verdict& verdict, std::size_t row, driftway_visit visit, void* user);
+void show(const Verdict& verdict, std::size_t row, driftway_visit visit, void* user, const TorRouter* router = nullptr);
 
 }  // namespace driftway::capi

@@ -20,7 +20,7 @@ enum {
   DRIFTWAY_FAILED = 1,             /* For a cause that has no code of its own. */
   DRIFTWAY_TOO_FEW_RELAYS = 2,     /* None passes the filter, or fewer than least_count. Use no relay, and not any. */
   DRIFTWAY_BAD_ARGUMENT = 3,       /* Such as an unknown country or setting. */
-  DRIFTWAY_BAD_FILE = 4,           /* A checkpoint or state is unreadable, damaged or foreign, or cannot be saved. */
+  DRIFTWAY_BAD_FILE = 4,           /* A file is unreadable, damaged, foreign or too old, or cannot be saved. */
   DRIFTWAY_CHECKPOINT_TOO_OLD = 5, /* Get a new one. */
   DRIFTWAY_NO_VERDICT = 6,         /* No source has given one that passes the checks. Try later. */
   DRIFTWAY_EXPIRED = 7,            /* The verdict has expired, and no source has given a later one. Try later. */
@@ -55,6 +55,14 @@ typedef struct {
   int include_unverified;
 } driftway_filter;
 
+/* A relay as a Tor consensus has it. All zero unless the choice was made with one. */
+typedef struct {
+  const char* fingerprint;
+  const char* nickname;
+  const char* flags;  /* With commas between them. */
+  uint32_t bandwidth; /* Its weight, which is about kilobytes a second. */
+} driftway_router;
+
 /* Valid during the call that receives it. */
 typedef struct {
   const char* id;
@@ -71,6 +79,7 @@ typedef struct {
   uint16_t margin;
   uint16_t within_km; /* It is no farther from its claim. 20015 if nothing is proven, 0 unless verified. */
   const char* basis;  /* Who vouches for the claim: "other-places", only its "own-town", or "none". */
+  driftway_router router;
 } driftway_relay;
 
 typedef struct {
@@ -137,7 +146,13 @@ void driftway_snapshot_free(const driftway_snapshot* snapshot);
  *   least_margin  So many witnesses would have to be lying.
  *   least_count   Fail if fewer relays pass. At least 1, the default.
  *   any_evidence  A switch: a country's weaker relays pass too.
- *   all           A switch: so do those that are not verified. */
+ *   all           A switch: so do those that are not verified.
+ *   groups        The path of a CSV file of group,countries, whose groups the lists may use.
+ *   consensus     The path of a Tor consensus. Only its running routers pass. The next three need it.
+ *   hop           "entry", "middle" or "exit": the router must suit it.
+ *   flags         It must have all of these, such as "Fast,Stable".
+ *   least_bandwidth  And at least this weight.
+ * Each call reads those files again. A consensus is large, so keep the choice until it or the verdict changes. */
 int driftway_choose(const driftway_snapshot* snapshot, const driftway_setting* settings, size_t setting_count,
                     const driftway_choice** choice);
 void driftway_choice_free(const driftway_choice* choice);

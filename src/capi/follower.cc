@@ -31,7 +31,7 @@ struct OwnedSnapshot : driftway_snapshot {
 
 struct OwnedChoice : driftway_choice {
   std::shared_ptr<const client::Snapshot> held;
-  std::vector<std::size_t> rows;
+  client::Selected selected;
   std::string account_text;
 };
 
@@ -128,11 +128,14 @@ int driftway_choose(const driftway_snapshot* snapshot, const driftway_setting* s
   const auto choose = [&] {
     if (snapshot == nullptr) throw Failure(Cause::kBadArgument, "the snapshot is NULL");
     const auto& held = static_cast<const OwnedSnapshot*>(snapshot)->held;
-    const client::Filter filter = filter_of({settings, setting_count});
-    client::check_is_valid(held->statement, SystemClock().now().wall);
-    const client::Choice chosen(held->verdict, filter);
-    chosen.require_enough();
-    auto* made = new OwnedChoice{{.count = chosen.rows().size()}, held, chosen.rows(), chosen.account()};
+    const client::Selection selection = selection_of({settings, setting_count});
+    const WallTime now = SystemClock().now().wall;
+    client::check_is_valid(held->statement, now);
+    client::Selected selected(held->verdict, selection, now);
+    selected.choice.require_enough();
+    std::string account = selected.choice.account();
+    const driftway_choice counted{.count = selected.choice.rows().size()};
+    auto* made = new OwnedChoice{counted, held, std::move(selected), std::move(account)};
     made->account = made->account_text.c_str();
     *choice = made;
   };
@@ -147,8 +150,10 @@ int driftway_visit_choice(const driftway_choice* choice, size_t first, size_t co
       throw Failure(Cause::kBadArgument, "the choice has no such relay");
     }
     const auto& owned = *static_cast<const OwnedChoice*>(choice);
-    for (const std::size_t row : std::span(owned.rows).subspan(first, count))
-      show(owned.held->verdict, row, visit, user);
+    const auto& [chosen, consensus, routers] = owned.selected;
+    for (std::size_t place = first; place < first + count; ++place) {
+      show(owned.held->verdict, chosen.rows()[place], visit, user, consensus ? routers[place] : nullptr);
+    }
   };
   return code_of(visit_rows, last_error);
 }

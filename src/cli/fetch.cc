@@ -1,6 +1,4 @@
 // fetch: the client library on the command line.
-#include <boost/algorithm/string/split.hpp>
-
 #include "cli/client_options.h"
 #include "cli/commands.h"
 #include "cli/ending_signals.h"
@@ -20,7 +18,7 @@ struct FetchOptions {
 };
 
 RelayList fetch_once(const FetchOptions& options) {
-  const client::Filter filter = options.list.filter();  // A mistake in it needs no download to show.
+  const client::Selection selection = options.list.selection();  // A mistake in it needs no download to show.
   const SystemClock clock;
   client::Session session(options.session, clock);
   std::shared_ptr<const client::Snapshot> snapshot;
@@ -31,14 +29,10 @@ RelayList fetch_once(const FetchOptions& options) {
     throw;
   }
   session.next_refresh();
-  return options.list.list(*snapshot, filter, clock.now().wall);
+  return options.list.list(*snapshot, selection, clock.now().wall);
 }
 
 bool prints_refusal(std::string_view format) { return format == "ids" || format == "torrc"; }
-
-client::Hop hop_named(std::string_view name) {
-  return name == "entry" ? client::Hop::kEntry : name == "middle" ? client::Hop::kMiddle : client::Hop::kExit;
-}
 
 // Whatever goes wrong, neither the file of an earlier run nor an empty output may be left to stand for a list.
 void refuse(const FetchOptions& options, KeptList& file, const char* cause) {
@@ -65,7 +59,7 @@ void run_fetch(FetchOptions options) {
   };
   options.session.notice = [](const std::string& notice) { tell("{}", notice); };
   const bool is_torrc = options.list.format == "torrc";
-  if (is_torrc && !options.list.tor.hop) options.list.tor.hop = client::Hop::kExit;
+  if (is_torrc && options.list.hop.empty()) options.list.hop = "exit";
   for (const auto& input :
        {options.session.checkpoint, options.session.state, options.list.groups, options.list.consensus}) {
     std::error_code absent;
@@ -76,7 +70,7 @@ void run_fetch(FetchOptions options) {
   KeptList file(options.list, options.out, options.hook);
   std::optional<EndingSignals> ending;
   try {
-    if (options.list.tor.hop && !is_torrc && options.list.consensus.empty()) {
+    if (!options.list.hop.empty() && !is_torrc && options.list.consensus.empty()) {
       throw Error("--hop needs --format torrc or --consensus");
     }
     if (options.follow) {
@@ -131,8 +125,7 @@ void add_filter_options(CLI::App& fetch, ListOptions& list) {
 
 void add_tor_options(CLI::App& fetch, ListOptions& list) {
   constexpr const char* kGroup = "Tor";
-  const auto take_hop = [&list](const std::string& name) { list.tor.hop = hop_named(name); };
-  fetch.add_option_function<std::string>("--hop", take_hop, "entry, middle or exit: what the torrc restricts")
+  fetch.add_option("--hop", list.hop, "entry, middle or exit: what the torrc restricts")
       ->check(CLI::IsMember({"entry", "middle", "exit"}))
       ->option_text("NAME=exit")
       ->group(kGroup);
@@ -140,15 +133,18 @@ void add_tor_options(CLI::App& fetch, ListOptions& list) {
       fetch.add_option("--consensus", list.consensus, "Only routers of this Tor consensus that suit the hop")
           ->type_name("FILE")
           ->group(kGroup);
-  const auto take_flags = [&list](const std::string& text) {
-    boost::split(list.tor.flags, text, [](char letter) { return letter == ','; });
+  const auto setting = [&list](const char* name) {
+    return [&list, name](const std::string& text) { list.filter_settings.emplace_back(name, text); };
   };
-  fetch.add_option_function<std::string>("--flags", take_flags, "Only routers with all of these, such as Fast,Stable")
+  fetch
+      .add_option_function<std::string>("--flags", setting("flags"),
+                                        "Only routers with all of these, such as Fast,Stable")
       ->type_name("FLAG,...")
       ->needs(consensus)
       ->group(kGroup);
-  fetch.add_option("--least-bandwidth", list.tor.least_bandwidth, "Only routers of this weight, about kB/s, or more")
-      ->transform(in_decimal)
+  fetch
+      .add_option_function<std::string>("--least-bandwidth", setting("least_bandwidth"),
+                                        "Only routers of this weight, about kB/s, or more")
       ->type_name("N")
       ->needs(consensus)
       ->group(kGroup);
@@ -183,7 +179,7 @@ void refuse_malformed_fetch(std::span<char* const> words) {
     return std::nullopt;
   };
   ListOptions list{.format = value_of("--format").value_or("")};
-  list.tor.hop = hop_named(value_of("--hop").value_or(""));
+  list.hop = value_of("--hop").value_or("");
   if (prints_refusal(list.format) && !value_of("--out")) std::fputs(list.refusal("").text.c_str(), stdout);
 }
 

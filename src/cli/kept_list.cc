@@ -79,16 +79,16 @@ void KeptList::follow(client::SessionOptions session) {
   const EndingSignals ending;
   log_to_standard_error();  // So that a log which nobody reads cannot keep the list from expiring.
   auto groups_read = stamp_of_file(options_.groups);
-  client::Filter filter = options_.filter();
+  client::Selection selection = options_.selection();
   const SystemClock clock;
   client::Follower follower(std::move(session), clock);
   const auto latest = [&] {
     try {
       if (const auto groups = stamp_of_file(options_.groups); groups != groups_read) {
-        filter = options_.filter();
+        selection = options_.selection();
         groups_read = groups;
       }
-      return options_.list(*follower.snapshot(), filter, clock.now().wall);
+      return options_.list(*follower.snapshot(), selection, clock.now().wall);
     } catch (const std::exception& cause) {
       tell("{} allows no relay: {}", path_.string(), cause.what());
       return options_.refusal(cause.what());

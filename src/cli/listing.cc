@@ -86,8 +86,9 @@ std::string json_with_routers(std::string_view text, const Routers& routers) {
 std::string listed_as(const ListOptions& options, const Verdict& chosen, const Routers& routers,
                       std::string_view comment) {
   if (options.format == "torrc") {
-    return fmt::format("# Written by driftway-audit fetch. {}\n{}", comment,
-                       client::torrc_for(options.tor.hop.value(), chosen.relays, routers));
+    return fmt::format(
+        "# Written by driftway-audit fetch. {}\n{}", comment,
+        client::torrc_for(client::hop_named(options.hop).value_or(client::Hop::kExit), chosen.relays, routers));
   }
   if (options.format == "ids") {
     return fmt::format("{}\n", fmt::join(std::views::transform(chosen.relays, &Audited::id), "\n"));
@@ -99,31 +100,25 @@ std::string listed_as(const ListOptions& options, const Verdict& chosen, const R
 
 }  // namespace
 
-client::Filter ListOptions::filter() const {
-  client::Groups known;
-  if (!groups.empty()) known.read(groups);
-  client::Filter parsed;
-  for (const auto& [name, text] : filter_settings) {
-    parse_option(client::spelled(name, client::Spelling::kOption), [&] { parsed.set(name, text, known); });
-  }
-  return parsed;
+client::Selection ListOptions::selection() const {
+  client::Settings settings = filter_settings;
+  if (!groups.empty()) settings.emplace_back("groups", groups);
+  if (!consensus.empty()) settings.emplace_back("consensus", consensus);
+  if (!consensus.empty() && !hop.empty()) settings.emplace_back("hop", hop);
+  return {settings, client::Spelling::kOption};
 }
 
-RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const {
+RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now) const {
   const Verdict& whole = snapshot.verdict;
-  client::Choice choice(whole, parsed, client::Spelling::kOption);
-  TorConsensus joined;
-  Routers routers;
-  if (!consensus.empty()) {
-    joined = read_tor_consensus(consensus);
-    if (!joined.skipped.empty()) tell("skipped {} of its routers; first {}", joined.skipped.size(), joined.skipped[0]);
-    routers = client::join_consensus(choice, whole, joined, tor, now);
+  const auto [choice, joined, routers] = client::Selected(whole, parsed, now);
+  if (joined && !joined->skipped.empty()) {
+    tell("skipped {} of its routers; first {}", joined->skipped.size(), joined->skipped[0]);
   }
   const Verdict chosen = choice.chosen();
   const std::string valid_until = utc_text(snapshot.statement.valid_until);
   tell("epoch {}, closed {}, valid until {}: {} of {} enrolled relays match; the directory has {}", whole.epoch.value,
        utc_text(whole.closed_at), valid_until, chosen.relays.size(), whole.enrolled, whole.directory_size);
-  tell_countries(whole, choice, chosen, parsed);
+  tell_countries(whole, choice, chosen, parsed.filter);
   choice.require_enough();
   if (const std::string removed = choice.account(); !removed.empty()) tell("the filters {}", removed);
   const std::string comment = fmt::format("Epoch {}, valid until {}.", whole.epoch.value, valid_until);

@@ -1,8 +1,8 @@
 // What `fetch` writes: the relays of a verdict that pass its options, in one of its formats.
 #pragma once
 
+#include "client/selection.h"
 #include "client/session.h"
-#include "client/tor.h"
 
 namespace driftway {
 
@@ -14,17 +14,17 @@ struct RelayList {
 };
 
 struct ListOptions {
-  std::vector<std::pair<std::string, std::string>> filter_settings;  // As Filter::set takes them.
+  client::Settings filter_settings;  // But for the next three.
   std::filesystem::path groups;
   std::filesystem::path consensus;
-  client::TorFilter tor;
+  std::string hop;  // Empty: the exit in a torrc, and otherwise any.
   std::string format = "csv";
 
-  client::Filter filter() const;  // Reads the groups. Throws Error, naming the option.
+  client::Selection selection() const;  // Reads the groups. Throws Error, naming the option.
 
   // Reads the consensus afresh, and tells what the filters removed and what the rest stand on. Throws Error, and so
   // also if there are too few relays.
-  RelayList list(const client::Snapshot& snapshot, const client::Filter& parsed, WallTime now) const;
+  RelayList list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now) const;
   RelayList refusal(std::string cause) const;  // It lists only relays that do not exist.
 };
 

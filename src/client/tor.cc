@@ -63,6 +63,12 @@ std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice&
 
 }  // namespace
 
+std::optional<Hop> hop_named(std::string_view name) {
+  if (name == "entry") return Hop::kEntry;
+  if (name == "middle") return Hop::kMiddle;
+  return name == "exit" ? std::optional(Hop::kExit) : std::nullopt;
+}
+
 std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verdict, const TorConsensus& consensus,
                                              const TorFilter& filter, WallTime now) {
   check_usable(consensus, filter, now);

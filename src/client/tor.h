@@ -7,6 +7,7 @@
 namespace driftway::client {
 
 enum class Hop : std::uint8_t { kEntry, kMiddle, kExit };
+std::optional<Hop> hop_named(std::string_view name);  // "entry", "middle" or "exit".
 
 struct TorFilter {
   std::optional<Hop> hop;          // A router must have the flags that Tor wants there.

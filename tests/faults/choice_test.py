@@ -285,7 +285,11 @@ class ChoiceTest(MirrorsTest):
         hung = self.serve(lambda _: time.sleep(PATIENCE_S))
         ids = self.fetch("--country", "@eu", "--not-in", "PL", "--format", "ids", "--no-state").stdout.split()
         environment = self.environment | {"PYTHONPATH": str(self.folder / "site")}
-        run(sys.executable, "-B", ROOT / "tests/python/user.py", self.genesis, self.honest, hung, *ids, env=environment)
+        consensus = self.consensus(lambda place: ("Exit Fast", "Exit", "Guard Fast")[place % 3])
+        joined = ["--consensus", consensus, "--hop", "exit", "--flags", "Fast", "--least-bandwidth", 10]
+        self.fetch(*joined, "--format", "json", "--out", f"{consensus}.json", "--no-state")
+        arguments = [self.genesis, self.honest, hung, consensus, *ids]
+        run(sys.executable, "-B", ROOT / "tests/python/user.py", *arguments, env=environment)
 
     def test_the_example_follower(self):
         example = self.folder / "example"

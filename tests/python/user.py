@@ -1,9 +1,11 @@
-"""Uses the Python package as a program would. Usage: user.py CHECKPOINT SOURCE HUNG_SOURCE ID...
+"""Uses the Python package as a program would. Usage: user.py CHECKPOINT SOURCE HUNG_SOURCE CONSENSUS ID...
 
-The ids are those that fetch lists for `--country @eu --not-in PL`.
+The ids are those that fetch lists for `--country @eu --not-in PL`. CONSENSUS.json has what it lists of the
+fast exits with a bandwidth of 10 or more.
 """
 
 import copy
+import json
 import os
 import random
 import sys
@@ -12,9 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from driftway_audit import Code, DriftwayError, Follower
+from driftway_audit import Code, DriftwayError, Follower, Router
 
-CHECKPOINT, SOURCE, HUNG_SOURCE, *IDS = sys.argv[1:]
+CHECKPOINT, SOURCE, HUNG_SOURCE, CONSENSUS, *IDS = sys.argv[1:]
 
 
 class User(unittest.TestCase):
@@ -43,6 +45,36 @@ class User(unittest.TestCase):
         relay = random.choice(choice)
         self.assertEqual((relay.status, len(relay.addresses), relay.score), ("verified", 1, None))
         self.assertIsNotNone(self.snapshot(diagnostics=True).choose()[0].score)
+
+    def test_takes_the_users_groups(self):
+        snapshot, groups = self.snapshot(), Path(CONSENSUS).with_name("groups.csv")
+        groups.write_text("group,countries\nnear,@eu\navoid,PL\n")
+        choice = snapshot.choose(country="@near", not_in="@avoid", groups=groups)
+        self.assertEqual([(relay.id, relay.router) for relay in choice], [(each, None) for each in IDS])
+        groups.write_text("group,countries\navoid,Poland?\n")
+        with self.fails(Code.BAD_FILE, "line 2"):
+            snapshot.choose(groups=groups)
+
+    def test_joins_a_consensus_as_the_command_does(self):
+        snapshot, cut = self.snapshot(), Path(CONSENSUS).with_name("cut")
+        choice = snapshot.choose(consensus=CONSENSUS, hop="exit", flags=["Fast"], least_bandwidth=10)
+        rows = json.loads(Path(f"{CONSENSUS}.json").read_text())["relays"]
+        self.assertEqual(
+            {relay.id: relay.router for relay in [*choice[:2], *list(choice)[2:]]},
+            {
+                row["id"]: Router(row["fingerprint"], row["nickname"], tuple(row["flags"]), row["bandwidth"])
+                for row in rows
+            },
+        )
+        for loose in ({"hop": "exit"}, {"flags": "Fast"}, {"least_bandwidth": 1}):
+            with self.fails(Code.BAD_ARGUMENT, "needs a consensus"):
+                snapshot.choose(**loose)
+        for loose in ({"hop": "guard"}, {"flags": "Quick"}, {"flags": []}, {"least_bandwidth": -1}):
+            with self.fails(Code.BAD_ARGUMENT):
+                snapshot.choose(consensus=CONSENSUS, **loose)
+        cut.write_text(Path(CONSENSUS).read_text()[:-30])
+        with self.fails(Code.BAD_FILE, "cut short"):
+            snapshot.choose(consensus=cut)
 
     def test_a_copy_outlives_its_original(self):
         for duplicate in (copy.copy, copy.deepcopy):

@@ -1,0 +1,31 @@
+// All that a client may ask of its relays, for the command and the library alike.
+#pragma once
+
+#include <memory>
+
+#include "client/tor.h"
+
+namespace driftway::client {
+
+using Settings = std::vector<std::pair<std::string, std::string>>;  // As driftway_choose takes them.
+
+struct Selection {
+  // Reads the file of groups. Throws a Failure that names the setting.
+  Selection(const Settings& settings, Spelling its_spelling);
+
+  Filter filter;
+  std::filesystem::path consensus;
+  TorFilter tor;
+  Spelling spelling;
+};
+
+struct Selected {
+  // Reads the consensus afresh, and throws a Failure if it is of no use. `verdict` must outlive this.
+  Selected(const Verdict& verdict, const Selection& selection, WallTime now);
+
+  Choice choice;
+  std::unique_ptr<const TorConsensus> consensus;
+  std::vector<const TorRouter*> routers;  // In step with the choice's rows. Empty without a consensus.
+};
+
+}  // namespace driftway::client
