@@ -159,6 +159,7 @@ bool Checker::has_lost_sight_of(const PublicKey& key, const Head& head) const {
   }
   if (!head.skipped || head.skipped->end != head.epoch) return false;
   if (reference_[head.skipped->first].context->has_tickets()) return false;
+  if (reference_[head.epoch].context->has_tickets()) return true;  // It skipped the switch.
   for (Epoch epoch = head.skipped->first; epoch <= head.epoch; epoch = epoch + 1) {
     const Context& context = *reference_[epoch].context;
     const std::optional<RelayIndex> index = context.relay_with(key);

@@ -155,12 +155,9 @@ BUGS_OF_TICKETS = [
     Bug("incoming-seats-do-not-draw", GUARD, "(context_.next_keys, key)", "(context_.keys, key)"),
     Bug("only-seats-draw", GUARD, "!is_needy &&", "!(is_needy && (is_seat || context_.state.tickets.empty())) &&"),
     Bug("leaver-has-no-slot", GUARD, "if (!slot ||", "if (!context_.relay_with(key) ||"),
-    Bug(
-        "switch-skips-old-guard",
-        NODE,
-        "if (!local_.tickets) quarantine_keys_that_reported",
-        "if (!context_->has_tickets()) quarantine_keys_that_reported",
-    ),
+    Bug("switch-trusts-a-skip", HELD, "{}, has_skipped}", "{}, false}"),
+    Bug("twin-is-ignored", GUARD, "suspend_tickets(local_, outbox_, keys);", ""),
+    Bug("any-key-is-a-twin", "protocol/peers/roll_call.cc", "(for_twins && !voting_.has(seat.value))", "false"),
     Bug(
         "ticket-leaves-before-sync",
         "protocol/epoch/journal.cc",

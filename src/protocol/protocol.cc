@@ -75,7 +75,7 @@ class Node final : public Protocol {
   void handle(const Submitted& submitted);
 
   void start();
-  void enter(std::shared_ptr<const Context> context);
+  void enter(std::shared_ptr<const Context> context, bool has_skipped = false);
   void advance();
   void repair();
 
@@ -152,13 +152,13 @@ void Node::start() {
   enter(context_);
 }
 
-void Node::enter(std::shared_ptr<const Context> context) {
+void Node::enter(std::shared_ptr<const Context> context, bool has_skipped) {
   open_.reset();
   local_.key_watch.on_new_epoch(context_->epoch(), *context, Roles(*context, local_.settings));
   context_ = std::move(context);
   hold_to_checkpoint(local_, *context_, outbox_);
   if (!local_.tickets) quarantine_keys_that_reported_elsewhere(local_, outbox_, *context_);
-  if (!local_.tickets && context_->has_tickets()) exchange_quarantine_for_tickets(local_, outbox_);
+  if (!local_.tickets && context_->has_tickets()) exchange_quarantine_for_tickets(local_, outbox_, has_skipped);
   if (local_.tickets) keep_named_tickets(local_, outbox_, context_->state);
   peers_.enter(context_);
   retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
@@ -184,7 +184,7 @@ void Node::advance() {
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
     if (!local_.tickets) quarantine_keys_that_a_skip_hides(local_, outbox_, *context_, *destination);
-    enter(std::move(destination));
+    enter(std::move(destination), true);
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
   if (!catch_up_.is_about_to_skip()) open_->advance();

@@ -325,10 +325,25 @@ TEST_F(SwitchToTickets, CostsNoVoteAndKeepsTheOldBytesUntilItsFirstBlock) {
   scene.simulation.reference.check_recompute(scene.node(0));
 }
 
-TEST_F(SwitchToTickets, CostsANodeThatMissesItNoVote) {
+TEST_F(SwitchToTickets, CostsANodeThatReplaysItNoVote) {
+  run_to(starts - 1);
   scene.faults.kill(scene.node(0), kUntilHealed);
-  run_to(starts + 3);
+  run_to(starts + 1);
   scene.node(0).start();
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(scene.node(0).view().voting);
+}
+
+TEST_F(SwitchToTickets, CostsANodeThatSkipsItOneEpochUnlessItsOperatorVouches) {
+  for (const Host host : {0, 1}) scene.faults.kill(scene.node(host), kUntilHealed);
+  run_to(starts + 3);
+  for (const Host host : {0, 1}) scene.node(host).start();
+  scene.simulation.run_for(Seconds{20});
+  scene.faults.start_as_moved(scene.node(1));
+  scene.run_to_close(Seconds{-1});
+  EXPECT_FALSE(scene.node(0).view().voting);
+  EXPECT_TRUE(scene.node(1).view().voting);
+  scene.run_epochs(1);
   scene.run_to_close(Seconds{-1});
   EXPECT_TRUE(scene.node(0).view().voting);
 }
@@ -345,7 +360,7 @@ TEST_F(SwitchToTickets, GivesAKeyInQuarantineNoBlankTicket) {
   EXPECT_TRUE(scene.node(0).view().voting);
 }
 
-// The other disk is freed before the switch, reports, and stops before it has logged a ticket.
+// The other disk is freed before the switch, and stops before it has logged a ticket. It may have left no report.
 TEST_F(SwitchToTickets, GivesNoBlankTicketToADiskThatSkipsItAfterAnotherRan) {
   Machine& node = scene.node(0);
   const Disk unmounted = node.disk;

@@ -39,9 +39,9 @@ Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspende
   return write_of(Table::kTickets, {}, tickets);
 }
 
-void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox) {
+void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox, bool has_skipped) {
   HeldTickets& tickets = local.tickets.emplace();
-  for (const PublicKey& key : local.head.hosted.value()) tickets.push_back({key, kBlankTicket});
+  for (const PublicKey& key : local.head.hosted.value()) tickets.push_back({key, kBlankTicket, {}, has_skipped});
   for (const PublicKey& key : local.suspended_keys) tickets.push_back({key, kBlankTicket, {}, true});
   forget_quarantine(local, outbox);
   store_tickets(local, outbox);

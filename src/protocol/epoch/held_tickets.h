@@ -20,7 +20,8 @@ namespace driftway {
 Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspended);
 
 // As the store enters its first epoch with tickets, once the quarantine has judged it. Its free keys get the blank one.
-void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox);
+// A skip may have hidden another store that got it too, so it is then suspended.
+void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox, bool has_skipped);
 
 // In the commit that moves the head to `state`, and at each start. Forgets the tickets that no state can name any more.
 void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state);
