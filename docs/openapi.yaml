@@ -4,28 +4,29 @@ info:
   version: "1"
   description: >
     Routes tagged `local` are served only at the node's `local_http` address. So are those tagged `page`, unless it
-    sets `public_page`. Every GET also answers HEAD. A query parameter that a route does not list gets 400. Times are Unix milliseconds. See http.md.
+    sets `public_page`. A `monitor_http` address serves all but the `local` ones, and only it and `local_http` serve those
+    tagged `monitor`. Every GET also answers HEAD. A query parameter that a route does not list gets 400. Times are Unix milliseconds. See http.md.
 servers:
   - {url: "http://127.0.0.1:7402", description: The local address.}
   - {url: "http://127.0.0.1:7401", description: The public address.}
 paths:
   /v1/status:
     get:
-      tags: [local]
+      tags: [monitor]
       summary: How this node is doing.
       responses:
         "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: &error {$ref: "#/components/responses/Error"}
   /v1/relays:
     get:
-      tags: [local]
+      tags: [monitor]
       summary: The health of each relay that this node hosts.
       responses:
         "200": {description: In the order of its settings., content: {application/json: {schema: {$ref: "#/components/schemas/HostedRelays"}}}}
         default: *error
   /metrics:
     get:
-      tags: [local]
+      tags: [monitor]
       summary: Gauges and counters for Prometheus.
       responses:
         "200": {description: The text format., content: {text/plain: {}}}
@@ -151,7 +152,7 @@ paths:
   /v1/epochs/{epoch}/explanation:
     parameters: *epoch
     get:
-      tags: [page]
+      tags: [public]
       summary: Why one relay got its finding. An id that is not enrolled gets an explanation too.
       parameters:
         - name: relay
@@ -228,6 +229,7 @@ components:
       properties:
         network: *hash
         name: {type: string}
+        version: {type: string}
         settings: *hash
         time_ms: {type: integer}
         epoch: *whole

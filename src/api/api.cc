@@ -89,7 +89,9 @@ HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
     if (is_public && request.method == "OPTIONS") return preflight_response();
     if (route.audience > audience_) {
       throw HttpError(HttpStatus::kNotFound, "path", "this route is served only on the node's local address{}",
-                      route.audience == Audience::kPage ? ", unless its operator sets public_page" : "");
+                      route.audience == Audience::kPage      ? ", unless its operator sets public_page"
+                      : route.audience == Audience::kMonitor ? ", and at monitor_http"
+                                                             : "");
     }
     const bool reads = route.method == "GET";
     if (request.method != route.method && !(reads && request.method == "HEAD")) {
@@ -116,7 +118,7 @@ HttpResponse Api::answer(const HttpRequest& request) {
 }
 
 std::optional<HttpResponse> Api::try_answer(const HttpRequest& request) {
-  bool is_public = audience_ != Audience::kLocal;  // Unless a route matches.
+  bool is_public = audience_ < Audience::kMonitor;  // Unless a route matches.
   std::optional<HttpResponse> response = answer_or_error(request, is_public);
   if (response) response->allows_other_origins = is_public;
   return response;

@@ -16,9 +16,10 @@ class EpochAccounts;
 
 // Each is served what those before it are.
 enum class Audience : std::uint8_t {
-  kPublic,  // Only the routes that read the finalized log.
-  kPage,    // Also the page, and the explanations that it shows.
-  kLocal,   // Every route.
+  kPublic,   // Only the routes that read the finalized log.
+  kPage,     // Also the page.
+  kMonitor,  // Also the health of the node and of its relays.
+  kLocal,    // Every route.
 };
 
 // All that the routes may touch. Any thread may use these.
@@ -49,6 +50,7 @@ struct ApiCaches {
   RenderCache responses;
   std::map<Epoch, ReceiptBook> receipt_books;
   std::shared_ptr<const Context> scheduled;
+  std::pair<std::optional<Epoch>, std::string> country_metrics;
   AccountsSlot latest_accounts;
   AccountsSlot other_accounts;
   Spells spells;  // Of the newest epoch that has been explained, so that an archive is read back only once.

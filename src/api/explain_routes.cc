@@ -192,7 +192,7 @@ HttpResponse explanation(const Call& call) {
 }  // namespace
 
 void add_explain_routes(Routes& routes) {
-  routes.push_back({"GET", "/v1/epochs/{epoch}/explanation", Audience::kPage, explanation, {"relay"}});
+  routes.push_back({"GET", "/v1/epochs/{epoch}/explanation", Audience::kPublic, explanation, {"relay"}});
 }
 
 }  // namespace driftway

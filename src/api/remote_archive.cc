@@ -17,6 +17,15 @@ Value decoded(const std::string& body, const Url& url, std::string_view what) {
 
 }  // namespace
 
+std::string download_newest(HttpClient& node, std::string_view file, const client::Notice& notice) {
+  const Download latest = node.get(fmt::format("/v1/epochs/latest/{}", file), client::kNotCaughtUp);
+  if (!latest.cause.contains(client::kNotCaughtUp)) return latest.required();
+  std::string held = node.get(fmt::format("/v1/epochs/held/{}", file)).required();
+  notice(
+      "the node has not caught up with its peers, so this is the newest epoch that it holds. There may be later ones");
+  return held;
+}
+
 Bytes RemoteArchive::file_at(const std::string& path) const {
   const Download file = node_.get(path);
   return {file.required().begin(), file.required().end()};
@@ -47,15 +56,8 @@ std::optional<Bytes> RemoteArchive::get(const Key& key) const {
   return body ? std::optional(Bytes(body->begin(), body->end())) : std::nullopt;
 }
 
-Epoch RemoteArchive::epoch_named(std::string_view name) const {
-  return decoded<Seal>(node_.get(fmt::format("/v1/epochs/{}/seal", name)).required(), url_, "seal").statement.epoch;
-}
-
-Epoch RemoteArchive::last_complete() const { return epoch_named("latest"); }
-
-Epoch RemoteArchive::last_held_after(Epoch epoch) const {
-  const Epoch held = epoch_named("held");
-  return held > epoch ? held : last_complete();
+Epoch RemoteArchive::last_complete(const client::Notice& notice) const {
+  return decoded<Seal>(download_newest(node_, "seal", notice), url_, "seal").statement.epoch;
 }
 
 }  // namespace driftway

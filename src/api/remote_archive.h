@@ -1,10 +1,15 @@
 #pragma once
 
+#include "client/client_files.h"
 #include "http/client/client.h"
 #include "log/memory_archive.h"
 #include "roster/genesis.h"
 
 namespace driftway {
+
+// A file of the node's latest complete epoch. A node that is not level with its peers cannot tell which that is. Then
+// it is of the newest that the node holds, and `notice` is told so.
+std::string download_newest(HttpClient& node, std::string_view file, const client::Notice& notice);
 
 // Another node's sealed epochs, over HTTP. Nothing that it returns has been checked. For one thread.
 class RemoteArchive final : public Archive {
@@ -13,15 +18,14 @@ class RemoteArchive final : public Archive {
       : url_(std::move(url)), node_(url_, kDefaultSourcePatience, WhenBusy::kWait), term_epochs_(term_epochs) {}
 
   std::optional<Bytes> get(const Key& key) const override;
-  Epoch last_complete() const;               // Throws Error if it has none.
-  Epoch last_held_after(Epoch epoch) const;  // The same, but it need not have caught up if it has one after that.
+  // As download_newest finds it. Throws Error if it has none.
+  Epoch last_complete(const client::Notice& notice = [](const std::string&) {}) const;
   // Throws Error unless genuine handovers lead to the term of `epoch`. Do this before walking the log up to an epoch
   // that the node has named, or it could make that walk as long as it liked.
   void check_reaches(const Network& network, Epoch epoch) const;
 
  private:
   Bytes file_at(const std::string& path) const;
-  Epoch epoch_named(std::string_view name) const;
   void fetch_handovers(Epoch from) const;
 
   Url url_;

@@ -1,4 +1,5 @@
 // How this node is doing.
+#include "api/metrics_text.h"
 #include "api/route.h"
 #include "directory/directory_file.h"
 #include "http/json.h"
@@ -96,6 +97,7 @@ HttpResponse status(const Call& call) {
   return json_response({
       {"network", call.sources.network->id},
       {"name", call.genesis().name},
+      {"version", program_version()},
       {"settings", call.sources.settings},
       {"time_ms", unix_ms(call.sources.clock.now().wall)},
       {"epoch", view.epoch},
@@ -156,27 +158,36 @@ HttpResponse relays(const Call& call) {
   return json_response({{"relays", std::move(list)}});
 }
 
-// An id is printable ASCII, in which fmt escapes just what Prometheus does.
 std::string metrics_by_relay(std::span<const RelayHealth> hosted) {
-  std::string text =
-      "# HELP driftway_relay_verified 1 if the last verdict verifies this relay of the node.\n"
-      "# TYPE driftway_relay_verified gauge\n";
+  std::vector<RelayMetrics> staying;
   for (const RelayHealth& relay : hosted) {
     if (relay.health == Health::kLeaving) continue;
-    text += fmt::format("driftway_relay_verified{{relay={:?}}} {:d}\n", relay.description.id,
-                        relay.health == Health::kVerified);
+    staying.push_back({.id = relay.description.id, .status = relay.status(), .reason = relay.reason()});
+  }
+  return relay_metrics(staying);
+}
+
+std::string metrics_by_country(const Call& call) {
+  auto& [epoch, text] = call.caches.country_metrics;
+  if (call.view.last_complete && epoch != call.view.last_complete) {
+    const auto verdict = call.sources.archive.load<Verdict>(Table::kVerdict, *call.view.last_complete);
+    if (!verdict) return "";
+    text = country_metrics(*verdict);
+    epoch = call.view.last_complete;
   }
   return text;
 }
 
 HttpResponse metrics(const Call& call) {
   const NodeView& view = call.view;
-  std::string text;
+  std::string text = version_metric();
   const auto gauge = [&](std::string_view name, std::string_view help, auto value) {
-    text += fmt::format("# HELP driftway_{0} {1}\n# TYPE driftway_{0} gauge\ndriftway_{0} {2}\n", name, help, value);
+    text += gauge_text(name, help, static_cast<std::int64_t>(value));
   };
   gauge("epoch", "The epoch that the node is working on.", view.epoch.value);
   gauge("newest_heard_epoch", "The newest epoch that a peer claims.", view.newest_heard.value);
+  gauge("rules_version", "The version of the rules that the network is on.", view.rules.value);
+  gauge("epoch_length_seconds", "How long an epoch of this network is.", call.genesis().epoch_length.count());
   gauge("view", "How many leaders' turns have passed in this epoch.", view.view.value);
   gauge("caught_up", "1 once the node is level with its peers.", int{view.caught_up});
   gauge("voting", "1 if the node votes with its seats.", int{view.voting});
@@ -200,19 +211,16 @@ HttpResponse metrics(const Call& call) {
   const std::vector<RelayHealth> hosted = call.sources.hosted();
   gauge("relays_failing", "Relays of this node that are not enrolled, or were judged and not verified.",
         std::ranges::count_if(hosted, &RelayHealth::is_failing));
-  text += metrics_by_relay(hosted);
-  for (const auto& [name, value] : view.counters) {
-    text += fmt::format("# TYPE driftway_{0}_total counter\ndriftway_{0}_total {1}\n", name, value);
-  }
-  return response_of("text/plain; version=0.0.4; charset=utf-8", std::move(text));
+  text += metrics_by_relay(hosted) + metrics_by_country(call) + counter_metrics(view.counters);
+  return response_of(kMetricsType, std::move(text));
 }
 
 }  // namespace
 
 void add_status_routes(Routes& routes) {
-  routes.push_back({"GET", "/v1/status", Audience::kLocal, status});
-  routes.push_back({"GET", "/v1/relays", Audience::kLocal, relays});
-  routes.push_back({"GET", "/metrics", Audience::kLocal, metrics});
+  routes.push_back({"GET", "/v1/status", Audience::kMonitor, status});
+  routes.push_back({"GET", "/v1/relays", Audience::kMonitor, relays});
+  routes.push_back({"GET", "/metrics", Audience::kMonitor, metrics});
 }
 
 }  // namespace driftway

@@ -37,7 +37,7 @@ class RelayChecks {
   explicit RelayChecks(const RelayFacts& facts) : facts_(facts) {}
 
   Result listing(const RelayConfig& relay) const {
-    const Entry entry{relay.description, read_key_file(relay.key_file).public_key()};
+    const Entry entry{relay.description, read_key_file(relay.key_file, facts_.config.data).public_key()};
     if (relay.leaving) return result(Mark::kOk, "it is leaving");
     if (runs_elsewhere(relay)) {
       const bool is_listed = facts_.directory && facts_.directory->lists(entry);

@@ -75,7 +75,7 @@ void require_free(std::string_view transport, const std::vector<Endpoint>& wante
 
 void require_free_ports(const NodeConfig& config) {
   std::vector<Endpoint> tcp;
-  for (const auto* each : {&config.peer_listen, &config.public_http, &config.local_http}) {
+  for (const auto* each : {&config.peer_listen, &config.public_http, &config.local_http, &config.monitor_http}) {
     tcp.insert(tcp.end(), each->begin(), each->end());
   }
   require_free("TCP", tcp, {}, failure_to_bind_tcp);

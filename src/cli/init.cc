@@ -143,9 +143,11 @@ void run_init(const InitOptions& options) {
 
 void run_request(const RequestOptions& options) {
   std::vector<FoundingRequest> requests;
-  for (const RelayConfig& relay : read_config(options.config).relays) {
+  const NodeConfig config = read_config(options.config);
+  for (const RelayConfig& relay : config.relays) {
     if (relay.leaving) continue;
-    requests.push_back(founding_request(options.network, read_key_file(relay.key_file), relay.description));
+    requests.push_back(
+        founding_request(options.network, read_key_file(relay.key_file, config.data), relay.description));
   }
   if (requests.empty()) throw Error("{} has no [[relay]] that is not leaving", options.config.string());
   if (options.tor_keys.empty()) return write_output(requests_text(requests));

@@ -37,8 +37,8 @@ LocalNode LocalNode::at(const Url& url) {
 }
 
 const Json* LocalNode::find(const NodeConfig& config, const RelayConfig& relay) const {
-  const Digest settings =
-      settings_hash({relay.description, read_key_file(relay.key_file).public_key(), config.probe_sockets(relay)});
+  const Digest settings = settings_hash(
+      {relay.description, read_key_file(relay.key_file, config.data).public_key(), config.probe_sockets(relay)});
   const auto found = std::find_if(relays.begin(), relays.end(),
                                   [&](const Json& each) { return each.at("settings") == to_hex(settings); });
   return found == relays.end() ? nullptr : &*found;

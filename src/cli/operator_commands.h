@@ -109,6 +109,7 @@ struct ExplainOptions {
   std::string relay;
   std::filesystem::path config = kDefaultConfig;
   Url node;
+  std::filesystem::path checkpoint;
   std::string epoch = "latest";
   bool all = false;
   bool json = false;

@@ -114,8 +114,10 @@ void add_explain(CLI::App& program) {
                         run_explain);
   ExplainOptions& options = *explain.options;
   explain.option("relay", options.relay, "RELAY", "Its id in Driftway's directory, or its IP address")->required();
-  explain.option("--node", options.node, "URL", "Any address at which a node serves its page, instead of --config")
+  explain.option("--node", options.node, "URL", "Any node's HTTP address, instead of --config")
       ->excludes(explain.config(options.config));
+  explain.option("--checkpoint", options.checkpoint, "FILE", "Or ask the mirrors that a checkpoint or genesis names")
+      ->excludes("--config", "--node");
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
   explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
   explain.app->add_flag("--json", options.json, "Print the node's answer");
@@ -197,6 +199,7 @@ void add_log_options(const Command<LogOptions>& command) {
   command.option("--genesis", options.genesis, "FILE", "The network's genesis file, the only thing trusted")
       ->required();
   command.option("--data", options.data, "DIR", "A node's data folder, or a copy of one");
+  command.option("--node", options.node, "URL", "Any node's HTTP address, instead of --data")->excludes("--data");
   command.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
 }
 
@@ -205,7 +208,7 @@ void add_auditing(CLI::App& program) {
                           run_recompute);
   add_log_options(recompute);
   recompute.option("--file", recompute.options->file, "FILE", "Output of export, instead of --data")
-      ->excludes("--data");
+      ->excludes("--data", "--node");
   recompute.option("--out", recompute.options->out, "FILE", "Write the verdict here, and not to standard output");
   recompute.option("--format", recompute.options->format, "", "Of the verdict")
       ->check(CLI::IsMember({"bytes", "csv", "json", "geojson", "summary"}));
@@ -213,8 +216,6 @@ void add_auditing(CLI::App& program) {
   const Command exporting(program, kAuditors, "export", "Write one epoch as a file that recompute can check",
                           run_export);
   add_log_options(exporting);
-  exporting.option("--node", exporting.options->node, "URL", "Any node's HTTP address, instead of --data")
-      ->excludes("--data");
   exporting.option("--out", exporting.options->out, "FILE", "Where to write it")->required();
 }
 

@@ -46,6 +46,7 @@ struct Inherited final : Archive {
 };
 
 Source open_folder(const LogOptions& options, const NetworkId& network, std::uint8_t format) {
+  if (!options.node.empty()) throw Error("a log of format 1 is read from a node's folder: give --data, and not --node");
   std::optional<Epoch> epoch = named_epoch(options);
   std::unique_ptr<Archive> archive;
   try {
@@ -72,9 +73,10 @@ Source open_source(const LogOptions& options, const std::shared_ptr<const Networ
     remote->check_reaches(*network, claimed);
     return claimed;
   };
-  const Epoch epoch = named ? *named : checked(remote->last_complete());
+  const Epoch epoch =
+      named ? *named : checked(remote->last_complete([](const std::string& notice) { tell("{}", notice); }));
   if (remote->get({Table::kOpenings, epoch})) return {std::move(remote), epoch};
-  const Epoch latest = checked(remote->last_held_after(epoch));
+  const Epoch latest = checked(remote->last_complete());
   if (epoch >= latest) return {std::move(remote), epoch};
   tell("{} does not keep epoch {}: asking the nodes that do", options.node, epoch.value);
   return {with_epoch_from_keepers(network, std::move(remote), latest, epoch), epoch};
@@ -92,7 +94,8 @@ auto check_file(const LogOptions& options, const NetworkId& network, const auto&
     if (const auto found = start.get<NetworkId>(); found != network) {
       throw Invalid("it is of network {}, but the genesis file is that of {}", to_hex(found), to_hex(network));
     }
-    if (const auto found = start.get<Epoch>(); wanted.value_or(found) != found) throw Invalid("it holds epoch {}", found.value);
+    if (const auto found = start.get<Epoch>(); wanted.value_or(found) != found)
+      throw Invalid("it holds epoch {}", found.value);
     return check(bytes_of(bytes));
   } catch (const Invalid& cause) {
     throw Error("{} fails the check: {}", options.file.string(), binary_fault(bytes, cause));
@@ -150,7 +153,6 @@ void recompute_format1(const LogOptions& options, const format1::Network& networ
 
 // Each returns the summary of the file that it has written.
 std::string export_format1(const LogOptions& options, const format1::Network& network) {
-  if (!options.node.empty()) throw Error("a log of format 1 is read from a node's folder: give --data, and not --node");
   const Source source = open_folder(options, id_of(network), format1::kFormat);
   const auto [file, checked] = format1::export_file(network, *source.archive, source.epoch, show_epoch);
   tell_limits(checked);
@@ -170,7 +172,8 @@ std::string export_current(const LogOptions& options, const std::shared_ptr<cons
 }  // namespace
 
 void run_recompute(const LogOptions& options) {
-  if (options.data.empty() && options.file.empty()) throw Error("recompute needs --data or --file");
+  if (options.data.empty() && options.file.empty() && options.node.empty())
+    throw Error("recompute needs --data or --file, or --node");
   if (const auto old = read_format1_genesis_file(options.genesis)) return recompute_format1(options, *old);
   const std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
   Outcome outcome;
@@ -178,7 +181,8 @@ void run_recompute(const LogOptions& options) {
     const Source source = open_source(options, network);
     outcome = recompute(network, *source.archive, source.epoch, show_progress);
   } else {
-    outcome = check_file(options, network->id, [&](ByteView file) { return recompute(network, decode<EpochExport>(file)); });
+    outcome =
+        check_file(options, network->id, [&](ByteView file) { return recompute(network, decode<EpochExport>(file)); });
   }
   write_result(options, summary_of(outcome.statement), [&] {
     return options.format == "bytes" ? std::string(text_of(outcome.verdict))

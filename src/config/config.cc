@@ -24,7 +24,7 @@ constexpr std::uint32_t kMostHttpMbit = 10'000;
 const std::initializer_list<std::string_view> kNodeKeys{
     "genesis",   "data",        "directory",  "peer_listen",   "public_http",    "local_http",
     "seeds",     "public_page", "archive",    "recent_epochs", "worker_threads", "probes_per_second",
-    "http_mbit", "mirror_port", "checkpoint", "directory_key", "relay"};
+    "http_mbit", "mirror_port", "checkpoint", "directory_key", "monitor_http",   "relay"};
 
 TrustedCommittee parse_checkpoint(std::string_view text) {
   const std::size_t space = text.find(' ');
@@ -179,6 +179,7 @@ NodeConfig read_config(const fs::path& file) {
   for (const Endpoint& endpoint : config.local_http) {
     if (!is_loopback(endpoint.ip)) top.fail("local_http", "it takes reports, so it must be a loopback address");
   }
+  config.monitor_http = endpoints_in(top, "monitor_http");
   config.seeds = endpoints_in(top, "seeds");
 
   config.public_page = top.flag("public_page");

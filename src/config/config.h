@@ -29,6 +29,7 @@ struct NodeConfig {
   std::vector<Endpoint> peer_listen;       // All on one port.
   std::vector<Endpoint> public_http;       // The read-only routes.
   std::vector<Endpoint> local_http;        // Every route. Loopback only.
+  std::vector<Endpoint> monitor_http;      // Status and metrics, for the operator's other machines.
   std::vector<Endpoint> seeds;
   std::optional<std::uint16_t> mirror_port;  // To give clients in place of `public_http`'s. 0: none.
   bool public_page = false;                  // Serves the page at public_http too.

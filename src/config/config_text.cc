@@ -73,6 +73,10 @@ std::string config_text(const NodeConfig& config) {
       "# your relays look further away. Clients on loopback, such as a proxy, are not limited.");
   add("local_http", list_of(config.local_http),
       "Serves all that, and status and metrics, and takes reports. Loopback only.");
+  if (!config.monitor_http.empty()) {
+    add("monitor_http", list_of(config.monitor_http),
+        "Serves status, metrics and the page, and takes no reports. Open it only to your own machines.");
+  }
   add("seeds", list_of(config.seeds), "Nodes to try besides those in the roster, as ADDRESS:PORT.");
   if (config.checkpoint) {
     add("checkpoint", in_quotes(to_string(*config.checkpoint)), "A recent committee that the log must pass through.");

@@ -1,6 +1,7 @@
 #include "config/node_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <set>
@@ -13,10 +14,12 @@ namespace driftway {
 
 namespace fs = std::filesystem;
 
-SecretKey read_key_file(const fs::path& file) {
+namespace {
+
+SecretKey read_key_for(const fs::path& file, uid_t reader) {
   const std::string text = visible_part(read_text_file(file));
-  if (!is_private(file)) {
-    throw Error("{0} is open to users other than its owner: run chmod 600 {0}", file.string());
+  if (const std::string command = command_to_make_private(file, reader); !command.empty()) {
+    throw Error("{0} is open to users other than its owner: run {1} {0}", file.string(), command);
   }
   try {
     return SecretKey(from_hex<KeySeed>(text));
@@ -25,11 +28,21 @@ SecretKey read_key_file(const fs::path& file) {
   }
 }
 
+}  // namespace
+
+SecretKey read_key_file(const fs::path& file) { return read_key_for(file, geteuid()); }
+
+SecretKey read_key_file(const fs::path& file, const fs::path& data) {
+  if (struct stat folder{}; stat(data.c_str(), &folder) == 0) return read_key_for(file, folder.st_uid);
+  std::error_code unseen;
+  return read_key_for(file, fs::exists(file, unseen) ? sole_listed_user(file).value_or(geteuid()) : geteuid());
+}
+
 std::vector<SecretKey> read_keys_of(const NodeConfig& config) {
   std::vector<SecretKey> keys;
   std::set<PublicKey> seen;
   for (const RelayConfig& relay : config.relays) {
-    keys.push_back(read_key_file(relay.key_file));
+    keys.push_back(read_key_file(relay.key_file, config.data));
     if (!seen.insert(keys.back().public_key()).second) {
       throw Error("two relays have the key in {}", relay.key_file.string());
     }

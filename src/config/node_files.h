@@ -10,12 +10,15 @@
 
 namespace driftway {
 
-// The seed in hex, on one line. A file that anyone but its owner may read or write is refused.
-SecretKey read_key_file(const std::filesystem::path& file);
+// The seed in hex, on one line. A file that is open to anyone but its owner and the node's user is refused. Whoever
+// runs this, the node's user is the owner of its `data` folder. Until there is one, it is the one user in the file's
+// access list.
+SecretKey read_key_file(const std::filesystem::path& file, const std::filesystem::path& data);
+SecretKey read_key_file(const std::filesystem::path& file);  // For a key that this process's own user is to sign with.
 void write_key_file(const std::filesystem::path& file, const SecretKey& key);  // Never over another.
 std::vector<SecretKey> read_keys_of(const NodeConfig& config);                 // By relay. No two may be the same.
 
-std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);           // Holds encode(genesis).
+std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);  // Holds encode(genesis).
 // Null if it is newer.
 std::shared_ptr<const format1::Network> read_format1_genesis_file(const std::filesystem::path& file);
 

@@ -32,6 +32,8 @@ struct RelayHealth {
   // The first such block may have closed before it asked, and the next leader's directory may lag.
   bool is_refused() const { return times_passed_over >= 4; }
   bool is_failing() const { return health == Health::kNotVerified || health == Health::kNotEnrolled; }
+  std::string_view status() const { return finding ? to_string(finding->status) : to_string(health); }
+  std::string_view reason() const { return finding ? to_string(finding->reason) : to_string(health); }
   std::string summary() const;  // The same for all relays that are in the same condition.
 };
 

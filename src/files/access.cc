@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <cstring>
 #include <string>
+#include <vector>
 
 namespace driftway {
 namespace {
@@ -30,23 +31,48 @@ bool copy_attribute(const std::filesystem::path& from, int to, const char* name)
   return value.empty() || fsetxattr(to, name, value.data(), value.size(), 0) == 0;
 }
 
-}  // namespace
+struct Grant {
+  int tag;
+  std::uint32_t id;
+};
 
-bool is_private(const std::filesystem::path& file) {
+// Who has access, apart from the owner. Without a list, the group's bits are the owning group's own.
+std::vector<Grant> grants_of(const std::filesystem::path& file) {
   const auto mode = static_cast<mode_t>(std::filesystem::status(file).permissions());
-  if ((mode & S_IRWXO) != 0) return false;
   const unsigned mask = (mode & S_IRWXG) >> 3;
   const std::string list = attribute_of(file, kPosixAcl);
-  if (list.empty()) return mask == 0;
+  std::vector<Grant> grants;
+  if ((mode & S_IRWXO) != 0) grants.push_back({ACL_OTHER, 0});
+  if (list.empty() && mask != 0) grants.push_back({ACL_GROUP_OBJ, 0});
   posix_acl_xattr_entry entry{};
   for (std::size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= list.size(); at += sizeof entry) {
     std::memcpy(&entry, &list[at], sizeof entry);
     const int tag = le16toh(entry.e_tag);
-    const bool names_others =
-        tag == ACL_GROUP_OBJ || tag == ACL_GROUP || (tag == ACL_USER && le32toh(entry.e_id) != geteuid());
-    if (names_others && (le16toh(entry.e_perm) & mask) != 0) return false;
+    const bool is_masked = tag == ACL_GROUP_OBJ || tag == ACL_GROUP || tag == ACL_USER;
+    if (is_masked && (le16toh(entry.e_perm) & mask) != 0) grants.push_back({tag, le32toh(entry.e_id)});
   }
-  return true;
+  return grants;
+}
+
+}  // namespace
+
+std::string command_to_make_private(const std::filesystem::path& file, uid_t reader) {
+  std::string entries;
+  for (const auto [tag, id] : grants_of(file)) {
+    if (tag == ACL_OTHER) entries += ",o::-";
+    if (tag == ACL_GROUP_OBJ) entries += ",g::-";
+    if (tag == ACL_GROUP) entries += ",g:" + std::to_string(id) + ":-";
+    if (tag == ACL_USER && id != reader && id != geteuid()) entries += ",u:" + std::to_string(id) + ":-";
+  }
+  if (entries.empty()) return "";
+  // chmod would clear a list's mask, and so shut out every user that the list names.
+  return attribute_of(file, kPosixAcl).empty() ? "chmod 600" : "setfacl -m " + entries.substr(1);
+}
+
+std::optional<uid_t> sole_listed_user(const std::filesystem::path& file) {
+  std::vector<Grant> grants = grants_of(file);
+  std::erase_if(grants, [](const Grant& each) { return each.tag != ACL_USER; });
+  return grants.size() == 1 ? std::optional(grants.front().id) : std::nullopt;
 }
 
 void copy_access(const std::filesystem::path& from, int to) {

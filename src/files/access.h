@@ -2,12 +2,20 @@
 // mask over the list's entries.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
+#include <optional>
+#include <string>
 
 namespace driftway {
 
-// Whether nobody has access but the file's owner and the user of this process.
-bool is_private(const std::filesystem::path& file);
+// The command that shuts out all but the file's owner, the user of this process and `reader`. It takes nothing from
+// those three. Empty if nobody else has access.
+std::string command_to_make_private(const std::filesystem::path& file, uid_t reader);
+
+// Whether a list gives access to exactly one user besides the owner, and to whom.
+std::optional<uid_t> sole_listed_user(const std::filesystem::path& file);
 
 // Gives the open file `to` the owner, mode, list and security label of `from`, as far as this user and the file system
 // allow. There may be no such file.

@@ -27,7 +27,8 @@ std::size_t connections_percent(const NodeConfig& config) {
     for (const Endpoint& socket : config.probe_sockets(relay)) probe_sockets.insert(socket);
   }
   const std::size_t needed = kReserved + probe_sockets.size();
-  const std::size_t listeners = (config.public_http.empty() ? 0 : 1) + (config.local_http.empty() ? 0 : 1);
+  const std::size_t listeners = (config.public_http.empty() ? 0 : 1) + (config.local_http.empty() ? 0 : 1) +
+                                (config.monitor_http.empty() ? 0 : 1);
   const std::size_t wanted =
       TcpOptions{}.accepted.most + TcpOptions{}.most_dialled + listeners * HttpLimits{}.connections.most;
   rlimit limit{};

@@ -84,13 +84,15 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
         },
         limits);
     driver.add_counters([&server] { return server.counters(); });
-    spdlog::info("serving {} routes{} at http://{}", audience == Audience::kLocal ? "all" : "the public",
-                 audience == Audience::kPublic ? "" : " and the page", to_string(listen.front()));
+    constexpr std::array kServed{"the public routes", "the public routes and the page", "status, metrics and the page",
+                                 "all routes and the page"};
+    spdlog::info("serving {} at http://{}", kServed.at(std::to_underlying(audience)), to_string(listen.front()));
   };
   spdlog::info("network {:?} ({}); relays hosted: {}", environment.network->genesis.name,
                to_hex(environment.network->id), config.relays.size());
   driver.begin();
   serve(config.public_http, config.public_page ? Audience::kPage : Audience::kPublic);
+  serve(config.monitor_http, Audience::kMonitor);
   serve(config.local_http, Audience::kLocal);
   driver.run(stop);
   spdlog::info("stopping");

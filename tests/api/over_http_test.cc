@@ -78,6 +78,18 @@ TEST(HttpServerTest, TheLocalRoutesRefuseANameThatAWebPageCouldPointAtThem) {
   }
 }
 
+TEST(HttpServerTest, TheMonitorAddressTakesNoReportAndAllowsNoOtherOrigin) {
+  ServedLog log(2);
+  Api api(log.sources(), Audience::kMonitor);
+  for (const char* target : {"/metrics", "/v1/status", "/v1/relays"}) {
+    HttpRequest request{.target = target};
+    request.host = "fra-3.example:7403";
+    EXPECT_EQ(api.answer(request).status, HttpStatus::kOk) << target;
+    EXPECT_FALSE(api.answer(request).allows_other_origins) << target;
+  }
+  EXPECT_EQ(api.answer({"POST", "/v1/reports"}).status, HttpStatus::kNotFound);
+}
+
 TEST(RemoteArchiveTest, NamesAMalformedSeal) {
   const Endpoint endpoint = unused_endpoint();
   const HttpServer server({endpoint}, [](const HttpRequest&) { return response_of(kBinaryType, "garbage"); });

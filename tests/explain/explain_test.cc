@@ -511,7 +511,7 @@ TEST_F(ExplainTest, ThePageIsPublicOnlyWhereItIsOpened) {
   Api opened(sources, Audience::kPage);
   for (const std::string& target :
        std::vector<std::string>{"/", "/page/page.js", "/v1/progress", "/v1/epochs/1/overview", path("x")}) {
-    EXPECT_EQ(closed.answer({.target = target}).status, kNotFound) << target;
+    EXPECT_EQ(closed.answer({.target = target}).status, target == path("x") ? kOk : kNotFound) << target;
     EXPECT_EQ(opened.answer({.target = target}).status, kOk) << target;
   }
   EXPECT_EQ(opened.answer({.target = "/v1/status"}).status, kNotFound);

@@ -126,7 +126,9 @@ void add_file_targets(Targets& targets) {
   add("requests_csv", [](const fs::path& file) { read_founders("test", std::array{file}); }, sample_requests);
   add("history_csv", read_history, text(kHistory));
   add("config", read_settings, sample_config);
-  add("key", read_key_file, [] { return to_hex(testing::key_of(0).seed()) + "\n"; });
+  add(
+      "key", [](const std::filesystem::path& file) { return read_key_file(file); },
+      [] { return to_hex(testing::key_of(0).seed()) + "\n"; });
   targets.push_back({"study_state", [] { return std::vector<Bytes>{bytes_from(sample_state())}; }, run_study_state});
 }
 

@@ -63,6 +63,14 @@ class LayoutTest(unittest.TestCase):
         }
         self.assertEqual(headers, {"past/format1/door.h", "past/format1_tools/door.h"})
 
+    def test_the_counters_with_help_texts_are_those_in_the_source(self) -> None:
+        texts = {str(file.relative_to(SOURCE)): file.read_text() for file in SOURCE.rglob("*.cc")}
+        counted = set(re.findall(r'(?:outbox_?\.count\(|  count\(|counters_\[)"(\w+)"', "".join(texts.values())))
+        for table in ("probe/counts.cc", "net/tcp_links.cc", "http/server/server.cc"):
+            counted.update(re.findall(r'\{"(\w+)",', texts[table]))
+        described = set(re.findall(r'\{"(\w+)",', (SOURCE / "api/counter_help.h").read_text()))
+        self.assertEqual(counted, described, "each counter has one line in src/api/counter_help.h")
+
 
 if __name__ == "__main__":
     unittest.main()

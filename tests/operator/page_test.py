@@ -46,7 +46,7 @@ class Page(OperatorTest):
 
         answer = json.loads(run("explain", HOSTILE_ID, "--json", "--node", ben.public_url))
         self.assertEqual(answer["finding"]["id"], HOSTILE_ID)
-        self.assertIn("public_page", failure("explain", "ada", "--node", ada.public_url))
+        self.assertIn(b'Relay "ada"', run("explain", "ada", "--node", ada.public_url))
         self.assertEqual(ada.request("/", port=PUBLIC_PORT)[0].status, 404)
 
     def test_a_relaunch_under_an_open_page(self) -> None:

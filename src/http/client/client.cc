@@ -23,13 +23,17 @@ const std::string& Download::required() const {
 HttpClient::HttpClient(Url base, Milliseconds patience, WhenBusy when_busy)
     : base_(std::move(base)), when_busy_(when_busy), transfer_(std::make_shared<HttpTransfer>(patience)) {}
 
-Download HttpClient::get(std::string_view path) {
+Download HttpClient::get(std::string_view path, std::string_view lasting_cause) {
   long status = 0;
   const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
   const int most_attempts = when_busy_ == WhenBusy::kWait ? kMostAttemptsWhenWaiting : kMostAttempts;
   Seconds waited{};
   for (int attempts = 0;;) {
     status = transfer_->status(curl_easy_perform(transfer_->prepare(base_, path, deadline)));
+    if (status != std::to_underlying(HttpStatus::kOk) && !lasting_cause.empty() &&
+        transfer_->stated_cause() == lasting_cause) {
+      return {.cause = transfer_->cause()};
+    }
     const std::optional<Seconds> pause = transfer_->retry_after();
     const bool is_rationed = status == std::to_underlying(HttpStatus::kTooManyRequests);
     if (!pause || (when_busy_ != WhenBusy::kWait && !is_rationed)) break;

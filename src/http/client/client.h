@@ -31,7 +31,8 @@ class HttpClient {
   HttpClient(Url base, Milliseconds patience, WhenBusy when_busy = WhenBusy::kFail);
 
   // Waits out a few answers of 429. Throws Error, naming the URL, for every other outcome than 200 and 404.
-  Download get(std::string_view path);
+  // An error whose stated cause is `lasting_cause` is not waited out, and counts as a 404.
+  Download get(std::string_view path, std::string_view lasting_cause = {});
 
  private:
   Url base_;

@@ -1,0 +1,64 @@
+"""Commands that ask a node: a stranger's, one that is behind, and one that runs as another user."""
+
+import json
+import os
+import subprocess
+import unittest
+
+from operators import OperatorTest, attempt, failure, run
+
+NOBODY = 65534
+
+
+class Asking(OperatorTest):
+    def test_any_node_explains_and_one_that_is_behind_gives_what_it_holds(self) -> None:
+        ada, ben, _ = founders = self.found("ada", "ben", "cy", valid_epochs=1000)
+        for founder in founders:
+            founder.start("--new")
+        for founder in founders:
+            founder.wait_for("/v1/status", lambda status: status["last_complete"])
+        for source in (["--node", ben.public_url], ["--checkpoint", self.genesis]):
+            for name in ("ada", ada.address):
+                self.assertEqual(json.loads(run("explain", name, "--json", *source))["finding"]["id"], "ada")
+
+        for founder in founders:
+            founder.stop()
+        self.assertIn("give --node or --checkpoint", failure("explain", "ada", "--config", ada.config))
+        ada.start()
+        held = ada.wait_for("/v1/status", lambda status: status["time_ms"] > status["closes_at_ms"])["last_complete"]
+        self.assertEqual(ada.request("/v1/epochs/latest/seal")[0].status, 503)
+        log = ["--genesis", self.genesis, "--node", ada.public_url]
+        for command in (
+            ["explain", "ada", "--config", ada.config],
+            ["explain", "ada", "--node", ada.public_url],
+            ["export", *log, "--out", self.folder / "epoch"],
+            ["recompute", *log, "--format", "summary"],
+        ):
+            with self.subTest(command[0]):
+                done = attempt(*command)
+                self.assertEqual(done.returncode, 0, done.stderr)
+                self.assertIn(b"the newest epoch that it holds", done.stderr)
+                self.assertRegex(done.stdout.decode(), rf"epoch +{held}\b")
+
+    @unittest.skipUnless(os.geteuid() == 0, "it gives a folder to another user")
+    def test_doctor_never_advises_shutting_the_nodes_user_out_of_its_key(self) -> None:
+        ada, *_ = self.found("ada", "ben", "cy")
+        key = ada.folder / "relay.key"
+
+        def doctor() -> str:
+            return attempt("doctor", "--config", ada.config).stdout.decode()
+
+        subprocess.run(["setfacl", "-m", f"u:{NOBODY}:r", key], check=True)
+        self.assertNotIn("open to users", doctor())
+        ada.data.mkdir()
+        self.assertIn(f"setfacl -m u:{NOBODY}:- ", doctor())  # The node is root's, so that user is a stranger.
+        os.chown(ada.data, NOBODY, NOBODY)
+        self.assertNotIn("open to users", doctor())
+        subprocess.run(["setfacl", "-m", "u:4321:r,o::r", key], check=True)
+        self.assertIn("run setfacl -m o::-,u:4321:- ", doctor())
+        subprocess.run(["setfacl", "-m", "o::-,u:4321:-", key], check=True)
+        self.assertNotIn("open to users", doctor())
+
+
+if __name__ == "__main__":
+    unittest.main()
