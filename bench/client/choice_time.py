@@ -15,6 +15,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/faults"))
+from tor_documents import Router, consensus
+
 REPEATS = 201
 FILTERS: list[dict[str, Any]] = [
     {"country": "DE"},
@@ -43,9 +46,11 @@ def main() -> None:
         def choose(settings: dict[str, Any]) -> Any:
             return follower.snapshot().choose(**settings)
 
+        routers = [Router(f"{row:040X}", relay.addresses[0]) for row, relay in enumerate(choose({"all": True}))]
+        (folder / "consensus").write_text(consensus(routers))
         with silent.accept()[0], follower:
             print("| Filter | Relays | Median, ms | Worst | Reading every row, ms |\n|---|---:|---:|---:|---:|")
-            for settings in FILTERS:
+            for settings in [*FILTERS, {"country": "DE", "consensus": folder / "consensus"}]:
                 times = [milliseconds(choose, settings) for _ in range(REPEATS)]
                 reading = statistics.median(milliseconds(list, choose(settings)) for _ in range(5))
                 figures = f"{statistics.median(times):.2f} | {max(times):.2f} | {reading:.1f}"

@@ -18,6 +18,7 @@ URL = "http://10.0.0.1:8080/directory.csv"
 
 class Files(http.server.SimpleHTTPRequestHandler):
     def handle(self):
+        self.server.asked.append(self.client_address)
         with contextlib.suppress(ConnectionError):
             super().handle()
 
@@ -82,6 +83,7 @@ class DirectoryFeedTest(NetworkTest):
         server = http.server.ThreadingHTTPServer(
             ("10.0.0.1", 8080), functools.partial(Files, directory=self.published.parent)
         )
+        server.asked = []
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.server_close)
         return server
@@ -137,6 +139,31 @@ class DirectoryFeedTest(NetworkTest):
         node.stop()
         self.assertEqual(node.process.returncode, 0)
 
+    def test_an_unchanged_edition_is_not_downloaded_again_and_a_new_one_keeps_to_the_rate(self):
+        node = self.tor_relay()
+        node.set("http_mbit", 40)
+        self.make_genesis(epoch_seconds=12, first_close_in=3600)
+        rows = "".join(f"{each.fingerprint},{'ab' * 32},{each.ipv4}:443\n" for each in strangers(100_000))
+        (self.folder / "plain.csv").write_text("id,key,address\n" + rows)
+        signing = ["--genesis", self.genesis, "--key", self.folder / "directory.key", "--out", self.published]
+        run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing)
+        server = self.serve()
+        node.start("--new")
+        first = need(lambda: node.status().get("directory_published_ms"), "the start")
+
+        def sent():
+            return json.loads(run("ip", "-j", "-s", "link", "show", node.name))[0]["stats64"]["tx"]["bytes"]
+
+        asked, before = len(server.asked), sent()
+        need(lambda: len(server.asked) > asked + 3, "three whole polls")
+        print("bytes a poll:", (sent() - before) // (len(server.asked) - asked))
+        self.assertLess(sent() - before, len(rows))
+
+        run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing)
+        began = time.monotonic()
+        self.assertTrue(until(lambda: node.status()["directory_published_ms"] > first))
+        self.assertGreater(time.monotonic() - began, 0.7 * 8 * len(rows) / 40e6)
+
     def test_only_its_owner_can_bind_a_key_to_an_id(self):
         owner, other = self.tor_relay(), self.tor_relay()
         self.make_genesis()
@@ -184,6 +211,9 @@ class DirectoryFeedTest(NetworkTest):
             done = self.publish(kind=kind, text=whole.replace("198.18.3.255", "198.18.3.256").replace("\n", "\r\n"))
             self.assertRegex(done.stderr, r"skipped .*source, (line|relay) \d+: .*198.18.3.256")
             self.assertEqual(list(self.listed()), sorted(router.fingerprint for router in ours))
+            for saved in ("\ufeff" + whole, whole.rstrip(), "\n" + whole.replace("\n", " \t\n\n")):
+                done = self.publish(kind=kind, text=saved)
+                self.assertEqual((done.stdout, "skipped" in done.stderr), ("id,key,address,change\n", False))
             edition = self.published.read_text()
             for text, cause in (
                 (whole[: whole.index("\n", len(whole) // 2) + 1], "cut short"),
