@@ -1,0 +1,45 @@
+# Feeding the directory
+
+## The problem
+
+A model that tried a maintainer's work found that Tor's lists were refused, that nothing collected the audit keys, and that every node's copy was kept fresh by hand.
+One bad row of 9,415 failed the file, while a file that was cut after a row [passed for a ban](bugs/short-directory-unverifies.md).
+[The manual](../docs/directory.md) has what was built, and its cost. The options that lost were reasoned about and not built, unless they have figures.
+
+## What binds an audit key to an id
+
+| Option | Outcome |
+|---|---|
+| The request's own signature, and an address that matches Tor's | No proof. Both are public, so one operator could list its keys under every id that has not asked yet, and fill the committee. |
+| The first request wins | The same, as a race. |
+| A challenge to the relay's address | The maintainer's command would need the network, and nobody could repeat its check. Whoever shares the address passes. |
+| The key in Tor's `ContactInfo` | A consensus lacks that field, and Onionoo's copy is unsigned. |
+| Tor's Ed25519 identity signs | The stronger key. But neither format carries it, and it may be kept offline. |
+| **Tor's RSA identity signs** | Chosen. The id is that key's hash, so the proof stands alone. The key has only 1,024 bits. |
+
+The endorsement is dated, and the edition publishes the date. Otherwise whoever stole an old audit key could send its old request again.
+A relay that Tor drops loses that record, so the manual has maintainers keep all requests.
+
+## Cut files
+
+An end mark helps only a reader who knows to expect one, and old files have none. So the signed line comes *first*, with the hash of the rest: a file that has lost its end still says what it should be.
+That needs no setting, and release 0.3.0 passes over the line as a title.
+
+The requests are CSV too, and can be cut. So a listed key is carried from one edition to the next, and only Tor's list or `--exclude` removes it.
+
+A plain CSV file is still taken, and can still be cut. We considered letting such a file only add relays. Nodes that upgraded would then miss bans, which is the worse error.
+
+An edition names the genesis hash, and not the network's name, which a rehearsal may share. The price is a new edition after a relaunch.
+
+## Asking whether it changed
+
+Validators and ranges depend on the server, and a second file can be out of step with the first. The node instead hangs up once the first line is the one that it holds.
+With an edition of 100,000 relays and 12 MB, on a local link with no delay, a poll then cost 181 KB. Each new edition is downloaded whole. Deltas were not tried.
+
+## What measuring and odd files found
+
+| Finding | Change |
+|---|---|
+| With a callback, the JSON library searches the array so far after each element. 100,000 relays took 17 to 24 s. | Each relay is taken and dropped as it is parsed: 8 to 11 s, as for a consensus. The machine was busy, and the runs were not alternated. |
+| Spaces at a line's end voided an edition. | They are left out of the hash. |
+| An id with a line break, which could never enrol, was signed. | It is named and skipped. |
