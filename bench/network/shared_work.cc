@@ -36,14 +36,15 @@ Microseconds work_so_far() {
 }
 
 RuleBook remembering_rules() {
-  const Rules rules{[](const AuditParameters& parameters, std::span<const Subject> subjects, const Digest& beacon) {
-                      return remembered(beacon, [&] { return draw_schedule(parameters, subjects, beacon); });
-                    },
-                    [](const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
-                       const Measurements& measurements, Epoch epoch) {
-                      return remembered(hash_of("measured", epoch, measurements),
-                                        [&] { return judge(parameters, subjects, schedule, measurements, epoch); });
-                    }};
+  Rules rules{[](const AuditParameters& parameters, std::span<const Auditee> subjects, const Digest& beacon) {
+                return remembered(beacon, [&] { return draw_partners(parameters, subjects, beacon); });
+              },
+              [](const AuditParameters& parameters, std::span<const Auditee> subjects, const Draw& draw,
+                 const Measurements& measurements, Epoch epoch) {
+                return remembered(hash_of("measured", epoch, measurements),
+                                  [&] { return assess(parameters, subjects, draw, measurements, epoch); });
+              }};
+  rules.has_tickets = true;
   return {std::vector(kNewestRules.value, rules)};
 }
 

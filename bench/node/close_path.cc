@@ -43,14 +43,14 @@ void time_steps(std::uint32_t relays) {
   const Bytes encoded = timed("encode it", [&] { return encode(block); });
   const Bytes packed = timed("pack it", [&] { return pack_value({Table::kBlock}, encoded); });
   const Measurements measurements = timed("read the reports", [&] { return measurements_of(context, block.body); });
-  const Judgement judgement = timed("judge", [&] { return judgement_of(context, measurements).judgement; });
+  const Assessment judgement = timed("judge", [&] { return judgement_of(context, measurements).judgement; });
   const Ruling ruling = timed("make verdict and state", [&] { return rule_on(context, block, judgement); });
   timed("hash the verdict", [&] { return verdict_hash(ruling.verdict); });
   timed("hash the state", [&] { return ruling.next.hash(); });
   const Bytes state = timed("encode the state", [&] { return encode(ruling.next); });
   timed("pack the state", [&] { return pack_value({Table::kState}, state); });
   timed("pack the verdict", [&] { return pack_value({Table::kVerdict}, ruling.verdict); });
-  timed("open the next epoch", [&] { return Context(chain.network, ruling.next); });
+  timed("open the next epoch", [&] { return std::make_unique<Context>(chain.network, ruling.next); });
   fmt::print("Bytes: block {}, packed {}, state {}, verdict {}\n", encoded.size(), packed.size(), state.size(),
              ruling.verdict.size());
 }

@@ -58,7 +58,7 @@ std::shared_ptr<const Network> found_network(const Layout& layout) {
     for (std::size_t place = 0; place < relays.size(); ++place) {
       const SecretKey key = lab_key(plan, relays[place]);
       const Entry honest{layout.description(node, place), key.public_key(), sharing_key_of(key)};
-      genesis.founders[relays[place]] = {evasive_entry(layout, relays[place], honest), Standing::of_founder()};
+      genesis.founders[relays[place]] = {evasive_entry(layout, relays[place], honest), KeptStanding::of_founder()};
     }
   }
   return std::make_shared<const Network>(std::move(genesis));

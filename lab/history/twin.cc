@@ -42,7 +42,7 @@ Twin::Evidence Twin::among_founders(const Context& context, const Measurements& 
 // A pair that the run lacks is left unasked, and so is mended.
 Twin::Evidence Twin::with_own_pairs(const Context& context, Evidence run) const {
   const auto drawn_by = [&](const Digest& beacon) {
-    return context.rules->draw_schedule(context.genesis().audit, subjects_, beacon);
+    return context.rules->draw_schedule(context.genesis().audit, subjects_, beacon).schedule;
   };
   const Schedule alike = drawn_by(context.state.beacon);
   if (alike.first == run.schedule.first && alike.partners == run.schedule.partners) return run;
@@ -108,8 +108,10 @@ std::vector<Finding> Twin::judge(const Context& context, const Measurements& mea
     if (pairs_ == Pairs::kOwn) evidence = with_own_pairs(context, std::move(evidence));
     mend(evidence, context.epoch());
   }
-  Judgement judgement = context.rules->judge(context.genesis().audit, subjects_, evidence.schedule,
-                                             evidence.measurements, context.epoch());
+  Draw draw = context.rules->draw_schedule(context.genesis().audit, subjects_, context.state.beacon);
+  if (draw.schedule.partners != evidence.schedule.partners) draw = {evidence.schedule};
+  Assessment judgement =
+      context.rules->judge(context.genesis().audit, subjects_, draw, evidence.measurements, context.epoch());
   for (std::size_t relay = 0; relay < subjects_.size(); ++relay) subjects_[relay].standing = judgement.standings[relay];
   return std::move(judgement.findings);
 }

@@ -39,7 +39,7 @@ class Twin {
   const Epoch first_fault_;
   const std::uint32_t draw_;
   const Pairs pairs_;
-  std::vector<Subject> subjects_;
+  std::vector<Auditee> subjects_;
   std::vector<bool> runs_;           // Whether some node runs the founder.
   std::vector<Microseconds> noise_;  // How late honest probers' times were before the faults. Ascending.
 };

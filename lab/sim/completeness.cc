@@ -37,7 +37,7 @@ void demand_full_report(const Population& population, const Context& context, co
 bool colluders_are_half_the_witnesses(const Population& population, const Context& context) {
   std::size_t colluding = 0;
   std::size_t honest = 0;
-  for (std::size_t relay = 0; const Subject& subject : context.subjects()) {
+  for (std::size_t relay = 0; const Auditee& subject : context.subjects()) {
     const bool colludes = population.colludes(context.state.roster[relay++].entry.key);
     if (subject.standing.witness) ++(colludes ? colluding : honest);
   }

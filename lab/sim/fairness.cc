@@ -14,9 +14,9 @@ constexpr int kRandomBeacons = 12;
 constexpr int kCandidatesGround = 24;
 
 // Of the partners of the relays from `first` on.
-double share_of_partners(const Context& context, const std::vector<Subject>& subjects, const Digest& beacon,
+double share_of_partners(const Context& context, const std::vector<Auditee>& subjects, const Digest& beacon,
                          std::uint32_t first = kFirstGrinder) {
-  const Schedule schedule = context.rules->draw_schedule(context.genesis().audit, subjects, beacon);
+  const Schedule schedule = context.rules->draw_schedule(context.genesis().audit, subjects, beacon).schedule;
   const auto theirs = std::span(schedule.partners).subspan(schedule.first[first]);
   const auto colluding = std::ranges::count_if(theirs, [](RelayIndex relay) { return relay.value >= kHonestRelays; });
   return static_cast<double>(colluding) / static_cast<double>(theirs.size());
@@ -39,18 +39,18 @@ void add_draw(Luck& luck, const Digest& beacon, Dice& dice, const std::function<
 }
 
 // The schedule reads claims and not keys, so they try other relays' claims. Returns the roster as they would like it.
-std::vector<Subject> grind(const Context& context, Dice& dice) {
-  std::vector<Subject> candidate = context.subjects();
-  std::map<double, std::vector<Subject>> by_share;
+std::vector<Auditee> grind(const Context& context, Dice& dice) {
+  std::vector<Auditee> candidate = context.subjects();
+  std::map<double, std::vector<Auditee>> by_share;
   for (int tries = 0; tries < kCandidatesGround; ++tries) {
-    for (Subject& subject : std::span(candidate).subspan(kFirstGrinder))
+    for (Auditee& subject : std::span(candidate).subspan(kFirstGrinder))
       subject = {candidate[dice.below(kHonestRelays)].claim};
     by_share[share_of_partners(context, candidate, context.state.beacon)] = candidate;
   }
   return by_share.rbegin()->second;
 }
 
-void enrol_anew(Simulation& simulation, const std::vector<Subject>& subjects) {
+void enrol_anew(Simulation& simulation, const std::vector<Auditee>& subjects) {
   const Context& context = *simulation.reference.open().context;
   Machine& colluder = simulation.machines.back();
   std::vector<HostedRelay>& hosted = colluder.installation.settings.relays;
@@ -89,7 +89,7 @@ Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs) {
   Fairness fairness;
   for (simulation.run_epochs(1); epochs > 0; --epochs) {
     const Context& known = *simulation.reference.open().context;
-    const std::vector<Subject> ground = grind(known, dice);
+    const std::vector<Auditee> ground = grind(known, dice);
     add_draw(fairness.partners_if_predictable, known.state.beacon, dice,
              [&](const Digest& beacon) { return share_of_partners(known, ground, beacon); });
     enrol_anew(simulation, ground);
@@ -99,7 +99,7 @@ Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs) {
     if (std::ranges::any_of(roster, &Relay::unlisted_epochs)) simulation.run_epochs(1);
 
     const Context& next = *simulation.reference.open().context;
-    const std::vector<Subject> subjects = next.subjects();
+    const std::vector<Auditee> subjects = next.subjects();
     add_draw(fairness.partners, next.state.beacon, dice,
              [&](const Digest& beacon) { return share_of_partners(next, subjects, beacon, kHonestRelays); });
     add_draw(fairness.grinders_partners, next.state.beacon, dice,

@@ -67,7 +67,7 @@ Population::Population(const Shape& shape, std::uint64_t seed)
     const HostedRelay& relay =
         node.settings.relays.emplace_back(new_relay(has_own ? new_addresses(node.settings.families) : node.addresses));
     genesis.founders.push_back(
-        {{relay.description, relay.key.public_key(), sharing_key_of(relay.key)}, Standing::of_founder()});
+        {{relay.description, relay.key.public_key(), sharing_key_of(relay.key)}, KeptStanding::of_founder()});
     directory.by_id[relay.description.id] = listing_of(relay);
   }
   network_ = std::make_shared<const Network>(genesis, rules_of(shape));

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t kPartnersEachWay = 3;
 
-Schedule draw_ring(const AuditParameters& /*parameters*/, std::span<const Subject> subjects, const Digest& beacon) {
+Draw draw_ring(const AuditParameters& /*parameters*/, std::span<const Auditee> subjects, const Digest& beacon) {
   const std::vector<std::uint32_t> ring = Random(beacon, "ring").permutation(subjects.size());
   std::vector<Pair> pairs;
   for (std::size_t at = 0; at < ring.size(); ++at) {
@@ -17,14 +17,14 @@ Schedule draw_ring(const AuditParameters& /*parameters*/, std::span<const Subjec
       if ((subjects[pair.a].families & subjects[pair.b].families) != 0) pairs.push_back(pair);
     }
   }
-  return schedule_of(subjects.size(), pairs);
+  return {schedule_of(subjects.size(), pairs)};
 }
 
-Judgement judge_by_answers(std::uint16_t version, const AuditParameters& parameters, std::span<const Subject> subjects,
-                           const Schedule& schedule, const Measurements& measurements) {
+Assessment judge_by_answers(std::uint16_t version, const AuditParameters& parameters, std::span<const Auditee> subjects,
+                            const Schedule& schedule, const Measurements& measurements) {
   const auto asked = static_cast<std::size_t>(std::ranges::count_if(measurements, &RoundTrip::asked));
-  Judgement judgement{.complete = 100 * asked >= parameters.least_asked_percent * measurements.size()};
-  for (const Subject& subject : subjects) judgement.standings.push_back(subject.standing);
+  Assessment judgement{.complete = 100 * asked >= parameters.least_asked_percent * measurements.size()};
+  for (const Auditee& subject : subjects) judgement.standings.push_back(subject.standing);
   if (!judgement.complete) return judgement;
   const Measurements heard = incoming(schedule, measurements);
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
@@ -44,9 +44,9 @@ Judgement judge_by_answers(std::uint16_t version, const AuditParameters& paramet
 RuleBook quick_rules(std::uint16_t versions) {
   RuleBook book;
   for (std::uint16_t version = 1; version <= versions; ++version) {
-    book.versions.push_back({draw_ring, [version](const AuditParameters& parameters, std::span<const Subject> subjects,
-                                                  const Schedule& schedule, const Measurements& measurements, Epoch) {
-                               return judge_by_answers(version, parameters, subjects, schedule, measurements);
+    book.versions.push_back({draw_ring, [version](const AuditParameters& parameters, std::span<const Auditee> subjects,
+                                                  const Draw& draw, const Measurements& measurements, Epoch) {
+                               return judge_by_answers(version, parameters, subjects, draw.schedule, measurements);
                              }});
   }
   return book;

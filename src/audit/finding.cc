@@ -23,7 +23,7 @@ std::string_view to_string(Reason reason) {
 }
 
 std::string_view to_string(Basis basis) {
-  constexpr std::array kNames = {"none", "own-town", "other-places"};
+  constexpr std::array kNames = {"none", "own-town", "other-places", "proven"};
   static_assert(kNames.size() == std::to_underlying(Basis::kLast) + 1);
   return kNames.at(std::to_underlying(basis));
 }

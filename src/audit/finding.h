@@ -30,7 +30,8 @@ enum class Basis : std::uint8_t {
   kNone,         // Its own witnesses did not prove it. If it is verified, that is with its cohort or on its record.
   kOwnTown,      // Only relays that claim the same neighbourhood.
   kOtherPlaces,  // Witnesses elsewhere prove it, or the group that it belongs to.
-  kLast = kOtherPlaces
+  kProven,       // Beyond what the colluders can forge: see proofs.h.
+  kLast = kProven
 };
 
 struct Estimate {

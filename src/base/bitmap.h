@@ -10,7 +10,7 @@ namespace driftway {
 // A set of small numbers. Nearly full and nearly empty sets, which are the common ones, encode in a few bytes.
 class Bitmap {
  public:
-  static constexpr std::uint32_t kCapacity = 100'000;  // Every member is below this.
+  static constexpr std::uint32_t kCapacity = 300'000;  // Every member is below this.
 
   // The numbers that at least `enough` of the sets have. `enough` is positive.
   static Bitmap shared_by(std::size_t enough, std::span<const Bitmap* const> sets);

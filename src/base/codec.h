@@ -71,6 +71,8 @@ class Writer {
     }
   }
 
+  void put_all(const auto&... values) { (put(values), ...); }
+
  private:
   Bytes bytes_;
 };
@@ -95,6 +97,11 @@ class Reader {
     T value{};
     fill(value);
     return value;
+  }
+
+  template <typename... T>
+  void get_all(T&... values) {
+    ((values = get<T>()), ...);
   }
 
  private:

@@ -47,7 +47,7 @@ Roster founders_of(const GenesisOptions& options, Doubts& doubts) {
     if (const auto problem = claim_problem(founder.entry.description.claim)) {
       tell("founder {:?} cannot be verified: {}", founder.id(), *problem);
     }
-    if (options.history.empty()) founder.standing = Standing::of_founder();
+    if (options.history.empty()) founder.standing = KeptStanding::of_founder();
   }
   tell_of_shared_ports(descriptions);
   doubts.check_addresses(descriptions);
@@ -86,7 +86,7 @@ void run_genesis(const GenesisOptions& options) {
     genesis.first_close = now - now.time_since_epoch() % genesis.epoch_length + 2 * genesis.epoch_length;
   }
 
-  const auto with_standing = std::ranges::count(genesis.founders, Standing::of_founder(),
+  const auto with_standing = std::ranges::count(genesis.founders, KeptStanding::of_founder(),
                                                 [](const Relay& founder) { return founder.standing; });
   if (with_standing == 0) throw Error("no founder would have standing, so no relay could ever be verified");
   doubts.settle(options.force);

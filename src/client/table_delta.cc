@@ -10,7 +10,7 @@ namespace {
 
 // Of the head, or of one field of a finding. Rows repeat a value for a byte each, so a mirror must not choose its size.
 constexpr std::size_t kLargestValueBytes = 1024;
-constexpr std::size_t kMostCountriesARow = 64;  // On average over the largest roster. Only a verified relay has any.
+constexpr std::size_t kMostCountries = 6'400'000;  // In all rows. Only a verified relay has any.
 
 // Calls visit(field, bit) for each field that a table's findings have.
 void for_each_column(auto visit) {
@@ -24,8 +24,8 @@ void for_each_column(auto visit) {
 template <typename Value>
 class Dictionary {
  public:
-  Dictionary(const Verdict& base, Value Finding::* field) {
-    for (const Finding& finding : base.findings) add(finding.*field);
+  Dictionary(const std::vector<Finding>& base, Value Finding::* field) {
+    for (const Finding& finding : base) add(finding.*field);
   }
 
   // A new value is number 0, and is spelt out in `literals`.
@@ -57,6 +57,12 @@ class Dictionary {
   std::vector<const Value*> values_;
 };
 
+std::vector<Finding> encoded_findings(const Verdict& table) {
+  std::vector<Finding> findings(table.findings.size());
+  std::ranges::transform(table.findings, findings.begin(), as_encoded);
+  return findings;
+}
+
 Bytes head_of(Verdict table) {
   table.relays.clear();
   table.findings.clear();
@@ -66,6 +72,8 @@ Bytes head_of(Verdict table) {
 }  // namespace
 
 std::vector<Bytes> delta_between(const Verdict& base, const Verdict& table) {
+  const std::vector<Finding> old_findings = encoded_findings(base);
+  const std::vector<Finding> findings = encoded_findings(table);
   Bitmap kept;
   Bitmap added;
   Writer new_relays;
@@ -77,7 +85,7 @@ std::vector<Bytes> delta_between(const Verdict& base, const Verdict& table) {
     while (old_row < base.relays.size() && base.relays[old_row].id < relay.id) ++old_row;
     if (old_row < base.relays.size() && base.relays[old_row] == relay) {
       kept.add(old_row);
-      before.push_back(&base.findings[old_row++]);
+      before.push_back(&old_findings[old_row++]);
     } else {
       added.add(row);
       new_relays.put(relay);
@@ -88,13 +96,13 @@ std::vector<Bytes> delta_between(const Verdict& base, const Verdict& table) {
   Bytes changes(before.size());
   std::vector<Bytes> columns;
   for_each_column([&](auto field, unsigned bit) {
-    Dictionary dictionary(base, field);
+    Dictionary dictionary(old_findings, field);
     Writer numbers;
     Writer literals;
     for (std::size_t row = 0; row < before.size(); ++row) {
-      if (table.findings[row].*field == before[row]->*field) continue;
+      if (findings[row].*field == before[row]->*field) continue;
       changes[row] |= bit;
-      dictionary.write(table.findings[row].*field, numbers, literals);
+      dictionary.write(findings[row].*field, numbers, literals);
     }
     columns.insert(columns.end(), {numbers.take(), literals.take()});
   });
@@ -112,10 +120,11 @@ Verdict apply_delta(const Verdict& base, ByteView delta) {
   const std::size_t rows = kept.count() + added.count();
   require(table.relays.empty() && rows <= kMostRelays && kept.bound() <= base.relays.size() && added.bound() <= rows,
           "the delta names a row that does not exist");
+  const std::vector<Finding> old_findings = encoded_findings(base);
   const std::vector<std::uint32_t> old_rows = kept.members();
   for (std::uint32_t row = 0, taken = 0; row < rows; ++row) {
     table.relays.push_back(added.has(row) ? reader.get<Audited>() : base.relays[old_rows[taken]]);
-    table.findings.push_back(added.has(row) ? Finding{} : base.findings[old_rows[taken++]]);
+    table.findings.push_back(added.has(row) ? Finding{} : old_findings[old_rows[taken++]]);
     require(table.relays.back().id.size() <= kLongestId, "the delta has an id that is too long");
   }
 
@@ -126,15 +135,16 @@ Verdict apply_delta(const Verdict& base, ByteView delta) {
     for (std::size_t row = 0; row < rows; ++row) {
       if ((changes[row] & bit) != 0) numbers.emplace_back(row, reader.count());
     }
-    Dictionary dictionary(base, field);
+    Dictionary dictionary(old_findings, field);
     for (const auto& [row, number] : numbers) {
       const auto& value = dictionary.read(number, reader);
       if constexpr (requires { value.size(); }) countries += value.size();
-      require(countries <= kMostRelays * kMostCountriesARow, "the delta names too many countries");
+      require(countries <= kMostCountries, "the delta names too many countries");
       table.findings[row].*field = value;
     }
   });
   reader.finish();
+  for (Finding& finding : table.findings) finding = as_decoded(std::move(finding));
   return table;
 }
 

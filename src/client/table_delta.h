@@ -5,8 +5,8 @@
 
 namespace driftway::client {
 
-// Above what kMostRelays allows, with the longest ids and with kMostCountriesARow.
-inline constexpr std::size_t kLargestDeltaBytes = 24 << 20;
+// Above what kMostRelays allows, with the longest ids and with kMostCountries.
+inline constexpr std::size_t kLargestDeltaBytes = 60 << 20;
 
 // The delta is these sections, one after another. Each holds values of one kind, and compresses best alone.
 std::vector<Bytes> delta_between(const Verdict& base, const Verdict& table);

@@ -193,7 +193,7 @@ std::map<std::string, std::string> grant_standing(Roster& founders, const std::f
     } else if (since >= before) {
       denied[id] = fmt::format("{} has it there only since {}", row.where(), utc_text(since));
     } else {
-      founder.standing = Standing::of_founder();
+      founder.standing = KeptStanding::of_founder();
     }
   });
   for (const Relay& founder : founders) {

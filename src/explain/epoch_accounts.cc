@@ -36,7 +36,7 @@ EpochAccounts::EpochAccounts(const std::shared_ptr<const Network>& network, Stat
     : context_(network, std::move(state)),
       subjects_(context_.subjects()),
       measurements_(measurements_of(context_, body)),
-      explainer_(context_.rules->explain(network->genesis.audit, subjects_, context_.schedule, measurements_, epoch())),
+      explainer_(context_.rules->explain(network->genesis.audit, subjects_, context_.draw, measurements_, epoch())),
       verdict_(std::move(verdict)),
       reported_(slots_of(body[Section::kReports])),
       histories_(subjects_.size()),
@@ -93,8 +93,8 @@ Account EpochAccounts::account_of(RelayIndex relay) const {
   const Explanation seen = explainer_(relay);
   const Audited& audited = verdict_.relays[relay.value];
   const Addresses& listed = context_.state.roster[relay.value].entry.description.addresses;
-  const Subject& subject = subjects_[relay.value];
-  const auto could_witness = [&](const Subject& other) {
+  const Auditee& subject = subjects_[relay.value];
+  const auto could_witness = [&](const Auditee& other) {
     return &other != &subject && other.standing.witness && (other.families & subject.families) != 0;
   };
   Account account{.relay = audited,

@@ -32,7 +32,7 @@ class EpochAccounts {
   void read_history(const Archive& archive);
 
   Context context_;
-  std::vector<Subject> subjects_;
+  std::vector<Auditee> subjects_;
   Measurements measurements_;
   Explainer explainer_;
   Verdict verdict_;  // As sealed. In step with the roster.

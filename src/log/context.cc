@@ -25,19 +25,18 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
   for (std::uint32_t relay = 0; relay < state.roster.size(); ++relay) by_key.push_back({relay});
   std::ranges::sort(by_key, {}, [this](RelayIndex relay) -> auto& { return state.roster[relay.value].entry.key; });
   if (takes_reports()) {
-    schedule_failure =
-        rule_failure_of([&] { schedule = rules->draw_schedule(genesis().audit, subjects(), state.beacon); });
+    schedule_failure = rule_failure_of([&] { draw = rules->draw_schedule(genesis().audit, subjects(), state.beacon); });
   }
-  if (!takes_reports() || schedule_failure) schedule.first.resize(state.roster.size() + 1);
+  if (!takes_reports() || schedule_failure) draw.schedule.first.resize(state.roster.size() + 1);
 }
 
-std::vector<Subject> Context::subjects() const {
-  std::vector<Subject> all;
+std::vector<Auditee> Context::subjects() const {
+  std::vector<Auditee> all;
   all.reserve(state.roster.size());
   for (std::uint32_t index = 0; index < state.roster.size(); ++index) {
     const Relay& relay = state.roster[index];
     const Description& listed = relay.entry.description;
-    all.push_back({listed.claim, listed.addresses.families(), suspended.has(index) ? Standing{} : relay.standing});
+    all.push_back({listed.claim, listed.addresses.families(), suspended.has(index) ? KeptStanding{} : relay.standing});
   }
   return all;
 }

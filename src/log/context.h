@@ -23,6 +23,8 @@ struct Network {
 // An epoch's state, and all that follows from it before the close. Immutable, so threads may share it.
 struct Context {
   Context(std::shared_ptr<const Network> its_network, State its_state);  // Draws the schedule.
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
 
   Epoch epoch() const { return state.epoch; }
   const Genesis& genesis() const { return network->genesis; }
@@ -30,15 +32,16 @@ struct Context {
   Seat leader(View view) const { return {leader_order[view.value % leader_order.size()]}; }
   bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
   bool has_tickets() const { return rules != nullptr && rules->has_tickets; }
-  std::vector<Subject> subjects() const;
+  std::vector<Auditee> subjects() const;
   std::optional<RelayIndex> relay_with(const PublicKey& key) const;
 
   std::shared_ptr<const Network> network;
   State state;
   Digest state_hash;
-  const Rules* rules;                           // Null if this program is too old for the epoch.
-  Bitmap suspended;                             // By the rules, if it knows them.
-  Schedule schedule;                            // Has no pairs if the epoch takes no reports, or if it failed.
+  const Rules* rules;  // Null if this program is too old for the epoch.
+  Bitmap suspended;    // By the rules, if it knows them.
+  Draw draw;
+  const Schedule& schedule = draw.schedule;     // Has no pairs if the epoch takes no reports, or if it failed.
   std::optional<std::string> schedule_failure;  // See rule_failure_of.
   CommitteeKeys keys;
   Thresholds thresholds;

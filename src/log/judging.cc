@@ -21,8 +21,8 @@ Judged judgement_of(const Context& context, const Measurements& measurements) {
   if (!context.takes_reports() || context.schedule_failure) return {.failure = context.schedule_failure};
   Judged judged;
   judged.failure = rule_failure_of([&] {
-    judged.judgement = context.rules->judge(context.genesis().audit, context.subjects(), context.schedule, measurements,
-                                            context.epoch());
+    judged.judgement =
+        context.rules->judge(context.genesis().audit, context.subjects(), context.draw, measurements, context.epoch());
   });
   return judged;
 }

@@ -9,7 +9,7 @@ namespace driftway {
 Measurements measurements_of(const Context& context, const Body& body);
 
 struct Judged {
-  Judgement judgement;
+  Assessment judgement;
   std::optional<std::string> failure;  // See rule_failure_of. The judgement is then incomplete.
 };
 

@@ -6,7 +6,7 @@ namespace driftway {
 namespace {
 
 // `next` holds the epoch's own roster and former relays.
-void advance_roster(State& next, const Context& context, const Body& body, const Judgement& judgement,
+void advance_roster(State& next, const Context& context, const Body& body, const Assessment& judgement,
                     const Bitmap& unlisted) {
   Roster& roster = next.roster;
   for (std::uint32_t relay = 0; judgement.complete && relay < roster.size(); ++relay) {
@@ -43,7 +43,7 @@ Signals signals_of(const Context& context, const Body& body, const Committee& ne
 
 }  // namespace
 
-State state_after(const Context& context, const Block& block, const Judgement& judgement, const Bitmap& unlisted,
+State state_after(const Context& context, const Block& block, const Assessment& judgement, const Bitmap& unlisted,
                   Roster roster) {
   const State& state = context.state;
   State next{.epoch = state.epoch + 1,

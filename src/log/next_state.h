@@ -6,7 +6,7 @@
 namespace driftway {
 
 // `roster` is the epoch's own, with what the table remembers. `unlisted` follows from the block's lists.
-State state_after(const Context& context, const Block& block, const Judgement& judgement, const Bitmap& unlisted,
+State state_after(const Context& context, const Block& block, const Assessment& judgement, const Bitmap& unlisted,
                   Roster roster);
 
 }  // namespace driftway

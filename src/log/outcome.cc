@@ -7,7 +7,7 @@
 namespace driftway {
 namespace {
 
-Verdict make_verdict(const Context& context, const Header& header, Judgement& judgement) {
+Verdict make_verdict(const Context& context, const Header& header, Assessment& judgement) {
   Verdict verdict{.network = header.network,
                   .epoch = header.epoch,
                   .complete = judgement.complete,
@@ -27,7 +27,7 @@ Verdict make_verdict(const Context& context, const Header& header, Judgement& ju
 
 // A relay that Driftway has dropped stays in the roster for a day, but clients must not be offered it. One close is
 // let pass, so that a directory that was wrong for a moment costs nothing.
-void withhold_unlisted(Judgement& judgement, const Roster& roster, const Bitmap& unlisted) {
+void withhold_unlisted(Assessment& judgement, const Roster& roster, const Bitmap& unlisted) {
   if (!judgement.complete) return;
   for (const std::uint32_t relay : unlisted.members()) {
     Finding& finding = judgement.findings[relay];
@@ -43,7 +43,7 @@ Ruling rule_on(const Context& context, const Block& block) {
   return rule_on(context, block, judgement_of(context, measurements_of(context, block.body)).judgement);
 }
 
-Ruling rule_on(const Context& context, const Block& block, Judgement judgement) {
+Ruling rule_on(const Context& context, const Block& block, Assessment judgement) {
   const State& state = context.state;
   const Bitmap unlisted = inclusion_of(context, block.body[Section::kLists]).unlisted;
   withhold_unlisted(judgement, state.roster, unlisted);

@@ -18,7 +18,7 @@ struct Ruling {
 };
 
 Ruling rule_on(const Context& context, const Block& block);
-Ruling rule_on(const Context& context, const Block& block, Judgement judgement);  // Of the block's reports.
+Ruling rule_on(const Context& context, const Block& block, Assessment judgement);  // Of the block's reports.
 
 struct Outcome {
   Statement statement;

@@ -3,8 +3,8 @@
 #include <functional>
 #include <vector>
 
+#include "log/assessment.h"
 #include "log/table.h"
-#include "past/rule2/explanation.h"
 #include "roster/change.h"
 #include "roster/committee.h"
 #include "roster/upgrade.h"
@@ -14,15 +14,15 @@ namespace driftway {
 // One version of the rules. A released version never changes, so old epochs always recompute. Whatever else goes into
 // a seal (outcome.cc) is the same in every version: to change a part of it, make that a member here.
 struct Rules {
-  std::function<decltype(driftway::draw_schedule)> draw_schedule;
-  std::function<decltype(driftway::judge)> judge;
-  std::function<decltype(driftway::explain)> explain;  // May be empty: no verdict depends on it.
+  std::function<decltype(draw_partners)> draw_schedule;
+  std::function<decltype(assess)> judge;
+  std::function<decltype(explain_assessment)> explain;  // May be empty: no verdict depends on it.
   decltype(&driftway::draw_committee) draw_committee = driftway::draw_committee;
   decltype(&driftway::suspended_relays) suspended_relays = driftway::suspended_relays;
   ChangeRules changes{};
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
   decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;
-  // Off in every released version. Version 3 turns it on, and no later one may turn it off: see journal/tickets.md.
+  // From version 3 on. No later one may turn it off: see journal/tickets.md.
   bool has_tickets = false;
 };
 

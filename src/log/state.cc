@@ -1,29 +1,43 @@
 #include "log/state.h"
 
+#include "roster/format2.h"
+
 namespace driftway {
 namespace {
 
-constexpr std::uint16_t kHasTickets = 0x8000;
+constexpr std::uint16_t kNewForm = 0x8000;
 
 }  // namespace
 
 void State::write(Writer& writer) const {
-  const auto put = [&](const auto&... fields) { (writer.put(fields), ...); };
-  put(epoch, previous_block, beacon, closes_at, rules + (tickets.empty() ? 0 : kHasTickets), upgrade, committee, roster,
-      former);
-  if (!tickets.empty()) put(tickets);
+  writer.put_all(epoch, previous_block, beacon, closes_at, rules + (has_old_form() ? 0 : kNewForm), upgrade, committee);
+  if (has_old_form()) return format2::write_relays(writer, roster, former);
+  writer.put_all(roster, former, tickets, slips);
 }
 
 State State::read(Reader& reader) {
   State state;
-  const auto get = [&]<typename... Field>(Field&... fields) { ((fields = reader.get<Field>()), ...); };
-  get(state.epoch, state.previous_block, state.beacon, state.closes_at, state.rules, state.upgrade, state.committee,
-      state.roster, state.former);
-  if (state.rules.value < kHasTickets) return state;
-  state.rules = state.rules - kHasTickets;
-  get(state.tickets);
+  reader.get_all(state.epoch, state.previous_block, state.beacon, state.closes_at, state.rules, state.upgrade,
+                 state.committee);
+  if (state.rules.value < kNewForm) {
+    format2::read_relays(reader, state.roster, state.former);
+    return state;
+  }
+  state.rules = state.rules - kNewForm;
+  reader.get_all(state.roster, state.former, state.tickets, state.slips);
   require(state.tickets.size() == state.committee.size() + state.roster.size() && !state.tickets.empty(),
           "the state does not have one ticket for each slot");
+  return state;
+}
+
+State first_state(const Genesis& genesis) {
+  State state{.beacon = genesis.committee_seed,
+              .closes_at = genesis.first_close,
+              .rules = genesis.first_rules(),
+              .committee = first_committee(genesis.founders, genesis.seats, genesis.committee_seed),
+              .roster = genesis.founders,
+              .former = genesis.former};
+  if (!genesis.has_old_form()) state.tickets.resize(state.committee.size() + state.roster.size());
   return state;
 }
 

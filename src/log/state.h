@@ -19,9 +19,12 @@ struct State {
   Committee committee;
   Roster roster;
   FormerRelays former;
-  std::vector<Ticket> tickets;  // By slot. Empty until an epoch with tickets has been sealed.
+  std::vector<Ticket> tickets;  // By slot.
+  std::uint32_t slips = 0;  // A bit for each of the last 32 closes at which the directories dropped very many relays.
 
-  // Without tickets it has the bytes that it had before they came. With them the top bit of `rules` is set.
+  // Versions 1 and 2 of the rules seal states in an older form, and so the first state of version 3 has it too. It
+  // lacks the last two fields. The top bit of the encoded `rules` tells the forms apart.
+  bool has_old_form() const { return tickets.empty(); }
   void write(Writer& writer) const;
   static State read(Reader& reader);
 
@@ -29,13 +32,6 @@ struct State {
   Digest hash() const { return hash_of(kDomain, *this); }
 };
 
-inline State first_state(const Genesis& genesis) {
-  return {.beacon = genesis.committee_seed,
-          .closes_at = genesis.first_close,
-          .rules = genesis.first_rules(),
-          .committee = first_committee(genesis.founders, genesis.seats, genesis.committee_seed),
-          .roster = genesis.founders,
-          .former = genesis.former};
-}
+State first_state(const Genesis& genesis);
 
 }  // namespace driftway

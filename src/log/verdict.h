@@ -32,13 +32,14 @@ struct Verdict {
   std::vector<Audited> relays;
   std::vector<Finding> findings;
 
-  static Verdict read(Reader& reader) {
-    Verdict verdict;
-    for_each_field(verdict, [&]<typename Field>(Field& field) { field = reader.get<Field>(); });
-    require(verdict.relays.size() == verdict.findings.size(), "the verdict does not have one finding for each relay");
-    return verdict;
-  }
+  void write(Writer& writer) const;
+  static Verdict read(Reader& reader);
 };
+
+// Clients of release 0.3.0 refuse a table with a basis that they do not know. So a proven finding is encoded as one
+// that other places vouch for, with the top bit of its margin set.
+Finding as_encoded(Finding finding);
+Finding as_decoded(Finding finding);
 
 inline Digest verdict_hash(ByteView canonical_bytes) { return hash_bytes("verdict", canonical_bytes); }
 

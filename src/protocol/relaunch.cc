@@ -132,6 +132,7 @@ Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee
   for (Relay& founder : old.founders) {  // Epochs count from 0 again.
     founder.last_report.reset();
     founder.unlisted_epochs = founder.arrears = 0;
+    founder.last_change = {};
     if (founder.standing.verified_since) founder.standing.verified_since = Epoch{0};
   }
   old.check();

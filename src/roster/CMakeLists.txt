@@ -1,1 +1,1 @@
-driftway_library(roster driftway_rule2 driftway_beacon)
+driftway_library(roster driftway_audit driftway_beacon)

@@ -22,7 +22,7 @@ void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::
   if (std::ranges::any_of(roster, shares_key)) return;
   auto relay = std::ranges::lower_bound(roster, id, {}, &Relay::id);
   if (relay == roster.end() || relay->id() != id) {
-    if (roster.size() == kMostRelays) return;
+    if (roster.size() >= rules.most_relays) return;
     relay = roster.insert(relay, Relay{entry});
   }
   if (listing_of(relay->entry) != listing_of(entry)) {
@@ -30,10 +30,10 @@ void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::
     if (rules.new_listing_clears_arrears) relay->arrears = 0;
   }
   rules.remember(former, *relay);
-  const std::optional<Standing> own = reclaim(former, entry.description, entry.key);
-  const std::optional<Standing> given =
+  const std::optional<KeptStanding> own = reclaim(former, entry.description, entry.key);
+  const std::optional<KeptStanding> given =
       succession ? reclaim(former, entry.description, succession->old_key) : std::nullopt;
-  relay->standing = given.value_or(own.value_or(Standing{}));
+  relay->standing = given.value_or(own.value_or(KeptStanding{}));
   relay->entry = entry;
 }
 

@@ -48,6 +48,7 @@ struct ChangeRules {
   // While a new key or address waits, the directories list that and not the roster's entry, so arrears build up.
   // Clearing them takes a place in a block, as a join does, which has none either. So it is no new way to swap ids.
   bool new_listing_clears_arrears = true;
+  std::size_t most_relays = kMostRelays;
 };
 
 // What a block does to the roster: it counts the epoch against the relays at `unlisted`, applies the checked changes in

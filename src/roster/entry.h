@@ -8,11 +8,12 @@
 #include "base/bitmap.h"
 #include "beacon/sharing_key.h"
 #include "geo/claim.h"
-#include "past/rule2/standing.h"
+#include "roster/kept_standing.h"
+#include "roster/upgrade.h"
 
 namespace driftway {
 
-inline constexpr std::size_t kMostRelays = Bitmap::kCapacity;
+inline constexpr std::size_t kMostRelays = 250'000;
 inline constexpr std::size_t kLongestId = 64;
 
 // The directory vouches for an address, not for its ports, so clients are never sent to another system service's.
@@ -62,11 +63,16 @@ inline constexpr std::uint8_t kArrearsOfAnEpoch = 4;
 
 struct Relay {
   Entry entry;
-  Standing standing;
+  KeptStanding standing;
   std::optional<Epoch> last_report;
   std::uint8_t unlisted_epochs = 0;  // In a row: those in which fewer than f+1 lists found it in their directories.
   std::uint8_t arrears = 0;          // One listing does not clear them, or an operator could list sets of ids in turn.
   std::optional<Stated> stated;
+  // Versions 1 and 2 of the rules leave the rest as it is here.
+  std::uint32_t unlisted = 0;  // A bit for each of the last 32 closes, with the latest as the lowest.
+  std::uint8_t closes = 0;     // Since its id enrolled, up to the number that the rules look back on.
+  Epoch last_change;           // The epoch after the last block that changed its entry.
+  RuleVersion last_signal;     // The newest rules that its last saved report knew.
 
   const std::string& id() const { return entry.description.id; }
 };

@@ -28,7 +28,7 @@ void trim_each_id(FormerRelays& former) {
 }  // namespace
 
 void remember(FormerRelays& former, const Relay& relay) {
-  if (relay.standing == Standing{}) return;
+  if (relay.standing == KeptStanding{}) return;
   const Description& description = relay.entry.description;
   former.push_back({relay.id(), relay.entry.key, description.addresses, description.claim, relay.standing});
 }
@@ -37,10 +37,11 @@ bool remembers(const FormerRelays& former, const Description& relay, const Publi
   return find_former(former, relay, key) != former.end();
 }
 
-std::optional<Standing> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key) {
+std::optional<KeptStanding> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key) {
   const auto found = find_former(former, relay, key);
   if (found == former.end()) return std::nullopt;
-  const Standing standing = found->addresses == relay.addresses ? found->standing : found->standing.at_new_address();
+  const KeptStanding standing =
+      found->addresses == relay.addresses ? found->standing : found->standing.at_new_address();
   former.erase(found);
   return standing;
 }

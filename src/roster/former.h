@@ -16,7 +16,7 @@ struct FormerRelay {
   PublicKey key;
   Addresses addresses;
   Claim claim;
-  Standing standing;
+  KeptStanding standing;
   std::uint16_t epochs_away = 0;
 };
 
@@ -26,7 +26,7 @@ void remember(FormerRelays& former, const Relay& relay);
 bool remembers(const FormerRelays& former, const Description& relay, const PublicKey& key);
 
 // Takes out the standing that `key` earned for this id and claim, as it counts at the relay's addresses.
-std::optional<Standing> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key);
+std::optional<KeptStanding> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key);
 
 // One epoch passes. Forgets what is too old, and the oldest of too many, for one id or in all.
 void age(FormerRelays& former);

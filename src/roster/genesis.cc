@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "roster/format2.h"
+
 namespace driftway {
 namespace {
 
@@ -11,7 +13,30 @@ void check_range(std::string_view field, std::int64_t value, std::int64_t least,
   if (value < least || value > most) throw Invalid("{} is {}, but must be from {} to {}", field, value, least, most);
 }
 
+void for_each_setting(auto& genesis, auto visit) {
+  visit(genesis.format, genesis.name, genesis.first_close, genesis.epoch_length, genesis.deadline, genesis.seats,
+        genesis.term_epochs, genesis.valid_epochs, genesis.most_changes, genesis.upgrade_notice_epochs,
+        genesis.committee_seed, genesis.predecessor, genesis.audit);
+}
+
 }  // namespace
+
+void Genesis::write(Writer& writer) const {
+  for_each_setting(*this, [&](const auto&... fields) { writer.put_all(fields...); });
+  if (has_old_form()) return format2::write_relays(writer, founders, former);
+  writer.put_all(founders, former);
+}
+
+Genesis Genesis::read(Reader& reader) {
+  Genesis genesis;
+  for_each_setting(genesis, [&](auto&... fields) { reader.get_all(fields...); });
+  if (genesis.has_old_form()) {
+    format2::read_relays(reader, genesis.founders, genesis.former);
+  } else {
+    reader.get_all(genesis.founders, genesis.former);
+  }
+  return genesis;
+}
 
 void Genesis::check() const {
   if (format < kFormatVersion || first_rules() > kNewestRules) {
@@ -26,7 +51,7 @@ void Genesis::check() const {
   check_range("a verdict's validity, in epochs,", valid_epochs, 1, 10'000);
   check_range("the number of changes in a block", most_changes, 1, 1024);
   check_range("the notice of an upgrade, in epochs,", upgrade_notice_epochs, 1, 100'000);
-  check_range("the number of founders", std::ssize(founders), 1, kMostRelays);
+  check_range("the number of founders", std::ssize(founders), 1, has_old_form() ? format2::kMostRelays : kMostRelays);
   audit.check();
 
   std::set<PublicKey> keys;

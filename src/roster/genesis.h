@@ -30,6 +30,10 @@ struct Genesis {
   Roster founders;
   FormerRelays former;  // After a relaunch: the standing that the old network still kept.
 
+  void write(Writer& writer) const;
+  static Genesis read(Reader& reader);
+
+  bool has_old_form() const { return first_rules() < RuleVersion{3}; }
   void check() const;  // Throws Invalid, naming the field.
   NetworkId network() const { return hash_of("genesis", *this); }
   RuleVersion first_rules() const { return {static_cast<std::uint16_t>(format - kFormatVersion + 1)}; }

@@ -28,7 +28,7 @@ struct SmallNetwork {
       config.relays.push_back({description, scratch / (description.id + ".key")});
       write_key_file(config.relays.back().key_file, key);
       directory.by_id[description.id] = {key.public_key(), description.addresses};
-      genesis.founders.push_back({Enrolment::of(key, description).entry, Standing::of_founder()});
+      genesis.founders.push_back({Enrolment::of(key, description).entry, KeptStanding::of_founder()});
     }
     scratch.write("genesis.bin", text_of(encode(genesis)));
     scratch.write("directory.csv", directory_text(directory));

@@ -363,7 +363,7 @@ TEST_F(ExplainTest, AnAnchorGroupHasNoPercentages) {
 TEST_F(ExplainTest, AnEpochIsExplainedByItsOwnRules) {
   RuleBook book = RuleBook::released();
   book.versions.back().explain = [](const auto&... epoch) -> Explainer {
-    return [released = driftway::explain(epoch...)](RelayIndex relay) {
+    return [released = explain_assessment(epoch...)](RelayIndex relay) {
       Explanation seen = released(relay);
       seen.group = {.members = 77, .dissenters = {{kHostile}}};
       return seen;

@@ -21,6 +21,7 @@ from typing import Any, TypeVar
 
 PROGRAMS = Path(os.environ["PROGRAMS"]).resolve()
 PROGRAM = PROGRAMS / "driftway-audit"
+TRUST_FOUNDERS = ["--trust-every-founder"]
 ROOT = Path(__file__).resolve().parents[2]
 PEER_PORT, PUBLIC_PORT, LOCAL_PORT = 7400, 7401, 7402
 PATIENCE_S = 120
@@ -230,7 +231,7 @@ class NetworkTest(unittest.TestCase):
         self.publish_directory()
         requests = sorted(self.folder.glob("*/request.csv"))
         timing = ["--epoch-seconds", epoch_seconds, "--first-close", utc(first_close_in)]
-        named = ["--network", "trial", "--seed", "5e" * 32, "--force", "--trust-every-founder", "--out", self.genesis]
+        named = ["--network", "trial", "--seed", "5e" * 32, "--force", *TRUST_FOUNDERS, "--out", self.genesis]
         run(PROGRAM, "genesis", *requests, *named, *timing, *options)
 
     def launch(self, nodes: int, *options: object, epoch_seconds: int = 6) -> list[Machine]:

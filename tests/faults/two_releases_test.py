@@ -20,11 +20,11 @@ def all_reach(nodes, epoch):
 
 @unittest.skipUnless("RELEASED_PROGRAMS" in os.environ, "it needs a build of the last release")
 class TwoReleasesTest(NetworkTest):
-    def found(self, builds):
+    def found(self, builds, *options):
         """The release makes all settings and the genesis, for the founders and the machines that there are already."""
-        with mock.patch("network.PROGRAM", RELEASED):
+        with mock.patch("network.PROGRAM", RELEASED), mock.patch("network.TRUST_FOUNDERS", []):
             founders = [self.machine() for _ in builds]
-            self.make_genesis("--term-epochs", 3, epoch_seconds=4)
+            self.make_genesis("--term-epochs", 3, *options, epoch_seconds=4)
         for node, build in zip(founders, builds, strict=True):
             node.program = build
             node.start("--new")
@@ -56,6 +56,18 @@ class TwoReleasesTest(NetworkTest):
         promise(all("skipped from" in node.log.read_text() for node in late[4:]), "none skipped")
         promise(until(lambda: all(node.status().get("voting") for node in late[:2])), "a joiner got no vote")
         self.check_one_log(self.machines)
+
+    def test_the_release_seals_the_switch_to_new_rules_and_goes_on_once_it_is_upgraded(self):
+        *upgraded, straggler = self.found([PROGRAM] * 5 + [RELEASED], "--upgrade-notice-epochs", 2)
+        promise(until(lambda: upgraded[0].status()["rules"] == 3, 60), "the rules did not switch")
+        promise(until(lambda: "upgrade" in straggler.status()["abstains_because"]), "the release did not halt")
+        promise(all_reach(upgraded, upgraded[0].epoch() + 3), "the log stalled")
+        straggler.stop()
+        straggler.program = PROGRAM
+        straggler.start()
+        need(lambda: straggler.epoch() == upgraded[0].epoch() and straggler.status().get("voting"), "its vote")
+        self.check_one_log(self.machines)
+        run(PROGRAM, "recompute", "--genesis", self.genesis, "--data", straggler.data, "--format", "summary")
 
     def test_latecomers_of_both_learn_from_the_release(self):
         self.check_latecomers_learn_from(RELEASED)

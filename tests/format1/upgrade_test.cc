@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "past/format1_tools/salvage.h"
+#include "roster/format2.h"
 #include "study/state.h"
 #include "tests/format1/fixtures.h"
 
@@ -42,9 +43,9 @@ TEST_F(Format1Relaunch, AStoppedNetworkKeepsItsRosterStandingAndSettings) {
   for (std::size_t relay = 0; relay < old.size(); ++relay) {
     EXPECT_EQ(genesis.founders[relay].entry.key, old[relay].entry.key);
     EXPECT_EQ(genesis.founders[relay].standing.witness, old[relay].standing.witness);
-    EXPECT_EQ(genesis.founders[relay].standing.streak, old[relay].standing.streak);
+    EXPECT_EQ(format2::Counts::in(genesis.founders[relay].standing.memory)->streak, old[relay].standing.streak);
   }
-  EXPECT_GT(genesis.founders.front().standing.streak, 0);
+  EXPECT_GT(format2::Counts::in(genesis.founders.front().standing.memory)->streak, 0);
   EXPECT_EQ(genesis.founders.front().entry.description.mirror_port, 7401);
 }
 

@@ -143,7 +143,8 @@ History record() {
   Genesis genesis = testing::small_genesis(kFounders, 4);
   genesis.epoch_length = kEpochLength;
   RuleBook rules = RuleBook::released();
-  rules.versions.back() = {remembering(draw_schedule), remembering(judge), explain};
+  rules.versions.back().draw_schedule = remembering(draw_partners);
+  rules.versions.back().judge = remembering(assess);
   History history{std::make_shared<const Network>(genesis, std::move(rules))};
   Directory directory;
   for (std::uint32_t relay = 0; relay < kNodes; ++relay) {

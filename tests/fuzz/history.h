@@ -2,6 +2,8 @@
 // certificate that the targets start from: the nodes restart, join, time out, skip ahead and lose a disk in it.
 #pragma once
 
+#include <deque>
+
 #include "protocol/protocol.h"
 #include "tests/log/chain.h"
 
@@ -31,7 +33,7 @@ struct History {
   std::map<PublicKey, SecretKey> keys;
   std::vector<Life> lives;
   MemoryArchive log;  // Everything that the first node ever stored.
-  std::vector<Context> contexts;
+  std::deque<Context> contexts;
 };
 
 // A node with its store. Its jobs and its probes finish at once.

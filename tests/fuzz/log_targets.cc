@@ -123,10 +123,10 @@ void run_genesis(ByteView input) {
   } catch (const Error&) {
     expect(false, "a node starts on a genesis that nobody can deal for");
   }
-  const std::vector<Subject> subjects = first.subjects();
-  const Schedule schedule = draw_schedule(network->genesis.audit, subjects, first.state_hash);
-  judge(network->genesis.audit, subjects, schedule,
-        Measurements(schedule.partners.size(), RoundTrip::of(Microseconds{900})), {1});
+  const std::vector<Auditee> subjects = first.subjects();
+  const Draw draw = first.rules->draw_schedule(network->genesis.audit, subjects, first.state_hash);
+  first.rules->judge(network->genesis.audit, subjects, draw,
+                     Measurements(draw.schedule.partners.size(), RoundTrip::of(Microseconds{900})), {1});
 }
 
 void run_export(ByteView input) {

@@ -20,7 +20,7 @@ TEST(Membership, ANewRelayJoinsAsANewcomerAndReportsInTheNextEpoch) {
   scene.list(relay);
   scene.run_epochs(1);
   ASSERT_NE(scene.enrolled(relay.description.id), nullptr);
-  EXPECT_EQ(scene.enrolled(relay.description.id)->standing, Standing{});
+  EXPECT_EQ(scene.enrolled(relay.description.id)->standing, KeptStanding{});
   scene.run_epochs(1);
   EXPECT_EQ(scene.last_sealed().block->header.reports, 8);
 }
@@ -51,7 +51,7 @@ TEST(Membership, ANewClaimTakesEffectAndCostsTheStanding) {
   scene.node(3).restart();
   scene.run_epochs(1);
   EXPECT_EQ(scene.enrolled(description.id)->entry.description.claim, description.claim);
-  EXPECT_EQ(scene.enrolled(description.id)->standing, Standing{});
+  EXPECT_EQ(scene.enrolled(description.id)->standing, KeptStanding{});
 }
 
 TEST(Membership, AMemberMovesToANewAddressAndIsMeasuredThere) {
@@ -222,7 +222,7 @@ TEST(Membership, ARelayThatWasEvictedByMistakeComesBackWithItsStanding) {
   scene.list(relay);
   scene.run_epochs(1);
   ASSERT_NE(scene.enrolled(relay.description.id), nullptr);
-  EXPECT_NE(scene.enrolled(relay.description.id)->standing, Standing{});
+  EXPECT_NE(scene.enrolled(relay.description.id)->standing, KeptStanding{});
 }
 
 TEST(Membership, AnOldKeyMeasuresUntilTheNewOneIsListedAndThenGivesItItsStanding) {
@@ -238,7 +238,7 @@ TEST(Membership, AnOldKeyMeasuresUntilTheNewOneIsListedAndThenGivesItItsStanding
   scene.list(relays.back());
   scene.run_epochs(1);
   EXPECT_EQ(scene.enrolled(description.id)->entry.key, relays.back().key.public_key());
-  EXPECT_NE(scene.enrolled(description.id)->standing, Standing{});
+  EXPECT_NE(scene.enrolled(description.id)->standing, KeptStanding{});
 }
 
 TEST(Membership, AnOldKeyThatWasForgottenCanStillGiveItsStandingLater) {
@@ -250,9 +250,9 @@ TEST(Membership, AnOldKeyThatWasForgottenCanStillGiveItsStandingLater) {
   scene.list(relays.front());
   scene.node(3).restart();
   scene.run_epochs(1);
-  ASSERT_EQ(scene.enrolled(old.description.id)->standing, Standing{});
+  ASSERT_EQ(scene.enrolled(old.description.id)->standing, KeptStanding{});
   scene.run_epochs(4);  // Until the old key has no seat.
-  const Standing earned = scene.state().former.at(0).standing;
+  const KeptStanding earned = scene.state().former.at(0).standing;
   relays.push_back({old.key, old.description, true});
   scene.node(3).restart();
   scene.run_epochs(1);

@@ -339,7 +339,7 @@ TEST(ChangeAKey, TheOldOneBecomesRemovableThoughTheNodeAlwaysHasASeat) {
   scene.node(3).restart();
   scene.node(0).kill();  // A dead seat would now stop the log.
   scene.run_epochs(2);
-  EXPECT_NE(scene.enrolled(old.description.id)->standing, Standing{});
+  EXPECT_NE(scene.enrolled(old.description.id)->standing, KeptStanding{});
 }
 
 }  // namespace

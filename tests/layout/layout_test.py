@@ -12,8 +12,8 @@ BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 
 # All that today's code knows of old rules and formats. Shorten this if you can, and think twice before adding to it.
 DOORS_TO_THE_PAST = {
-    "past/rule1": {"log/rules"},
-    "past/rule2": {"cli/study", "explain/account", "log/rules", "roster/entry", "study/files", "study/state"},
+    "past/rule1": {"log/old_rules"},
+    "past/rule2": {"cli/study", "explain/account", "log/old_rules", "study/files", "study/state"},
     "past/format1": {
         *("config/node_files", "store/block_columns", "store/entries", "study/state"),  # Old files.
         *("node/inherit", "protocol/common/messages", "protocol/sync/predecessor"),  # Inherited logs.

@@ -49,7 +49,12 @@ TEST_F(BlockTest, ALeaderCannotAddAReportThatOnlyFListsName) {
   EXPECT_EQ(objection(body), "");
 }
 
-TEST_F(BlockTest, HoldsExactlyTheNoncesThatMoreThanFListsName) {
+class Version2BlockTest : public BlockTest {
+ protected:
+  Version2BlockTest() { chain = Chain(small_genesis(20, 7, {2})); }
+};
+
+TEST_F(Version2BlockTest, HoldsExactlyTheNoncesThatMoreThanFListsName) {
   const auto nonce_by = [&](std::uint32_t signer) {
     return chain.sign(key_of(signer), Purpose::kNonce, 3, hash_of("nonce", 1));
   };

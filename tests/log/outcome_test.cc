@@ -40,7 +40,7 @@ TEST(Outcome, ARelayThatIsUnlistedAtTwoClosesIsNoWitnessUntilItIsListedAgain) {
   close_unlisted();
   EXPECT_TRUE(is_witness());
   close_unlisted();
-  const Standing kept = chain.context->state.roster[0].standing;
+  const KeptStanding kept = chain.context->state.roster[0].standing;
   for (int epoch = 0; epoch < 12; ++epoch) {
     EXPECT_FALSE(is_witness());
     close_unlisted();
@@ -187,7 +187,7 @@ Chain chain_that_throws(Function Rules::* which, const Failure& failure) {
 TEST(Outcome, ADefectInTheRulesCostsOneVerdictAndNoStanding) {
   const std::out_of_range defect("a defect");
   for (Chain chain : {chain_that_throws(&Rules::judge, defect), chain_that_throws(&Rules::draw_schedule, defect)}) {
-    const Standing before = chain.context->state.roster[0].standing;
+    const KeptStanding before = chain.context->state.roster[0].standing;
     const Outcome failed = chain.close();
     EXPECT_FALSE(failed.statement.complete);
     EXPECT_EQ(failed.next.roster[0].standing, before);

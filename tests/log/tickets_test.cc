@@ -101,10 +101,8 @@ TEST_F(TicketsTest, AreValidOnlyInTheirKeysOneSlotAndEpoch) {
   EXPECT_THROW(check({ticket(seated, {7}).slot, good.bytes}), Invalid);
 }
 
-TEST_F(TicketsTest, AreInAStatesBytesOnlyOnceItHasThem) {
+TEST_F(TicketsTest, AreInAStatesBytesForEachSlot) {
   const State first = chain.context->state;
-  EXPECT_EQ(encode(first), encode(first.epoch, first.previous_block, first.beacon, first.closes_at, first.rules,
-                                  first.upgrade, first.committee, first.roster, first.former));
   log_a_ticket_for_each();
   State state = decode<State>(encode(chain.context->state));
   EXPECT_EQ(state.rules, first.rules);

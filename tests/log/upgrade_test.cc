@@ -98,9 +98,9 @@ TEST(Upgrade, IsNotDecidedByTheFewWhoReportInAPartition) {
 
 TEST(Upgrade, LeadsOutOfRulesThatAlwaysFail) {
   RuleBook judge_fails = RuleBook::released();
-  judge_fails.versions.back().judge = [](auto&&...) -> Judgement { throw std::out_of_range("a defect"); };
+  judge_fails.versions.back().judge = [](auto&&...) -> Assessment { throw std::out_of_range("a defect"); };
   RuleBook schedule_fails = RuleBook::released();
-  schedule_fails.versions.back().draw_schedule = [](auto&&...) -> Schedule { throw std::out_of_range("a defect"); };
+  schedule_fails.versions.back().draw_schedule = [](auto&&...) -> Draw { throw std::out_of_range("a defect"); };
   for (RuleBook book : {judge_fails, schedule_fails}) {
     book.versions.push_back(RuleBook::released().versions.back());
     Upgrading network(kNewestRules, 4, book);

@@ -266,7 +266,7 @@ TEST_F(RelaunchTest, ReadsNoOldBlock) {
 
 TEST_F(RelaunchTest, RefusesStandingThatWasNotSealedAndNamesTheFolder) {
   State state = chain.context->state;
-  ++state.roster.back().standing.streak;
+  state.roster.back().standing.moved = true;
   stores[0].values[{Table::kState, {2}}] = encode(state);
   EXPECT_EQ(refusal(), "a: the newest state is not the sealed one");
 }

@@ -27,7 +27,7 @@ class Changes : public ::testing::Test {
     for (; epochs > 0; --epochs) change_roster(roster, former, marks, {}, 2);
   }
   // Returns the standing that it then has.
-  Standing enrol(std::uint32_t key, const Description& description, std::optional<std::uint32_t> old_key = {}) {
+  KeptStanding enrol(std::uint32_t key, const Description& description, std::optional<std::uint32_t> old_key = {}) {
     Change change{Enrolment::of(key_of(key), description)};
     if (old_key) change.succession = {key_of(*old_key).public_key()};
     apply(change);
@@ -37,13 +37,13 @@ class Changes : public ::testing::Test {
   Roster roster = founders(3);
   FormerRelays former;
   const Description relay = description_of(1);
-  const Standing earned = Standing::of_founder();
+  const KeptStanding earned = KeptStanding::of_founder();
 };
 
 TEST_F(Changes, AJoinKeepsTheOrderAndStartsWithoutStanding) {
   Description description = description_of(9);
   description.id = "a-newcomer";
-  EXPECT_EQ(enrol(9, description), Standing{});
+  EXPECT_EQ(enrol(9, description), KeptStanding{});
   EXPECT_EQ(find_relay(roster, "a-newcomer"), RelayIndex{0});
   EXPECT_EQ(roster.size(), 4U);
 }
@@ -57,17 +57,17 @@ TEST_F(Changes, StandingSurvivesANewPortAndWaitsToBeVerifiedAtANewAddress) {
 }
 
 TEST_F(Changes, TheOldKeyGivesItsStandingOnceAndOnlyForItsIdAndClaim) {
-  EXPECT_EQ(enrol(8, description_of(8), 1), Standing{});
-  EXPECT_EQ(enrol(7, with_other_claim(relay), 1), Standing{});
-  EXPECT_EQ(enrol(7, relay, 0), Standing{});
+  EXPECT_EQ(enrol(8, description_of(8), 1), KeptStanding{});
+  EXPECT_EQ(enrol(7, with_other_claim(relay), 1), KeptStanding{});
+  EXPECT_EQ(enrol(7, relay, 0), KeptStanding{});
   EXPECT_EQ(enrol(7, relay, 1), earned);
-  EXPECT_EQ(enrol(6, relay, 1), Standing{});
-  EXPECT_EQ(enrol(1, relay), Standing{});
+  EXPECT_EQ(enrol(6, relay, 1), KeptStanding{});
+  EXPECT_EQ(enrol(1, relay), KeptStanding{});
 }
 
 TEST_F(Changes, AnotherKeyOrClaimGetsNoStandingAndDoesNotDestroyIt) {
-  EXPECT_EQ(enrol(7, relay), Standing{});
-  EXPECT_EQ(enrol(1, with_other_claim(relay)), Standing{});
+  EXPECT_EQ(enrol(7, relay), KeptStanding{});
+  EXPECT_EQ(enrol(1, with_other_claim(relay)), KeptStanding{});
   EXPECT_EQ(enrol(1, relay), earned);
 }
 
@@ -130,7 +130,7 @@ TEST_F(Changes, StandingOutlivesEvictionAndDepartureBySixWeeks) {
   apply({Departure{relay.id}});
   pass(kEpochsStandingIsKept);
   EXPECT_TRUE(former.empty());
-  EXPECT_EQ(enrol(1, relay), Standing{});
+  EXPECT_EQ(enrol(1, relay), KeptStanding{});
 }
 
 TEST_F(Changes, ARelayThatKeepsChangingItsClaimDisplacesOnlyItsOwnRecords) {
@@ -147,7 +147,7 @@ TEST_F(Changes, AWitnessThatTriesOtherClaimsGetsItsStandingBack) {
   for (const std::int16_t tries : std::array<std::int16_t, 2>{3, 10}) {
     for (std::int16_t tenths = 1; tenths <= tries; ++tenths) {
       enrol(1, with_other_claim(relay, tenths));
-      roster[1].standing.refusals = 1;
+      roster[1].standing.memory = {1};
     }
     EXPECT_EQ(enrol(1, relay), earned) << tries;
   }

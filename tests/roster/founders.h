@@ -16,13 +16,14 @@ inline Roster founders(std::uint32_t count) {
   Roster roster;
   for (std::uint32_t number = 0; number < count; ++number) {
     const SecretKey key = key_of(number);
-    roster.push_back({{description_of(number), key.public_key(), sharing_key_of(key)}, Standing::of_founder()});
+    roster.push_back({{description_of(number), key.public_key(), sharing_key_of(key)}, KeptStanding::of_founder()});
   }
   return roster;
 }
 
-inline Genesis small_genesis(std::uint32_t relays, std::uint32_t seats) {
-  return {.name = "test",
+inline Genesis small_genesis(std::uint32_t relays, std::uint32_t seats, RuleVersion rules = kNewestRules) {
+  return {.format = genesis_format(rules),
+          .name = "test",
           .first_close = WallTime{std::chrono::hours{500'000}},
           .seats = seats,
           .term_epochs = 2,

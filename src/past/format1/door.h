@@ -3,6 +3,7 @@
 #pragma once
 
 #include "log/term.h"
+#include "past/rule2/standing.h"
 
 namespace driftway::format1 {
 
@@ -39,7 +40,8 @@ std::array<Write, 2> writes_of_handover(Generation generation, const EncodedHand
 
 // An epoch travels in one piece: its block, certificates and openings, and its state and verdict if they are there.
 Bytes encode_epoch(const Archive& archive, Epoch epoch);
-std::vector<Write> writes_of_fetched_epoch(const Network& network, const CommitteeKeys& committee, Epoch filed, ByteView encoded);
+std::vector<Write> writes_of_fetched_epoch(const Network& network, const CommitteeKeys& committee, Epoch filed,
+                                           ByteView encoded);
 std::vector<Write> writes_of_stored_epoch(const Archive& old, Epoch filed);  // Unchecked. None unless it is whole.
 
 std::optional<Digest> decided_block(const Archive& archive, Epoch epoch);

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "roster/format2.h"
+
 namespace driftway::format1 {
 
 driftway::Standing upgraded(const Standing& old) {
@@ -22,8 +24,10 @@ driftway::Roster upgraded(const Roster& old) {
                                   .probe_port = entry.probe_port,
                                   .peer_port = entry.peer_port,
                                   .claim = entry.claim};
+    const auto standing = upgraded(relay.standing);
+    const format2::Counts counts{standing.streak, standing.refusals, standing.contradictions};
     roster.push_back({.entry = {.description = description, .key = entry.key, .sharing_key = entry.sharing_key},
-                      .standing = upgraded(relay.standing)});
+                      .standing = {standing.witness, standing.verified_since, false, counts.as_memory()}});
   }
   return roster;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "past/format1/structures.h"
+#include "past/rule2/standing.h"
 
 namespace driftway::format1 {
 

@@ -1,1 +1,1 @@
-driftway_library(rule1 driftway_roster)
+driftway_library(rule1 driftway_roster driftway_rule2)

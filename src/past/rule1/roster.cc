@@ -27,7 +27,7 @@ Bitmap suspended_relays(const Roster& roster) {
 }
 
 void remember(FormerRelays& former, const Relay& relay) {
-  if (relay.standing == Standing{}) return;
+  if (relay.standing == KeptStanding{}) return;
   if (std::ranges::count(former, relay.id(), &FormerRelay::id) >= 3) {
     former.erase(std::ranges::find(former, relay.id(), &FormerRelay::id));
   }

@@ -6,6 +6,6 @@
 namespace driftway {
 
 inline constexpr std::size_t kUsualReportBytes = 240;
-inline constexpr std::size_t kUsualStateBytesPerRelay = 110;
+inline constexpr std::size_t kUsualStateBytesPerRelay = 320;
 
 }  // namespace driftway

@@ -22,7 +22,7 @@ std::string shortfall_of(const Context& context, const Body& body) {
     if (measurements[entry].answered()) heard.add(context.schedule.partners[entry].value);
   }
   Bitmap witnesses;
-  for (std::uint32_t relay = 0; const Subject& subject : context.subjects()) {
+  for (std::uint32_t relay = 0; const Auditee& subject : context.subjects()) {
     if (subject.standing.witness) witnesses.add(relay);
     ++relay;
   }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/sync/state_pages.h"
+#include "roster/format2.h"
 
 namespace driftway {
 namespace {
@@ -10,7 +11,7 @@ State largest_state(std::size_t relays) {
   constexpr std::size_t kMoreThanAllCountries = 280;
   const Addresses addresses = parse_addresses("192.0.2.1 2001:db8::1");
   const Entry entry{{std::string(kLongestId, 'x'), addresses}};
-  const Standing standing{.verified_since = Epoch{}};
+  const KeptStanding standing{.verified_since = Epoch{}, .memory = Bytes(kMostMemoryBytes)};
   const Relay relay{.entry = entry,
                     .standing = standing,
                     .last_report = Epoch{},
@@ -18,7 +19,8 @@ State largest_state(std::size_t relays) {
   return {.upgrade = Upgrade{},
           .committee = Committee(kMostSeats, entry),
           .roster = Roster(relays, relay),
-          .former = FormerRelays(kMostFormerRelays, {entry.description.id, {}, addresses, {}, standing})};
+          .former = FormerRelays(kMostFormerRelays, {entry.description.id, {}, addresses, {}, standing}),
+          .tickets = std::vector<Ticket>(kMostSeats + relays)};
 }
 
 // Returns how the pages of `state` end, when a header that counts `relays` names it.
@@ -54,7 +56,7 @@ TEST(Bounds, AShortAnnouncementCannotClaimMuchMemory) {
 TEST(Bounds, APageThatEndsWithTheLongestListFitsAMessage) {
   constexpr std::size_t kMostListings = 2 * 1024;
   Bitmap every_other;
-  for (std::uint32_t relay = 0; relay < kMostRelays; relay += 2) every_other.add(relay);
+  for (std::uint32_t relay = 0; relay < format2::kMostRelays; relay += 2) every_other.add(relay);
   const List list{.reports = every_other,
                   .listings = std::vector<Digest>(kMostListings),
                   .listed = every_other,

@@ -1,0 +1,36 @@
+// What the log gives the scoring rule, and what it gets back, in the same form under every version.
+#pragma once
+
+#include "audit/parameters.h"
+#include "audit/rule3.h"
+#include "roster/kept_standing.h"
+
+namespace driftway {
+
+using rule3::Draw;
+
+struct Auditee {
+  Claim claim;
+  Families families = kIpv4;
+  KeptStanding standing;
+};
+
+// Each list is by relay, and counts only if the epoch is complete.
+struct Assessment {
+  bool complete = false;  // False if there were too few measurements to judge by.
+  std::vector<Finding> findings;
+  std::vector<KeptStanding> standings;  // For the next epoch.
+  std::vector<Families> vouched;        // The addresses on which its claim is verified.
+};
+
+// Today's rule in that form. Standing that an older rule left is carried over when it is first read, so it may wait
+// through incomplete epochs, among the former relays or in a relaunch's genesis.
+std::vector<rule3::Subject> subjects_of(std::span<const Auditee> auditees);
+Draw draw_partners(const AuditParameters& parameters, std::span<const Auditee> auditees, const Digest& beacon);
+Assessment assess(const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
+                  const Measurements& measurements, Epoch epoch);
+// The parameters, the draw and the measurements must outlive the result.
+Explainer explain_assessment(const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
+                             const Measurements& measurements, Epoch epoch);
+
+}  // namespace driftway

@@ -1,0 +1,69 @@
+#include "log/old_rules.h"
+
+#include "past/rule1/rule1.h"
+#include "past/rule2/carry_over.h"
+#include "roster/format2.h"
+
+namespace driftway {
+namespace {
+
+Standing as_it_was(const KeptStanding& kept) {
+  const format2::Counts counts = format2::Counts::in(kept.memory).value();
+  return {kept.witness, kept.verified_since, counts.streak, counts.refusals, counts.contradictions, kept.moved};
+}
+
+std::vector<Subject> as_they_were(std::span<const Auditee> auditees) {
+  std::vector<Subject> subjects;
+  subjects.reserve(auditees.size());
+  for (const Auditee& each : auditees) subjects.push_back({each.claim, each.families, as_it_was(each.standing)});
+  return subjects;
+}
+
+Assessment assessment_of(Judgement judgement) {
+  Assessment assessment{judgement.complete, std::move(judgement.findings), {}, std::move(judgement.vouched)};
+  for (const Standing& each : judgement.standings) {
+    const format2::Counts counts{each.streak, each.refusals, each.contradictions};
+    assessment.standings.push_back({each.witness, each.verified_since, each.moved, counts.as_memory()});
+  }
+  return assessment;
+}
+
+Rules with_old_rule(auto old_judge, auto old_explain) {
+  return {.draw_schedule =
+              [](const AuditParameters& parameters, std::span<const Auditee> auditees, const Digest& beacon) {
+                return Draw{draw_schedule(parameters, as_they_were(auditees), beacon)};
+              },
+          .judge =
+              [=](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
+                  const Measurements& measurements, Epoch epoch) {
+                return assessment_of(old_judge(parameters, as_they_were(auditees), draw.schedule, measurements, epoch));
+              },
+          .explain =
+              [=](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
+                  const Measurements& measurements, Epoch epoch) {
+                const auto subjects = std::make_shared<const std::vector<Subject>>(as_they_were(auditees));
+                const auto explainer = old_explain(parameters, *subjects, draw.schedule, measurements, epoch);
+                return [subjects, explainer](RelayIndex relay) { return explainer(relay); };
+              },
+          .changes = {.most_relays = format2::kMostRelays}};
+}
+
+}  // namespace
+
+std::vector<Rules> old_rules() {
+  Rules first = with_old_rule(rule1::judge, rule1::explain);
+  first.draw_committee = rule1::draw_committee;
+  first.suspended_relays = rule1::suspended_relays;
+  first.changes.remember = rule1::remember;
+  first.changes.new_listing_clears_arrears = false;
+  first.expire_stated = rule1::expire_stated;
+  first.upgrade_after = rule1::upgrade_after;
+  return {first, with_old_rule(judge, explain)};
+}
+
+std::optional<rule3::Standing> carried_over(const KeptStanding& kept) {
+  if (!format2::Counts::in(kept.memory)) return std::nullopt;
+  return rule3::carried_over(as_it_was(kept));
+}
+
+}  // namespace driftway
