@@ -1,27 +1,13 @@
 // A small made-up network for version 3 of the rule, in integers, so that it is the same on every machine.
 #pragma once
 
-#include <functional>
-#include <ranges>
-
 #include "audit/rule3.h"
-#include "tests/rule2/network.h"
+#include "tests/audit/places.h"
+#include "tests/audit/tamper.h"
 
 namespace driftway::rule3 {
 
-using test::kCities;
-using test::kFrankfurt;
-using test::kMadrid;
-using test::kReykjavik;
-
-using Relays = std::ranges::iota_view<std::uint32_t, std::uint32_t>;
-using Tamper = std::function<void(std::uint32_t from, std::uint32_t to, RoundTrip& time)>;
-
-inline bool among(Relays relays, std::uint32_t relay) { return relay >= relays.front() && relay <= relays.back(); }
-
-inline void delay(RoundTrip& time, int ms) {
-  if (time.answered()) time = RoundTrip::of(time.time() + Milliseconds{ms});
-}
+inline constexpr int kOverADay = 27;  // In epochs.
 
 struct Network {
   struct Machine {
@@ -31,7 +17,16 @@ struct Network {
     bool down = false;
   };
 
+  // A pair keeps its route. It lies evenly within these, where 0 is the model's fastest time and 100 its typical one.
+  struct Routes {
+    std::uint32_t least = 0;
+    std::uint32_t most = 100;
+  };
+  static constexpr Routes kTypical{100, 100};
+  static constexpr Routes kScattered{0, 200};
+
   LatencyModel model = LatencyModel::built_in();
+  Routes routes;
   std::vector<Subject> subjects;
   std::vector<Machine> machines;
   Epoch epoch{1};
@@ -39,8 +34,9 @@ struct Network {
   Judgement last;
 
   // Honest founders, so many in each city.
-  explicit Network(std::uint32_t each = 50) {
-    for (const Claim& city : kCities) add(each, city, Standing::of_founder());
+  explicit Network(std::uint32_t each = 50) : Network(each, {0, 100}) {}
+  Network(std::uint32_t each, Routes kind, const std::optional<Claim>& but = {}) : routes(kind) {
+    for (const Claim& city : kCities) founders(city == but ? 0 : each, city);
   }
 
   Relays add(std::uint32_t count, const Claim& claim, const Standing& standing = {}) {
@@ -48,6 +44,7 @@ struct Network {
     machines.resize(subjects.size(), {.site = claim.position});
     return {size() - count, size()};
   }
+  Relays founders(std::uint32_t count, const Claim& claim) { return add(count, claim, Standing::of_founder()); }
 
   // They collude, and are at `host`.
   Relays hide(Relays relays, const Claim& host) {
@@ -55,8 +52,22 @@ struct Network {
     return relays;
   }
 
+  // Founders who collude.
+  Relays liars(std::uint32_t count, const Claim& claim, const Claim& host) {
+    return hide(founders(count, claim), host);
+  }
+  Relays escorts(std::uint32_t count, const Claim& claim) { return liars(count, claim, claim); }
+
+  void give(const Some& some, Families families) {
+    for (const std::uint32_t relay : all() | std::views::filter(some.has)) subjects[relay].families = families;
+  }
+  void renumber(Relays relays) {
+    for (const std::uint32_t relay : relays) subjects[relay].standing = subjects[relay].standing.at_new_address();
+  }
+
   std::uint32_t size() const { return static_cast<std::uint32_t>(subjects.size()); }
   Relays all() const { return {0U, size()}; }
+  Relays after(Relays relays) const { return {*relays.end(), size()}; }
 
   // The first relays that claim a city.
   Relays in(const Claim& city) const {
@@ -65,18 +76,19 @@ struct Network {
     return {static_cast<std::uint32_t>(first - subjects.begin()), static_cast<std::uint32_t>(end - subjects.begin())};
   }
 
-  // A pair keeps its route, which is between the model's fastest and its typical one. Colluders forge their times with
-  // each other, and toward the rest add the delay that suits their claims.
+  // Colluders forge their times with each other, and toward the rest add the delay that suits their claims.
   RoundTrip time(std::uint32_t from, std::uint32_t to) const {
     if (machines[from].down) return {};
     if (machines[to].down) return {RoundTrip::kNoAnswer};
-    const std::int64_t luck = (std::min(from, to) * 7919U + std::max(from, to) * 104729U) % 101;
-    const auto between = [&](Position a, Position b) {
+    const std::int64_t luck =
+        routes.least + (std::min(from, to) * 7919U + std::max(from, to) * 104729U) % (routes.most - routes.least + 1);
+    const auto over = [&](Position a, Position b) {
       const LatencyModel::Knot knot = model.at(distance(a, b));
       return knot.fastest + (knot.typical - knot.fastest) * luck / 100;
     };
-    const Microseconds real = between(machines[from].site, machines[to].site);
-    const Microseconds suitable = between(subjects[from].claim.position, subjects[to].claim.position);
+    const Microseconds real = over(machines[from].site, machines[to].site);
+    if (!machines[from].colludes && !machines[to].colludes) return RoundTrip::of(real);
+    const Microseconds suitable = over(subjects[from].claim.position, subjects[to].claim.position);
     if (machines[from].colludes && machines[to].colludes) return RoundTrip::of(suitable);
     return RoundTrip::of(machines[from].pads && machines[to].pads ? std::max(real, suitable) : real);
   }
@@ -92,21 +104,50 @@ struct Network {
     return measurements;
   }
 
+  Draw next_draw() const { return draw(subjects, hash_of("test beacon", epoch)); }
+
   void run(int epochs = 1, const Tamper& tamper = {}) {
     for (; epochs > 0; --epochs, epoch = epoch + 1) {
-      drawn = draw(subjects, hash_of("test beacon", epoch));
+      drawn = next_draw();
       last = judge(model, subjects, drawn, measure(tamper), epoch);
       for (const std::uint32_t relay : all()) subjects[relay].standing = last.standings[relay];
     }
   }
 
-  std::ptrdiff_t count(Relays relays, Status status) const {
-    return std::ranges::count_if(relays, [&](std::uint32_t relay) { return last.findings.at(relay).status == status; });
+  // Each runs so many epochs, and gives the worst of them.
+  std::ptrdiff_t most_verified(const Some& some, int epochs = 1, const Tamper& tamper = {}) {
+    return std::ranges::max(verified_in_turn(some, epochs, tamper));
   }
-  std::ptrdiff_t verified(Relays relays) const { return count(relays, Status::kVerified); }
-  std::ptrdiff_t proven(Relays relays) const {
-    return std::ranges::count_if(relays, [&](std::uint32_t relay) { return last.proven.at(relay); });
+  std::ptrdiff_t least_verified(const Some& some, int epochs = 1, const Tamper& tamper = {}) {
+    return std::ranges::min(verified_in_turn(some, epochs, tamper));
+  }
+  std::vector<std::ptrdiff_t> verified_in_turn(const Some& some, int epochs, const Tamper& tamper) {
+    std::vector<std::ptrdiff_t> counts(epochs);
+    for (std::ptrdiff_t& each : counts) {
+      run(1, tamper);
+      each = verified(some);
+    }
+    return counts;
+  }
+
+  // These tell of the last epoch.
+  const Finding& finding(Relays relays) const { return last.findings.at(relays.front()); }
+  std::ptrdiff_t count(const Some& some, Status status) const {
+    return std::ranges::count_if(
+        all(), [&](std::uint32_t relay) { return some.has(relay) && last.findings.at(relay).status == status; });
+  }
+  std::ptrdiff_t verified(const Some& some) const { return count(some, Status::kVerified); }
+  std::ptrdiff_t proven(const Some& some) const {
+    return std::ranges::count_if(all(), [&](std::uint32_t relay) { return some.has(relay) && last.proven.at(relay); });
+  }
+  std::ptrdiff_t vouched(Relays relays, Families families) const {
+    return std::ranges::count_if(relays, [&](std::uint32_t relay) { return last.vouched.at(relay) == families; });
   }
 };
+
+// They neither answer nor report.
+inline Tamper offline(const Some& some) {
+  return reports(anybody(), some, unanswered) + reports(some, anybody(), unasked);
+}
 
 }  // namespace driftway::rule3

@@ -1,0 +1,111 @@
+// Relays that join a running network.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::rule3 {
+namespace {
+
+TEST(Newcomers, WhoFloodATownAreRefusedAndCostNothing) {
+  Network network(50, Network::kScattered);
+  const Relays liars = network.hide(network.add(170, kReykjavik), kFrankfurt);
+  for (int epoch = 0; epoch < 5; ++epoch) {
+    EXPECT_EQ(network.most_verified(liars), 0);
+    EXPECT_EQ(network.verified(network.in(kReykjavik)), 50);
+  }
+}
+
+TEST(Newcomers, AreNotVerifiedByOneWitnessAgainstAllItsNeighbours) {
+  Network network(50, Network::kScattered);
+  network.escorts(1, kFulda);
+  EXPECT_EQ(network.most_verified(network.hide(network.add(50, kFulda), kSingapore), 2), 0);
+}
+
+TEST(Newcomers, OnOneMachineCannotVouchForEachOtherFromTownToTown) {
+  Network network(0, Network::kTypical);
+  const Relays honest = network.founders(150, kFrankfurt);
+  for (const Claim& step : std::to_array<Claim>({{{'D', 'E'}, {508, 117}},
+                                                 {{'P', 'L'}, {514, 152}},
+                                                 {{'P', 'L'}, {520, 182}},
+                                                 {{'P', 'L'}, {526, 213}},
+                                                 {{'B', 'Y'}, {532, 244}},
+                                                 {{'B', 'Y'}, {539, 276}}}))
+    network.hide(network.add(4, step), kFrankfurt);
+  EXPECT_EQ(network.most_verified(last_of(network.all(), 8), 35), 0);
+  EXPECT_EQ(network.verified(first_of(network.after(honest), 4)), 4);  // They are within 1,000 km.
+}
+
+// Most of Madrid's witnesses are escorts. One newcomer is really there, and many of them stall it.
+TEST(Newcomers, AreNotCarriedInOrKeptOutByEscorts) {
+  for (const auto& [witnesses, stalling] : {std::pair(12U, 12U), {10, 8}}) {
+    Network network(20, Network::kTypical, kMadrid);
+    network.founders(witnesses, kMadrid);
+    for (const Claim& town : {Claim{{'E', 'S'}, {395, -4}}, kLisbon}) network.founders(4, town);
+    const Relays escorts = network.escorts(16, kMadrid);
+    const Relays liars = network.hide(network.add(10, kMadrid), kNewYork);
+    const Relays honest = network.add(1, kMadrid);
+    EXPECT_EQ(network.most_verified(liars, 1, between(honest, first_of(escorts, stalling), later_by(60))), 0)
+        << witnesses;
+    EXPECT_EQ(network.verified(honest), 1) << witnesses;
+  }
+}
+
+TEST(Newcomers, OnAHostThatJustBeatsTheFastestCurveAreFew) {
+  Network network(50, Network::kTypical);
+  const Relays liars = network.hide(network.add(40, kReykjavik), kFrankfurt);
+  EXPECT_LE(network.most_verified(liars, 1, between(network.in(kReykjavik), liars, exactly(Microseconds{15'500}))), 4);
+}
+
+// They are 1,020 km away, by a route of 20 ms.
+TEST(Newcomers, GainNothingByTheLinesOfATownOfHomes) {
+  Network network(10, Network::kTypical);
+  const Relays homes = network.founders(12, kJohannesburg);
+  const Relays liars = network.hide(network.add(20, kJohannesburg), kMariental);
+  EXPECT_EQ(network.most_verified(liars, 1, between(homes, liars, exactly(Milliseconds{20})) + slow_lines(homes, 6)),
+            0);
+  EXPECT_EQ(network.verified(homes), 12);
+}
+
+TEST(Newcomers, GainNothingByTheDetoursOfAFewRemoteWitnesses) {
+  for (const std::uint32_t witnesses : {1, 3}) {
+    Network network(50, Network::kTypical);
+    const Tamper detours = inside(network.founders(witnesses, kJohannesburg), exactly(Milliseconds{14}));
+    const Relays liars = network.hide(network.add(20, kJohannesburg), kMariental);
+    EXPECT_EQ(network.most_verified(liars, 1, detours + reports(liars, anybody(), unasked)), 0) << witnesses;
+  }
+}
+
+// Its routes to other towns are too slow to prove it.
+TEST(Newcomers, AreNotKeptOutByAFewSlanderers) {
+  Network network(20, Network::kTypical, kLondon);
+  const Relays abroad = network.all();
+  const Relays slanderers = last_of(network.founders(15, kLondon), 4);
+  const Relays newcomer = network.add(1, kLondon);
+  const Tamper troubles = between(newcomer, abroad, later_by(15)) + between(newcomer, slanderers, later_by(60));
+  EXPECT_EQ(network.least_verified(newcomer, 1, troubles), 1);
+}
+
+TEST(Newcomers, AreVerifiedByTheLastWitnessThoughTheRoutesToOtherPlacesAreBad) {
+  Network network(50, Network::kScattered);
+  const Tamper routes = out_of(network.all(), later_by(20));
+  network.founders(1, kAthens);
+  EXPECT_EQ(network.least_verified(network.add(1, kAthens), 1, routes), 1);
+}
+
+TEST(Newcomers, BecomeTheFirstWitnessesOfATownThatOthersSurround) {
+  Network network(50, Network::kTypical);
+  const Relays in_cologne = network.add(1, {{'D', 'E'}, {509, 70}});
+  EXPECT_EQ(network.least_verified(in_cologne, 6), 1);
+  EXPECT_TRUE(network.subjects[in_cologne.front()].standing.witness);
+}
+
+TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
+  Network network(0, Network::kTypical);
+  network.founders(4, kFrankfurt);
+  const Relays joiners = network.add(200, kFrankfurt);
+  EXPECT_GE(network.least_verified(joiners), 190);
+}
+
+}  // namespace
+}  // namespace driftway::rule3

@@ -1,0 +1,135 @@
+// A town's witnesses go offline, or take new addresses. That must not hand it to liars, or cost those who are left.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::rule3 {
+namespace {
+
+TEST(Outage, OfAWholeTownDoesNotHandItToOneWhomItKeptOut) {
+  Network network(50, Network::kScattered);
+  const Relays honest = network.in(kReykjavik);
+  const Relays liar = network.liars(1, kReykjavik, kFrankfurt);
+  ASSERT_EQ(network.least_verified(honest), 50);
+  EXPECT_EQ(network.most_verified(liar, 1, offline(honest)), 0);
+}
+
+TEST(Outage, OfAFloodsFewDissentersDoesNotLiftItsRefusal) {
+  Network network(50, Network::kScattered);
+  const Relays honest = network.founders(2, kAuckland);
+  const Relays liars = network.liars(100, kAuckland, kFrankfurt);
+  ASSERT_EQ(network.most_verified(liars), 0);
+  EXPECT_EQ(network.most_verified(liars, 14, offline(honest)), 0);
+  EXPECT_EQ(network.most_verified(liars), 0);
+}
+
+struct OutageOfATown : testing::Test {
+  Network network{10, Network::kTypical, kReykjavik};
+  Relays abroad = network.all();
+  Relays honest = network.founders(20, kReykjavik);
+  Relays liars = network.liars(4, kReykjavik, kLondon);
+};
+
+TEST_F(OutageOfATown, DoesNotHandItToLiarsWhoFiledNothingUntilThen) {
+  ASSERT_EQ(network.most_verified(liars), 0);
+  network.run(1, reports(liars, anybody(), unasked));
+  EXPECT_EQ(network.most_verified(liars, 2, offline(honest)), 0);
+}
+
+TEST_F(OutageOfATown, DoesNotHandItToLiarsWhoSleptUntilThen) {
+  network.run(1, offline(liars));
+  EXPECT_EQ(network.most_verified(liars, 16, offline(honest)), 0);
+}
+
+TEST_F(OutageOfATown, AfterASlowSpellDoesNotHandItToLiarsWhoSlept) {
+  network.run(1, offline(liars));
+  network.run(3, offline(liars) + between(honest, abroad, later_by(130)));
+  EXPECT_EQ(Network(network).most_verified(liars, 1, offline(honest)), 0);
+  network.run(1, offline(liars));
+  EXPECT_EQ(network.most_verified(liars, 1, offline(honest)), 0);
+}
+
+struct OutageOfTheOnlyWitness : testing::Test {
+  Network network{10, Network::kScattered};
+  Relays honest = network.founders(1, kJohannesburg);
+  Relays liar = network.liars(1, kJohannesburg, kFrankfurt);
+};
+
+TEST_F(OutageOfTheOnlyWitness, DoesNotHandItsTownToItsRival) {
+  ASSERT_EQ(network.most_verified(liar), 0);
+  EXPECT_EQ(network.most_verified(liar, 1, offline(honest)), 0);
+  network.renumber(honest);
+  EXPECT_EQ(network.most_verified(liar), 0);
+}
+
+TEST_F(OutageOfTheOnlyWitness, DoesNotHandItsTownToOneWhoSlept) {
+  network.run(1, offline(liar));
+  EXPECT_EQ(network.most_verified(liar, 1, offline(honest)), 0);
+}
+
+TEST(Outage, OfDissentersIsForgottenWithinADay) {
+  Network network(10, Network::kScattered);
+  const Relays staying = network.founders(20, kJohannesburg);
+  const Relays gone = network.founders(4, kJohannesburg);
+  network.run(1, between(staying, gone, unanswered));
+  network.run(24, offline(gone));
+  EXPECT_EQ(network.verified(staying), 20);
+}
+
+// The living have just had a bad hour, in which none was verified.
+TEST(Outage, OfMostOfATownDoesNotKeepTheLivingRefused) {
+  Network network(50, Network::kScattered);
+  const Relays living = network.in(kReykjavik);
+  const Relays dead = network.founders(60, kReykjavik);
+  network.run();
+  ASSERT_EQ(network.most_verified(living, 1, offline(dead) + slow_lines(living, 100)), 0);
+  EXPECT_EQ(network.least_verified(living, 3, offline(dead)), 50);
+}
+
+TEST(Outage, OfACountryForOverADayEndsAsSoonAsItIsBack) {
+  Network network(10, Network::kScattered);
+  const Relays island = network.in(kReykjavik);
+  network.run();
+  ASSERT_EQ(network.most_verified(island, kOverADay, out_of(island, unanswered)), 0);
+  EXPECT_EQ(network.finding(island).reason, Reason::kOffline);
+  EXPECT_EQ(network.least_verified(island), 10);
+}
+
+TEST(Renumbering, OfAllATownsWitnessesDoesNotHandItToLiars) {
+  Network network(50, Network::kTypical);
+  const Relays honest = network.in(kReykjavik);
+  const Relays liars = network.liars(2, kReykjavik, kFrankfurt);
+  network.run(1, reports(liars, anybody(), unasked));
+  ASSERT_EQ(network.least_verified(honest), 50);
+  network.renumber(honest);
+  for (int epoch = 0; epoch < 2; ++epoch) {
+    EXPECT_EQ(network.most_verified(liars), 0);
+    EXPECT_EQ(network.verified(honest), 50);
+  }
+}
+
+TEST(Renumbering, OfMostOfATownDoesNotHideTheirMoveFromItsLastWitness) {
+  Network network(50, Network::kTypical, kReykjavik);
+  const Relays movers = last_of(network.founders(5, kReykjavik), 4);
+  network.run();
+  network.renumber(network.hide(movers, kFrankfurt));
+  EXPECT_EQ(network.most_verified(movers), 0);
+}
+
+TEST(Renumbering, OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar) {
+  Network network(50, Network::kScattered);
+  const Relays witness = network.founders(1, kAuckland);
+  network.run();
+  network.renumber(witness);
+  const Relays successor = network.add(1, kAuckland);
+  const Relays liar = network.hide(network.add(1, kAuckland), kFrankfurt);
+  for (int epoch = 0; epoch < 2; ++epoch) {
+    EXPECT_EQ(network.most_verified(liar), 0);
+    EXPECT_EQ(network.verified(witness), 1);
+  }
+  EXPECT_EQ(network.verified(successor), 1);
+}
+
+}  // namespace
+}  // namespace driftway::rule3
