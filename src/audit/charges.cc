@@ -78,7 +78,8 @@ class Court {
     };
     boost::container::flat_set<std::uint32_t> good;
     for (const Timing& timing : evidence_.timings_of(witness)) {
-      if (timing.quick || (timing.km < kNextKm && excess(timing) < 0)) good.insert(cohorts_.cohort_of[timing.partner]);
+      if (timing.asked && (timing.quick || (timing.km < kNextKm && excess(timing) < 0)))
+        good.insert(cohorts_.cohort_of[timing.partner]);
     }
     boost::container::flat_map<std::uint32_t, Dissenter> by_side;
     for (const Timing& timing : evidence_.timings_of(witness)) {

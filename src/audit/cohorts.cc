@@ -76,7 +76,8 @@ Ties ties_of(const Evidence& evidence, const Changes& changes) {
       if (timing.km >= kNearKm || !may_join(relay) || !may_join(timing.partner)) continue;
       if (!timing.quick && changes.is_set_aside(relay, timing)) continue;
       const Share cost = kQuick - kQuick * timing.km / (2 * kNearKm);
-      ties[relay].push_back({timing.partner, static_cast<std::int32_t>((timing.quick ? kWhole : 0) - cost)});
+      const Share gain = timing.heard && timing.asked ? kWhole - cost : 0;  // One end alone may be boasting.
+      ties[relay].push_back({timing.partner, static_cast<std::int32_t>(timing.quick ? gain : -cost)});
     }
   }
   return ties;
