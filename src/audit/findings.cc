@@ -138,7 +138,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
 }
 
 // A pair with both families in common was timed on both, and its time is the slower. A family is vouched for if a third
-// of the relay's quickest partners timed it, and the one with more of them always is.
+// of the relay's quickest partners timed it, and its vote is not far below the other's. The better one always is.
 Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
   const Evidence& evidence = hearing.evidence;
   if (evidence.subjects[relay].families != (kIpv4 | kIpv6)) return evidence.subjects[relay].families;
@@ -155,8 +155,11 @@ Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
     ipv4 += (families & kIpv4) != 0 ? 1 : 0;
     ipv6 += (families & kIpv6) != 0 && !timing.ipv6_silent ? 1 : 0;
   }
-  if (all > 0 && 3 * std::min(ipv4, ipv6) >= all) return kIpv4 | kIpv6;
-  return ipv4 >= ipv6 ? kIpv4 : kIpv6;
+  if (all == 0 || 3 * std::min(ipv4, ipv6) < all) return ipv4 >= ipv6 ? kIpv4 : kIpv6;
+  const Share over_ipv4 = vote_over(hearing, relay, kIpv4);
+  const Share over_ipv6 = vote_over(hearing, relay, kIpv6);
+  if (4 * std::min(over_ipv4, over_ipv6) >= 3 * std::max(over_ipv4, over_ipv6)) return kIpv4 | kIpv6;
+  return over_ipv4 > over_ipv6 ? kIpv4 : kIpv6;
 }
 
 }  // namespace driftway::rule3
