@@ -12,7 +12,18 @@
 namespace driftway::rule3 {
 namespace {
 
-// Fastest first. A witness cannot make a relay look nearer than the relay itself measured. The k witnesses of one town
+// A time that beats light places nobody on one end's word. Nor does it if the witness's claim is the wrong one: most of
+// its own town find it as far away as the relay's claim is.
+bool places_it(const Evidence& evidence, std::uint32_t relay, const Timing& timing) {
+  if (!timing.early) return true;
+  std::int64_t lead = 0;
+  for (const Timing& own : evidence.timings_of(timing.partner)) {
+    if (own.heard && own.km < kTownKm) lead += own.raw < evidence.fastest(timing.km) ? 1 : -1;
+  }
+  return lead >= 0 && evidence.relays[relay].filed;
+}
+
+// Fastest first. A witness cannot make a relay look nearer than the relay itself measured.  The k witnesses of one town
 // share their routes, and weigh √k.
 std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, std::vector<std::uint32_t>& crowds) {
   const Towns& towns = hearing.evidence.towns;
@@ -23,7 +34,8 @@ std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, 
   }();
   boost::container::small_vector<std::uint64_t, kMostPartners> ranked;  // The time, and then the witness.
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (hearing.is_believed(timing)) ranked.push_back(std::uint64_t{timing.raw} << 32 | timing.partner);
+    if (hearing.is_believed(timing) && places_it(hearing.evidence, relay, timing))
+      ranked.push_back(std::uint64_t{timing.raw} << 32 | timing.partner);
   }
   boost::sort::pdqsort_branchless(ranked.begin(), ranked.end());
   const auto crowd_of = [&](std::uint32_t witness) -> std::uint32_t& { return crowds[towns.town_of[witness]]; };
@@ -40,6 +52,29 @@ std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, 
   return sightings;
 }
 
+// Its strangers decide, since colluders can be most of its other partners.
+bool has_broken_ipv6(const Evidence& evidence, std::uint32_t witness) {
+  std::int64_t lead = 0;
+  for (const Timing& timing : evidence.timings_of(witness)) {
+    if (timing.stranger && (evidence.subjects[timing.partner].families & kIpv6) != 0)
+      lead += timing.ipv6_silent ? 1 : -1;
+  }
+  return lead > 1;
+}
+
+// The vote of those who timed one of its addresses.
+Share vote_over(const Hearing& hearing, std::uint32_t relay, Families family) {
+  const Evidence& evidence = hearing.evidence;
+  scoring::Tally tally(evidence.rivals);
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (!hearing.may_vote(relay, timing) || (evidence.subjects[timing.partner].families & family) == 0) continue;
+    const bool is_silent = family == kIpv6 && timing.ipv6_silent;
+    if (is_silent && has_broken_ipv6(evidence, timing.partner)) continue;
+    tally.add(timing.offset, is_silent ? kSilence : evidence.testimony(timing), kVoice);
+  }
+  return tally.proof();
+}
+
 // The least circle beyond which the vote rules out every place.
 std::uint16_t within_km(const scoring::Tally& tally, bool passed_by_vote) {
   if (tally.proof() < kBar && !passed_by_vote) return kFarthest.value;
@@ -48,10 +83,11 @@ std::uint16_t within_km(const scoring::Tally& tally, bool passed_by_vote) {
   return scoring::kCirclesKm[circle];
 }
 
-// The bar's share of the believed witnesses who found it quick.
+// The bar's share of the believed witnesses who found it quicker than even a lucky far host could be.
 std::uint16_t margin_of(const Hearing& hearing, std::uint32_t relay) {
   const std::int64_t backers = std::ranges::count_if(hearing.evidence.timings_of(relay), [&](const Timing& timing) {
-    return timing.quick && hearing.is_believed(timing);
+    return timing.quick && hearing.is_believed(timing) &&
+           times(timing.slower(), kSlack) < hearing.evidence.fastest(kFalseKm - timing.km);
   });
   return static_cast<std::uint16_t>(std::max(backers * kBar / kWhole, std::min<std::int64_t>(backers, 1)));
 }
