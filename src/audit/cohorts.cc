@@ -65,7 +65,8 @@ Labels cluster(const Ties& ties) {
   return labels;
 }
 
-// A pair gains if it is quick, and costs less the farther apart its ends are.
+// A pair gains if it is quick, and costs less the farther apart its ends are. One end alone may be boasting. So a relay
+// without a report follows those who find it quick, too faintly to join two cohorts.
 Ties ties_of(const Evidence& evidence, const Changes& changes) {
   const auto may_join = [&](std::uint32_t relay) {
     return evidence.standing(relay).witness && evidence.relays[relay].valid;
@@ -76,8 +77,9 @@ Ties ties_of(const Evidence& evidence, const Changes& changes) {
       if (timing.km >= kNearKm || !may_join(relay) || !may_join(timing.partner)) continue;
       if (!timing.quick && changes.is_set_aside(relay, timing)) continue;
       const Share cost = kQuick - kQuick * timing.km / (2 * kNearKm);
-      const Share gain = timing.heard && timing.asked ? kWhole - cost : 0;  // One end alone may be boasting.
-      ties[relay].push_back({timing.partner, static_cast<std::int32_t>(timing.quick ? gain : -cost)});
+      const bool filed = evidence.relays[relay].filed;
+      const Share gain = !timing.quick ? -cost : timing.heard && timing.asked == filed ? kWhole - cost : 0;
+      ties[relay].push_back({timing.partner, static_cast<std::int32_t>(filed ? gain : gain / square(kFew))});
     }
   }
   return ties;
