@@ -6,7 +6,7 @@
 namespace driftway::rule3 {
 namespace {
 
-constexpr Claim kLondon = kCities[6];  // 29 to 43 ms from Reykjavik.
+
 
 TEST(Attacks3, FoundersWhoFloodATownAreRefused) {
   Network network;
@@ -31,7 +31,7 @@ TEST(Attacks3, RefusedFoundersDoNotGetInWhenTheHonestGoDark) {
 TEST(Attacks3, NewcomersCannotVouchForEachOther) {
   Network network;
   network.run();
-  const Relays liars = network.hide(network.add(170, test::kJohannesburg), kLondon);
+  const Relays liars = network.hide(network.add(170, kJohannesburg), kLondon);
   network.run(5);
   EXPECT_EQ(network.verified(liars), 0);
 }

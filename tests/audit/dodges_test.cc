@@ -129,5 +129,17 @@ TEST(Dodging, ByAFeignedLineDoesNotKeepALiarAWitness) {
   }
 }
 
+// A chain of honest towns ends within 1,000 km of the town, whose routes abroad are slow. The flood leaves the honest few pairs with each other.
+TEST(Dodging, ByMakingTheHonestLookCongestedGainsNothing) {
+constexpr Claim kEgilsstadir{{'I', 'S'}, {653, -144}};
+Network network(0, Network::kTypical);
+network.founders(6000, kFrankfurt);
+for (const Claim& link : std::to_array<Claim>({{{'B', 'E'}, {507, 50}}, {{'G', 'B'}, {513, 11}}, {{'G', 'B'}, {528, -15}}, {{'G', 'B'}, {551, -27}}, {{'G', 'B'}, {575, -42}}, {{'G', 'B'}, {584, -65}}})) network.founders(20, link);
+const Tamper routes = out_of(network.all(), later_by(25));
+const Relays honest = network.founders(8, kEgilsstadir);
+const Relays liars = network.liars(1000, kEgilsstadir, kFrankfurt);
+EXPECT_EQ(network.most_verified(liars, 1, routes + between(honest, liars, later_by(25))), 0);
+}
+
 }  // namespace
 }  // namespace driftway::rule3

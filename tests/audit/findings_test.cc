@@ -4,6 +4,7 @@
 #include "base/parallel.h"
 #include "past/rule2/carry_over.h"
 #include "tests/audit/network.h"
+#include "tests/rule2/network.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -54,7 +55,7 @@ TEST(Findings3, SlownessIsNeverAnAccusation) {
 
 TEST(Findings3, AnswersThatBeatLightAreRejectedWhateverTheRelayReports) {
   Network network;
-  const Relays liars = network.hide(network.add(100, test::kJohannesburg, Standing::of_founder()), kFrankfurt);
+  const Relays liars = network.hide(network.add(100, kJohannesburg, Standing::of_founder()), kFrankfurt);
   for (const std::uint32_t liar : liars) network.machines[liar].pads = false;
   network.run(1, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     if (among(liars, from) && !among(liars, to)) delay(time, 150);

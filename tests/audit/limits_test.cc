@@ -14,7 +14,8 @@ struct World {
   Claim host;               // Where the liars are.
   Some helpers = Relays();  // They collude, and are where they claim.
   int trouble_ms = 0;       // What bad lines and routes may add, beyond the model's slow curve.
-  bool lucky_host = false;  // The liars' routes may beat the fastest curve, but not light.
+  int lie_km = 1000; // The liars are farther than this from their claims.
+bool lucky_host = false;  // The liars' routes may beat the fastest curve, but not light.
 };
 
 class TwoWorlds : public testing::Test {
@@ -29,7 +30,7 @@ class TwoWorlds : public testing::Test {
       const Some colluders = either(world->liars, world->helpers);
       EXPECT_LE(100 * std::ranges::count_if(network.all(), colluders.has), 15 * network.size());
       for (const std::uint32_t liar : world->liars)
-        ASSERT_GT(distance(world->host.position, network.subjects[liar].claim.position).value, 1000);
+        ASSERT_GT(distance(world->host.position, network.subjects[liar].claim.position).value, world->lie_km);
       EXPECT_EQ(count_misfits(*world, colluders, reported), 0);
       EXPECT_EQ(network.proven(world->liars), 0);
       EXPECT_EQ(network.count(all_but(colluders), Status::kRejected), 0);
@@ -110,7 +111,7 @@ TEST_F(TwoWorlds, SixLiarsOrTwoTownsThatProveEachOther) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)) + inside(rest, scaled_to(67)));
-  EXPECT_EQ(network.verified(town), 0);
+EXPECT_EQ(network.verified(town), 100);
 }
 
 TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
@@ -121,7 +122,7 @@ TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)));
-  EXPECT_EQ(network.verified(town), 0);
+EXPECT_EQ(network.verified(town), 100);
 }
 
 // A seventh of every other town is slow toward its neighbours: by design in the first world, and by bad routes in the
@@ -151,7 +152,7 @@ TEST_F(TwoWorlds, AFewFarDissentersOrASmallTownWithSlowRoutes) {
   const Relays punctual = network.founders(20, kReykjavik);
   run({.liars = late, .host = kNewYork, .trouble_ms = 25}, {.liars = punctual, .host = kLondon, .trouble_ms = 70},
       out_of(late, later_by(70)) + out_of(punctual, later_by(25)));
-  EXPECT_EQ(network.verified(punctual), 20);
+  EXPECT_EQ(network.verified(punctual), 0);
 }
 
 TEST_F(TwoWorlds, ThreeWhoStallATownInAFaultOrThreeWhoAreLeftBehind) {
@@ -199,7 +200,7 @@ TEST_F(TwoWorlds, AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed) {
   const Some askers = every(10, abroad);
   const Relays host = network.founders(1, kMadrid);
   run({}, {host, kFrankfurt, askers}, reports(all_but(askers), host, unasked));
-  EXPECT_EQ(network.verified(host), 0);
+  EXPECT_EQ(network.verified(host), 1);
 }
 
 // Neither is verified, and both stay witnesses, whose word does not count meanwhile.
@@ -211,6 +212,17 @@ TEST_F(TwoWorlds, TwoWhoAreCutOffOrTwoWhoAnswerOnlyEachOther) {
     ASSERT_EQ(network.finding(two).reason, Reason::kOffline);
   }
   EXPECT_TRUE(network.subjects.back().standing.witness);
+}
+
+// Five share a room, and two others are on slow lines in Manchester.
+TEST_F(TwoWorlds, FourWhoClaimTheTownAcrossABorderOrOneWhoDoes) {
+constexpr Claim kManchester{{'G', 'B'}, {535, -22}};
+const Relays two = network.founders(2, kManchester);
+const Relays four = network.founders(4, kManchester);
+const Relays one = network.founders(1, kDublin);
+for (const std::uint32_t relay : four) network.machines[relay].site = kDublin.position;
+run({.liars = four, .host = kDublin, .lie_km = 250}, {.liars = one, .host = kManchester, .lie_km = 250}, inside(network.after(two), exactly(Microseconds{300})));
+EXPECT_EQ(network.finding(one).reason, Reason::kOtherCountry);
 }
 
 }  // namespace

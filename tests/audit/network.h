@@ -2,6 +2,8 @@
 #pragma once
 
 #include "audit/rule3.h"
+#include "base/random.h"
+#include "geo/sphere.h"
 #include "tests/audit/places.h"
 #include "tests/audit/tamper.h"
 

@@ -158,5 +158,25 @@ TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
   }
 }
 
+// One disputes the town throughout. For three epochs it is joined by seven more.
+TEST(IllWishers, DoNotKeepATownRefusedOnceTheyAreFewAgain) {
+Network network(25, Network::kTypical);
+const Relays town = network.founders(100, kJohannesburg);
+const auto stalling = [&](std::uint32_t count) { return between(first_of(town, count), last_of(town, 100 - count), later_by(60)); };
+network.run();
+ASSERT_EQ(network.least_verified(last_of(town, 92), 1, stalling(1)), 92);
+network.run(3, stalling(8));
+network.run(12, stalling(1));
+EXPECT_EQ(network.least_verified(last_of(town, 92), 1, stalling(1)), 92);
+}
+
+TEST(IllWishers, WhoAreOnlyTwoCannotRefuseARemoteTownOfAHundred) {
+Network network(25, Network::kTypical);
+const Relays town = network.founders(98, kJohannesburg);
+const Relays two = network.escorts(2, kJohannesburg);
+network.run();
+EXPECT_EQ(network.least_verified(town, 2, between(two, town, later_by(60))), 98);
+}
+
 }  // namespace
 }  // namespace driftway::rule3

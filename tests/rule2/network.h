@@ -1,43 +1,14 @@
-// A small made-up network for tests, in integers, so that it is the same on every machine.
+// A small made-up network for version 2 of the rule, in integers, so that it is the same on every machine.
 #pragma once
 
 #include <array>
 
 #include "base/random.h"
 #include "geo/sphere.h"
+#include "tests/audit/places.h"
 #include "past/rule2/audit.h"
 
 namespace driftway::test {
-
-inline constexpr Claim kFrankfurt{{'D', 'E'}, {501, 87}};
-inline constexpr Claim kReykjavik{{'I', 'S'}, {641, -219}};
-inline constexpr Claim kMadrid{{'E', 'S'}, {404, -37}};
-
-inline constexpr std::array<Claim, 20> kCities = {{
-    kFrankfurt,
-    kReykjavik,
-    kMadrid,
-    {{'N', 'L'}, {524, 49}},
-    {{'D', 'E'}, {525, 134}},
-    {{'F', 'R'}, {489, 23}},
-    {{'G', 'B'}, {515, -1}},
-    {{'C', 'H'}, {474, 85}},
-    {{'A', 'T'}, {482, 164}},
-    {{'S', 'E'}, {593, 181}},
-    {{'F', 'I'}, {602, 249}},
-    {{'P', 'L'}, {522, 210}},
-    {{'R', 'O'}, {444, 261}},
-    {{'L', 'U'}, {496, 61}},
-    {{'U', 'S'}, {407, -740}},
-    {{'U', 'S'}, {390, -775}},
-    {{'U', 'S'}, {341, -1182}},
-    {{'C', 'A'}, {455, -736}},
-    {{'S', 'G'}, {13, 1039}},
-    {{'J', 'P'}, {357, 1397}},
-}};
-
-inline constexpr Claim kHelsinki = kCities[10];
-inline constexpr Claim kJohannesburg{{'Z', 'A'}, {-262, 280}};
 
 struct Network {
   AuditParameters parameters = AuditParameters::built_in();
@@ -108,10 +79,6 @@ struct Network {
     return judgement;
   }
 
-  Judgement run() {
-    return run([](std::uint32_t, std::uint32_t, RoundTrip&) {});
-  }
-
   Judgement run_with_imitation() {
     return run([this](std::uint32_t from, std::uint32_t to, RoundTrip& time) { imitate(from, to, time); });
   }
@@ -132,10 +99,6 @@ struct Network {
     });
   }
 
-  Judgement run_at_medians() {
-    return run_at_medians([](std::uint32_t, std::uint32_t, RoundTrip&) {});
-  }
-
   // Founders, `each` in every city but `town`, which has `there`.
   static Network with(const Claim& town, int there, int each = 50) {
     Network network(0);
@@ -150,16 +113,6 @@ struct Network {
     for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
       const bool is_far = distance(sites[relay], subjects[relay].claim.position).value > 1000;
       count += is_far && judgement.findings[relay].status == Status::kVerified ? 1 : 0;
-    }
-    return count;
-  }
-
-  // How many relays with this claim, among the liars or among the rest, are verified.
-  int verified(const Judgement& judgement, const Claim& claim, bool lying) const {
-    int count = 0;
-    for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
-      const bool is_verified = judgement.findings[relay].status == Status::kVerified;
-      count += is_verified && subjects[relay].claim == claim && lies(relay) == lying ? 1 : 0;
     }
     return count;
   }

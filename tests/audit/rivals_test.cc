@@ -1,16 +1,16 @@
-#include "past/rule2/rivals.h"
+#include "audit/rivals.h"
 
 #include <gtest/gtest.h>
 
-#include "tests/rule2/network.h"
+#include "tests/audit/network.h"
 
 namespace driftway::test {
 namespace {
 
-using rule2::kFalseCircle;
-using rule2::Offset;
-using rule2::Rivals;
-using rule2::Tally;
+using scoring::kFalseCircle;
+using scoring::Offset;
+using scoring::Rivals;
+using scoring::Tally;
 
 TEST(Offset, TurnsClockwiseFromNorthEverywhere) {
   for (const Position claim : {kFrankfurt.position, Position{-340, 1799}, Position{0, -1800}}) {
@@ -39,10 +39,10 @@ TEST(Rivals, AWitnessWeighsOnlyOnPlacesFartherFromItThanTheClaim) {
 TEST(Tally, AQuickerAnswerNeverLowersTheProof) {
   const Rivals rivals(LatencyModel::built_in(), Rivals::Subject::kRelay);
   Random random({}, "ballots");
-  std::vector<std::pair<Offset, rule2::Ticks>> ballots(60);
+  std::vector<std::pair<Offset, scoring::Ticks>> ballots(60);
   for (auto& [offset, time] : ballots) {
     offset.step = static_cast<std::uint8_t>(random.below(Offset::kSteps));
-    offset.direction = static_cast<std::uint8_t>(random.below(rule2::kDirections));
+    offset.direction = static_cast<std::uint8_t>(random.below(scoring::kDirections));
     time = RoundTrip::kNoAnswer;
   }
   std::int64_t proof = 0;

@@ -1,10 +1,10 @@
-// Rosters, reports and parameters that no real network has, but that a genesis and a log could. A verdict that crashes
+// Rosters, reports and models that no real network has, but that a genesis and a log could. A verdict that crashes
 // on one stops every node at once. The sanitizers make this test see overflows too.
 #include <gtest/gtest.h>
 
-#include "tests/rule2/network.h"
+#include "tests/audit/network.h"
 
-namespace driftway::test {
+namespace driftway::rule3 {
 namespace {
 
 class Oddities {
@@ -12,8 +12,8 @@ class Oddities {
   explicit Oddities(std::uint32_t seed) : random_(hash_of("odd network", seed), "all") {}
 
   Network network(std::size_t relays) {
-    Network network(0);
-    network.parameters = parameters();
+    Network network(0, Network::kScattered);
+if (chance(10)) network.model = flat_model();
     const std::uint64_t cities = one_of({1U, 2U, 5U, 20U, 20U});
     const std::uint64_t spread_tenths = one_of({1U, 1U, 5U, 60U});
     const std::uint64_t lying_percent = one_of({0U, 15U, 15U, 50U, 100U});
@@ -23,26 +23,21 @@ class Oddities {
       for (std::int16_t* tenths : {&claim.position.latitude_tenths, &claim.position.longitude_tenths}) {
         *tenths = static_cast<std::int16_t>(*tenths + random_.below(spread_tenths));
       }
-      const Position site = chance(lying_percent) ? kCities[random_.below(kCities.size())].position : claim.position;
+      
       if (chance(1)) claim.position = one_of<Position>({{900, 0}, {-900, 1800}, {0, -1800}});
-      network.add(claim, site, chance(founders_percent) ? Standing::of_founder() : any_standing());
+      const Relays added = network.add(1, claim, chance(founders_percent) ? Standing::of_founder() : any_standing());
+if (chance(lying_percent)) network.hide(added, kCities[random_.below(kCities.size())]);
+network.subjects.back().families = one_of<Families>({kIpv4, kIpv4, kIpv6, kIpv4 | kIpv6});
     }
     return network;
   }
 
-  // Liars are quick with each other, so that they make sides. Some other reports take one extreme value.
-  Judgement run(Network& network) {
+  // Some reports take one extreme value.
+  const Judgement& run(Network& network) {
     const std::uint64_t extreme_percent = one_of({0U, 0U, 0U, 10U, 60U, 100U});
-    const auto extreme =
-        one_of<RoundTrip>({{0}, {RoundTrip::kSlowest}, {RoundTrip::kNoAnswer}, {RoundTrip::kNotAsked}});
-    return network.run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-      if (network.lies(from) && network.lies(to)) {
-        const Kilometres away = distance(network.subjects[from].claim.position, network.subjects[to].claim.position);
-        time = RoundTrip::of(network.parameters.model.at(away).fastest);
-      } else if (chance(extreme_percent)) {
-        time = extreme;
-      }
-    });
+    const auto extreme = one_of<RoundTrip>({{0}, {RoundTrip::kIpv4Only}, {RoundTrip::kSlowest}, {RoundTrip::kNoAnswer}, {RoundTrip::kNotAsked}});
+    network.run(1, inside(anybody(), [&](RoundTrip& time) { time = chance(extreme_percent) ? extreme : time; }));
+    return network.last;
   }
 
  private:
@@ -54,18 +49,17 @@ class Oddities {
   std::uint8_t byte(std::uint64_t most = 255) { return static_cast<std::uint8_t>(random_.below(most + 1)); }
 
   Standing any_standing() {
-    return {.witness = chance(50), .streak = byte(), .refusals = byte(20), .moved = chance(10)};
+    Standing standing;
+standing.witness = chance(50);
+standing.seated = standing.witness && chance(50);
+standing.streak = byte();
+standing.misses = byte(30);
+return chance(10) ? standing.at_new_address() : standing;
   }
 
-  AuditParameters parameters() {
-    AuditParameters parameters{.least_asked_percent = 0, .least_answered_percent = 0};
-    if (chance(20)) parameters.epochs_to_standing = parameters.epochs_to_dismissal = one_of<std::uint8_t>({1, 255});
-    if (chance(10)) {
-      const auto time = one_of<Microseconds>({Microseconds{1}, Milliseconds{1000}});
-      parameters.model.knots = {{Kilometres{0}, time, time, time}, {Kilometres{1}, time, time, time}};
-    }
-    parameters.check();
-    return parameters;
+  LatencyModel flat_model() {
+    const auto time = one_of<Microseconds>({Microseconds{1}, Milliseconds{1000}});
+    return {{{Kilometres{0}, time, time, time}, {Kilometres{1}, time, time, time}}};
   }
 
   Random random_;
@@ -77,9 +71,9 @@ TEST(OddNetworks, AreJudgedConsistently) {
     SCOPED_TRACE(seed);
     Oddities oddities(seed);
     Network network = oddities.network(kSizes[seed % kSizes.size()]);
-    for (int epoch = 0; epoch < 2; ++epoch) {
-      const Judgement judgement = oddities.run(network);
-      ASSERT_EQ(judgement.findings.size(), network.subjects.size());
+    for (int epoch = 0; epoch < 3; ++epoch) {
+      const Judgement& judgement = oddities.run(network);
+      ASSERT_EQ(judgement.findings.size(), judgement.complete ? network.size() : 0);
       for (const Finding& finding : judgement.findings) {
         ASSERT_LE(finding.score_percent, 100);
         ASSERT_EQ(finding.within_km > 0, finding.status == Status::kVerified);
@@ -93,5 +87,25 @@ TEST(OddNetworks, AreJudgedConsistently) {
   }
 }
 
+TEST(OddNetworks, WithFewWitnessesOrNoneAreJudged) {
+for (std::uint32_t relays = 0; relays <= 24; ++relays) {
+for (std::uint32_t witnesses = 0; witnesses <= std::min(relays, 3U); ++witnesses) {
+Network network(0, Network::kScattered);
+for (std::uint32_t relay = 0; relay < relays; ++relay) network.add(1, kCities[relay % kCities.size()], relay < witnesses ? Standing::of_founder() : Standing{});
+network.run();
+ASSERT_TRUE(network.last.complete) << relays << " with " << witnesses;
+EXPECT_TRUE(witnesses > 0 || network.verified(anybody()) == 0);
+}
+}
+}
+
+TEST(OddNetworks, CannotBeStoppedByTheirOnlyWitness) {
+Network network(0, Network::kScattered);
+const Relays witness = network.founders(1, kFrankfurt);
+network.add(3, kFrankfurt);
+network.run(1, reports(witness, anybody(), unasked));
+EXPECT_TRUE(network.last.complete);
+}
+
 }  // namespace
-}  // namespace driftway::test
+}  // namespace driftway::rule3
