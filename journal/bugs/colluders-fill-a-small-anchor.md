@@ -1,10 +1,15 @@
 # Colluders fill a small anchor, and choose its middle
 
 Status: open
-Known issue: Far liars take a town from its honest witnesses, however many | Colluders with standing, some of them really there, join a lone group of over 2% of the relays within 1,400 km | Dodging.ByAMiddleBetweenHonestRelaysAndTheTownGainsNothing
+Known issue: Far liars take a town from its honest witnesses, however many | They are founders, and a chain of false claims joins them to a larger group | Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing
 
 - **Found by** a model that tested the mend for [the anchor's edge](anchor-outpost-silences-a-town.md). Release 0.2.0 does the same. On real times, 1,270 liars in Ashburn took Guatemala City from 60 witnesses, through Mexico City's 200.
 - **Cause.** An anchor is too large to be all colluders, but they can be 88% of it. Its middle is then theirs, and their [chain of claims](chain-of-claims-joins-the-anchor.md) is its core.
 - **Mended in part.** The core must itself be over 17% of the roster. Both of the finder's scripts pass, and `Dodging.ByBecomingTheMiddleOfAnAnchorGainsNothing` shows it. Ten seeds of each family of the arena did not change.
 - **Left.** A middle within 700 km of both the honest group and the links. We built that variant, and it passes through `study` too.
 - **Tried, and undone.** [No core for an anchor of under 30%](../sides/no-core-under-30.patch). The links still slandered the town's witnesses until they were dismissed, and the liars passed after that. It also let a flood in during congestion, and verified 0.3 points fewer.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+It is worse. A cohort is judged whole, and an anchor not at all. So a disputed side hides in any larger cohort that it can join, and shares that cohort's proof. The tests are `Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing`, `Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing`, `Dodging.ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing`, `Flood.CannotBorrowTheProofOfTheTownThatItJoins`.

@@ -1,10 +1,15 @@
 # countries and radius_km can leave out the true place
 
-Status: open
-Known issue: `countries` omits where a liar really is | Its friends are the witnesses of its town | Limits.ARelayThatItsFriendsPlaceInTheirTown
+Status: limit
 
 - **Known from the project's own records.** It was missing for 0.13% of liars, under an older rule.
 - **Cause.** They rest on the believed witnesses, and colluders who hold a town are believed.
 - **Tried.** Vetoed relays are no longer believed, and the manual now says whose times these are. Placing relays by proven cohorts alone ends the test's case, and moved `calm`, `abroad` and `lone` by 0.1 at most.
   It was not kept: no relay of a remote town would have a useful place or be found `other-country`, and two lying towns are proven anyway. `basis` already tells which relays rest on their own town.
 - **Tests.** `Limits.ARelayThatItsFriendsPlaceInTheirTown`.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+No rule can tell: `TwoWorlds.ANewcomerThatTheOnlyWitnessesOfATownPlaceThere` gives two worlds with the same reports, and no liar of either is proven. Its `basis` says that only its own town vouches for it.
+[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

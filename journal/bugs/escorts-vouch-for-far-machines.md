@@ -1,7 +1,6 @@
 # Real machines at a claim vouch for far ones
 
-Status: open
-Known issue: Far liars are verified | Colluders also have real machines at the claim | TwoWorlds.ABadlyPeeredProviderOrEscortedLiars
+Status: limit
 
 - **Known from the project's own records.** Version 1 accepts 16% in `escorted` and 26% in `late-escorted`, on 40 seeds.
 - **Cause.** Escorts are quick with the honest and with liars, so both are in one side.
@@ -11,3 +10,9 @@ Known issue: Far liars are verified | Colluders also have real machines at the c
   The worst cases are movers whose escorts stay behind, and are nearly all of their town. What remains gives the reports of a provider that peers badly.
 - **Tests.** `TwoWorlds.ABadlyPeeredProviderOrEscortedLiars`, and the arena's cases. `Veto.IsNotEscapedByIgnoringTheHonestWhereNoOtherTownCanTell` and `Veto.RefusesFarNewcomersWhoWinTheirVoteByEscorts` hold the gains.
   The second had 10 honest witnesses until the bar rose to 40%, and needs 12 since. With 10, all ten liars are verified: `Veto.RefusesThemWhereTenWitnessesFaceSixteenEscorts` is that expected failure.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+No rule can tell: `TwoWorlds.ABadlyPeeredProviderOrEscortedLiars` gives two worlds with the same reports, and no liar of either is proven. They are verified. Escorted newcomers are now refused by ten honest witnesses too.
+[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

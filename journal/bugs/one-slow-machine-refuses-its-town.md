@@ -1,10 +1,15 @@
 # One congested machine with four relays got its town refused
 
 Status: open
-Known issue: An honest remote town is `contested` | Several of its witnesses share a machine whose line is over 15 ms slow, and good cables hide that | TwoWorlds.ASlowMachineOrADataCentreWithFarLiars
+Known issue: An honest remote town is not verified | A few of its witnesses have slow lines, or cannot reach each other | SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown
 
 - **Found by** a model that attacked rule version 2. With 18 ms on its line, the 46 other relays of Reykjavik were `contested`.
 - **Cause.** Its relays were 0.05 ms apart, so each seemed to have no line, and dissented.
 - **Mended** where its long routes show the line. The finder's script passes.
 - **Tried.** Always allowing such a machine half a line [let far liars in](one-room-town-stops-dissenting.md), and was undone. The reports are those of a data centre whose town is claimed from 18 ms away.
 - **Tests.** `Dissent.IsNotRaisedByOneSlowMachineWithSeveralRelays` holds the gain, and `TwoWorlds.ASlowMachineOrADataCentreWithFarLiars` shows the rest.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+Where good cables hide the line, no rule can tell (`TwoWorlds.ASlowMachineOrADataCentreWithFarLiars`). But the town is also refused where long routes show it, and by other troubles of a few. The tests are `SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown`, `SlowLines.OfANeighbourDoNotUnseatALoneWitness`, `BadRoutes.AmongFourWhoReachAllButEachOtherCostNothing`.

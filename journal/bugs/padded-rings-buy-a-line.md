@@ -1,9 +1,14 @@
 # Lying towns get a flood's dissenters discounted
 
 Status: open
-Known issue: Far liars take a remote town from its honest witnesses | Other liars with standing hold the towns around it, and slander them | TwoWorlds.TownsThatDiscreditTheDissenters
+Known issue: Far liars take a remote town from its honest witnesses | They are founders, and are all that those witnesses time nearby | Flood.IsNotExcusedByTheLinesThatItFeignsForTheHonest
 
 - **Found by** a model that attacked the first mends of rule version 2. 270 of 270 passed for Johannesburg against six honest witnesses.
 - **Cause.** Liars in empty towns around pad their times to the honest. That showed a false line, and makes the honest lag as "proven" towns time them.
 - **Tried.** The line now goes by rank, which liars cannot stack. The lag remains. Taking it only from anchors stops this script, but `empty` then accepts 20.5%, not 14.5, and 0.8 points fewer are verified. The reports are those of six liars in an honest region.
 - **Tests.** `TwoWorlds.TownsThatDiscreditTheDissenters`.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+The lag is a limit, by `TwoWorlds.SixLiarsOrARegionThatDiscreditsThem`. But the false line is back: a witness's line is its least time over the fastest curve, and in a flood all its near partners pad. `Flood.IsNotExcusedByTheLinesThatItFeignsForTheHonest` shows it.

@@ -1,7 +1,6 @@
 # Scattered liars get more honest towns refused than they used to
 
-Status: open
-Known issue: Honest towns are `contested` | A few founders claim each from far away, and lag no more than a badly routed town does | TwoWorlds.AFewFarDissentersOrASmallTownWithSlowRoutes
+Status: limit
 
 - **Found by** a model that compared two builds of rule version 2. With 9% of liars in London, 92.2% of the honest were verified, and 94.6% before.
 - **Cause.** Three mends that each keep liars out: [a cohort must lag more](real-routes-dismiss-a-towns-dissent.md) before its dissent is dropped (1.2 points), [lines count once](home-lines-are-credited-twice.md) (0.8), and [slow lines leave the ceiling free](a-new-flood-passes-in-congestion.md) (0.2). They stay, since a liar accepted is worse.
@@ -15,3 +14,9 @@ Known issue: Honest towns are `contested` | A few founders claim each from far a
 | Any one can | 94.9 | 92.2 / 4.8 | Not run |
 
 - **Test.** `TwoWorlds.AFewFarDissentersOrASmallTownWithSlowRoutes`.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+No rule can tell: `TwoWorlds.AFewFarDissentersOrASmallTownWithSlowRoutes` gives two worlds with the same reports, and no liar of either is proven. The town is refused.
+[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

@@ -1,10 +1,15 @@
 # Colluders in other towns raise a flood's allowance
 
-Status: open
-Known issue: A flood of liars is verified | They are founders or movers, and many others dispute their own towns | TwoWorlds.AFloodBesideSlowLinesOrATownBesideScatteredColluders
+Status: limit
 
 - **Found by** a model that attacked rule version 2. 630 who answered 18 ms late let 740 take Reykjavik from 50 witnesses. So did 12% of slow homes, with no helper.
 - **Cause.** A side may have more dissenters, in proportion to its size, if other towns have many relays outside their largest side.
 - **Mended.** The allowance is now also bounded by how many really dissent, in towns outside the anchors. Both scripts pass. That costs 0.5 points of `spread`, and up to 2 on three seeds of a separate arena. Going by real dissent in all towns cost 1.2, and made `mixed` less safe.
 - **Left.** Helpers who are slow enough to dissent still raise it, and so do very slow homes and mistaken claims. The same reports come from an honest town among scattered colluders.
 - **Test.** `TwoWorlds.AFloodBesideSlowLinesOrATownBesideScatteredColluders`.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+No rule can tell: `TwoWorlds.ATownAmongScatteredColludersOrAFloodAmongBadRoutes` gives two worlds with the same reports, and no liar of either is proven. That flood is now refused, and so is the honest town of the other world.
+[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

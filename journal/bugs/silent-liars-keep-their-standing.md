@@ -1,10 +1,15 @@
 # A lying witness that answers only its friends is never dismissed
 
-Status: open
-Known issue: A lying witness keeps its standing, though unverified | It answers only its friends | Limits.AWitnessThatAnswersOnlyItsFriend
+Status: limit
 
 - **Known from the project's own records.** It was still a witness after 30 epochs.
 - **Cause.** It is `offline`, which costs nothing, as for a region that is cut off.
 - **Tried.** Counting the epoch as too slow, if the relay files reports and its town has believed witnesses. That dismisses the test's liar, and moves no figure of three `late` families.
   It was not kept, since the liar need only file nothing, while an honest relay behind a bad firewall would lose its standing. The liar is not verified and has no voice meanwhile, and an outage [does not let it in](an-outage-opens-a-town.md). Dismissal for all silence would lose remote countries for good.
 - **Tests.** `Limits.AWitnessThatAnswersOnlyItsFriend`.
+
+## Under version 3
+
+The above is about version 2, whose tests are gone.
+No rule can tell: `TwoWorlds.TwoWhoAreCutOffOrTwoWhoAnswerOnlyEachOther` gives two worlds with the same reports, and no liar of either is proven. Both are `offline`, have no voice, and stay witnesses.
+[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

@@ -6,8 +6,6 @@
 namespace driftway::rule3 {
 namespace {
 
-
-
 TEST(Attacks3, FoundersWhoFloodATownAreRefused) {
   Network network;
   const Relays liars = network.hide(network.add(170, kReykjavik, Standing::of_founder()), kLondon);

@@ -8,6 +8,7 @@ namespace driftway::rule3 {
 namespace {
 
 TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
+  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   Network network(120, Network::kTypical, kReykjavik);
   const Relays honest = network.founders(6, kReykjavik);
   const Relays liars = network.liars(400, kReykjavik, kFrankfurt);
@@ -31,6 +32,7 @@ TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
 }
 
 TEST(Dodging, ByChoosingWhoAsksGainsNothing) {
+  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   for (const Standing& standing : {Standing::of_founder(), Standing{}}) {
     Network network(50, Network::kScattered);
     const Relays honest = network.all();
@@ -62,6 +64,7 @@ TEST(Dodging, ByOutpostsThatAreAllowedALongerRouteGainsNothing) {
 }
 
 TEST(Dodging, ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing) {
+  UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
   Network network(50, Network::kTypical, kReykjavik);
   network.founders(20, kReykjavik);
   network.liars(90, kAkureyri, kFrankfurt);
@@ -70,6 +73,7 @@ TEST(Dodging, ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing) {
 
 // The links claim towns on the way from Frankfurt, each under 300 km from the last, and are all in Frankfurt.
 TEST(Dodging, ByAChainOfClaimsFromTheLargestTownGainsNothing) {
+  UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
   constexpr std::array<Claim, 5> kLinks = {{{{'D', 'E'}, {513, 120}},
                                             {{'P', 'L'}, {530, 150}},
                                             {{'P', 'L'}, {546, 182}},
@@ -105,6 +109,7 @@ std::ptrdiff_t liars_verified_up_the_coast(std::size_t links, Position crowd, Po
 }
 
 TEST(Dodging, ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing) {
+  UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
   constexpr Position kTownsville{-193, 1468};
   constexpr Position kRockhampton{-234, 1505};
   EXPECT_EQ(liars_verified_up_the_coast(7, kTownsville, kTownsville), 0);
@@ -129,16 +134,23 @@ TEST(Dodging, ByAFeignedLineDoesNotKeepALiarAWitness) {
   }
 }
 
-// A chain of honest towns ends within 1,000 km of the town, whose routes abroad are slow. The flood leaves the honest few pairs with each other.
+// A chain of honest towns ends within 1,000 km of the town, whose routes abroad are slow. The flood leaves the honest
+// few pairs with each other.
 TEST(Dodging, ByMakingTheHonestLookCongestedGainsNothing) {
-constexpr Claim kEgilsstadir{{'I', 'S'}, {653, -144}};
-Network network(0, Network::kTypical);
-network.founders(6000, kFrankfurt);
-for (const Claim& link : std::to_array<Claim>({{{'B', 'E'}, {507, 50}}, {{'G', 'B'}, {513, 11}}, {{'G', 'B'}, {528, -15}}, {{'G', 'B'}, {551, -27}}, {{'G', 'B'}, {575, -42}}, {{'G', 'B'}, {584, -65}}})) network.founders(20, link);
-const Tamper routes = out_of(network.all(), later_by(25));
-const Relays honest = network.founders(8, kEgilsstadir);
-const Relays liars = network.liars(1000, kEgilsstadir, kFrankfurt);
-EXPECT_EQ(network.most_verified(liars, 1, routes + between(honest, liars, later_by(25))), 0);
+  constexpr Claim kEgilsstadir{{'I', 'S'}, {653, -144}};
+  Network network(0, Network::kTypical);
+  network.founders(6000, kFrankfurt);
+  for (const Claim& link : std::to_array<Claim>({{{'B', 'E'}, {507, 50}},
+                                                 {{'G', 'B'}, {513, 11}},
+                                                 {{'G', 'B'}, {528, -15}},
+                                                 {{'G', 'B'}, {551, -27}},
+                                                 {{'G', 'B'}, {575, -42}},
+                                                 {{'G', 'B'}, {584, -65}}}))
+    network.founders(20, link);
+  const Tamper routes = out_of(network.all(), later_by(25));
+  const Relays honest = network.founders(8, kEgilsstadir);
+  const Relays liars = network.liars(1000, kEgilsstadir, kFrankfurt);
+  EXPECT_EQ(network.most_verified(liars, 1, routes + between(honest, liars, later_by(25))), 0);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace {
 constexpr Families kBoth = kIpv4 | kIpv6;
 
 TEST(Family, ThatTheHonestOfThePlaceLackGainsNothing) {
+  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   for (const int epochs_there : {0, 1}) {
     Network network(50, Network::kScattered);
     network.give(all_but(network.in(kReykjavik)), kBoth);

@@ -176,6 +176,7 @@ TEST(Radius, CoversAVerifiedHostWhoseCableBeatsTheModel) {
 }
 
 TEST(Radius, CoversAnUnverifiedHostWhoseCableBeatsTheModel) {
+  UNDER_KNOWN_BUG("radius-excludes-an-honest-host");
   EXPECT_TRUE(radius_covers_a_host_on_a_straight_cable({}, Status::kUnverified));
 }
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -14,8 +13,8 @@ struct World {
   Claim host;               // Where the liars are.
   Some helpers = Relays();  // They collude, and are where they claim.
   int trouble_ms = 0;       // What bad lines and routes may add, beyond the model's slow curve.
-  int lie_km = 1000; // The liars are farther than this from their claims.
-bool lucky_host = false;  // The liars' routes may beat the fastest curve, but not light.
+  int lie_km = 1000;        // The liars are farther than this from their claims.
+  bool lucky_host = false;  // The liars' routes may beat the fastest curve, but not light.
 };
 
 class TwoWorlds : public testing::Test {
@@ -111,7 +110,7 @@ TEST_F(TwoWorlds, SixLiarsOrTwoTownsThatProveEachOther) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)) + inside(rest, scaled_to(67)));
-EXPECT_EQ(network.verified(town), 100);
+  EXPECT_EQ(network.verified(town), 100);
 }
 
 TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
@@ -122,7 +121,7 @@ TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)));
-EXPECT_EQ(network.verified(town), 100);
+  EXPECT_EQ(network.verified(town), 100);
 }
 
 // A seventh of every other town is slow toward its neighbours: by design in the first world, and by bad routes in the
@@ -216,13 +215,14 @@ TEST_F(TwoWorlds, TwoWhoAreCutOffOrTwoWhoAnswerOnlyEachOther) {
 
 // Five share a room, and two others are on slow lines in Manchester.
 TEST_F(TwoWorlds, FourWhoClaimTheTownAcrossABorderOrOneWhoDoes) {
-constexpr Claim kManchester{{'G', 'B'}, {535, -22}};
-const Relays two = network.founders(2, kManchester);
-const Relays four = network.founders(4, kManchester);
-const Relays one = network.founders(1, kDublin);
-for (const std::uint32_t relay : four) network.machines[relay].site = kDublin.position;
-run({.liars = four, .host = kDublin, .lie_km = 250}, {.liars = one, .host = kManchester, .lie_km = 250}, inside(network.after(two), exactly(Microseconds{300})));
-EXPECT_EQ(network.finding(one).reason, Reason::kOtherCountry);
+  constexpr Claim kManchester{{'G', 'B'}, {535, -22}};
+  const Relays two = network.founders(2, kManchester);
+  const Relays four = network.founders(4, kManchester);
+  const Relays one = network.founders(1, kDublin);
+  for (const std::uint32_t relay : four) network.machines[relay].site = kDublin.position;
+  run({.liars = four, .host = kDublin, .lie_km = 250}, {.liars = one, .host = kManchester, .lie_km = 250},
+      inside(network.after(two), exactly(Microseconds{300})));
+  EXPECT_EQ(network.finding(one).reason, Reason::kOtherCountry);
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ TEST(Newcomers, OnOneMachineCannotVouchForEachOtherFromTownToTown) {
 
 // Most of Madrid's witnesses are escorts. One newcomer is really there, and many of them stall it.
 TEST(Newcomers, AreNotCarriedInOrKeptOutByEscorts) {
+  UNDER_KNOWN_BUG("colluders-on-the-spot-unverify-their-neighbours");
   for (const auto& [witnesses, stalling] : {std::pair(12U, 12U), {10, 8}}) {
     Network network(20, Network::kTypical, kMadrid);
     network.founders(witnesses, kMadrid);
@@ -45,7 +46,7 @@ TEST(Newcomers, AreNotCarriedInOrKeptOutByEscorts) {
     const Relays escorts = network.escorts(16, kMadrid);
     const Relays liars = network.hide(network.add(10, kMadrid), kNewYork);
     const Relays honest = network.add(1, kMadrid);
-    EXPECT_EQ(network.most_verified(liars, 1, between(honest, first_of(escorts, stalling), later_by(60))), 0)
+    ASSERT_EQ(network.most_verified(liars, 1, between(honest, first_of(escorts, stalling), later_by(60))), 0)
         << witnesses;
     EXPECT_EQ(network.verified(honest), 1) << witnesses;
   }
@@ -101,6 +102,7 @@ TEST(Newcomers, BecomeTheFirstWitnessesOfATownThatOthersSurround) {
 }
 
 TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
+  UNDER_KNOWN_BUG("joiners-outnumber-their-witnesses");
   Network network(0, Network::kTypical);
   network.founders(4, kFrankfurt);
   const Relays joiners = network.add(200, kFrankfurt);

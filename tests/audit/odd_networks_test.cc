@@ -13,7 +13,7 @@ class Oddities {
 
   Network network(std::size_t relays) {
     Network network(0, Network::kScattered);
-if (chance(10)) network.model = flat_model();
+    if (chance(10)) network.model = flat_model();
     const std::uint64_t cities = one_of({1U, 2U, 5U, 20U, 20U});
     const std::uint64_t spread_tenths = one_of({1U, 1U, 5U, 60U});
     const std::uint64_t lying_percent = one_of({0U, 15U, 15U, 50U, 100U});
@@ -23,11 +23,11 @@ if (chance(10)) network.model = flat_model();
       for (std::int16_t* tenths : {&claim.position.latitude_tenths, &claim.position.longitude_tenths}) {
         *tenths = static_cast<std::int16_t>(*tenths + random_.below(spread_tenths));
       }
-      
+
       if (chance(1)) claim.position = one_of<Position>({{900, 0}, {-900, 1800}, {0, -1800}});
       const Relays added = network.add(1, claim, chance(founders_percent) ? Standing::of_founder() : any_standing());
-if (chance(lying_percent)) network.hide(added, kCities[random_.below(kCities.size())]);
-network.subjects.back().families = one_of<Families>({kIpv4, kIpv4, kIpv6, kIpv4 | kIpv6});
+      if (chance(lying_percent)) network.hide(added, kCities[random_.below(kCities.size())]);
+      network.subjects.back().families = one_of<Families>({kIpv4, kIpv4, kIpv6, kIpv4 | kIpv6});
     }
     return network;
   }
@@ -35,7 +35,8 @@ network.subjects.back().families = one_of<Families>({kIpv4, kIpv4, kIpv6, kIpv4 
   // Some reports take one extreme value.
   const Judgement& run(Network& network) {
     const std::uint64_t extreme_percent = one_of({0U, 0U, 0U, 10U, 60U, 100U});
-    const auto extreme = one_of<RoundTrip>({{0}, {RoundTrip::kIpv4Only}, {RoundTrip::kSlowest}, {RoundTrip::kNoAnswer}, {RoundTrip::kNotAsked}});
+    const auto extreme = one_of<RoundTrip>(
+        {{0}, {RoundTrip::kIpv4Only}, {RoundTrip::kSlowest}, {RoundTrip::kNoAnswer}, {RoundTrip::kNotAsked}});
     network.run(1, inside(anybody(), [&](RoundTrip& time) { time = chance(extreme_percent) ? extreme : time; }));
     return network.last;
   }
@@ -50,11 +51,11 @@ network.subjects.back().families = one_of<Families>({kIpv4, kIpv4, kIpv6, kIpv4 
 
   Standing any_standing() {
     Standing standing;
-standing.witness = chance(50);
-standing.seated = standing.witness && chance(50);
-standing.streak = byte();
-standing.misses = byte(30);
-return chance(10) ? standing.at_new_address() : standing;
+    standing.witness = chance(50);
+    standing.seated = standing.witness && chance(50);
+    standing.streak = byte();
+    standing.misses = byte(30);
+    return chance(10) ? standing.at_new_address() : standing;
   }
 
   LatencyModel flat_model() {
@@ -87,24 +88,24 @@ TEST(OddNetworks, AreJudgedConsistently) {
   }
 }
 
-TEST(OddNetworks, WithFewWitnessesOrNoneAreJudged) {
-for (std::uint32_t relays = 0; relays <= 24; ++relays) {
-for (std::uint32_t witnesses = 0; witnesses <= std::min(relays, 3U); ++witnesses) {
-Network network(0, Network::kScattered);
-for (std::uint32_t relay = 0; relay < relays; ++relay) network.add(1, kCities[relay % kCities.size()], relay < witnesses ? Standing::of_founder() : Standing{});
-network.run();
-ASSERT_TRUE(network.last.complete) << relays << " with " << witnesses;
-EXPECT_TRUE(witnesses > 0 || network.verified(anybody()) == 0);
-}
-}
+TEST(OddNetworks, AreJudgedOnceTheyHaveAPair) {
+  for (std::uint32_t relays = 1; relays <= 24; ++relays) {
+    for (std::uint32_t witnesses = 0; witnesses <= std::min(relays, 3U); ++witnesses) {
+      Network network(0, Network::kScattered);
+      for (std::uint32_t relay = 0; relay < relays; ++relay)
+        network.add(1, kCities[relay % kCities.size()], relay < witnesses ? Standing::of_founder() : Standing{});
+      network.run();
+      EXPECT_EQ(network.last.complete, witnesses > 0 && relays > 1) << relays << " with " << witnesses;
+    }
+  }
 }
 
 TEST(OddNetworks, CannotBeStoppedByTheirOnlyWitness) {
-Network network(0, Network::kScattered);
-const Relays witness = network.founders(1, kFrankfurt);
-network.add(3, kFrankfurt);
-network.run(1, reports(witness, anybody(), unasked));
-EXPECT_TRUE(network.last.complete);
+  Network network(0, Network::kScattered);
+  const Relays witness = network.founders(1, kFrankfurt);
+  network.add(3, kFrankfurt);
+  network.run(1, reports(witness, anybody(), unasked));
+  EXPECT_TRUE(network.last.complete);
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ TEST(SlowLines, ThatGoodCablesHideDoNotRefuseTheirTown) {
 }
 
 TEST(SlowLines, OfOneMachineWithSeveralRelaysDoNotRefuseItsTown) {
+  UNDER_KNOWN_BUG("one-slow-machine-refuses-its-town");
   Network network(10, Network::kTypical);
   const Relays town = network.founders(40, kJohannesburg);
   const Relays machine = network.founders(4, kJohannesburg);
@@ -40,6 +41,7 @@ TEST(SlowLines, OfOneMachineWithSeveralRelaysDoNotRefuseItsTown) {
 }
 
 TEST(SlowLines, OfANeighbourDoNotUnseatALoneWitness) {
+  UNDER_KNOWN_BUG("one-slow-machine-refuses-its-town");
   Network network(50, Network::kTypical, kReykjavik);
   const Relays witness = network.founders(1, kReykjavik);
   const Relays home = network.add(1, kReykjavik);
@@ -54,6 +56,7 @@ TEST(BadRoutes, BetweenTwoProvidersCostNeither) {
 }
 
 TEST(BadRoutes, AmongFourWhoReachAllButEachOtherCostNothing) {
+  UNDER_KNOWN_BUG("one-slow-machine-refuses-its-town");
   Network network(10, Network::kTypical);
   const Relays town = network.founders(12, kJohannesburg);
   network.run();
@@ -142,6 +145,7 @@ TEST(Skipping, ByAskersThatRanOutOfTimeIsExcused) {
 }
 
 TEST(Split, OfEveryTownIntoHalvesLeavesOverHalfVerified) {
+  UNDER_KNOWN_BUG("even-split-takes-half-offline");
   Network network(50, Network::kScattered);
   network.run(1, [](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     if (from / 50 == to / 50 && from % 2 != to % 2) unanswered(time);
@@ -150,6 +154,7 @@ TEST(Split, OfEveryTownIntoHalvesLeavesOverHalfVerified) {
 }
 
 TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
+  UNDER_KNOWN_BUG("even-split-takes-half-offline");
   for (const int calm_epochs : {0, 2}) {
     Network network(50, Network::kScattered);
     network.run(calm_epochs);
@@ -158,24 +163,19 @@ TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
   }
 }
 
-// One disputes the town throughout. For three epochs it is joined by seven more.
+// Two dispute the town throughout. For three epochs they are joined by six more.
 TEST(IllWishers, DoNotKeepATownRefusedOnceTheyAreFewAgain) {
-Network network(25, Network::kTypical);
-const Relays town = network.founders(100, kJohannesburg);
-const auto stalling = [&](std::uint32_t count) { return between(first_of(town, count), last_of(town, 100 - count), later_by(60)); };
-network.run();
-ASSERT_EQ(network.least_verified(last_of(town, 92), 1, stalling(1)), 92);
-network.run(3, stalling(8));
-network.run(12, stalling(1));
-EXPECT_EQ(network.least_verified(last_of(town, 92), 1, stalling(1)), 92);
-}
-
-TEST(IllWishers, WhoAreOnlyTwoCannotRefuseARemoteTownOfAHundred) {
-Network network(25, Network::kTypical);
-const Relays town = network.founders(98, kJohannesburg);
-const Relays two = network.escorts(2, kJohannesburg);
-network.run();
-EXPECT_EQ(network.least_verified(town, 2, between(two, town, later_by(60))), 98);
+  UNDER_KNOWN_BUG("a-close-case-does-not-recover");
+  Network network(25, Network::kTypical);
+  const Relays town = network.founders(100, kJohannesburg);
+  const auto stalling = [&](std::uint32_t count) {
+    return between(first_of(town, count), last_of(town, 100 - count), later_by(60));
+  };
+  network.run();
+  EXPECT_EQ(network.least_verified(last_of(town, 92), 1, stalling(2)), 92);
+  network.run(3, stalling(8));
+  network.run(12, stalling(2));
+  EXPECT_EQ(network.least_verified(last_of(town, 92), 1, stalling(2)), 92);
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// Version 2 is frozen. These digests, which release 0.3.0 also gives, pin what tests/vectors does not reach: odd rosters
-// and models, and what long faults leave in a standing.
+// Version 2 is frozen. These digests, which release 0.3.0 also gives, pin what tests/vectors does not reach: odd
+// rosters and models, and what long faults leave in a standing.
 #include <gtest/gtest.h>
 
 #include "tests/rule2/network.h"
@@ -72,56 +72,56 @@ class Oddities {
 };
 
 void fold(Digest& digest, const Judgement& judgement) {
-digest = hash_of("frozen", digest, judgement.findings, judgement.vouched, judgement.standings);
+  digest = hash_of("frozen", digest, judgement.findings, judgement.vouched, judgement.standings);
 }
 
 TEST(Version2, JudgesOddNetworksAsItsReleaseDid) {
-constexpr std::array<std::size_t, 6> kSizes = {1, 2, 13, 60, 300, 1000};
-Digest digest{};
-for (std::uint32_t seed = 0; seed < 60; ++seed) {
-Oddities oddities(seed);
-Network network = oddities.network(kSizes[seed % kSizes.size()]);
-for (int epoch = 0; epoch < 2; ++epoch) fold(digest, oddities.run(network));
-}
-EXPECT_EQ(to_hex(digest), "690c43ff49d0627230af6488baab8ec1da7c865510220c4ecb1d3d26885d34e2");
+  constexpr std::array<std::size_t, 6> kSizes = {1, 2, 13, 60, 300, 1000};
+  Digest digest{};
+  for (std::uint32_t seed = 0; seed < 60; ++seed) {
+    Oddities oddities(seed);
+    Network network = oddities.network(kSizes[seed % kSizes.size()]);
+    for (int epoch = 0; epoch < 2; ++epoch) fold(digest, oddities.run(network));
+  }
+  EXPECT_EQ(to_hex(digest), "690c43ff49d0627230af6488baab8ec1da7c865510220c4ecb1d3d26885d34e2");
 }
 
 // Four groups claim Reykjavik. Now and then one goes offline or mute, gets a slow line or cable, moves, or recovers.
 TEST(Version2, JudgesLongFaultsAsItsReleaseDid) {
-enum Trouble : std::uint8_t { kOffline, kMute, kSlowLine, kSlowCable, kAway, kRenumbered, kNone };
-constexpr std::array kSizes = {14, 3, 4, 1};
-Digest digest{};
-for (std::uint32_t seed = 0; seed < 12; ++seed) {
-Random random(hash_of("long fault", seed), "all");
-Network network = Network::with(kReykjavik, 0, 5);
-network.parameters.epochs_to_dismissal = 3;
-std::vector<std::size_t> group_of(network.sites.size(), kSizes.size());
-for (std::size_t group = 0; group < kSizes.size(); ++group) {
-network.add_many(kSizes[group], kReykjavik, kReykjavik.position, Standing::of_founder());
-group_of.resize(network.sites.size(), group);
-}
-std::vector<std::uint64_t> troubles(kSizes.size() + 1, kNone);
-for (int epoch = 0; epoch < 60; ++epoch) {
-const std::uint64_t changed = random.below(2 * kSizes.size());
-if (changed < kSizes.size()) troubles[changed] = random.below(std::uint64_t{2} * kNone);
-for (std::size_t relay = 0; relay < group_of.size(); ++relay) {
-Subject& subject = network.subjects[relay];
-network.sites[relay] = (troubles[group_of[relay]] == kAway ? kLondon : subject.claim).position;
-if (troubles[group_of[relay]] == kRenumbered) subject.standing = subject.standing.at_new_address();
-}
-fold(digest, network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-const auto has = [&](std::uint32_t relay, Trouble trouble) { return troubles[group_of[relay]] == trouble; };
-const bool is_abroad = network.subjects[from].claim != network.subjects[to].claim;
-for (const std::uint32_t end : {from, to}) {
-if (has(end, kSlowLine)) time = RoundTrip::of(time.time() + Milliseconds{25});
-if (has(end, kSlowCable) && is_abroad) time = RoundTrip::of(time.time() + Milliseconds{130});
-}
-if (has(to, kOffline)) time = {RoundTrip::kNoAnswer};
-if (has(from, kOffline) || has(from, kMute)) time = {};
-}));
-}
-}
-EXPECT_EQ(to_hex(digest), "3f8c9d8bc1c50b60495432c25651941c2c3e776ad818b8662061f6ac66db705f");
+  enum Trouble : std::uint8_t { kOffline, kMute, kSlowLine, kSlowCable, kAway, kRenumbered, kNone };
+  constexpr std::array kSizes = {14, 3, 4, 1};
+  Digest digest{};
+  for (std::uint32_t seed = 0; seed < 12; ++seed) {
+    Random random(hash_of("long fault", seed), "all");
+    Network network = Network::with(kReykjavik, 0, 5);
+    network.parameters.epochs_to_dismissal = 3;
+    std::vector<std::size_t> group_of(network.sites.size(), kSizes.size());
+    for (std::size_t group = 0; group < kSizes.size(); ++group) {
+      network.add_many(kSizes[group], kReykjavik, kReykjavik.position, Standing::of_founder());
+      group_of.resize(network.sites.size(), group);
+    }
+    std::vector<std::uint64_t> troubles(kSizes.size() + 1, kNone);
+    for (int epoch = 0; epoch < 60; ++epoch) {
+      const std::uint64_t changed = random.below(2 * kSizes.size());
+      if (changed < kSizes.size()) troubles[changed] = random.below(std::uint64_t{2} * kNone);
+      for (std::size_t relay = 0; relay < group_of.size(); ++relay) {
+        Subject& subject = network.subjects[relay];
+        network.sites[relay] = (troubles[group_of[relay]] == kAway ? kLondon : subject.claim).position;
+        if (troubles[group_of[relay]] == kRenumbered) subject.standing = subject.standing.at_new_address();
+      }
+      fold(digest, network.run_at_medians([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+        const auto has = [&](std::uint32_t relay, Trouble trouble) { return troubles[group_of[relay]] == trouble; };
+        const bool is_abroad = network.subjects[from].claim != network.subjects[to].claim;
+        for (const std::uint32_t end : {from, to}) {
+          if (has(end, kSlowLine)) time = RoundTrip::of(time.time() + Milliseconds{25});
+          if (has(end, kSlowCable) && is_abroad) time = RoundTrip::of(time.time() + Milliseconds{130});
+        }
+        if (has(to, kOffline)) time = {RoundTrip::kNoAnswer};
+        if (has(from, kOffline) || has(from, kMute)) time = {};
+      }));
+    }
+  }
+  EXPECT_EQ(to_hex(digest), "3f8c9d8bc1c50b60495432c25651941c2c3e776ad818b8662061f6ac66db705f");
 }
 
 TEST(Parameters, SurviveEncodingAndRefuseAnotherMap) {

@@ -5,8 +5,8 @@
 
 #include "base/random.h"
 #include "geo/sphere.h"
-#include "tests/audit/places.h"
 #include "past/rule2/audit.h"
+#include "tests/audit/places.h"
 
 namespace driftway::test {
 
