@@ -46,7 +46,7 @@ def main() -> None:
         def choose(settings: dict[str, Any]) -> Any:
             return follower.snapshot().choose(**settings)
 
-        routers = [Router(f"{row:040X}", relay.addresses[0]) for row, relay in enumerate(choose({"all": True}))]
+        routers = [Router(relay.id, relay.addresses[0]) for relay in choose({"all": True})]
         (folder / "consensus").write_text(consensus(routers))
         with silent.accept()[0], follower:
             print("| Filter | Relays | Median, ms | Worst | Reading every row, ms |\n|---|---:|---:|---:|---:|")

@@ -152,7 +152,7 @@ void driftway_snapshot_free(const driftway_snapshot* snapshot);
  *   hop           "entry", "middle" or "exit": the router must suit it.
  *   flags         It must have all of these, such as "Fast,Stable".
  *   least_bandwidth  And at least this weight.
- * Each call reads those files again. A consensus is large, so keep the choice until it or the verdict changes. */
+ * Each call reads those files again. */
 int driftway_choose(const driftway_snapshot* snapshot, const driftway_setting* settings, size_t setting_count,
                     const driftway_choice** choice);
 void driftway_choice_free(const driftway_choice* choice);

@@ -1,11 +1,35 @@
 #include "client/selection.h"
 
+#include <mutex>
 #include <ranges>
 
 #include "base/quoted_text.h"
 #include "client/failure.h"
+#include "files/content.h"
+#include "files/whole_file.h"
 
 namespace driftway::client {
+namespace {
+
+// Parsing is most of a choice's time, so the last consensus is kept. Its bytes, unlike its dates, show any change.
+std::shared_ptr<const TorConsensus> consensus_at(const std::filesystem::path& path) {
+  struct Last {
+    std::mutex mutex;
+    std::string text;
+    std::shared_ptr<const TorConsensus> parsed;
+  };
+  static Last& last = *new Last;  // Never destroyed, since a caller's thread may still choose while the program exits.
+  std::string text = read_file(path);
+  const std::scoped_lock lock(last.mutex);
+  if (!last.parsed || text != last.text) {
+    last.parsed =
+        std::make_shared<const TorConsensus>(parse_tor_consensus(as_text(text, path.string()), path.string()));
+    last.text = std::move(text);
+  }
+  return last.parsed;
+}
+
+}  // namespace
 
 Selection::Selection(const Settings& settings, Spelling its_spelling) : spelling(its_spelling) {
   Groups groups;
@@ -39,8 +63,7 @@ Selection::Selection(const Settings& settings, Spelling its_spelling) : spelling
 Selected::Selected(const Verdict& verdict, const Selection& selection, WallTime now)
     : choice(verdict, selection.filter, selection.spelling) {
   if (selection.consensus.empty()) return;
-  consensus = std::make_unique<const TorConsensus>(
-      failing_as(Cause::kBadFile, [&] { return read_tor_consensus(selection.consensus); }));
+  consensus = failing_as(Cause::kBadFile, [&] { return consensus_at(selection.consensus); });
   routers = join_consensus(choice, verdict, *consensus, selection.tor, now);
 }
 

@@ -24,7 +24,7 @@ struct Selected {
   Selected(const Verdict& verdict, const Selection& selection, WallTime now);
 
   Choice choice;
-  std::unique_ptr<const TorConsensus> consensus;
+  std::shared_ptr<const TorConsensus> consensus;
   std::vector<const TorRouter*> routers;  // In step with the choice's rows. Empty without a consensus.
 };
 

@@ -22,7 +22,8 @@ std::optional<std::string> fingerprint_in(std::string_view id) {
 }
 
 bool has_flag(const std::vector<std::string>& flags, std::string_view flag) {
-  return std::ranges::any_of(flags, [&](const std::string& each) { return boost::iequals(each, flag); });
+  return std::ranges::any_of(
+      flags, [&](const std::string& each) { return each.size() == flag.size() && boost::iequals(each, flag); });
 }
 
 bool suits(const TorRouter& router, Hop hop) {
@@ -45,13 +46,15 @@ void check_usable(const TorConsensus& consensus, const TorFilter& filter, WallTi
 std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice& choice, const Verdict& verdict,
                                                                    const TorConsensus& consensus) {
   std::set<std::string> audited;  // These have a verdict of their own, and must not pass on a neighbour's.
-  for (const Audited& relay : verdict.relays) audited.insert(fingerprint_in(relay.id).value_or(""));
   std::map<std::optional<Ipv4>, std::vector<const TorRouter*>> by_address;
   for (const TorRouter& router : consensus.routers) by_address[router.addresses.ipv4].push_back(&router);
 
   std::map<std::size_t, std::vector<const TorRouter*>> candidates;
   for (const std::size_t row : choice.rows()) {
     const std::optional<std::string> own = fingerprint_in(verdict.relays[row].id);
+    if (!own && audited.empty()) {
+      for (const Audited& relay : verdict.relays) audited.insert(fingerprint_in(relay.id).value_or(""));
+    }
     for (const TorRouter* router : by_address[verdict.relays[row].addresses.ipv4]) {
       if (own ? router->fingerprint == own : !audited.contains(router->fingerprint)) candidates[row].push_back(router);
     }
