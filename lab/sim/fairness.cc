@@ -96,7 +96,7 @@ Fairness measure_fairness(std::uint64_t seed, std::uint32_t epochs) {
     simulation.run_epochs(1);
     // Two ids can meet in one slot. One of them then keeps its old key, and enrols an epoch later.
     const Roster& roster = simulation.reference.open().context->state.roster;
-    if (std::ranges::any_of(roster, &Relay::unlisted_epochs)) simulation.run_epochs(1);
+    if (!std::ranges::all_of(roster, is_listed)) simulation.run_epochs(1);
 
     const Context& next = *simulation.reference.open().context;
     const std::vector<Auditee> subjects = next.subjects();

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::uint16_t kPort = 7000;
 constexpr std::uint32_t kMostNewcomers = 64;
+constexpr RuleVersion kLastWithoutTickets{2};
 constexpr std::uint32_t kUpgradeNoticeEpochs = 2;
 
 Scenario draw_truth(const Shape& shape, Dice& dice) {
@@ -24,8 +25,7 @@ Listing listing_of(const HostedRelay& relay) { return {relay.key.public_key(), r
 // Every node knows the version that brings tickets, so its notice begins with the first reports.
 RuleBook rules_of(const Shape& shape) {
   RuleBook book = shape.real_audit ? RuleBook::released() : quick_rules();
-  if (shape.tickets == Tickets::kAfterAnUpgrade) book.versions.push_back(book.versions.back());
-  book.versions.back().has_tickets |= shape.tickets != Tickets::kNever;
+  if (shape.tickets == Tickets::kNever) book.versions.resize(kLastWithoutTickets.value);
   return book;
 }
 
@@ -38,7 +38,7 @@ std::string Shape::describe() const {
       honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, seats, term_epochs,
       epoch_length.count(), recent_epochs, real_audit ? "real" : "quick", closed_nodes, families.size(),
       address_for_each_relay ? ", one for each relay" : "",
-      std::array{"", "; tickets", "; tickets after an upgrade"}.at(static_cast<std::size_t>(tickets)));
+      std::array{"; version 2", "", "; from version 2 to 3"}.at(static_cast<std::size_t>(tickets)));
 }
 
 Population::Population(const Shape& shape, std::uint64_t seed)
@@ -46,7 +46,7 @@ Population::Population(const Shape& shape, std::uint64_t seed)
   for (std::uint32_t node = 0; node < shape.honest_nodes + shape.colluding_nodes + shape.followers; ++node) {
     founders_.push_back(empty_node(shape.families[node % shape.families.size()]));
   }
-  Genesis genesis{.format = genesis_format(shape.real_audit ? kNewestRules : RuleVersion{1}),
+  Genesis genesis{.format = genesis_format(shape.tickets == Tickets::kFromGenesis ? kNewestRules : kLastWithoutTickets),
                   .name = "simulation",
                   .first_close = kBeginning + shape.epoch_length,
                   .epoch_length = shape.epoch_length,

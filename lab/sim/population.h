@@ -6,9 +6,10 @@
 
 namespace driftway::sim {
 
-// Nodes are numbered in this order: honest hosts, colluding hosts, followers.
+// They came with version 3 of the rules. Without them a network runs version 2.
 enum class Tickets : std::uint8_t { kNever, kFromGenesis, kAfterAnUpgrade };
 
+// Nodes are numbered in this order: honest hosts, colluding hosts, followers.
 struct Shape {
   std::uint32_t honest_nodes = 4;
   std::uint32_t honest_relays = 4;
@@ -26,7 +27,7 @@ struct Shape {
   std::uint32_t recent_epochs = NodeSettings{}.recent_epochs;
   std::uint32_t most_changes = 4;
   bool real_audit = false;
-  Tickets tickets = Tickets::kNever;
+  Tickets tickets = Tickets::kFromGenesis;
 
   std::string describe() const;
 };

@@ -42,12 +42,15 @@ Assessment judge_by_answers(std::uint16_t version, const AuditParameters& parame
 }  // namespace
 
 RuleBook quick_rules(std::uint16_t versions) {
-  RuleBook book;
-  for (std::uint16_t version = 1; version <= versions; ++version) {
-    book.versions.push_back({draw_ring, [version](const AuditParameters& parameters, std::span<const Auditee> subjects,
-                                                  const Draw& draw, const Measurements& measurements, Epoch) {
-                               return judge_by_answers(version, parameters, subjects, draw.schedule, measurements);
-                             }});
+  RuleBook book = RuleBook::released();
+  book.versions.resize(versions, Rules(book.versions.back()));
+  for (std::uint16_t version = 1; Rules & rules : book.versions) {
+    rules.draw_schedule = draw_ring;
+    rules.judge = [version = version++](const AuditParameters& parameters, std::span<const Auditee> subjects,
+                                        const Draw& draw, const Measurements& measurements, Epoch) {
+      return judge_by_answers(version, parameters, subjects, draw.schedule, measurements);
+    };
+    rules.explain = {};
   }
   return book;
 }

@@ -79,7 +79,8 @@ void note_every_node(Simulation& simulation) {
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
   Shape shape = with_addresses(draw_shape(dice, options.seats), {seed, 'a'});
-  if (options.with_tickets) shape.tickets = seed % 2 == 1 ? Tickets::kFromGenesis : Tickets::kAfterAnUpgrade;
+  if (seed % 2 == 0) shape.tickets = Tickets::kAfterAnUpgrade;
+  if (options.stays_on_version_2) shape.tickets = Tickets::kNever;
   Simulation simulation(shape, seed);
   const Adversary adversary(simulation, draw_mix(dice));
   Senders senders(simulation);
@@ -98,7 +99,7 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
     const std::vector<Machine*> honest = simulation.honest_machines();
     simulation.reference.check_recompute(*honest[dice.below(honest.size())]);
   } catch (const Paused&) {
-    ++simulation.timeline.counts["seeds: paused, with too many seats in quarantine"];
+    ++simulation.timeline.counts["seeds: paused, with too many seats that may not vote"];
   } catch (const Violation& violation) {
     result.violation = violation.what();
     note_every_node(simulation);

@@ -11,7 +11,8 @@ struct TrialOptions {
   std::uint32_t seats = 0;  // 0: a small committee, drawn by the seed.
   std::uint32_t faulty_epochs = 12;
   std::size_t trace_lines = 60;
-  bool with_tickets = false;  // Odd seeds begin with them, and even ones switch to them among the faults.
+  bool stays_on_version_2 =
+      false;  // Otherwise odd seeds begin on version 3, and even ones switch to it among the faults.
 };
 
 struct TrialResult {

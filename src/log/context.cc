@@ -14,7 +14,7 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
       state(std::move(its_state)),
       state_hash(state.hash()),
       rules(network->rules.find(state.rules)),
-      suspended(rules != nullptr ? rules->suspended_relays(state.roster) : Bitmap{}),
+      suspended(rules != nullptr ? rules->changes.listing.suspended_relays(state.roster) : Bitmap{}),
       keys(keys_of(state.committee)),
       thresholds{keys.size()},
       sharing{network->id, state.epoch, {}, static_cast<std::uint32_t>(thresholds.one_honest())},
@@ -47,9 +47,18 @@ std::optional<RelayIndex> Context::relay_with(const PublicKey& key) const {
   return found != by_key.end() && key_of(*found) == key ? std::optional(*found) : std::nullopt;
 }
 
+std::optional<Committee> committee_for_new_rules(const Network& network, const State& state) {
+  const Rules* rules = network.rules.find(state.rules);
+  if (rules == nullptr || !rules->draws_for_new_rules || !state.upgrade || state.upgrade->starts != state.epoch + 1)
+    return std::nullopt;
+  return draw_committee_that_knows(state.upgrade->version, state.roster, state.epoch, network.genesis.seats,
+                                   state.beacon);
+}
+
 Committee next_committee_of(const Network& network, const State& state) {
   const Rules* rules = network.rules.find(state.rules);
   if (rules == nullptr || !network.genesis.ends_term(state.epoch)) return state.committee;
+  if (std::optional<Committee> ready = committee_for_new_rules(network, state)) return std::move(*ready);
   return rules->draw_committee(state.roster, state.epoch, network.genesis.seats, state.beacon);
 }
 

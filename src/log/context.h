@@ -55,4 +55,7 @@ struct Context {
 // The next epoch's committee: this one, unless the epoch ends a term. Meaningless if the rules are not known.
 Committee next_committee_of(const Network& network, const State& state);
 
+// Empty unless new rules start with the next epoch, and it is drawn for them.
+std::optional<Committee> committee_for_new_rules(const Network& network, const State& state);
+
 }  // namespace driftway

@@ -13,13 +13,16 @@ void advance_roster(State& next, const Context& context, const Body& body, const
     if (!context.suspended.has(relay)) roster[relay].standing = judgement.standings[relay];
     roster[relay].standing.verified_since = judgement.standings[relay].verified_since;
   }
-  // A relay in arrears drops out of the committee's pool, or an operator that swaps its ids would have every set in it.
-  for (const std::uint32_t relay : (slots_of(body[Section::kReports]) - unlisted).members()) {
-    if (roster[relay].arrears == 0) roster[relay].last_report = context.epoch();
+  for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
+    std::optional<SavedReport> saved;
+    if (const Part* report = find_part(body[Section::kReports], relay)) {
+      saved = {context.epoch(), body_of<Report>(report->bytes).newest_rules};
+    }
+    context.rules->changes.listing.note_close(roster[relay], !unlisted.has(relay), saved);
   }
   std::vector<Change> changes;
   for (const Part& change : body[Section::kChanges]) changes.push_back(body_of<Change>(change.bytes));
-  change_roster(roster, next.former, unlisted, changes, context.genesis().most_changes, context.rules->changes);
+  change_roster(roster, next.former, changes, context.genesis().most_changes, context.rules->changes);
   context.rules->expire_stated(roster, context.state.roster, next.epoch);
 }
 
@@ -38,7 +41,9 @@ Signals signals_of(const Context& context, const Body& body, const Committee& ne
           .enrolled = context.state.roster.size(),
           .reports = body[Section::kReports].size(),
           .ready = ready.size(),
-          .quorum_is_ready = std::cmp_greater_equal(seats, Thresholds{next_committee.size()}.quorum())};
+          .quorum_is_ready = std::cmp_greater_equal(seats, Thresholds{next_committee.size()}.quorum()),
+          .term_epochs = context.genesis().term_epochs,
+          .committee_is_drawn_for_it = committee_for_new_rules(*context.network, context.state).has_value()};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "past/rule1/rule1.h"
 #include "past/rule2/carry_over.h"
+#include "past/rule2/roster.h"
 #include "roster/format2.h"
 
 namespace driftway {
@@ -45,7 +46,10 @@ Rules with_old_rule(auto old_judge, auto old_explain) {
                 const auto explainer = old_explain(parameters, *subjects, draw.schedule, measurements, epoch);
                 return [subjects, explainer](RelayIndex relay) { return explainer(relay); };
               },
-          .changes = {.most_relays = format2::kMostRelays}};
+          .draw_committee = rule2::draw_committee,
+          .draws_for_new_rules = false,
+          .changes = {.listing = rule2::listing_rules(), .most_relays = format2::kMostRelays},
+          .upgrade_after = rule2::upgrade_after};
 }
 
 }  // namespace
@@ -53,9 +57,9 @@ Rules with_old_rule(auto old_judge, auto old_explain) {
 std::vector<Rules> old_rules() {
   Rules first = with_old_rule(rule1::judge, rule1::explain);
   first.draw_committee = rule1::draw_committee;
-  first.suspended_relays = rule1::suspended_relays;
+  first.changes.listing.suspended_relays = rule1::suspended_relays;
   first.changes.remember = rule1::remember;
-  first.changes.new_listing_clears_arrears = false;
+  first.changes.listing.note_new_listing = [](Relay& relay, bool /*has_joined*/) { relay.unlisted_epochs = 0; };
   first.expire_stated = rule1::expire_stated;
   first.upgrade_after = rule1::upgrade_after;
   return {first, with_old_rule(judge, explain)};

@@ -27,11 +27,12 @@ Verdict make_verdict(const Context& context, const Header& header, Assessment& j
 
 // A relay that Driftway has dropped stays in the roster for a day, but clients must not be offered it. One close is
 // let pass, so that a directory that was wrong for a moment costs nothing.
-void withhold_unlisted(Assessment& judgement, const Roster& roster, const Bitmap& unlisted) {
+void withhold_unlisted(Assessment& judgement, const Context& context, const Bitmap& unlisted) {
   if (!judgement.complete) return;
   for (const std::uint32_t relay : unlisted.members()) {
     Finding& finding = judgement.findings[relay];
-    if (roster[relay].arrears == 0 || finding.status != Status::kVerified) continue;
+    const bool was_warned = context.rules->changes.listing.has_had_its_warning(context.state.roster[relay]);
+    if (!was_warned || finding.status != Status::kVerified) continue;
     finding = {Status::kUnverified, Reason::kUnlisted, finding.score_percent, finding.estimate, finding.countries};
     judgement.standings[relay].verified_since.reset();
   }
@@ -46,7 +47,7 @@ Ruling rule_on(const Context& context, const Block& block) {
 Ruling rule_on(const Context& context, const Block& block, Assessment judgement) {
   const State& state = context.state;
   const Bitmap unlisted = inclusion_of(context, block.body[Section::kLists]).unlisted;
-  withhold_unlisted(judgement, state.roster, unlisted);
+  withhold_unlisted(judgement, context, unlisted);
   Verdict verdict = make_verdict(context, block.header, judgement);
   Bytes verdict_bytes = encode(verdict);
   Verdict table = table_of(std::move(verdict), state.roster, state.rules);

@@ -18,7 +18,7 @@ struct Rules {
   std::function<decltype(assess)> judge;
   std::function<decltype(explain_assessment)> explain;  // May be empty: no verdict depends on it.
   decltype(&driftway::draw_committee) draw_committee = driftway::draw_committee;
-  decltype(&driftway::suspended_relays) suspended_relays = driftway::suspended_relays;
+  bool draws_for_new_rules = true;  // They then start only with a term, and draw_committee_that_knows seats it.
   ChangeRules changes{};
   decltype(&driftway::expire_stated) expire_stated = driftway::expire_stated;
   decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;

@@ -12,7 +12,7 @@ constexpr std::uint16_t kNewForm = 0x8000;
 void State::write(Writer& writer) const {
   writer.put_all(epoch, previous_block, beacon, closes_at, rules + (has_old_form() ? 0 : kNewForm), upgrade, committee);
   if (has_old_form()) return format2::write_relays(writer, roster, former);
-  writer.put_all(roster, former, tickets, slips);
+  writer.put_all(roster, former, tickets);
 }
 
 State State::read(Reader& reader) {
@@ -24,7 +24,7 @@ State State::read(Reader& reader) {
     return state;
   }
   state.rules = state.rules - kNewForm;
-  reader.get_all(state.roster, state.former, state.tickets, state.slips);
+  reader.get_all(state.roster, state.former, state.tickets);
   require(state.tickets.size() == state.committee.size() + state.roster.size() && !state.tickets.empty(),
           "the state does not have one ticket for each slot");
   return state;

@@ -20,10 +20,9 @@ struct State {
   Roster roster;
   FormerRelays former;
   std::vector<Ticket> tickets;  // By slot.
-  std::uint32_t slips = 0;  // A bit for each of the last 32 closes at which the directories dropped very many relays.
 
   // Versions 1 and 2 of the rules seal states in an older form, and so the first state of version 3 has it too. It
-  // lacks the last two fields. The top bit of the encoded `rules` tells the forms apart.
+  // lacks the tickets. The top bit of the encoded `rules` tells the forms apart.
   bool has_old_form() const { return tickets.empty(); }
   void write(Writer& writer) const;
   static State read(Reader& reader);

@@ -131,7 +131,9 @@ Genesis relaunched(Genesis old, const Salvage& salvaged, const Digest& committee
   age(old.former);
   for (Relay& founder : old.founders) {  // Epochs count from 0 again.
     founder.last_report.reset();
-    founder.unlisted_epochs = founder.arrears = 0;
+    founder.unlisted = founder.unlisted_epochs = founder.arrears = 0;
+    founder.closes = kClosesKept;
+    founder.last_signal = {};
     founder.last_change = {};
     if (founder.standing.verified_since) founder.standing.verified_since = Epoch{0};
   }

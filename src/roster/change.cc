@@ -24,10 +24,9 @@ void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::
   if (relay == roster.end() || relay->id() != id) {
     if (roster.size() >= rules.most_relays) return;
     relay = roster.insert(relay, Relay{entry});
-  }
-  if (listing_of(relay->entry) != listing_of(entry)) {
-    relay->unlisted_epochs = 0;
-    if (rules.new_listing_clears_arrears) relay->arrears = 0;
+    rules.listing.note_new_listing(*relay, true);
+  } else if (listing_of(relay->entry) != listing_of(entry)) {
+    rules.listing.note_new_listing(*relay, false);
   }
   rules.remember(former, *relay);
   const std::optional<KeptStanding> own = reclaim(former, entry.description, entry.key);
@@ -69,14 +68,8 @@ const PublicKey& signer_of(const Change& change, const Roster& roster) {
   return roster[relay->value].entry.key;
 }
 
-void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted, std::span<const Change> changes,
-                   std::uint32_t most_evicted, const ChangeRules& rules) {
-  for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
-    std::uint8_t& epochs = roster[relay].unlisted_epochs;
-    epochs = unlisted.has(relay) ? std::min<std::uint8_t>(epochs + 1, kUnlistedEpochsUntilEviction) : 0;
-    std::uint8_t& arrears = roster[relay].arrears;
-    arrears = std::clamp<int>(arrears + (unlisted.has(relay) ? kArrearsOfAnEpoch : -1), 0, kMostArrears);
-  }
+void change_roster(Roster& roster, FormerRelays& former, std::span<const Change> changes, std::uint32_t most_evicted,
+                   const ChangeRules& rules) {
   for (const Change& change : changes) {
     if (const auto* enrolment = std::get_if<Enrolment>(&change.request)) {
       enrol(roster, former, enrolment->entry, change.succession, rules);
@@ -86,7 +79,7 @@ void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted,
   }
   std::vector<std::string> evicted;
   for (const Relay& relay : roster) {
-    if (relay.unlisted_epochs > 0 && relay.arrears == kMostArrears && evicted.size() < most_evicted) {
+    if (rules.listing.is_due_for_eviction(relay) && evicted.size() < most_evicted) {
       evicted.push_back(relay.id());
     }
   }

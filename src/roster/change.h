@@ -4,12 +4,9 @@
 #include <variant>
 
 #include "roster/former.h"
+#include "roster/listing.h"
 
 namespace driftway {
-
-// A day of hourly epochs, in which to notice and mend a bad directory.
-inline constexpr std::uint8_t kUnlistedEpochsUntilEviction = 24;
-inline constexpr std::uint8_t kMostArrears = kUnlistedEpochsUntilEviction * kArrearsOfAnEpoch;
 
 struct Departure {
   std::string id;
@@ -45,15 +42,13 @@ const PublicKey& signer_of(const Change& change, const Roster& roster);
 // What differs between versions of the rules.
 struct ChangeRules {
   decltype(&driftway::remember) remember = driftway::remember;
-  // While a new key or address waits, the directories list that and not the roster's entry, so arrears build up.
-  // Clearing them takes a place in a block, as a join does, which has none either. So it is no new way to swap ids.
-  bool new_listing_clears_arrears = true;
+  ListingRules listing = ListingRules::current();
   std::size_t most_relays = kMostRelays;
 };
 
-// What a block does to the roster: it counts the epoch against the relays at `unlisted`, applies the checked changes in
+// What a block does to the roster, once its close is noted: it applies the checked changes in
 // order, and evicts at most `most_evicted` of those that have been unlisted too long. The last relay is never removed.
-void change_roster(Roster& roster, FormerRelays& former, const Bitmap& unlisted, std::span<const Change> changes,
-                   std::uint32_t most_evicted, const ChangeRules& rules = {});
+void change_roster(Roster& roster, FormerRelays& former, std::span<const Change> changes, std::uint32_t most_evicted,
+                   const ChangeRules& rules = {});
 
 }  // namespace driftway

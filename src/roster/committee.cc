@@ -1,16 +1,54 @@
 #include "roster/committee.h"
 
 #include "base/random.h"
+#include "roster/listing.h"
 
 namespace driftway {
 namespace {
 
-constexpr std::uint32_t kRecentBlocks = 3;
+constexpr int kClosesLookedBack = kClosesKept - kSteadyCloses;
 
 std::vector<const Relay*> all_of(const Roster& roster) {
   std::vector<const Relay*> all(roster.size());
   std::ranges::transform(roster, all.begin(), [](const Relay& relay) { return &relay; });
   return all;
+}
+
+// Of the most that were lately steady at once, since directories that are cut short can leave very few.
+std::size_t least_pool(const Roster& roster) {
+  std::size_t most = 0;
+  for (int ago = 0; ago <= kClosesLookedBack; ++ago) {
+    most = std::max<std::size_t>(
+        most, std::ranges::count_if(roster, [&](const Relay& relay) { return is_steady(relay, ago); }));
+  }
+  return (3 * most + 3) / 4;
+}
+
+enum class Fitness : std::uint8_t { kNew, kWasSteady, kSteady, kFit };
+
+// Those that were steady are not ranked by their reports, or colluders' dropped ids would come before honest dead ones.
+std::pair<Fitness, std::optional<Epoch>> rank_of(const Relay& relay, Epoch epoch) {
+  const bool is_up = is_listed(relay) && relay.last_report && *relay.last_report + 1 >= epoch;
+  if (is_steady(relay)) return {is_up ? Fitness::kFit : Fitness::kSteady, relay.last_report};
+  for (int ago = 1; ago <= kClosesLookedBack; ++ago) {
+    if (is_steady(relay, ago)) return {Fitness::kWasSteady, std::nullopt};
+  }
+  return {Fitness::kNew, is_listed(relay) ? relay.last_report : std::nullopt};
+}
+
+// The fit, topped up to `least` by rank.
+std::vector<const Relay*> pool_of(const std::vector<const Relay*>& relays, Epoch epoch, std::size_t least,
+                                  const Digest& beacon) {
+  const auto lots = Random(beacon, "pool").permutation(relays.size());  // They break ties, since an id can be ground.
+  std::vector<std::tuple<std::pair<Fitness, std::optional<Epoch>>, std::uint32_t, const Relay*>> ranked;
+  ranked.reserve(relays.size());
+  for (const Relay* relay : relays) ranked.emplace_back(rank_of(*relay, epoch), lots[ranked.size()], relay);
+  std::ranges::sort(ranked, std::greater{});
+  std::vector<const Relay*> pool;
+  for (const auto& [rank, lot, relay] : ranked) {
+    if (rank.first == Fitness::kFit || pool.size() < least) pool.push_back(relay);
+  }
+  return pool;
 }
 
 }  // namespace
@@ -35,17 +73,17 @@ Committee first_committee(const Roster& founders, std::uint32_t seats, const Dig
 }
 
 Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
-  const std::size_t least_pool = std::max(std::min<std::size_t>(seats, roster.size()), (3 * roster.size() + 3) / 4);
-  const std::optional<Epoch> recent = epoch - std::min(epoch.value, kRecentBlocks);
-  const auto is_fit = [&](const Relay* relay) { return relay->unlisted_epochs == 0 && relay->last_report >= recent; };
-  std::vector<const Relay*> pool = all_of(roster);
-  const auto lots = Random(beacon, "pool").permutation(roster.size());  // They break ties, since an id can be ground.
-  std::ranges::sort(pool, std::greater{}, [&](const Relay* relay) {
-    return std::tuple(is_fit(relay), relay->last_report, lots[relay - roster.data()]);
-  });
-  const auto fit = std::ranges::count_if(pool, is_fit);
-  pool.resize(std::max(static_cast<std::size_t>(fit), least_pool));
-  return seat_from(std::move(pool), seats, beacon);
+  return seat_from(pool_of(all_of(roster), epoch, std::max<std::size_t>(seats, least_pool(roster)), beacon), seats,
+                   beacon);
+}
+
+std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
+                                                   std::uint32_t seats, const Digest& beacon) {
+  std::vector<const Relay*> ready = all_of(roster);
+  std::erase_if(ready, [&](const Relay* relay) { return relay->last_signal < version || !is_steady(*relay); });
+  const std::size_t least = least_pool(roster);
+  if (ready.empty() || ready.size() < least) return std::nullopt;
+  return seat_from(pool_of(ready, epoch, least, beacon), seats, beacon);
 }
 
 }  // namespace driftway

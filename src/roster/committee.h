@@ -28,9 +28,14 @@ Digest committee_hash(const CommitteeKeys& keys);
 Committee seat_from(std::vector<const Relay*> pool, std::uint32_t seats, const Digest& beacon);
 Committee first_committee(const Roster& founders, std::uint32_t seats, const Digest& seed);
 
-// Draws from the listed relays that reported in the blocks just before `epoch`, topped up to three quarters of the
-// roster by latest report, so that an outage among the honest cannot hand the committee to the
-// colluders. `roster` must have been final before `beacon` was opened.
+// Draws from the steady relays (listing.h) that were listed and reported at the last close. That pool is topped up to
+// three quarters of the steady, so that an outage among the honest cannot hand the committee to the colluders.
+// `roster` is that of `epoch`, and must have been final before `beacon` was opened.
 Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon);
+
+// Likewise, but only from relays that have signalled that version. Empty if they are too few for a safe pool.
+// A signal may be false, but nodes that have not upgraded then hold no seat, and the honest seats are still a quorum.
+std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
+                                                   std::uint32_t seats, const Digest& beacon);
 
 }  // namespace driftway

@@ -1,13 +1,6 @@
 #include "roster/entry.h"
 
 namespace driftway {
-namespace {
-
-// In thousandths of the roster.
-constexpr std::size_t kHarmlessSwap = 5;   // It leaves the colluders short of an anchor.
-constexpr std::size_t kLargestSwap = 200;  // They cannot drop more relays at once, so the directories did.
-
-}  // namespace
 
 void Description::check() const {
   require(
@@ -51,22 +44,6 @@ std::optional<RelayIndex> find_relay(const Roster& roster, std::string_view id) 
   const auto found = std::ranges::lower_bound(roster, id, std::less<>{}, &Relay::id);
   if (found == roster.end() || found->id() != id) return std::nullopt;
   return RelayIndex{static_cast<std::uint32_t>(found - roster.begin())};
-}
-
-Bitmap suspended_relays(const Roster& roster) {
-  const auto is_new_drop = [](const Relay& relay) {
-    return relay.unlisted_epochs > 0 && relay.arrears <= kArrearsOfAnEpoch;
-  };
-  const auto is_back = [](const Relay& relay) { return relay.unlisted_epochs == 0 && relay.arrears > 0; };
-  const auto dropped = static_cast<std::size_t>(std::ranges::count_if(roster, is_new_drop));
-  const auto back = static_cast<std::size_t>(std::ranges::count_if(roster, is_back));
-  const bool is_swap =
-      1000 * std::min(dropped, back) > kHarmlessSwap * roster.size() && 1000 * dropped <= kLargestSwap * roster.size();
-  Bitmap suspended;
-  for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
-    if (roster[relay].unlisted_epochs > 0 && (is_swap || !is_new_drop(roster[relay]))) suspended.add(relay);
-  }
-  return suspended;
 }
 
 }  // namespace driftway

@@ -58,21 +58,22 @@ struct Stated {
   std::vector<Country> countries;
 };
 
-// What an unlisted epoch adds to a relay's arrears. A listed one takes off 1.
+inline constexpr std::uint8_t kClosesKept = 34;
 inline constexpr std::uint8_t kArrearsOfAnEpoch = 4;
 
 struct Relay {
   Entry entry;
   KeptStanding standing;
   std::optional<Epoch> last_report;
-  std::uint8_t unlisted_epochs = 0;  // In a row: those in which fewer than f+1 lists found it in their directories.
-  std::uint8_t arrears = 0;          // One listing does not clear them, or an operator could list sets of ids in turn.
+  // Only versions 1 and 2 of the rules keep these two, in place of `unlisted`. Read either through listing.h.
+  std::uint8_t unlisted_epochs = 0;  // In a row.
+  std::uint8_t arrears = 0;          // An unlisted epoch adds kArrearsOfAnEpoch, and a listed one takes off 1.
   std::optional<Stated> stated;
   // Versions 1 and 2 of the rules leave the rest as it is here.
-  std::uint32_t unlisted = 0;  // A bit for each of the last 32 closes, with the latest as the lowest.
-  std::uint8_t closes = 0;     // Since its id enrolled, up to the number that the rules look back on.
-  Epoch last_change;           // The epoch after the last block that changed its entry.
-  RuleVersion last_signal;     // The newest rules that its last saved report knew.
+  std::uint64_t unlisted = 0;         // A bit for each of the closes kept, with the latest as the lowest.
+  std::uint8_t closes = kClosesKept;  // Those of them at which its id was enrolled. A founder has all.
+  Epoch last_change;                  // The epoch after the last block that changed its entry.
+  RuleVersion last_signal;            // The newest rules that its last saved report knew.
 
   const std::string& id() const { return entry.description.id; }
 };
@@ -81,10 +82,5 @@ struct Relay {
 using Roster = std::vector<Relay>;
 
 std::optional<RelayIndex> find_relay(const Roster& roster, std::string_view id);
-
-// The rules take these for newcomers, and leave their standing alone, until they are listed again. Otherwise an
-// operator that swaps its ids would have both sets as witnesses. A relay without arrears is let pass for one close,
-// since a directory can be wrong for a moment, unless the roster looks like such a swap.
-Bitmap suspended_relays(const Roster& roster);
 
 }  // namespace driftway

@@ -12,12 +12,16 @@ constexpr std::size_t kBackingPercent = 80;
 }  // namespace
 
 std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, const Signals& signals) {
+  if (signals.committee_is_drawn_for_it) return pending;
+  const auto with_a_term = [&](Epoch earliest) {
+    return Upgrade{signals.proposed.version,
+                   {(earliest.value + signals.term_epochs - 1) / signals.term_epochs * signals.term_epochs}};
+  };
   const bool counts = 100 * signals.reports >= kTurnoutPercent * signals.enrolled;
   const bool backed = counts && 100 * signals.ready >= kBackingPercent * signals.reports;
-  if (!pending) return backed ? std::optional(signals.proposed) : std::nullopt;
+  if (!pending) return backed ? std::optional(with_a_term(signals.proposed.starts)) : std::nullopt;
   if (counts && 2 * signals.ready < signals.reports) return std::nullopt;  // The release was withdrawn.
-  if (pending->starts != signals.next_epoch || (backed && signals.quorum_is_ready)) return pending;
-  return Upgrade{pending->version, pending->starts + 1};
+  return with_a_term(std::max(pending->starts, signals.next_epoch + 1));
 }
 
 }  // namespace driftway

@@ -24,6 +24,8 @@ struct Signals {
   std::size_t reports = 0;
   std::size_t ready = 0;         // The reports whose nodes know the next version.
   bool quorum_is_ready = false;  // Those reports' relays hold a quorum of the next epoch's seats.
+  std::uint32_t term_epochs = 1;
+  bool committee_is_drawn_for_it = false;  // The next epoch's, by draw_committee_that_knows.
 };
 
 // The upgrade that is pending after the block. It takes effect if it starts with the next epoch.

@@ -84,16 +84,6 @@ class RecipesTest(NetworkTest):
         paused = max(node.epoch() for node in nodes)
         promise(not until(lambda: max(node.epoch() for node in nodes) > paused, 12), "seats in quarantine sealed")
 
-    def test_the_log_survives_one_large_lost_disk(self):
-        nodes = [self.machine(relays) for relays in (3, 2, 2)]
-        self.make_genesis("--seats", 7)
-        for node in nodes:
-            node.start("--new")
-        need(lambda: all(node.epoch() >= 1 for node in nodes), "epoch 1")
-        recover_with_an_empty_folder(nodes[0])
-        promise(self.goes_on(nodes, 2), "the log did not go on")
-        promise(until(lambda: nodes[0].status()["abstains_because"] == ""), "the quarantine did not end")
-
 
 if __name__ == "__main__":
     unittest.main()

@@ -5,7 +5,8 @@ namespace driftway::sim {
 namespace {
 
 void upgrade(Machine& machine) {
-  machine.installation.network = std::make_shared<const Network>(machine.installation.network->genesis, quick_rules(2));
+  machine.installation.network =
+      std::make_shared<const Network>(machine.installation.network->genesis, quick_rules(kNewestRules.value + 1));
   machine.restart();
 }
 
@@ -46,8 +47,8 @@ TEST(Epochs, NewRulesStartAtTheLoggedEpochAndAnOldNodeSaysWhyItStops) {
   const Epoch starts = scene.state().upgrade.value().starts;
   scene.run_epochs(starts.value - scene.open_epoch().value);
   scene.run_to_close(Seconds{30});
-  EXPECT_EQ(scene.record(starts - 1).context->state.rules, RuleVersion{1});
-  EXPECT_EQ(scene.record(starts).context->state.rules, RuleVersion{2});
+  EXPECT_EQ(scene.record(starts - 1).context->state.rules, kNewestRules);
+  EXPECT_EQ(scene.record(starts).context->state.rules, kNewestRules + 1);
   EXPECT_TRUE(scene.record(starts).statement.value().complete);
   EXPECT_EQ(scene.node(6).head().epoch, starts);
   EXPECT_THAT(scene.node(6).view().abstains_because, testing::HasSubstr("upgrade"));

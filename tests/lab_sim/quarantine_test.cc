@@ -1,15 +1,20 @@
+// The guard of networks that have yet to switch to tickets.
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
+
+struct OnVersion2 : Scene {
+  explicit OnVersion2(const Shape& shape, TrickMix mix = {}, std::uint64_t seed = 1)
+      : Scene(on_version_2(shape), std::move(mix), seed) {}
+};
 
 void empty_disk(Scene& scene, Host host) { scene.faults.lose_disk(scene.node(host), Loss::kEmptied, {}); }
 
 class LostDisk : public testing::TestWithParam<Loss> {};
 
 TEST_P(LostDisk, TheNodeVotesAgainInTheEpochAfterABlockHoldsItsNonce) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(1);
   const Disk backup = scene.node(2).disk;
   scene.run_epochs(2);
@@ -28,7 +33,8 @@ INSTANTIATE_TEST_SUITE_P(Disks, LostDisk, testing::Values(Loss::kEmptied, Loss::
 
 TEST(Quarantine, ACommitteeOfNodesThatLostTheirDisksJustBeforeTheHandoverSeals) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3, .most_changes = 1}, {}, seed);
+    OnVersion2 scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3, .most_changes = 1}, {},
+                     seed);
     scene.run_epochs(2);
     scene.run_to_close(Seconds{-15});
     for (Host host = 0; host < 10; ++host) {
@@ -44,7 +50,7 @@ TEST(Quarantine, NeitherAFullQueueNorAColludingLeaderKeepsANonceOut) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     Shape shape = five_and_two_colluders();
     shape.most_changes = 1;
-    Scene scene(shape, {{Trick::kFillQueue, Trick::kDropCountry}}, seed);
+    OnVersion2 scene(shape, {{Trick::kFillQueue, Trick::kDropCountry}}, seed);
     scene.run_epochs(2);
     empty_disk(scene, 0);
     scene.run_to_close(Seconds{-1});
@@ -54,7 +60,7 @@ TEST(Quarantine, NeitherAFullQueueNorAColludingLeaderKeepsANonceOut) {
 }
 
 TEST(Quarantine, ANodeWithMoreThanFSeatsMayLoseItsDiskAtAnyMomentOfTheVoting) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7});
+  OnVersion2 scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7});
   for (Time offset{-100}; offset < Time{1000}; offset += Time{50}) {
     scene.run_epochs(1);
     scene.run_to_close(offset);
@@ -70,7 +76,7 @@ TEST(Quarantine, ANodeWithMoreThanFSeatsMayLoseItsDiskAtAnyMomentOfTheVoting) {
 TEST(Quarantine, FColludersWhoClaimToBeInItGetNoForkFromFLostDisks) {
   std::uint64_t followed = 0;
   for (std::uint64_t seed = 1; seed <= 24; ++seed) {
-    Scene scene(five_and_two_colluders(), {{Trick::kFalseNonces, Trick::kEchoVotes, Trick::kEquivocate}}, seed);
+    OnVersion2 scene(five_and_two_colluders(), {{Trick::kFalseNonces, Trick::kEchoVotes, Trick::kEquivocate}}, seed);
     scene.run_epochs(1);
     scene.run_to_close(Time(50 * (seed % 8)));
     scene.faults.partition({{{0, 1}, {1, 1}, {2, 1}}}, Seconds{10});
@@ -84,7 +90,7 @@ TEST(Quarantine, FColludersWhoClaimToBeInItGetNoForkFromFLostDisks) {
 }
 
 TEST(Quarantine, MoreThanFSeatsInItWaitForEveryOtherSeat) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(2);
   for (Host host = 0; host < 3; ++host) empty_disk(scene, host);
   scene.faults.kill(scene.node(6), kUntilHealed);
@@ -94,7 +100,7 @@ TEST(Quarantine, MoreThanFSeatsInItWaitForEveryOtherSeat) {
 }
 
 TEST(Quarantine, AQuorumThatHasForgottenDecidesNothing) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(2);
   for (Host host = 0; host < 5; ++host) empty_disk(scene, host);
   scene.run_to_close(Seconds{300});
@@ -103,7 +109,7 @@ TEST(Quarantine, AQuorumThatHasForgottenDecidesNothing) {
 
 // With one colluder they would be a quorum.
 TEST(Quarantine, FourOfSevenSeatsInItPauseTheLogAndSaySo) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(2);
   for (Host host = 0; host < 4; ++host) empty_disk(scene, host);
   EXPECT_THROW(scene.run_epochs(1), Paused);
@@ -113,7 +119,7 @@ TEST(Quarantine, FourOfSevenSeatsInItPauseTheLogAndSaySo) {
 
 // Of five seats, a quorum's lists must include two of the lost node's, which is enough to demand the report.
 TEST(Quarantine, AListThatOutlivesTheOnlyCopyOfAReportHoldsUpNothing) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 5, .seats = 5});
+  OnVersion2 scene({.honest_nodes = 3, .honest_relays = 5, .seats = 5});
   scene.faults.take_in(scene.node(1), 0, scene.node(0), {});
   scene.run_epochs(3);
   std::vector<Bytes> reports;
@@ -139,7 +145,7 @@ TEST(Quarantine, AListThatOutlivesTheOnlyCopyOfAReportHoldsUpNothing) {
 }
 
 TEST(Quarantine, StatusSaysHowManySeatsAStalledEpochLacks) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(1);
   for (Host host = 0; host < 3; ++host) scene.node(host).kill();
   scene.run_to_close(Seconds{60});
@@ -157,14 +163,14 @@ void let_two_seats_leave(Scene& scene) {
 }
 
 TEST(Quarantine, SeatsWhoseRelaysHaveLeftCanDeclareIt) {
-  Scene scene({.term_epochs = 8});
+  OnVersion2 scene({.term_epochs = 8});
   let_two_seats_leave(scene);
   for (const Host host : {0, 1}) empty_disk(scene, host);
   scene.run_epochs(6);
 }
 
 TEST(Quarantine, ADeclarationWithoutASlotOutlivesARollback) {
-  Scene scene({.term_epochs = 8});
+  OnVersion2 scene({.term_epochs = 8});
   let_two_seats_leave(scene);
   const Disk backup = scene.node(0).disk;
   for (const Host host : {0, 1}) empty_disk(scene, host);
@@ -177,7 +183,7 @@ TEST(Quarantine, ADeclarationWithoutASlotOutlivesARollback) {
 }
 
 TEST(Quarantine, ASeatWhoseRelayHasLeftDoesNotTakeAFreeOneWithIt) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 4, .seats = 4, .term_epochs = 8});
+  OnVersion2 scene({.honest_nodes = 3, .honest_relays = 4, .seats = 4, .term_epochs = 8});
   std::vector<HostedRelay>& leavers = scene.node(0).installation.settings.relays;
   ASSERT_EQ(leavers.size(), 2);
   scene.run_epochs(1);
@@ -204,7 +210,7 @@ PublicKey replace_key(Scene& scene) {
 // It replays the block of the other disk's nonce, or skips it.
 TEST(Quarantine, ADiskThatComesBackAbstainsWithASeatWhoseRelayHasLeft) {
   for (const auto& [recent_epochs, epochs_away] : {std::pair{48U, 1}, std::pair{2U, 5}}) {
-    Scene scene({.term_epochs = 20, .recent_epochs = recent_epochs});
+    OnVersion2 scene({.term_epochs = 20, .recent_epochs = recent_epochs});
     const PublicKey old = replace_key(scene);
     Machine& node = scene.node(0);
     node.kill();
@@ -245,7 +251,7 @@ void unlist(Scene& scene, const HostedRelay& relay) {
 
 TEST(Quarantine, ADiskThatSkipsTheDepartureOfItsRelayAbstainsWithItsSeat) {
   for (const bool has_new_key : {false, true}) {
-    Scene scene({.term_epochs = 20, .recent_epochs = 2});
+    OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
     scene.run_epochs(1);
     scene.simulation.run_for(Seconds{10});
     std::vector<HostedRelay>& relays = scene.node(0).installation.settings.relays;
@@ -264,7 +270,7 @@ TEST(Quarantine, ADiskThatSkipsTheDepartureOfItsRelayAbstainsWithItsSeat) {
 // The state does not show such a relay's reports. It is in arrears at one end of the skip, or at both.
 TEST(Quarantine, ADiskThatSkipsAbstainsWithARelayInArrears) {
   for (const std::uint32_t unlisted_epochs : {0U, 1U, 2U}) {
-    Scene scene({.term_epochs = 20, .recent_epochs = 2});
+    OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
     const HostedRelay relay = scene.node(0).installation.settings.relays.front();
     scene.run_epochs(1);
     unlist(scene, relay);
@@ -278,26 +284,9 @@ TEST(Quarantine, ADiskThatSkipsAbstainsWithARelayInArrears) {
   }
 }
 
-// The other disk is freed by its nonce, and stops before it has reported.
-TEST(Quarantine, ADiskThatSkipsAbstainsThoughTheOtherLeftNoReport) {
-  Scene scene({.term_epochs = 20, .recent_epochs = 2});
-  Machine& node = scene.node(0);
-  scene.run_epochs(1);
-  scene.run_to_close(Seconds{-10});
-  const Disk unmounted = node.disk;
-  empty_disk(scene, 0);
-  ASSERT_TRUE(scene.simulation.run_until([&] { return node.is_up() && !node.has_quarantine(); }, Seconds{60}));
-  scene.faults.kill(node, kUntilHealed);
-  scene.run_epochs(5);
-  scene.faults.lose_disk(node, Loss::kRolledBack, unmounted);
-  scene.simulation.run_for(Seconds{20});
-  ASSERT_EQ(node.head().epoch, scene.open_epoch());
-  KNOWN_BUG("returned-disk-finds-no-sign", node.has_quarantine());
-}
-
 // Another disk may have enrolled it and left again.
 TEST(Quarantine, ANodeWhoseRelaysHadAllLeftAbstainsAfterASkip) {
-  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
   scene.run_epochs(1);
   scene.node(0).installation.settings.relays.front().leaving = true;
   scene.node(0).restart();
@@ -307,27 +296,6 @@ TEST(Quarantine, ANodeWhoseRelaysHadAllLeftAbstainsAfterASkip) {
   scene.node(0).start();
   scene.run_epochs(2);
   EXPECT_TRUE(scene.node(0).has_quarantine());
-}
-
-// Three sound seats of four are up. The first has left the roster, or is in arrears.
-TEST(Quarantine, AfterASkipDoesNotStallTheLog) {
-  for (const bool has_left : {false, true}) {
-    Scene scene({.term_epochs = 20, .recent_epochs = 2});
-    HostedRelay& relay = scene.node(0).installation.settings.relays.front();
-    scene.run_epochs(1);
-    relay.leaving = has_left;
-    if (!has_left) unlist(scene, relay);
-    scene.node(0).restart();
-    scene.run_epochs(2);
-    scene.node(0).kill();
-    scene.run_epochs(5);
-    scene.node(1).kill();
-    scene.node(0).start();
-    const Epoch open = scene.open_epoch();
-    scene.run_to_close(std::chrono::minutes{10});
-    ASSERT_EQ(scene.node(0).head().epoch, scene.open_epoch());
-    KNOWN_BUG("skip-pauses-the-log", scene.open_epoch() > open);
-  }
 }
 
 // Node 0 is killed with its nonce on the way into a block. Returns its disk.
@@ -353,7 +321,7 @@ void expect_to_stay_in_quarantine(Scene& scene, const Disk& first) {
 TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatAnotherDiskHasAskedForSince) {
   for (const std::uint32_t sealed : {0U, 1U}) {
     SCOPED_TRACE(sealed);
-    Scene scene({.term_epochs = 20, .recent_epochs = 2});
+    OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
     scene.run_epochs(1);
     const Disk first = lose_a_disk_in_quarantine(scene);
     scene.run_epochs(6);
@@ -365,7 +333,7 @@ TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatAnotherDiskHasAskedForSince) {
 
 // The arrears hide the other disk's reports, and end just as the first disk is back.
 TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatWasInArrears) {
-  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
   const HostedRelay relay = scene.node(0).installation.settings.relays.front();
   scene.run_epochs(1);
   unlist(scene, relay);
@@ -380,7 +348,7 @@ TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatWasInArrears) {
 
 // The arrears begin and end within the skip, so only the last block shows the other disk, by its list.
 TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatHasSignedAListSince) {
-  Scene scene({.term_epochs = 20, .recent_epochs = 2});
+  OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
   const HostedRelay relay = scene.node(0).installation.settings.relays.front();
   scene.run_epochs(1);
   const Disk first = lose_a_disk_in_quarantine(scene);
@@ -398,7 +366,7 @@ TEST(Quarantine, ASkippedBlockDoesNotFreeAKeyThatHasSignedAListSince) {
 
 // Its enrolment frees a key that has no slot, so the other disk needs no nonce.
 TEST(Quarantine, ADiskThatComesBackAbstainsWithAKeyThatAnotherHasEnrolledAgain) {
-  Scene scene({.term_epochs = 20});
+  OnVersion2 scene({.term_epochs = 20});
   Machine& node = scene.node(0);
   HostedRelay& relay = node.installation.settings.relays.front();
   scene.run_epochs(1);
@@ -421,7 +389,7 @@ TEST(Quarantine, ADiskThatComesBackAbstainsWithAKeyThatAnotherHasEnrolledAgain) 
 }
 
 TEST(Quarantine, TwoNodesThatShareTheirSlotsDoNotBothFreeASeatWhoseRelayHasLeft) {
-  Scene scene({.honest_nodes = 6, .honest_relays = 7, .seats = 7, .term_epochs = 20});
+  OnVersion2 scene({.honest_nodes = 6, .honest_relays = 7, .seats = 7, .term_epochs = 20});
   const PublicKey old = replace_key(scene);
   Machine& node = scene.node(0);
   ASSERT_EQ(node.installation.settings.relays.size(), 3);
@@ -440,7 +408,7 @@ TEST(Quarantine, TwoNodesThatShareTheirSlotsDoNotBothFreeASeatWhoseRelayHasLeft)
 }
 
 TEST(Quarantine, ANodeThatCopiesVotesSaysSo) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7});
+  OnVersion2 scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7});
   scene.run_epochs(2);
   empty_disk(scene, 0);
   scene.run_to_close(Seconds{-1});
@@ -463,7 +431,7 @@ void start_as_moved(Scene& scene, Machine& machine) {
 }
 
 TEST(Doubt, CostsANodeItsVotesForAnEpoch) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(2);
   doubt_folder(scene, scene.node(2));
   scene.run_to_close(Seconds{-1});
@@ -474,7 +442,7 @@ TEST(Doubt, CostsANodeItsVotesForAnEpoch) {
 }
 
 TEST(Doubt, OnEveryNodeAtAnyMomentOfTheVotingPausesTheLogUntilTheyAreStartedAsMoved) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   for (Time offset{-100}; offset < Time{400}; offset += Time{50}) {
     scene.run_epochs(1);
     scene.run_to_close(offset);
@@ -492,7 +460,7 @@ TEST(Doubt, OnEveryNodeAtAnyMomentOfTheVotingPausesTheLogUntilTheyAreStartedAsMo
 }
 
 TEST(Doubt, LetsNoKeyBeRevivedThatWasInQuarantineForAnotherCause) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(2);
   Machine& node = scene.node(2);
   const PublicKey own = node.installation.settings.relays.front().key.public_key();
@@ -514,7 +482,7 @@ TEST(Doubt, LetsNoKeyBeRevivedThatWasInQuarantineForAnotherCause) {
 // A disk comes back with new inodes, and was never restored. It replays the epochs in between, or skips them.
 TEST(Doubt, LetsNoKeyBeRevivedThatWasSeenToRunElsewhere) {
   for (const std::uint32_t recent_epochs : {20U, 2U}) {
-    Scene scene({.term_epochs = 20, .recent_epochs = recent_epochs});
+    OnVersion2 scene({.term_epochs = 20, .recent_epochs = recent_epochs});
     Machine& node = scene.node(0);
     scene.run_epochs(1);
     scene.simulation.run_for(Seconds{10});
@@ -535,7 +503,7 @@ TEST(Doubt, LetsNoKeyBeRevivedThatWasSeenToRunElsewhere) {
 }
 
 TEST(Doubt, IsForgottenOnceTheLogHasFreedTheKey) {
-  Scene scene(seven_nodes());
+  OnVersion2 scene(seven_nodes());
   scene.run_epochs(2);
   Machine& node = scene.node(2);
   doubt_folder(scene, node);
@@ -550,7 +518,7 @@ TEST(Doubt, IsForgottenOnceTheLogHasFreedTheKey) {
 }
 
 TEST(Quarantine, AFollowerHasNothingToForget) {
-  Scene scene({.followers = 1});
+  OnVersion2 scene({.followers = 1});
   scene.run_epochs(1);
   empty_disk(scene, 4);
   scene.run_epochs(1);

@@ -49,9 +49,10 @@ TEST(TakeIn, TheTakersOwnSeatsGoOnVoting) {
   EXPECT_EQ(scene.count("check: votes in quarantine"), 0);
 }
 
-TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVoting) {
+// It takes copied votes. With tickets, a stall ends only with the folder that holds them.
+TEST(TakeIn, OnVersion2ItEndsAStallAtAnyMomentOfTheVoting) {
   for (Time offset{-50}; offset < Time{700}; offset += Time{75}) {
-    Scene scene({.honest_nodes = 4, .honest_relays = 5, .seats = 5});
+    Scene scene(on_version_2({.honest_nodes = 4, .honest_relays = 5, .seats = 5}));
     scene.run_epochs(1);
     scene.run_to_close(offset);
     scene.node(0).kill();
@@ -127,6 +128,7 @@ TEST(TakeIn, ACloneVotesWhereANodeThatLostPowerMust) {
       copy.accepts_links = false;
       started = &scene.simulation.add_machine(copy);
       started->disk = scene.node(0).disk;
+      scene.simulation.checker.on_clone(scene.node(0), *started);
     }
     started->lose_power();
     started->start();

@@ -23,6 +23,11 @@ inline Shape five_and_two_colluders() {
   return shape;
 }
 
+inline Shape on_version_2(Shape shape = {}) {
+  shape.tickets = Tickets::kNever;
+  return shape;
+}
+
 // A simulation for one test. Besides what the test asserts, every promise is checked throughout, and a failure prints
 // the end of the trace.
 struct Scene {

@@ -6,11 +6,6 @@ namespace {
 
 using testing::HasSubstr;
 
-Shape with_tickets(Shape shape = {}) {
-  shape.tickets = Tickets::kFromGenesis;
-  return shape;
-}
-
 std::vector<HostedRelay>& relays_on(Machine& machine) { return machine.installation.settings.relays; }
 PublicKey first_key_on(Machine& machine) { return relays_on(machine).front().key.public_key(); }
 
@@ -38,7 +33,7 @@ void drop_from_directories(Scene& scene, const HostedRelay& relay) {
 }
 
 TEST(Tickets, AreRenewedBySeatsAndIncomingSeatsAlone) {
-  Scene scene(with_tickets({.honest_nodes = 12, .honest_relays = 12, .seats = 4}));
+  Scene scene({.honest_nodes = 12, .honest_relays = 12, .seats = 4});
   scene.run_epochs(1);
   EXPECT_EQ(scene.last_sealed().block->body[Section::kNonces].size(), 12);  // Nobody keeps the blank one.
   for (int epoch = 0; epoch < 6; ++epoch) {
@@ -61,7 +56,7 @@ TEST(Tickets, AreRenewedBySeatsAndIncomingSeatsAlone) {
 
 TEST(Tickets, CostALostOrRestoredDiskOneEpoch) {
   for (const Loss loss : {Loss::kEmptied, Loss::kRestored}) {
-    Scene scene(with_tickets(seven_nodes()));
+    Scene scene(seven_nodes());
     scene.run_epochs(2);
     scene.simulation.run_for(Seconds{10});
     scene.faults.lose_disk(scene.node(2), loss, Disk(scene.node(2).disk));
@@ -74,7 +69,7 @@ TEST(Tickets, CostALostOrRestoredDiskOneEpoch) {
 }
 
 TEST(Tickets, OutlastAPowerCutEverywhereAtAnyMoment) {
-  Scene scene(with_tickets(seven_nodes()));
+  Scene scene(seven_nodes());
   for (const int offset_ms : {-60'000, -10'001, -10'000, -9'990, -100, 0, 100, 200, 300, 400, 600}) {
     scene.run_epochs(1);
     scene.run_to_close(Time{offset_ms});
@@ -88,7 +83,7 @@ TEST(Tickets, OutlastAPowerCutEverywhereAtAnyMoment) {
 // Three sound seats of four are up. The first has left the roster, or is unlisted.
 TEST(Tickets, LetASoundSeatVoteAtOnceAfterASkip) {
   for (const bool has_left : {false, true}) {
-    Scene scene(with_tickets({.term_epochs = 20, .recent_epochs = 2}));
+    Scene scene({.term_epochs = 20, .recent_epochs = 2});
     HostedRelay& relay = relays_on(scene.node(0)).front();
     scene.run_epochs(1);
     relay.leaving = has_left;
@@ -106,7 +101,7 @@ TEST(Tickets, LetASoundSeatVoteAtOnceAfterASkip) {
 }
 
 TEST(Tickets, HoldBackADiskThatSkipsThoughTheOtherLeftNoReport) {
-  Scene scene(with_tickets({.term_epochs = 20, .recent_epochs = 2}));
+  Scene scene({.term_epochs = 20, .recent_epochs = 2});
   Machine& node = scene.node(0);
   scene.run_epochs(1);
   scene.simulation.run_for(Seconds{10});
@@ -123,7 +118,7 @@ TEST(Tickets, HoldBackADiskThatSkipsThoughTheOtherLeftNoReport) {
 }
 
 TEST(Tickets, GiveASeatWhoseRelayHasLeftItsVoteBack) {
-  Scene scene(with_tickets({.term_epochs = 20}));
+  Scene scene({.term_epochs = 20});
   Machine& node = scene.node(0);
   relays_on(node).front().leaving = true;
   scene.run_epochs(2);
@@ -135,7 +130,7 @@ TEST(Tickets, GiveASeatWhoseRelayHasLeftItsVoteBack) {
 }
 
 TEST(Tickets, LetAJoinerVoteThoughItMissesTheEpochThatDrawsIt) {
-  Scene scene(with_tickets({.seats = 5}));
+  Scene scene({.seats = 5});
   scene.run_epochs(1);
   scene.list(scene.start_newcomer());
   scene.run_epochs(1);
@@ -150,7 +145,7 @@ TEST(Tickets, LetAJoinerVoteThoughItMissesTheEpochThatDrawsIt) {
 }
 
 TEST(Tickets, EndAnImagesVoteWithTheEpochAfterItWasTaken) {
-  Scene scene(with_tickets({.term_epochs = 20}));
+  Scene scene({.term_epochs = 20});
   scene.run_epochs(1);
   scene.run_to_close(Seconds{-1});
   const Disk image = scene.node(0).disk;
@@ -165,7 +160,7 @@ TEST(Tickets, EndAnImagesVoteWithTheEpochAfterItWasTaken) {
 // Two seats of seven are down, so the log needs the original's vote. Images from just before a close hold two tickets.
 TEST(Tickets, MakeACloneGiveWayToItsRunningOriginal) {
   for (const int offset_ms : {-200'000, -20'000, -1'000, -100, 0, 100, 300}) {
-    Scene scene(with_tickets(seven_nodes()));
+    Scene scene(seven_nodes());
     scene.run_epochs(3);
     for (const Host host : {5, 6}) scene.faults.kill(scene.node(host), kUntilHealed);
     scene.run_to_close(Time{offset_ms});
@@ -173,14 +168,15 @@ TEST(Tickets, MakeACloneGiveWayToItsRunningOriginal) {
     Machine& clone = clone_of(scene, scene.node(0), scene.node(0).disk);
     scene.simulation.run_for(Seconds{10});
     EXPECT_TRUE(clone.has_quarantine()) << offset_ms;
-    EXPECT_TRUE(!clone.view().signed_elsewhere.empty() || clone.view().counters.contains("forgotten_signatures")) << offset_ms;
+    EXPECT_TRUE(!clone.view().signed_elsewhere.empty() || clone.view().counters.contains("forgotten_signatures"))
+        << offset_ms;
     EXPECT_FALSE(scene.node(0).view().counters.contains("forgotten_signatures")) << offset_ms;
     EXPECT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > open + 1; }, Seconds{500})) << offset_ms;
   }
 }
 
 TEST(Tickets, AreNotGivenUpToANodeThatHasTheKeyAndNoTicket) {
-  Scene scene(with_tickets({.term_epochs = 20}));
+  Scene scene({.term_epochs = 20});
   scene.run_epochs(3);
   scene.faults.lose_disk(clone_of(scene, scene.node(0), scene.node(0).disk), Loss::kEmptied, {});
   scene.simulation.run_for(Seconds{20});
@@ -192,7 +188,7 @@ TEST(Tickets, AreNotGivenUpToANodeThatHasTheKeyAndNoTicket) {
 TEST(Tickets, LetOneOfTwoMachinesVoteAndAlarmBothWithinTwoEpochs) {
   for (const bool is_clone : {false, true}) {
     for (const bool has_seat : {false, true}) {
-      Scene scene(with_tickets({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20}));
+      Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
       scene.run_epochs(2);
       scene.simulation.run_for(Seconds{2});
       Machine& first = *std::ranges::find_if(scene.simulation.machines,
@@ -214,7 +210,7 @@ TEST(Tickets, LetOneOfTwoMachinesVoteAndAlarmBothWithinTwoEpochs) {
 }
 
 TEST(Tickets, InDoubtEverywherePauseTheLogUntilTheNodesAreStartedAsMoved) {
-  Scene scene(with_tickets(seven_nodes()));
+  Scene scene(seven_nodes());
   for (Time offset{-100}; offset < Time{400}; offset += Time{100}) {
     scene.run_epochs(1);
     scene.run_to_close(offset);
@@ -229,7 +225,7 @@ TEST(Tickets, InDoubtEverywherePauseTheLogUntilTheNodesAreStartedAsMoved) {
 }
 
 TEST(Tickets, ThatWereErasedAreNotRevived) {
-  Scene scene(with_tickets());
+  Scene scene({});
   scene.run_epochs(2);
   Machine& node = scene.node(0);
   doubt(scene, node);
@@ -242,7 +238,7 @@ TEST(Tickets, ThatWereErasedAreNotRevived) {
 }
 
 TEST(Tickets, AreErasedByAnImageThatMeetsItsOwnList) {
-  Scene scene(with_tickets());
+  Scene scene({});
   scene.run_epochs(2);
   scene.run_to_close(Seconds{-1});
   const Disk image = scene.node(0).disk;
@@ -254,7 +250,7 @@ TEST(Tickets, AreErasedByAnImageThatMeetsItsOwnList) {
 }
 
 TEST(Tickets, AreDrawnAtOnceByARelayWithoutASeatThatHasLostItsDisk) {
-  Scene scene(with_tickets({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20}));
+  Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
   scene.run_epochs(2);
   Machine& node =
       *std::ranges::find_if(scene.simulation.machines, [](const Machine& each) { return each.view().seats.empty(); });
@@ -265,7 +261,7 @@ TEST(Tickets, AreDrawnAtOnceByARelayWithoutASeatThatHasLostItsDisk) {
 
 // Without tickets such a network goes on, by copying votes.
 TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
-  Scene scene(with_tickets({.honest_nodes = 3, .honest_relays = 7, .seats = 7, .term_epochs = 20}));
+  Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7, .term_epochs = 20});
   scene.run_epochs(2);
   const Digest last_block = scene.last_sealed().statement->block;
   Machine& large = scene.node(0);
@@ -284,7 +280,7 @@ TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
 
 // The state hides the reports of an unlisted relay, and the blocks in between are gone.
 TEST(Tickets, KeepAFolderFromSpeakingForAKeyThatAnotherStoreHasTaken) {
-  Scene scene(with_tickets({.term_epochs = 20}));
+  Scene scene({.term_epochs = 20});
   drop_from_directories(scene, relays_on(scene.node(0)).front());
   scene.run_epochs(3);
   const Disk old = scene.node(0).disk;

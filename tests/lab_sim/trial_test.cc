@@ -14,8 +14,8 @@ TEST_P(Seed, KeepsEveryPromise) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
-TEST_P(Seed, KeepsEveryPromiseWithTickets) {
-  const TrialResult result = run_trial(GetParam(), {.with_tickets = true});
+TEST_P(Seed, KeepsEveryPromiseOnVersion2) {
+  const TrialResult result = run_trial(GetParam(), {.stays_on_version_2 = true});
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 

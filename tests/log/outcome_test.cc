@@ -30,14 +30,13 @@ TEST(Outcome, AnIncompleteEpochKeepsItsReportsAndCostsNoStanding) {
   }
 }
 
-TEST(Outcome, ARelayThatIsUnlistedAtTwoClosesIsNoWitnessUntilItIsListedAgain) {
+TEST(Outcome, ARelayThatIsUnlistedIsNoWitnessUntilItIsListedAgain) {
   Chain chain(small_genesis(20, 4));
   const auto is_witness = [&] { return chain.context->subjects()[0].standing.witness; };
   const auto close_unlisted = [&] {
     chain.close(chain.body([](std::uint32_t /*seat*/, List& list) { list.listed.remove(0); }));
   };
   chain.close();
-  close_unlisted();
   EXPECT_TRUE(is_witness());
   close_unlisted();
   const KeptStanding kept = chain.context->state.roster[0].standing;

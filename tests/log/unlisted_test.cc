@@ -37,7 +37,15 @@ TEST(Unlisted, AnOperatorThatSwapsTwoSetsNeverHasBothAsWitnesses) {
   EXPECT_EQ(witnesses_among_first(chain, 6), 3);
 }
 
-TEST(Unlisted, ANewAddressClearsArrearsFromVersion2On) {
+TEST(Unlisted, ATownThatWasDroppedForHoursWitnessesAgainAsSoonAsItIsListed) {
+  Chain chain(small_genesis(23, 4));
+  for (int epoch = 0; epoch < 3; ++epoch) close_without(chain, [](std::uint32_t relay) { return relay < 3; });
+  ASSERT_EQ(witnesses_among_first(chain, 3), 0);
+  chain.close();
+  EXPECT_EQ(witnesses_among_first(chain, 3), 3);
+}
+
+TEST(Unlisted, ANewAddressClearsArrearsInVersion2Alone) {
   for (const RuleVersion version : {RuleVersion{1}, RuleVersion{2}}) {
     Genesis genesis = small_genesis(20, 4);
     genesis.format = genesis_format(version);

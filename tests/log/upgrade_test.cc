@@ -1,12 +1,12 @@
 #include <gtest/gtest.h>
 
 #include "tests/log/chain.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
 
 constexpr RuleVersion kFirst{1};
+constexpr RuleVersion kSecond{2};
 constexpr std::uint32_t kRelays = 20;
 
 // A network of 20 relays in epoch 1, whose notice lasts two epochs.
@@ -37,7 +37,7 @@ class Upgrading {
   static Genesis genesis_of(RuleVersion first, std::uint32_t seats) {
     Genesis genesis = small_genesis(kRelays, seats);
     genesis.format = genesis_format(first);
-    genesis.term_epochs = 100;
+    genesis.term_epochs = first <= kSecond ? 100 : 5;
     genesis.upgrade_notice_epochs = 2;
     return genesis;
   }
@@ -51,7 +51,7 @@ TEST(Upgrade, ANewNetworkStartsOnTheNewestRulesAndNoGenesisOnLaterOnes) {
 }
 
 TEST(Upgrade, StartsAfterNoticeOnceFourFifthsOfTheReportsKnowIt) {
-  for (const RuleVersion from : {kFirst, kNewestRules}) {
+  for (const RuleVersion from : {kFirst, kSecond, kNewestRules}) {
     Upgrading network(from);
     EXPECT_FALSE(network.close(15).upgrade);
     EXPECT_EQ(network.close(16).upgrade.value().starts, Epoch{5});
@@ -77,16 +77,27 @@ TEST(Upgrade, IsDroppedWhenItsReleaseIsWithdrawn) {
   EXPECT_EQ(after.rules, kNewestRules);
 }
 
-TEST(Upgrade, WaitsForAQuorumOfTheSeats) {
-  Upgrading network(kNewestRules);
+TEST(Upgrade, FromVersion2WaitsForAQuorumOfTheSeats) {
+  Upgrading network(kSecond);
   const Context& context = *network.chain.context;
   const std::set stragglers{context.relay_with(context.keys[0])->value, context.relay_with(context.keys[1])->value};
   for (int epoch = 0; epoch < 5; ++epoch) {
     const State next = network.close_with([&](std::uint32_t relay) { return !stragglers.contains(relay); });
     ASSERT_TRUE(next.upgrade);
-    ASSERT_EQ(next.rules, kNewestRules);
+    ASSERT_EQ(next.rules, kSecond);
   }
-  EXPECT_EQ(network.close(20).rules, kNewestRules + 1);
+  EXPECT_EQ(network.close(20).rules, kSecond + 1);
+}
+
+TEST(Upgrade, WaitsForATermWhoseCommitteeCanBeDrawnFromThreeQuartersOfTheRelays) {
+  Upgrading network(kNewestRules);
+  network.close(0);
+  network.close(0);
+  EXPECT_EQ(network.close(16).upgrade.value().starts, Epoch{10});
+  for (int epoch = 4; epoch < 9; ++epoch) network.close(14);
+  EXPECT_EQ(network.close(20).upgrade.value().starts, Epoch{15});
+  for (int epoch = 10; epoch < 14; ++epoch) ASSERT_EQ(network.close(15).rules, kNewestRules);
+  EXPECT_EQ(network.close(15).rules, kNewestRules + 1);
 }
 
 TEST(Upgrade, IsNotDecidedByTheFewWhoReportInAPartition) {
@@ -115,8 +126,11 @@ TEST(Upgrade, IsNotStartedWithoutAQuorumByFalseSignals) {
   constexpr std::uint32_t kUpgraded = 13;
   Upgrading network(kNewestRules, kRelays);
   ASSERT_LT(kUpgraded, network.chain.context->thresholds.quorum());
-  for (int epoch = 0; epoch < 3; ++epoch) network.close(kUpgraded + 3);
-  KNOWN_BUG("false-upgrade-signals", network.chain.context->state.rules == kNewestRules);
+  for (int epoch = 0; epoch < 4; ++epoch) network.close(kUpgraded + 3);
+  const Context& context = *network.chain.context;
+  ASSERT_EQ(context.state.rules, kNewestRules + 1);
+  const auto runs_them = [&](const PublicKey& key) { return context.relay_with(key)->value < kUpgraded; };
+  EXPECT_GE(std::ranges::count_if(context.keys, runs_them), context.thresholds.quorum());
 }
 
 }  // namespace

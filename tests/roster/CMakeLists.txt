@@ -1,1 +1,1 @@
-driftway_test(roster driftway_roster)
+driftway_test(roster driftway_rule2)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "past/rule2/roster.h"
 #include "tests/roster/founders.h"
 
 namespace driftway::testing {
@@ -20,11 +21,15 @@ Description with_other_address(Description relay) {
 // Three founders, of which the tests follow the second.
 class Changes : public ::testing::Test {
  protected:
-  void apply(const Change& change) { change_roster(roster, former, {}, std::span(&change, 1), 2); }
+  void close(std::span<const Change> changes, std::initializer_list<std::uint32_t> unlisted = {}) {
+    for (std::uint32_t each = 0; each < roster.size(); ++each) {
+      rules.listing.note_close(roster[each], std::ranges::count(unlisted, each) == 0, {});
+    }
+    change_roster(roster, former, changes, 2, rules);
+  }
+  void apply(const Change& change) { close(std::span(&change, 1)); }
   void pass(std::uint32_t epochs, std::initializer_list<std::uint32_t> unlisted = {}) {
-    Bitmap marks;
-    for (const std::uint32_t each : unlisted) marks.add(each);
-    for (; epochs > 0; --epochs) change_roster(roster, former, marks, {}, 2);
+    for (; epochs > 0; --epochs) close({}, unlisted);
   }
   // Returns the standing that it then has.
   KeptStanding enrol(std::uint32_t key, const Description& description, std::optional<std::uint32_t> old_key = {}) {
@@ -34,6 +39,7 @@ class Changes : public ::testing::Test {
     return roster[find_relay(roster, description.id).value().value].standing;
   }
 
+  ChangeRules rules;
   Roster roster = founders(3);
   FormerRelays former;
   const Description relay = description_of(1);
@@ -72,16 +78,18 @@ TEST_F(Changes, AnotherKeyOrClaimGetsNoStandingAndDoesNotDestroyIt) {
 }
 
 // While its change waits, the directory lists its new key, and so not the entry that the roster has.
-TEST_F(Changes, ARelayThatHasJustChangedItsKeyIsLetPassForOneCloseLikeAnyOther) {
+TEST_F(Changes, InVersion2ARelayThatHasJustChangedItsKeyIsLetPassForOneCloseLikeAnyOther) {
+  rules.listing = rule2::listing_rules();
   pass(2, {1});
   ASSERT_EQ(enrol(7, relay, 1), earned);
   pass(3);
   pass(1, {1, 2});
-  ASSERT_FALSE(suspended_relays(roster).has(2));
-  EXPECT_FALSE(suspended_relays(roster).has(1));
+  ASSERT_FALSE(rules.listing.suspended_relays(roster).has(2));
+  EXPECT_FALSE(rules.listing.suspended_relays(roster).has(1));
 }
 
-TEST_F(Changes, OnlyANewListingClearsArrears) {
+TEST_F(Changes, InVersion2OnlyANewListingClearsArrears) {
+  rules.listing = rule2::listing_rules();
   pass(2, {1});
   enrol(1, with_other_claim(relay));
   EXPECT_EQ(roster[1].arrears, 2 * kArrearsOfAnEpoch - 1);
@@ -91,7 +99,7 @@ TEST_F(Changes, OnlyANewListingClearsArrears) {
 
 TEST_F(Changes, EvictionTakesADayOfEpochsInARow) {
   pass(kUnlistedEpochsUntilEviction - 1, {1});
-  pass(kArrearsOfAnEpoch * (kUnlistedEpochsUntilEviction - 1));  // No longer than it takes to clear them.
+  pass(kSteadyCloses - 1);
   pass(kUnlistedEpochsUntilEviction - 1, {1});
   EXPECT_EQ(roster[1].standing, earned);
   EXPECT_EQ(roster.size(), 3U);
@@ -99,7 +107,8 @@ TEST_F(Changes, EvictionTakesADayOfEpochsInARow) {
   EXPECT_FALSE(find_relay(roster, relay.id));
 }
 
-TEST_F(Changes, FourListedEpochsPutOffAnEvictionByOne) {
+TEST_F(Changes, InVersion2FourListedEpochsPutOffAnEvictionByOne) {
+  rules.listing = rule2::listing_rules();
   pass(kUnlistedEpochsUntilEviction - 1, {1});
   pass(4);
   pass(1, {1});
@@ -109,14 +118,42 @@ TEST_F(Changes, FourListedEpochsPutOffAnEvictionByOne) {
   EXPECT_FALSE(find_relay(roster, relay.id));
 }
 
+TEST_F(Changes, AFewListingsDoNotPutOffAnEviction) {
+  pass(12, {1});
+  pass(8);
+  ASSERT_EQ(epochs_until_eviction(roster[1]), 4);
+  pass(3, {1});
+  ASSERT_TRUE(find_relay(roster, relay.id));
+  pass(1, {1});
+  EXPECT_FALSE(find_relay(roster, relay.id));
+}
+
+TEST_F(Changes, ARelayIsSteadyIfListedAtElevenOfTheLastTwelveCloses) {
+  pass(1, {1});
+  EXPECT_TRUE(is_steady(roster[1]));
+  pass(1, {1});
+  enrol(9, description_of(9));
+  for (int listings = 1; listings < 11; ++listings, pass(1)) EXPECT_FALSE(is_steady(roster[1]) || is_steady(roster[3]));
+  EXPECT_TRUE(is_steady(roster[1]) && is_steady(roster[3]));
+}
+
+TEST_F(Changes, TheArrearsOfVersion2StillCountAfterTheSwitch) {
+  rules.listing = rule2::listing_rules();
+  pass(20, {1, 2});
+  pass(2, {1});
+  rules.listing = ListingRules::current();
+  EXPECT_TRUE(is_listed(roster[2]) && !is_steady(roster[2]));
+  pass(1, {1});
+  ASSERT_TRUE(find_relay(roster, relay.id));
+  pass(1, {1});
+  EXPECT_FALSE(find_relay(roster, relay.id));
+}
+
 TEST_F(Changes, OnlyANewListingStopsAnEviction) {
   pass(kUnlistedEpochsUntilEviction - 1, {1, 2});
-  Bitmap unlisted;
-  unlisted.add(1);
-  unlisted.add(2);
   const std::vector<Change> changes{{Enrolment::of(key_of(1), with_other_claim(relay))},
                                     {Enrolment::of(key_of(2), with_other_address(description_of(2)))}};
-  change_roster(roster, former, unlisted, changes, 2);
+  close(changes, {1, 2});
   EXPECT_FALSE(find_relay(roster, relay.id));
   EXPECT_TRUE(find_relay(roster, description_of(2).id));
 }

@@ -44,6 +44,31 @@ TEST(Committee, LeavesOutRelaysThatHaveStoppedReporting) {
   EXPECT_EQ(ever_seated(roster).size(), 36U);
 }
 
+TEST(Committee, LeavesOutAQuarterThatMissedOnlyTheLastClose) {
+  Roster roster = founders(40);
+  for (std::size_t relay = 0; relay < 40; ++relay) roster[relay].last_report = Epoch{relay < 30 ? 49U : 48U};
+  EXPECT_EQ(ever_seated(roster).size(), 30U);
+}
+
+TEST(Committee, LeavesOutAFloodOfNewcomers) {
+  Roster roster = founders(100);
+  for (std::uint32_t relay = 0; relay < 100; ++relay) roster[relay].last_report = Epoch{49};
+  for (std::uint32_t relay = 30; relay < 100; ++relay) roster[relay].closes = 10;
+  EXPECT_EQ(ever_seated(roster).size(), 30U);
+}
+
+TEST(Committee, ADirectoryThatIsShortForHoursDoesNotShrinkThePoolToItsFirstRows) {
+  Roster roster = founders(100);
+  for (std::uint32_t relay = 0; relay < 100; ++relay) roster[relay].last_report = Epoch{49};
+  for (std::uint32_t relay = 15; relay < 100; ++relay) roster[relay].unlisted = 0xffff;
+  std::ptrdiff_t seats = 0;
+  for (int draw = 0; draw < 100; ++draw) {
+    seats += std::ranges::count_if(draw_committee(roster, {50}, 10, hash_of("beacon", draw)),
+                                   [&](const Entry& seat) { return seat.description.id < roster[15].id(); });
+  }
+  EXPECT_NEAR(seats, 200, 40);
+}
+
 TEST(Committee, AnOutageAmongTheHonestDoesNotShrinkThePoolToTheColluders) {
   Roster roster = founders(40);
   for (std::uint32_t relay = 0; relay < 40; ++relay) roster[relay].last_report = Epoch{relay < 6 ? 49 : 45 - relay};
@@ -66,16 +91,16 @@ TEST(Committee, RelaysThatDiedTogetherOnlyTopThePoolUp) {
 TEST(Committee, LeavesOutIdsThatWereSwappedOutButNotThoseOfAShortDirectory) {
   Roster roster = founders(40);
   for (std::uint32_t relay = 0; relay < 40; ++relay) roster[relay].last_report = Epoch{49};
-  for (std::uint32_t relay = 0; relay < 6; ++relay) roster[relay].unlisted_epochs = 1;
+  for (std::uint32_t relay = 0; relay < 6; ++relay) roster[relay].unlisted = 1;
   EXPECT_EQ(ever_seated(roster).size(), 34U);
-  for (std::uint32_t relay = 0; relay < 34; ++relay) roster[relay].unlisted_epochs = 1;
+  for (std::uint32_t relay = 0; relay < 34; ++relay) roster[relay].unlisted = 1;
   EXPECT_EQ(ever_seated(roster).size(), 40U);
 }
 
 TEST(Committee, AShortDirectorySeatsNoDeadRelayAheadOfALiveOne) {
   Roster roster = founders(20);
   for (std::uint32_t relay = 0; relay < 15; ++relay) roster[relay].last_report = Epoch{48};
-  for (std::uint32_t relay = 0; relay < 7; ++relay) roster[relay].unlisted_epochs = 1;
+  for (std::uint32_t relay = 0; relay < 7; ++relay) roster[relay].unlisted = 1;
   EXPECT_EQ(*ever_seated(roster).rbegin(), roster[14].id());
 }
 

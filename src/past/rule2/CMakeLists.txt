@@ -1,1 +1,1 @@
-driftway_library(rule2 driftway_audit)
+driftway_library(rule2 driftway_roster)

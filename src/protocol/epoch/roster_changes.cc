@@ -73,12 +73,11 @@ void RosterChanges::publish_requests() {
   for (const HostedRelay& relay : local_.settings.relays) {
     const std::optional<RelayIndex> index = context_.relay_with(relay.key.public_key());
     if (relay.leaving) continue;
-    if (index && context_.state.roster[index->value].unlisted_epochs > 0) {
-      const int arrears = context_.state.roster[index->value].arrears;
+    if (index && !is_listed(context_.state.roster[index->value])) {
       outbox_.warn(
           fmt::format("relay {:?} is missing from the committee's directories, and is evicted in {} epochs "
                       "unless they list it again",
-                      relay.description.id, kUnlistedEpochsUntilEviction - arrears / kArrearsOfAnEpoch));
+                      relay.description.id, epochs_until_eviction(context_.state.roster[index->value])));
     }
     const SecretKey* old_key = predecessor_of(relay.description);
     if (index && context_.state.roster[index->value].entry.description == relay.description && old_key == nullptr) {

@@ -1,0 +1,72 @@
+// Whole nodes die together, as when a provider drops its relays.
+#include "tests/lab_sim/scene.h"
+
+namespace driftway::sim {
+namespace {
+
+// Each node has 5% of the relays, and 15% collude.
+Shape twenty_nodes() {
+  return {.honest_nodes = 17, .honest_relays = 51, .colluding_nodes = 3, .colluding_relays = 9, .seats = 40};
+}
+
+TrickMix lying_colluders() {
+  return {{Trick::kEquivocate, Trick::kTwoReports, Trick::kFalseDealings, Trick::kDropCountry}};
+}
+
+void lose(Scene& scene, Host nodes) {
+  for (Host host = 0; host < nodes; ++host) scene.faults.kill(scene.node(host), kUntilHealed);
+}
+
+std::ptrdiff_t dead_seats(Scene& scene) {
+  return std::ranges::count_if(scene.state().committee, [&](const Entry& seat) {
+    return std::ranges::any_of(scene.simulation.machines,
+                               [&](const Machine& each) { return !each.is_up() && each.hosts(seat.key); });
+  });
+}
+
+void expect_a_verdict_on_the_survivors(Scene& scene) {
+  scene.run_epochs(1);
+  const auto verdict = scene.node(16).disk.load<Verdict>(Table::kVerdict, scene.open_epoch() - 1).value();
+  EXPECT_TRUE(verdict.complete);
+  for (Host host = 5; host < 17; ++host) {
+    for (const HostedRelay& relay : scene.node(host).installation.settings.relays) {
+      EXPECT_EQ(verdict.findings.at(find_relay(scene.state().roster, relay.description.id)->value).status,
+                Status::kVerified);
+    }
+  }
+}
+
+TEST(AQuarterLost, InMidTermLeavesVerdictsAndANextCommitteeOfTheLiving) {
+  Scene scene(twenty_nodes(), lying_colluders());
+  scene.run_epochs(4);
+  lose(scene, 5);
+  ASSERT_GT(dead_seats(scene), 0);
+  for (int epoch = 0; epoch < 2; ++epoch) expect_a_verdict_on_the_survivors(scene);
+  EXPECT_EQ(dead_seats(scene), 0);
+  expect_a_verdict_on_the_survivors(scene);
+}
+
+// The next committee has been drawn by then, and must serve its term with the dead.
+TEST(AQuarterLost, JustBeforeAHandoverLeavesVerdictsAndTheCommitteeAfterOfTheLiving) {
+  Scene scene(twenty_nodes(), lying_colluders());
+  scene.run_epochs(2);
+  scene.run_to_close(Time{-100});
+  lose(scene, 5);
+  scene.run_epochs(1);
+  ASSERT_GT(dead_seats(scene), 0);
+  for (int epoch = 0; epoch < 3; ++epoch) expect_a_verdict_on_the_survivors(scene);
+  EXPECT_EQ(dead_seats(scene), 0);
+}
+
+TEST(TwoFifthsLost, PauseTheLogUntilTwoMinutesAfterTheirReturnAtMost) {
+  Scene scene(twenty_nodes(), {{Trick::kStall}});
+  scene.run_epochs(2);
+  lose(scene, 8);
+  const Epoch paused = scene.open_epoch();
+  scene.simulation.run_for(Seconds{3600});
+  ASSERT_EQ(scene.open_epoch(), paused);
+  scene.heal_and_recover();
+}
+
+}  // namespace
+}  // namespace driftway::sim
