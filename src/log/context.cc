@@ -36,7 +36,10 @@ std::vector<Auditee> Context::subjects() const {
   for (std::uint32_t index = 0; index < state.roster.size(); ++index) {
     const Relay& relay = state.roster[index];
     const Description& listed = relay.entry.description;
-    all.push_back({listed.claim, listed.addresses.families(), suspended.has(index) ? KeptStanding{} : relay.standing});
+    const KeptStanding as_newcomer{.verified_since = rules != nullptr && rules->changes.listing.suspension_keeps_since
+                                                         ? relay.standing.verified_since
+                                                         : std::nullopt};
+    all.push_back({listed.claim, listed.addresses.families(), suspended.has(index) ? as_newcomer : relay.standing});
   }
   return all;
 }

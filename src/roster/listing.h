@@ -33,6 +33,7 @@ struct ListingRules {
   bool (*has_had_its_warning)(const Relay& relay);
   // The rules take these for newcomers, and leave their standing alone.
   Bitmap (*suspended_relays)(const Roster& roster);
+  bool suspension_keeps_since = true;  // If they are still verified, that is no break.
 
   static ListingRules current();
 };

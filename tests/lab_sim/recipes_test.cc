@@ -234,7 +234,7 @@ TEST(ChangeAnAddress, AMemberThatSkipsTheBlockOfItsMoveAndMovesAgainLosesNoVote)
 
 // Two of four seats may be in quarantine, and three may not.
 TEST(AddARelay, ItIsNotCountedAsInQuarantineThoughItSkippedTheBlockOfItsEnrolment) {
-  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  Scene scene(on_version_2({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2}));
   scene.run_epochs(1);
   scene.list(scene.start_newcomer());
   scene.simulation.run_for(Seconds{20});
