@@ -39,6 +39,8 @@ TEST(Outcome, ARelayThatIsUnlistedIsNoWitnessUntilItIsListedAgain) {
   chain.close();
   EXPECT_TRUE(is_witness());
   close_unlisted();
+  EXPECT_FALSE(is_witness());
+  close_unlisted();
   const KeptStanding kept = chain.context->state.roster[0].standing;
   for (int epoch = 0; epoch < 12; ++epoch) {
     EXPECT_FALSE(is_witness());
