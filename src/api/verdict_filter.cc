@@ -43,7 +43,9 @@ std::set<Value> values_asked(const Call& call, const char* name, std::initialize
 VerdictFilter::VerdictFilter(const Call& call)
     : countries_(countries_asked(call)),
       statuses_(values_asked(call, "status", {Status::kVerified, Status::kUnverified, Status::kRejected})),
-      bases_(values_asked(call, "basis", {Basis::kOtherPlaces, Basis::kOwnTown})) {}
+      bases_(values_asked(call, "basis", {Basis::kProven, Basis::kOtherPlaces, Basis::kOwnTown})) {
+  if (bases_.contains(Basis::kOtherPlaces)) bases_.insert(Basis::kProven);  // Its jurors are in other places.
+}
 
 std::string VerdictFilter::query() const {
   std::string text;

@@ -78,7 +78,7 @@ typedef struct {
   int64_t verified_since_epoch; /* Or -1. */
   uint16_t margin;
   uint16_t within_km; /* It is no farther from its claim. 20015 if nothing is proven, 0 unless verified. */
-  const char* basis;  /* Who vouches for the claim: "other-places", only its "own-town", or "none". */
+  const char* basis;  /* From the strongest: "proven", "other-places", "own-town" or "none". */
   driftway_router router;
 } driftway_relay;
 
@@ -142,7 +142,7 @@ void driftway_snapshot_free(const driftway_snapshot* snapshot);
  * has expired meanwhile. The settings are fetch's options:
  *   country       A list, as in driftway_filter. Of each, only the relays with the strongest evidence pass.
  *   not_in        A list of countries that the evidence must rule out. Repeated lists add up.
- *   least_basis   Such as "other-places".
+ *   least_basis   "own-town", "other-places" or "proven".
  *   least_margin  So many witnesses would have to be lying.
  *   least_count   Fail if fewer relays pass. At least 1, the default.
  *   any_evidence  A switch: a country's weaker relays pass too.

@@ -116,7 +116,7 @@ void add_filter_options(CLI::App& fetch, ListOptions& list) {
   fetch.add_option("--groups", list.groups, "Your own groups: CSV of group,countries")
       ->type_name("FILE")
       ->group(kGroup);
-  add("least_basis", "NAME", "Only relays whose basis is at least this, such as other-places");
+  add("least_basis", "NAME", "Only relays whose basis is at least this: own-town, other-places or proven");
   add("least_margin", "N", "Only relays whose claim at least this many witnesses would have to fake");
   add("least_count", "N=1", "Fail, with status 2, if fewer relays are left");
   add_flag("any_evidence", "List every verified relay of --country");

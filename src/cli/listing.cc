@@ -28,8 +28,9 @@ std::string evidence_text(const client::Assurance& assurance) {
   if (assurance.basis == Basis::kNone)
     return "Some stand only with their group or on their record, with no proof of their own. " + others;
   return fmt::format("Each is within {} km of its claim, {}. {}", assurance.within_km,
-                     assurance.basis >= Basis::kOtherPlaces ? "as other places prove"
-                                                            : "though it may be only its own town that says so",
+                     assurance.basis == Basis::kProven        ? "and a random jury proves it within 1000 km"
+                     : assurance.basis == Basis::kOtherPlaces ? "as other places prove"
+                                                              : "though it may be only its own town that says so",
                      others);
 }
 

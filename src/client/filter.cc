@@ -32,7 +32,8 @@ Strength strength_of(const Finding& finding, Country country) {
   const bool nowhere_else = !finding.countries.empty() && std::ranges::all_of(finding.countries, [&](Country possible) {
     return counts_under(possible, country);
   });
-  return {finding.basis, -(nowhere_else ? kNearEnoughKm : std::max(finding.within_km, kNearEnoughKm))};
+  return {std::min(finding.basis, Basis::kOtherPlaces),
+          -(nowhere_else ? kNearEnoughKm : std::max(finding.within_km, kNearEnoughKm))};
 }
 
 // Some countries, with their territories.
@@ -55,6 +56,13 @@ class Jurisdiction {
   std::bitset<1 << 16> covered_;
 };
 
+// Few relays are proven, and all clients make the same choice. So the proven hide their equals only if they are half of
+// them, which at most doubles any relay's share of a country's users.
+void prefer_proven(const Verdict& verdict, std::vector<std::size_t>& equals) {
+  const auto is_unproven = [&](std::size_t row) { return verdict.findings[row].basis != Basis::kProven; };
+  if (2 * std::ranges::count_if(equals, is_unproven) <= std::ssize(equals)) std::erase_if(equals, is_unproven);
+}
+
 // By row: whether it is among the strongest of `rows` for a country that is named, which may be its own or its state.
 std::vector<bool> strongest_among(const Verdict& verdict, const std::vector<std::size_t>& rows,
                                   const Jurisdiction& claimed) {
@@ -73,7 +81,8 @@ std::vector<bool> strongest_among(const Verdict& verdict, const std::vector<std:
     if (const Country state = state_of(own); state != own) compete_in(state);
   }
   std::vector<bool> is_strongest(verdict.relays.size());
-  for (const auto& [country, tier] : best) {
+  for (auto& [country, tier] : best) {
+    prefer_proven(verdict, tier.second);
     for (const std::size_t row : tier.second) is_strongest[row] = true;
   }
   return is_strongest;

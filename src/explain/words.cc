@@ -345,7 +345,7 @@ class Narrator {
       say("It is held to be within {} km of the claim, {}.", finding_.within_km,
           finding_.basis >= Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone");
     }
-    if (finding_.basis > Basis::kOtherPlaces) {
+    if (finding_.basis == Basis::kProven) {
       say("Its claim is proven. Of its {} jurors, who are drawn at random, more ruled out each place 1000 km away than "
           "colluders could expect to be.",
           jurors());

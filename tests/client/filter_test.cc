@@ -57,6 +57,23 @@ class ChoiceTest : public ::testing::Test {
   Verdict verdict;
 };
 
+TEST_F(ChoiceTest, PrefersTheProvenOnlyIfTheyAreHalfOfTheirEquals) {
+  add("a", "DE", kProven, 250, "DE");
+  add("b", "DE", kOtherPlaces, 250, "DE");
+  add("c", "DE", kOtherPlaces, 250, "DE");
+  for (int relay = 0; relay < 9; ++relay) add("weaker", "DE", kOwnTown, 250, "DE");
+  EXPECT_THAT(in("DE"), ElementsAre("a", "b", "c"));
+  EXPECT_THAT(ids(filter_of({{"country", "DE"}, {"least_basis", "proven"}})), ElementsAre("a"));
+  add("d", "DE", kProven, 250, "DE");
+  EXPECT_THAT(in("DE"), ElementsAre("a", "d"));
+}
+
+TEST_F(ChoiceTest, AProvenRelayThatMayBeAbroadHidesNoNearerOne) {
+  add("wide", "LU", kProven, 1000, "DE,FR,LU");
+  add("near", "LU", kOtherPlaces, 250, "DE,LU");
+  EXPECT_THAT(in("LU"), ElementsAre("near"));
+}
+
 TEST_F(ChoiceTest, RanksAllWithoutAProofAlike) {
   add("a", "LU", kNone, kFarthest.value, "LU").status = Status::kVerified;
   add("b", "LU", kNone, kFarthest.value, "DE,LU").status = Status::kVerified;
