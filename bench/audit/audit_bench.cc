@@ -1,52 +1,48 @@
-// The schedule, the verdict and its parts, in the lab's world with 15% false claims. The verdict's second argument is
+// A second epoch's schedule and verdict, in the lab's world with 15% false claims. The verdict's second argument is
 // its threads, and the rest use one.
 #include <benchmark/benchmark.h>
 
+#include "base/codec.h"
 #include "base/parallel.h"
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
 #include "lab/world/plot.h"
-#include "past/rule2/locate.h"
 
 namespace driftway {
 namespace {
 
 struct Inputs {
-  AuditParameters parameters = AuditParameters::built_in();
-  std::vector<Subject> subjects;
-  std::vector<bool> honest;
-  Schedule schedule;
+  LatencyModel model = LatencyModel::built_in();
+  std::vector<rule3::Subject> subjects;
+  rule3::Draw draw;
   Measurements measurements;
 
   explicit Inputs(const benchmark::State& state) {
     const Scenario scenario = first_scenario({.relays = static_cast<std::uint32_t>(state.range(0))});
     subjects = scenario.founders();
-    for (const Actor& actor : scenario.cast) honest.push_back(!actor.colludes);
-    schedule = draw_schedule(parameters, subjects, {});
-    measurements = scenario.measure(schedule, Epoch{1});
+    const auto measure = [&](Epoch epoch) {
+      draw = rule3::draw(subjects, hash_of("beacon", epoch));
+      measurements = scenario.measure(draw.schedule, epoch);
+    };
+    measure(Epoch{1});
+    const rule3::Judgement first = rule3::judge(model, subjects, draw, measurements, Epoch{1});
+    for (std::size_t relay = 0; relay < subjects.size(); ++relay) subjects[relay].standing = first.standings[relay];
+    measure(Epoch{2});
   }
 };
 
 void schedule(benchmark::State& state) {
   const Inputs in(state);
-  while (state.KeepRunning()) benchmark::DoNotOptimize(draw_schedule(in.parameters, in.subjects, {}));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(rule3::draw(in.subjects, {}));
 }
 
 void verdict(benchmark::State& state) {
   const Inputs in(state);
   loop_threads = state.range(1);
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(judge(in.parameters, in.subjects, in.schedule, in.measurements, Epoch{1}));
+    benchmark::DoNotOptimize(rule3::judge(in.model, in.subjects, in.draw, in.measurements, Epoch{2}));
   }
   loop_threads = 1;
-}
-
-void positions(benchmark::State& state) {
-  const Inputs in(state);
-  const rule2::Evidence evidence(in.parameters.model, in.subjects, in.schedule, in.measurements);
-  while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(locate(in.parameters.model, evidence, in.honest));
-  }
 }
 
 void round_trips_csv(benchmark::State& state) {
@@ -54,7 +50,7 @@ void round_trips_csv(benchmark::State& state) {
   CsvWriter writer;
   writer.row({"from", "to", "rtt_ms"});
   for (std::size_t entry = 0; entry < in.measurements.size(); ++entry) {
-    const std::string id = std::to_string(in.schedule.partners[entry].value);
+    const std::string id = std::to_string(in.draw.schedule.partners[entry].value);
     writer.row({id, id, decimal_text(in.measurements[entry].time().count(), 3)});
   }
   const std::string content = writer.take();
@@ -70,7 +66,6 @@ void by_relays(benchmark::internal::Benchmark* timed) {
 
 BENCHMARK(schedule)->Apply(by_relays);
 BENCHMARK(verdict)->ArgsProduct({{900, 9000, 90'000}, {1, 2, 6}})->UseRealTime()->Unit(benchmark::kMillisecond);
-BENCHMARK(positions)->Apply(by_relays);
 BENCHMARK(round_trips_csv)->Apply(by_relays);
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "files/whole_file.h"
 #include "lab/world/case_options.h"
 #include "lab/world/play.h"
+#include "study/state.h"
 
 namespace driftway {
 namespace {
@@ -9,13 +10,19 @@ namespace {
 void write_study(const Case& which, Epoch epoch, const std::filesystem::path& folder) {
   Plot plot(which);
   BuiltInRule rule;
-  const std::vector<Finding> last = play(plot, rule, epoch - 1, [](const Round&) {});
+  StudyState state;
+  state.switch_to_rule3();
+  const std::vector<Finding> last = play(plot, rule, epoch - 1, [&](const Round& round) {
+    std::vector<rule3::Standing> standings;
+    for (const rule3::Subject& subject : subjects_of(rule.auditees())) standings.push_back(subject.standing);
+    state.record(round.roster, standings);
+  });
   const Scenario& scenario = plot.advance(last);
   const StudyRoster roster = roster_of(scenario);
   const Schedule schedule = rule.schedule(roster, {});
   write_file_atomically(folder / "roster.csv", roster_csv(roster));
   write_file_atomically(folder / "rtts.csv", round_trips_csv(roster, schedule, scenario.measure(schedule, epoch)));
-  rule.state().save(folder / "state");
+  state.save(folder / "state");
 }
 
 }  // namespace

@@ -143,7 +143,10 @@ CLI::App& add_command(CLI::App& program, const std::string& name, const std::str
   command.option_defaults()->always_capture_default();
   command.add_option("--relays", options->first.relays)->check(CLI::Range(100, 100'000));
   add_world_options(command, options->first.settings, options->mesh);
-  command.add_option("--rules", options->rule.version, "The version of the rules to play")->check(CLI::Range(1, 3));
+  command.add_option("--rules", options->rule.version.value, "The version of the rules to play")
+      ->check(CLI::Range(1, int{kNewestRules.value}));
+  command.add_option("--switch-at", options->rule.switch_at, "The epoch from which the newest version takes over")
+      ->needs("--rules");
   CLI::Option* verloc =
       command.add_option("--verloc", options->rule.verloc_threshold, "Play VerLoc at this threshold; 0.2 is published")
           ->check(between(0, 1));

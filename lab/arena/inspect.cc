@@ -49,7 +49,7 @@ std::string round_text(const Round& round) {
     mistakes.wrong.count(wrong);
     if (!wrong) continue;
     const std::string origin = lies ? " from " + text_of(world.place(actor.body.site)) : "";
-    ++mistakes.notes[std::string(round.proven[relay] ? "PROVEN" : to_string(round.findings[relay].reason)) + origin];
+    ++mistakes.notes[std::string(round.proven(relay) ? "PROVEN" : to_string(round.findings[relay].reason)) + origin];
   }
   const Accuracy accuracy = accuracy_of(scenario, round.epoch, round.findings);
   return fmt::format("Epoch {}: {:.1f}% of {} honest relays verified, {} of {} false claims accepted\n",
@@ -75,7 +75,7 @@ void write_round(const Round& round, const std::filesystem::path& folder) {
         .cell(fmt::to_string(actor.lie_km()))
         .cell(fmt::to_string(actor.body.home))
         .cell(fmt::format("{:.2f}", actor.body.line_ms))
-        .cell(fmt::to_string(static_cast<bool>(round.proven[relay])))
+        .cell(fmt::to_string(round.proven(relay)))
         .row(finding_cells(round.findings[relay]));
   }
   create_directories(folder);

@@ -6,7 +6,6 @@
 #include "files/whole_file.h"
 #include "lab/cluster/process.h"
 #include "lab/verloc/verloc.h"
-#include "past/rule1/rule1.h"
 
 namespace driftway::arena {
 namespace {
@@ -28,40 +27,6 @@ class VerlocRule final : public Rule {
 
  private:
   double threshold_;
-};
-
-class Rule3 final : public Rule {
- public:
-  Rule3() { state_.switch_to_rule3(); }
-
-  void launch(const std::vector<bool>& has_history) override { has_history_ = has_history; }
-
-  Schedule schedule(const StudyRoster& roster, const Digest& beacon) override {
-    subjects_ = state_.rule3_subjects_of(roster);
-    for (std::size_t row = 0; const bool has_history : std::exchange(has_history_, {})) {
-      subjects_[row++].standing.witness = has_history;
-    }
-    draw_ = rule3::draw(subjects_, beacon);
-    return draw_.schedule;
-  }
-
-  std::vector<Finding> judge(const StudyRoster& roster, const Schedule& /*schedule*/,
-                             const Measurements& measurements) override {
-    rule3::Judgement judgement =
-        rule3::judge(LatencyModel::built_in(), subjects_, draw_, measurements, state_.next_epoch());
-    state_.record(roster, judgement.standings);
-    proven_ = std::move(judgement.proven);
-    return std::move(judgement.findings);
-  }
-
-  std::vector<bool> proven() const override { return proven_; }
-
- private:
-  StudyState state_;
-  std::vector<bool> has_history_;  // Empty after the first epoch.
-  std::vector<rule3::Subject> subjects_;
-  rule3::Draw draw_;
-  std::vector<bool> proven_;
 };
 
 std::uint32_t row_of(const StudyRoster& roster, std::string_view id) {
@@ -131,8 +96,7 @@ class ProgramRule final : public Rule {
 std::unique_ptr<Rule> RuleChoice::make() const {
   if (verloc_threshold) return std::make_unique<VerlocRule>(*verloc_threshold);
   if (!split(program, ' ').empty()) return std::make_unique<ProgramRule>(program);
-  if (version == 3) return std::make_unique<Rule3>();
-  return std::make_unique<BuiltInRule>(version == 1 ? rule1::judge : judge);
+  return std::make_unique<BuiltInRule>(version, switch_at == 0 ? std::nullopt : std::optional(Epoch{switch_at}));
 }
 
 }  // namespace driftway::arena

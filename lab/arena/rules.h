@@ -7,7 +7,8 @@ namespace driftway::arena {
 
 // With no threshold or program, it is a rule of this build.
 struct RuleChoice {
-  int version = 2;  // Of the rules of this build.
+  RuleVersion version = kNewestRules;
+  std::uint32_t switch_at = 0;  // The epoch from which the newest version takes over, if any.
   std::optional<double> verloc_threshold;
   std::string program;  // A path, and any arguments that come before `schedule` or `judge`, between spaces.
 

@@ -39,10 +39,10 @@ void add_certainties(Score& score, const Round& round) {
   Proportion falsely_proven;
   for (const std::uint32_t relay : round.scenario.listed()) {
     const Finding& finding = round.findings[relay];
-    if (round.scenario.claims_falsely(relay)) falsely_proven.count(round.proven[relay]);
+    if (round.scenario.claims_falsely(relay)) falsely_proven.count(round.proven(relay));
     if (!round.honest(relay)) continue;
     rejected.count(finding.status == Status::kRejected);
-    proven.count(round.proven[relay]);
+    proven.count(round.proven(relay));
   }
   score.rejected = std::max(score.rejected, rejected.share());
   score.proven = proven.share();

@@ -34,8 +34,8 @@ class Run {
                                   .settings = {{"mistaken", "0"}},
                                   .fixed_roster = true})),
         subjects_(scenario_.founders()),
-        schedule_(draw_schedule({}, subjects_, hash_of("trial-beacon", trial.seed))),
-        measurements_(schedule_.partners.size()) {
+        draw_(rule3::draw(subjects_, hash_of("trial-beacon", trial.seed))),
+        measurements_(draw_.schedule.partners.size()) {
     const std::uint32_t last_port = trial.port + ((trial.relays - 1) / trial.machines);
     if ((trial.one_address || !separate.empty()) && last_port > std::numeric_limits<std::uint16_t>::max()) {
       throw Error("there are too few ports from {} up for a machine's relays", trial.port);
@@ -140,7 +140,7 @@ class Run {
     for (std::uint32_t relay = machine; relay < trial_.relays; relay += trial_.machines) {
       hosts.push_back({keys.emplace_back(keys_[relay]), {endpoints.emplace_back(endpoints_[relay])}});
       ProbeTask& task = plan.tasks.emplace_back(RelayIndex{relay}, keys_[relay].public_key());
-      for (const RelayIndex partner : schedule_.partners_of({relay})) {
+      for (const RelayIndex partner : draw_.schedule.partners_of({relay})) {
         task.partners.push_back({partner, keys_[partner.value].public_key(), {endpoints_[partner.value]}});
       }
     }
@@ -148,7 +148,7 @@ class Run {
     const ProbeResults results =
         trial_.storm ? probe_in_salvos(plan, keys, endpoints, *open(endpoints)) : probe_in_earnest(plan, hosts, open);
     for (const RelayResults& relay : results.relays) {
-      std::ranges::copy(relay.round_trips, measurements_.begin() + schedule_.first[relay.relay.value]);
+      std::ranges::copy(relay.round_trips, measurements_.begin() + draw_.schedule.first[relay.relay.value]);
     }
   }
 
@@ -168,7 +168,7 @@ class Run {
     return results;
   }
 
-  Proportion verified_by(const Judgement& judgement) const {
+  Proportion verified_by(const rule3::Judgement& judgement) const {
     Proportion verified;
     for (std::uint32_t relay = 0; relay < trial_.relays; ++relay) {
       if (is_watched(relay))
@@ -181,7 +181,7 @@ class Run {
     Measurements injected;
     std::vector<double> excess_ms;
     for (std::uint32_t relay = 0; relay < trial_.relays; ++relay) {
-      for (const RelayIndex partner : schedule_.partners_of({relay})) {
+      for (const RelayIndex partner : draw_.schedule.partners_of({relay})) {
         const RoundTrip measured = measurements_[injected.size()];
         const Microseconds path = path_between(relay, partner.value);
         injected.push_back(RoundTrip::of(path));
@@ -193,16 +193,18 @@ class Run {
     }
     outcome_.least_excess_ms = excess_ms.empty() ? 0 : std::ranges::min(excess_ms);
     outcome_.excess_ms = Spread::of(std::move(excess_ms));
-    const Judgement judgement = judge({}, subjects_, schedule_, measurements_, Epoch{1});
+    const rule3::Judgement judgement =
+        rule3::judge(LatencyModel::built_in(), subjects_, draw_, measurements_, Epoch{1});
     outcome_.complete = judgement.complete;
     outcome_.honest_verified = verified_by(judgement);
-    outcome_.honest_verified_at_best = verified_by(judge({}, subjects_, schedule_, injected, Epoch{1}));
+    outcome_.honest_verified_at_best =
+        verified_by(rule3::judge(LatencyModel::built_in(), subjects_, draw_, injected, Epoch{1}));
   }
 
   const Trial& trial_;
   Scenario scenario_;
-  std::vector<Subject> subjects_;
-  Schedule schedule_;
+  std::vector<rule3::Subject> subjects_;
+  rule3::Draw draw_;
   std::vector<SecretKey> keys_;
   std::vector<Endpoint> endpoints_;  // By relay.
   std::map<Endpoint, std::uint32_t> relay_at_;

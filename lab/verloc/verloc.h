@@ -4,7 +4,10 @@
 // It has no memory, and it may use floating point.
 #pragma once
 
-#include "past/rule2/audit.h"
+#include "audit/finding.h"
+#include "audit/schedule.h"
+#include "base/hash.h"
+#include "geo/latency_model.h"
 
 namespace driftway::verloc {
 

@@ -4,24 +4,37 @@
 
 namespace driftway {
 
-std::vector<Subject> BuiltInRule::subjects_of(const StudyRoster& roster) const {
-  std::vector<Subject> subjects = state_.subjects_of(roster);
-  for (std::size_t row = 0; row < has_history_.size(); ++row) {
-    if (!has_history_[row]) subjects[row].standing = {};
-  }
-  return subjects;
+// After the first epoch, a new id or a changed claim is a newcomer.
+KeptStanding BuiltInRule::standing_of(const StudyRoster& roster, std::size_t row) const {
+  if (epoch_ == Epoch{1})
+    return has_history_.empty() || has_history_[row] ? KeptStanding::of_founder() : KeptStanding{};
+  const auto known = std::ranges::lower_bound(ids_, roster.ids[row]);
+  if (known == ids_.end() || *known != roster.ids[row]) return {};
+  const Auditee& before = auditees_[known - ids_.begin()];
+  return before.claim == roster.claims[row] ? before.standing : KeptStanding{};
 }
 
 Schedule BuiltInRule::schedule(const StudyRoster& roster, const Digest& beacon) {
-  return draw_schedule(parameters_, subjects_of(roster), beacon);
+  if (epoch_ == switch_at_) version_ = kNewestRules;
+  std::vector<Auditee> auditees;
+  auditees.reserve(roster.ids.size());
+  for (std::size_t row = 0; row < roster.ids.size(); ++row) {
+    auditees.push_back({.claim = roster.claims[row], .standing = standing_of(roster, row)});
+  }
+  ids_ = roster.ids;
+  auditees_ = std::move(auditees);
+  draw_ = book_.find(version_)->draw_schedule(parameters_, auditees_, beacon);
+  return draw_.schedule;
 }
 
-std::vector<Finding> BuiltInRule::judge(const StudyRoster& roster, const Schedule& schedule,
+std::vector<Finding> BuiltInRule::judge(const StudyRoster& /*roster*/, const Schedule& /*schedule*/,
                                         const Measurements& measurements) {
-  Judgement judgement = judge_(parameters_, subjects_of(roster), schedule, measurements, state_.next_epoch());
-  state_.record(roster, judgement.standings);
-  has_history_.clear();
-  return std::move(judgement.findings);
+  Assessment assessment = book_.find(version_)->judge(parameters_, auditees_, draw_, measurements, epoch_);
+  for (std::size_t row = 0; assessment.complete && row < auditees_.size(); ++row) {
+    auditees_[row].standing = std::move(assessment.standings[row]);
+  }
+  epoch_ = epoch_ + 1;
+  return std::move(assessment.findings);
 }
 
 StudyRoster roster_of(const Scenario& scenario) {
@@ -52,9 +65,7 @@ std::vector<Finding> play(Plot& plot, Rule& rule, Epoch last, const std::functio
     std::vector<Finding> by_row = rule.judge(roster, schedule, measurements);
     findings.assign(scenario.cast.size(), {});
     for (std::size_t row = 0; row < by_row.size(); ++row) findings[listed[row]] = std::move(by_row[row]);
-    std::vector<bool> proven(scenario.cast.size());
-    for (std::size_t row = 0; const bool is_proven : rule.proven()) proven[listed[row++]] = is_proven;
-    watch({epoch, scenario, roster, beacon, schedule, measurements, findings, proven});
+    watch({epoch, scenario, roster, beacon, schedule, measurements, findings});
   }
   return findings;
 }

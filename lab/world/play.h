@@ -3,7 +3,8 @@
 
 #include "lab/world/accuracy.h"
 #include "lab/world/plot.h"
-#include "study/state.h"
+#include "log/rules.h"
+#include "study/files.h"
 
 namespace driftway {
 
@@ -20,30 +21,32 @@ class Rule {
   // In step with the roster. Empty if the epoch is incomplete.
   virtual std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
                                      const Measurements& measurements) = 0;
-
-  // Which of the findings that `judge` last gave are in the proven tier. Empty if none is.
-  virtual std::vector<bool> proven() const { return {}; }
 };
 
-// The rule of this build, as `driftway-audit schedule` and `judge` run it.
+// A version of the rules of this build, as the log runs it. From `switch_at` on, it is the newest version.
 class BuiltInRule final : public Rule {
  public:
-  using Judge = decltype(&driftway::judge);
-  explicit BuiltInRule(Judge judging = driftway::judge) : judge_(judging) {}
+  explicit BuiltInRule(RuleVersion version = kNewestRules, std::optional<Epoch> switch_at = {})
+      : version_(version), switch_at_(switch_at) {}
 
   void launch(const std::vector<bool>& has_history) override { has_history_ = has_history; }
   Schedule schedule(const StudyRoster& roster, const Digest& beacon) override;
   std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
                              const Measurements& measurements) override;
-  const StudyState& state() const { return state_; }
+  std::span<const Auditee> auditees() const { return auditees_; }  // In step with the last roster.
 
  private:
-  std::vector<Subject> subjects_of(const StudyRoster& roster) const;
+  KeptStanding standing_of(const StudyRoster& roster, std::size_t row) const;
 
-  std::vector<bool> has_history_;  // Empty after the first epoch.
-  Judge judge_;
+  const RuleBook book_ = RuleBook::released();
   const AuditParameters parameters_ = AuditParameters::built_in();
-  StudyState state_;
+  RuleVersion version_;
+  std::optional<Epoch> switch_at_;
+  Epoch epoch_{1};
+  std::vector<bool> has_history_;
+  std::vector<std::string> ids_;
+  std::vector<Auditee> auditees_;
+  Draw draw_;
 };
 
 // One epoch, valid during the call that receives it.
@@ -54,10 +57,10 @@ struct Round {
   const Digest& beacon;
   const Schedule& schedule;
   const Measurements& measurements;
-  std::span<const Finding> findings;  // By relay of the cast, as is the next.
-  const std::vector<bool>& proven;
+  std::span<const Finding> findings;  // By relay of the cast.
 
   bool verified(std::uint32_t relay) const { return findings[relay].status == Status::kVerified; }
+  bool proven(std::uint32_t relay) const { return findings[relay].basis == Basis::kProven; }
   bool honest(std::uint32_t relay) const { return counts_as_honest(scenario, relay, epoch); }
 };
 

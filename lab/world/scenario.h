@@ -5,8 +5,8 @@
 #include <limits>
 #include <memory>
 
+#include "audit/rule3.h"
 #include "lab/world/world.h"
-#include "past/rule2/audit.h"
 
 namespace driftway {
 
@@ -85,8 +85,8 @@ struct Scenario {
 
   const Claim& claim(std::uint32_t relay) const { return cast[relay].claim; }
   bool claims_falsely(std::uint32_t relay) const { return cast[relay].listed && cast[relay].lie_km() > kFalseClaimKm; }
-  std::vector<std::uint32_t> listed() const;  // The roster.
-  std::vector<Subject> founders() const;      // Of the roster.
+  std::vector<std::uint32_t> listed() const;     // The roster.
+  std::vector<rule3::Subject> founders() const;  // Of the roster.
   bool is_up(std::uint32_t relay, Epoch epoch) const;
   bool is_struck(std::uint32_t relay, Epoch epoch) const;  // By the world's wide fault, which spares the colluders.
 

@@ -40,7 +40,7 @@ class BuiltIn : public ::testing::TestWithParam<Played> {};
 
 TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
   const Played& played = GetParam();
-  const Score result = score({.family = std::string(played.family), .seed = played.seed}, {});
+  const Score result = score({.family = std::string(played.family), .seed = played.seed}, {.version = {2}});
   if (played.refuses.empty()) {
     EXPECT_GE(result.verified, kLeastHonestVerified);
   } else {
@@ -61,11 +61,11 @@ INSTANTIATE_TEST_SUITE_P(Arena, BuiltIn, ::testing::ValuesIn(kPlayed));
 
 TEST(Arena, KeepsThePromiseDuringWideCongestion) {
   const Settings fault{{"struck", "0.14"}, {"struck-by", "congestion"}, {"struck-ms", "20"}};
-  EXPECT_TRUE(score({.family = "flood", .seed = 0, .settings = fault}, {}).holds());
+  EXPECT_TRUE(score({.family = "flood", .seed = 0, .settings = fault}, {.version = {2}}).holds());
 }
 
 TEST(Arena, KeepsCalmVerdictsSteady) {
-  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = 0}, {}).flapping < 0.001);
+  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = 0}, {.version = {2}}).flapping < 0.001);
 }
 
 TEST(Arena, PlaysEveryUsualFamily) {

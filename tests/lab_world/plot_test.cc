@@ -48,7 +48,7 @@ TEST(Plot, NoFamilyLetsAnAnswerBeatThePathOrChangesAnHonestReport) {
 TEST(Plot, DodgersLieLowOnlyIfTheyDrewAnHonestNeighbour) {
   for (const std::string way : {"mute", "offline"}) {
     const Scenario scenario = under_attack(case_of("flood", "countries=SE share=1 outages=0 shy=0 dodge=" + way));
-    const Schedule schedule = draw_schedule(AuditParameters::built_in(), scenario.founders(), {});
+    const Schedule schedule = rule3::draw(scenario.founders(), {}).schedule;
     const Measurements told = scenario.measure(schedule, Epoch{1});
     const Measurements heard = incoming(schedule, told);
     std::size_t dodgers = 0;
@@ -313,7 +313,7 @@ TEST(Plot, AtALaunchThoseWhoTakePartHaveNoStanding) {
   BuiltInRule rule;
   play(plot, rule, Epoch{1}, [&](const Round& round) {
     Proportion witnesses;
-    for (std::uint32_t relay = 0; const Subject& subject : rule.state().subjects_of(round.roster)) {
+    for (std::uint32_t relay = 0; const Auditee& subject : rule.auditees()) {
       if (round.scenario.cast[relay++].colludes) {
         EXPECT_FALSE(subject.standing.witness);
       } else {
