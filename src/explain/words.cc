@@ -130,6 +130,10 @@ class Narrator {
     return 2 * asked() < std::ssize(account_.testimonies) || lead > 0;
   }
 
+  bool is_mostly_too_fast() const {
+    return 2 * count(finds_too_fast) >
+           count([](const Testimony& each) { return each.believed && each.heard.answered(); });
+  }
   bool group_stands() const { return account_.group && !account_.group->refused; }
   bool is_vetoed() const { return finding_.reason == Reason::kContested && group_stands(); }
 
@@ -182,6 +186,7 @@ class Narrator {
         advise("Have the directory corrected. The relay keeps its standing meanwhile.");
         break;
       case Reason::kContested:
+        if (is_mostly_too_fast()) return answer_too_fast("Unverified", claim);
         if (account_.obstacle == Explanation::Obstacle::kObjection) return answer_objected(claim);
         say("Unverified: its claim, {}, is contested. {}", claim,
             !account_.group ? "Some witnesses of its town support it, but many find it far too slow, and other towns' "
@@ -221,14 +226,15 @@ class Narrator {
           "all the witnesses of its region, so that friends cannot be most of them, and too few found it fast enough.",
           claim, jurors());
       advise_on_slowness();
-    } else if (2 * count(finds_too_fast) > answered()) {
+    } else if (is_mostly_too_fast()) {
       answer_too_fast("Unverified", claim);
     } else if (was_passed_over()) {
       answer_passed_over(claim);
     } else if (finding_.reason == Reason::kInconclusive) {
       say("Unverified: its answers were not fast enough to tell its claim, {}, from every far place.", claim);
       advise_on_slowness();
-      advise("Some of its witnesses change in each epoch, so a near miss may pass next time.");
+      if (finding_.score_percent > 0)
+        advise("Some of its witnesses change in each epoch, so a near miss may pass next time.");
     } else {
       say("Unverified: too few believed witnesses are placed to tell its claim, {}, from far places.", claim);
       advise_on_loneliness();

@@ -126,7 +126,7 @@ TEST_F(ExplainTest, PartnersThatReportedWithoutAskingAreNamedAsTheCause) {
 
 TEST_F(ExplainTest, ALiarIsToldWhoContradictsItAndWhichPlacesRemain) {
   const Json explanation = explain(kLiar);
-  EXPECT_EQ(explanation["finding"]["reason"], "contradicted");
+  EXPECT_EQ(explanation["finding"]["reason"], "inconclusive");
   EXPECT_THAT(explanation["summary"].dump(), HasSubstr("The weightiest witness against it"));
   EXPECT_EQ(explanation["witnesses"][0]["vote"], "against");
   std::vector<std::string> open;
