@@ -24,7 +24,7 @@ class Twin {
  private:
   // The run's pairs among founders, and their times. Relays are numbered as in the cast.
   struct Evidence {
-    Schedule schedule;
+    Draw draw;
     Measurements measurements;
   };
 

@@ -12,8 +12,16 @@ class TwinTest : public testing::Test {
  protected:
   using Fault = std::function<void(RoundTrip&)>;
 
+  // Of the first epoch, or of the second after a calm first.
   Context context_of(Epoch epoch) const {
     State state = first_state(network->genesis);
+    state.epoch = Epoch{1};
+    if (epoch == state.epoch) return {network, state};
+    const Context calm(network, state);
+    const Assessment first = assess(network->genesis.audit, calm.subjects(), calm.draw,
+                                    layout.scenario({1}).measure(calm.schedule, {1}), {1});
+    for (std::size_t relay = 0; relay < state.roster.size(); ++relay)
+      state.roster[relay].standing = first.standings[relay];
     state.epoch = epoch;
     return {network, state};
   }
