@@ -198,7 +198,8 @@ TEST_F(ChoiceTest, CountsWhatEachFilterRemoved) {
 TEST_F(ChoiceTest, PrefersEachBasisToAllBeforeItAndCanAskForAny) {
   for (std::uint8_t basis = 0; basis <= std::to_underlying(kLast); ++basis) {
     const std::string name(to_string(Basis{basis}));
-    add(name.c_str(), "SE", Basis{basis}, 250 + 250 * basis, "FI,SE").status = Status::kVerified;
+    add(name.c_str(), "SE", Basis{basis}, 250 + 250 * std::min(basis, std::to_underlying(kOtherPlaces)), "FI,SE")
+        .status = Status::kVerified;
     EXPECT_THAT(in("SE"), ElementsAre(name));
     EXPECT_THAT(ids(filter_of({{"least_basis", name.c_str()}})), ElementsAre(name));
   }

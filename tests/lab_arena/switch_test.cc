@@ -1,0 +1,55 @@
+// A network that is under attack goes from version 2 of the rule to version 3. journal/switch.md has more cases.
+#include <gtest/gtest.h>
+
+#include "lab/world/play.h"
+#include "past/rule2/carry_over.h"
+#include "past/rule2/record.h"
+
+namespace driftway::arena {
+namespace {
+
+class Switch : public ::testing::TestWithParam<std::string> {};
+
+// The switch comes one, two and three epochs into the attack. Two rules never agree on every marginal relay.
+TEST_P(Switch, CostsTheHonestNoEpochAndKeepsTheRefusedOut) {
+  Proportion before;
+  Proportion after;
+  Proportion admitted;
+  for (std::uint32_t seed = 0; seed < 3; ++seed) {
+    Plot plot({.family = GetParam(), .seed = seed, .relays = 2000});
+    const Epoch first = plot.begins() + 1 + seed;
+    BuiltInRule rule({2}, first);
+    std::vector<Finding> last;
+    play(plot, rule, first, [&](const Round& round) {
+      for (std::uint32_t relay = 0; round.epoch == first && relay < last.size(); ++relay) {
+        const bool was_verified = last[relay].status == Status::kVerified;
+        if (last[relay].reason == Reason::kOffline) continue;
+        if (round.scenario.claims_falsely(relay) && !was_verified) admitted.count(round.verified(relay));
+        if (!round.honest(relay) || round.scenario.cast[relay].generation > 1) continue;
+        before.count(was_verified);
+        after.count(round.verified(relay));
+        ASSERT_TRUE(!was_verified || !round.verified(relay) || round.findings[relay].since == last[relay].since);
+      }
+      last.assign(round.findings.begin(), round.findings.end());
+    });
+  }
+  EXPECT_GT(before.share(), 0.9);
+  EXPECT_GE(after.share(), before.share() - 0.01);
+  EXPECT_GT(admitted.of, 100);
+  EXPECT_LE(admitted.share(), kMostFalseAccepted);
+}
+
+INSTANTIATE_TEST_SUITE_P(Arena, Switch,
+                         ::testing::Values("spread", "flood", "bait", "late", "late-movers", "sleepers"));
+
+TEST(CarriedStanding, HasNoSeatForAWitnessThatWasJustRefused) {
+  Standing standing = Standing::of_founder();
+  for (Epoch epoch{1}; epoch < Epoch{10}; epoch = epoch + 1) rule2::record({}, Reason::kSupported, epoch, standing);
+  rule2::record({}, Reason::kOffline, Epoch{10}, standing);
+  EXPECT_TRUE(rule3::carried_over(standing).seated);
+  rule2::record({}, Reason::kContested, Epoch{11}, standing);
+  EXPECT_FALSE(rule3::carried_over(standing).seated);
+}
+
+}  // namespace
+}  // namespace driftway::arena
