@@ -65,7 +65,7 @@ TEST_F(TwinTest, WithItsOwnPairsIsSparedWhatAFaultDidToTheRuns) {
     twin.judge(calm, layout.scenario({1}).measure(calm.schedule, {1}));
     State state = context_of({2}).state;
     for (std::size_t relay = 0; relay < state.roster.size(); ++relay) {
-      if (is_struck && relay % 4 != 0) state.roster[relay].standing = {};
+      if (is_struck && relay % 30 != 0) state.roster[relay].standing = {};
     }
     const Context next(network, state);
     const Measurements measurements = layout.scenario({2}).measure(next.schedule, {2});
