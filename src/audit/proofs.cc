@@ -3,60 +3,44 @@
 #include <limits>
 
 namespace driftway::rule3 {
-namespace {
 
-// Each of the colluders may be among a relay's picks, or pick it.
-std::int64_t needed(const Evidence& evidence, std::int64_t picks, std::int64_t pool, std::int64_t odds) {
-  if (pool == 0) return std::numeric_limits<std::int64_t>::max();
-  return unlikely_count((2 * picks * kColluders * evidence.size() + pool - 1) / pool, odds);
-}
-
-}  // namespace
-
-// Beyond its mean and 1, such a sum has a thinner tail than the Poisson law (Anderson and Samuels, 1967).
-std::int64_t unlikely_count(Share mean, std::int64_t odds) {
-  constexpr std::int64_t kMode = std::int64_t{1} << 36;  // The weight of the likeliest count.
-  const std::int64_t mode = mean / kWhole;
-  if (mode >= std::int64_t{kMostPartners}) return mode + 2;
-  std::int64_t total = 0;
-  for (std::int64_t count = mode, weight = kMode; count > 0; --count) total += weight = weight * count * kWhole / mean;
-  std::vector<std::int64_t> weights{kMode};  // From the mode upward.
-  while (weights.back() > 0) weights.push_back(weights.back() * mean / (kWhole * (mode + std::ssize(weights))));
-  std::int64_t tail = 0;
-  for (const std::int64_t weight : weights) tail += weight;
-  total += tail;
-  std::int64_t count = mode;
-  while (tail * odds > total) tail -= weights[count++ - mode];
-  return std::max(count, mode + 2);
+// Each of the relay's picks is a colluder with a chance of at most colluders / pool, and each pick of each colluder is
+// the relay with one of at most 1 / pool. This adds up those trials exactly, but that every chance is rounded up.
+std::int64_t unlikely_count(std::int64_t colluders, std::int64_t picks, std::int64_t pool, std::int64_t odds) {
+  constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
+  constexpr std::uint64_t kCertain = std::uint64_t{1} << 38;
+  constexpr std::uint64_t kTrial = std::uint64_t{1} << 24;
+  if (pool <= colluders) return kNever;
+  std::array<std::uint64_t, kMostPartners / 2> at_least{kCertain};  // The chance of each count or more.
+  const auto add_trials = [&](std::int64_t trials, std::int64_t hits) {
+    const std::uint64_t chance = (hits * kTrial + pool - 1) / pool;
+    for (; trials > 0; --trials) {
+      for (std::size_t count = at_least.size() - 1; count > 0; --count)
+        at_least[count] = (at_least[count - 1] * chance + at_least[count] * (kTrial - chance) + kTrial - 1) / kTrial;
+    }
+  };
+  add_trials(picks, colluders);
+  add_trials(picks * colluders, 1);
+  const auto* rare = std::ranges::find_if(at_least, [odds](std::uint64_t chance) { return chance * odds <= kCertain; });
+  return rare == at_least.end() ? kNever : rare - at_least.begin();
 }
 
 Proofs::Proofs(const Evidence& evidence, const Draw& draw)
     : evidence_(evidence),
-      jurors_needed_(needed(evidence, kJurors, draw.jury_pool, kProofOdds)),
-      strangers_needed_(needed(
-          evidence, kStrangers,
+      jurors_needed_(unlikely_count(times(evidence.size(), kColluders), kJurors, draw.jury_pool, kProofOdds)),
+      strangers_needed_(unlikely_count(
+          times(evidence.size(), kColluders), kStrangers,
           std::ranges::count_if(evidence.subjects, [](const Subject& subject) { return subject.standing.witness; }),
           kRejectionOdds)) {}
 
-// The host and the juror may each be half a direction off, so the host is taken to be a whole one nearer to the juror.
-// No place beyond the circle is nearer to a juror inside it.
+// A juror's time puts the answering host in a disc around that juror. It counts only if all of that disc is within
+// kFalseKm of the claim, so several far hosts do no better than one.
 bool Proofs::is_proven(std::uint32_t relay) const {
-  constexpr std::size_t kWays = scoring::kDirections;
-  constexpr std::array<Share, kWays> kCosines = {1000, 1000, 924,  708, 383, 0,   -382, -707,
-                                                 -923, -707, -382, 0,   383, 708, 924,  1000};
-  const auto is_juror = [](const Timing& timing) { return timing.juror && timing.heard && timing.km < kFalseKm; };
-  if (std::ranges::count_if(evidence_.timings_of(relay), is_juror) < jurors_needed_) return false;
-  std::array<std::int64_t, kWays> jurors{};
-  for (const Timing& timing : evidence_.timings_of(relay)) {
-    if (!is_juror(timing)) continue;
-    const std::int64_t reach = square(evidence_.reach_km(timing.said) + kRoundingKm);
-    for (std::size_t turn = 0; turn < kWays; ++turn) {
-      const std::int64_t apart =
-          square(timing.km) + square(kFalseKm) - times(2 * std::int64_t{kFalseKm} * timing.km, kCosines[turn]);
-      jurors[(timing.offset.direction + turn) % kWays] += apart > reach ? 1 : 0;
-    }
-  }
-  return std::ranges::min(jurors) >= jurors_needed_;
+  const auto confirms = [&](const Timing& timing) {
+    return timing.juror && timing.heard && timing.km + kRoundingKm < kFalseKm &&
+           timing.said < evidence_.fastest(kFalseKm - kRoundingKm - timing.km);
+  };
+  return std::ranges::count_if(evidence_.timings_of(relay), confirms) >= jurors_needed_;
 }
 
 bool Proofs::beats_light(std::uint32_t relay) const {

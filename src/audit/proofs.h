@@ -25,7 +25,8 @@ class Proofs {
   std::int64_t strangers_needed_;
 };
 
-// The least count that a sum of independent trials with this mean reaches less often than 1 in `odds`.
-std::int64_t unlikely_count(Share mean, std::int64_t odds);
+// The least number of colluders that a relay meets only once in `odds` epochs, if each relay picks so many partners
+// evenly from a pool of at least this size.
+std::int64_t unlikely_count(std::int64_t colluders, std::int64_t picks, std::int64_t pool, std::int64_t odds);
 
 }  // namespace driftway::rule3

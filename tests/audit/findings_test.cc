@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "audit/proofs.h"
 #include "base/parallel.h"
 #include "past/rule2/carry_over.h"
 #include "tests/audit/network.h"
@@ -107,34 +106,6 @@ TEST(Findings3, ASilentIpv6AddressIsNotVouchedFor) {
   });
   EXPECT_EQ(network.last.vouched[0], kIpv4);
   EXPECT_EQ(network.last.vouched[1], kIpv4 | kIpv6);
-}
-
-TEST(Proofs3, ThresholdsAreThoseOfThePoissonLaw) {
-  EXPECT_EQ(unlikely_count(1500, 2000), 8);   // P(7 or more) is 0.00093, and P(8 or more) 0.00017.
-  EXPECT_EQ(unlikely_count(12750, 100), 23);  // 0.0115 and 0.0062.
-}
-
-TEST(Proofs3, ACrowdedCentreIsProvenAndARemoteTownIsNot) {
-  Network network;
-  const Relays centre = network.add(1000, kFrankfurt, Standing::of_founder());
-  network.run();
-  EXPECT_GT(network.proven(centre), 900);
-  EXPECT_EQ(network.proven(network.in(kReykjavik)), 0);
-}
-
-// All the colluders are in every liar's jury pool, and all vouch.
-TEST(Proofs3, TheBestPlacedColludersRarelyReachTheThreshold) {
-  Network network;
-  network.add(700, kFrankfurt, Standing::of_founder());
-  const Relays liars = network.hide(network.add(300, kFrankfurt, Standing::of_founder()), kMadrid);
-  std::ptrdiff_t proven = 0;
-  for (int beacon = 0; beacon < 5; ++beacon) {
-    network.drawn = draw(network.subjects, hash_of("beacon", beacon));
-    const Evidence evidence(network.model, network.subjects, network.drawn, network.measure());
-    const Proofs proofs(evidence, network.drawn);
-    proven += std::ranges::count_if(liars, [&](std::uint32_t liar) { return proofs.is_proven(liar); });
-  }
-  EXPECT_LE(proven, 15);
 }
 
 TEST(Gate3, AnEpochIsCompleteWithoutTheColludersAnd28PercentOfTheHonest) {

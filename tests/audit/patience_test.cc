@@ -1,0 +1,81 @@
+// Colluders who first earn seats with real machines, and then lie as little as they can.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::rule3 {
+namespace {
+
+struct Patient : testing::Test {
+  Network network{20, Network::kTypical};
+  Relays abroad = network.all();
+  Relays honest = network.founders(20, kJohannesburg);
+};
+
+// For two days they answer the town 14 ms late, which is still quick. Their new host is 20 ms from it.
+TEST_F(Patient, MoversGainNothingByRehearsingTheirNewTimes) {
+  UNDER_KNOWN_BUG("rehearsed-moves-are-no-news");
+  const Relays movers = network.escorts(40, kJohannesburg);
+  network.run(2 * kOverADay, between(honest, movers, exactly(Milliseconds{14})));
+  network.hide(movers, kMariental);
+  EXPECT_EQ(network.most_verified(movers, 2, between(honest, movers, exactly(Milliseconds{20}))), 0);
+}
+
+TEST_F(Patient, AFewMoversCannotHideAmongManyEscorts) {
+  const Relays movers = last_of(network.escorts(70, kJohannesburg), 5);
+  network.run(3);
+  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 2), 0);
+}
+
+TEST_F(Patient, AFewFarNewcomersCannotHideAmongRealOnes) {
+  network.escorts(30, kJohannesburg);
+  network.run(3);
+  network.hide(network.add(30, kJohannesburg), kJohannesburg);
+  EXPECT_EQ(network.most_verified(network.hide(network.add(10, kJohannesburg), kFrankfurt), 3), 0);
+}
+
+TEST_F(Patient, AThirdOfATownCannotCarryNewcomersIn) {
+  UNDER_KNOWN_BUG("escorts-carry-newcomers-in");
+  network.escorts(10, kJohannesburg);
+  network.run(3);
+  const Relays liars = network.hide(network.add(60, kJohannesburg), kMariental);
+  const Tamper feigned_lines = between(liars, network.after(honest), exactly(Milliseconds{12})) +
+                               between(liars, honest, exactly(Milliseconds{20}));
+  EXPECT_EQ(network.most_verified(liars, 2, feigned_lines), 0);
+}
+
+TEST_F(Patient, EscortsCannotCarryNewcomersInWhileTheHonestMissTheClose) {
+  UNDER_KNOWN_BUG("escorts-carry-newcomers-in");
+  network.escorts(10, kJohannesburg);
+  network.run(3);
+  const Relays liars = network.hide(network.add(60, kJohannesburg), kFrankfurt);
+  EXPECT_EQ(network.most_verified(liars, 1, reports(honest, anybody(), unasked)), 0);
+}
+
+TEST_F(Patient, EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest) {
+  UNDER_KNOWN_BUG("claims-beside-a-town-escape-it");
+  const Claim aside{kJohannesburg.country, {-262, 296}};  // 160 km east.
+  const Relays movers = last_of(network.escorts(70, aside), 50);
+  network.run(3);
+  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 2), 0);
+}
+
+TEST_F(Patient, FoundersGainNothingByAClaimAnHoursDriveFromTheHonest) {
+  UNDER_KNOWN_BUG("claims-beside-a-town-escape-it");
+  const Relays liars = network.liars(20, {kJohannesburg.country, {-262, 296}}, kMariental);
+  EXPECT_EQ(network.most_verified(liars, 2, between(honest, liars, exactly(Milliseconds{22}))), 0);
+}
+
+TEST(Ring, OfRealMachinesAroundAHubDoesNotProveFarFounders) {
+  UNDER_KNOWN_BUG("a-ring-of-escorts-takes-a-hub");
+  Network network(50, Network::kScattered);
+  network.founders(200, kFrankfurt);
+  for (const Position site : std::to_array<Position>(
+           {{513, 95}, {509, 70}, {492, 70}, {488, 92}, {495, 111}, {510, 110}, {506, 97}, {494, 87}}))
+    network.escorts(10, {kFrankfurt.country, site});
+  EXPECT_EQ(network.most_verified(network.liars(100, kFrankfurt, kMadrid), 2), 0);
+}
+
+}  // namespace
+}  // namespace driftway::rule3
