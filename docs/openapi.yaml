@@ -199,6 +199,111 @@ paths:
           schema: {$ref: "#/components/schemas/Whole"}
         - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
       responses: *fate
+  /v1/history/relay.json:
+    get:
+      tags: [public]
+      summary: One relay's findings, as runs of epochs that said the same.
+      parameters: &relayHistoryQuery
+        - {name: relay, in: query, required: true, description: An id or an IP address., schema: {type: string}}
+        - &from {name: from, in: query, description: "An epoch, a date or a UTC time. See history.md.", schema: {type: string}}
+        - &to {name: to, in: query, description: Likewise. It is included., schema: {type: string}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/RelayHistory"}}}}
+        default: *error
+  /v1/history/relay.csv:
+    get:
+      tags: [public]
+      summary: The same as CSV.
+      parameters: *relayHistoryQuery
+      responses: &sheetCsv
+        "200": {description: The rows of the JSON form., content: {text/csv: {}}}
+        default: *error
+  /v1/history/epochs.json:
+    get:
+      tags: [public]
+      summary: The date and counts of each epoch.
+      parameters: &epochCountsQuery
+        - &claimedCountries {name: country, in: query, explode: false, description: Only relays that claim one of these., schema: {type: array, items: {type: string}}}
+        - *from
+        - *to
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/EpochCounts"}}}}
+        default: *error
+  /v1/history/epochs.csv:
+    get:
+      tags: [public]
+      summary: The same as CSV.
+      parameters: *epochCountsQuery
+      responses: *sheetCsv
+  /v1/history/changes.json:
+    get:
+      tags: [public]
+      summary: The relays that differ between two verdicts.
+      parameters: &changesQuery
+        - *claimedCountries
+        - *from
+        - *to
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}}
+        default: *error
+  /v1/history/changes.csv:
+    get:
+      tags: [public]
+      summary: The same as CSV.
+      parameters: *changesQuery
+      responses: *sheetCsv
+  /v1/history/alarms.json:
+    get:
+      tags: [public]
+      summary: The alarms of a period.
+      parameters: &alarmsQuery
+        - *claimedCountries
+        - *from
+        - *to
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Alarms"}}}}
+        default: *error
+  /v1/history/alarms.csv:
+    get:
+      tags: [public]
+      summary: The same as CSV.
+      parameters: *alarmsQuery
+      responses: *sheetCsv
+  /v1/epochs/{epoch}/alarms.json:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The relays that an epoch's alarms list.
+      parameters: &alarmedRelaysQuery
+        - *claimedCountries
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/AlarmedRelays"}}}}
+        default: *error
+  /v1/epochs/{epoch}/alarms.csv:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The same as CSV.
+      parameters: *alarmedRelaysQuery
+      responses: *sheetCsv
+  /v1/epochs/{epoch}/groups.json:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The groups that the rule formed, and who disputes each.
+      parameters: &groupsQuery
+        - {name: relay, in: query, description: Only the groups that it is in or disputes., schema: {type: string}}
+        - *claimedCountries
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Groups"}}}}
+        default: *error
+  /v1/epochs/{epoch}/groups.csv:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The same as CSV.
+      parameters: *groupsQuery
+      responses: *sheetCsv
 components:
   parameters:
     Epoch:
@@ -262,6 +367,156 @@ components:
         probe_warning: {type: string}
         counters: {type: object, additionalProperties: {type: integer}}
       minProperties: 33
+    RelayHistory:
+      type: object
+      additionalProperties: false
+      required: [network, rows]
+      properties:
+        network: *hash
+        id: {type: string}
+        first_epoch: *whole
+        last_epoch: *whole
+        epochs_missing: &epochsMissing {type: integer, description: Those of the period that this node cannot answer for.}
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 10
+            properties:
+              first_epoch: *whole
+              last_epoch: *whole
+              first_closed_at: &pastText {type: [string, "null"]}
+              last_closed_at: *pastText
+              claimed_country: *pastText
+              claimed_lat: &pastNumber {type: [number, "null"]}
+              claimed_lon: *pastNumber
+              status: &pastStatus {enum: [verified, rejected, unverified, not-enrolled, incomplete, not-kept]}
+              reason: *pastText
+              basis: *pastText
+    EpochCounts:
+      type: object
+      additionalProperties: false
+      required: [network, rows]
+      properties:
+        network: *hash
+        first_epoch: *whole
+        last_epoch: *whole
+        epochs_missing: *epochsMissing
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 9
+            properties:
+              epoch: *whole
+              closed_at: &utcTime {type: string, format: date-time}
+              state: {enum: [complete, incomplete]}
+              relays: *maybeInteger
+              verified: *maybeInteger
+              by_other_places: *maybeInteger
+              unverified: *maybeInteger
+              rejected: *maybeInteger
+              alarms: *maybeInteger
+    Changes:
+      type: object
+      additionalProperties: false
+      required: [network, rows]
+      properties:
+        network: *hash
+        first_epoch: *whole
+        last_epoch: *whole
+        first_closed_at: *utcTime
+        last_closed_at: *utcTime
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 14
+            properties:
+              change: {enum: [joined, left, new-claim, lost, gained, new-reason, new-basis]}
+              id: {type: string}
+              old_country: *pastText
+              old_lat: *pastNumber
+              old_lon: *pastNumber
+              old_status: *pastStatus
+              old_reason: *pastText
+              old_basis: *pastText
+              claimed_country: *pastText
+              claimed_lat: *pastNumber
+              claimed_lon: *pastNumber
+              status: *pastStatus
+              reason: *pastText
+              basis: *pastText
+    Alarms:
+      type: object
+      additionalProperties: false
+      required: [network, rows]
+      properties:
+        network: *hash
+        first_epoch: *whole
+        last_epoch: *whole
+        epochs_missing: *epochsMissing
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 5
+            properties:
+              epoch: *whole
+              closed_at: *utcTime
+              claimed_country: {type: string}
+              signs: &signs {type: string, description: "Any of beats-light, shifted, mass-join and went-dark, with spaces between them."}
+              relays: *whole
+    AlarmedRelays:
+      type: object
+      additionalProperties: false
+      required: [network, rows]
+      properties:
+        network: *hash
+        epoch: *whole
+        closed_at: *utcTime
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 6
+            properties:
+              epoch: *whole
+              id: {type: string}
+              claimed_country: {type: string}
+              claimed_lat: {type: number}
+              claimed_lon: {type: number}
+              signs: *signs
+    Groups:
+      type: object
+      additionalProperties: false
+      required: [network, rows]
+      properties:
+        network: *hash
+        epoch: *whole
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 11
+            properties:
+              group: *whole
+              size: *whole
+              outcome: {enum: [anchor, stands, refused]}
+              role: {enum: [member, dissenter, objector]}
+              id: {type: string}
+              claimed_country: *pastText
+              claimed_lat: *pastNumber
+              claimed_lon: *pastNumber
+              status: *pastStatus
+              reason: *pastText
+              basis: *pastText
     HostedRelays:
       type: object
       required: [relays]

@@ -8,6 +8,7 @@ driftway_folders(
   probing
   cluster
   arena
+  alarms
   history
 )
 
@@ -17,6 +18,7 @@ target_link_libraries(driftway-lab PRIVATE CLI11::CLI11
   driftway_lab_cluster
   driftway_lab_sim
   driftway_lab_probing
+  driftway_lab_alarms
   driftway_lab_arena
   driftway_lab_verloc
   driftway_lab_churn

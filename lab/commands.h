@@ -12,5 +12,6 @@ void add_arena_commands(CLI::App& program);
 void add_probing_commands(CLI::App& program);
 void add_history_commands(CLI::App& program);
 void add_churn_command(CLI::App& program);
+void add_alarms_command(CLI::App& program);
 
 }  // namespace driftway

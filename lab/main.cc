@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   driftway::add_probing_commands(program);
   driftway::add_history_commands(program);
   driftway::add_churn_command(program);
+  driftway::add_alarms_command(program);
 
   try {
     program.parse(argc, argv);

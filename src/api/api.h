@@ -5,7 +5,7 @@
 
 #include "api/render_cache.h"
 #include "explain/relay_health.h"
-#include "explain/spells.h"
+#include "history/index.h"
 #include "log/receipt.h"
 #include "protocol/events.h"
 #include "protocol/view.h"
@@ -31,6 +31,7 @@ struct ApiSources {
   std::function<std::optional<Admission>(Bytes)> submit;  // Waits for the node. Empty if it is too busy.
   std::function<std::vector<RelayHealth>()> hosted = [] { return std::vector<RelayHealth>(); };
   Digest settings;
+  std::shared_ptr<const history::Index> history = std::make_shared<const history::Index>();  // Lags behind the view.
 };
 
 // One epoch's accounts, which are made on a thread of its own.
@@ -53,7 +54,6 @@ struct ApiCaches {
   std::pair<std::optional<Epoch>, std::string> country_metrics;
   AccountsSlot latest_accounts;
   AccountsSlot other_accounts;
-  Spells spells;  // Of the newest epoch that has been explained, so that an archive is read back only once.
 };
 
 // For one thread.

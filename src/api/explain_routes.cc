@@ -1,9 +1,8 @@
 // Why a relay got its finding.
 #include <cmath>
 
-#include "api/route.h"
+#include "api/accounts.h"
 #include "api/verdict_text.h"
-#include "explain/epoch_accounts.h"
 #include "explain/relay_lookup.h"
 #include "explain/words.h"
 #include "http/client/url_text.h"
@@ -95,44 +94,11 @@ Json json_of(const std::vector<Item>& items) {
   return list;
 }
 
-void begin_accounts(const Call& call, Epoch epoch, AccountsSlot& slot) {
-  auto state = decode<State>(call.stored(Table::kState, epoch, "state"));
-  if (const Rules* rules = call.sources.network->rules.find(state.rules); rules == nullptr || !rules->explain) {
-    throw HttpError(HttpStatus::kNotFound, "epoch", "this program cannot explain version {} of the rules",
-                    state.rules.value);
-  }
-  auto make = [&sources = call.sources, known = call.caches.spells](State start, const Bytes& block,
-                                                                    const Bytes& verdict) {
-    const auto begun_at = std::chrono::steady_clock::now();
-    auto accounts = std::make_shared<const EpochAccounts>(sources.network, std::move(start), decode<Block>(block).body,
-                                                          decode<Verdict>(verdict), sources.archive, known);
-    return AccountsSlot::Made{std::move(accounts),
-                              std::chrono::floor<Milliseconds>(std::chrono::steady_clock::now() - begun_at)};
-  };
-  slot = {epoch,
-          std::async(std::launch::async, make, std::move(state), call.stored(Table::kBlock, epoch, "block"),
-                     call.stored(Table::kVerdict, epoch, "verdict")),
-          true};
-}
-
-// One is kept for the latest epoch, and one for whichever other was asked for last. Throws NotReady while it is made.
-const EpochAccounts& accounts_of(const Call& call, Epoch epoch) {
-  const bool is_latest = epoch == call.view.last_complete;
-  AccountsSlot& slot = is_latest ? call.caches.latest_accounts : call.caches.other_accounts;
-  if (!slot.is_awaited && (!slot.made.valid() || slot.epoch != epoch)) begin_accounts(call, epoch, slot);
-  if (slot.made.wait_for(Seconds{}) != std::future_status::ready) throw NotReady();
-  try {
-    slot.made.get();
-  } catch (const std::exception&) {  // It may pass, so the next request tries again.
-    slot = {};
-    throw;
-  }
-  // The latest is made once an epoch, and outside the ration, which it would use up for everyone.
-  if (std::exchange(slot.is_awaited, false) && !is_latest) call.caches.responses.charge(slot.made.get().work);
-  if (slot.epoch != epoch) throw NotReady();  // Whoever asked for that one has a turn before it is replaced.
-  const EpochAccounts& accounts = *slot.made.get().accounts;
-  if (epoch > call.caches.spells.epoch) call.caches.spells = accounts.spells();
-  return accounts;
+// An explanation does not need the history, so one that cannot be read only shortens the spell.
+Spell spell_in_history(const Call& call, const Account& account, Epoch epoch) try {
+  return call.sources.history->spell(account.relay.id, account.finding.status, epoch);
+} catch (const Error&) {
+  return {account.finding.status, epoch, Spell::Before::kNotKept};
 }
 
 HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
@@ -147,7 +113,9 @@ HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
     if (relays.empty()) {
       words = words_for_stranger(epoch, !relays_called(accounts.admitted(), name).empty());
     } else if (relays.size() == 1) {
-      words = words_for(account.emplace(accounts.account_of(relays.front())));
+      Account& found = account.emplace(accounts.account_of(relays.front()));
+      if (found.finding.status != Status::kVerified) found.spell = spell_in_history(call, found, epoch);
+      words = words_for(found);
     } else {
       words = words_for_shared_address(relays.size());
       const Verdict& verdict = accounts.verdict();
@@ -185,8 +153,8 @@ HttpResponse explanation(const Call& call) {
   }
   if (epoch == call.view.last_complete) accounts_of(call, epoch);  // Even while the ration is used up.
   // There is no end to the ids that can be asked for, so none is current. The history shrinks as epochs are dropped.
-  return call.brief(call.cached(fmt::format("/v1/epochs/{}/explanation?relay={}", epoch.value, id), false,
-                                [&] { return render(call, epoch, id); }));
+  const std::string name = fmt::format("explanation {} {} {}", epoch.value, call.sources.history->revision(), id);
+  return call.brief(call.cached(name, false, [&] { return render(call, epoch, id); }));
 }
 
 }  // namespace

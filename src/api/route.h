@@ -59,6 +59,8 @@ void add_log_routes(Routes& routes);
 void add_partner_routes(Routes& routes);
 void add_report_routes(Routes& routes);
 void add_explain_routes(Routes& routes);
+void add_group_routes(Routes& routes);
+void add_history_routes(Routes& routes);
 void add_page_routes(Routes& routes);
 
 HttpResponse binary_response(ByteView bytes);

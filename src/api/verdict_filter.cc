@@ -9,16 +9,6 @@
 namespace driftway {
 namespace {
 
-std::set<Country> countries_asked(const Call& call) {
-  if (!call.parameters.contains("country")) return {};
-  try {
-    const std::vector<Country> countries = parse_countries(url_unescaped(call.text("country")));
-    return {countries.begin(), countries.end()};
-  } catch (const Invalid& cause) {
-    throw HttpError(HttpStatus::kBadRequest, "country", "{}", cause.what());
-  }
-}
-
 template <typename Value>
 std::set<Value> values_asked(const Call& call, const char* name, std::initializer_list<Value> choices) {
   if (!call.parameters.contains(name)) return {};
@@ -39,6 +29,16 @@ std::set<Value> values_asked(const Call& call, const char* name, std::initialize
 }
 
 }  // namespace
+
+std::set<Country> countries_asked(const Call& call) {
+  if (!call.parameters.contains("country")) return {};
+  try {
+    const std::vector<Country> countries = parse_countries(url_unescaped(call.text("country")));
+    return {countries.begin(), countries.end()};
+  } catch (const Invalid& cause) {
+    throw HttpError(HttpStatus::kBadRequest, "country", "{}", cause.what());
+  }
+}
 
 VerdictFilter::VerdictFilter(const Call& call)
     : countries_(countries_asked(call)),

@@ -46,6 +46,24 @@ class Transcript {
     return seen;
   }
 
+  std::vector<WholeGroup> whole_groups() const {
+    std::vector<WholeGroup> groups(hearing_.cohorts.size(), {.refused = true});
+    for (std::size_t number = 0; const Side& side : hearing_.cohorts.sides) {
+      WholeGroup& group = groups[side.cohort];
+      WholeGroup::Side listed{.dissenters = hearing_.charges.dissenters[number++]};
+      for (const std::uint32_t relay : side.relays) {
+        listed.members.push_back({relay});
+        ++group.size;
+        if (hearing_.charges.believed[relay] != 0) group.refused = false;
+        if (hearing_.objected[relay] && listed.objectors.empty()) listed.objectors = explain(relay).objectors;
+      }
+      group.anchor = hearing_.charges.of_cohort[side.cohort].anchor;
+      group.sides.push_back(std::move(listed));
+    }
+    std::ranges::stable_sort(groups, std::greater{}, &WholeGroup::size);
+    return groups;
+  }
+
  private:
   void add_vote(std::uint32_t relay, Explanation& seen) const {
     const scoring::Tally tally = tally_of(hearing_, relay);
@@ -113,8 +131,10 @@ class Transcript {
 
 Explainer explain(const LatencyModel& model, std::vector<Subject> subjects, const Draw& draw,
                   const Measurements& measurements, Epoch epoch) {
-  return [transcript = std::make_shared<const Transcript>(model, std::move(subjects), draw, measurements, epoch)](
-             RelayIndex relay) { return transcript->explain(relay.value); };
+  const auto transcript = std::make_shared<const Transcript>(model, std::move(subjects), draw, measurements, epoch);
+  Explainer explainer = [transcript](RelayIndex relay) { return transcript->explain(relay.value); };
+  explainer.groups = transcript->whole_groups();
+  return explainer;
 }
 
 }  // namespace driftway::rule3

@@ -77,6 +77,26 @@ struct Explanation {
   std::optional<Past> past;
 };
 
-using Explainer = std::function<Explanation(RelayIndex)>;
+// All of the relays that an Explanation::Group is about.
+struct WholeGroup {
+  // Its relays of one kind in one town, and the witnesses who speak against them.
+  struct Side {
+    std::vector<RelayIndex> members;
+    std::vector<RelayIndex> dissenters;
+    std::vector<RelayIndex> objectors;  // If their objection costs a member its verdict.
+  };
+
+  std::vector<Side> sides;
+  std::uint32_t size = 0;
+  bool refused = false;
+  bool anchor = false;
+};
+
+// Called with a relay, it explains that one.
+struct Explainer : std::function<Explanation(RelayIndex)> {
+  using function::function;
+
+  std::optional<std::vector<WholeGroup>> groups;  // The largest first. Versions before 3 do not list them.
+};
 
 }  // namespace driftway

@@ -21,6 +21,7 @@ void refuse_malformed_fetch(std::span<char* const> words);
 void add_checkpoint_command(CLI::App& program);
 void add_relaunch_command(CLI::App& program);  // After the operator commands, whose group it joins.
 void add_inherit_command(CLI::App& program);   // Likewise.
+void add_history_command(CLI::App& program);
 void add_study_commands(CLI::App& program);
 
 }  // namespace driftway

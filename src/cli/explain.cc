@@ -4,6 +4,7 @@
 #include "api/remote_archive.h"
 #include "cli/local_node.h"
 #include "cli/operator_commands.h"
+#include "cli/terminal_text.h"
 #include "client/mirrors.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
@@ -118,16 +119,6 @@ std::string explanation_text(const Json& explanation, bool all) {
   text += relays_at_address(explanation) + witness_table(explanation, all) + history_text(explanation);
   text += "\nWhat the operator can do\n";
   for (const Json& sentence : explanation.at("advice")) text += wrapped("-", sentence);
-  return text;
-}
-
-// The text may come from a stranger's node, and goes to a terminal. Takes out ASCII's controls and Unicode's.
-std::string without_controls(std::string text) {
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    const auto byte = static_cast<unsigned char>(text[at]);
-    if ((byte < ' ' && byte != '\n') || byte == 0x7f) text[at] = '?';
-    if (byte == 0xc2 && static_cast<unsigned char>(text[at + 1]) < 0xa0) text.replace(at, 2, "?");
-  }
   return text;
 }
 

@@ -42,6 +42,15 @@ std::string cause_of(const std::exception& error) {
   return "cannot start a thread: raise the limit on tasks (ulimit -u, or TasksMax) or on memory (ulimit -v)";
 }
 
+void check_options(CLI::App& parent, const CLI::Validator& validator) {
+  for (CLI::App* command : parent.get_subcommands({})) {
+    for (CLI::Option* option : command->get_options()) {
+      if (option->nonpositional()) option->check(validator);
+    }
+    check_options(*command, validator);
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -53,6 +62,7 @@ int main(int argc, char** argv) {
   driftway::add_operator_commands(program);
   driftway::add_relaunch_command(program);
   driftway::add_inherit_command(program);
+  driftway::add_history_command(program);
   driftway::add_fetch_command(program);
   driftway::add_checkpoint_command(program);
   driftway::add_study_commands(program);
@@ -64,11 +74,7 @@ int main(int argc, char** argv) {
         return text.empty() ? "it is empty" : "";
       },
       "");
-  for (CLI::App* command : program.get_subcommands({})) {
-    for (CLI::Option* option : command->get_options()) {
-      if (option->nonpositional()) option->check(has_text);
-    }
-  }
+  check_options(program, has_text);
 
   const std::span words(argv, argc);
   program.failure_message([&](const CLI::App* command, const CLI::Error& error) {

@@ -6,6 +6,7 @@
 #include "api/remote_archive.h"
 #include "api/verdict_text.h"
 #include "base/quoted_text.h"
+#include "cli/checked_export.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
 #include "files/content.h"
@@ -162,11 +163,9 @@ std::string export_format1(const LogOptions& options, const format1::Network& ne
 }
 
 std::string export_current(const LogOptions& options, const std::shared_ptr<const Network>& network) {
-  const Source source = open_source(options, network);
-  const EpochExport exported = export_epoch(network, *source.archive, source.epoch, show_progress);
-  const Statement statement = recompute(network, exported).statement;
+  const EpochExport exported = checked_export(options, network);
   write_file_atomically(options.out, text_of(encode(exported)));
-  return summary_of(statement);
+  return summary_of(exported.record.seal.statement);
 }
 
 }  // namespace
@@ -188,6 +187,13 @@ void run_recompute(const LogOptions& options) {
     return options.format == "bytes" ? std::string(text_of(outcome.verdict))
                                      : verdict_as(options.format, decode<Verdict>(outcome.verdict));
   });
+}
+
+EpochExport checked_export(const LogOptions& options, const std::shared_ptr<const Network>& network) {
+  const Source source = open_source(options, network);
+  EpochExport exported = export_epoch(network, *source.archive, source.epoch, show_progress);
+  recompute(network, exported);
+  return exported;
 }
 
 void run_export(const LogOptions& options) {

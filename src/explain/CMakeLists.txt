@@ -1,1 +1,1 @@
-driftway_library(explain driftway_log)
+driftway_library(explain driftway_history)

@@ -1,9 +1,9 @@
 // Why one relay got its finding, as the rule saw it.
 #pragma once
 
-#include "explain/spells.h"
 #include "geo/latency_model.h"
 #include "geo/places.h"
+#include "history/spell.h"
 #include "log/verdict.h"
 #include "past/rule2/explanation.h"
 
@@ -52,7 +52,7 @@ struct Account {
   std::vector<std::string> objectors;
   std::optional<Explanation::Past> past;
   std::vector<PastFinding> history;  // Oldest first, ending with this epoch.
-  std::optional<Spell> spell;        // Unless it is verified.
+  std::optional<Spell> spell;        // Unless it is verified. It is from the node's history, and the route adds it.
 };
 
 inline const Place& nearest_town(const Point& point) {

@@ -32,15 +32,14 @@ std::optional<Country> country_at(Position from, const Explanation::Rival& rival
 }  // namespace
 
 EpochAccounts::EpochAccounts(const std::shared_ptr<const Network>& network, State state, const Body& body,
-                             Verdict verdict, const Archive& archive, const Spells& known)
+                             Verdict verdict, const Archive& archive)
     : context_(network, std::move(state)),
       subjects_(context_.subjects()),
       measurements_(measurements_of(context_, body)),
       explainer_(context_.rules->explain(network->genesis.audit, subjects_, context_.draw, measurements_, epoch())),
       verdict_(std::move(verdict)),
       reported_(slots_of(body[Section::kReports])),
-      histories_(subjects_.size()),
-      spells_(spells_of(verdict_, archive, known)) {
+      histories_(subjects_.size()) {
   require(verdict_.relays.size() == subjects_.size(), "the stored verdict is not that of the stored roster");
   read_history(archive);
   if (const auto next = archive.load<State>(Table::kState, epoch() + 1)) {
@@ -108,7 +107,6 @@ Account EpochAccounts::account_of(RelayIndex relay) const {
                   .group = seen.group,
                   .past = seen.past,
                   .history = histories_[relay.value]};
-  if (const auto spell = spells_.by_id.find(audited.id); spell != spells_.by_id.end()) account.spell = spell->second;
   for (const Explanation::Rival& rival : seen.rivals) {
     account.rivals.push_back({rival, country_at(account.relay.claim.position, rival)});
   }

@@ -16,7 +16,7 @@ class EpochAccounts {
 
   // The epoch must be complete, and its rules must have `explain`. `archive` gives the history, and is not kept.
   EpochAccounts(const std::shared_ptr<const Network>& network, State state, const Body& body, Verdict verdict,
-                const Archive& archive, const Spells& known = {});
+                const Archive& archive);
   EpochAccounts(const EpochAccounts&) = delete;
   EpochAccounts& operator=(const EpochAccounts&) = delete;
 
@@ -24,7 +24,7 @@ class EpochAccounts {
   const Roster& roster() const { return context_.state.roster; }
   const Roster& admitted() const { return admitted_; }  // Those that the next epoch's roster adds.
   const Verdict& verdict() const { return verdict_; }
-  const Spells& spells() const { return spells_; }
+  const std::optional<std::vector<WholeGroup>>& groups() const { return explainer_.groups; }
   Account account_of(RelayIndex relay) const;
 
  private:
@@ -38,7 +38,6 @@ class EpochAccounts {
   Verdict verdict_;  // As sealed. In step with the roster.
   Bitmap reported_;
   std::vector<std::vector<PastFinding>> histories_;  // By relay.
-  Spells spells_;
   Roster admitted_;
 };
 

@@ -10,6 +10,7 @@
 #include "node/descriptors.h"
 #include "node/driver.h"
 #include "node/health_monitor.h"
+#include "node/historian.h"
 #include "node/signals.h"
 
 namespace driftway {
@@ -59,13 +60,15 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
   Driver driver(config, environment);
   const auto view = [&driver] { return driver.view(); };
   const HealthMonitor monitor(config, environment.network->genesis, *environment.store, view);
+  const Historian historian(config.data, environment.network, *environment.store, view);
   const ApiSources sources{environment.network,
                            *environment.store,
                            *environment.clock,
                            view,
                            [&driver](Bytes report) { return driver.submit(std::move(report)); },
                            [&monitor] { return monitor.relays(); },
-                           config.file_digest};
+                           config.file_digest,
+                           historian.index()};
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};
   if (const std::size_t percent = connections_percent(config); percent < 100) {

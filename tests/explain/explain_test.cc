@@ -2,6 +2,7 @@
 
 #include "explain/epoch_accounts.h"
 #include "explain/words.h"
+#include "history/indexing.h"
 #include "http/client/url_text.h"
 #include "http/json.h"
 #include "tests/api/served_log.h"
@@ -408,14 +409,27 @@ TEST_F(ExplainTest, TheHistoryHasTheKeptEpochsUpToTheOneAskedFor) {
 
 TEST_F(ExplainTest, SinceWhenReachesBeyondTheHistory) {
   while (view.epoch <= Epoch{EpochAccounts::kHistoryEpochs + 4}) close();
-  const Json explanation = explain(kMisplaced);
+  const std::string target = path(explain(kMisplaced)["id"]);
+  const auto with_a_new_history = [&] {
+    const auto index = std::make_shared<history::Index>();
+    update_index(*index, chain.network, chain.archive, view.epoch);
+    sources.history = index;
+    return Api(sources, Audience::kLocal).answer({.target = target});
+  };
+  const Json explanation = Json::parse(*with_a_new_history().body);
   EXPECT_EQ(explanation["history_from"], 5);
   EXPECT_EQ(explanation["spell"], (Json{{"since", 1}, {"before", "no-verdict"}}));
   EXPECT_THAT(explanation["summary"].dump(), HasSubstr("rejected since epoch 1,"));
 
   chain.archive.values.erase({Table::kVerdict, {2}});
-  const HttpResponse partial = Api(sources, Audience::kLocal).answer({.target = path(explanation["id"])});
+  const HttpResponse partial = with_a_new_history();
   EXPECT_THAT(*partial.body, HasSubstr("rejected since epoch 3 or earlier: this node does not keep"));
+}
+
+TEST_F(ExplainTest, TheFirstExplanationReadsNoVerdictBeyondThoseThatItLists) {
+  while (view.epoch <= Epoch{EpochAccounts::kHistoryEpochs + 4}) close();
+  for (Epoch old{1}; old <= Epoch{4}; old = old + 1) chain.archive.values[{Table::kVerdict, old}] = {};  // Unreadable.
+  EXPECT_EQ(explain(kMisplaced)["history"].size(), EpochAccounts::kHistoryEpochs);
 }
 
 TEST_F(ExplainTest, ARelayIsFoundByItsAddress) {

@@ -1,6 +1,7 @@
 """What releases 0.2.0 and 0.3.0 stored opens whole. tests/released/make_fixtures.py says how it was made."""
 
 import contextlib
+import csv
 import json
 import os
 import re
@@ -99,6 +100,17 @@ class Rule2Test(Released):
             self.start(home, "--moved")
         self.await_verdict(self.last + 2)
         self.check_clients_reach(self.last + 2)
+
+    def test_a_store_of_version_2_gets_a_history_of_every_epoch_that_it_holds(self):
+        self.start(self.homes[0], "--moved")
+        alarms = f"{self.urls[0]}/v1/history/alarms.json"
+        promise(until(lambda: self.get(alarms).get("epochs_missing") == 0, 60), "some epoch is never examined")
+        self.assertGreaterEqual(self.get(alarms)["last_epoch"], self.last)
+        period = ["--from", self.last, "--to", self.last, "--node", self.urls[0], "--format", "csv"]
+        for sealed in csv.DictReader((self.folder / "verdict.csv").read_text().splitlines()):
+            (remembered,) = csv.DictReader(run(PROGRAM, "history", "relay", sealed["id"], *period).splitlines())
+            for field in ("claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"):
+                self.assertEqual(remembered[field], sealed[field])
 
     def test_a_study_of_version_2_keeps_its_standing(self):
         self.check_standing_is_kept(self.judge_study())

@@ -11,7 +11,7 @@ import yaml
 from operators import LOCAL_PORT, PUBLIC_PORT, OperatorTest
 
 DESCRIPTION = yaml.safe_load((Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
-QUERY_VALUES = {"from": "0", "relay": "ada", "hash": "0" * 64}
+QUERY_VALUES = {"from": "1", "to": "2100-01-01", "relay": "ada", "hash": "0" * 64}
 QUERY_VALUES |= {"country": "DE,IS", "status": "verified", "basis": "own-town,other-places"}
 
 
@@ -53,6 +53,7 @@ class OpenApi(OperatorTest):
         for founder in self.found("ada", "ben", "cy"):
             founder.start("--new")
         status = self.operators[0].wait_for("/v1/status", lambda status: status["last_complete"])
+        self.operators[0].wait_for("/v1/epochs/latest/alarms.json", bool)
         for path, item in DESCRIPTION["paths"].items():
             if "get" in item:
                 with self.subTest(path):

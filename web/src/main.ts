@@ -1,11 +1,13 @@
-// Follows the node and the page's address, and shows the overview or one relay.
+// Follows the node and the page's address, and shows the overview, one relay or a view of the past.
 import { get, getExplanation, getVerdict, Missing, type Progress, type Verdict, type VerdictId } from "./api";
 import { html, noteFocus } from "./dom";
 import { amendAddress, amended, currentQuery, pinTo } from "./links";
+import { LookBack } from "./look-back";
 import { linkFiles, Notices } from "./notices";
 import { Overview } from "./overview";
 import { Pulse } from "./pulse";
 import { relayIntro, relayPage } from "./relay-page";
+import { timelineLink } from "./timeline-views";
 
 const POLL_MS = 3000;
 const MOST_BOOKMARKS = 20;
@@ -21,8 +23,10 @@ const pulse = new Pulse(document.querySelector("#pulse")!);
 const notices = new Notices();
 const overview = new Overview();
 const relayView = html("div");
+const lookBack = new LookBack();
 const main = document.querySelector("main")!;
-main.replaceChildren(notices.element, overview.element, relayView);
+main.replaceChildren(notices.element, overview.element, relayView, lookBack.element);
+main.before(lookBack.menu);
 
 const bookmarks = new Map<string, Bookmark>();
 let progress: Progress | undefined;
@@ -64,7 +68,7 @@ async function load(): Promise<void> {
   const own = visit;
   const id = currentQuery().get("relay");
   const epoch = wantedEpoch() ?? (id !== null && progress ? "latest" : undefined);
-  if (own.loading || epoch === undefined || epoch === shown?.epoch.toString()) return;
+  if (lookBack.isAskedFor || own.loading || epoch === undefined || epoch === shown?.epoch.toString()) return;
   own.loading = true;
   try {
     const answer = await (id === null ? getVerdict(epoch) : getExplanation(id, epoch));
@@ -81,7 +85,7 @@ async function load(): Promise<void> {
     notices.report();
   } catch (error) {
     if (own !== visit) return;
-    if (id !== null && !own.failed) showRelay(relayIntro(id, wayBack()));
+    if (id !== null && !own.failed) showRelay(relayIntro(id, wayBack(), timelineLink(id)));
     own.failed = true;
     notices.report(error as Error);
   }
@@ -97,9 +101,13 @@ function navigate(): void {
   history.replaceState({ overviewAddress }, "");
   visit = { loading: false, failed: false };
   notices.report();
-  overview.element.hidden = id !== null;
+  overview.element.hidden = id !== null || lookBack.isAskedFor;
   document.title = id === null ? "Driftway Audit" : `${id} · Driftway Audit`;
-  if (id === null) {
+  lookBack.follow();
+  if (lookBack.isAskedFor) {
+    shown = undefined;
+    relayView.replaceChildren();
+  } else if (id === null) {
     const suits = verdict && isAskedFor(verdict) && [null, String(verdict.epoch)].includes(query.get("epoch"));
     shown = verdict = suits ? verdict : undefined;
     relayView.replaceChildren();
@@ -141,6 +149,7 @@ async function poll(): Promise<void> {
     progress = await get<Progress>("v1/progress");
     if (before !== undefined && before !== progress.network) forgetNetwork();
     pulse.hear(progress);
+    void overview.alarms.refresh();
     drawNotices();
     void load();
   } catch (error) {

@@ -28,6 +28,7 @@ const SHAPES = {
   idle: disc,
   open: diamond,
   closed: dash,
+  raised: diamond,
   claim: star,
   estimate: disc,
 };

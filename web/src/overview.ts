@@ -1,4 +1,5 @@
 // The front page: one verdict as figures, a map and two tables, which one filter narrows.
+import { AlarmNotice } from "./alarms-view";
 import { STATUSES, type Verdict } from "./api";
 import { countsOf } from "./clusters";
 import { button, card, html, setText } from "./dom";
@@ -8,6 +9,7 @@ import { amendAddress, amended, pinTo, relayLink } from "./links";
 import { badge } from "./marks";
 import { countryRows, countryTable, relayTable } from "./overview-tables";
 import { searched } from "./search";
+import { countryCard } from "./timeline-views";
 import { WorldMap } from "./world-map";
 
 function headlines(verdict?: Verdict): [string, string] {
@@ -24,6 +26,8 @@ function headlines(verdict?: Verdict): [string, string] {
 
 export class Overview {
   readonly element: HTMLElement;
+  readonly alarms = new AlarmNotice();
+  private readonly overTime = html("div", { class: "over-time" });
   private readonly heading = html("h1", { tabindex: -1 });
   private readonly subheading = html("span");
   private readonly permalink = html("a", {}, "Link to this verdict");
@@ -49,6 +53,7 @@ export class Overview {
   private readonly results = html(
     "div",
     { class: "columns results" },
+    this.overTime,
     card("Relays", this.found, this.unfilter, this.relays.element),
     card("Countries", this.countriesFound, this.countries.element),
   );
@@ -74,6 +79,7 @@ export class Overview {
       "div",
       { class: "overview" },
       this.problems,
+      this.alarms.element,
       html(
         "div",
         { class: "intro" },
@@ -99,6 +105,7 @@ export class Overview {
   /** With no verdict it shows no figures, since a zero would be a statement too. */
   show(verdict?: Verdict): void {
     this.verdict = verdict;
+    this.alarms.show(verdict?.epoch);
     this.element.classList.toggle("empty", !verdict?.complete);
     [this.heading.textContent, this.subheading.textContent] = headlines(verdict);
     this.draw();
@@ -137,9 +144,17 @@ export class Overview {
     this.unfilter.hidden = hidden === 0;
     this.unfilter.textContent = `Show ${whole(hidden)} more that the filters hide`;
     this.countriesFound.textContent = `${whole(countries.length)} claimed, with all their relays`;
+    this.drawTimeline(filter.country);
     this.relays.show(listed);
     this.countries.show(countries);
     this.map.show(filtered(matches, { country: filter.country, status: filter.status }));
+  }
+
+  private drawTimeline(country: string): void {
+    const wanted = country && this.verdict ? `${country} ${this.verdict.epoch}` : "";
+    if (this.overTime.dataset.shown === wanted) return;
+    this.overTime.dataset.shown = wanted;
+    this.overTime.replaceChildren(...(wanted ? [countryCard(country, this.verdict!.epoch)] : []));
   }
 
   private linkVerdict(): void {

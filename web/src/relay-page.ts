@@ -7,6 +7,7 @@ import { coordinates, counted, countryName, percent, utc, whole } from "./format
 import { addressOf, pinTo, relayLink } from "./links";
 import { glyph } from "./marks";
 import { plot } from "./plot";
+import { relayCard } from "./timeline-views";
 import { witnessTable } from "./witness-marks";
 
 function proofOf({ finding, group, has_proof }: Explanation): [value: string, note: string] {
@@ -159,5 +160,6 @@ export function relayPage(explanation: Explanation, back: string): HTMLElement[]
     ),
     ...dispute(explanation),
     card("Witnesses", html("p", { class: "quiet" }, question), witnessTable(explanation)),
+    relayCard(id, explanation.epoch),
   ];
 }

@@ -1,0 +1,1 @@
+driftway_benchmark(history driftway_api driftway_store GTest::gmock)

@@ -1,0 +1,85 @@
+// Which relays the rule took as one group, and who disputes them.
+#include <set>
+
+#include "api/accounts.h"
+#include "api/sheet.h"
+#include "api/verdict_filter.h"
+#include "base/quoted_text.h"
+#include "explain/relay_lookup.h"
+#include "http/client/url_text.h"
+
+namespace driftway {
+namespace {
+
+// Empty if the query names none.
+std::vector<RelayIndex> relays_asked(const Call& call, const EpochAccounts& accounts) {
+  if (!call.parameters.contains("relay")) return {};
+  const std::string name = url_unescaped(call.text("relay"));
+  std::vector<RelayIndex> relays = relays_called(accounts.roster(), name);
+  if (relays.empty()) {
+    throw HttpError(HttpStatus::kNotFound, "relay", "no relay of epoch {} has the id or address {}",
+                    accounts.epoch().value, quoted_text(name));
+  }
+  return relays;
+}
+
+void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Country>& countries,
+                 const Verdict& verdict, Sheet& sheet) {
+  const auto is_asked = [&](RelayIndex relay) {
+    return is_among(countries, verdict.relays[relay.value].claim.country);
+  };
+  std::set<RelayIndex> members;
+  std::set<RelayIndex> dissenters;
+  std::set<RelayIndex> objectors;
+  for (const WholeGroup::Side& side : group.sides) {
+    if (std::ranges::none_of(side.members, is_asked)) continue;
+    std::ranges::copy_if(side.members, std::inserter(members, members.end()), is_asked);
+    dissenters.insert(side.dissenters.begin(), side.dissenters.end());
+    objectors.insert(side.objectors.begin(), side.objectors.end());
+  }
+  const char* outcome = group.anchor ? "anchor" : group.refused ? "refused" : "stands";
+  const auto add = [&](const char* role, const std::set<RelayIndex>& relays) {
+    for (const RelayIndex relay : relays) {
+      const Audited& audited = verdict.relays[relay.value];
+      const Finding& finding = verdict.findings[relay.value];
+      sheet.rows.push_back({number, group.size, outcome, role, audited.id});
+      append_mark(sheet.rows.back(), history::Mark{audited.claim, finding.status, finding.reason, finding.basis});
+    }
+  };
+  add("member", members);
+  add("dissenter", dissenters);
+  add("objector", objectors);
+}
+
+Sheet groups_sheet(const Call& call) {
+  const std::set<Country> countries = countries_asked(call);
+  const Epoch epoch = call.epoch();
+  Sheet sheet{{{"epoch", epoch}},
+              {"group", "size", "outcome", "role", "id", "claimed_country", "claimed_lat", "claimed_lon", "status",
+               "reason", "basis"}};
+  if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) return sheet;
+  const EpochAccounts& accounts = accounts_of(call, epoch);
+  const std::optional<std::vector<WholeGroup>>& groups = accounts.groups();
+  if (!groups) throw HttpError(HttpStatus::kNotFound, "epoch", "groups are listed only from version 3 of the rules on");
+  const std::vector<RelayIndex> asked = relays_asked(call, accounts);
+  const auto has_one_asked = [&](const WholeGroup::Side& side) {
+    return std::ranges::any_of(std::array{&side.members, &side.dissenters, &side.objectors}, [&](const auto* relays) {
+      return std::ranges::find_first_of(*relays, asked) != relays->end();
+    });
+  };
+  for (std::size_t number = 1; const WholeGroup& group : *groups) {
+    if (asked.empty() || std::ranges::any_of(group.sides, has_one_asked)) {
+      add_rows_of(group, number, countries, accounts.verdict(), sheet);
+    }
+    ++number;
+  }
+  return sheet;
+}
+
+}  // namespace
+
+void add_group_routes(Routes& routes) {
+  add_sheet_routes(routes, "/v1/epochs/{epoch}/groups", groups_sheet, {"relay", "country"});
+}
+
+}  // namespace driftway

@@ -1,0 +1,165 @@
+// What a node remembers of past verdicts, and the alarms that it has computed.
+#include "api/period.h"
+#include "api/sheet.h"
+#include "api/verdict_filter.h"
+#include "api/verdict_text.h"
+#include "base/quoted_text.h"
+#include "explain/relay_lookup.h"
+#include "files/utc_time.h"
+#include "http/client/url_text.h"
+
+namespace driftway {
+namespace history {
+namespace {
+
+Json about(EpochRange epochs, std::size_t known) {
+  return {{"first_epoch", epochs.first},
+          {"last_epoch", epochs.end - 1},
+          {"epochs_missing", epochs.end.value - epochs.first.value - known}};
+}
+
+// For a name of which the period has no trace. It may be an address, or a mistake.
+std::string id_in_roster(const Call& call, const std::string& name) {
+  const Roster roster = decode<State>(call.stored(Table::kState, call.view.epoch, "state")).roster;
+  const std::vector<RelayIndex> relays = relays_called(roster, name);
+  if (relays.empty()) {
+    throw HttpError(HttpStatus::kNotFound, "relay",
+                    "no relay has the id or address {}, and this node knows of none that had that id in the period",
+                    quoted_text(name));
+  }
+  const std::string& id = roster[relays.front().value].id();
+  if (relays.size() == 1) return id;
+  throw HttpError(HttpStatus::kBadRequest, "relay", "{} relays have that address: give the id of one, such as {}",
+                  relays.size(), quoted_text(id));
+}
+
+Sheet relay_sheet(const Call& call) {
+  std::string id = url_unescaped(call.text("relay"));
+  const EpochRange asked = Period(call).epochs();
+  std::vector<Stretch> stretches = call.sources.history->stretches(id, asked);
+  if (std::ranges::none_of(stretches, [](const Stretch& each) { return std::holds_alternative<Mark>(each.said); })) {
+    id = id_in_roster(call, id);
+    stretches = call.sources.history->stretches(id, asked);
+  }
+  const std::vector<EpochNote> notes = call.sources.history->notes(asked);
+  const auto close_of = [&](Epoch epoch) {
+    const auto note = std::ranges::lower_bound(notes, epoch, {}, &EpochNote::epoch);
+    return note != notes.end() && note->epoch == epoch ? Json(utc_text(note->closed_at)) : Json();
+  };
+  Sheet sheet{about(asked, notes.size()),
+              {"first_epoch", "last_epoch", "first_closed_at", "last_closed_at", "claimed_country", "claimed_lat",
+               "claimed_lon", "status", "reason", "basis"}};
+  sheet.about["id"] = id;
+  for (const auto& [epochs, said] : stretches) {
+    sheet.rows.push_back({epochs.first, epochs.end - 1, close_of(epochs.first), close_of(epochs.end - 1)});
+    append_mark(sheet.rows.back(), said);
+  }
+  return sheet;
+}
+
+Sheet epochs_sheet(const Call& call) {
+  const std::set<Country> countries = countries_asked(call);
+  const EpochRange asked = Period(call).epochs();
+  const std::vector<EpochNote> notes = call.sources.history->notes(asked);
+  Sheet sheet{
+      about(asked, notes.size()),
+      {"epoch", "closed_at", "state", "relays", "verified", "by_other_places", "unverified", "rejected", "alarms"}};
+  for (const auto& [verified, by_other_places, unverified, rejected] :
+       call.sources.history->tallies(countries, notes)) {
+    const EpochNote& note = notes[sheet.rows.size()];
+    const auto count = [&](std::uint32_t relays) { return note.complete ? Json(relays) : Json(); };
+    const auto is_asked = [&](const AlarmNote& alarm) { return is_among(countries, alarm.country); };
+    sheet.rows.push_back({note.epoch, utc_text(note.closed_at), note.complete ? "complete" : "incomplete",
+                          count(verified + unverified + rejected), count(verified), count(by_other_places),
+                          count(unverified), count(rejected),
+                          note.alarms ? Json(std::ranges::count_if(*note.alarms, is_asked)) : Json()});
+  }
+  return sheet;
+}
+
+Sheet changes_sheet(const Call& call) {
+  const std::set<Country> countries = countries_asked(call);
+  const auto [first, last] = Period(call).ends();
+  Sheet sheet{{{"first_epoch", first.epoch},
+               {"last_epoch", last.epoch},
+               {"first_closed_at", utc_text(first.closed_at)},
+               {"last_closed_at", utc_text(last.closed_at)}},
+              {"change", "id", "old_country", "old_lat", "old_lon", "old_status", "old_reason", "old_basis",
+               "claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"}};
+  const Index& index = *call.sources.history;
+  const auto claims_it = [&](const std::optional<Mark>& mark) {
+    return mark && is_among(countries, mark->claim.country);
+  };
+  for (const auto& [kind, id, before, after] : changes_between(index.roll(first.epoch), index.roll(last.epoch))) {
+    if (!claims_it(before) && !claims_it(after)) continue;
+    sheet.rows.push_back({to_string(kind), id});
+    check_length(call, sheet.rows.size());
+    for (const std::optional<Mark>& mark : {before, after}) {
+      append_mark(sheet.rows.back(), mark ? std::variant<Mark, Blank>(*mark) : Blank::kNotEnrolled);
+    }
+  }
+  return sheet;
+}
+
+Sheet alarms_sheet(const Call& call) {
+  const std::set<Country> countries = countries_asked(call);
+  const EpochRange asked = Period(call).epochs();
+  Sheet sheet{.columns = {"epoch", "closed_at", "claimed_country", "signs", "relays"}};
+  std::size_t examined = 0;
+  for (const EpochNote& note : call.sources.history->notes(asked)) {
+    if (!note.alarms) continue;
+    ++examined;
+    for (const AlarmNote& alarm : *note.alarms) {
+      if (!is_among(countries, alarm.country)) continue;
+      sheet.rows.push_back(
+          {note.epoch, utc_text(note.closed_at), alarm.country.text(), alarm.signs.text(), alarm.relays});
+    }
+    check_length(call, sheet.rows.size());
+  }
+  sheet.about = about(asked, examined);
+  return sheet;
+}
+
+// An epoch is examined some seconds after its seal. Until then, the latest is still the one before.
+Epoch examined_epoch(const Call& call) {
+  const Epoch epoch = call.epoch();
+  if (call.text("epoch") != "latest" || epoch == Epoch{0}) return epoch;
+  std::vector<EpochNote> last_two = call.sources.history->notes({epoch - 1, epoch + 1});
+  std::erase_if(last_two, [](const EpochNote& note) { return !note.alarms; });
+  return last_two.empty() ? epoch : last_two.back().epoch;
+}
+
+Sheet alarmed_relays_sheet(const Call& call) {
+  const std::set<Country> countries = countries_asked(call);
+  const Epoch epoch = examined_epoch(call);
+  const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
+  const std::optional<EpochNote> note = call.sources.history->note(epoch);
+  if (statement.complete && (!note || !note->alarms)) {
+    throw HttpError(HttpStatus::kNotFound, "epoch",
+                    "this node has not examined epoch {}. It does so soon after it has that epoch and the {} before it",
+                    epoch.value, kAlarmEpochs - 1);
+  }
+  Sheet sheet{{{"epoch", epoch}, {"closed_at", utc_text(statement.closed_at)}},
+              {"epoch", "id", "claimed_country", "claimed_lat", "claimed_lon", "signs"}};
+  for (const Alarm& alarm : call.sources.history->alarms(epoch)) {
+    if (!is_among(countries, alarm.country)) continue;
+    for (const auto& [id, claimed, signs] : alarm.relays) {
+      sheet.rows.push_back({epoch, id, alarm.country.text(), degrees(claimed.latitude_tenths),
+                            degrees(claimed.longitude_tenths), signs.text()});
+    }
+  }
+  return sheet;
+}
+
+}  // namespace
+}  // namespace history
+
+void add_history_routes(Routes& routes) {
+  add_sheet_routes(routes, "/v1/history/relay", history::relay_sheet, {"relay", "from", "to"});
+  add_sheet_routes(routes, "/v1/history/epochs", history::epochs_sheet, {"country", "from", "to"});
+  add_sheet_routes(routes, "/v1/history/changes", history::changes_sheet, {"country", "from", "to"});
+  add_sheet_routes(routes, "/v1/history/alarms", history::alarms_sheet, {"country", "from", "to"});
+  add_sheet_routes(routes, "/v1/epochs/{epoch}/alarms", history::alarmed_relays_sheet, {"country"});
+}
+
+}  // namespace driftway

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cli/operator_commands.h"
+#include "node/epoch_export.h"
+
+namespace driftway {
+
+// The epoch that `export` would write: from the node, or else from those that keep it, and checked against genesis.
+EpochExport checked_export(const LogOptions& options, const std::shared_ptr<const Network>& network);
+
+}  // namespace driftway

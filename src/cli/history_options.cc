@@ -1,0 +1,100 @@
+#include "cli/commands.h"
+#include "cli/history.h"
+#include "http/client/url_text.h"
+
+namespace driftway {
+namespace {
+
+// Every subcommand says the same thing with the same option.
+class Listing {
+ public:
+  Listing(CLI::App& history, const char* name, const char* summary,
+          const std::function<void(const HistoryOptions&)>& print,
+          const std::vector<std::string>& formats = {"text", "csv", "json"})
+      : app_(history.add_subcommand(name, summary)->callback([print, held = options_] { print(*held); })) {
+    CLI::Option* config = app_->add_option_function<std::string>(
+        "--config", [held = options_](const std::string& file) { held->config = file; }, "The node's TOML file");
+    config->type_name("FILE")->default_str(options_->config.string());
+    app_->add_option("--node", options_->nodes,
+                     "Any node, instead of --config. Of several, the one that keeps most answers")
+        ->type_name("URL")
+        ->allow_extra_args(false)
+        ->excludes(config);
+    options_->format = formats.front();
+    app_->add_option("--format", options_->format)
+        ->check(CLI::IsMember(formats))
+        ->option_text(fmt::format("{}", fmt::join(formats, "|")));
+  }
+
+  Listing& relay(const char* name) {
+    CLI::Option* option = app_->add_option(name, options_->query["relay"], "A relay's id, or its IP address");
+    option->type_name("RELAY")->required(option->get_positional());
+    return *this;
+  }
+  Listing& country() {
+    return text("--country", options_->query["country"], "CODES", "Only relays that claim one of these, such as IS,NO");
+  }
+  Listing& period(const char* from_help = "A date, a UTC time or an epoch; by default 720 epochs before --to") {
+    return text("--from", options_->query["from"], "WHEN", from_help)
+        .text("--to", options_->query["to"], "WHEN", "Likewise; by default the newest epoch");
+  }
+  Listing& epoch(const char* help = "A number; by default the last complete epoch") {
+    return text("--epoch", options_->epoch, "N", help);
+  }
+  Listing& genesis() {
+    app_->add_option_function<std::string>(
+            "--genesis", [held = options_](const std::string& file) { held->genesis = file; },
+            "What the epoch is checked against; by default the one that the node serves")
+        ->type_name("FILE");
+    return *this;
+  }
+
+ private:
+  Listing& text(const char* name, std::string& value, const char* type, const char* help) {
+    app_->add_option(name, value, help)->type_name(type);
+    return *this;
+  }
+
+  std::shared_ptr<HistoryOptions> options_ = std::make_shared<HistoryOptions>();
+  CLI::App* app_;
+};
+
+// The route of one epoch if --epoch is given, and otherwise `usual`.
+auto sheet_at(const char* usual, const char* name) {
+  return [=](const HistoryOptions& options) {
+    print_sheet(options, (options.epoch.empty() ? usual : "/v1/epochs/" + url_escaped(options.epoch)) + "/" + name);
+  };
+}
+
+}  // namespace
+
+void add_history_command(CLI::App& program) {
+  CLI::App& history = *program.add_subcommand("history", "List past findings, changes, alarms, groups or round trips");
+  history.require_subcommand(1);
+  Listing(history, "relay", "One relay's findings over time", sheet_at("/v1/history", "relay")).relay("relay").period();
+  Listing(history, "epochs", "Each epoch's date and counts, for all relays or a country's",
+          sheet_at("/v1/history", "epochs"))
+      .country()
+      .period();
+  Listing(history, "changes", "The relays that differ between two verdicts", sheet_at("/v1/history", "changes"))
+      .country()
+      .period("A date, a UTC time or an epoch; by default the verdict before --to");
+  Listing(history, "alarms", "What deserves a closer look", sheet_at("/v1/history", "alarms"))
+      .country()
+      .period()
+      .epoch("List the relays in this epoch's alarms: a number, or latest");
+  history.get_subcommand("alarms")->get_option("--epoch")->excludes("--from", "--to");
+  Listing(history, "groups", "Which relays the rule took as one group, and who disputes them",
+          sheet_at("/v1/epochs/held", "groups"))
+      .relay("--relay")
+      .country()
+      .epoch();
+  Listing(history, "round-trips", "What each relay reported about each partner", print_round_trips, {"csv", "json"})
+      .relay("--relay")
+      .country()
+      .epoch()
+      .genesis();
+  history.group("Auditors");  // Last, or its subcommands would inherit it.
+}
+
+}  // namespace driftway

@@ -1,0 +1,123 @@
+#include "base/quoted_text.h"
+#include "cli/checked_export.h"
+#include "cli/history.h"
+#include "config/node_files.h"
+#include "explain/relay_lookup.h"
+#include "files/csv_writer.h"
+#include "files/whole_file.h"
+#include "geo/country_codes.h"
+#include "geo/sphere.h"
+#include "history/indexing.h"
+#include "http/client/client.h"
+#include "http/json.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::array kTripColumns{"from", "to", "rtt_ms", "distance_km", "from_country", "to_country"};
+
+struct TimedEpoch {
+  Epoch epoch;
+  Roster roster;
+  history::Timings timings;
+};
+
+std::shared_ptr<const Network> network_served_by(const Url& node) {
+  auto genesis = decode<Genesis>(bytes_of(download(node, "/v1/genesis").required()));
+  genesis.check();
+  return std::make_shared<const Network>(std::move(genesis));
+}
+
+TimedEpoch timed_epoch_from(const Url& node, const HistoryOptions& options) try {
+  const auto network = options.genesis.empty() ? network_served_by(node) : read_genesis_file(options.genesis);
+  EpochExport exported =
+      checked_export({.node = node, .epoch = options.epoch.empty() ? "latest" : options.epoch}, network);
+  Context context(network, std::move(exported.state));
+  history::Timings timings = history::timings_of(context, exported.record.body);
+  return {exported.epoch, std::move(context.state.roster), std::move(timings)};
+} catch (const Invalid& cause) {
+  throw Error("the log of {} fails the check: {}", node, cause.what());
+}
+
+TimedEpoch first_timed_epoch(const HistoryOptions& options) {
+  const std::vector<Url> nodes = options.urls();
+  for (const Url& node : std::span(nodes).first(nodes.size() - 1)) {
+    try {
+      return timed_epoch_from(node, options);
+    } catch (const Error& failure) {
+      tell("{}", failure.what());
+    }
+  }
+  return timed_epoch_from(nodes.back(), options);
+}
+
+// By relay: its pairs are wanted.
+std::vector<bool> ends_wanted(const TimedEpoch& timed, const std::string& name, std::optional<Country> country) {
+  const std::vector<RelayIndex> called = relays_called(timed.roster, name);
+  if (!name.empty() && called.empty()) {
+    throw Error("--relay: no relay of epoch {} has the id or address {}", timed.epoch.value, quoted_text(name));
+  }
+  std::vector<bool> wanted;
+  for (RelayIndex relay; relay.value < timed.roster.size(); ++relay.value) {
+    wanted.push_back((name.empty() || std::ranges::binary_search(called, relay)) &&
+                     (!country || timed.roster[relay.value].entry.description.claim.country == country));
+  }
+  return wanted;
+}
+
+// There are millions of rows, so they leave a relay's at a time.
+class TripWriter {
+ public:
+  explicit TripWriter(bool is_json) : is_json_(is_json) {
+    if (!is_json_) csv_.row(kTripColumns);
+  }
+
+  void add(const Description& from, const Description& to, RoundTrip trip) {
+    const Kilometres away = distance(from.claim.position, to.claim.position);
+    const std::string time = trip.answered() ? decimal_text(trip.time().count(), 3) : is_json_ ? "null" : "";
+    if (is_json_) {
+      json_ +=
+          fmt::format(R"({}{{"from":{},"to":{},"rtt_ms":{},"distance_km":{},"from_country":{:?},"to_country":{:?}}})",
+                      rows_ == 0 ? "\n" : ",\n", json_text(from.id), json_text(to.id), time, away.value,
+                      from.claim.country.text(), to.claim.country.text());
+    } else {
+      csv_.row({from.id, to.id, time, std::to_string(away.value), from.claim.country.text(), to.claim.country.text()});
+    }
+    ++rows_;
+  }
+  void flush() { write_output(is_json_ ? std::exchange(json_, {}) : std::exchange(csv_, {}).take()); }
+  std::size_t rows() const { return rows_; }
+
+ private:
+  bool is_json_;
+  CsvWriter csv_;
+  std::string json_;
+  std::size_t rows_ = 0;
+};
+
+}  // namespace
+
+void print_round_trips(const HistoryOptions& options) {
+  const std::string& code = options.query.at("country");
+  std::optional<Country> country;
+  if (!code.empty()) country = parse_option("--country", [&] { return parse_country(code); });
+  const TimedEpoch timed = first_timed_epoch(options);
+  const std::vector<bool> wanted = ends_wanted(timed, options.query.at("relay"), country);
+  const auto& [schedule, measurements] = timed.timings;
+
+  const bool is_json = options.format == "json";
+  if (is_json) write_output(fmt::format(R"({{"epoch":{},"rows":[)", timed.epoch.value));
+  TripWriter writer(is_json);
+  for (RelayIndex from; from.value < timed.roster.size(); ++from.value) {
+    for (auto entry = schedule.first[from.value]; const RelayIndex to : schedule.partners_of(from)) {
+      const RoundTrip trip = measurements[entry++];
+      if (!trip.asked() || (!wanted[from.value] && !wanted[to.value])) continue;
+      writer.add(timed.roster[from.value].entry.description, timed.roster[to.value].entry.description, trip);
+    }
+    writer.flush();
+  }
+  if (is_json) write_output("\n]}\n");
+  tell("{} rows for epoch {}", writer.rows(), timed.epoch.value);
+}
+
+}  // namespace driftway

@@ -1,0 +1,113 @@
+#include "cli/history.h"
+#include "cli/local_node.h"
+#include "cli/terminal_text.h"
+#include "files/whole_file.h"
+#include "http/client/client.h"
+#include "http/client/url_text.h"
+
+namespace driftway {
+namespace {
+
+struct NodesSheet {
+  Url node;
+  Json sheet;
+  std::uint64_t epochs_missing = 0;
+};
+
+std::string query_text(const HistoryOptions& options) {
+  std::string text;
+  for (const auto& [name, value] : options.query) {
+    if (!value.empty()) text += fmt::format("{}{}={}", text.empty() ? '?' : '&', name, url_escaped(value));
+  }
+  return text;
+}
+
+NodesSheet sheet_from(const Url& node, const std::string& target) {
+  Json sheet =
+      Json::parse(HttpClient(node, kDefaultSourcePatience, WhenBusy::kWait).get(target).required(), nullptr, false);
+  const auto is_like_the_first = [&](const Json& row) {
+    return row.is_object() && row.size() == sheet["rows"][0].size();
+  };
+  if (!sheet.contains("rows") || !sheet["rows"].is_array() || !std::ranges::all_of(sheet["rows"], is_like_the_first) ||
+      !sheet.value("epochs_missing", Json(0U)).is_number_unsigned()) {
+    throw Error("{} did not answer as a Driftway Audit node does", node);
+  }
+  const auto missing = sheet.value("epochs_missing", std::uint64_t{});
+  return {node, std::move(sheet), missing};
+}
+
+NodesSheet fullest_sheet(const std::vector<Url>& nodes, const std::string& target) {
+  std::optional<NodesSheet> best;
+  for (const Url& node : nodes) {
+    try {
+      NodesSheet found = sheet_from(node, target);
+      if (!best || found.epochs_missing < best->epochs_missing) best = std::move(found);
+      if (best->epochs_missing == 0) break;
+    } catch (const Error& failure) {
+      if (nodes.size() == 1) throw;
+      tell("{}", failure.what());
+    }
+  }
+  if (!best) throw Error("none of the {} nodes has the answer", nodes.size());
+  return std::move(*best);
+}
+
+std::string aligned_text(const Json& rows) {
+  std::vector<std::vector<std::string>> lines(1);
+  for (const auto& field : rows.front().items()) lines.front().push_back(field.key());
+  for (const Json& row : rows) {
+    lines.emplace_back();
+    for (const Json& cell : row) {
+      lines.back().push_back(cell.is_string() ? cell.get<std::string>() : cell.is_null() ? "-" : cell.dump());
+    }
+  }
+  std::vector<std::size_t> widths(lines.front().size());
+  for (const std::vector<std::string>& line : lines) {
+    for (std::size_t column = 0; column + 1 < widths.size(); ++column) {
+      widths[column] = std::max(widths[column], line[column].size() + 2);
+    }
+  }
+  std::string text;
+  for (const std::vector<std::string>& line : lines) {
+    for (std::size_t column = 0; column < widths.size(); ++column)
+      text += fmt::format("{:{}}", line[column], widths[column]);
+    text += '\n';
+  }
+  return text;
+}
+
+// What the rows themselves do not say.
+std::string scope_of(const NodesSheet& found) {
+  const Json& sheet = found.sheet;
+  const auto field = [&](const char* name) { return sheet.value(name, Json()).dump(-1, ' ', true); };
+  const std::size_t rows = sheet["rows"].size();
+  std::string text = fmt::format("{} row{} for ", rows, rows == 1 ? "" : "s");
+  if (sheet.contains("epoch")) return text + "epoch " + field("epoch");
+  if (sheet.value("first_epoch", Json()) > sheet.value("last_epoch", Json())) return "no epoch closed in that period";
+  text += fmt::format("epoch {} to {}", field("first_epoch"), field("last_epoch"));
+  if (found.epochs_missing == 0) return text;
+  return fmt::format("{}, but {} cannot answer for {} of those epochs: an archive node may", text, found.node,
+                     found.epochs_missing);
+}
+
+}  // namespace
+
+std::vector<Url> HistoryOptions::urls() const {
+  return nodes.empty() ? std::vector<Url>{local_url(read_config(config))} : nodes;
+}
+
+void print_sheet(const HistoryOptions& options, const std::string& path) {
+  const std::string query = query_text(options);
+  const NodesSheet found = fullest_sheet(options.urls(), path + ".json" + query);
+  if (options.format == "json") {
+    write_output(found.sheet.dump(2, ' ', true) + "\n");
+  } else if (options.format == "csv") {
+    HttpClient node(found.node, kDefaultSourcePatience, WhenBusy::kWait);
+    write_output(without_controls(node.get(path + ".csv" + query).required()));
+  } else if (const Json& rows = found.sheet["rows"]; !rows.empty()) {
+    write_output(without_controls(aligned_text(rows)));
+  }
+  tell("{}", scope_of(found));
+}
+
+}  // namespace driftway

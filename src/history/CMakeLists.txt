@@ -1,0 +1,1 @@
+driftway_library(history driftway_log)

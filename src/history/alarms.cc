@@ -1,0 +1,157 @@
+#include "history/alarms.h"
+
+#include <map>
+#include <utility>
+
+#include "geo/places.h"
+#include "history/odd_times.h"
+
+namespace driftway::history {
+namespace {
+
+// Single relays show every sign all the time, and large places have more of them. journal/history.md has the trials.
+struct Bar {
+  std::int64_t relays = 0;
+  std::int64_t per_thousand = 0;  // Of the place's relays, on top of those.
+
+  bool is_met(std::int64_t showing, std::int64_t of) const { return showing >= relays + of * per_thousand / 1000; }
+};
+constexpr Bar kOddTimesBar{8, 25};
+constexpr Bar kJoinsBar{20, 50};
+constexpr Bar kDarkBar{3, 500};
+
+// A town and its surroundings within one country, or with no town the whole country.
+using Area = std::pair<Country, std::optional<std::uint32_t>>;
+
+std::array<Area, 2> areas_of(const Claim& claim) {
+  static const PlaceIndex towns(Spacing::k120Km);
+  return {Area{claim.country, std::nullopt}, Area{claim.country, towns.nearest(point_at(claim.position))}};
+}
+
+std::map<Area, std::int64_t> count_by_area(const Roll& roll, const std::vector<bool>& counted) {
+  std::map<Claim, std::int64_t> by_claim;
+  for (std::size_t row = 0; row < roll.size(); ++row) {
+    if (counted[row]) ++by_claim[roll[row].mark.claim];
+  }
+  std::map<Area, std::int64_t> counts;
+  for (const auto& [claim, relays] : by_claim) {
+    for (const Area& area : areas_of(claim)) counts[area] += relays;
+  }
+  return counts;
+}
+
+// By relay of `roll`: it is new, or its last claim was in another town.
+std::vector<bool> have_arrived(const Roll& roll, const Roll& last) {
+  std::vector<bool> arrived;
+  for (const std::optional<RelayIndex> place : places_in(last, roll)) {
+    const Claim& claim = roll[arrived.size()].mark.claim;
+    const Claim* before = place ? &last[place->value].mark.claim : nullptr;
+    arrived.push_back(before == nullptr || (*before != claim && areas_of(*before) != areas_of(claim)));
+  }
+  return arrived;
+}
+
+std::vector<bool> verified_in(const Roll& roll) {
+  std::vector<bool> verified;
+  for (const Marked& each : roll) verified.push_back(each.mark.is_verified());
+  return verified;
+}
+
+// By relay of the last roll: it was verified there, and is offline, unlisted or gone in each of the others.
+std::vector<bool> have_gone_dark(std::span<const Roll* const> rolls) {
+  std::vector<bool> dark = verified_in(*rolls.back());
+  for (const Roll* later : rolls.first(rolls.size() - 1)) {
+    for (std::size_t row = 0; const std::optional<RelayIndex> place : places_in(*later, *rolls.back())) {
+      const Reason reason = place ? (*later)[place->value].mark.reason : Reason::kUnlisted;
+      if (reason != Reason::kOffline && reason != Reason::kUnlisted) dark[row] = false;
+      ++row;
+    }
+  }
+  return dark;
+}
+
+class Raised {
+ public:
+  // Wherever enough more relays show the sign plainly than the `excused`. If most of a place do, a faint one is listed
+  // too.
+  void where_many(Sign sign, Bar bar, const Roll& roll, const Showing& showing,
+                  std::map<Area, std::int64_t> excused = {}) {
+    const std::map<Area, std::int64_t> sizes = count_by_area(roll, std::vector(roll.size(), true));
+    std::map<Area, std::int64_t> counts = count_by_area(roll, showing.plainly);
+    const auto has_many = [&](const Area& area) { return bar.is_met(counts[area] - excused[area], sizes.at(area)); };
+    list(sign, roll, showing.plainly, has_many);
+    list(sign, roll, showing.faintly,
+         [&](const Area& area) { return has_many(area) && 2 * counts[area] > sizes.at(area); });
+  }
+
+  // In each country that has lost most of its verified relays.
+  void where_most(Sign sign, Bar bar, const Roll& roll, const std::vector<bool>& lost) {
+    const std::map<Area, std::int64_t> verified = count_by_area(roll, verified_in(roll));
+    const std::map<Area, std::int64_t> counts = count_by_area(roll, lost);
+    list(sign, roll, lost,
+         [&](const Area& area) { return !area.second && bar.is_met(counts.at(area), verified.at(area)); });
+  }
+
+  std::vector<Alarm> alarms() const {
+    std::vector<Alarm> all;
+    for (const auto& [name, relay] : listed_) {
+      if (all.empty() || all.back().country != name.first) all.push_back({name.first});
+      all.back().relays.push_back(relay);
+    }
+    return all;
+  }
+
+ private:
+  void list(Sign sign, const Roll& roll, const std::vector<bool>& showing, const auto& is_alarming) {
+    for (std::size_t row = 0; row < roll.size(); ++row) {
+      const auto& [id, mark] = roll[row];
+      if (!showing[row] || std::ranges::none_of(areas_of(mark.claim), is_alarming)) continue;
+      const Alarm::Listed relay{id, mark.claim.position};
+      listed_.try_emplace({mark.claim.country, id}, relay).first->second.signs.add(sign);
+    }
+  }
+
+  std::map<std::pair<Country, std::string>, Alarm::Listed> listed_;
+};
+
+}  // namespace
+
+std::string_view to_string(Sign sign) {
+  constexpr std::array kNames{"beats-light", "shifted", "mass-join", "went-dark"};
+  return kNames.at(std::to_underlying(sign));
+}
+
+std::string Signs::text() const {
+  std::string names;
+  for (std::uint8_t number = 0; number <= std::to_underlying(Sign::kLast); ++number) {
+    if (has(Sign{number})) names.append(names.empty() ? "" : " ").append(to_string(Sign{number}));
+  }
+  return names;
+}
+
+Signs Alarm::signs() const {
+  Signs all;
+  for (const Listed& relay : relays) all.bits |= relay.signs.bits;
+  return all;
+}
+
+std::vector<Alarm> alarms_of(const AlarmWindow& window) {
+  const std::span rolls = window.rolls;
+  const Roll& roll = *rolls.front();
+  const Timings& timings = *window.timings.front();
+  Raised raised;
+  std::map<Area, std::int64_t> fast_before;  // They have had their alarm.
+  if (rolls.size() > 1) {
+    const Roll& last = *rolls[1];
+    const Timings& last_timings = *window.timings.at(1);
+    fast_before = count_by_area(last, beat_light(last, last_timings).plainly);
+    raised.where_many(Sign::kShifted, kOddTimesBar, roll, have_shifted(roll, timings, last, last_timings));
+    const std::vector<bool> arrived = have_arrived(roll, last);
+    raised.where_many(Sign::kMassJoin, kJoinsBar, roll, {arrived, arrived});
+  }
+  raised.where_many(Sign::kBeatsLight, kOddTimesBar, roll, beat_light(roll, timings), std::move(fast_before));
+  if (rolls.size() == kAlarmEpochs) raised.where_most(Sign::kWentDark, kDarkBar, *rolls.back(), have_gone_dark(rolls));
+  return raised.alarms();
+}
+
+}  // namespace driftway::history

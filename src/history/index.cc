@@ -1,0 +1,281 @@
+#include "history/index.h"
+
+#include <ranges>
+#include <unordered_map>
+#include <utility>
+
+namespace driftway::history {
+namespace {
+
+// The slots of a volume, which is filed under its first epoch. Alarms are under their own epoch.
+constexpr std::uint32_t kNotesSlot = 0;
+constexpr std::uint32_t kAlarmsSlot = 1;
+constexpr std::uint32_t kFirstShelfSlot = 2;
+constexpr std::uint32_t kShelves = 64;
+constexpr std::uint32_t kFirstTalliesSlot = 1 << 16;
+constexpr Country kEverywhere{};
+
+// Counted from the start of the volume.
+struct Run {
+  std::uint16_t first = 0;
+  std::uint16_t end = 0;
+  Mark mark;
+};
+
+// One relay's runs in one volume, ascending. A run takes about five bytes before it is compressed.
+struct Runs {
+  std::vector<Run> runs;
+
+  void add(std::uint16_t at, const Mark& mark) {
+    auto run = runs.insert(std::ranges::upper_bound(runs, at, {}, &Run::first),
+                           {at, static_cast<std::uint16_t>(at + 1), mark});
+    const auto join_next = [&](auto earlier) {
+      const auto later = std::next(earlier);
+      if (later == runs.end() || earlier->end != later->first || earlier->mark != later->mark) return;
+      earlier->end = later->end;
+      runs.erase(later);
+    };
+    join_next(run);
+    if (run != runs.begin()) join_next(std::prev(run));
+  }
+
+  const Mark* find(Epoch epoch) const {
+    const std::uint32_t at = epoch.value % kVolumeEpochs;
+    const auto run = std::ranges::upper_bound(runs, at, {}, &Run::end);
+    return run != runs.end() && run->first <= at ? &run->mark : nullptr;
+  }
+
+  // Nearly every run follows the last without a gap and has its claim. One bit beside its length says so.
+  void write(Writer& writer) const {
+    writer.count(runs.size());
+    for (Run last; const Run& run : runs) {
+      const bool follows = run.first == last.end && run.mark.claim == last.mark.claim;
+      writer.count(2 * (run.end - run.first) + (follows ? 1 : 0));
+      if (!follows) writer.raw(encode(run.first, run.mark.claim));
+      writer.put(run.mark.status);
+      writer.put(run.mark.reason);
+      writer.put(run.mark.basis);
+      last = run;
+    }
+  }
+
+  static Runs read(Reader& reader) {
+    Runs all;
+    Run run;
+    for (std::uint64_t left = reader.count(); left > 0; --left) {
+      const std::uint64_t length_and_bit = reader.count();
+      const bool follows = length_and_bit % 2 == 1;
+      run.first = follows ? run.end : reader.get<std::uint16_t>();
+      run.end = static_cast<std::uint16_t>(run.first + length_and_bit / 2);
+      run.mark = {follows ? run.mark.claim : reader.get<Claim>(), reader.get<Status>(), reader.get<Reason>(),
+                  reader.get<Basis>()};
+      all.runs.push_back(run);
+    }
+    return all;
+  }
+};
+
+struct Shelved {
+  std::string id;
+  Bytes runs;  // Decoded only for the relays that are wanted.
+};
+using Shelf = std::vector<Shelved>;
+using Notes = std::vector<EpochNote>;
+using Tallies = std::vector<Tally>;  // From the volume's first epoch, to the last in which a relay claims the country.
+
+std::uint32_t shelf_of(const std::string& id) { return hash_bytes("shelf", bytes_of(id)).bytes[0] % kShelves; }
+
+std::uint32_t tallies_slot(Country country) {
+  const auto [first, second] = country.code;
+  return kFirstTalliesSlot + (static_cast<std::uint8_t>(first) << 8U) + static_cast<std::uint8_t>(second);
+}
+
+template <typename List>
+List filed(const Archive& store, Epoch epoch, std::uint32_t slot) {
+  const std::optional<Bytes> bytes = store.get({.epoch = epoch, .slot = slot});
+  return bytes ? decode<List>(*bytes) : List{};
+}
+
+Write filing(Epoch epoch, std::uint32_t slot, const auto& list) {
+  return {{.epoch = epoch, .slot = slot}, encode(list)};
+}
+
+void count_in(Tally& tally, const Mark& mark) {
+  ++(mark.is_verified() ? tally.verified : mark.status == Status::kRejected ? tally.rejected : tally.unverified);
+  if (mark.is_verified() && mark.basis >= Basis::kOtherPlaces) ++tally.by_other_places;
+}
+
+// One volume, in memory while epochs are added to it.
+class OpenVolume {
+ public:
+  OpenVolume(const Archive& store, Epoch first)
+      : store_(store), first_(first), notes_(filed<Notes>(store, first, kNotesSlot)) {
+    for (std::uint32_t shelf = 0; shelf < kShelves; ++shelf) {
+      for (auto& [id, runs] : filed<Shelf>(store, first, kFirstShelfSlot + shelf)) {
+        relays_.emplace(std::move(id), decode<Runs>(runs));
+      }
+    }
+  }
+
+  void add(const Verdict& verdict) {
+    const auto place = std::ranges::lower_bound(notes_, verdict.epoch, {}, &EpochNote::epoch);
+    require(volume_of(verdict.epoch) == first_ && (place == notes_.end() || place->epoch != verdict.epoch),
+            "the verdict is not one that this volume of the history lacks");
+    EpochNote& note = *notes_.insert(place, {verdict.epoch, verdict.closed_at, verdict.complete});
+    if (!verdict.complete) note.alarms.emplace();
+    const auto at = static_cast<std::uint16_t>(verdict.epoch.value - first_.value);
+    for (const auto& [id, mark] : roll_of(verdict)) {
+      relays_[id].add(at, mark);
+      count_in(tally(mark.claim.country, at), mark);
+      count_in(tally(kEverywhere, at), mark);
+    }
+  }
+
+  std::vector<Write> writes() const {
+    std::vector<Write> all{filing(first_, kNotesSlot, notes_)};
+    for (const auto& [slot, tallies] : tallies_) all.push_back(filing(first_, slot, tallies));
+    std::array<Shelf, kShelves> shelves;
+    for (const auto& [id, runs] : relays_) shelves.at(shelf_of(id)).push_back({id, encode(runs)});
+    for (std::uint32_t slot = kFirstShelfSlot; const Shelf& shelf : shelves)
+      all.push_back(filing(first_, slot++, shelf));
+    return all;
+  }
+
+ private:
+  Tally& tally(Country country, std::size_t at) {
+    const auto [entry, is_new] = tallies_.try_emplace(tallies_slot(country));
+    Tallies& tallies = entry->second;
+    if (is_new) tallies = filed<Tallies>(store_, first_, entry->first);
+    if (tallies.size() <= at) tallies.resize(at + 1);
+    return tallies[at];
+  }
+
+  const Archive& store_;
+  Epoch first_;
+  Notes notes_;
+  std::unordered_map<std::string, Runs> relays_;
+  std::unordered_map<std::uint32_t, Tallies> tallies_;  // By slot.
+};
+
+}  // namespace
+
+std::string_view to_string(Blank blank) {
+  constexpr std::array kNames{"not-enrolled", "incomplete", "not-kept"};
+  return kNames.at(std::to_underlying(blank));
+}
+
+std::vector<EpochNote> Index::notes(EpochRange epochs) const {
+  Notes found;
+  for (Epoch volume = volume_of(epochs.first); volume < epochs.end; volume = volume + kVolumeEpochs) {
+    for (EpochNote& each : filed<Notes>(*store_, volume, kNotesSlot)) {
+      if (each.epoch >= epochs.first && each.epoch < epochs.end) found.push_back(std::move(each));
+    }
+  }
+  return found;
+}
+
+std::optional<EpochNote> Index::note(Epoch epoch) const {
+  const Notes found = notes({epoch, epoch + 1});
+  return found.empty() ? std::nullopt : std::optional(found.front());
+}
+
+std::vector<Tally> Index::tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs) const {
+  std::vector<Tally> sums(epochs.size());
+  for (const Country country : countries.empty() ? std::set{kEverywhere} : countries) {
+    Tallies of_volume;
+    for (std::size_t row = 0; row < epochs.size(); ++row) {
+      const Epoch epoch = epochs[row].epoch;
+      if (row == 0 || volume_of(epochs[row - 1].epoch) != volume_of(epoch)) {
+        of_volume = filed<Tallies>(*store_, volume_of(epoch), tallies_slot(country));
+        of_volume.resize(kVolumeEpochs);
+      }
+      const Tally& own = of_volume[epoch.value % kVolumeEpochs];
+      sums[row].verified += own.verified;
+      sums[row].by_other_places += own.by_other_places;
+      sums[row].unverified += own.unverified;
+      sums[row].rejected += own.rejected;
+    }
+  }
+  return sums;
+}
+
+Roll Index::roll(Epoch epoch) const {
+  Roll found;
+  for (std::uint32_t shelf = 0; shelf < kShelves; ++shelf) {
+    for (auto& [id, bytes] : filed<Shelf>(*store_, volume_of(epoch), kFirstShelfSlot + shelf)) {
+      const auto runs = decode<Runs>(bytes);
+      if (const Mark* mark = runs.find(epoch)) found.push_back({std::move(id), *mark});
+    }
+  }
+  std::ranges::sort(found, {}, &Marked::id);
+  return found;
+}
+
+std::vector<Alarm> Index::alarms(Epoch epoch) const { return filed<std::vector<Alarm>>(*store_, epoch, kAlarmsSlot); }
+
+std::vector<Stretch> Index::stretches(const std::string& id, EpochRange epochs) const {
+  // The notes are read first. Shelves only grow, so they then have every epoch that has a note.
+  const Notes known = notes(epochs);
+  auto next_note = known.begin();
+  std::vector<Stretch> found;
+  Runs runs;
+  for (Epoch epoch = epochs.first; epoch < epochs.end; epoch = epoch + 1) {
+    if (epoch == epochs.first || epoch == volume_of(epoch)) {
+      const auto shelf = filed<Shelf>(*store_, volume_of(epoch), kFirstShelfSlot + shelf_of(id));
+      const auto own = std::ranges::find(shelf, id, &Shelved::id);
+      runs = own == shelf.end() ? Runs{} : decode<Runs>(own->runs);
+    }
+    std::variant<Mark, Blank> said = Blank::kNotKept;
+    if (next_note != known.end() && next_note->epoch == epoch) {
+      said = (next_note++)->complete ? Blank::kNotEnrolled : Blank::kIncomplete;
+      if (const Mark* mark = runs.find(epoch)) said = *mark;
+    }
+    if (found.empty() || found.back().said != said) found.push_back({{epoch}, said});
+    found.back().epochs.end = epoch + 1;
+  }
+  return found;
+}
+
+Spell Index::spell(const std::string& id, Status status, Epoch epoch) const {
+  Epoch since = epoch;
+  for (Epoch end = epoch; end > Epoch{1};) {  // Epoch 0 has no verdict.
+    const Epoch first = std::max(volume_of(end - 1), Epoch{1});
+    const std::vector<Stretch> earlier = stretches(id, {first, std::exchange(end, first)});
+    for (const auto& [epochs, said] : std::views::reverse(earlier)) {
+      if (const auto* mark = std::get_if<Mark>(&said)) {
+        if (mark->status != status) return {status, since, Spell::Before::kOtherStatus};
+        since = epochs.first;
+      } else if (const Blank blank = std::get<Blank>(said); blank != Blank::kIncomplete) {
+        return {status, since, blank == Blank::kNotKept ? Spell::Before::kNotKept : Spell::Before::kNotEnrolled};
+      }
+    }
+  }
+  return {status, since, Spell::Before::kFirstVerdict};
+}
+
+void Index::add(Epoch volume, const std::function<std::optional<Verdict>()>& next) {
+  std::optional<OpenVolume> open;
+  while (const std::optional<Verdict> verdict = next()) {
+    if (!open) open.emplace(*store_, volume);
+    open->add(*verdict);
+  }
+  if (!open) return;
+  store_->commit(open->writes());
+  ++revision_;
+}
+
+void Index::add_alarms(Epoch epoch, const std::vector<Alarm>& raised) {
+  auto of_volume = filed<Notes>(*store_, volume_of(epoch), kNotesSlot);
+  const auto own = std::ranges::find(of_volume, epoch, &EpochNote::epoch);
+  require(own != of_volume.end(), "the history has no note of the alarms' epoch");
+  std::vector<AlarmNote>& noted = own->alarms.emplace();
+  for (const Alarm& alarm : raised) {
+    noted.push_back({alarm.country, alarm.signs(), static_cast<std::uint32_t>(alarm.relays.size())});
+  }
+  std::vector<Write> writes{filing(volume_of(epoch), kNotesSlot, of_volume)};
+  if (!raised.empty()) writes.push_back(filing(epoch, kAlarmsSlot, raised));
+  store_->commit(writes);
+  ++revision_;
+}
+
+}  // namespace driftway::history

@@ -1,0 +1,117 @@
+#include "history/indexing.h"
+
+#include "log/judging.h"
+
+namespace driftway::history {
+namespace {
+
+// An incomplete epoch's seal says all that its verdict would.
+std::optional<Verdict> verdict_or_blank(const Archive& archive, Epoch epoch) {
+  if (std::optional<Verdict> verdict = archive.load<Verdict>(Table::kVerdict, epoch)) return verdict;
+  const std::optional<Seal> seal = archive.load<Seal>(Table::kSeal, epoch);
+  if (!seal || seal->statement.complete) return std::nullopt;
+  return Verdict{.epoch = epoch, .closed_at = seal->statement.closed_at};
+}
+
+bool add_verdicts(Index& index, const Archive& archive, Epoch end, const std::function<bool()>& may_go_on) {
+  bool goes_on = true;
+  for (Epoch epoch = end; goes_on && epoch > Epoch{1};) {
+    const Epoch volume = volume_of(epoch - 1);
+    const std::vector<EpochNote> known = index.notes({volume, epoch});
+    index.add(volume, [&]() -> std::optional<Verdict> {
+      while (goes_on && epoch > std::max(volume, Epoch{1})) {
+        epoch = epoch - 1;
+        if (std::ranges::binary_search(known, epoch, {}, &EpochNote::epoch)) continue;
+        if (std::optional<Verdict> verdict = verdict_or_blank(archive, epoch)) {
+          goes_on = may_go_on();
+          return verdict;
+        }
+      }
+      return std::nullopt;
+    });
+  }
+  return goes_on;
+}
+
+// The epochs of the alarm window of the last of `notes`. Empty if the index lacks one: a guess could differ by node.
+std::vector<Epoch> window_epochs(std::span<const EpochNote> notes) {
+  std::vector<Epoch> epochs;
+  for (Epoch wanted = notes.back().epoch; wanted != Epoch{0} && epochs.size() < kAlarmEpochs; wanted = wanted - 1) {
+    if (notes.empty() || notes.back().epoch != wanted) return {};
+    if (notes.back().complete) epochs.push_back(wanted);
+    notes = notes.first(notes.size() - 1);
+  }
+  return epochs;
+}
+
+// Empty unless the archive holds the epoch's block and state, and this program knows its rules.
+std::optional<Timings> load_timings(const std::shared_ptr<const Network>& network, const Archive& archive,
+                                    Epoch epoch) {
+  const std::optional<Block> block = archive.load<Block>(Table::kBlock, epoch);
+  std::optional<State> state = block ? archive.load<State>(Table::kState, epoch) : std::nullopt;
+  if (!block || !state) return std::nullopt;
+  const Context context(network, std::move(*state));
+  return context.rules == nullptr ? std::nullopt : std::optional(timings_of(context, block->body));
+}
+
+// Goes from later epochs to earlier ones, and keeps what the next window shares with the last.
+class Examiner {
+ public:
+  Examiner(const Index& index, const std::shared_ptr<const Network>& network, const Archive& archive)
+      : index_(index), network_(network), archive_(archive) {}
+
+  std::optional<std::vector<Alarm>> alarms_in(std::span<const Epoch> epochs) {
+    rolls_.erase(rolls_.upper_bound(epochs.front()), rolls_.end());
+    timings_.erase(timings_.upper_bound(epochs.front()), timings_.end());
+    AlarmWindow window;
+    for (const Epoch epoch : epochs.first(std::min<std::size_t>(epochs.size(), 2))) {
+      if (!timings_.contains(epoch)) timings_[epoch] = load_timings(network_, archive_, epoch);
+      const std::optional<Timings>& timings = timings_[epoch];
+      if (!timings) return std::nullopt;
+      window.timings.push_back(&*timings);
+    }
+    for (const Epoch epoch : epochs) {
+      if (!rolls_.contains(epoch)) rolls_[epoch] = index_.roll(epoch);
+      window.rolls.push_back(&rolls_[epoch]);
+    }
+    for (std::size_t back = 0; back < window.timings.size(); ++back) {
+      require(window.timings[back]->schedule.first.size() == window.rolls[back]->size() + 1,
+              "the history does not have the relays of the stored roster");
+    }
+    return alarms_of(window);
+  }
+
+ private:
+  const Index& index_;
+  const std::shared_ptr<const Network>& network_;
+  const Archive& archive_;
+  std::map<Epoch, Roll> rolls_;
+  std::map<Epoch, std::optional<Timings>> timings_;
+};
+
+}  // namespace
+
+Timings timings_of(const Context& context, const Body& body) {
+  Timings timings{context.schedule, measurements_of(context, body)};
+  if (context.state.rules != RuleVersion{1}) {
+    for (RoundTrip& trip : timings.measurements) trip = trip.unmarked();
+  }
+  return timings;
+}
+
+bool update_index(Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
+                  const std::function<bool()>& may_go_on) {
+  if (!add_verdicts(index, archive, end, may_go_on)) return false;
+  Examiner examiner(index, network, archive);
+  for (std::vector<EpochNote> notes = index.notes({{}, end}); !notes.empty(); notes.pop_back()) {
+    if (notes.back().alarms) continue;
+    const std::vector<Epoch> epochs = window_epochs(notes);
+    const std::optional<std::vector<Alarm>> alarms = epochs.empty() ? std::nullopt : examiner.alarms_in(epochs);
+    if (!alarms) continue;
+    index.add_alarms(epochs.front(), *alarms);
+    if (!may_go_on()) return false;
+  }
+  return true;
+}
+
+}  // namespace driftway::history

@@ -1,0 +1,17 @@
+// Brings an index up to date with a log. A store of an earlier release, a new epoch and an old one that was fetched
+// late are all the same case: the log holds something that the index lacks.
+#pragma once
+
+#include "history/index.h"
+
+namespace driftway::history {
+
+Timings timings_of(const Context& context, const Body& body);  // As measurements_of, which says what it needs.
+
+// Covers the epochs before `end`: first their verdicts and then their alarms, each from the newest back. It asks
+// `may_go_on` after each epoch's work. If told to stop it keeps what it has done, and returns false.
+bool update_index(
+    Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
+    const std::function<bool()>& may_go_on = [] { return true; });
+
+}  // namespace driftway::history

@@ -1,0 +1,1 @@
+driftway_test(history driftway_api driftway_store driftway_lab_alarms)

@@ -1,0 +1,174 @@
+#include "history/alarms.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "audit/pairs.h"
+#include "geo/latency_model.h"
+#include "geo/places.h"
+#include "lab/alarms/watched_play.h"
+
+namespace driftway::history {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Claim kReykjavik{{{'I', 'S'}}, {641, -219}};
+constexpr Position kVienna{482, 164};
+
+// Twelve relays in Reykjavik, and two in each of 60 large towns. All time all.
+class AlarmsTest : public ::testing::Test {
+ protected:
+  struct Host {
+    Mark mark;
+    Position body;
+    bool pads = false;  // It never answers sooner than it would from its claim.
+    Microseconds delay{};
+    bool boasts = false;  // It reports a millisecond for every partner.
+  };
+
+  AlarmsTest() {
+    for (const Place& town : places(Spacing::k960Km).first(60)) add("other", 2, {town.country, town.position});
+    add("island", 12, kReykjavik);
+    EXPECT_THAT(close(), IsEmpty());
+  }
+
+  void add(std::string_view name, int count, const Claim& claim) {
+    while (count-- > 0) {
+      hosts_[fmt::format("{}{:03}", name, hosts_.size())] = {{claim, Status::kVerified, Reason::kSupported},
+                                                             claim.position};
+    }
+  }
+  void change(std::string_view name, const std::function<void(Host&)>& how) {
+    for (auto& [id, host] : hosts_) {
+      if (id.starts_with(name)) how(host);
+    }
+  }
+  void find(std::string_view name, Reason reason) {
+    change(name, [reason](Host& host) { host.mark = {host.mark.claim, status_of(reason), reason}; });
+  }
+
+  static RoundTrip reported(const Host& own, const Host& other) {
+    static const LatencyModel model = LatencyModel::built_in();
+    Kilometres away = distance(own.body, other.body);
+    if (own.pads || other.pads) away = std::max(away, distance(own.mark.claim.position, other.mark.claim.position));
+    return RoundTrip::of(own.boasts ? Milliseconds{1} : model.at(away).typical + own.delay + other.delay);
+  }
+
+  // Ends an epoch, and gives its alarms in a few words each.
+  std::vector<std::string> close() {
+    Roll& roll = rolls_.emplace_front();
+    std::vector<Host> hosts;
+    std::vector<Pair> pairs;
+    for (const auto& [id, host] : hosts_) {
+      for (std::uint32_t other = 0; other < roll.size(); ++other)
+        pairs.push_back({other, static_cast<std::uint32_t>(roll.size())});
+      roll.push_back({id, host.mark});
+      hosts.push_back(host);
+    }
+    Timings& timings = timings_.emplace_front(Timings{schedule_of(roll.size(), pairs)});
+    for (RelayIndex relay; relay.value < roll.size(); ++relay.value) {
+      for (const RelayIndex partner : timings.schedule.partners_of(relay)) {
+        timings.measurements.push_back(reported(hosts[relay.value], hosts[partner.value]));
+      }
+    }
+    AlarmWindow window;
+    for (std::size_t back = 0; back < std::min(rolls_.size(), kAlarmEpochs); ++back) {
+      window.rolls.push_back(&rolls_[back]);
+      if (back < 2) window.timings.push_back(&timings_[back]);
+    }
+    std::vector<std::string> alarms;
+    for (const Alarm& alarm : alarms_of(window)) {
+      alarms.push_back(fmt::format("{} {} {}", alarm.country.text(), alarm.relays.size(), alarm.signs().text()));
+    }
+    return alarms;
+  }
+
+  void expect_quiet(int epochs) {
+    while (epochs-- > 0) EXPECT_THAT(close(), IsEmpty());
+  }
+
+ private:
+  std::map<std::string, Host> hosts_;
+  std::deque<Roll> rolls_;
+  std::deque<Timings> timings_;
+};
+
+TEST_F(AlarmsTest, MoversRaiseOneAlarmOnceAndTheirWitnessesNone) {
+  change("island", [](Host& host) { host.body = kVienna; });
+  EXPECT_THAT(close(), ElementsAre("IS 12 beats-light shifted"));
+  expect_quiet(8);
+}
+
+TEST_F(AlarmsTest, MoversWhoPadTheirAnswersStillShift) {
+  change("island", [](Host& host) { host = {host.mark, {407, -740}, true}; });
+  EXPECT_THAT(close(), ElementsAre("IS 12 shifted"));
+}
+
+TEST_F(AlarmsTest, AFaultThatSlowsEveryPairAlikeRaisesNoneAsItComesOrGoes) {
+  change("island", [](Host& host) { host.delay = Milliseconds{60}; });
+  expect_quiet(1);
+  change("island", [](Host& host) { host.delay = {}; });
+  expect_quiet(1);
+}
+
+TEST_F(AlarmsTest, OneMoverRaisesNone) {
+  change("island120", [](Host& host) { host.body = kVienna; });
+  expect_quiet(1);
+}
+
+TEST_F(AlarmsTest, FalseReportsOfQuickTimesAreLaidToThoseWhoMakeThem) {
+  for (const Place& town : places(Spacing::k960Km).first(6)) add("slanderer", 2, {town.country, town.position});
+  expect_quiet(1);
+  change("slanderer", [](Host& host) { host.boasts = true; });
+  expect_quiet(1);
+}
+
+TEST_F(AlarmsTest, AMassOfJoinsOrOfNewClaimsRaisesOneAndAFewNone) {
+  add("few", 10, kReykjavik);
+  expect_quiet(1);
+  add("many", 50, kReykjavik);
+  EXPECT_THAT(close(), ElementsAre("IS 50 mass-join"));
+  expect_quiet(1);
+  change("many", [](Host& host) { host = {{{{{'A', 'T'}}, kVienna}}, kVienna}; });
+  EXPECT_THAT(close(), ElementsAre("AT 50 mass-join"));
+}
+
+TEST_F(AlarmsTest, ACountryThatStaysDarkRaisesOneAndAnHoursOutageNone) {
+  find("island", Reason::kOffline);
+  expect_quiet(1);
+  find("island", Reason::kSupported);
+  expect_quiet(8);
+  find("island", Reason::kOffline);
+  expect_quiet(1);
+  EXPECT_THAT(close(), ElementsAre("IS 12 went-dark"));
+  expect_quiet(8);
+}
+
+// journal/history.md has the same case on real nodes.
+TEST(PlayedAlarms, NinetyMoversWhoClaimIcelandAreOneAlarmInTheEpochOfTheirMove) {
+  const std::vector<std::string> settings{"aim=flood", "countries=IS", "calm=4", "start=movers"};
+  const std::vector<PlayedAlarm> played = play_for_alarms({.family = "late",
+                                                           .relays = 600,
+                                                           .colluding_share = 0.15,
+                                                           .settings = parse_settings(settings),
+                                                           .fixed_roster = true},
+                                                          Epoch{8});
+  ASSERT_EQ(played.size(), 1);
+  EXPECT_EQ(played[0].epoch.value, 5);
+  EXPECT_EQ(played[0].alarm.relays.size(), 90);
+  EXPECT_EQ(played[0].colluders, 90);
+}
+
+TEST(PlayedAlarms, AWeekOfAWildWorldWithNoAttackerRaisesAtMostOne) {
+  const std::vector<std::string> settings{"world=wild", "routes=drawn"};
+  EXPECT_LE(play_for_alarms({.family = "calm", .seed = 7000, .relays = 600, .settings = parse_settings(settings)},
+                            Epoch{7 * 24})
+                .size(),
+            1);
+}
+
+}  // namespace
+}  // namespace driftway::history

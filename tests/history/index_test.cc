@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "files/whole_file.h"
+#include "store/index_file.h"
+#include "tests/history/made_up_log.h"
+#include "tests/support/fixtures.h"
+
+namespace driftway::test {
+namespace {
+
+using namespace history;  // NOLINT(google-build-using-namespace)
+using enum Spell::Before;
+
+std::pair<std::uint32_t, Spell::Before> last_spell(const std::string& letters) {
+  const MadeUpLog log({{"ada", letters}});
+  Index index;
+  log.update(index);
+  const Spell spell = index.spell("ada", Status::kRejected, log.end() - 1);
+  return {spell.since.value, spell.before};
+}
+
+TEST(Spells, GoBackToTheirStartOrSayWhereTheRecordEnds) {
+  const std::string long_run(2 * kVolumeEpochs + 9, 'r');
+  EXPECT_EQ(last_spell("vv" + long_run), std::pair(3U, kOtherStatus));
+  EXPECT_EQ(last_spell("ru" + long_run), std::pair(3U, kOtherStatus));
+  EXPECT_EQ(last_spell("r-" + long_run), std::pair(3U, kNotEnrolled));
+  EXPECT_EQ(last_spell("r?" + long_run), std::pair(3U, kNotKept));
+  EXPECT_EQ(last_spell("ir" + long_run), std::pair(2U, kFirstVerdict));
+  EXPECT_EQ(last_spell("virii" + long_run), std::pair(3U, kOtherStatus));
+}
+
+TEST(Index, ReadsEachVerdictOnceOutlivesItAndTakesInOneThatComesLate) {
+  MadeUpLog log({{"ada", "v??" + std::string(200, 'r')}});
+  Index index;
+  log.update(index);
+  log.update(index);
+  EXPECT_EQ(index.spell("ada", Status::kRejected, {200}).before, kNotKept);
+  EXPECT_EQ(log.verdicts_read, 201);
+
+  log.letters["ada"] = "?rr" + std::string(200, '?');
+  log.update(index);
+  const Spell spell = index.spell("ada", Status::kRejected, {200});
+  EXPECT_EQ(std::pair(spell.since.value, spell.before), std::pair(2U, kOtherStatus));
+  EXPECT_EQ(log.verdicts_read, 203);
+}
+
+TEST(Index, GivesBackEveryVerdictWhateverTheOrderAndTheInterruptions) {
+  Random random(Digest{}, "letters");
+  MadeUpLog::Letters letters;
+  for (const char* id : {"ada", "ben", "cy", "dee"}) {
+    while (letters[id].size() < kVolumeEpochs + 90) letters[id].append(1 + random.below(4), "vtru-m"[random.below(6)]);
+    letters[id].resize(kVolumeEpochs + 90);
+  }
+  const MadeUpLog whole(letters);
+  Index index;
+  for (int round = 0; round < 4; ++round) {
+    MadeUpLog part(letters);
+    std::ranges::replace_if(part.letters["ada"], [&](char /*letter*/) { return random.below(3) != 0; }, '?');
+    part.update(index, [&] { return random.below(100) != 0; });
+  }
+  ASSERT_TRUE(whole.update(index));
+
+  const std::vector<Tally> tallies = index.tallies({Country{{'I', 'S'}}}, index.notes({{}, whole.end()}));
+  for (Epoch epoch{1}; epoch < whole.end(); epoch = epoch + 1) {
+    ASSERT_EQ(index.roll(epoch), roll_of(whole.verdict(epoch))) << epoch.value;
+    const auto movers = static_cast<std::uint32_t>(
+        std::ranges::count(letters, 'm', [&](const auto& relay) { return relay.second[epoch.value - 1]; }));
+    ASSERT_EQ(tallies.at(epoch.value - 1), (Tally{movers, movers})) << epoch.value;
+  }
+  std::string runs;
+  std::ranges::unique_copy(letters["cy"], std::back_inserter(runs));
+  EXPECT_EQ(index.stretches("cy", {{1}, whole.end()}).size(), runs.size());
+}
+
+TEST(IndexFile, IsKeptOverARestartAndMadeAnewIfAnyPartIsDamaged) {
+  const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvrru"}});
+  const Roll expected = roll_of(log.verdict({3}));
+  for (const std::string_view part : {"SQLite format", "ada"}) {
+    const Scratch folder;
+    const std::filesystem::path file = folder / "history";
+    {
+      Index index(open_index_file(file));
+      log.update(index);
+    }
+    EXPECT_EQ(Index(open_index_file(file)).roll({3}), expected);
+
+    std::string bytes = read_file(file);
+    bytes.at(bytes.find(part)) ^= 1;
+    write_file_atomically(file, bytes);
+    Index index(open_index_file(file));
+    EXPECT_THROW(index.roll({3}), Error) << part;
+    EXPECT_TRUE(exists(folder / "history.damaged"));
+    EXPECT_THROW(log.update(index), Error);
+    log.update(index);
+    EXPECT_EQ(index.roll({3}), expected);
+  }
+}
+
+}  // namespace
+}  // namespace driftway::test

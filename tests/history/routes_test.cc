@@ -1,0 +1,166 @@
+#include <gmock/gmock.h>
+
+#include "http/json.h"
+#include "tests/api/served_log.h"
+#include "tests/history/made_up_log.h"
+
+namespace driftway::test {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+class HistoryRoutes : public ::testing::Test {
+ protected:
+  void serve(const MadeUpLog::Letters& letters) {
+    const MadeUpLog log(letters);
+    log.update(*index);
+    node.view.epoch = log.end();
+    node.view.last_complete = log.end() - 1;
+    node.put(Table::kSeal, log.end() - 1, Seal{{.complete = true}});
+    node.put(Table::kState, log.end(), State{.roster = node.network->genesis.founders});
+  }
+
+  ApiSources sources() {
+    ApiSources all = node.sources();
+    all.history = index;
+    return all;
+  }
+  std::string text(const std::string& target) { return std::string(*api.answer({.target = "/v1/" + target}).body); }
+  Json json(const std::string& target) { return Json::parse(text(target)); }
+  std::vector<Json> column(const std::string& target, const char* name) {
+    std::vector<Json> cells;
+    for (const Json answer = json(target); const Json& row : answer.at("rows")) cells.push_back(row.at(name));
+    return cells;
+  }
+  std::string refusal(const std::string& target) {
+    const HttpResponse response = api.answer({.target = "/v1/" + target});
+    const Json error = Json::parse(*response.body).at("error");
+    return fmt::format("{} {}: {}", std::to_underlying(response.status), error.at("field").get<std::string>(),
+                       error.at("cause").get<std::string>());
+  }
+
+  ServedLog node{1};
+  std::shared_ptr<history::Index> index = std::make_shared<history::Index>();
+  Api api{sources(), Audience::kPublic};
+};
+
+TEST_F(HistoryRoutes, ARelaysRowsCoverThePeriodAndSayWhyAnyHasNoFinding) {
+  serve({{"ada", "-vvti??um"}});
+  EXPECT_EQ(text("history/relay.csv?relay=ada"),
+            "first_epoch,last_epoch,first_closed_at,last_closed_at,claimed_country,claimed_lat,claimed_lon,status,"
+            "reason,basis\n"
+            "1,1,2027-03-01T01:00:00Z,2027-03-01T01:00:00Z,,,,not-enrolled,,\n"
+            "2,3,2027-03-01T02:00:00Z,2027-03-01T03:00:00Z,DE,50.1,8.7,verified,supported,other-places\n"
+            "4,4,2027-03-01T04:00:00Z,2027-03-01T04:00:00Z,DE,50.1,8.7,verified,supported,own-town\n"
+            "5,5,2027-03-01T05:00:00Z,2027-03-01T05:00:00Z,,,,incomplete,,\n"
+            "6,7,,,,,,not-kept,,\n"
+            "8,8,2027-03-01T08:00:00Z,2027-03-01T08:00:00Z,DE,50.1,8.7,unverified,offline,\n"
+            "9,9,2027-03-01T09:00:00Z,2027-03-01T09:00:00Z,IS,64.1,-21.9,verified,supported,other-places\n");
+  EXPECT_EQ(json("history/relay.json?relay=ada")["epochs_missing"], 2);
+  EXPECT_THAT(column("history/relay.json?relay=ada&from=3&to=4", "first_epoch"), ElementsAre(3, 4));
+}
+
+TEST_F(HistoryRoutes, ARelayIsFoundByItsAddressAndAMistypedOneIsRefused) {
+  serve({{"founder", "vu"}});
+  EXPECT_EQ(text("history/relay.json?relay=127.0.0.1"), text("history/relay.json?relay=founder"));
+  EXPECT_THAT(refusal("history/relay.json?relay=flounder"), StartsWith("404 relay"));
+}
+
+TEST_F(HistoryRoutes, ADateIsItsWholeDayAndAPrintedTimeTakesInItsEpoch) {
+  serve({{"ada", std::string(800, 'v')}});
+  const auto ends = [&](const std::string& query) {
+    const std::vector<Json> epochs = column("history/epochs.json?" + query, "epoch");
+    return epochs.empty() ? "none" : epochs.front().dump() + " " + epochs.back().dump();
+  };
+  EXPECT_EQ(ends(""), "81 800");
+  EXPECT_EQ(ends("from=2027-03-02&to=2027-03-02"), "24 47");
+  EXPECT_EQ(ends("from=2027-03-01T05:00:00Z&to=2027-03-01T07:00:00Z"), "5 7");
+  EXPECT_EQ(ends("from=2020-01-01&to=4294967295"), "1 800");
+  EXPECT_EQ(ends("from=799&to=2030-01-01"), "799 800");
+  for (const char* outside : {"to=2020-01-01", "from=2030-01-01", "to=0", "from=4294967295"}) {
+    EXPECT_EQ(ends(outside), "none") << outside;
+  }
+  for (const char* wrong :
+       {"from=9&to=8", "from=01/03/2027", "from=", "from=-1", "from=99999999999", "from=2027-02-30"}) {
+    EXPECT_THAT(refusal(std::string("history/epochs.json?") + wrong), StartsWith("400 from")) << wrong;
+  }
+}
+
+TEST_F(HistoryRoutes, ADateFromBeforeTheHistoryShowsWhatIsMissing) {
+  serve({{"ada", "????vv"}});
+  EXPECT_EQ(json("history/epochs.json?from=2027-03-01T02:00:00Z")["epochs_missing"], 4);
+  EXPECT_THAT(refusal("history/changes.json?from=2027-03-01T02:00:00Z"), StartsWith("404 from"));
+}
+
+TEST_F(HistoryRoutes, ACountrysCountsAreOfItsClaimsAndBlankWithoutAVerdict) {
+  serve({{"ada", "vim"}, {"ben", "ttu"}, {"cy", "rrr"}});
+  EXPECT_EQ(text("history/epochs.csv?country=de"),
+            "epoch,closed_at,state,relays,verified,by_other_places,unverified,rejected,alarms\n"
+            "1,2027-03-01T01:00:00Z,complete,3,2,1,0,1,\n"
+            "2,2027-03-01T02:00:00Z,incomplete,,,,,,0\n"
+            "3,2027-03-01T03:00:00Z,complete,2,0,0,1,1,\n");
+  EXPECT_THAT(column("history/epochs.json?country=IS", "relays"), ElementsAre(0, nullptr, 1));
+  EXPECT_THAT(column("history/epochs.json", "relays"), ElementsAre(3, nullptr, 3));
+  EXPECT_EQ(text("history/epochs.csv?country=IS,DE"), text("history/epochs.csv"));
+  EXPECT_THAT(refusal("history/epochs.json?country=XX"), StartsWith("400 country"));
+}
+
+TEST_F(HistoryRoutes, ChangesAreBetweenTheLastTwoVerdictsUnlessOthersAreNamed) {
+  serve({{"=cmd()", "vviu"},
+         {"b", "v--v"},
+         {"c", "vvv-"},
+         {"d", "vvvm"},
+         {"e", "vuuv"},
+         {"f", "vuur"},
+         {"g", "vvvt"},
+         {"h", "vvvv"}});
+  EXPECT_THAT(column("history/changes.json", "change"),
+              ElementsAre("joined", "left", "new-claim", "lost", "gained", "new-reason", "new-basis"));
+  EXPECT_THAT(column("history/changes.json", "id"), ElementsAre("b", "c", "d", "=cmd()", "e", "f", "g"));
+  EXPECT_THAT(
+      text("history/changes.csv"),
+      HasSubstr("\nlost,'=cmd(),DE,50.1,8.7,verified,supported,other-places,DE,50.1,8.7,unverified,offline,\n"));
+  EXPECT_THAT(column("history/changes.json?country=IS", "id"), ElementsAre("d"));
+  EXPECT_THAT(column("history/changes.json?to=2027-03-01T03:30:00Z", "id"), ElementsAre("b", "e", "f"));
+  EXPECT_THAT(refusal("history/changes.json?from=3"), HasSubstr("epoch 3 was incomplete"));
+  EXPECT_THAT(refusal("history/changes.json?to=1"), HasSubstr("no verdict that early"));
+  EXPECT_THAT(refusal("history/changes.json?to=5"), StartsWith("404 to"));
+}
+
+TEST_F(HistoryRoutes, AnEpochThatWasNotExaminedIsNeverTakenForAQuietOne) {
+  serve({{"ada", "vvm"}});
+  EXPECT_EQ(json("history/alarms.json")["epochs_missing"], 3);
+  EXPECT_THAT(refusal("epochs/latest/alarms.json"), HasSubstr("has not examined epoch 3"));
+
+  history::Alarm alarm{{{'I', 'S'}}, {{"ada", {641, -219}}}};
+  for (const auto sign : {history::Sign::kMassJoin, history::Sign::kBeatsLight}) alarm.relays[0].signs.add(sign);
+  index->add_alarms({3}, {alarm});
+  EXPECT_EQ(json("history/alarms.json")["epochs_missing"], 2);
+  EXPECT_THAT(text("history/alarms.csv"), HasSubstr("\n3,2027-03-01T03:00:00Z,IS,beats-light mass-join,1\n"));
+  EXPECT_THAT(text("epochs/latest/alarms.csv"), HasSubstr("\n3,ada,IS,64.1,-21.9,beats-light mass-join\n"));
+  EXPECT_THAT(column("history/alarms.json?country=DE", "epoch"), ElementsAre());
+  EXPECT_THAT(column("epochs/3/alarms.json?country=DE", "id"), ElementsAre());
+}
+
+TEST_F(HistoryRoutes, OnlyTheOperatorGetsAVeryLongList) {
+  serve({{"ada", std::string(40'001, 'v')}});
+  EXPECT_THAT(refusal("history/epochs.csv?from=1"), HasSubstr("over 40000 rows"));
+  EXPECT_EQ(Api(sources(), Audience::kLocal).answer({.target = "/v1/history/epochs.csv?from=1"}).status,
+            HttpStatus::kOk);
+}
+
+TEST_F(HistoryRoutes, AreRationed) {
+  serve({{"ada", std::string(100, 'v')}});
+  node.clock.step = Milliseconds{200};
+  int refused = 0;
+  for (int from = 1; from < 30; ++from) {
+    const HttpResponse response = api.answer({.target = fmt::format("/v1/history/changes.csv?from={}", from)});
+    if (response.status == HttpStatus::kTooManyRequests) ++refused;
+  }
+  EXPECT_GT(refused, 10);
+}
+
+}  // namespace
+}  // namespace driftway::test

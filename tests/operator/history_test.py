@@ -1,0 +1,91 @@
+"""docs/history.md against a live network: the command `history`, and its views in a browser (web/test)."""
+
+import csv
+import http.server
+import io
+import json
+import os
+import subprocess
+import threading
+import unittest
+from pathlib import Path
+
+from operators import LOCAL_PORT, Operator, OperatorTest, attempt, failure, run
+
+HOSTILE_ID = '=1+1,"<img src=x>'
+
+
+def listed(*arguments: object) -> list[dict[str, str]]:
+    """The rows of the CSV, once it has checked that the JSON has the same."""
+    rows = list(csv.DictReader(io.StringIO(run("history", *arguments, "--format", "csv").decode())))
+    same = json.loads(run("history", *arguments, "--format", "json"))["rows"]
+    assert [list(row) for row in rows] == [list(row) for row in same]
+    return rows
+
+
+class History(OperatorTest):
+    def test_a_network_looks_back(self) -> None:
+        ada, ben, _, _, mortal = self.found("ada", "ben", "cy", HOSTILE_ID, "mortal")
+        for founder in self.operators:
+            founder.start("--new")
+        its_history = "/v1/history/relay.json?relay=mortal"
+        ada.wait_for(its_history, lambda answer: answer["rows"][-1]["status"] == "verified")
+        mortal.stop(9)
+        died = ada.wait_for(its_history, lambda answer: answer["rows"][-1]["reason"] == "offline")["last_epoch"]
+        for node in (ada, ben):
+            node.wait_for(f"/v1/epochs/{died}/alarms.json", bool)
+        with self.subTest("commands"):
+            self.ask(ada, ben, mortal, died)
+        with self.subTest("browser"):
+            setting = {"PAGE": f"http://{ada.address}:{LOCAL_PORT}/", "HOSTILE_ID": HOSTILE_ID, "DIED": str(died)}
+            script = Path(os.environ["BROWSER_TESTS"]) / "history.test.js"
+            subprocess.run(["node", script], env=os.environ | setting, check=True)
+
+    def ask(self, ada: Operator, ben: Operator, mortal: Operator, died: int) -> None:
+        own, public = ["--config", ada.config], ["--node", ben.public_url]
+        runs = listed("relay", "mortal", "--to", died, *own)
+        self.assertEqual(runs, listed("relay", mortal.address, "--to", runs[-1]["last_closed_at"], *public))
+        alive = next(row["first_epoch"] for row in runs if row["status"] == "verified")
+        changes = listed("changes", "--from", alive, "--to", died, *public)
+        self.assertEqual([row["id"] for row in changes if row["change"] == "lost"], ["mortal"])
+        counts = listed("epochs", "--country", "DE", "--from", died, "--to", died, *public)
+        self.assertEqual([(row["relays"], row["verified"], row["alarms"]) for row in counts], [("5", "4", "0")])
+        self.assertEqual(listed("alarms", "--node", mortal.public_url, *public), [])
+        self.assertRegex(run("history", "relay", "mortal", *own).decode(), r"(?s)^first_epoch .*unverified +offline")
+
+        members = listed("groups", "--epoch", died, "--relay", "ada", *public)
+        self.assertEqual([row["id"] for row in members], ["'" + HOSTILE_ID, "ada", "ben", "cy"])
+        trips = listed("round-trips", "--epoch", died, "--relay", "ada", "--genesis", self.genesis, *public)
+        times = {(row["from"], row["to"]): row["rtt_ms"] for row in trips}
+        witnesses = ada.json(f"/v1/epochs/{died}/explanation?relay=ada")["witnesses"]
+        self.assertEqual([float(times["ben", "ada"])], [each["rtt_ms"] for each in witnesses if each["id"] == "ben"])
+        self.assertNotIn(("ben", "cy"), times)
+
+        self.assertIn("not a date", failure("history", "epochs", "--from", "yesterday", *own))
+        self.assertIn("it is empty", failure("history", "epochs", "--country", "", *own))
+        self.assertIn("no relay", failure("history", "relay", "nobody", *own))
+        self.assertIn("no relay", failure("history", "round-trips", "--relay", "nobody", *own))
+
+    def test_of_several_nodes_the_fullest_answers_and_none_can_write_to_the_terminal(self) -> None:
+        answers = {
+            "young": {"epochs_missing": 9, "rows": [{"id": "young"}]},
+            "odd": {"rows": [1]},
+            "old": {"epochs_missing": 2, "rows": [{"id": "old\x1b[2J"}]},
+        }
+
+        class Stranger(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps(answers[self.path.split("/")[1]]).encode())
+
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Stranger))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        done = attempt(
+            "history", "alarms", *(f"--node=http://127.0.0.1:{server.server_port}/{name}" for name in answers)
+        )
+        self.assertEqual(done.stdout, b"id\nold?[2J\n")
+        self.assertRegex(done.stderr.decode(), r"(?s)odd did not answer as.*old cannot answer for 2 ")
+
+
+if __name__ == "__main__":
+    unittest.main()

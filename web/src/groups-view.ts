@@ -1,0 +1,59 @@
+// Which relays the rule took as one group, and who disputes them.
+import { card, type Child } from "./dom";
+import { counted, countryName, whole } from "./format";
+import { getSheet, type GroupRow, type Request, type Sheet } from "./history-api";
+import { claimText, folded, markCell, withFiles } from "./history-parts";
+import { relayLink } from "./links";
+import { Table } from "./table";
+
+type Groups = Sheet<GroupRow> & { epoch: number };
+
+const OUTCOMES = { refused: "Refused", stands: "It stands", anchor: "Too large to be colluders" };
+
+function groupCard(rows: GroupRow[], sheet: Groups, isOpen: boolean): HTMLElement {
+  const [{ group, size, outcome }] = rows;
+  const members = rows.filter(({ role }) => role === "member");
+  const countries = new Set(members.map((row) => countryName(row.claimed_country!)));
+  const where = countries.size > 2 ? `${countries.size} countries` : [...countries].join(" and ");
+  const against = new Set(rows.filter(({ role }) => role !== "member").map(({ id }) => id)).size;
+  return folded(
+    [
+      `Group ${group}: ${counted(members.length, "relay")} in ${where}${members.length < size ? `, of ${whole(size)}` : ""}`,
+    ],
+    `${OUTCOMES[outcome]}. ${against === 0 ? "Nobody disputes it." : `Disputed by ${counted(against, "relay")}.`}`,
+    isOpen,
+    () => {
+      const table = new Table<GroupRow>(
+        [
+          { title: "Relay", key: ({ id }) => id, cell: (row) => relayLink(row, sheet) },
+          { title: "Role", key: ({ role }) => Number(role === "member"), cell: ({ role }) => role },
+          { title: "Claim", style: "wide", key: claimText },
+          { title: "Finding", key: (row) => `${row.status} ${row.reason} ${row.basis}`, cell: markCell },
+        ],
+        1,
+        "members-by",
+      );
+      table.show(rows);
+      return [table.element];
+    },
+  );
+}
+
+export async function groupsView({ epoch, ...query }: Record<string, string>): Promise<Child[]> {
+  const request: Request = [`epochs/${encodeURIComponent(epoch || "held")}/groups`, query];
+  const sheet = await getSheet<Groups>(request);
+  const byNumber = new Map<number, GroupRow[]>(sheet.rows.map(({ group }) => [group, []]));
+  for (const row of sheet.rows) byNumber.get(row.group)!.push(row);
+  const isRefused = ([{ outcome }]: GroupRow[]): number => Number(outcome === "refused");
+  const groups = [...byNumber.values()].sort((a, b) => isRefused(b) - isRefused(a));
+  return [
+    card(
+      groups.length === 0 ? "No group" : counted(groups.length, "group"),
+      withFiles(
+        request,
+        `In epoch ${sheet.epoch}, with the refused first. A relay that is in no group is judged alone.`,
+      ),
+    ),
+    ...groups.map((rows, place) => groupCard(rows, sheet, place === 0)),
+  ];
+}

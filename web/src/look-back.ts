@@ -1,0 +1,142 @@
+// The views of the past. The page's address names one as `view`, and holds what its form asks for.
+import { alarmsView } from "./alarms-view";
+import { changesView } from "./changes-view";
+import { countryCalled } from "./countries";
+import { card, type Child, html } from "./dom";
+import { countryName } from "./format";
+import { groupsView } from "./groups-view";
+import { addressOf, currentQuery } from "./links";
+import { countsHistory, relayHistory } from "./timeline-views";
+
+const FIELDS = {
+  country: ["Country", "All"],
+  relay: ["Relay", "Any id or address"],
+  from: ["From", "YYYY-MM-DD, or epoch"],
+  to: ["To", "The newest epoch"],
+  epoch: ["Epoch", "The newest"],
+};
+
+interface View {
+  title: string;
+  purpose: string;
+  fields: (keyof typeof FIELDS)[];
+  make: (query: Record<string, string>) => Promise<Child[]>;
+}
+
+async function timelineView({ relay, country, ...period }: Record<string, string>): Promise<Child[]> {
+  if (relay !== "") return [card(relay, ...(await relayHistory({ relay, ...period })))];
+  const parts = await countsHistory({ country, ...period });
+  return [
+    card(
+      country === ""
+        ? "All relays"
+        : country
+            .toUpperCase()
+            .match(/[A-Z]{2}/g)!
+            .map(countryName)
+            .join(", "),
+      ...parts,
+    ),
+  ];
+}
+
+const VIEWS = new Map<string, View>([
+  [
+    "timeline",
+    {
+      title: "Timeline",
+      purpose: "The findings of a relay, a country or the whole network, epoch by epoch.",
+      fields: ["country", "relay", "from", "to"],
+      make: timelineView,
+    },
+  ],
+  [
+    "changes",
+    {
+      title: "What changed",
+      purpose: "The relays that differ between two verdicts: by default, the last two.",
+      fields: ["country", "from", "to"],
+      make: changesView,
+    },
+  ],
+  [
+    "alarms",
+    {
+      title: "Alarms",
+      purpose:
+        "An alarm asks for a closer look, and changes no verdict. Every node computes the same ones from the sealed log.",
+      fields: ["country", "from", "to"],
+      make: alarmsView,
+    },
+  ],
+  [
+    "groups",
+    {
+      title: "Groups",
+      purpose: "Witnesses that answer each other quickly form a group, which stands or falls together.",
+      fields: ["country", "relay", "epoch"],
+      make: groupsView,
+    },
+  ],
+]);
+
+function form(name: string, view: View, again: () => void): HTMLElement {
+  const inputs = view.fields.map((field) =>
+    html("input", {
+      name: field,
+      value: currentQuery().get(field) ?? "",
+      placeholder: FIELDS[field][1],
+      spellcheck: false,
+      autocapitalize: "off",
+    }),
+  );
+  const labels = inputs.map((input, place) => html("label", {}, FIELDS[view.fields[place]][0], input));
+  const made = html("form", { class: "asking" }, ...labels, html("button", { class: "button" }, "Show"));
+  made.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const address = addressOf({
+      view: name,
+      ...Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])),
+    });
+    if (address === location.hash) return again();
+    location.hash = address;
+  });
+  return made;
+}
+
+export class LookBack {
+  readonly element = html("div", { class: "look-back" });
+  private readonly links = new Map([
+    ["", html("a", { href: "#/" }, "Verdict")],
+    ...[...VIEWS].map(([view, { title }]) => [view, html("a", { href: addressOf({ view }) }, title)] as const),
+  ]);
+  readonly menu = html("nav", { class: "ways", "aria-label": "Views" }, ...this.links.values());
+
+  get isAskedFor(): boolean {
+    return VIEWS.has(currentQuery().get("view") ?? "");
+  }
+
+  /** Shows what the page's address asks for, which may be nothing. */
+  follow(): void {
+    const name = this.isAskedFor ? currentQuery().get("view")! : "";
+    for (const [each, link] of this.links) link.ariaCurrent = each === name ? "page" : null;
+    const view = VIEWS.get(name);
+    if (!view) return this.element.replaceChildren();
+    document.title = `${view.title} · Driftway Audit`;
+    const query = Object.fromEntries(view.fields.map((field) => [field, currentQuery().get(field) ?? ""]));
+    query.country = countryCalled(query.country) ?? query.country;
+    const results = html("div", {}, html("p", { class: "quiet" }, "Looking back…"));
+    const heading = html("h1", { tabindex: -1 }, view.title);
+    this.element.replaceChildren(
+      html("div", { class: "intro" }, heading, html("p", { class: "quiet" }, view.purpose)),
+      form(name, view, () => this.follow()),
+      results,
+    );
+    heading.focus();
+    view.make(query).then(
+      (parts) => results.replaceChildren(...parts),
+      (error: Error) =>
+        results.replaceChildren(html("p", { class: "notice alarm", role: "alert" }, `${error.message}.`)),
+    );
+  }
+}

@@ -1,0 +1,109 @@
+// The timeline of one relay, of a country or of all relays, each with its figures as a table.
+import { card, type Child, html } from "./dom";
+import { countryName, whole } from "./format";
+import { type EpochRow, getSheet, type PeriodSheet, type Request, type Stretch } from "./history-api";
+import { claimText, closeOf, gradeOfMark, later, markCell, periodText, withFiles } from "./history-parts";
+import { addressOf, pinTo } from "./links";
+import { type Column, Table } from "./table";
+import { countsTimeline, relayTimeline, stretchText } from "./timeline";
+
+export async function relayHistory(query: Record<string, string>): Promise<Child[]> {
+  const request: Request = ["history/relay", query];
+  const sheet = await getSheet<PeriodSheet<Stretch> & { id: string }>(request);
+  if (sheet.rows.length === 0) return [withFiles(request, periodText(sheet))];
+  const evidence = (stretch: Stretch): Child => {
+    const href = addressOf({ relay: sheet.id, ...pinTo({ network: sheet.network, epoch: stretch.first_epoch }) });
+    return gradeOfMark(stretch) ? html("a", { href }, stretchText(stretch)) : stretchText(stretch);
+  };
+  const table = new Table<Stretch>(
+    [
+      { title: "Epochs", style: "number first", key: (row) => row.first_epoch, cell: evidence },
+      { title: "From", key: (row) => closeOf(row.first_closed_at) },
+      { title: "Finding", key: (row) => `${row.status} ${row.reason} ${row.basis}`, cell: markCell },
+      { title: "Claim", style: "wide", key: claimText },
+    ],
+    0,
+    "stretches-by",
+  );
+  table.show(sheet.rows);
+  return [relayTimeline(sheet), withFiles(request, periodText(sheet)), table.element];
+}
+
+function epochTable({ network, rows }: PeriodSheet<EpochRow>, country: string): HTMLElement {
+  type Counted = "relays" | "verified" | "by_other_places" | "unverified" | "rejected";
+  const count = (title: string, field: Counted, style = "number"): Column<EpochRow> => {
+    return {
+      title,
+      style,
+      key: (row) => row[field] ?? -1,
+      cell: (row) => (row[field] === null ? "–" : whole(row[field])),
+    };
+  };
+  const alarmsOf = ({ epoch, alarms }: EpochRow): Child => {
+    const href = addressOf({ view: "alarms", country, from: String(epoch), to: String(epoch) });
+    return alarms ? html("a", { href }, whole(alarms)) : alarms === null ? "unknown" : "0";
+  };
+  const table = new Table<EpochRow>(
+    [
+      {
+        title: "Epoch",
+        style: "number first",
+        key: ({ epoch }) => epoch,
+        cell: ({ epoch }) => html("a", { href: addressOf({ country, ...pinTo({ network, epoch }) }) }, String(epoch)),
+      },
+      { title: "Closed at", key: (row) => closeOf(row.closed_at) },
+      count("Relays", "relays"),
+      count("Verified", "verified"),
+      count("By other places", "by_other_places", "number wide"),
+      count("Unverified", "unverified", "number wide"),
+      count("Rejected", "rejected", "number wide"),
+      { title: "Alarms", style: "number", key: (row) => row.alarms ?? -1, cell: alarmsOf },
+    ],
+    0,
+    "epochs-by",
+  );
+  table.show(rows);
+  return table.element;
+}
+
+export async function countsHistory(query: Record<string, string>): Promise<Child[]> {
+  const request: Request = ["history/epochs", query];
+  const sheet = await getSheet<PeriodSheet<EpochRow>>(request);
+  if (sheet.rows.length === 0) return [withFiles(request, periodText(sheet))];
+  return [countsTimeline(sheet), withFiles(request, periodText(sheet)), epochTable(sheet, query.country)];
+}
+
+/** For the overview, while it is narrowed to one country. */
+export function countryCard(country: string, epoch: number): HTMLElement {
+  const to = String(epoch);
+  const link = (view: string, text: string) => html("a", { href: addressOf({ view, country, to }) }, text);
+  return card(
+    `${countryName(country)} over time`,
+    later(async () => [countsTimeline(await getSheet(["history/epochs", { country, to }]))]),
+    html(
+      "p",
+      { class: "ways" },
+      link("timeline", "Each epoch"),
+      link("changes", "Its changes"),
+      link("alarms", "Its alarms"),
+    ),
+  );
+}
+
+/** For a relay's evidence. */
+export function relayCard(relay: string, epoch: number): HTMLElement {
+  return card(
+    "Timeline",
+    later(() => relayHistory({ relay })),
+    html(
+      "p",
+      { class: "ways" },
+      html("a", { href: addressOf({ view: "timeline", relay }) }, "Choose other dates"),
+      html("a", { href: addressOf({ view: "groups", relay, epoch: String(epoch) }) }, "Its group, and who disputes it"),
+    ),
+  );
+}
+
+/** For a relay whose evidence is missing. A node remembers findings for longer. */
+export const timelineLink = (relay: string): HTMLElement =>
+  html("p", {}, html("a", { href: addressOf({ view: "timeline", relay }) }, "Its findings over time"));
