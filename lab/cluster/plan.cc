@@ -28,7 +28,7 @@ Plan read_plan(const std::filesystem::path& file) {
   auto given = read_json<nlohmann::json>(file);
   if (given.is_object()) {
     given.emplace("more_addresses", nlohmann::json::array());  // 0.2.0 wrote none.
-    given.emplace("loss", LossPlan{});  // It is written only if there is one.
+    given.emplace("loss", LossPlan{});                         // It is written only if there is one.
   }
   const auto fail = [&](const std::string& key, std::string_view cause) {
     throw Error("{}: {} {}", file.string(), quoted_text(key), cause);

@@ -48,7 +48,8 @@ class InheritedStore final : public Archive {
   mutable std::set<Key> damaged_;
 };
 
-void inherit_from(const InheritOptions& options, const auto& old_network, const NetworkId& old_id, std::uint8_t format) {
+void inherit_from(const InheritOptions& options, const auto& old_network, const NetworkId& old_id,
+                  std::uint8_t format) {
   const NodeConfig config = read_config(options.config);
   const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
   const InheritedStore old(options.data, format);
@@ -61,7 +62,8 @@ void inherit_from(const InheritOptions& options, const auto& old_network, const 
 
 void run_inherit(const InheritOptions& options) {
   log_to_standard_error();
-  if (const auto old = read_format1_genesis_file(options.genesis)) return inherit_from(options, *old, id_of(*old), format1::kFormat);
+  if (const auto old = read_format1_genesis_file(options.genesis))
+    return inherit_from(options, *old, id_of(*old), format1::kFormat);
   const std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
   inherit_from(options, *network, network->id, kFormatVersion);
 }

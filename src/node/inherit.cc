@@ -17,8 +17,11 @@ std::optional<Predecessor> predecessor_in(const Archive& old, const Network& net
   });
 }
 
-std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network, const Digest& last_block) {
-  return ending_in(network, old, start_of_head(old).epoch, last_block).transform([](ByteView ending) { return Predecessor(ending); });
+std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network,
+                                          const Digest& last_block) {
+  return ending_in(network, old, start_of_head(old).epoch, last_block).transform([](ByteView ending) {
+    return Predecessor(ending);
+  });
 }
 
 NetworkId id_of(const Network& network) { return network.id; }

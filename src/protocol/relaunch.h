@@ -31,7 +31,8 @@ std::map<std::string, std::string> remove_unfit(Salvage& salvaged, const Directo
 // The block that a relaunch named, from a store with that open epoch and those blocks in its journal. One that stopped
 // earlier lacks it, and so may a follower's if it was never decided.
 template <typename AnyBlock>
-std::optional<AnyBlock> find_last_block(const Archive& old, Epoch open, std::vector<AnyBlock> blocks, const Digest& hash) {
+std::optional<AnyBlock> find_last_block(const Archive& old, Epoch open, std::vector<AnyBlock> blocks,
+                                        const Digest& hash) {
   for (const Epoch epoch : {open, open - std::min(open.value, 1U)}) {
     if (std::optional<AnyBlock> block = old.load<AnyBlock>(Table::kBlock, epoch)) blocks.push_back(std::move(*block));
   }

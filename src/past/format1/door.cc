@@ -5,7 +5,9 @@
 
 namespace driftway::format1 {
 
-std::shared_ptr<const Network> network_of(ByteView genesis_file) { return std::make_shared<const Network>(genesis_file); }
+std::shared_ptr<const Network> network_of(ByteView genesis_file) {
+  return std::make_shared<const Network>(genesis_file);
+}
 NetworkId id_of(const Network& network) { return network.id; }
 std::optional<Digest> predecessor_of(const Network& network) { return network.genesis.predecessor; }
 CommitteeKeys first_committee_of(const Network& network) { return network.first_committee(); }
@@ -38,8 +40,10 @@ std::array<Write, 2> writes_of_handover(Generation generation, const EncodedHand
 
 Bytes encode_epoch(const Archive& archive, Epoch epoch) { return encode(load_epoch(archive, epoch)); }
 
-std::vector<Write> writes_of_fetched_epoch(const Network& network, const CommitteeKeys& committee, Epoch filed, ByteView encoded) {
-  return writes_of(generation_of(filed), check_epoch(network, committee, own_number_of(filed), decode<StoredEpoch>(encoded)).stored);
+std::vector<Write> writes_of_fetched_epoch(const Network& network, const CommitteeKeys& committee, Epoch filed,
+                                           ByteView encoded) {
+  return writes_of(generation_of(filed),
+                   check_epoch(network, committee, own_number_of(filed), decode<StoredEpoch>(encoded)).stored);
 }
 
 std::vector<Write> writes_of_stored_epoch(const Archive& old, Epoch filed) {
@@ -50,7 +54,9 @@ std::vector<Write> writes_of_stored_epoch(const Archive& old, Epoch filed) {
 }
 
 std::optional<Digest> decided_block(const Archive& archive, Epoch epoch) {
-  return archive.load<Decision>(Table::kDecision, epoch).transform([](const Decision& made) { return made.header.hash(); });
+  return archive.load<Decision>(Table::kDecision, epoch).transform([](const Decision& made) {
+    return made.header.hash();
+  });
 }
 
 std::function<Bytes(std::vector<Part>)> read_block_without_reports(Reader& reader) {

@@ -9,7 +9,13 @@ namespace {
 
 Audit audit_of(CheckedEpoch checked) {
   const Statement& sealed = checked.stored.seal.statement;
-  return {sealed.epoch, sealed.complete, sealed.block, sealed.verdict, std::move(checked.stored.verdict), checked.stored.contents.has_value(), checked.had_roster};
+  return {sealed.epoch,
+          sealed.complete,
+          sealed.block,
+          sealed.verdict,
+          std::move(checked.stored.verdict),
+          checked.stored.contents.has_value(),
+          checked.had_roster};
 }
 
 }  // namespace
@@ -18,9 +24,12 @@ Audit audit_log(const Network& network, const Archive& archive, Epoch epoch, con
   return audit_of(check_log(network, archive, epoch, progress));
 }
 
-Audit audit_export(const Network& network, ByteView file) { return audit_of(check_export(network, Export::from_file(file))); }
+Audit audit_export(const Network& network, ByteView file) {
+  return audit_of(check_export(network, Export::from_file(file)));
+}
 
-std::pair<Bytes, Audit> export_file(const Network& network, const Archive& archive, Epoch epoch, const AfterEachEpoch& progress) {
+std::pair<Bytes, Audit> export_file(const Network& network, const Archive& archive, Epoch epoch,
+                                    const AfterEachEpoch& progress) {
   const Export exported = export_of(network, archive, epoch);
   const Audit alone = audit_of(check_export(network, exported));
   return {encode(exported), alone.had_roster ? alone : audit_log(network, archive, epoch, progress)};

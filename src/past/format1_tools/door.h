@@ -22,7 +22,8 @@ using AfterEachEpoch = std::function<void(Epoch)>;
 // These throw Invalid at what is not genuine.
 Audit audit_log(const Network& network, const Archive& archive, Epoch epoch, const AfterEachEpoch& progress);
 Audit audit_export(const Network& network, ByteView file);
-std::pair<Bytes, Audit> export_file(const Network& network, const Archive& archive, Epoch epoch, const AfterEachEpoch& progress);
+std::pair<Bytes, Audit> export_file(const Network& network, const Archive& archive, Epoch epoch,
+                                    const AfterEachEpoch& progress);
 
 // A verdict's canonical bytes as "csv", "json" or "geojson", with the fields that it had. Throws Invalid.
 std::string verdict_as(std::string_view format, ByteView verdict);

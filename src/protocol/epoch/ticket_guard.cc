@@ -69,8 +69,7 @@ void TicketGuard::draw(bool for_seats) {
     const std::optional<std::uint32_t> slot = ticket_slot_of(context_, key);
     if (!slot || pool_.held(kTickets).has(*slot)) continue;
     const bool lacks_it = !std::ranges::binary_search(local_.head.hosted.value(), key);
-const bool is_needy = lacks_it ||
-                          context_.state.tickets.empty() || context_.state.tickets[*slot] == kBlankTicket ||
+    const bool is_needy = lacks_it || context_.state.tickets.empty() || context_.state.tickets[*slot] == kBlankTicket ||
                           signed_elsewhere.contains(relay.description.id);
     const bool is_seat = *slot < context_.keys.size() || std::ranges::count(context_.next_keys, key) != 0;
     if (!is_needy && !(for_seats && is_seat)) continue;
@@ -101,10 +100,16 @@ std::string TicketGuard::reason_to_pause() const {
   const std::size_t count = (lacking - listed).count();
   const std::size_t quorum = context_.thresholds.quorum();
   if (seats - count < quorum) {
-    return fmt::format("{} of the {} seats lack their tickets, too many to go on without risking a fork: the log is paused until a relaunch, unless their old disks return, or sound folders that were taken for copies are started with --moved", count, seats);
+    return fmt::format(
+        "{} of the {} seats lack their tickets, too many to go on without risking a fork: the log is paused until a "
+        "relaunch, unless their old disks return, or sound folders that were taken for copies are started with --moved",
+        count, seats);
   }
   if (held_back_.empty() || listed.count() >= quorum) return {};
-  return fmt::format("this node has heard from {} of the {} seats, and it takes {}. Its own lack their tickets: if its folder is sound, start it with --moved", listed.count(), seats, quorum);
+  return fmt::format(
+      "this node has heard from {} of the {} seats, and it takes {}. Its own lack their tickets: if its folder is "
+      "sound, start it with --moved",
+      listed.count(), seats, quorum);
 }
 
 std::string TicketGuard::why_seats_are_held_back() const {

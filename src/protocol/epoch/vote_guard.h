@@ -20,7 +20,7 @@ class VoteGuard {
   virtual Bitmap acting_seats() const;  // Those that may list and propose.
   bool votes() const { return !acting_seats().empty(); }
 
-  std::string reason_to_abstain() const;  // Empty if all of the node's seats vote by themselves.
+  std::string reason_to_abstain() const;            // Empty if all of the node's seats vote by themselves.
   virtual std::string reason_to_pause() const = 0;  // Empty unless the epoch waits for seats that may have lost votes.
 
   // Each holds all the seats back if it shows a free one's signature on something that the node has no record of.

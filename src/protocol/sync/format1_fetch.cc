@@ -39,7 +39,7 @@ void Format1Fetch::check(Bytes stored) {
       [stored = std::move(stored), log = log_, epoch = epoch_, committee = committee_] {
         std::vector<Write> writes;
         objection_to([&] {
-writes = writes_of_fetched_epoch(*log.format1, committee, filed_under(log.generation, epoch), stored);
+          writes = writes_of_fetched_epoch(*log.format1, committee, filed_under(log.generation, epoch), stored);
         });
         return writes;
       },

@@ -13,7 +13,8 @@ struct Ending {
 Predecessor::Predecessor(ByteView encoded) : encoded_(encoded.begin(), encoded.end()) {
   if (const std::optional<format1::Ending> old = format1::read_ending(encoded)) {
     format1 = old->network;
-    std::tie(network, last, last_block, before) = std::tuple(id_of(*format1), old->last, old->last_block, predecessor_of(*format1));
+    std::tie(network, last, last_block, before) =
+        std::tuple(id_of(*format1), old->last, old->last_block, predecessor_of(*format1));
     return;
   }
   const auto [block, genesis] = decode<Ending>(encoded);
