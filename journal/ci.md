@@ -27,6 +27,8 @@ The figures here are CPU seconds from single runs on a busy machine, on release 
 That is 670 s of 32 cores. The real-time tests then wait for about 1,500 s in all, and compute for about 500.
 So the first phase is bound by the processor, and only less work will shorten it.
 
+The whole of `.ci/run` took 973 s at 6230927, in a fresh clone on 32 idle cores.
+
 ## Decisions
 
 **clang-tidy stays file by file.** Its time went into matching system headers, whose findings it then threw away, and version 22 skips them.
