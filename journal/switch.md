@@ -1,0 +1,44 @@
+# Putting version 3 of the rule into the product
+
+A model made these choices. [rule-3.md](rule-3.md) has the rule itself.
+
+## What standing carries over
+
+The switch should cost the honest no epoch, and admit no liar that version 2 refuses. Version 3 starts with no pair's past, so all that it has is version 2's counts.
+
+The first mapping called a witness refused if its count of refusals was above 0. But version 2 lets a witness's credit absorb its first four refusals, which it does not count.
+So relays that had moved in the last hours before the switch got a seat, and their new times became their past. The switch's epoch is public a week ahead.
+
+Each row is 12 seeds (100 to 111) of each family with 3,000 relays, switching one to four epochs into the attack, under the first draft of version 3.
+A cell has the mean change in the % of the honest who are verified, and then the liars, over all seeds, who were refused before the switch and verified after it.
+
+| Mapping | `calm` | `spread` | `empty` | `escorted` | `late-escorted` | `late-movers` | `sleepers` |
+|---|---|---|---|---|---|---|---|
+| No switch: one more epoch of version 2 | +0.3 / 0 | -0.1 / 0 | +0.1 / 11 | -0.3 / 419 | -0.2 / 9 | +0.2 / 9 | 0.0 / 114 |
+| Refused only if in debt | 0.0 / 0 | +0.5 / 5 | +0.8 / 17 | +0.4 / 410 | +0.6 / 139 | +1.7 / 67 | +0.2 / 4 |
+| **Also if it is losing credit** | -0.3 / 0 | +0.3 / 3 | +0.7 / 17 | +0.2 / 28 | +0.3 / 64 | +0.4 / 26 | -0.2 / 0 |
+| And it starts with three misses, not one | -0.5 / 0 | +0.1 / 0 | +0.5 / 16 | 0.0 / 28 | 0.0 / 64 | +0.2 / 26 | -0.4 / 0 |
+| And twice the dispute | -0.7 / 0 | +0.1 / 0 | +0.3 / 6 | -0.1 / 28 | -0.1 / 64 | +0.1 / 19 | -0.4 / 0 |
+| And four times the dispute | -0.7 / 0 | -0.1 / 0 | 0.0 / 4 | -0.4 / 28 | -0.4 / 31 | -0.1 / 0 | -0.7 / 0 |
+
+The row in bold was chosen. The harsher ones also hold down the honest whom version 2 refused by chance, and a dispute fades, so they probably only put the admissions off.
+**So the switch does admit some refused liars:** those whom version 3 judges differently, most of them behind escorts.
+It can cost the honest too. With 9,000 relays, seed 0 of `calm` fell from 98.2 to 95.1%, because version 3 objects to large towns there with or without a switch.
+
+## How far clients prefer the proven
+
+About 1% of relays are proven, and all clients make the same choice. These options were reasoned about, and not measured.
+
+| Option | Trouble |
+|---|---|
+| `proven` hides all weaker relays of its country, as the other bases do | One lucky relay would get all of a country's users, and see them all. |
+| The proven, topped up with others to a least number | Whatever picks the others can be ground for, or changes every hour. |
+| Weights | A torrc and a list of ids have none. |
+| **The proven hide their equals only if they are at least half of them** | It seldom applies today. |
+
+The last at most doubles a relay's share, and never offers a relay that the old choice would not. Liars who dilute the proven only bring back the old choice.
+
+## The genesis's four old settings
+
+Version 3 reads neither the two percentages nor the two numbers of epochs in `AuditParameters`. No option ever set them, so users have nothing to change.
+They stay in the genesis's bytes, since old epochs recompute by them, and a node still uses the percentages to decide whether its own report is too thin to send yet.
