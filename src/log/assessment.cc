@@ -41,9 +41,6 @@ Assessment assess(const AuditParameters& parameters, std::span<const Auditee> au
   rule3::Judgement judgement = rule3::judge(parameters.model, subjects_of(auditees), draw, measurements, epoch);
   Assessment assessment{judgement.complete, std::move(judgement.findings), {}, std::move(judgement.vouched)};
   std::ranges::transform(judgement.standings, std::back_inserter(assessment.standings), to_keep);
-  for (std::size_t relay = 0; relay < judgement.proven.size(); ++relay) {
-    if (judgement.proven[relay]) assessment.findings[relay].basis = Basis::kProven;
-  }
   return assessment;
 }
 

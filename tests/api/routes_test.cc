@@ -325,6 +325,7 @@ TEST_F(RoutesTest, ThePageOpensFromALinkWithATrackersQuery) {
 
 TEST_F(RoutesTest, AQueryNarrowsTheVerdictsText) {
   log.table.relays[1].claim.country = log.table.relays[2].claim.country = {{'I', 'S'}};
+  log.table.findings[0].basis = Basis::kProven;
   log.table.findings[1].basis = Basis::kOwnTown;
   log.table.findings[2].status = Status::kRejected;
   log.seal();
@@ -333,6 +334,9 @@ TEST_F(RoutesTest, AQueryNarrowsTheVerdictsText) {
   EXPECT_EQ(rows("country=IS"), Json::array({all[1], all[2]}));
   EXPECT_EQ(rows("status=verified&country=is"), Json::array({all[1]}));
   EXPECT_EQ(rows("basis=own-town"), Json::array({all[1]}));
+  EXPECT_EQ(all[0]["basis"], "proven");
+  EXPECT_EQ(rows("basis=proven"), Json::array({all[0]}));
+  EXPECT_EQ(rows("basis=other-places"), Json::array({all[0]}));
   EXPECT_EQ(rows("country=IS%2CDE&status=rejected,verified"), all);
   EXPECT_EQ(rows("country=SG"), Json::array());
   EXPECT_EQ(std::ranges::count(*get("/v1/epochs/0/verdict.csv?country=DE").body, '\n'), 2);
