@@ -27,12 +27,14 @@ def main() -> None:
     parser.add_argument("--build", type=Path, default=Path("build"), help="a configured build folder")
     options = parser.parse_args()
 
-    targets: dict[str, list[Entry]] = defaultdict(list)
+    # CMake leaves a file with flags of its own out of its target's unit.
+    targets: dict[tuple[str, str], list[Entry]] = defaultdict(list)
     for entry in json.loads((options.build / "compile_commands.json").read_text()):
-        file, target = Path(entry["file"]), entry["command"].split(" -o ")[1].split(".dir/")[0]
+        flags, output = entry["command"].split(" -o ")
+        file, target = Path(entry["file"]), output.split(".dir/")[0]
         chosen = any(file.is_relative_to(folder.resolve()) for folder in options.folders)
         if chosen and file.suffix == ".cc" and file.exists() and not target.endswith("_test"):
-            targets[target].append(entry)
+            targets[target, flags].append(entry)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         results = list(pool.map(parses_as_one, [entries for entries in targets.values() if len(entries) > 1]))
     print(f"{sum(results)} of {len(results)} folders compile as one unit")

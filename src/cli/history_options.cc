@@ -6,11 +6,11 @@ namespace driftway {
 namespace {
 
 // Every subcommand says the same thing with the same option.
-class Listing {
+class HistorySubcommand {
  public:
-  Listing(CLI::App& history, const char* name, const char* summary,
-          const std::function<void(const HistoryOptions&)>& print,
-          const std::vector<std::string>& formats = {"text", "csv", "json"})
+  HistorySubcommand(CLI::App& history, const char* name, const char* summary,
+                    const std::function<void(const HistoryOptions&)>& print,
+                    const std::vector<std::string>& formats = {"text", "csv", "json"})
       : app_(history.add_subcommand(name, summary)->callback([print, held = options_] { print(*held); })) {
     CLI::Option* config = app_->add_option_function<std::string>(
         "--config", [held = options_](const std::string& file) { held->config = file; }, "The node's TOML file");
@@ -26,22 +26,23 @@ class Listing {
         ->option_text(fmt::format("{}", fmt::join(formats, "|")));
   }
 
-  Listing& relay(const char* name) {
+  HistorySubcommand& relay(const char* name) {
     CLI::Option* option = app_->add_option(name, options_->query["relay"], "A relay's id, or its IP address");
     option->type_name("RELAY")->required(option->get_positional());
     return *this;
   }
-  Listing& country() {
+  HistorySubcommand& country() {
     return text("--country", options_->query["country"], "CODES", "Only relays that claim one of these, such as IS,NO");
   }
-  Listing& period(const char* from_help = "A date, a UTC time or an epoch; by default 720 epochs before --to") {
+  HistorySubcommand& period(
+      const char* from_help = "A date, a UTC time or an epoch; by default 720 epochs before --to") {
     return text("--from", options_->query["from"], "WHEN", from_help)
         .text("--to", options_->query["to"], "WHEN", "Likewise; by default the newest epoch");
   }
-  Listing& epoch(const char* help = "A number; by default the last complete epoch") {
+  HistorySubcommand& epoch(const char* help = "A number; by default the last complete epoch") {
     return text("--epoch", options_->epoch, "N", help);
   }
-  Listing& genesis() {
+  HistorySubcommand& genesis() {
     app_->add_option_function<std::string>(
             "--genesis", [held = options_](const std::string& file) { held->genesis = file; },
             "What the epoch is checked against; by default the one that the node serves")
@@ -50,7 +51,7 @@ class Listing {
   }
 
  private:
-  Listing& text(const char* name, std::string& value, const char* type, const char* help) {
+  HistorySubcommand& text(const char* name, std::string& value, const char* type, const char* help) {
     app_->add_option(name, value, help)->type_name(type);
     return *this;
   }
@@ -71,25 +72,29 @@ auto sheet_at(const char* usual, const char* name) {
 void add_history_command(CLI::App& program) {
   CLI::App& history = *program.add_subcommand("history", "List past findings, changes, alarms, groups or round trips");
   history.require_subcommand(1);
-  Listing(history, "relay", "One relay's findings over time", sheet_at("/v1/history", "relay")).relay("relay").period();
-  Listing(history, "epochs", "Each epoch's date and counts, for all relays or a country's",
-          sheet_at("/v1/history", "epochs"))
+  HistorySubcommand(history, "relay", "One relay's findings over time", sheet_at("/v1/history", "relay"))
+      .relay("relay")
+      .period();
+  HistorySubcommand(history, "epochs", "Each epoch's date and counts, for all relays or a country's",
+                    sheet_at("/v1/history", "epochs"))
       .country()
       .period();
-  Listing(history, "changes", "The relays that differ between two verdicts", sheet_at("/v1/history", "changes"))
+  HistorySubcommand(history, "changes", "The relays that differ between two verdicts",
+                    sheet_at("/v1/history", "changes"))
       .country()
       .period("A date, a UTC time or an epoch; by default the verdict before --to");
-  Listing(history, "alarms", "What deserves a closer look", sheet_at("/v1/history", "alarms"))
+  HistorySubcommand(history, "alarms", "What deserves a closer look", sheet_at("/v1/history", "alarms"))
       .country()
       .period()
       .epoch("List the relays in this epoch's alarms: a number, or latest");
   history.get_subcommand("alarms")->get_option("--epoch")->excludes("--from", "--to");
-  Listing(history, "groups", "Which relays the rule took as one group, and who disputes them",
-          sheet_at("/v1/epochs/held", "groups"))
+  HistorySubcommand(history, "groups", "Which relays the rule took as one group, and who disputes them",
+                    sheet_at("/v1/epochs/held", "groups"))
       .relay("--relay")
       .country()
       .epoch();
-  Listing(history, "round-trips", "What each relay reported about each partner", print_round_trips, {"csv", "json"})
+  HistorySubcommand(history, "round-trips", "What each relay reported about each partner", print_round_trips,
+                    {"csv", "json"})
       .relay("--relay")
       .country()
       .epoch()
