@@ -1,12 +1,13 @@
-// Usage: audit_vectors [THREADS [RULE_VERSION]]
-// Prints the digests of made-up networks' inputs, schedules and verdicts, which must equal expected.txt on every
+// Usage: audit_vectors RULE_VERSION THREADS
+// Prints the digests of made-up networks' inputs, schedules and verdicts, which must be the same on every
 // machine. The nth thread computes all of them with loops on n threads, beside the others, and they must agree.
 //
-// A change to expected.txt is a change to the rule. version1.txt is what its release printed, and never changes.
+// Each versionN.txt is what the release of that version printed, and never changes.
 #include <fmt/format.h>
 
 #include <future>
 
+#include "audit/rule3.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "geo/places.h"
@@ -35,14 +36,57 @@ constexpr std::array<Case, 8> kCases = {{
     {"capture", 600, 12, 15, true, 67},
     {"countries", 1200, 150, 15, false},
 }};
-constexpr std::uint32_t kEpochs = 6;
 constexpr std::uint32_t kIncompleteEpoch = 3;
+constexpr std::uint32_t kEpochOfMoves = 7;
 constexpr std::size_t kMostPrintedWhole = 12;
 
+// Versions 1 and 2 share a schedule.
+template <decltype(&judge) kJudge>
+struct PastRule {
+  using Subject = driftway::Subject;
+  static constexpr std::uint32_t kEpochs = 6;
+  struct Draw {
+    Schedule schedule;
+  };
+
+  static Draw draw(const AuditParameters& parameters, std::span<const Subject> subjects, const Digest& beacon) {
+    return {draw_schedule(parameters, subjects, beacon)};
+  }
+  static Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Draw& drawn,
+                         const Measurements& measurements, Epoch epoch) {
+    return kJudge(parameters, subjects, drawn.schedule, measurements, epoch);
+  }
+  static Digest digest_of(const Judgement& judgement) {
+    return hash_of("vector", judgement.findings, judgement.vouched);
+  }
+};
+
+struct Rule3 {
+  using Subject = rule3::Subject;
+  static constexpr std::uint32_t kEpochs = 9;
+
+  static rule3::Draw draw(const AuditParameters& /*parameters*/, std::span<const Subject> subjects,
+                          const Digest& beacon) {
+    return rule3::draw(subjects, beacon);
+  }
+  static rule3::Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects,
+                                const rule3::Draw& drawn, const Measurements& measurements, Epoch epoch) {
+    return rule3::judge(parameters.model, subjects, drawn, measurements, epoch);
+  }
+  static Digest digest_of(const rule3::Judgement& judgement) {
+    return hash_of("vector", judgement.findings, judgement.vouched,
+                   Bytes(judgement.proven.begin(), judgement.proven.end()));
+  }
+};
+
 // Each statement draws at most once, since compilers differ on the order of a call's arguments.
+template <typename Rule>
 class Play {
+  using Subject = Rule::Subject;
+  using Standing = decltype(Subject::standing);
+
  public:
-  Play(const Case& played, decltype(&judge) rule) : judge_(rule), case_(played), random_({}, played.name) {
+  explicit Play(const Case& played) : case_(played), random_({}, played.name) {
     for (const Place& place : places(Spacing::k120Km)) {
       const bool european = distance(place.position, Position{500, 100}).value < 2500;
       if (place.population > (european ? 100'000 : 5'000'000)) towns_.push_back({place.country, place.position});
@@ -54,10 +98,12 @@ class Play {
 
   std::string run_epoch(Epoch epoch) {
     for (std::size_t joined = 0; epoch.value > 1 && joined < case_.relays / 50; ++joined) add({});
-    const Schedule schedule = draw_schedule(parameters_, subjects_, random_.digest());
-    const Measurements measurements = measure(schedule, epoch.value == kIncompleteEpoch ? 70 : 2);
+    for (std::size_t relay = 0; epoch.value == kEpochOfMoves && relay < machines_.size(); relay += 20)
+      machines_[relay].site = any_town().position;
+    const auto drawn = Rule::draw(parameters_, subjects_, random_.digest());
+    const Measurements measurements = measure(drawn.schedule, epoch.value == kIncompleteEpoch ? 70 : 2);
     const Digest inputs = hash_of("vector", subjects_, measurements);
-    const Judgement judgement = judge_(parameters_, subjects_, schedule, measurements, epoch);
+    const auto judgement = Rule::judge(parameters_, subjects_, drawn, measurements, epoch);
     for (std::size_t relay = 0; relay < subjects_.size(); ++relay)
       subjects_[relay].standing = judgement.standings[relay];
 
@@ -65,8 +111,7 @@ class Play {
         fmt::format("{} epoch {}: {} of {} verified\n", case_.name, epoch.value,
                     std::ranges::count(judgement.findings, Status::kVerified, &Finding::status), subjects_.size());
     text += fmt::format("  schedule  {}\n  inputs    {}\n  findings  {}\n  standings {}\n",
-                        to_hex(hash_of("vector", schedule)), to_hex(inputs),
-                        to_hex(hash_of("vector", judgement.findings, judgement.vouched)),
+                        to_hex(hash_of("vector", drawn.schedule)), to_hex(inputs), to_hex(Rule::digest_of(judgement)),
                         to_hex(hash_of("vector", judgement.standings)));
     if (epoch.value == 1 && subjects_.size() <= kMostPrintedWhole) {
       for (const Finding& finding : judgement.findings)
@@ -124,7 +169,6 @@ class Play {
   }
 
   const AuditParameters parameters_ = AuditParameters::built_in();
-  decltype(&judge) judge_;
   Case case_;
   Random random_;
   std::vector<Claim> towns_;
@@ -132,27 +176,34 @@ class Play {
   std::vector<Machine> machines_;
 };
 
-std::string all_vectors(decltype(&judge) rule) {
+template <typename Rule>
+std::string all_vectors() {
   AuditParameters::built_in().check();
   std::string text = fmt::format("parameters {}\n", to_hex(hash_of("vector", AuditParameters::built_in())));
   for (const Case& played : kCases) {
-    Play play(played, rule);
-    const std::uint32_t epochs = played.relays > 1 ? kEpochs : 1;
+    Play<Rule> play(played);
+    const std::uint32_t epochs = played.relays > 1 ? Rule::kEpochs : 1;
     for (Epoch epoch{1}; epoch.value <= epochs; ++epoch.value) text += play.run_epoch(epoch);
   }
   return text;
 }
 
+constexpr std::array kVersions{all_vectors<PastRule<rule1::judge>>, all_vectors<PastRule<judge>>, all_vectors<Rule3>};
+
 }  // namespace
 }  // namespace driftway
 
 int main(int argc, char** argv) {
-  std::vector<std::future<std::string>> threads(argc > 1 ? std::stoul(argv[1]) : 1);
-  const auto rule = argc > 2 && std::stoul(argv[2]) == 1 ? driftway::rule1::judge : driftway::judge;
+  if (argc != 3) {
+    fmt::print(stderr, "usage: audit_vectors RULE_VERSION THREADS\n");
+    return 2;
+  }
+  const auto vectors = driftway::kVersions.at(std::stoul(argv[1]) - 1);
+  std::vector<std::future<std::string>> threads(std::stoul(argv[2]));
   for (std::size_t number = 0; auto& thread : threads) {
-    thread = std::async(std::launch::async, [rule, loop_threads = ++number] {
+    thread = std::async(std::launch::async, [vectors, loop_threads = ++number] {
       driftway::loop_threads = loop_threads;
-      return driftway::all_vectors(rule);
+      return vectors();
     });
   }
   std::string agreed;
