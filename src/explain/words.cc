@@ -352,8 +352,8 @@ class Narrator {
           finding_.basis >= Basis::kOtherPlaces ? "on the word of other places too" : "on its own town's word alone");
     }
     if (finding_.basis == Basis::kProven) {
-      say("Its claim is proven. Of its {} jurors, who are drawn at random, more ruled out each place 1000 km away than "
-          "colluders could expect to be.",
+      say("Its claim is proven. Of its {} jurors, who are drawn at random, more place it within 1000 km of the claim "
+          "than could be colluding.",
           jurors());
     }
     if (const auto accusers = count(finds_too_fast); accusers > 0) {
