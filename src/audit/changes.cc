@@ -18,6 +18,18 @@ Ticks noise_of(const Evidence& evidence) {
   return std::clamp(2 * scoring::quantile(added, 2).value_or(0), 0, kSlowestLine);
 }
 
+// Lateness is judged by the network itself, so a model that is too quick raises no alarm.
+Share pace_of(const Evidence& evidence) {
+  std::vector<Share> paces;
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    for (const Timing& timing : evidence.timings_of(relay)) {
+      if (!timing.stranger || timing.km < kNearKm || timing.km >= kRegionKm) continue;
+      paces.push_back(share_of(evidence.testimony(timing) + kSteadying, evidence.typical(timing.km) + kSteadying));
+    }
+  }
+  return std::clamp(scoring::quantile(paces, 2).value_or(kWhole), kWhole, 2 * kWhole);
+}
+
 struct Census {
   std::int64_t all = 0;
   std::int64_t slow_abroad = 0;
@@ -42,7 +54,11 @@ struct Census {
 
 // Each round hardly hears those whom the last suspects, so a relay is not blamed for its partners' moves.
 Changes::Changes(const Evidence& evidence)
-    : kinds(evidence.size()), in_fault(evidence.size()), evidence_(evidence), noise_(noise_of(evidence)) {
+    : kinds(evidence.size()),
+      in_fault(evidence.size()),
+      evidence_(evidence),
+      noise_(noise_of(evidence)),
+      pace_(pace_of(evidence)) {
   const auto weigh = [&] {
     auto shifts = map_indices(evidence.size(), [&](std::uint32_t relay) { return shift_of(relay); });
     for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
@@ -120,43 +136,33 @@ void Changes::find_faults(std::span<const Shift> shifts) {
   for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
     const Standing& standing = evidence_.standing(relay);
     if (!standing.witness || standing.absences >= kMemory) continue;
-    const Census own{1, shifts[relay].slow_abroad ? 1 : 0, shifts[relay].same_abroad ? 1 : 0,
+    const Census own{1, shifts[relay].slow_abroad ? 1 : 0, shifts[relay].same_abroad && standing.misses == 0 ? 1 : 0,
                      evidence_.relays[relay].up ? 0 : 1};
     by_town[towns.town_of[relay]].add(own);
     network.add(own);
   }
-  const auto country_of = [&](std::uint32_t relay) { return evidence_.subjects[relay].claim.country; };
   const std::int64_t reach = chord_squared(Kilometres{kReachKm});
   for (std::uint32_t town = 0; town < towns.size(); ++town) {
     const Census& own = by_town[town];
-    const bool are_few = own.offline > kChance && 4 * own.offline <= own.all;
-    outages.push_back(!own.lacks_many(network) ? Outage::kNone : are_few ? Outage::kOfFew : Outage::kOfMany);
+    in_outage.push_back(own.lacks_many(network));
     if (own.slow_abroad == 0) continue;
-    const Country country = country_of(towns.relays[town].front());
+    const Country country = evidence_.country(towns.relays[town].front());
     Census region;
     for (std::uint32_t other = 0; other < towns.size(); ++other) {
       const bool is_near = chord_squared(towns.centres[town], towns.centres[other]) < reach;
-      if (is_near && country_of(towns.relays[other].front()) == country) region.add(by_town[other]);
+      if (is_near && evidence_.country(towns.relays[other].front()) == country) region.add(by_town[other]);
     }
     if (2 * region.slow_abroad <= region.all - region.offline) continue;
     if (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network)) continue;
-    for (const std::uint32_t relay : towns.relays[town]) in_fault[relay] = country_of(relay) == country;
+    for (const std::uint32_t relay : towns.relays[town]) in_fault[relay] = evidence_.country(relay) == country;
   }
 }
 
 // A fault's delay is taken off. Being quick earns little, since a liar at a hub is quick toward most of the world.
-void Changes::Lag::add_lateness(std::uint32_t relay, const Timing& timing, std::int64_t voice) {
-  if (timing.km >= kRegionKm || (timing.abroad && changes_.in_fault[timing.partner])) return;
-  const Evidence& evidence = changes_.evidence_;
-  const Ticks time =
-      std::max(evidence.testimony(timing) - (timing.abroad ? changes_.delays_[relay] : 0), 0) + kSteadying;
-  const Ticks typical = evidence.typical(timing.km) + kSteadying;
-  lateness_.add(std::clamp(2 * share_of(time - typical, time + typical), -kUsualLag, 3 * kWhole / 2), voice);
-}
-
-void Changes::Lag::add_shift(std::uint32_t relay, const Timing& timing, std::int64_t voice) {
-  if (changes_.kinds[relay] == Kind::kNew || !timing.has_past() || changes_.is_set_aside(relay, timing)) return;
-  shift_.add(changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
+Share Changes::lateness(std::uint32_t relay, const Timing& timing) const {
+  const Ticks time = std::max(evidence_.testimony(timing) - (timing.abroad ? delays_[relay] : 0), 0) + kSteadying;
+  const std::int64_t typical = times(evidence_.typical(timing.km) + kSteadying, pace_);
+  return std::clamp(2 * share_of(time - typical, time + typical), -kLag / 2, 3 * kWhole / 2);
 }
 
 }  // namespace driftway::rule3

@@ -10,9 +10,6 @@ namespace driftway::rule3 {
 enum class Kind : std::uint8_t { kNew, kSteady, kMoved };  // A relay without a seat is new.
 inline constexpr std::size_t kKinds = 3;
 
-// Whether more of a town's witnesses are offline than chance explains, and whether the rest dwarf them.
-enum class Outage : std::uint8_t { kNone, kOfMany, kOfFew };
-
 // The evidence must outlive it.
 class Changes {
  public:
@@ -20,31 +17,24 @@ class Changes {
 
   std::vector<Kind> kinds;      // By relay.
   std::vector<bool> in_fault;   // By relay: its whole region is slow abroad, so those pairs show no move.
-  std::vector<Outage> outages;  // By town.
+  std::vector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
 
   bool is_slower(Ticks time, const Timing& timing) const {
     return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_;
   }
-  bool is_news(Ticks time, const Timing& timing) const { return is_slower(time - kShift, timing); }  // Far slower.
+  // How much slower a seat finds a neighbour than it did. A new pair is held to what its town was like when it got its
+  // seat, so nobody can shed a past by padding toward each new partner.
+  Ticks news(std::uint32_t seat, const Timing& timing) const {
+    const Ticks usual = evidence_.standing(seat).usual_ms * kMs + evidence_.fastest(timing.km) +
+                        evidence_.relays[timing.partner].line / 2;
+    return timing.told - std::min<Ticks>(timing.best, usual);
+  }
   bool is_set_aside(std::uint32_t relay, const Timing& timing) const {
     return timing.abroad && (in_fault[relay] || in_fault[timing.partner]);
   }
 
-  // How late others find some relays: about the logarithm of their times over typical ones, and the share of their
-  // kept pairs that are slower than they were.
-  class Lag {
-   public:
-    explicit Lag(const Changes& changes) : changes_(changes) {}
-    void add_lateness(std::uint32_t relay, const Timing& timing, std::int64_t voice);
-    void add_shift(std::uint32_t relay, const Timing& timing, std::int64_t voice);
-    const Mean& lateness() const { return lateness_; }
-    Share shift() const { return shift_.share(); }
-
-   private:
-    const Changes& changes_;
-    Mean lateness_;
-    Mean shift_;
-  };
+  // About the logarithm of what a witness said over a typical time.
+  Share lateness(std::uint32_t relay, const Timing& timing) const;
 
  private:
   struct Shift {
@@ -60,6 +50,7 @@ class Changes {
   const Evidence& evidence_;
   std::vector<Ticks> delays_;  // By relay: what its fault adds, at most.
   Ticks noise_ = 0;            // What this epoch's congestion adds to most pairs.
+  Share pace_ = kWhole;        // The middle pair of strangers in one region, over a typical one.
 };
 
 }  // namespace driftway::rule3

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
+#include "audit/other_towns.h"
 #include "audit/quantile.h"
 
 namespace driftway::rule3 {
@@ -12,17 +13,9 @@ struct Dissenter {
   Share voice = 0;
   Share depth = 0;  // Of the rift, from kSlowestLine to kRift.
   bool news = false;
-  bool at_seat = false;
   std::uint32_t witness = 0;
 
   auto operator<=>(const Dissenter&) const = default;
-};
-
-struct Word {
-  Mean lateness;
-  Share shift = 0;
-
-  Share lag() const { return lateness.share() + shift; }
 };
 
 class Court {
@@ -34,7 +27,7 @@ class Court {
         changes_(changes),
         cohorts_(cohorts),
         dissenters_(cohorts.sides.size()),
-        voices_(cohorts.sides.size()) {
+        other_towns_(evidence, changes, cohorts, result_.believed) {
     result_.of_cohort.resize(cohorts.size());
     result_.believed.resize(evidence.size());
     result_.dissenters.resize(cohorts.sides.size());
@@ -56,16 +49,14 @@ class Court {
 
  private:
   std::int64_t size_of(std::uint32_t cohort) const { return std::ssize(cohorts_.members[cohort]); }
-  bool is_anchor(std::uint32_t cohort) const {
-    return size_of(cohort) > times(evidence_.size(), times(kColluders, kSlack));
-  }
+  bool is_anchor(std::uint32_t cohort) const { return cohorts_.is_anchor(cohort); }
   Share share_in(std::uint32_t cohort, Kind kind) const {
     const auto is_of_kind = [&](std::uint32_t relay) { return changes_.kinds[relay] == kind; };
     return share_of(std::ranges::count_if(cohorts_.members[cohort], is_of_kind), size_of(cohort));
   }
 
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
-  // seats.
+  // seats, and from steady ones only if the rift is new.
   void find_dissent(std::uint32_t witness) {
     const std::uint32_t own = cohorts_.cohort_of[witness];
     const auto is_other = [&](const Timing& timing) {
@@ -88,11 +79,11 @@ class Court {
         continue;
       const bool is_seat = changes_.kinds[timing.partner] != Kind::kNew;
       if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
-      const bool news =
-          is_seat && changes_.kinds[witness] == Kind::kSteady && changes_.is_news(timing.slower(), timing);
+      const bool news = is_seat && changes_.news(witness, timing) > kSlowestLine;
+      if (changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
       const Share voice = times(own == Cohorts::kNone ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
-      strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, is_seat, witness});
+      strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
     }
     for (const auto& [side, dissenter] : by_side) {
       dissenters_[side].push_back(dissenter);
@@ -120,37 +111,11 @@ class Court {
     charge.record = 2 * share_in(cohort, Kind::kMoved) + kDoubt * refused / size_of(cohort);
   }
 
-  // Calls visit(relay, timing, voice) for their pairs with the believed of other towns and cohorts. The n pairs with
-  // one side share their routes, so they weigh √n, and no more than that side has relays.
-  void for_other_towns(std::span<const std::uint32_t> relays, const auto& visit) {
-    const std::uint32_t cohort = cohorts_.cohort_of[relays.front()];
-    std::vector<std::pair<std::uint32_t, const Timing*>> pairs;
-    std::vector<std::uint32_t> met;
-    for (const std::uint32_t relay : relays) {
-      for (const Timing& timing : evidence_.timings_of(relay)) {
-        if (!timing.heard || timing.km < kTownKm || result_.believed[timing.partner] == 0) continue;
-        if (cohorts_.cohort_of[timing.partner] == cohort) continue;
-        pairs.emplace_back(relay, &timing);
-        if (voices_[cohorts_.side_of[timing.partner]]++ == 0) met.push_back(cohorts_.side_of[timing.partner]);
-      }
-    }
-    for (const std::uint32_t side : met) {
-      const std::int64_t most = kVoice * std::ssize(cohorts_.sides[side].relays);
-      voices_[side] =
-          std::min(static_cast<std::int64_t>(square_root(voices_[side] * kVoice * kVoice)), most) / voices_[side];
-    }
-    for (const auto& [relay, timing] : pairs) visit(relay, *timing, voices_[cohorts_.side_of[timing->partner]]);
-    for (const std::uint32_t side : met) voices_[side] = 0;
+  OtherTowns::Heed outside(std::uint32_t cohort) const {
+    return [this, cohort](const Timing& timing) { return cohorts_.cohort_of[timing.partner] == cohort ? 0 : kWhole; };
   }
-
-  // Colluders nearby can make anybody seem to have shifted. They cannot stack an anchor, or the rest of the world.
   Word word_on(std::span<const std::uint32_t> relays) {
-    Changes::Lag lag(changes_);
-    for_other_towns(relays, [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
-      lag.add_lateness(relay, timing, voice);
-      if (timing.km >= kRegionKm || is_anchor(cohorts_.cohort_of[timing.partner])) lag.add_shift(relay, timing, voice);
-    });
-    return {lag.lateness(), lag.shift()};
+    return other_towns_.word_on(relays, outside(cohorts_.cohort_of[relays.front()]));
   }
 
   void hear_other_towns() {
@@ -160,21 +125,21 @@ class Court {
     }
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
       if (cohorts_.cohort_of[relay] == Cohorts::kNone && evidence_.standing(relay).witness)
-        stray_lags_[relay] = word_on({&relay, 1}).lag();
+        stray_words_[relay] = word_on({&relay, 1});
     }
   }
 
   // Of two who contradict each other, the one that other towns find later is likelier to lie, or to have the bad route.
-  // That cannot wholly excuse a deep rift, since a liar at a hub is later than nobody. Seats get the benefit of an old
-  // quarrel, so that a close case does not flap.
+  // That cannot wholly excuse a deep rift, since a liar at a hub is later than nobody. Where the rift is new, one of
+  // the two has moved, and so it matters more which of them has shifted.
   Share blame_by(const Dissenter& dissenter, std::uint32_t cohort) const {
     if (words_.empty()) return kEven;
     const std::uint32_t own = cohorts_.cohort_of[dissenter.witness];
-    const Share later =
-        words_[cohort].lag() - (own == Cohorts::kNone ? stray_lags_[dissenter.witness] : words_[own].lag());
-    const Share credit = dissenter.at_seat ? kDoubt / 2 : 0;
-    const Share even = kEven + (dissenter.news ? 2 * kDoubt : times(kDoubt, dissenter.depth) - credit);
-    return std::clamp(even + share_of(later, kLag), dissenter.news ? 0 : dissenter.depth / 2, 2 * kEven);
+    const Word& theirs = own == Cohorts::kNone ? stray_words_[dissenter.witness] : words_[own];
+    const Share later = (words_[cohort].lateness - theirs.lateness) / (dissenter.news ? 2 : 1) +
+                        2 * (words_[cohort].shift - theirs.shift);
+    const Share even = kEven + (dissenter.news ? kDoubt : times(kFaint, dissenter.depth));
+    return std::clamp(even + share_of(later, kLag), dissenter.news ? 0 : dissenter.depth / 2, kMostProof + kDoubt);
   }
 
   // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent outlasts its authors.
@@ -206,26 +171,22 @@ class Court {
   }
 
   // A test for admission, which is never held against seats. A few late relays are common, and a late crowd is not.
-  // Under an alarm, one that has no neighbours to ask is presumed late.
+  // Under a full alarm, every cohort needs some proof.
   void weigh_oddness() {
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       if (is_anchor(cohort)) continue;
-      const Share lateness = words_[cohort].lateness.share(result_.alarm);
-      const Share late = times(std::max<Share>(lateness - kUsualLag, 0), kLate);
+      const Word& word = words_[cohort];
       const Share size = ramp(logarithm(size_of(cohort) + kFew / 2), logarithm(kLargeTown / 4));
-      const Share odd = times(times(late, size), kWhole + times(kAlarm, result_.alarm)) +
-                        times(kDoubt, ramp(kWhole * size_of(cohort), kCrowd * evidence_.size()));
+      const Share crowded = ramp(kWhole * size_of(cohort), kCrowd * evidence_.size());
+      const Share shy = std::clamp<Share>(share_of(word.silence, kShy) - kWhole, 0, kMostProof);
+      const Share odd =
+          times(std::max<Share>(word.lateness, 0), size) + times(kDoubt, crowded) + shy + times(kEven, result_.alarm);
       result_.of_cohort[cohort].odd = times(odd, share_in(cohort, Kind::kNew));
     }
   }
 
   Share proof_of(std::uint32_t cohort) {
-    scoring::Tally tally(evidence_.faint_rivals);
-    for_other_towns(cohorts_.members[cohort], [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
-      if (timing.km >= kRegionKm || changes_.is_set_aside(relay, timing)) return;
-      tally.add(timing.offset, evidence_.testimony(timing), static_cast<std::uint16_t>(voice));
-    });
-    return std::min(share_of(tally.proof(), kProof), kMostProof);
+    return std::min(share_of(other_towns_.vote_on(cohorts_.members[cohort], outside(cohort)), kProof), kMostProof);
   }
 
   void seek_proof() {
@@ -249,11 +210,12 @@ class Court {
     Share late = 0;  // In relays.
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       const Charge& charge = result_.of_cohort[cohort];
-      if (size_of(cohort) < kFew || 2 * charge.dissent > kWhole || 2 * share_in(cohort, Kind::kNew) <= kWhole) continue;
-      if (words_[cohort].lateness.share() + charge.early < kAlarmLag || 2 * proof_of(cohort) > kWhole) continue;
-      late += std::min(kWhole * size_of(cohort), kAlarmFrom * evidence_.size() / 2);
+      if (size_of(cohort) < kFew / 2 || 2 * charge.dissent > kWhole || 2 * share_in(cohort, Kind::kNew) <= kWhole)
+        continue;
+      if (words_[cohort].lateness + charge.early < kLag || 2 * proof_of(cohort) > kWhole) continue;
+      late += std::min(kWhole * size_of(cohort), kCrowd * evidence_.size() / kChance);
     }
-    result_.alarm = ramp(late - kAlarmFrom * evidence_.size(), kCrowd * evidence_.size());
+    result_.alarm = ramp(late - kCrowd * evidence_.size(), kCrowd * evidence_.size());
   }
 
   const Evidence& evidence_;
@@ -261,12 +223,14 @@ class Court {
   const Cohorts& cohorts_;
   std::vector<std::vector<Dissenter>> dissenters_;  // By side.
   std::vector<Word> words_;                         // By cohort. Empty until other towns are heard.
-  std::vector<Share> stray_lags_ = std::vector<Share>(evidence_.size());  // By relay.
-  std::vector<std::int64_t> voices_;                                      // By side. Zero between calls.
+  std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());  // By relay.
   Charges result_;
+  OtherTowns other_towns_;
 };
 
 }  // namespace
+
+Share least_allowance(Share heads) { return kBase + times(static_cast<Share>(square_root(heads * kWhole)), kRoot); }
 
 // No town counts for so many that it can be the middle one alone.
 Allowance::Allowance(std::span<const Share> against, std::span<const Share> heads) {
@@ -280,8 +244,8 @@ Allowance::Allowance(std::span<const Share> against, std::span<const Share> head
 }
 
 Share Allowance::of(Share heads) const {
-  const Share scattered = times(heads, times(kScatter, std::max<Share>(usual_rate_ - kWhole / 100, 0)));
-  return kBase + times(static_cast<Share>(square_root(heads * kWhole)), kRoot) + scattered;
+  const Share scattered = times(heads, times(kScatter, std::max<Share>(usual_rate_ - kLeastRate, 0)));
+  return least_allowance(heads) + scattered;
 }
 
 Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts) {

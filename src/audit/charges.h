@@ -30,6 +30,8 @@ struct Charges {
 
 Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts);
 
+Share least_allowance(Share heads);
+
 // How much word against it each of some groups may have. Scattered liars and slanderers trouble all towns alike, so the
 // middle one's rate is allowed everywhere.
 class Allowance {

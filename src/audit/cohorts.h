@@ -23,6 +23,9 @@ struct Cohorts {
   std::vector<std::uint32_t> side_of;
 
   Cohorts(const Evidence& evidence, const Changes& changes);
+  bool is_anchor(std::uint32_t cohort) const {  // It is larger than the colluders can be.
+    return std::ssize(members[cohort]) > times(std::ssize(cohort_of), times(kColluders, kSlack));
+  }
   std::uint32_t size() const { return static_cast<std::uint32_t>(members.size()); }
 };
 

@@ -115,7 +115,7 @@ class Transcript {
     const Changes& changes = hearing_.changes;
     return {.moved = changes.kinds[relay] == Kind::kMoved,
             .in_fault = changes.in_fault[relay],
-            .in_outage = changes.outages[hearing_.evidence.towns.town_of[relay]] != Outage::kNone,
+            .in_outage = changes.in_outage[hearing_.evidence.towns.town_of[relay]],
             .streak = judgement_.standings[relay].streak,
             .probation = kProbation,
             .memory = kMemory};

@@ -1,206 +1,247 @@
 // Step 6: real machines at a claim can carry far ones into their cohort, or outvote the town. The honest who are there
-// still find those far ones slow. So a town's new, steady and moved relays are three groups, and where too many
-// witnesses find a part of a group slow, the town's word counts for nothing: other towns must prove each of the group.
+// still find those far ones slow. So a town's new, steady and moved relays are three groups, and where witnesses make a
+// case against a part of a group, the town's word counts for nothing: other towns must prove each of the group.
 #include <boost/container/flat_map.hpp>
 
 #include "audit/hearing.h"
+#include "audit/other_towns.h"
+#include "audit/quantile.h"
 
 namespace driftway::rule3 {
 namespace {
 
-// One witness's pairs with one group.
-struct Met {
-  std::int64_t pairs = 0;
-  std::int64_t slow = 0;
-  Share blame = 0;      // Summed over the slow.
-  Share newcomers = 0;  // The same, over newcomers who are slower than their town is. A good part of them must be.
+// Deep rifts are rarer than shallow ones, so fewer of them show that chance is not the cause.
+constexpr std::array kDepths = {kSlowestLine, 2 * kSlowestLine, 4 * kSlowestLine};
 
-  // Probes are often lost and routes often bad, so it takes many slow pairs.
-  Share objection() const {
-    if (slow < 2) return 0;
-    const auto beyond = [&](Share count, Share usual, Share range) {
-      return ramp(count - usual * pairs, std::max(range * pairs, 2 * kWhole));
-    };
-    return std::max(times(ramp(blame, kWhole * slow), beyond(kWhole * slow, kUsualSlow, kColluders)),
-                    beyond(std::min(newcomers, kWhole * slow), kFaint, kUsualSlow));
+// Whether so many hits, or more, come less than once in `odds` runs of these trials.
+bool is_unlikely(std::int64_t hits, std::int64_t trials, Share rate, std::int64_t odds) {
+  constexpr std::int64_t kCertain = std::int64_t{1} << 36;
+  std::vector<std::int64_t> at_least(hits + 1);
+  at_least.front() = kCertain;
+  for (; trials > 0; --trials) {
+    for (std::int64_t count = hits; count > 0; --count)
+      at_least[count] += times(at_least[count - 1] - at_least[count], rate);
   }
+  return at_least.back() * odds <= kCertain;
+}
+
+struct RiftCount {
+  std::int64_t pairs = 0;
+  std::array<std::int64_t, kDepths.size()> deeper{};
+
+  void add(Ticks rift) {
+    ++pairs;
+    for (std::size_t depth = 0; depth < kDepths.size(); ++depth) deeper[depth] += rift > kDepths[depth] ? 1 : 0;
+  }
+};
+
+struct Group {
+  std::vector<std::uint32_t> relays;  // That pass.
+  RiftCount count;
+  std::vector<std::uint32_t> objectors;
+  std::vector<Ticks> rifts;            // The middle one of each objector.
+  std::vector<std::uint32_t> accused;  // Once for each objector that finds it slow.
+  std::int64_t silences = 0;           // Among those pairs.
+  bool doubted = false;
+
+  std::int64_t objectors_needed() const { return (least_allowance(kWhole * std::ssize(relays)) + kWhole - 1) / kWhole; }
 };
 
 class Objection {
  public:
-  // Troubled towns must not prove each other, so they are found first, with no regard to proof.
+  // Groups in doubt must not prove each other. So all that have enough objectors are barred while each case is heard.
   explicit Objection(const Hearing& hearing)
       : hearing_(hearing),
         evidence_(hearing.evidence),
         kinds_(hearing.changes.kinds),
-        proofs_(evidence_.size()),
-        lags_(evidence_.size()) {
-    for (const std::vector<std::uint32_t>& town : evidence_.towns.relays) {
-      is_settled_.push_back(
-          std::ranges::count(town, Kind::kSteady, [&](std::uint32_t relay) { return kinds_[relay]; }) > kChance);
+        other_towns_(evidence_, hearing.changes, hearing.cohorts, hearing.charges.believed),
+        groups_(evidence_.towns.size() * kKinds),
+        barred_(evidence_.size()) {
+    for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
+      if (hearing.passes[relay]) groups_[group_of(relay)].relays.push_back(relay);
     }
-    hear_all();
-    troubled_.resize(evidence_.towns.size());
-    for (std::size_t group = 0; group < doubted_.size(); ++group) {
-      if (doubted_[group] || hearing.changes.outages[group / kKinds] == Outage::kOfFew)
-        troubled_[group / kKinds] = true;
+    std::vector<std::tuple<std::uint32_t, std::size_t, RiftCount>> complaints;
+    boost::container::flat_map<std::size_t, RiftCount> by_group;
+    for (std::uint32_t witness = 0; witness < evidence_.size(); ++witness, by_group.clear()) {
+      for_neighbours(witness, [&](const Timing& timing, Ticks rift) {
+        by_group[group_of(timing.partner)].add(rift);
+        groups_[group_of(timing.partner)].count.add(rift);
+      });
+      for (const auto& [group, count] : by_group) {
+        if (count.deeper.front() > 1) complaints.emplace_back(witness, group, count);
+      }
     }
-    hear_all();
-    for (std::size_t group = 0; group < doubted_.size(); ++group) {
-      if (doubted_[group]) in_doubt_[group / kKinds] = true;
-    }
+    find_usual_rates();
+    for (const auto& [witness, group, count] : complaints) hear(witness, group, count);
+    for (Group& group : groups_) group.doubted = std::ssize(group.objectors) >= group.objectors_needed();
+    bar_doubted();
+    for (Group& group : groups_) group.doubted = group.doubted && charge_against(group) >= kWhole;
+    bar_doubted();
+    bar_countries();
   }
 
   // Colluders in the towns around can forge proof. So it saves no mover from an objection, and no newcomer from most of
-  // its town. Whoever arrives in a town in doubt needs it. While witnesses are missing, nobody is there to object, and
-  // that counts as if they had.
-  bool holds_against(std::uint32_t relay) {
+  // its town. Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object.
+  bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay]) return false;
-    const std::size_t group = group_of(relay);
-    const Outage outage = hearing_.changes.outages[group / kKinds];
-    if (!has_arrived(relay)) return (doubted_[group] || outage == Outage::kOfFew) && proof_of(relay) < kWhole;
-    if (doubted_[group] && (kinds_[relay] == Kind::kMoved || against_[group] > backers_[group])) return true;
+    const Group& group = groups_[group_of(relay)];
+    const auto is_unproven = [&] { return hearing_.proof_elsewhere(relay, barred_) < kWhole; };
+    if (!has_arrived(relay)) return group.doubted && is_unproven();
+    if (group.doubted && (kinds_[relay] == Kind::kMoved || 2 * group.count.deeper.front() > group.count.pairs)) {
+      return true;
+    }
     const Share slow = slow_share_of(relay);
-    const bool is_doubted = in_doubt_[group / kKinds] || outage != Outage::kNone || slow > kFaint;
-    return slow >= 2 * kFaint || (is_doubted && proof_of(relay) < kWhole);
+    const auto town = std::span(groups_).subspan(group_of(relay, Kind::kNew), kKinds);
+    const bool is_doubted = std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow > kFaint;
+    return slow >= 2 * kFaint || (is_doubted && is_unproven());
   }
 
-  std::vector<std::vector<RelayIndex>> take_objectors() { return std::move(objectors_); }
+  std::vector<std::vector<RelayIndex>> objectors_by_town() const {
+    std::vector<std::vector<RelayIndex>> objectors(evidence_.towns.size());
+    for (std::size_t group = 0; group < groups_.size(); ++group) {
+      for (const std::uint32_t witness : groups_[group].objectors) objectors[group / kKinds].push_back({witness});
+    }
+    for (std::vector<RelayIndex>& town : objectors) std::ranges::sort(town);
+    return objectors;
+  }
 
  private:
   bool has_arrived(std::uint32_t relay) const {
     return kinds_[relay] == Kind::kMoved || !evidence_.standing(relay).witness;
   }
-  std::size_t group_of(std::uint32_t relay) const {
-    return evidence_.towns.town_of[relay] * kKinds + std::to_underlying(kinds_[relay]);
+  bool is_in_outage(std::uint32_t relay) const { return hearing_.changes.in_outage[evidence_.towns.town_of[relay]]; }
+  std::size_t group_of(std::uint32_t relay, Kind kind) const {
+    return evidence_.towns.town_of[relay] * kKinds + std::to_underlying(kind);
   }
+  std::size_t group_of(std::uint32_t relay) const { return group_of(relay, kinds_[relay]); }
 
   // A relay could feign its line, so only half of it is allowed for.
-  Ticks excess(std::uint32_t witness, std::uint32_t relay, Ticks time, const Timing& timing) const {
-    return time - evidence_.fastest(timing.km) - evidence_.relays[witness].line - evidence_.relays[relay].line / 2 -
-           kSlowestLine;
+  Ticks rift_of(std::uint32_t witness, std::uint32_t relay, Ticks time, const Timing& timing) const {
+    return time - evidence_.fastest(timing.km) - evidence_.relays[witness].line - evidence_.relays[relay].line / 2;
   }
 
   // Of its pairs with the steady witnesses of its town. One alone may be a lost probe.
   Share slow_share_of(std::uint32_t relay) const {
-    std::int64_t pairs = 0;
-    std::int64_t slow = 0;
+    RiftCount count;
     for (const Timing& timing : evidence_.timings_of(relay)) {
-      if (!timing.heard || timing.km >= kNextKm || kinds_[timing.partner] != Kind::kSteady ||
-          !hearing_.passes[timing.partner])
-        continue;
-      ++pairs;
-      slow += excess(timing.partner, relay, timing.said, timing) > 0 ? 1 : 0;
+      if (!timing.heard || timing.km >= kNextKm || kinds_[timing.partner] != Kind::kSteady) continue;
+      if (hearing_.passes[timing.partner]) count.add(rift_of(timing.partner, relay, timing.said, timing));
     }
-    return slow < 2 ? 0 : share_of(slow, pairs);
+    return count.deeper.front() < 2 ? 0 : share_of(count.deeper.front(), count.pairs);
   }
 
-  Share proof_of(std::uint32_t relay) {
-    if (troubled_.empty()) return 0;
-    if (!proofs_[relay]) proofs_[relay] = hearing_.proof_elsewhere(relay, troubled_);
-    return *proofs_[relay];
-  }
-
-  // A seat is held against its own past. Beating light is as bad as being late.
-  Share lag_of(std::uint32_t relay) {
-    if (lags_[relay]) return *lags_[relay];
-    Changes::Lag lag(hearing_.changes);
-    Mean early;
-    for (const Timing& timing : evidence_.timings_of(relay)) {
-      if (timing.stranger && timing.heard) early.add(timing.early ? kWhole : 0, kVoice);
-      if (!hearing_.is_believed(timing) || timing.km < kNextKm) continue;
-      lag.add_lateness(relay, timing, kVoice);
-      lag.add_shift(relay, timing, kVoice);
-    }
-    return lags_[relay].emplace((kinds_[relay] == Kind::kNew ? lag.lateness().share() : lag.shift()) + early.share());
-  }
-
-  // Whether it finds the steady relays of a newcomer's town quick, or there are none to time.
-  bool is_content(std::uint32_t witness, std::uint32_t town) const {
-    std::int64_t pairs = 0;
-    std::int64_t slow = 0;
-    for (const Timing& timing : evidence_.timings_of(witness)) {
-      if (!timing.asked || group_of(timing.partner) != town * kKinds + std::to_underlying(Kind::kSteady)) continue;
-      ++pairs;
-      slow += excess(witness, timing.partner, timing.told, timing) > 0 ? 1 : 0;
-    }
-    return pairs >= 2 ? share_of(slow, pairs) <= kUsualSlow : !is_settled_[town];
-  }
-
-  // A slow pair is presumed to be a bad route, unless it is news. It is blamed on the relay the more, the deeper it is,
-  // the more crowded the town, the later other towns find the relay than the witness, and the less they prove it.
-  void add_slow_pair(std::uint32_t witness, const Timing& timing, Ticks slow_by, Met& met) {
+  // A town speaks for itself, and a seat holds against a steady relay only what is new. The towns near it speak about
+  // arrivals where it has no steady relays. While its witnesses are missing, all who have kept a pair with it speak.
+  std::optional<Ticks> rift_seen_by(std::uint32_t witness, const Timing& timing) const {
     const std::uint32_t relay = timing.partner;
-    const std::uint32_t town = evidence_.towns.town_of[relay];
-    const bool is_seat = kinds_[relay] != Kind::kNew;
-    const bool is_news = kinds_[witness] != Kind::kNew && (is_seat ? hearing_.changes.is_news(timing.told, timing)
-                                                                   : has_arrived(relay) && is_content(witness, town));
-    const Share crowded = ramp(kWhole * std::ssize(evidence_.towns.relays[town]), kCrowd * evidence_.size());
-    const Share rift =
-        ramp(slow_by, kRift - kSlowestLine) + times(kDoubt, crowded) / 2 - kPresumption - (is_seat ? kDoubt / 2 : 0);
-    const Share elsewhere = share_of(lag_of(relay) - lag_of(witness), kOwnLag) - proof_of(relay) / 2;
-    ++met.slow;
-    met.blame += (is_news && is_seat ? kWhole : rift) + elsewhere;
-    if (is_news && !is_seat) met.newcomers += kWhole + elsewhere;
+    const bool is_steady = kinds_[relay] == Kind::kSteady;
+    if (timing.km >= kTownKm && is_steady) {
+      if (!timing.has_past() || !is_in_outage(relay)) return std::nullopt;
+      return timing.told - timing.best - timing.best / kFew;
+    }
+    if (timing.km >= kNearKm) return std::nullopt;
+    const bool is_settled = std::ssize(groups_[group_of(relay, Kind::kSteady)].relays) > kChance;
+    if (timing.km >= kTownKm && (!has_arrived(relay) || is_settled)) return std::nullopt;
+    const Ticks rift = rift_of(witness, relay, timing.told, timing);
+    return is_steady && kinds_[witness] != Kind::kNew ? std::min(rift, hearing_.changes.news(witness, timing)) : rift;
   }
 
-  // A town speaks for itself. Where it has no steady relays, the towns near it speak about those who have arrived.
-  void hear(std::uint32_t witness) {
-    if (!hearing_.passes[witness] && kinds_[witness] != Kind::kSteady) return;
-    boost::container::flat_map<std::size_t, Met> by_group;
-    for (const Timing& timing : evidence_.timings_of(witness)) {
-      const std::uint32_t relay = timing.partner;
-      if (!timing.asked || timing.km >= kNearKm) continue;
-      if (timing.km >= kTownKm && (!has_arrived(relay) || is_settled_[evidence_.towns.town_of[relay]])) continue;
-      if (!hearing_.passes[relay] || hearing_.changes.is_set_aside(witness, timing)) continue;
-      Met& met = by_group[group_of(relay)];
-      ++met.pairs;
-      const Ticks slow_by = excess(witness, relay, timing.told, timing);
-      if (slow_by > 0) add_slow_pair(witness, timing, slow_by, met);
-    }
-    for (const auto& [group, met] : by_group) {
-      const Share objection = met.objection();
-      against_[group] += objection;
-      if (objection > 0) objectors_[group / kKinds].push_back({witness});
-      backers_[group] += times(kWhole - objection, ramp(met.pairs, 4));
+  // Calls visit(timing, rift). A refused witness is heard too if it has shown itself near, or liars could silence the
+  // honest by getting them refused.
+  void for_neighbours(std::uint32_t witness, const auto& visit) const {
+    const auto timings = evidence_.timings_of(witness);
+    const auto shows_near = [&](const Timing& timing) { return timing.quick && hearing_.passes[timing.partner]; };
+    if (!hearing_.passes[witness] && std::ranges::none_of(timings, shows_near)) return;
+    for (const Timing& timing : timings) {
+      if (!timing.asked || !hearing_.passes[timing.partner] || hearing_.changes.is_set_aside(witness, timing)) continue;
+      if (const std::optional<Ticks> rift = rift_seen_by(witness, timing)) visit(timing, *rift);
     }
   }
 
-  // With no past to compare, objection is weaker than dissent, and has twice its allowance.
-  void hear_all() {
-    against_.assign(evidence_.towns.size() * kKinds, 0);
-    backers_.assign(against_.size(), 0);
-    objectors_.assign(evidence_.towns.size(), {});
-    for (std::uint32_t witness = 0; witness < evidence_.size(); ++witness) hear(witness);
-    const Allowance allowance(against_, backers_);
-    doubted_.clear();
-    for (std::size_t group = 0; group < against_.size(); ++group) {
-      const bool are_new = group % kKinds == std::to_underlying(Kind::kNew);
-      doubted_.push_back(against_[group] >= (are_new ? 2 : 1) * allowance.of(backers_[group]));
+  // Those of the middle town, from lost probes and bad routes.
+  void find_usual_rates() {
+    for (std::size_t depth = 0; depth < kDepths.size(); ++depth) {
+      std::vector<Share> rates;
+      for (const Group& group : groups_) {
+        rates.insert(rates.end(), std::min<std::size_t>(group.relays.size(), kLargeTown),
+                     share_of(group.count.deeper[depth], group.count.pairs));
+      }
+      usual_rates_[depth] = std::max(scoring::quantile(rates, 2).value_or(0), kLeastRate);
+    }
+  }
+
+  // It objects at the greatest depth at which chance would seldom give anybody of the town so many slow pairs.
+  void hear(std::uint32_t witness, std::size_t number, const RiftCount& count) {
+    const std::int64_t odds = kObjectionOdds * (kFew + std::ssize(evidence_.towns.relays[number / kKinds]));
+    for (std::size_t depth = kDepths.size(); depth-- > 0;) {
+      if (count.deeper[depth] < 2 || !is_unlikely(count.deeper[depth], count.pairs, usual_rates_[depth], odds))
+        continue;
+      Group& group = groups_[number];
+      std::vector<Ticks> rifts;
+      for_neighbours(witness, [&](const Timing& timing, Ticks rift) {
+        if (group_of(timing.partner) != number || rift <= kDepths[depth]) return;
+        rifts.push_back(rift);
+        group.accused.push_back(timing.partner);
+        group.silences += timing.told == kSilence ? 1 : 0;
+      });
+      group.objectors.push_back(witness);
+      group.rifts.push_back(scoring::quantile(rifts, 2).value());
+      return;
+    }
+  }
+
+  // Two providers that peer badly make objectors too, and that is presumed. But they answer, their rift is seldom deep,
+  // and other towns find them alike. The accused are a sample of the liars, if there are any.
+  Share charge_against(Group& group) {
+    const auto heed = [&](const Timing& timing) { return hearing_.heed_elsewhere(timing, barred_); };
+    const Share silent = share_of(group.silences, std::ssize(group.accused));
+    std::ranges::sort(group.accused);
+    group.accused.erase(std::ranges::unique(group.accused).begin(), group.accused.end());
+    std::ranges::sort(group.rifts, std::greater{});
+    const Share deep = ramp(group.rifts[group.objectors_needed() - 1] - kSlowestLine, kRift - kSlowestLine);
+    const Share crowded = ramp(kWhole * std::ssize(group.relays), kCrowd * evidence_.size());
+
+    const Word word = other_towns_.word_on(group.accused, heed);
+    const Share later = word.lag() - other_towns_.word_on(group.objectors, heed).lag();
+    const Share proof = ramp(other_towns_.vote_on(group.accused, heed), kBar) / 2;
+    const std::uint32_t first = group.relays.front();
+    const Share presumed = has_arrived(first) ? 2 * kDoubt : kinds_[first] == Kind::kSteady ? -kDoubt / 3 : -kDoubt;
+    return presumed + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) + 2 * later - proof;
+  }
+
+  void bar_doubted() {
+    for (const Group& group : groups_) {
+      for (const std::uint32_t relay : group.relays) barred_[relay] = group.doubted;
+    }
+  }
+
+  // Where most of a country is in doubt, its other towns may only lack the honest witnesses to object.
+  void bar_countries() {
+    boost::container::flat_map<Country, std::int64_t> leads;
+    for (const Group& group : groups_) {
+      for (const std::uint32_t relay : group.relays) leads[evidence_.country(relay)] += group.doubted ? 1 : -1;
+    }
+    for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
+      if (leads[evidence_.country(relay)] > 0) barred_[relay] = true;
     }
   }
 
   const Hearing& hearing_;
   const Evidence& evidence_;
   const std::vector<Kind>& kinds_;
-  std::vector<Share> against_;  // By group, as are the next two.
-  std::vector<Share> backers_;
-  std::vector<bool> doubted_;
-  std::vector<bool> in_doubt_ = std::vector<bool>(evidence_.towns.size());  // By town: one of its groups is doubted.
-  std::vector<bool> is_settled_;                                            // By town: it has some steady relays.
-  std::vector<bool> troubled_;                                              // By town. Empty until it is known.
-  std::vector<std::optional<Share>> proofs_;                                // By relay, as is the next. Few are needed.
-  std::vector<std::optional<Share>> lags_;
-  std::vector<std::vector<RelayIndex>> objectors_;  // By town.
+  OtherTowns other_towns_;
+  std::vector<Group> groups_;  // By town, and then by kind.
+  std::array<Share, kDepths.size()> usual_rates_{};
+  std::vector<bool> barred_;  // By relay: it proves nobody.
 };
 
 }  // namespace
 
 Objections find_objections(const Hearing& hearing) {
-  Objection objection(hearing);
+  const Objection objection(hearing);
   std::vector<bool> objected(hearing.evidence.size());
   for (std::uint32_t relay = 0; relay < objected.size(); ++relay) objected[relay] = objection.holds_against(relay);
-  return {std::move(objected), objection.take_objectors()};
+  return {std::move(objected), objection.objectors_by_town()};
 }
 
 }  // namespace driftway::rule3

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "audit/quantile.h"
 #include "base/parallel.h"
 
 namespace driftway::rule3 {
@@ -29,6 +30,19 @@ void give_tags(std::vector<Standing>& standings) {
     taken[next] = true;
     standing->tag = next;
   }
+}
+
+// What all but a tenth of its verified neighbours answer within, beyond the fastest curve and half of their lines.
+std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
+  const Evidence& evidence = hearing.evidence;
+  std::vector<Ticks> leads;
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (timing.km >= kNextKm || timing.told == kSilence || !hearing.passes[timing.partner] ||
+        hearing.objected[timing.partner])
+      continue;
+    leads.push_back(evidence.fastest(timing.km) + evidence.relays[timing.partner].line / 2 - timing.told);
+  }
+  return std::clamp(-scoring::quantile(leads, kFew).value_or(0) / kMs, 0, UINT8_MAX);
 }
 
 Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
@@ -112,7 +126,9 @@ void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& me
     }
     const bool is_kept = !settles && slot.tag() != 0 && slot.tag() == hearing.evidence.standing(witness).tag;
     std::uint32_t steps = is_kept ? slot.steps() : Slot::kUntimed;
-    if (in_doubt[relay] == 0 && in_doubt[witness] == 0) {
+    const bool is_set_aside = hearing.evidence.country(relay) != hearing.evidence.country(witness) &&
+                              (hearing.changes.in_fault[relay] || hearing.changes.in_fault[witness]);
+    if (in_doubt[relay] == 0 && in_doubt[witness] == 0 && !is_set_aside) {
       for (const auto [from, to] : {Pair{relay, witness}, Pair{witness, relay}}) {
         const RoundTrip trip = measurements[entry_of(draw.schedule, {from}, {to}).value()];
         steps = std::min<std::uint32_t>(steps, trip.unmarked().units / Slot::kStep);
@@ -138,6 +154,9 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
   dismiss_witnesses(hearing, standings);
   admit_witnesses(hearing, standings);
   give_tags(standings);
+  for_each_index(standings.size(), [&](std::uint32_t relay) {
+    if (!hearing.evidence.standing(relay).seated) standings[relay].usual_ms = usual_ms_of(hearing, relay);
+  });
   std::vector<std::uint32_t> tags;
   std::vector<std::uint8_t> in_doubt;
   for (const Standing& standing : standings) {
