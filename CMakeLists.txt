@@ -50,7 +50,7 @@ driftway_folders(
   src/files src/client src/capi
   src/past/format1 src/protocol src/past/format1_tools src/store
   src/study src/directory src/config src/history src/explain web src/api
-  src/node src/cli
+  src/watch src/node src/cli
   lab packaging)
 
 if(DRIFTWAY_TESTS)

@@ -12,6 +12,7 @@ install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completi
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC USE_SOURCE_PERMISSIONS
         PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging)
 
 # The program writes these two itself, so they cannot fall behind it.
 install(CODE "execute_process(COMMAND \"${CMAKE_CURRENT_SOURCE_DIR}/make-manual.sh\" \"$<TARGET_FILE:driftway-audit>\"

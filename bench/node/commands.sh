@@ -49,3 +49,14 @@ time_command doctor --config node.toml
 time_command explain --config node.toml "$relay"
 time_command checkpoint --genesis genesis --node "$node" --out out
 time_command fetch --no-state --checkpoint genesis --from "$node"
+time_command watch --once --state out --checkpoint genesis --from "$node" "$relay"
+time_thrice "watch of all" driftway-audit watch --once --state out --checkpoint genesis --from "$node" --fleet directory.csv
+awk -F, 'NR == 1 { print "machine,id,address,country,lat,lon" } NR > 1 { print "m" int(NR / 30) "," $1 "," $3 ",DE,50.1,8.7" }' \
+  directory.csv >fleet.csv
+sed "1s/,.*/,monitor/; 2,\$s/,.*/,$node/" fleet.csv >machines.csv # The one node answers for them all.
+time_thrice "status --fleet" driftway-audit status --fleet machines.csv
+mkdir backup
+for key in keys/*; do cp "$key" "backup/${key#keys/}.key"; done
+restore() { cp -r backup out && driftway-audit init --restore "$@"; }
+time_thrice "init --restore" restore --dir out --checkpoint genesis --from "$node"
+time_thrice "init --fleet of all" driftway-audit init --fleet fleet.csv --dir out --force

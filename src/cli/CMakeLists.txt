@@ -1,6 +1,7 @@
 driftway_library(cli CLI11::CLI11
   driftway_study
   driftway_node
+  driftway_watch
 )
 add_executable(driftway-audit main.cc)
 target_link_libraries(driftway-audit PRIVATE driftway_cli)

@@ -18,6 +18,7 @@ void add_operator_commands(CLI::App& program);
 void add_fetch_command(CLI::App& program);
 // For a command line that did not parse. If it sends ids or a torrc to standard output, that must not stay empty.
 void refuse_malformed_fetch(std::span<char* const> words);
+void add_watch_command(CLI::App& program);  // After the operator commands, whose group it joins.
 void add_checkpoint_command(CLI::App& program);
 void add_relaunch_command(CLI::App& program);  // After the operator commands, whose group it joins.
 void add_inherit_command(CLI::App& program);   // Likewise.

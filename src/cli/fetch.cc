@@ -54,10 +54,7 @@ RelayList fetch_or_refuse_at_signal(const FetchOptions& options, KeptList& file,
 }
 
 void run_fetch(FetchOptions options) {
-  options.session.new_transport = [http = options.http](std::stop_token stop) {
-    return http.transport(std::move(stop));
-  };
-  options.session.notice = [](const std::string& notice) { tell("{}", notice); };
+  connect_session(options.session, options.http);
   const bool is_torrc = options.list.format == "torrc";
   if (is_torrc && options.list.hop.empty()) options.list.hop = "exit";
   for (const auto& input :
@@ -189,8 +186,7 @@ void add_fetch_command(CLI::App& program) {
   CLI::App& fetch =
       *program.add_subcommand("fetch", "Download the latest verdict, check it, and list the relays that match");
   fetch.group("Clients");
-  fetch.add_option("--checkpoint", session.checkpoint, "A checkpoint, or a genesis file under 30 days old")
-      ->type_name("FILE");
+  add_source_options(fetch, session.checkpoint, session.sources);
   fetch.add_option("--state", session.state, "The file that refuses rollbacks, if not one in ~/.local/state")
       ->type_name("FILE");
   fetch
@@ -198,10 +194,6 @@ void add_fetch_command(CLI::App& program) {
           "--no-state", [&session] { session.keeps_default_state = false; },
           "Keep nothing on disk, and so take any verdict that is still valid")
       ->excludes("--state");
-  fetch
-      .add_option("--from", session.sources,
-                  "Only these nodes or mirrors, in order, in place of those that the network names")
-      ->type_name("URL");
   add_http_options(fetch, options->http);
   fetch.add_flag("--diagnostics", session.diagnostics, "Download the full verdict too, with scores and positions");
   add_filter_options(fetch, options->list);

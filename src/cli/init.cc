@@ -7,7 +7,9 @@
 #include "cli/bindings.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
+#include "cli/restore.h"
 #include "config/config.h"
+#include "config/fleet.h"
 #include "config/founding.h"
 #include "config/node_files.h"
 #include "files/claim_csv.h"
@@ -45,32 +47,91 @@ Description checked(Description description) {
   return description;
 }
 
-std::vector<Description> descriptions_of(const InitOptions& options) {
-  if (options.relays.empty()) {
-    return {checked({options.id, parse_option("--address", [&] { return parse_addresses(options.address); }),
-                     options.port, options.port, make_claim(options.country, options.latitude, options.longitude)})};
-  }
-  std::vector<Description> relays;
+// One node, before anything of it is written.
+struct NodePlan {
+  fs::path folder;
+  std::vector<RelayConfig> relays;
+  std::optional<Endpoint> monitor;
+  bool is_for_this_machine = true;  // Only then can a NAT be noticed.
+  std::optional<Restored> restored;
+};
+
+std::vector<Description> descriptions_in(std::span<const RelayConfig> relays) {
+  std::vector<Description> descriptions(relays.size());
+  std::ranges::transform(relays, descriptions.begin(), &RelayConfig::description);
+  return descriptions;
+}
+
+// Of --relays, which makes one node, or of --fleet.
+std::vector<NodePlan> plans_in_table(const InitOptions& options) {
+  const bool is_fleet = !options.fleet.empty();
+  const fs::path& table = is_fleet ? options.fleet : options.relays;
+  std::vector<std::string_view> columns{"id", "address"};
+  if (is_fleet) columns.emplace_back("machine");
+  Machines machines;
+  std::map<std::string, std::vector<RelayConfig>> relays;
   std::set<std::string> ids;
-  read_claims_csv(options.relays, {"id", "address"}, [&](CsvRow& row, const Claim& claim) {
+  const auto take = [&](CsvRow& row, const Claim& claim) {
     const std::string id(row.text("id"));
     if (!ids.insert(id).second) throw Invalid("id {} appears twice", quoted_text(id));
-    relays.push_back(checked({id, parse_addresses(row.text("address")), options.port, options.port, claim}));
-  });
-  if (relays.empty()) throw Error("{} lists no relay", options.relays.string());
-  return relays;
+    relays[is_fleet ? add_machine(machines, row) : ""].emplace_back(
+        checked({id, parse_addresses(row.text("address")), options.port, options.port, claim}),
+        "keys/" + url_escaped(id) + ".key");
+  };
+  read_claims_csv(table, columns, take, {"monitor"});
+  if (relays.empty()) throw Error("{} lists no relay", table.string());
+
+  const bool makes_all = is_fleet && options.machine.empty();
+  std::vector<NodePlan> plans;
+  for (auto& [name, hosted] : relays) {
+    if (!makes_all && name != options.machine) continue;
+    plans.push_back(
+        {makes_all ? options.folder / name : options.folder, std::move(hosted), machines[name], !makes_all});
+  }
+  if (plans.empty()) throw Error("{} has no machine {}", table.string(), quoted_text(options.machine));
+  return plans;
 }
 
-fs::path key_file_of(const InitOptions& options, const Description& relay) {
-  if (!options.key.empty()) return fs::absolute(options.key);
-  return options.relays.empty() ? "relay.key" : "keys/" + url_escaped(relay.id) + ".key";
+std::vector<NodePlan> plans_of(const InitOptions& options) {
+  if (options.restore) {
+    Restored restored = restored_from_keys(options);
+    return {{.folder = options.folder, .relays = restored.relays, .restored = std::move(restored)}};
+  }
+  if (!options.relays.empty() || !options.fleet.empty()) return plans_in_table(options);
+  const Description relay =
+      checked({options.id, parse_option("--address", [&] { return parse_addresses(options.address); }), options.port,
+               options.port, make_claim(options.country, options.latitude, options.longitude)});
+  return {
+      {.folder = options.folder, .relays = {{relay, options.key.empty() ? "relay.key" : fs::absolute(options.key)}}}};
 }
 
-NodeConfig config_of(const InitOptions& options, std::span<const Description> relays) {
+void require_different_ports(std::span<const std::pair<const char*, std::uint16_t>> others, std::uint16_t peer_port) {
+  for (const auto& [name, port] : others) {
+    if (port == peer_port) throw Error("--port and {} are both {}", name, port);
+  }
+}
+
+NodeConfig config_of(const InitOptions& options, const NodePlan& plan) {
+  const std::vector<Description> relays = descriptions_in(plan.relays);
+  const std::uint16_t peer_port = relays.front().peer_port;
+  const std::uint16_t logged_mirror_port = std::ranges::max(relays, {}, &Description::mirror_port).mirror_port;
+  const std::uint16_t public_port = logged_mirror_port != 0 ? logged_mirror_port : options.public_http_port;
+  const std::optional<Endpoint> monitor =
+      options.monitor.empty() ? plan.monitor
+                              : parse_option("--monitor", [&] { return parse_endpoint(options.monitor); });
+  require_different_ports({{{"--public-http-port", public_port}, {"--local-http-port", options.local_http_port}}},
+                          peer_port);
+  if (monitor && (monitor->port == 0 || monitor->port == peer_port || monitor->port == public_port)) {
+    throw Error("the monitor address {} needs a port of its own, such as 7403", to_string(*monitor));
+  }
   NodeConfig config{.genesis = "genesis.bin",
                     .data = options.data,
-                    .peer_listen = listeners(relays, options.port),
-                    .public_http = listeners(relays.first(1), options.public_http_port)};
+                    .peer_listen = listeners(relays, peer_port),
+                    .public_http = listeners(std::span(relays).first(1), public_port)};
+  if (monitor) config.monitor_http = {*monitor};
+  if (plan.restored) config.checkpoint = plan.restored->checkpoint;
+  if (plan.restored) config.seeds = plan.restored->seeds;
+  if (plan.restored && logged_mirror_port == 0) config.mirror_port = 0;
   if (!options.directory_key.empty()) {
     config.directory_key = parse_option("--directory-key", [&] { return from_hex<PublicKey>(options.directory_key); });
   }
@@ -80,21 +141,81 @@ NodeConfig config_of(const InitOptions& options, std::span<const Description> re
     config.directory = options.directory;
   }
   if (options.local_http_port != 0) config.local_http = {{parse_ip("127.0.0.1"), options.local_http_port}};
-  for (const Description& relay : relays) {
-    RelayConfig& added = config.relays.emplace_back(relay, key_file_of(options, relay));
+  config.relays = plan.relays;
+  for (RelayConfig& relay : config.relays) {
     // Only where it is needed, since it does not follow a later change of address or port.
-    if (!std::ranges::all_of(relay.addresses.all(), is_own_address)) {
-      added.probe_listen = listeners({&relay, 1}, options.port);
+    if (plan.is_for_this_machine && !std::ranges::all_of(relay.description.addresses.all(), is_own_address)) {
+      relay.probe_listen = listeners({&relay.description, 1}, relay.description.probe_port);
     }
   }
   name_mirror(config);
   return config;
 }
 
-void make_folder(const fs::path& folder) {
-  std::error_code failure;
-  fs::create_directories(folder, failure);
-  if (failure) throw Error("cannot make the folder {}: {}", folder.string(), failure.message());
+// A fleet grows, so there a machine that has its settings keeps them, provided that they have the inventory's relays.
+NodeConfig existing_config(const InitOptions& options, const NodePlan& plan) {
+  const std::string file = plan.folder / "node.toml";
+  if (plan.is_for_this_machine) throw Error("{} exists already: edit it, or choose another --dir", file);
+  NodeConfig config = read_config(fs::absolute(file));
+  const auto are_alike = [](const Description& one, const Description& other) {
+    return one.id == other.id && one.addresses == other.addresses && one.claim == other.claim;
+  };
+  if (std::ranges::is_permutation(descriptions_in(config.relays), descriptions_in(plan.relays), are_alike))
+    return config;
+  throw Error("{} has other relays than {} gives it. Edit it, or remove it to have it made again with the same keys",
+              file, options.fleet.string());
+}
+
+struct WrittenNodes {
+  Directory rows;
+  std::size_t settings = 0;
+  std::size_t kept_keys = 0;  // Of nodes whose settings are new.
+};
+
+// The settings come last, so that a run which fails can be repeated. A key is never replaced.
+void write_node(const InitOptions& options, const NodePlan& plan, const NodeConfig& config, WrittenNodes& written) {
+  const bool is_new = !fs::exists(plan.folder / "node.toml");
+  make_folder(plan.folder);
+  std::vector<FoundingRequest> requests;
+  for (const RelayConfig& relay : config.relays) {
+    const fs::path file = plan.folder / relay.key_file;
+    const bool is_kept = !is_new || !options.key.empty() || fs::exists(file);
+    if (!is_kept) make_folder(file.parent_path());
+    if (is_kept && is_new) ++written.kept_keys;
+    const SecretKey key = is_kept ? read_key_file(file, plan.folder / config.data) : make_key_file(file);
+    written.rows.by_id[relay.description.id] = {key.public_key(), relay.description.addresses};
+    if (!options.network.empty()) requests.push_back(founding_request(options.network, key, relay.description));
+  }
+  if (!requests.empty()) write_file_atomically(plan.folder / "request.csv", requests_text(requests));
+  if (plan.restored) write_file_atomically(plan.folder / config.genesis, plan.restored->genesis);
+  if (!is_new) return;
+  write_file_atomically(plan.folder / "node.toml", config_text(config));
+  ++written.settings;
+  const auto hidden = std::ranges::find_if(config.relays, [](const auto& each) { return !each.probe_listen.empty(); });
+  if (hidden != config.relays.end()) {
+    tell("this machine does not have {}. Unless a NAT forwards TCP and UDP port {} from there, correct the address",
+         to_string(hidden->description.addresses), hidden->description.peer_port);
+  }
+}
+
+void tell_next_steps(const InitOptions& options, const WrittenNodes& written) {
+  const bool made_all = !options.fleet.empty() && options.machine.empty();
+  const fs::path folder = made_all ? options.folder / "*" : options.folder;
+  std::vector<std::string_view> lacking;
+  if (!options.restore) lacking.emplace_back("the network's genesis.bin");
+  if (options.directory == InitOptions().directory) lacking.emplace_back("Driftway's directory.csv");
+  tell("wrote {}{}{}", (folder / "node.toml").string(), made_all ? fmt::format(" ({} new)", written.settings) : "",
+       lacking.empty() ? "" : fmt::format(". Put {} beside it", fmt::join(lacking, " and ")));
+  if (written.kept_keys != 0) {
+    tell(
+        "keys that were there, and are kept: {}. If they have run before, stop their old machine for good, and start "
+        "the node once with --recover, never with --new",
+        written.kept_keys);
+  }
+  if (!options.network.empty())
+    tell("send {} to the maintainers who make the genesis", (folder / "request.csv").string());
+  if (!options.restore)
+    tell("have the following put in Driftway's directory. The running node then asks to join by itself");
 }
 
 }  // namespace
@@ -102,43 +223,21 @@ void make_folder(const fs::path& folder) {
 void run_keygen(const fs::path& key_file) { write_output(to_hex(make_key_file(key_file).public_key()) + "\n"); }
 
 void run_init(const InitOptions& options) {
-  const std::vector<Description> relays = descriptions_of(options);
-  for (const auto& [name, port] : {std::pair("--public-http-port", options.public_http_port),
-                                   std::pair("--local-http-port", options.local_http_port)}) {
-    if (port == options.port) throw Error("--port and {} are both {}", name, port);
+  const std::vector<NodePlan> plans = plans_of(options);
+  std::vector<Description> relays;
+  std::vector<NodeConfig> configs;
+  for (const NodePlan& plan : plans) {
+    std::ranges::move(descriptions_in(plan.relays), std::back_inserter(relays));
+    configs.push_back(fs::exists(plan.folder / "node.toml") ? existing_config(options, plan)
+                                                            : config_of(options, plan));
   }
   Doubts doubts;
   doubts.check_addresses(relays);
-  doubts.settle(options.force);
-  const fs::path config_file = options.folder / "node.toml";
-  if (fs::exists(config_file)) throw Error("{} exists already: edit it, or choose another --dir", config_file.string());
-  make_folder(options.folder);
-  if (!options.relays.empty()) make_folder(options.folder / "keys");
-
-  const NodeConfig config = config_of(options, relays);
-  Directory rows;
-  std::vector<FoundingRequest> requests;
-  for (const RelayConfig& relay : config.relays) {
-    const SecretKey key =
-        options.key.empty() ? make_key_file(options.folder / relay.key_file) : read_key_file(relay.key_file);
-    rows.by_id[relay.description.id] = {key.public_key(), relay.description.addresses};
-    if (!options.network.empty()) requests.push_back(founding_request(options.network, key, relay.description));
-  }
-  write_file_atomically(config_file, config_text(config));
-  tell("wrote {}. Put the network's genesis.bin{} beside it", config_file.string(),
-       config.directory == InitOptions().directory ? " and Driftway's directory.csv" : "");
-  const auto hidden = std::ranges::find_if(config.relays, [](const auto& each) { return !each.probe_listen.empty(); });
-  if (hidden != config.relays.end()) {
-    tell("this machine does not have {}. Unless a NAT forwards TCP and UDP port {} from there, correct the address",
-         to_string(hidden->description.addresses), options.port);
-  }
-  if (!requests.empty()) {
-    const fs::path request_file = options.folder / "request.csv";
-    write_file_atomically(request_file, requests_text(requests));
-    tell("send {} to the maintainers who make the genesis", request_file.string());
-  }
-  tell("have the following put in Driftway's directory. The running node then asks to join by itself");
-  write_output(directory_text(rows));
+  if (!options.restore) doubts.settle(options.force);  // The roster has those addresses already.
+  WrittenNodes written;
+  for (std::size_t node = 0; node < plans.size(); ++node) write_node(options, plans[node], configs[node], written);
+  tell_next_steps(options, written);
+  write_output(directory_text(written.rows));
 }
 
 void run_request(const RequestOptions& options) {

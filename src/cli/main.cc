@@ -60,6 +60,7 @@ int main(int argc, char** argv) {
   program.set_version_flag("--version", DRIFTWAY_VERSION);
   program.require_subcommand(1);
   driftway::add_operator_commands(program);
+  driftway::add_watch_command(program);
   driftway::add_relaunch_command(program);
   driftway::add_inherit_command(program);
   driftway::add_history_command(program);

@@ -29,6 +29,12 @@ struct InitOptions {
   std::string country;
   double latitude = 0;
   double longitude = 0;
+  std::filesystem::path fleet;  // Like `relays`, with a machine for each.
+  std::string machine;          // The one of those to make. Empty: all.
+  bool restore = false;         // The log has the relays, and the next two say where to read it.
+  std::filesystem::path checkpoint;
+  std::vector<std::string> sources;
+  std::string monitor;
   std::uint16_t port = 7400;
   std::uint16_t public_http_port = 7401;
   std::uint16_t local_http_port = 7402;
@@ -100,9 +106,11 @@ void run_export(const LogOptions& options);
 struct HealthOptions {
   std::filesystem::path config = kDefaultConfig;
   Url node;
-  bool json = false;
+  std::filesystem::path fleet;
+  std::string format = "text";
 };
 void run_status(const HealthOptions& options);
+void run_fleet_status(const HealthOptions& options);  // Without `fleet`, of the one node.
 void run_doctor(const HealthOptions& options);
 
 struct ExplainOptions {

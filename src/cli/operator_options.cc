@@ -1,4 +1,5 @@
 // CLI11 is slow to compile, so the options of all these commands are in one file.
+#include "cli/client_options.h"
 #include "cli/commands.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
@@ -50,17 +51,32 @@ void add_init(CLI::App& program) {
       init.app->add_option("--lon", options.longitude, "East is positive; rounded to 0.1")->type_name("DEGREES")};
   CLI::Option* many =
       init.option("--relays", options.relays, "FILE", "CSV of id,address,country,lat,lon, instead of those options");
-  init.app->parse_complete_callback([one_relay, many] {
+  CLI::Option* fleet =
+      init.option("--fleet", options.fleet, "FILE", "Or that CSV with a column machine: make DIR/MACHINE for each")
+          ->excludes(many);
+  CLI::Option* machine =
+      init.option("--machine", options.machine, "NAME", "Make only this one, in DIR itself")->needs(fleet);
+  CLI::Option* restore = init.app
+                             ->add_flag("--restore", options.restore,
+                                        "Or rebuild a dead machine: look up the keys that DIR has in the log")
+                             ->excludes(many, fleet);
+  add_source_options(*init.app, options.checkpoint, options.sources)->needs(restore);
+  restore->needs(init.app->get_option("--checkpoint")->needs(restore));
+  CLI::Option* monitor =
+      init.option("--monitor", options.monitor, "ADDRESS:PORT", "Serve status and metrics to other machines here");
+  init.app->parse_complete_callback([=] {
+    const CLI::Option* instead = !fleet->empty() ? fleet : !restore->empty() ? restore : many;
     for (const CLI::Option* each : one_relay) {
-      if (each->empty() && many->empty()) throw CLI::RequiredError(each->get_name());
-      if (!each->empty() && !many->empty()) throw CLI::ExcludesError("--relays", each->get_name());
+      if (each->empty() && instead->empty()) throw CLI::RequiredError(each->get_name());
+      if (!each->empty() && !instead->empty()) throw CLI::ExcludesError(instead->get_name(), each->get_name());
     }
+    if (!monitor->empty() && !fleet->empty() && machine->empty()) throw CLI::RequiresError("--monitor", "--machine");
   });
   init.option("--dir", options.folder, "DIR", "Where to write node.toml and the keys");
   init.option("--data", options.data, "DIR", "The data folder, relative to --dir");
   init.option("--directory", options.directory, "FILE|URL", "Where the node finds Driftway's directory");
   init.option("--directory-key", options.directory_key, "HEX64", "The public key that signs it; a URL needs one");
-  init.option("--key", options.key, "FILE", "Use this key instead of making one")->excludes(many);
+  init.option("--key", options.key, "FILE", "Use this key instead of making one")->excludes(many, fleet, restore);
   init.option("--network", options.network, "NAME", "For a founder: also write request.csv, signed for this name");
   init.number("--port", options.port, "TCP for peers, and UDP for probes");
   init.number("--public-http-port", options.public_http_port, "For verdicts; 0 for none");
@@ -99,9 +115,15 @@ void add_node(CLI::App& program) {
                      "Stop once the store is ready, for a service to run");
 
   const Command status(program, kOperators, "status", "Show how a running node and its relays are doing", run_status);
-  status.option("--node", status.options->node, "URL", "Its local HTTP address, instead of --config")
+  status.option("--node", status.options->node, "URL", "Its local_http or monitor_http address, instead of --config")
       ->excludes(status.config(status.options->config));
-  status.app->add_flag("--json", status.options->json, "Print the answer of /v1/status");
+  status.option("--fleet", status.options->fleet, "FILE", "Or a CSV of machine,monitor: show a row for each machine")
+      ->excludes("--config", "--node");
+  std::string& format = status.options->format;
+  status.option("--format", format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));
+  status.app->add_flag_callback(
+                "--json", [&format] { format = "json"; }, "The same as --format json")
+      ->excludes("--format");
 
   const Command doctor(program, kOperators, "doctor", "Check the node, and say why a relay is not verified",
                        run_doctor);

@@ -94,9 +94,10 @@ void require_settings(const LocalNode& node, const NodeConfig& config) {
 }  // namespace
 
 void run_status(const HealthOptions& options) {
+  if (!options.fleet.empty() || options.format == "csv") return run_fleet_status(options);
   const auto config = options.node.empty() ? std::optional(read_config(options.config)) : std::nullopt;
   const LocalNode node = LocalNode::at(config ? local_url(*config) : options.node);
-  write_output(options.json ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
+  write_output(options.format == "json" ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
   if (config) require_settings(node, *config);
   node.require_no_trouble();
   if (config) node.require_file_of(*config);

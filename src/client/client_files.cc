@@ -19,10 +19,9 @@ fs::path path_in(const char* variable) {
 
 // Named for the committee that it descends from, so that a forged checkpoint leaves nothing that a true one would use.
 fs::path default_state(const Checkpoint& trusted) {
-  fs::path folder = path_in("XDG_STATE_HOME");
-  if (!folder.is_absolute()) folder = path_in("HOME") / ".local/state";
-  if (!folder.is_absolute()) return {};
-  return folder / "driftway-audit" / (to_hex(trusted.committee_id()).substr(0, kNameDigits) + ".state");
+  const fs::path folder = state_folder();
+  if (folder.empty()) return {};
+  return folder / (to_hex(trusted.committee_id()).substr(0, kNameDigits) + ".state");
 }
 
 std::vector<fs::path> default_states_beside(const fs::path& state) {
@@ -52,6 +51,12 @@ void require_current(const Client& client, WallTime now, std::string_view doubt)
 }
 
 }  // namespace
+
+fs::path state_folder() {
+  fs::path folder = path_in("XDG_STATE_HOME");
+  if (!folder.is_absolute()) folder = path_in("HOME") / ".local/state";
+  return folder.is_absolute() ? folder / "driftway-audit" : "";
+}
 
 Client read_client_file(const fs::path& path) {
   const std::string bytes = read_file(path);

@@ -10,6 +10,8 @@ namespace driftway::client {
 
 Client read_client_file(const std::filesystem::path& path);  // A checkpoint, a saved state or a genesis file.
 
+std::filesystem::path state_folder();  // The user's, for this program. Empty if the environment names no home.
+
 using Notice = std::function<void(const std::string&)>;  // Takes what a user should know, though it is no failure.
 
 class ClientFiles {

@@ -35,7 +35,8 @@ auto decoded_at(const Source& source, const std::string& path, Decode decode_fil
 std::size_t largest_bytes_of(std::string_view path) {
   if (path.starts_with("/v1/handovers")) return kHandoversAPage * kLargestHandoverBytes;
   if (path.ends_with("/handover")) return kLargestHandoverBytes;
-  return path.ends_with("/verdict") ? kLargestVerdictBytes : kLargestDeltaBytes;
+  const bool has_whole_roster = path.ends_with("/verdict") || path.ends_with("/state") || path == "/v1/genesis";
+  return has_whole_roster ? kLargestVerdictBytes : kLargestDeltaBytes;
 }
 
 Bundle bundle_at(const Source& source, const std::string& path) { return decoded_at(source, path, decode<Bundle>); }

@@ -8,6 +8,8 @@ namespace driftway::client {
 namespace {
 
 constexpr std::size_t kMostProblemsTold = 6;
+constexpr int kEarlyRefreshIsSoonerBy = 6;
+constexpr int kEarlyPausesAnEpoch = 30;  // It leaves one of these for sealing.
 
 }  // namespace
 
@@ -52,7 +54,13 @@ std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
 }
 
 WallTime Session::next_refresh() {
-  const WallTime time = client::next_refresh(has_shown_ ? client_ : Client(client_.checkpoint()), now(), random_);
+  WallTime time = client::next_refresh(has_shown_ ? client_ : Client(client_.checkpoint()), now(), random_);
+  const Milliseconds epoch = client_.checkpoint().epoch_length;
+  // Not in a long stall, in which each refresh asks every source.
+  if (options_.refreshes_early && has_shown_ && now() < client_.successor_due() + 2 * epoch) {
+    const WallTime from = std::max(now(), client_.successor_due());
+    time = std::min(time, from + epoch / kEarlyPausesAnEpoch + (time - from) / kEarlyRefreshIsSoonerBy);
+  }
   options_.notice(fmt::format("refresh next at {}", utc_text(std::chrono::ceil<Seconds>(time))));
   return time;
 }

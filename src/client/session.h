@@ -22,6 +22,7 @@ struct SessionOptions {
   bool keeps_default_state = true;
   std::vector<std::string> sources;  // None: the mirrors that the network names.
   bool diagnostics = false;
+  bool refreshes_early = false;  // In the first fifth of an epoch. Mirrors could not serve all clients then.
   std::function<std::unique_ptr<Transport>(std::stop_token)> new_transport;
   Notice notice = [](const std::string&) {};
 };

@@ -38,10 +38,11 @@ Claim make_claim(std::string_view country, double latitude, double longitude) {
 }
 
 void read_claims_csv(const std::filesystem::path& path, std::vector<std::string_view> others,
-                     const std::function<void(CsvRow&, const Claim&)>& handle) {
+                     const std::function<void(CsvRow&, const Claim&)>& handle, std::vector<std::string_view> optional) {
   others.insert(others.end(), {"country", "lat", "lon"});
   bool is_first = true;
-  read_csv(path, {.required = std::move(others), .preferred_prefix = "claimed_"}, [&](CsvRow& row) {
+  const CsvColumns columns{std::move(others), std::move(optional), "claimed_"};
+  read_csv(path, columns, [&](CsvRow& row) {
     if (std::exchange(is_first, false)) refuse_estimates(row);
     const double latitude = row.number("lat");
     const double longitude = row.number("lon");

@@ -18,7 +18,8 @@ Claim make_claim(std::string_view country, double latitude, double longitude);
 // Reads a file with these other columns, and a claim in country, lat and lon. In a verdict, lat and lon are estimates,
 // so its claimed_country, claimed_lat and claimed_lon are read instead, and one that lacks them is refused.
 void read_claims_csv(const std::filesystem::path& path, std::vector<std::string_view> others,
-                     const std::function<void(CsvRow&, const Claim&)>& handle);
+                     const std::function<void(CsvRow&, const Claim&)>& handle,
+                     std::vector<std::string_view> optional = {});
 
 // Why a well-formed claim can never be verified, with the likely slip. Empty if its point is in its country.
 std::optional<std::string> claim_problem(const Claim& claim);

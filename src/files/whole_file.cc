@@ -135,7 +135,7 @@ UpdateLock::UpdateLock(const std::filesystem::path& path, const std::stop_token&
       file_ = file.release();
       return;
     }
-    if (stop.stop_requested()) throw Error("it was stopped while another run held {}", path_.string());
+    if (stop.stop_requested()) throw LockIsHeld("it was stopped while another run held {}", path_.string());
     std::this_thread::sleep_for(kBetweenLockTries);
   }
   throw Error("another run has held {} for {} s. It may be stopped. If there is none, delete that file", path_.string(),
@@ -146,6 +146,12 @@ UpdateLock::~UpdateLock() {
   if (file_ == nullptr) return;
   std::remove(path_.c_str());
   std::fclose(file_);
+}
+
+void make_folder(const fs::path& folder) {
+  std::error_code failure;
+  fs::create_directories(folder, failure);
+  if (failure) throw Error("cannot make the folder {}: {}", folder.string(), failure.message());
 }
 
 void sync_folder_of(const std::filesystem::path& path) {

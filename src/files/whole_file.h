@@ -15,6 +15,10 @@ struct NoSuchFolder : Error {  // For an UpdateLock.
   using Error::Error;
 };
 
+struct LockIsHeld : Error {  // Likewise, if it was stopped while it waited.
+  using Error::Error;
+};
+
 std::string read_file(const std::filesystem::path& path);
 
 // After a crash or a power cut, the file is either as it was or all of `content`. It keeps its owner, its users'
@@ -40,6 +44,7 @@ void write_output(std::string_view content);  // To standard output, flushed.
 // To standard output, unless that is where the file went.
 void write_summary_of(const std::filesystem::path& written, std::string_view content);
 
+void make_folder(const std::filesystem::path& folder);   // And those above it, unless they exist.
 void sync_folder_of(const std::filesystem::path& path);  // So that a new file survives a power cut.
 
 }  // namespace driftway

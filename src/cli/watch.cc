@@ -1,0 +1,240 @@
+// watch: follows the verdicts as a client does, and tells an operator what becomes of their relays.
+#include "cli/client_options.h"
+#include "cli/commands.h"
+#include "cli/couriers.h"
+#include "cli/ending_signals.h"
+#include "cli/operator_commands.h"
+#include "cli/watch_metrics.h"
+#include "client/follower.h"
+#include "node/logging.h"
+
+namespace driftway {
+namespace {
+
+constexpr Milliseconds kBetweenLooksOfWatch{200};
+constexpr Milliseconds kBetweenLooksAtCouriers{2};
+constexpr Seconds kLongestWaitForCouriers{65};  // A hook is ended after a minute.
+
+struct WatchOptions {
+  std::vector<std::string> relays;
+  std::filesystem::path fleet;
+  client::SessionOptions session;
+  std::filesystem::path state;
+  HttpOptions http;
+  std::string format = "text";
+  std::string hook;
+  std::string webhook;
+  std::string metrics;
+  bool at_once = false;
+  bool once = false;
+  bool test = false;
+};
+
+using Couriers = std::map<std::string, std::unique_ptr<Courier>>;  // By channel.
+
+Couriers couriers_of(const WatchOptions& options) {
+  Couriers couriers;
+  couriers["output"] = output_courier(options.format);
+  if (!options.hook.empty()) {
+    couriers["hook"] = hook_courier(options.hook, options.state / (options.test ? "test.json" : "message.json"));
+  }
+  if (!options.webhook.empty()) {
+    couriers["webhook"] = webhook_courier(options.webhook, Seconds{options.http.timeout_s}, options.http.proxy);
+  }
+  return couriers;
+}
+
+// A watcher with its file and its couriers. Nothing is delivered before it is saved.
+class WatchRun {
+ public:
+  WatchRun(const WatchOptions& options, watch::Watched relays)
+      : file_(options.test ? "" : options.state / "watch.json"),
+        couriers_(couriers_of(options)),
+        watcher_(restored({.relays = std::move(relays), .tells_at_once = options.at_once})) {
+    if (options.test) watcher_.test(clock_.now().wall);
+    if (!options.metrics.empty()) {
+      metrics_.emplace(parse_option("--metrics", [&] { return parse_endpoint(options.metrics); }));
+      metrics_->show(watcher_);
+    }
+  }
+
+  // `newest` returns a checked verdict, or throws why there is none.
+  void look(const std::function<std::shared_ptr<const client::Snapshot>()>& newest) {
+    std::shared_ptr<const client::Snapshot> snapshot;
+    client::Cause cause = client::Cause::kNoVerdict;
+    try {
+      snapshot = newest();
+    } catch (const Error& failure) {
+      cause = client::cause_of(failure);
+      tell("there is no verdict: {}", failure.what());
+    }
+    const WallTime now = clock_.now().wall;
+    if (snapshot) see(*snapshot, now);
+    watcher_.check_freshness(cause, now);
+    save();
+  }
+
+  // Moves every channel's messages on, without waiting. Returns whether any is still on its way.
+  bool deliver() {
+    bool is_busy = false;
+    for (const auto& [channel, courier] : couriers_) {
+      const watch::Message* message = watcher_.next_for(channel);
+      if (message == nullptr) continue;
+      const Courier::Progress progress = courier->carry(*message);
+      is_busy = is_busy || progress != Courier::Progress::kFailed;
+      if (progress != Courier::Progress::kDelivered) continue;
+      watcher_.delivered(channel);
+      save();
+    }
+    return is_busy;
+  }
+
+  // Waits until each channel has had its messages or has failed. Returns whether all were delivered.
+  bool finish() {
+    const SteadyTime end = clock_.now().steady + kLongestWaitForCouriers;
+    while (deliver() && clock_.now().steady < end) std::this_thread::sleep_for(kBetweenLooksAtCouriers);
+    const std::size_t left = watcher_.undelivered();
+    if (left != 0 && !file_.empty()) tell("messages that are kept for the next run to deliver: {}", left);
+    return left == 0;
+  }
+
+ private:
+  watch::Watcher restored(watch::Watcher::Settings settings) const {
+    for (const auto& [channel, courier] : couriers_) settings.channels.insert(channel);
+    try {
+      return {std::move(settings), std::filesystem::exists(file_) ? read_file(file_) : ""};
+    } catch (const Invalid& cause) {
+      throw Error("cannot use {}: {}. Remove it to start afresh", file_.string(), cause.what());
+    }
+  }
+
+  // A verdict is fresh until its successor is an epoch and a half late, so that one incomplete epoch wakes nobody.
+  void see(const client::Snapshot& snapshot, WallTime now) {
+    const Verdict& verdict = snapshot.verdict;
+    const WallTime late = snapshot.successor_due + (snapshot.successor_due - snapshot.statement.closed_at) * 3 / 2;
+    watcher_.see(verdict, std::min(late, snapshot.statement.valid_until), now);
+    if (std::exchange(shown_, verdict.epoch) == verdict.epoch) return;
+    if (metrics_) metrics_->show(verdict);
+    const auto& relays = watcher_.memory().relays;
+    tell("epoch {} verifies {} of the {} watched", verdict.epoch.value,
+         std::ranges::count_if(relays, [](const auto& each) { return each.second.status == "verified"; }),
+         relays.size());
+  }
+
+  void save() {
+    if (!file_.empty()) write_file_atomically(file_, watcher_.saved());
+    if (metrics_) metrics_->show(watcher_);
+  }
+
+  SystemClock clock_;
+  std::filesystem::path file_;  // Empty for a test, which may run beside the real watch.
+  Couriers couriers_;
+  watch::Watcher watcher_;
+  std::optional<WatchMetrics> metrics_;
+  std::optional<Epoch> shown_;
+};
+
+void prepare_state_folder(std::filesystem::path& folder) {
+  if (folder.empty() && client::state_folder().empty()) throw Error("HOME is not set, so give --state");
+  folder = folder.empty() ? client::state_folder() / "watch" : std::filesystem::absolute(folder);
+  make_folder(folder);
+}
+
+// A second run would tell everything again, and could undo the first one's record.
+std::unique_ptr<UpdateLock> lock_state_folder(const std::filesystem::path& folder) {
+  const std::stop_source impatient;
+  impatient.request_stop();
+  try {
+    return std::make_unique<UpdateLock>(folder / "watch.json", impatient.get_token());
+  } catch (const LockIsHeld&) {
+    throw Error("another watch is using {}: give this one a --state of its own", folder.string());
+  }
+}
+
+void keep_watching(const WatchOptions& options, watch::Watched relays) {
+  for (const int stray : {SIGHUP, SIGUSR1, SIGUSR2}) std::signal(stray, SIG_IGN);
+  const EndingSignals ending;
+  log_to_standard_error();  // So that a log which nobody reads holds up no message.
+  const SystemClock clock;
+  WatchRun run(options, std::move(relays));
+  const client::Follower follower(options.session, clock);
+  std::uint64_t seen = 0;
+  timespec pause{};
+  do {
+    if (const std::uint64_t changes = follower.changes(); std::exchange(seen, changes) != changes) {
+      run.look([&] { return follower.snapshot(); });
+    }
+    pause.tv_nsec = std::chrono::nanoseconds(run.deliver() ? kBetweenLooksAtCouriers : kBetweenLooksOfWatch).count();
+  } while (sigtimedwait(&ending.held(), nullptr, &pause) < 0);
+  run.finish();
+}
+
+void run_watch(WatchOptions options) {
+  watch::Watched relays = watch::read_watched(options.relays, options.fleet);
+  if (relays.empty() && !options.test) throw Error("name the relays to watch, or give --fleet");
+  prepare_state_folder(options.state);
+  if (options.test) {
+    if (!WatchRun(options, {}).finish()) throw CLI::RuntimeError();
+    return;
+  }
+  const auto lock = lock_state_folder(options.state);
+  connect_session(options.session, options.http);
+  options.session.state = options.state / "client.state";
+  options.session.refreshes_early = true;
+  if (!options.once) return keep_watching(options, std::move(relays));
+  const SystemClock clock;
+  client::Session session(options.session, clock);
+  WatchRun run(options, std::move(relays));
+  run.look([&] { return session.refresh(); });
+  const EndingSignals ending;
+  if (!run.finish()) throw CLI::RuntimeError();
+}
+
+void add_telling_options(CLI::App& command, WatchOptions& options) {
+  const auto add = [&](const char* name, std::string& value, const char* type, const char* help) {
+    return command.add_option(name, value, help)->option_text(type)->group("Output");
+  };
+  add("--format", options.format, "NAME=text", "text, csv or json: how messages are printed")
+      ->check(CLI::IsMember({"text", "csv", "json"}));
+  add("--hook", options.hook, "COMMAND", "A shell command to run for each message, which is in $DRIFTWAY_MESSAGE");
+  add("--webhook", options.webhook, "URL", "Post each message here as JSON. $DRIFTWAY_WEBHOOK keeps it out of `ps`");
+  CLI::Option* metrics = add("--metrics", options.metrics, "ADDRESS:PORT", "Serve /metrics here, for Prometheus");
+  command.add_flag("--at-once", options.at_once, "Do not wait a verdict to see if the rest of a machine follows")
+      ->group("Output");
+  CLI::Option* once = command.add_flag("--once", options.once, "Look once, tell what is new, and end, as under cron")
+                          ->excludes(metrics);
+  command.add_flag("--test", options.test, "Only send a test message, and end")->excludes(once)->group("Output");
+}
+
+// Not through CLI11, which passes over a variable that fails its check.
+void settle_webhook(std::string& webhook) {
+  const char* variable = secure_getenv("DRIFTWAY_WEBHOOK");
+  if (webhook.empty() && variable != nullptr) webhook = variable;
+  if (!webhook.empty() && !webhook.starts_with("http://") && !webhook.starts_with("https://")) {
+    throw Error("--webhook: it must start with https:// or http://");
+  }
+}
+
+}  // namespace
+
+void add_watch_command(CLI::App& program) {
+  const auto options = std::make_shared<WatchOptions>();
+  CLI::App& command =
+      *program.add_subcommand("watch", "Tell a command, a webhook or Prometheus when relays lose verification");
+  command.group("Operators");
+  command.add_option("relays", options->relays, "Their ids in Driftway's directory")->type_name("RELAY");
+  command.add_option("--fleet", options->fleet, "Or a CSV of id, and of machine if you have several")
+      ->type_name("FILE");
+  add_source_options(command, options->session.checkpoint, options->session.sources)->allow_extra_args(false);
+  command.add_option("--state", options->state, "What has been told, if not in ~/.local/state/driftway-audit/watch")
+      ->type_name("DIR");
+  add_http_options(command, options->http);
+  add_telling_options(command, *options);
+  command.callback([options] {
+    settle_webhook(options->webhook);
+    if (options->test) options->metrics.clear();
+    run_watch(*options);
+  });
+}
+
+}  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_library(watch driftway_client driftway_config)

@@ -1,0 +1,146 @@
+#include "watch/watcher.h"
+
+#include "files/utc_time.h"
+
+namespace driftway::watch {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Condition, status, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watcher::Owed, message, channels)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watcher::Memory, format, network, epoch, closed_at_ms, fresh_until_ms, lacks_verdict,
+                                   relays, waiting, owed)
+
+namespace {
+
+constexpr std::size_t kMessageIdDigits = 20;
+
+Condition condition_in(const Verdict& verdict, const std::string& id) {
+  const auto row = std::ranges::lower_bound(verdict.relays, id, {}, &Audited::id);
+  if (row == verdict.relays.end() || row->id != id) return {"not-enrolled", "not-enrolled"};
+  const Finding& finding = verdict.findings[row - verdict.relays.begin()];
+  return {std::string(to_string(finding.status)), std::string(to_string(finding.reason))};
+}
+
+std::string event_towards(const Condition& condition) { return condition.status == "verified" ? kRegained : kLost; }
+
+// A failure's own text quotes mirrors, and a stranger's words have no place in an operator's mail or chat.
+std::string_view advice_on(client::Cause cause) {
+  if (cause == client::Cause::kCheckpointTooOld) return "The checkpoint is over 30 days old: give watch a newer one.";
+  if (cause == client::Cause::kWrongClock) return "The clock of the machine that runs watch seems to be wrong.";
+  if (cause == client::Cause::kBadFile) return "A file of watch's cannot be read or written.";
+  return "Either the network has stalled, or the machine that runs watch cannot reach a mirror.";
+}
+
+}  // namespace
+
+Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::move(settings)) {
+  try {
+    if (!saved.empty()) nlohmann::json::parse(saved).get_to(memory_);
+  } catch (const nlohmann::json::exception&) {
+    throw Invalid("it is damaged, or is not a state of watch");
+  }
+  require(memory_.format == Memory{}.format, "a later release wrote it");
+  std::erase_if(memory_.relays, [&](const auto& each) { return !settings_.relays.contains(each.first); });
+  std::erase_if(memory_.waiting, [&](const Change& each) { return !memory_.relays.contains(each.id); });
+}
+
+std::string Watcher::saved() const { return nlohmann::json(memory_).dump() + "\n"; }
+
+// A relay is expected to be verified, so one that is new to the watch and is not makes a change, which is due at once.
+// So are the changes of a machine whose relays now all stand alike.
+std::vector<Change> Watcher::note_changes(const Verdict& verdict, std::set<std::string>& due_machines) {
+  const std::string closed_at = utc_text(verdict.closed_at);
+  std::vector<Change> changes;
+  std::map<std::string, std::set<std::string>> events_by_machine;
+  for (const auto& [id, machine] : settings_.relays) {
+    const Condition present = condition_in(verdict, id);
+    const std::string event = event_towards(present);
+    events_by_machine[machine].insert(event);
+    const auto [known, is_new] = memory_.relays.try_emplace(id, Condition{.status = "verified"});
+    if (event_towards(std::exchange(known->second, present)) == event) continue;
+    changes.push_back({id, machine, event, present.status, present.reason, verdict.epoch.value, closed_at});
+    if (is_new) due_machines.insert(machine);
+  }
+  for (const auto& [machine, events] : events_by_machine) {
+    if (events.size() == 1 || settings_.tells_at_once) due_machines.insert(machine);
+  }
+  return changes;
+}
+
+void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
+  const bool is_relaunched = memory_.network != to_hex(verdict.network);  // Its epochs count from 0 again.
+  if (!verdict.complete || (!is_relaunched && verdict.epoch.value < memory_.epoch)) return;
+  std::set<std::string> due_machines;
+  if (is_relaunched || verdict.epoch.value > memory_.epoch) {
+    for (const Change& change : memory_.waiting) due_machines.insert(change.machine);
+  }
+  memory_.network = to_hex(verdict.network);
+  memory_.epoch = verdict.epoch.value;
+  memory_.closed_at_ms = verdict.closed_at.time_since_epoch().count();
+  memory_.fresh_until_ms = fresh_until.time_since_epoch().count();
+
+  std::ranges::move(note_changes(verdict, due_machines), std::back_inserter(memory_.waiting));
+  std::vector<Change> due;
+  for (Change& change : std::exchange(memory_.waiting, {})) {
+    // The reason in a whole epoch is the better one: a machine that died midway is first only inconclusive.
+    if (const Condition& present = memory_.relays.at(change.id); event_towards(present) == change.event) {
+      change.status = present.status;
+      change.reason = present.reason;
+    }
+    (due_machines.contains(change.machine) ? due : memory_.waiting).push_back(change);
+  }
+  if (now < fresh_until) check_freshness({}, now);  // The end of a gap is told before what it hid.
+  post_changes(std::move(due), now);
+}
+
+void Watcher::check_freshness(client::Cause cause, WallTime now) {
+  const bool lacks_verdict = now >= WallTime{Milliseconds{memory_.fresh_until_ms}};
+  if (std::exchange(memory_.lacks_verdict, lacks_verdict) == lacks_verdict) return;
+  const std::string newest = memory_.network.empty()
+                                 ? "There has been none yet."
+                                 : fmt::format("The newest is of epoch {}, which closed at {}.", memory_.epoch,
+                                               utc_text(WallTime{Milliseconds{memory_.closed_at_ms}}));
+  if (!lacks_verdict) return post(kVerdictAgain, now, newest);
+  post_changes(std::exchange(memory_.waiting, {}), now);  // The verdict that they wait for is not coming.
+  post(kNoVerdict, now,
+       fmt::format("{} Until another comes, watch cannot tell how the relays are doing.\n{} Its log has the details.",
+                   newest, advice_on(cause)));
+}
+
+void Watcher::test(WallTime now) { post(kTest, now, "Messages about your relays will come this way."); }
+
+void Watcher::post_changes(std::vector<Change> changes, WallTime now) {
+  const bool has_loss = std::ranges::count(changes, std::string_view(kLost), &Change::event) != 0;
+  if (!changes.empty()) post(has_loss ? kLost : kRegained, now, "", std::move(changes));
+}
+
+void Watcher::post(std::string event, WallTime now, std::string note, std::vector<Change> changes) {
+  Message message{std::to_string(now.time_since_epoch().count()),
+                  std::move(event),
+                  memory_.epoch,
+                  utc_text(now),
+                  std::move(note),
+                  std::move(changes)};
+  message.id = to_hex(hash_bytes("watch message", bytes_of(message.csv()))).substr(0, kMessageIdDigits);
+  memory_.owed.push_back({std::move(message), settings_.channels});
+}
+
+const Message* Watcher::next_for(const std::string& channel) const {
+  const auto first =
+      std::ranges::find_if(memory_.owed, [&](const Owed& each) { return each.channels.contains(channel); });
+  return first == memory_.owed.end() ? nullptr : &first->message;
+}
+
+void Watcher::delivered(const std::string& channel) {
+  for (Owed& each : memory_.owed) {
+    if (each.channels.erase(channel) != 0) break;
+  }
+  std::erase_if(memory_.owed, [](const Owed& each) { return each.channels.empty(); });
+}
+
+std::size_t Watcher::undelivered() const {
+  return std::ranges::count_if(memory_.owed, [&](const Owed& each) {
+    return std::ranges::find_first_of(each.channels, settings_.channels) != each.channels.end();
+  });
+}
+
+}  // namespace driftway::watch

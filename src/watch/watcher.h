@@ -1,0 +1,71 @@
+// Decides what an operator is told, and remembers who has yet to hear it. It does no I/O.
+//
+// What was seen and what is owed are saved as one. So if the caller saves before it delivers, and again after, a crash
+// loses no message, and can repeat only one that was on its way. That one keeps its id.
+#pragma once
+
+#include <set>
+
+#include "client/failure.h"
+#include "log/verdict.h"
+#include "watch/message.h"
+#include "watch/watched.h"
+
+namespace driftway::watch {
+
+struct Condition {
+  std::string status;  // A finding's, or "not-enrolled".
+  std::string reason;
+};
+
+class Watcher {
+ public:
+  struct Settings {
+    Watched relays;
+    std::set<std::string> channels;  // Each is owed every message from now on, in order.
+    // A machine that dies or returns within an epoch may leave only some of its relays changed in that verdict. So that
+    // it makes one message, such a change waits for the next verdict, unless this is set.
+    bool tells_at_once = false;
+  };
+  struct Owed {
+    Message message;
+    std::set<std::string> channels;
+  };
+  struct Memory {
+    int format = 1;
+    std::string network;
+    std::uint32_t epoch = 0;  // This and the next two are of the newest verdict seen.
+    std::int64_t closed_at_ms = 0;
+    std::int64_t fresh_until_ms = 0;
+    bool lacks_verdict = false;  // And has said so.
+    std::map<std::string, Condition> relays;
+    std::vector<Change> waiting;
+    std::vector<Owed> owed;
+  };
+
+  // `saved` is empty at first. Throws Invalid if it is not what the method of that name gave.
+  Watcher(Settings settings, std::string_view saved);
+  std::string saved() const;
+  const Memory& memory() const { return memory_; }
+  const Watched& relays() const { return settings_.relays; }
+
+  // Takes a checked verdict. One that was seen before tells only of relays that were not watched then.
+  void see(const Verdict& verdict, WallTime fresh_until, WallTime now);
+  // To follow each try for a verdict, whatever came of it. `cause` is why there is none, if so.
+  void check_freshness(client::Cause cause, WallTime now);
+  void test(WallTime now);
+
+  const Message* next_for(const std::string& channel) const;  // Null if it has had them all.
+  void delivered(const std::string& channel);                 // That message.
+  std::size_t undelivered() const;  // To the channels of this run. One that is left out keeps its messages.
+
+ private:
+  std::vector<Change> note_changes(const Verdict& verdict, std::set<std::string>& due_machines);
+  void post_changes(std::vector<Change> changes, WallTime now);
+  void post(std::string event, WallTime now, std::string note, std::vector<Change> changes = {});
+
+  Settings settings_;
+  Memory memory_;
+};
+
+}  // namespace driftway::watch

@@ -1,0 +1,203 @@
+"""An operator with several machines: set up from one inventory, watched, scraped and rebuilt."""
+
+import csv
+import http.server
+import json
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import unittest
+import urllib.request
+
+from network import PATIENCE_S, PROGRAM, ROOT, NetworkTest, attempt, need, run
+
+MONITOR_PORT, WATCH_PORT = 7403, 7404
+
+
+class Webhook(http.server.HTTPServer):
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), WebhookHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}/secret-path/"
+        self.status = 200
+        self.taken, self.refused = [], []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+class WebhookHandler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        message = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        is_sound = self.path == "/secret-path/" and self.headers["Idempotency-Key"] == message["id"]
+        status = self.server.status if is_sound else 400
+        (self.server.taken if status == 200 else self.server.refused).append(message)
+        self.send_response(status)
+        self.end_headers()
+
+
+def scrape(address):
+    with urllib.request.urlopen(f"http://{address}/metrics", timeout=PATIENCE_S) as response:
+        return response.read().decode()
+
+
+class FleetTest(NetworkTest):
+    def launch_fleet(self, machines, relays, *options, epoch_seconds):
+        self.inventory = self.folder / "fleet.csv"
+        rows = ["machine,id,address,country,lat,lon,monitor"]
+        for _ in range(machines):
+            machine = self.machine(relays=0)
+            machine.config.unlink()
+            name, address = machine.name, machine.addresses[0]
+            rows += [f"{name},{name}r{i},{address},DE,50.1,8.7,{address}:{MONITOR_PORT}" for i in range(relays)]
+        self.inventory.write_text("\n".join(rows) + "\n")
+        listed = run(PROGRAM, "init", "--fleet", self.inventory, "--dir", self.folder, "--network", "trial", "--force")
+        self.machines[0].directory_rows = listed.splitlines()[1:]
+        self.launch(0, *options, epoch_seconds=epoch_seconds)
+        need(lambda: self.fleet_status("verified") == [str(relays)] * machines, "every relay to be verified")
+        return self.machines
+
+    def fleet_status(self, column):
+        done = attempt(PROGRAM, "status", "--fleet", self.inventory, "--format", "csv")
+        rows = {row["machine"]: row for row in csv.DictReader(done.stdout.splitlines())}
+        self.assertEqual(done.returncode, any(row["state"] != "ok" for row in rows.values()), done.stderr)
+        return [rows[machine.name][column] for machine in self.machines]
+
+    def start_watch(self, *options):
+        self.mail = self.folder / "mail"
+        self.mail.touch()
+        hook = f'cat "$DRIFTWAY_FILE" >> {self.mail}'
+        command = [PROGRAM, "watch", "--checkpoint", self.genesis, "--hook", hook, *options]
+        with (self.folder / "watch.log").open("w") as log:
+            watch = subprocess.Popen([*command, "--metrics", f"127.0.0.1:{WATCH_PORT}"], stderr=log)
+        self.addCleanup(watch.wait)
+        self.addCleanup(watch.kill)
+        need(self.watched_epoch, "watch to see a verdict")
+        return watch
+
+    def watched_epoch(self):
+        return max(map(int, re.findall(r"epoch (\d+) verifies", (self.folder / "watch.log").read_text())), default=0)
+
+    def pass_verdicts(self, count):
+        epoch = self.watched_epoch() + count
+        need(lambda: self.watched_epoch() >= epoch, f"watch to see epoch {epoch}")
+
+    def messages(self):
+        return [json.loads(line) for line in self.mail.read_text().split("\n")[:-1]]
+
+    def test_one_message_names_a_dead_machines_relays_and_one_its_return(self):
+        machines = self.launch_fleet(10, 20, "--seats", 16, epoch_seconds=8)
+        victim = min(machines, key=lambda machine: len(machine.status()["seats"]))  # So that a quorum is left.
+        name = victim.name
+        webhook = Webhook()
+        options = ["--fleet", self.inventory, "--webhook", webhook.url]
+        watch = self.start_watch(*options)
+        webhook.status = 503
+        victim.stop(signal.SIGKILL)
+        (lost,) = need(self.messages, "the message")
+        ids = sorted(f"{name}r{i}" for i in range(20))
+        self.assertEqual(lost["subject"], f"20 relays of {name} lost verification (offline)")
+        self.assertEqual(sorted(re.findall(r'"(n\w+)"', lost["text"])), ids)
+        self.assertRegex(lost["text"], r"unverified \(offline\) from epoch \d+, which closed at \d{4}-.*Z")
+        self.assertEqual(self.fleet_status("state"), ["down" if each is victim else "ok" for each in machines])
+        reason = f'driftway_relay_status{{relay="{name}r0",machine="{name}",status="unverified",reason="offline"}} 1'
+        self.assertIn(reason, scrape(f"127.0.0.1:{WATCH_PORT}"))
+
+        self.pass_verdicts(1)
+        watch.kill()  # The hook has had the message, and the webhook has not.
+        watch.wait()
+        self.assertEqual(webhook.refused[0], lost)
+        self.assertNotIn("secret-path", (self.folder / "watch.log").read_text())
+        webhook.status = 200
+        self.start_watch(*options)
+        victim.start()
+        need(lambda: len(self.messages()) > 1, "the second message")
+        self.pass_verdicts(2)
+        self.assertEqual(
+            [each["subject"] for each in self.messages()[1:]], [f"20 relays of {name} regained verification"]
+        )
+        self.assertEqual(sorted(relay["id"] for relay in self.messages()[1]["relays"]), ids)
+        self.assertEqual(webhook.taken, self.messages())
+
+    def test_a_stall_is_told_and_so_is_its_end(self):
+        machines = self.launch_fleet(4, 1, "--valid-epochs", 1000, epoch_seconds=4)
+        watch = self.start_watch("n1r0")
+        second = attempt(PROGRAM, "watch", "--checkpoint", self.genesis, "n1r0")
+        self.assertIn("another watch is using", second.stderr)
+        for machine in machines:
+            machine.stop()
+        need(self.messages, "word of the stall")
+        self.assertIn("\ndriftway_watch_lacks_verdict 1\n", scrape(f"127.0.0.1:{WATCH_PORT}"))
+        watch.terminate()
+        self.assertEqual(watch.wait(PATIENCE_S), 0)
+        once = [PROGRAM, "watch", "--checkpoint", self.genesis, "--once", "--format", "csv", "n1r0"]
+        self.assertEqual(run(*once), "message,event,epoch,time,id,machine,status,reason\n")
+        for machine in machines:
+            machine.start()
+        need(lambda: ",verdict-again," in run(*once), "word of the stall's end")
+        self.assertEqual([each["event"] for each in self.messages()], ["no-verdict"])
+
+    def test_an_altered_verdict_is_not_believed(self):
+        node, *_ = self.launch_fleet(4, 1, epoch_seconds=4)
+
+        class Forger(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                status, body = node.request(self.path)
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(body[:50] + bytes(byte ^ self.server.flip for byte in body[50:51]) + body[51:])
+
+        mirror = http.server.HTTPServer(("127.0.0.1", 0), Forger)
+        threading.Thread(target=mirror.serve_forever, daemon=True).start()
+        source = ["--checkpoint", self.genesis, "--from", f"127.0.0.1:{mirror.server_port}"]
+        for mirror.flip, events in [(1, ["no-verdict"]), (0, ["verdict-again", "lost"])]:
+            lines = run(PROGRAM, "watch", "--once", "--format", "json", *source, "n1r0", "mistyped").splitlines()
+            self.assertEqual([json.loads(line)["event"] for line in lines], events)
+
+    def test_a_dead_machine_is_rebuilt_from_its_keys_alone(self):
+        *_, victim = self.launch_fleet(5, 2, "--term-epochs", 2, epoch_seconds=4)
+        victim.stop(signal.SIGKILL)
+        relays = victim.config.read_text().split("[[relay]]")[1:]
+        (victim.folder / "keys").rename(self.folder / "backup")
+        shutil.rmtree(victim.folder)
+        victim.folder.mkdir()
+        restore = [PROGRAM, "init", "--restore", "--dir", victim.folder, "--checkpoint", self.genesis]
+        self.assertIn("put the old keys back", attempt(*restore).stderr)
+        (self.folder / "backup").rename(victim.folder / "keys")
+        run(PROGRAM, "keygen", victim.folder / "keys/stray.key")
+        offline = f"{victim.name}r0,.*offline"
+        need(lambda: re.search(offline, self.machines[0].request("/v1/epochs/latest/verdict.csv")[1].decode()), offline)
+        with victim.inside():
+            done = attempt(*restore, "--monitor", f"{victim.addresses[0]}:{MONITOR_PORT}")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertIn("does not have the key keys/stray.key", done.stderr)
+        self.assertIn("--recover", done.stderr)
+        self.assertEqual(victim.config.read_text().split("[[relay]]")[1:], relays)
+        self.assertEqual((victim.folder / "genesis.bin").read_bytes(), self.genesis.read_bytes())
+        self.publish_directory()
+        victim.start("--recover")
+        need(lambda: self.fleet_status("verified")[-1] == "2" and victim.status()["voting"], "its relays and its votes")
+
+    @unittest.skipUnless(shutil.which("promtool"), "it needs Debian's prometheus")
+    def test_the_rules_and_the_dashboard_use_metrics_that_are_served(self):
+        node, *_ = self.launch_fleet(4, 1, epoch_seconds=4)
+        self.start_watch("n1r0")
+        texts = [scrape(f"{node.addresses[0]}:{MONITOR_PORT}"), scrape(f"127.0.0.1:{WATCH_PORT}")]
+        for text in texts:
+            run("promtool", "check", "metrics", input=text)
+            self.assertIn(f'driftway_build_info{{version="{run(PROGRAM, "--version").strip()}"}} 1', text)
+            self.assertIn('driftway_verdict_relays{country="DE",status="verified"} 4', text)
+            self.assertIn('driftway_relay_status{relay="n1r0",status="verified",reason="', text)
+        shipped = ROOT / "packaging/monitoring"
+        run("promtool", "check", "config", shipped / "prometheus.yml")
+        run("promtool", "test", "rules", ROOT / "tests/faults/alerts_test.yml")
+        panels = json.loads((shipped / "dashboard.json").read_text())["panels"]
+        queries = [target["expr"].replace("$__rate_interval", "5m") for panel in panels for target in panel["targets"]]
+        rules = [{"record": f"query{number}", "expr": query} for number, query in enumerate(queries)]
+        (self.folder / "queries.yml").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+        run("promtool", "check", "rules", self.folder / "queries.yml")
+        used = set(re.findall(r"driftway_\w+", " ".join(queries) + (shipped / "alerts.yml").read_text()))
+        self.assertEqual(used - set(re.findall(r"# HELP (\w+)", "".join(texts))), set())
+
+
+if __name__ == "__main__":
+    unittest.main()

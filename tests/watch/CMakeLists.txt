@@ -1,0 +1,1 @@
+driftway_test(watch driftway_watch)

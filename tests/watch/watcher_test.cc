@@ -1,0 +1,139 @@
+#include "watch/watcher.h"
+
+#include <gmock/gmock.h>
+
+namespace driftway::watch {
+namespace {
+
+using enum Reason;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::chrono::hours kHour{1};
+
+class WatcherTest : public testing::Test {
+ protected:
+  // The reasons are those of a1, a2, b1 and b2. Any that are left out are not enrolled.
+  void see(std::uint32_t epoch, const std::vector<Reason>& reasons) {
+    Verdict verdict{.network = network, .epoch = {epoch}, .complete = true, .closed_at = WallTime{epoch * kHour}};
+    for (std::size_t place = 0; place < reasons.size(); ++place) {
+      verdict.relays.push_back({.id = std::array{"a1", "a2", "b1", "b2"}.at(place)});
+      verdict.findings.push_back({.status = status_of(reasons[place]), .reason = reasons[place]});
+    }
+    watcher.see(verdict, verdict.closed_at + 2 * kHour, verdict.closed_at);
+    restart();  // So every test also shows that nothing is kept only in memory.
+  }
+  void restart() { watcher = Watcher(settings, watcher.saved()); }
+  std::vector<std::string> told(const std::string& channel = "hook") {
+    std::vector<std::string> subjects;
+    for (; watcher.next_for(channel) != nullptr; watcher.delivered(channel)) {
+      last = *watcher.next_for(channel);
+      subjects.push_back(last.subject());
+    }
+    restart();
+    return subjects;
+  }
+
+  std::vector<Reason> well{kSupported, kSupported, kSupported, kSupported};
+  NetworkId network;
+  Watcher::Settings settings{{{"a1", "a"}, {"a2", "a"}, {"b1", "b"}, {"b2", "b"}}, {"hook", "webhook"}};
+  Watcher watcher{settings, ""};
+  Message last;
+};
+
+TEST_F(WatcherTest, AWholeMachineIsToldAtOnceAndOnlyOnce) {
+  see(1, well);
+  EXPECT_THAT(told(), IsEmpty());
+  see(2, {kOffline, kOffline, kSupported, kCarriedOver});
+  EXPECT_THAT(told(), ElementsAre("2 relays of a lost verification (offline)"));
+  EXPECT_THAT(last.text(), HasSubstr("from epoch 2, which closed at 1970-01-01T02:00:00Z\n  \"a1\", \"a2\"\n"));
+  see(2, {kOffline, kOffline, kSupported, kCarriedOver});
+  see(3, {kInconclusive, kOffline, kSupported, kSupported});
+  see(1, well);
+  EXPECT_THAT(told(), IsEmpty());
+  see(4, well);
+  EXPECT_THAT(told(), ElementsAre("2 relays of a regained verification"));
+}
+
+TEST_F(WatcherTest, AMachineThatGoesAndReturnsWithinEpochsMakesOneMessageEachWay) {
+  see(1, well);
+  see(2, {kInconclusive, kSupported, kSupported, kSupported});
+  see(2, {kInconclusive, kSupported, kSupported, kSupported});
+  see(3, {kOffline, kOffline, kSupported, kSupported});
+  see(4, {kSupported, kInconclusive, kSupported, kSupported});
+  see(5, well);
+  EXPECT_THAT(told(), ElementsAre("2 relays of a lost verification (offline)", "2 relays of a regained verification"));
+}
+
+TEST_F(WatcherTest, OneRelayWaitsOneVerdictAndEvenABriefLossIsTold) {
+  see(1, well);
+  see(2, {kContradicted, kSupported, kContested, kSupported});
+  see(3, {kContradicted, kSupported, kSupported, kSupported});
+  EXPECT_THAT(told(), ElementsAre("2 relays lost verification, and 1 relay of b regained verification"));
+  settings.tells_at_once = true;
+  restart();
+  see(4, {kContradicted, kSupported, kSupported});
+  EXPECT_THAT(told(), ElementsAre("1 relay of b lost verification (not-enrolled)"));
+}
+
+TEST_F(WatcherTest, AnIdThatIsNotVerifiedWhenFirstWatchedIsToldAtOnce) {
+  see(1, well);
+  settings.relays["a1 "] = "a";
+  settings.relays.erase("b2");
+  restart();
+  see(1, well);
+  EXPECT_THAT(told(), ElementsAre("1 relay of a lost verification (not-enrolled)"));
+  EXPECT_FALSE(watcher.memory().relays.contains("b2"));
+}
+
+TEST_F(WatcherTest, EachChannelIsOwedAMessageUntilItHasTakenIt) {
+  see(1, {kOffline, kOffline, kSupported, kSupported});
+  see(2, well);
+  EXPECT_EQ(told().size(), 2);
+  const std::string id = last.id;
+  EXPECT_EQ(watcher.undelivered(), 2);
+  EXPECT_NE(watcher.next_for("webhook")->id, id);
+  EXPECT_THAT(told("webhook"), ElementsAre(HasSubstr("lost"), HasSubstr("regained")));
+  EXPECT_EQ(last.id, id);
+  EXPECT_THAT(watcher.memory().owed, IsEmpty());
+}
+
+TEST_F(WatcherTest, TheLackOfAFreshVerdictIsToldOnceAndHoldsNothingBack) {
+  see(1, well);
+  see(2, {kOffline, kSupported, kSupported, kSupported});
+  watcher.check_freshness(client::Cause::kNoVerdict, WallTime{3 * kHour});
+  EXPECT_THAT(told(), IsEmpty());
+  for (const int hour : {4, 5}) watcher.check_freshness(client::Cause::kNoVerdict, WallTime{hour * kHour});
+  EXPECT_THAT(told(), ElementsAre("1 relay of a lost verification (offline)", "No fresh verdict can be had"));
+  see(9, well);
+  EXPECT_THAT(told(), ElementsAre("Fresh verdicts are back", "1 relay of a regained verification"));
+}
+
+TEST_F(WatcherTest, ARelaunchedNetworkCountsItsEpochsAfresh) {
+  see(700, well);
+  network.bytes[0] = 1;
+  see(1, {kOffline, kOffline, kSupported, kSupported});
+  EXPECT_EQ(told().size(), 1);
+}
+
+TEST_F(WatcherTest, ACutStateIsRefused) {
+  see(1, well);
+  EXPECT_THROW(Watcher(settings, watcher.saved().substr(0, 40)), Invalid);
+  EXPECT_THROW(Watcher(settings, "{}"), Invalid);
+}
+
+TEST(WatchMessage, OfAWholeNetworkFitsInTheEnvironmentAndItsCsvRunsNothing) {
+  Message message{.event = kLost};
+  for (int relay = 0; relay < 30'000; ++relay) {
+    message.relays.push_back(
+        {"=" + std::string(63, '"'), fmt::format("{:064}", relay), kLost, "unverified", "offline"});
+  }
+  EXPECT_LT(message.text().size(), 128 << 10);  // Linux's bound on one variable.
+  EXPECT_THAT(message.text(), HasSubstr("29800 more"));
+  EXPECT_EQ(nlohmann::json::parse(message.json()).at("relays").size(), 30'000);
+  EXPECT_TRUE(message.csv().contains(",\"'="));
+}
+
+}  // namespace
+}  // namespace driftway::watch
