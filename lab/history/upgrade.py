@@ -69,7 +69,7 @@ def upgrade(cluster: Cluster, namespace: Namespace) -> Steps:
     with cluster.fault("down", "too old for the rules", nodes=[straggler]):
         cluster.wait_until("two epochs of the new rules", lambda: cluster.status(others[0])["epoch"] > starts + 1)
         left = cluster.status(straggler)
-        if "upgrade" not in left["abstains_because"] or cluster.status(others[0])["rules"] <= first_rules:
+        if "upgrade" not in left["abstains_because"] or cluster.status(others[0])["rules"] != first_rules + 1:
             raise Stuck(f"the old node did not stop at the switch: {left}")
     install(cluster, [straggler])
     yield
