@@ -1,6 +1,6 @@
 # Voting tickets
 
-Tickets are model-checked and built, but **no released version of the rules has them**. They are behind `Rules::has_tickets`, which version 3 will set, and only the simulator and tests set it today.
+Version 3 of the rules votes by ticket.
 [version-3.md](version-3.md) has the other sealed bytes that change with it.
 
 ## The problem
@@ -40,13 +40,15 @@ That is most of an hour before the other draws, so the other sees it. The two th
 
 Two clones of a relay without a seat hold the same ticket, and draw none. So a store also draws at once if its key has lately signed a report elsewhere.
 
+A node that has just caught up also [calls for twins](bugs/clone-votes-beside-its-original.md), so a clone gives way to an original that it can reach.
+
 ### What remains possible
 
 - An unnoticed image of a whole disk counts against f until a later ticket is logged. For a seat that covers the epoch in which it was taken and the next, however late it is restored.
   A stall or an absence lengthens this. A false `--moved` or `--new` counts likewise. [No design can do without this](bugs/cloned-node-votes-until-noticed.md).
 - A second node with the same key can take its ticket. If that node then vanishes, the seat misses an epoch.
 - If more than f seats lose their tickets at once, the log pauses until a store returns or the network is relaunched. With 256 seats and 567 relays or more, that is today's limit too.
-  **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. With tickets they pause. Only the nodes that lack a ticket know why, and the others say how many seats they have heard from.
+  **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. With tickets they pause. One bit of a new ticket says that its store lacks the named one, so that every node can say why.
 
 ## The sealed bytes
 
@@ -74,7 +76,7 @@ Tickets begin at the epoch S at which version 3 starts.
 - Before S, new nodes behave as old ones. They send no tickets, which old nodes would take for quarantines.
 - Old nodes help to seal the state of S, so it keeps today's bytes. It counts as naming the blank ticket in every slot.
 - When a store first enters S or a later epoch, the old guard judges once more, with its checks for skips. Each key that it finds free gets the blank ticket.
-  A key that it had only suspended gets a suspended one.
+  A key that it had only suspended gets a suspended one. So does every key of a store that skips over S, since the old guard cannot see a store that ran meanwhile and left no report.
 - That commit empties the old guard's records. The store's format stays, since `--recover` still marks the head as 0.3.0 does, and that mark erases the tickets at the next start.
 
 So each key has one authority in each epoch. Today's gaps last until a key's first ticket, which is in the block of S if its node is up.
@@ -125,7 +127,7 @@ The alarm and churn before the switch are left to the simulator. The old guard i
 | `protocol/epoch/held_tickets` | What a store holds, and the safety argument |
 | `protocol/epoch/ticket_guard` | When to draw |
 
-`tests/lab_sim/tickets_test.cc` has a scenario for each story above, and `driftway-lab simulate --tickets` plays every fault and trick under tickets, or across the switch.
+`tests/lab_sim/tickets_test.cc` has a scenario for each story above, and `driftway-lab simulate` plays every fault and trick under tickets, or across the switch.
 The simulator's checker works out for itself which store drew the named ticket, and fails any other that signs.
 Under tickets it also restores backups without `--recover`, and remounts many folders at once.
 
@@ -141,11 +143,18 @@ No seed forked. About 5% pause, where the last sweep without tickets had 2.6%: t
 Tickets ran once on real processes, in a build whose version 3 was version 2 with tickets. It started from the four stores of `tests/released/rule2.tar.xz`, and one node ran 0.3.0.
 That node stopped at the switch, and voted at once when it was upgraded. The network then came through the death of every process, one lost disk, and new inodes everywhere followed by `--moved`. The log recomputed from genesis.
 
-## Before version 3 turns them on
+## On real processes
 
-- They have not run on real processes under load or at scale, and no test keeps the one small run.
-- A slot can exceed the roster by the number of seats, so `Set` must hold more numbers than the roster has relays. Today both end at 100,000.
-- If version 3 replaces arrears, it must record every relay's last report, listed or not. The old guard's checks for a skip across the switch can then take arrears to be 0.
-- The manual's section on quarantine, assumption A, and the history check's reader of the fifth section describe only nonces.
-- `test_the_log_survives_one_large_lost_disk` must become a real run of `Tickets.LostByMoreThanFSeatsPauseTheLogUntilARelaunch`.
-- Two known issues then close: [skip-pauses-the-log](bugs/skip-pauses-the-log.md) and [returned-disk-finds-no-sign](bugs/returned-disk-finds-no-sign.md). Each already has a passing twin under tickets.
+`tests/faults/tickets_test.py` keeps these runs, each on three to five nodes.
+
+| Story | Result |
+|---|---|
+| Two seats of four help to seal an epoch, and then join a lagging seat behind a partition. They come with a new disk, a second `--new`, a follower's store, a backup, or a recovered backup. | None seals the epoch again. As a control, a backup with a false `--moved` does. |
+| An old disk returns and skips, and the other left no report. | It abstains. |
+| An unlisted seat skips, and the log needs it. | It votes at once. |
+| A remount | It starts, and votes within two epochs. |
+| Every process is killed, at four moments of an epoch. | No seat loses its vote. |
+| A second machine has the key, with an empty disk or an image. | It abstains, and both raise the alarm within two epochs. |
+| Three seats of seven lose one disk. | Every node names the pause, and a relaunch continues from the last block. Version 2 went on by copying votes, so this is the cost to small networks. |
+
+A related cost: under version 2, a small network could end a stall by moving dead seats' keys to another node. Now it must move their folder too.

@@ -61,31 +61,7 @@ Changes are not left unbounded, because each is a row in every client's update. 
 
 ## Listed in 11 of the last 12
 
-An operator could own more than 15% by listing two sets of relays in turn. So a relay *counts*, as a witness and for the committee's pool, only if it was listed at 11 of the last 12 closes.
-
-```
-Relay      ..., u32 unlisted, u8 closes, u32 last_change      In place of unlisted_epochs and arrears
-State      ..., u32 slips
-```
-
-`unlisted` has one bit for each of the last 32 closes. `closes` counts those since the id enrolled, up to 12, and earlier ones count as unlisted. Founders start with 12.
-
-| Rule | Test |
-|---|---|
-| Not offered to clients | Unlisted at the last two closes, as today |
-| Does not count | That, or listed at fewer than 11 of the last 12 |
-| Evicted | Unlisted now, and at 24 of the last 32 |
-
-A relay whose new key or address is in a block is listed at that close. At the switch, a relay's newest ⌈arrears / 4⌉ bits are set.
-
-The bound follows by counting. Twelve directories hold 12 × 15% of colluders' listings, and each relay that counts uses 11. So they have at most 16.1% of those that count, against 16.6% today.
-The pool's floor becomes three quarters of those that count. If colluders swap ids and an outage also shrinks the pool to that floor, a draw is captured with a chance of 4 × 10⁻⁶.
-
-One exception is needed. A directory that is cut short for two closes would leave no witnesses for 11 hours. So a close at which over a fifth of those that count are unlisted is a *slip*, and is taken as listed in the 11 of 12.
-Colluders are too few to cause one. A real ban of that size still acts through the last two closes.
-
-It has two costs. A newcomer is verified at once, but is no witness for 11 epochs. A smaller slip of two closes costs the relays that it drops 11 epochs as witnesses, where today it costs one or two.
-Measure the second on remote countries before keeping it.
+It is built, with changes that [listings.md](listings.md) explains.
 
 ## The committee
 
@@ -111,12 +87,7 @@ At 30,000 relays the quorums are 171, 252, 332, 490 and 648. Each entry is `scip
 The sums show two costs that are easy to miss. The gain is paid for beyond the assumption: with 25% colluding, 512 seats are captured 12 times as often.
 And no size bears the loss of a quarter of the honest while the colluders are silent: even 1,024 seats then stall in 31% of draws.
 
-So build 512 seats with a quorum of 332, which holds at both sizes, and keep it only if its measured costs are small. It applies while the genesis has 256 seats and over 2,048 relays count.
-
-- `Thresholds` gets the quorum as a field, which the state carries with the committee. One honest seat is among any 2q − n, and a relaunch needs n − q + 1.
-- The beacon stays on the first 256 seats, with its threshold of 86. It stalls with a chance of 4 × 10⁻⁹ when 40% of the honest are dead and the colluders silent.
-- Today's clients want exactly 342 of 512 signatures. Nodes collect that many for them when they can, and fail only where today's log would stall.
-- A new client must learn that 332 are enough. Its handover brings the first page of the next state, with its path to `next_state`.
+512 seats with a quorum of 332, which holds at both sizes, were built and measured. They [lost](committee-size.md#512-seats).
 
 ## Starting new rules
 

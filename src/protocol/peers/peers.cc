@@ -26,8 +26,7 @@ void Peers::enter(std::shared_ptr<const Context> context) {
   neighbours_.leave_epoch();
   entered_at_ = outbox_.now.steady;
   overlay_ = Overlay(std::move(context), settings_, overlay_.directory(), random_key(outbox_.random));
-  member_shortcuts_.clear();
-  canvassed_ = {};
+  link_plan_.enter();
   let_us_down_.clear();
   roll_call_.forget();
   handshake_.enter();
@@ -39,31 +38,25 @@ void Peers::enter(std::shared_ptr<const Context> context) {
 }
 
 void Peers::seek(std::vector<Contact> contacts, Generation log) {
-  const auto is_own = [this](const Endpoint& endpoint) { return overlay_.is_own(endpoint); };
-  std::erase_if(contacts, [&](const Contact& contact) { return std::ranges::any_of(contact, is_own); });
-  sought_[log] = std::move(contacts);
+  link_plan_.seek(std::move(contacts), log);
   maintain_at_ = {};
 }
 
 void Peers::link_to_members() {
-  member_shortcuts_.clear();
-  for (const auto& [seat, contact] : overlay_.seats()) {
-    if (overlay_.is_likely(contact)) member_shortcuts_.push_back(contact);
-  }
-  outbox_.random.shuffle(member_shortcuts_);
-  member_shortcuts_.resize(std::min(member_shortcuts_.size(), kNeighbours));
+  link_plan_.link_to_members(outbox_.random);
   maintain_at_ = {};
 }
 
 void Peers::on_opened(const LinkOpened& opened) {
   const SteadyTime now = outbox_.now.steady;
-  Peer& peer = peers_[opened.link] = {.dialled = opened.dialled.has_value(),
-                                      .from = opened.from,
-                                      .overlay = opened.dialled && overlay_endpoints_.contains(*opened.dialled),
-                                      .via = opened.dialled,
-                                      .greeted_at = now,
-                                      .heard_at = now,
-                                      .wanted_at = now};
+  Peer& peer =
+      peers_[opened.link] = {.dialled = opened.dialled.has_value(),
+                             .from = opened.from,
+                             .overlay = opened.dialled && link_plan_.overlay_endpoints().contains(*opened.dialled),
+                             .via = opened.dialled,
+                             .greeted_at = now,
+                             .heard_at = now,
+                             .wanted_at = now};
   if (opened.dialled) peer.endpoints = {*opened.dialled};
   handshake_.greet(opened.link, peer);
   if (opened.dialled) return dialler_.on_opened(*opened.dialled);
@@ -154,13 +147,13 @@ void Peers::maintain() {
   make_room();
   close(handshake_.duplicates());
   handshake_.forget_the_gone();
-  const std::set<Endpoint> wanted = choose_endpoints();
-  dial(wanted);
+  const std::set<Endpoint> wanted = link_plan_.choose_endpoints();
+  link_plan_.dial(wanted);
 
   const bool is_member = overlay_.roles().is_member();
   std::vector<LinkId> finished;
   for (auto& [link, peer] : peers_) {
-    peer.overlay = has_any(peer.endpoints, overlay_endpoints_);
+    peer.overlay = has_any(peer.endpoints, link_plan_.overlay_endpoints());
     if (!peer.dialled || has_any(peer.endpoints, wanted) || (is_member && !peer.seats.empty()) ||
         (peer.progress && peer.progress->overlay)) {
       peer.wanted_at = now;
@@ -169,52 +162,6 @@ void Peers::maintain() {
     if (now - peer.heard_at > patience || now - peer.wanted_at > outbox_.timeouts.linger) finished.push_back(link);
   }
   close(finished);
-}
-
-// A node that is linked at one of its endpoints is wanted at that one alone.
-std::set<Endpoint> Peers::choose_endpoints() {
-  std::set<Endpoint> linked;
-  Bitmap linked_seats;
-  for (const auto& [link, peer] : peers_) {
-    if (!peer.knows_us()) continue;
-    linked.insert(peer.endpoints.begin(), peer.endpoints.end());
-    linked_seats |= peer.seats;
-  }
-  std::set<Endpoint> wanted;
-  const auto look_for = [&](const Contact& contact) {
-    std::ranges::copy(dialler_.worth_trying(contact), std::inserter(wanted, wanted.end()));
-  };
-  const auto want = [&](const Contact& contact) {
-    const auto found = std::ranges::find_if(contact, [&](const Endpoint& each) { return linked.contains(each); });
-    if (found == contact.end()) return look_for(contact);
-    wanted.insert(*found);
-  };
-  std::ranges::for_each(member_shortcuts_, want);
-  for (const Contact* contact : neighbours_.chosen()) want(*contact);
-  overlay_endpoints_ = wanted;
-
-  const auto agrees = [this](const Peer& peer) { return !canvassed_ || canvassed_(*peer.progress); };
-  const bool is_member = overlay_.roles().is_member();
-  if (!is_member || canvassed_) {
-    for (const Contact* contact : neighbours_.sample(agrees)) want(*contact);
-  }
-  for (const auto& [log, contacts] : sought_) std::ranges::for_each(contacts, want);
-  for (const auto& [seat, contact] : overlay_.seats()) {
-    if (is_member && !linked_seats.has(seat.value)) look_for(contact);
-  }
-  return wanted;
-}
-
-void Peers::dial(const std::set<Endpoint>& wanted) {
-  std::set<Endpoint> linked;
-  for (const auto& [link, peer] : peers_) {
-    if (peer.dialled) linked.insert(*peer.via);
-    if (peer.knows_us()) linked.insert(peer.endpoints.begin(), peer.endpoints.end());
-  }
-  dialler_.forget_all_but(wanted);
-  for (const Endpoint& endpoint : wanted) {
-    if (!linked.contains(endpoint)) dialler_.reach(endpoint);
-  }
 }
 
 void Peers::tell(LinkId link, Peer& peer) {

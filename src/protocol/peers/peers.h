@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/peers/go_betweens.h"
-#include "protocol/peers/neighbours.h"
+#include "protocol/peers/link_plan.h"
 #include "protocol/peers/roll_call.h"
 #include "protocol/peers/serving.h"
 
@@ -56,7 +56,7 @@ class Peers {
   std::optional<LinkId> link_to(Seat seat) const;  // The newest that is past its handshake.
   bool has_lost(Seat seat) const { return handshake_.has_met(seat) && !link_to(seat); }  // In this epoch.
 
-  using Claim = std::function<bool(const Progress&)>;
+  using Claim = LinkPlan::Claim;
   // The seats of other nodes whose last word bears the claim out, and is recent enough.
   Bitmap seats_that_say(const Claim& holds, const Lately& lately) const;
   // Whether they are a quorum with this node's own seats, for which the caller answers.
@@ -68,7 +68,7 @@ class Peers {
   bool most_neighbours(const std::function<bool(LinkId)>& holds) const { return neighbours_.most(holds); }
   Epoch newest_heard() const { return std::max(own_.epoch, neighbours_.newest_heard()); }
   // For this epoch, links to as many draws as Neighbours::sample_says needs for that claim.
-  void canvass(Claim claim) { canvassed_ = std::move(claim); }
+  void canvass(Claim claim) { link_plan_.canvass(std::move(claim)); }
 
   bool begin_to_use_go_betweens(Stage own);  // For every step. Says whether it has begun in this one.
   bool uses_go_betweens() const { return go_betweens_.are_in_use(); }
@@ -81,8 +81,6 @@ class Peers {
   void close(const std::vector<LinkId>& links);
   void make_room();
   void maintain();
-  std::set<Endpoint> choose_endpoints();
-  void dial(const std::set<Endpoint>& wanted);
   void tell(LinkId link, Peer& peer);
 
   Outbox& outbox_;
@@ -92,14 +90,11 @@ class Peers {
   Dialler dialler_{outbox_};
   Handshake handshake_{outbox_, settings_, overlay_, peers_};
   Neighbours neighbours_{settings_, overlay_, peers_, dialler_, handshake_};
+  LinkPlan link_plan_{overlay_, peers_, neighbours_, dialler_};
   GoBetweens go_betweens_{outbox_, overlay_, peers_};
   Serving serving_{peers_};
   RollCall roll_call_{outbox_, *this};
 
-  std::set<Endpoint> overlay_endpoints_;  // As last chosen.
-  std::map<Generation, std::vector<Contact>> sought_;
-  std::vector<Contact> member_shortcuts_;
-  Claim canvassed_;
   Digest lottery_ = outbox_.random.digest();  // For this epoch.
   std::set<PeerName> let_us_down_;
   Progress own_;
