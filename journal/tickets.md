@@ -35,8 +35,11 @@ The stamp must stay. A backup holds the ticket of its own epoch, and could vote 
 
 ### Two machines with one key
 
-A node raises an alarm when it sees a ticket for its key that it did not draw, unless it has lost a disk in that epoch. Whichever machine lacks the named ticket draws at once.
-That is most of an hour before the other draws, so the other sees it. The two then take turns, and both have raised the alarm within two epochs.
+A node raises an alarm when it sees a ticket for its key that it did not draw, unless it has lost a disk in that epoch. Whichever machine lacks the named ticket signs one within seconds.
+That is most of an hour before the other draws, so the other sees it, and both have raised the alarm within two epochs.
+
+At first that was always a new ticket, so the two took turns. But then stopping either cost the seat an epoch: one held this epoch's ticket, and the other the next one's.
+With over f seats on the node, that paused the log whatever its operator did. So a seat whose twin answers now signs the named ticket again, which changes nothing.
 
 Two clones of a relay without a seat hold the same ticket, and draw none. So a store also draws at once if its key has lately signed a report elsewhere.
 

@@ -44,7 +44,7 @@ std::string keys_run_elsewhere(const NodeView& view) {
     last = std::max(last, epoch);
   }
   return fmt::format(
-      "another node runs the key of {}, and last signed with it in epoch {}. The two take its vote in turn, so stop "
+      "another node runs the key of {}, and last signed with it in epoch {}. Only one of the two can vote, so stop "
       "for good the one that was replaced. This clears after two whole epochs with no such signature, also if the "
       "cause was a disk that was rolled back",
       short_list(ids), last.value);

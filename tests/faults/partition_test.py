@@ -41,7 +41,7 @@ class PartitionTest(NetworkTest):
 
         def lack_an_epoch_and_the_latest(exchange):
             if "/latest/" in exchange.path:
-                exchange.reply(b"", status=503)
+                exchange.reply(b'{"error": {"cause": "this node has not yet caught up with its peers"}}', status=503)
             elif exchange.path in ("/v1/epochs/1/openings", "/v1/epochs/1/block"):
                 exchange.reply(b"", status=404)
             else:

@@ -55,6 +55,9 @@ class RecipesTest(NetworkTest):
             node.move_to_side(0)
         promise(until(lambda: lagging.get(path).get("final")), "the log did not heal")
         promise(lagging.get(path)["block"] == first.get(path)["block"], "the epoch forked")
+        # Half of the seats lack their tickets, which only the old folder has.
+        promise(until(lambda: "paused until" in first.status().get("waits_because", "")), "the pause is not named")
+        old.start()
         promise(self.goes_on(founders, 2), "the log did not go on")
 
     def test_a_joiner_that_leaves_in_a_terms_last_epoch_leaves_no_dead_seat(self):

@@ -2,8 +2,8 @@
 // to slip in there. The node must take them, live out the rest of that life, and then be able to restart.
 #include <set>
 
-#include "protocol/common/pieces.h"
 #include "past/format1/structures.h"
+#include "protocol/common/pieces.h"
 #include "tests/fuzz/forger.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/mutator.h"

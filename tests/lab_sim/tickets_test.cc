@@ -185,6 +185,34 @@ TEST(Tickets, AreNotGivenUpToANodeThatHasTheKeyAndNoTicket) {
   EXPECT_TRUE(scene.node(0).view().voting);
 }
 
+TEST(Tickets, StayWithALargeNodeWhileASecondMachineComesAndGoes) {
+  for (const bool is_clone : {false, true}) {
+    Scene scene({.honest_nodes = 3, .honest_relays = 7, .seats = 7, .term_epochs = 20});
+    scene.run_epochs(3);
+    scene.simulation.run_for(Seconds{10});
+    Machine& second = clone_of(scene, scene.node(0), scene.node(0).disk);
+    if (!is_clone) scene.faults.lose_disk(second, Loss::kEmptied, {});
+    scene.simulation.run_for(Seconds{20});
+    EXPECT_FALSE(scene.node(0).view().signed_elsewhere.empty());
+    second.kill();
+    EXPECT_NO_THROW(scene.run_epochs(3));
+  }
+}
+
+TEST(Tickets, MoveWithTheirFolderAndEndAStallAtAnyMomentOfTheVoting) {
+  for (Time offset{-50}; offset < Time{700}; offset += Time{75}) {
+    Scene scene({.honest_nodes = 4, .honest_relays = 5, .seats = 5});
+    scene.run_epochs(1);
+    scene.run_to_close(offset);
+    scene.node(0).kill();
+    scene.simulation.run_for(Seconds{20});
+    Machine& successor = clone_of(scene, scene.node(0), scene.node(0).disk);
+    doubt(scene, successor);
+    scene.faults.start_as_moved(successor);
+    EXPECT_NO_THROW(scene.run_epochs(2));
+  }
+}
+
 TEST(Tickets, LetOneOfTwoMachinesVoteAndAlarmBothWithinTwoEpochs) {
   for (const bool is_clone : {false, true}) {
     for (const bool has_seat : {false, true}) {

@@ -1,7 +1,6 @@
 // Notices that another node runs one of this node's keys, so that the operator can be told. It decides nothing.
 //
-// The sign is a report or nonce in the slot of a hosted relay that this node did not make. Two nodes with one key put
-// each other into quarantine in turn, so each gets a sign at least in every second epoch.
+// The sign is a report or nonce in the slot of a hosted relay that this node did not make.
 #pragma once
 
 #include <set>
@@ -19,6 +18,8 @@ class KeyWatch {
 
   // Of a report or nonce of the context's epoch, with a good signature, that the node has no record of.
   void on_unknown_part(const Context& context, const Roles& roles, RelayIndex relay);
+
+  void on_twin(const std::string& id, Epoch open) { last_signs_[id] = open; }  // It has answered a call.
 
   // The blocks between the two epochs may have been skipped, but the roster shows who reported in them.
   void on_new_epoch(Epoch left, const Context& entered, const Roles& roles);

@@ -5,7 +5,8 @@
 namespace driftway {
 namespace {
 
-constexpr int kCallsForTwins = 4;  // A twin's links may be coming and going, since peers keep one for each key.
+constexpr int kCallsForTwins = 4;  // One can fail on a colluder, or on a node that has yet to enter the epoch.
+constexpr int kCallsBeforeDrawing = 2;
 
 // Two bits of a ticket are not random. The second decides nothing, but lets every node say why the log has paused.
 constexpr std::uint64_t kNotBlank = 1;
@@ -21,7 +22,8 @@ void TicketGuard::advance() {
   look_for_twins();
   const bool seats_are_due =
       !has_drawn_for_seats_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
-  if (has_drawn_for_the_needy_ && !seats_are_due) return;
+  const bool may_have_twins = !held_back_.empty() && calls_ <= kCallsBeforeDrawing;
+  if ((has_drawn_for_the_needy_ || may_have_twins) && !seats_are_due) return;
   if (!std::exchange(has_drawn_for_the_needy_, true) && !held_back_.empty()) {
     outbox_.warn(
         fmt::format("epoch {}: {} of this node's seats may have voted on another node or a lost disk, and abstain",
@@ -32,32 +34,35 @@ void TicketGuard::advance() {
 }
 
 void TicketGuard::look_for_twins() {
-  if (const Bitmap twins = roll_call_.take_twins() & free_; !twins.empty()) give_way(twins);
-  awaits_twins_ = false;
-  if (free_.empty() || context_.epoch() > local_.caught_up_in + 1) return;
+  if (const Bitmap found = roll_call_.take_twins() - twins_; !found.empty()) give_way(found);
+  const bool may_be_an_image = context_.epoch() <= local_.caught_up_in + 1;
+  Bitmap sought = held_back_;
+  if (may_be_an_image) sought |= free_;
+  if (sought.empty()) return;
   if (calling_since_ < local_.caught_up_at) {
     calling_since_ = outbox_.now.steady;
     calls_ = 0;
   }
   const auto is_due = [this](int call) { return outbox_.due(*calling_since_ + call * outbox_.timeouts.request); };
-  for (; calls_ < kCallsForTwins && is_due(calls_); ++calls_) roll_call_.call_twins(local_.fresh_entropy());
-  awaits_twins_ = !is_due(1);
+  for (; calls_ < kCallsForTwins && is_due(calls_); ++calls_) roll_call_.call_twins(sought, local_.fresh_entropy());
+  awaits_twins_ = may_be_an_image && !is_due(1);
 }
 
 void TicketGuard::give_way(const Bitmap& seats) {
   std::set<PublicKey> keys;
   for (const std::uint32_t seat : seats.members()) {
-    keys.insert(context_.keys[seat]);
-    if (const auto relay = context_.relay_with(context_.keys[seat]))
-      local_.key_watch.on_unknown_part(context_, roles_, *relay);
+    if (free_.has(seat)) keys.insert(context_.keys[seat]);  // Any other key may have a new ticket on its way.
+    local_.key_watch.on_twin(context_.state.committee[seat].description.id, context_.epoch());
   }
+  if (twins_.empty()) {
+    outbox_.warn(fmt::format("epoch {}: another node votes for seats of this one. Stop one of the two.",
+                             context_.epoch().value));
+  }
+  twins_ |= seats;
   suspend_tickets(local_, outbox_, keys);
   sort_seats();
   roll_call_.votes_for(free_);
   has_drawn_for_the_needy_ = false;
-  outbox_.warn(fmt::format(
-      "epoch {}: another node votes for {} of this node's seats, from an image of the same disk. Stop one of the two.",
-      context_.epoch().value, seats.count()));
 }
 
 void TicketGuard::draw(bool for_seats) {
@@ -68,9 +73,13 @@ void TicketGuard::draw(bool for_seats) {
     const PublicKey& key = relay.key.public_key();
     const std::optional<std::uint32_t> slot = ticket_slot_of(context_, key);
     if (!slot || pool_.held(kTickets).has(*slot)) continue;
+    const Ticket named = context_.state.tickets.empty() ? kBlankTicket : context_.state.tickets[*slot];
+    if (twins_.has(*slot)) {
+      if (named != kBlankTicket) parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, *slot, named));
+      continue;
+    }
     const bool lacks_it = !std::ranges::binary_search(local_.head.hosted.value(), key);
-    const bool is_needy = lacks_it || context_.state.tickets.empty() || context_.state.tickets[*slot] == kBlankTicket ||
-                          signed_elsewhere.contains(relay.description.id);
+    const bool is_needy = lacks_it || named == kBlankTicket || signed_elsewhere.contains(relay.description.id);
     const bool is_seat = *slot < context_.keys.size() || std::ranges::count(context_.next_keys, key) != 0;
     if (!is_needy && !(for_seats && is_seat)) continue;
     const std::uint64_t random = Reader(local_.fresh_entropy().bytes).get<std::uint64_t>() << 2;

@@ -10,10 +10,12 @@ namespace driftway {
 //
 // A seat, or one of the next epoch, draws as late as is safe: an image of the disk can vote until a ticket that it
 // lacks is named. Any key draws at once if it lacks its ticket, has only the blank one, or has lately signed elsewhere.
-// So two nodes with one key take it from each other in turn, and both notice.
 //
 // An image that starts beside its original holds the same ticket. So a node that has just caught up calls for twins
 // before it votes, and again in the next epoch, for which the image may hold a ticket too. The caller gives way.
+//
+// A seat that lacks its ticket calls too, and takes none from a twin, or stopping either node would cost the seat an
+// epoch. It signs the named ticket again instead, which changes nothing but tells the twin.
 class TicketGuard final : public VoteGuard {
  public:
   TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Pool& pool,
@@ -41,6 +43,7 @@ class TicketGuard final : public VoteGuard {
   RollCall& roll_call_;
   std::optional<SteadyTime> calling_since_;
   int calls_ = 0;
+  Bitmap twins_;
   bool awaits_twins_ = false;
   bool has_drawn_for_the_needy_ = false;
   bool has_drawn_for_seats_ = false;

@@ -73,13 +73,13 @@ void RollCall::call() {
   }
 }
 
-void RollCall::call_twins(const Digest& fresh_entropy) {
+void RollCall::call_twins(const Bitmap& seats, const Digest& fresh_entropy) {
   Random nonces(fresh_entropy, "twins");
   const std::vector<LinkId> links = onward_links();
   for (const LinkId link : links | std::views::take(kLinksCalled)) {
     Digest nonce = nonces.digest();
     std::ranges::copy(kForTwins, nonce.bytes.begin());
-    send_call(link, nonce, voting_);
+    send_call(link, nonce, seats);
   }
 }
 

@@ -31,7 +31,7 @@ class RollCall {
   Bitmap seats_that(const std::function<bool(const Progress&)>& holds, SteadyTime since) const;
 
   void votes_for(Bitmap seats) { voting_ = std::move(seats); }
-  void call_twins(const Digest& fresh_entropy);  // Of those seats.
+  void call_twins(const Bitmap& seats, const Digest& fresh_entropy);
   Bitmap take_twins() { return std::exchange(twins_, {}); }
 
  private:
