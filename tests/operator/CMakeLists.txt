@@ -1,5 +1,5 @@
 # Debian's own Python, which has its python3-yaml and python3-jsonschema. Set PROGRAM to try an installed copy.
-foreach(suite asking_test options_test walk_through_test health_test openapi_test relaunch_test standing_test old_epochs_test page_test history_test fetch_test proxy_test surroundings_test install_test)
+foreach(suite asking_test fleet_test options_test walk_through_test health_test openapi_test relaunch_test standing_test old_epochs_test page_test history_test fetch_test proxy_test surroundings_test install_test)
   add_test(NAME operator.${suite} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${suite}.py)
   set_tests_properties(operator.${suite} PROPERTIES ENVIRONMENT PROGRAM=$<TARGET_FILE:driftway-audit> TIMEOUT 600 COST 40)
 endforeach()
