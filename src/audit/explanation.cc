@@ -39,6 +39,10 @@ class Transcript {
     if (!evidence.relays[relay].up || !evidence.relays[relay].valid) return seen;
     add_vote(relay, seen);
     seen.obstacle = hearing_.obstacles[relay];
+    const bool seems_to_win = !evidence.standing(relay).witness && seen.rivals.front().ruled_out;
+    if (seems_to_win && seen.obstacle == Explanation::Obstacle::kNone && !hearing_.passes[relay]) {
+      seen.obstacle = Explanation::Obstacle::kRationed;
+    }
     if (hearing_.objected[relay]) {
       seen.obstacle = Explanation::Obstacle::kObjection;
       std::ranges::unique_copy(hearing_.objectors[evidence.towns.town_of[relay]], std::back_inserter(seen.objectors));

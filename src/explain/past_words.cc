@@ -44,8 +44,8 @@ void tell_of_changes(const Account& account, Words& words) {
   }
   if (past.in_outage && account.obstacle == Explanation::Obstacle::kObjection) {
     words.summary.emplace_back(
-        "Unusually many witnesses of its town are offline. They count as objectors, so that an outage cannot hand a "
-        "town to liars.");
+        "Unusually many witnesses of its town are offline. Meanwhile other towns have more say, so that an outage "
+        "cannot hand a town to liars.");
   }
 }
 

@@ -394,10 +394,10 @@ class Narrator {
   }
 
   void name_charges(const Explanation::Group& group) {
-    constexpr std::array kCharges{"witnesses who claim the same place find it slow",
-                                  "its members have moved, or were refused in the last epoch",
-                                  "far witnesses find it faster than its claims allow",
-                                  "it has no record yet, and other towns find it late or it is a large crowd"};
+    constexpr std::array kCharges{
+        "witnesses who claim the same place find it slow", "its members have moved, or were refused in the last epoch",
+        "far witnesses find it faster than its claims allow",
+        "it has no record yet, and is late, ignores probes, is a large crowd or came with many late groups"};
     std::vector<std::string_view> charges;
     for (const auto charge : group.charges) charges.emplace_back(kCharges.at(std::to_underlying(charge)));
     if (charges.empty()) return;
