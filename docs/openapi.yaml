@@ -504,11 +504,12 @@ components:
           items:
             type: object
             additionalProperties: false
-            minProperties: 11
+            minProperties: 12
             properties:
               group: *whole
               size: *whole
               outcome: {enum: [anchor, stands, refused]}
+              charges: *pastText
               role: {enum: [member, dissenter, objector]}
               id: {type: string}
               claimed_country: *pastText

@@ -13,7 +13,7 @@ std::vector<PlayedAlarm> play_for_alarms(const Case& which, Epoch last) {
   std::deque<history::Timings> timings;
   std::set<std::string> colluders;
   Plot plot(which);
-  play(plot, *arena::RuleChoice{.version = 3}.make(), last, [&](const Round& round) {
+  play(plot, *arena::RuleChoice{}.make(), last, [&](const Round& round) {
     const bool is_incomplete =
         std::ranges::all_of(round.findings, [](const Finding& each) { return each == Finding{}; });
     if (is_incomplete) return;

@@ -23,8 +23,20 @@ std::vector<RelayIndex> relays_asked(const Call& call, const EpochAccounts& acco
   return relays;
 }
 
+// The heaviest first.
+Json charges_against(RelayIndex member, const EpochAccounts& accounts) {
+  constexpr std::array kNames{"dissent", "record", "too-fast", "odd"};
+  std::vector<std::string_view> names;
+  if (const std::optional<Explanation::Group> group = accounts.account_of(member).group) {
+    for (const Explanation::Group::Charge charge : group->charges)
+      names.emplace_back(kNames.at(std::to_underlying(charge)));
+  }
+  return names.empty() ? Json() : Json(fmt::to_string(fmt::join(names, " ")));
+}
+
 void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Country>& countries,
-                 const Verdict& verdict, Sheet& sheet) {
+                 const EpochAccounts& accounts, Sheet& sheet) {
+  const Verdict& verdict = accounts.verdict();
   const auto is_asked = [&](RelayIndex relay) {
     return is_among(countries, verdict.relays[relay.value].claim.country);
   };
@@ -37,12 +49,14 @@ void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Cou
     dissenters.insert(side.dissenters.begin(), side.dissenters.end());
     objectors.insert(side.objectors.begin(), side.objectors.end());
   }
+  if (members.empty()) return;
+  const Json charges = charges_against(*members.begin(), accounts);
   const char* outcome = group.anchor ? "anchor" : group.refused ? "refused" : "stands";
   const auto add = [&](const char* role, const std::set<RelayIndex>& relays) {
     for (const RelayIndex relay : relays) {
       const Audited& audited = verdict.relays[relay.value];
       const Finding& finding = verdict.findings[relay.value];
-      sheet.rows.push_back({number, group.size, outcome, role, audited.id});
+      sheet.rows.push_back({number, group.size, outcome, charges, role, audited.id});
       append_mark(sheet.rows.back(), history::Mark{audited.claim, finding.status, finding.reason, finding.basis});
     }
   };
@@ -55,8 +69,8 @@ Sheet groups_sheet(const Call& call) {
   const std::set<Country> countries = countries_asked(call);
   const Epoch epoch = call.epoch();
   Sheet sheet{{{"epoch", epoch}},
-              {"group", "size", "outcome", "role", "id", "claimed_country", "claimed_lat", "claimed_lon", "status",
-               "reason", "basis"}};
+              {"group", "size", "outcome", "charges", "role", "id", "claimed_country", "claimed_lat", "claimed_lon",
+               "status", "reason", "basis"}};
   if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) return sheet;
   const EpochAccounts& accounts = accounts_of(call, epoch);
   const std::optional<std::vector<WholeGroup>>& groups = accounts.groups();
@@ -69,7 +83,7 @@ Sheet groups_sheet(const Call& call) {
   };
   for (std::size_t number = 1; const WholeGroup& group : *groups) {
     if (asked.empty() || std::ranges::any_of(group.sides, has_one_asked)) {
-      add_rows_of(group, number, countries, accounts.verdict(), sheet);
+      add_rows_of(group, number, countries, accounts, sheet);
     }
     ++number;
   }

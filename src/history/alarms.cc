@@ -18,6 +18,8 @@ struct Bar {
 };
 constexpr Bar kOddTimesBar{8, 25};
 constexpr Bar kJoinsBar{20, 50};
+constexpr std::int64_t kJoinsPerThousandOfRoster = 12;  // On top, since a large network has large honest operators.
+constexpr Bar kTakeoverBar{20, 500};
 constexpr Bar kDarkBar{3, 500};
 
 // A town and its surroundings within one country, or with no town the whole country.
@@ -84,12 +86,13 @@ class Raised {
          [&](const Area& area) { return has_many(area) && 2 * counts[area] > sizes.at(area); });
   }
 
-  // In each country that has lost most of its verified relays.
-  void where_most(Sign sign, Bar bar, const Roll& roll, const std::vector<bool>& lost) {
-    const std::map<Area, std::int64_t> verified = count_by_area(roll, verified_in(roll));
-    const std::map<Area, std::int64_t> counts = count_by_area(roll, lost);
-    list(sign, roll, lost,
-         [&](const Area& area) { return !area.second && bar.is_met(counts.at(area), verified.at(area)); });
+  // In each whole country where enough of the relays that are `among` show it.
+  void where_most(Sign sign, Bar bar, const Roll& roll, const std::vector<bool>& showing,
+                  const std::vector<bool>& among) {
+    const std::map<Area, std::int64_t> sizes = count_by_area(roll, among);
+    const std::map<Area, std::int64_t> counts = count_by_area(roll, showing);
+    list(sign, roll, showing,
+         [&](const Area& area) { return !area.second && bar.is_met(counts.at(area), sizes.at(area)); });
   }
 
   std::vector<Alarm> alarms() const {
@@ -147,10 +150,14 @@ std::vector<Alarm> alarms_of(const AlarmWindow& window) {
     fast_before = count_by_area(last, beat_light(last, last_timings).plainly);
     raised.where_many(Sign::kShifted, kOddTimesBar, roll, have_shifted(roll, timings, last, last_timings));
     const std::vector<bool> arrived = have_arrived(roll, last);
-    raised.where_many(Sign::kMassJoin, kJoinsBar, roll, {arrived, arrived});
+    const Bar bar{kJoinsBar.relays + std::ssize(roll) * kJoinsPerThousandOfRoster / 1000, kJoinsBar.per_thousand};
+    raised.where_many(Sign::kMassJoin, bar, roll, {arrived, arrived});
+    raised.where_most(Sign::kMassJoin, kTakeoverBar, roll, arrived, std::vector(roll.size(), true));
   }
   raised.where_many(Sign::kBeatsLight, kOddTimesBar, roll, beat_light(roll, timings), std::move(fast_before));
-  if (rolls.size() == kAlarmEpochs) raised.where_most(Sign::kWentDark, kDarkBar, *rolls.back(), have_gone_dark(rolls));
+  if (rolls.size() == kAlarmEpochs) {
+    raised.where_most(Sign::kWentDark, kDarkBar, *rolls.back(), have_gone_dark(rolls), verified_in(*rolls.back()));
+  }
   return raised.alarms();
 }
 

@@ -5,6 +5,26 @@
 namespace driftway::history {
 namespace {
 
+// One epoch that cannot be read must not keep all others out of the history. It is taken for missing, and reported
+// last.
+class ForgivingArchive final : public Archive {
+ public:
+  explicit ForgivingArchive(const Archive& archive) : archive_(archive) {}
+
+  std::optional<Bytes> get(const Key& key) const override try { return archive_.get(key); } catch (const Error&) {
+    failure_ = std::current_exception();
+    return std::nullopt;
+  }
+
+  void throw_any_failure() const {
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+ private:
+  const Archive& archive_;
+  mutable std::exception_ptr failure_;
+};
+
 // An incomplete epoch's seal says all that its verdict would.
 std::optional<Verdict> verdict_or_blank(const Archive& archive, Epoch epoch) {
   if (std::optional<Verdict> verdict = archive.load<Verdict>(Table::kVerdict, epoch)) return verdict;
@@ -101,8 +121,9 @@ Timings timings_of(const Context& context, const Body& body) {
 
 bool update_index(Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
                   const std::function<bool()>& may_go_on) {
-  if (!add_verdicts(index, archive, end, may_go_on)) return false;
-  Examiner examiner(index, network, archive);
+  const ForgivingArchive log(archive);
+  if (!add_verdicts(index, log, end, may_go_on)) return false;
+  Examiner examiner(index, network, log);
   for (std::vector<EpochNote> notes = index.notes({{}, end}); !notes.empty(); notes.pop_back()) {
     if (notes.back().alarms) continue;
     const std::vector<Epoch> epochs = window_epochs(notes);
@@ -111,6 +132,7 @@ bool update_index(Index& index, const std::shared_ptr<const Network>& network, c
     index.add_alarms(epochs.front(), *alarms);
     if (!may_go_on()) return false;
   }
+  log.throw_any_failure();
   return true;
 }
 

@@ -17,6 +17,7 @@ using ::testing::IsEmpty;
 
 constexpr Claim kReykjavik{{{'I', 'S'}}, {641, -219}};
 constexpr Position kVienna{482, 164};
+constexpr Claim kAustria{{{'A', 'T'}}, kVienna};
 
 // Twelve relays in Reykjavik, and two in each of 60 large towns. All time all.
 class AlarmsTest : public ::testing::Test {
@@ -132,7 +133,7 @@ TEST_F(AlarmsTest, AMassOfJoinsOrOfNewClaimsRaisesOneAndAFewNone) {
   add("many", 50, kReykjavik);
   EXPECT_THAT(close(), ElementsAre("IS 50 mass-join"));
   expect_quiet(1);
-  change("many", [](Host& host) { host = {{{{{'A', 'T'}}, kVienna}}, kVienna}; });
+  change("many", [](Host& host) { host = {{kAustria}, kVienna}; });
   EXPECT_THAT(close(), ElementsAre("AT 50 mass-join"));
 }
 
@@ -145,6 +146,21 @@ TEST_F(AlarmsTest, ACountryThatStaysDarkRaisesOneAndAnHoursOutageNone) {
   expect_quiet(1);
   EXPECT_THAT(close(), ElementsAre("IS 12 went-dark"));
   expect_quiet(8);
+}
+
+TEST(Alarms, InALargeNetworkARackOfJoinsRaisesOneOnlyIfItTakesOverItsCountry) {
+  const auto alarms_when_joining = [](const Claim& claim) {
+    Roll before;
+    while (before.size() < 9000) {
+      before.push_back({fmt::format("{:04}", before.size()), {before.size() < 12 ? kReykjavik : kAustria}});
+    }
+    Roll after = before;
+    while (after.size() < 9060) after.push_back({fmt::format("{:04}", after.size()), {claim}});
+    const std::array untimed{Timings{schedule_of(after.size(), {})}, Timings{schedule_of(before.size(), {})}};
+    return alarms_of({{&after, &before}, {&untimed.front(), &untimed.back()}}).size();
+  };
+  EXPECT_EQ(alarms_when_joining({kAustria.country, {475, 97}}), 0);
+  EXPECT_EQ(alarms_when_joining(kReykjavik), 1);
 }
 
 // journal/history.md has the same case on real nodes.

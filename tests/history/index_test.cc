@@ -45,6 +45,13 @@ TEST(Index, ReadsEachVerdictOnceOutlivesItAndTakesInOneThatComesLate) {
   EXPECT_EQ(log.verdicts_read, 203);
 }
 
+TEST(Index, LacksOnlyTheEpochThatIsDamagedInTheLog) {
+  const MadeUpLog log(MadeUpLog::Letters{{"ada", "vv!vv"}});
+  Index index;
+  EXPECT_THROW(log.update(index), Error);
+  EXPECT_EQ(index.notes({{}, log.end()}).size(), 4);
+}
+
 TEST(Index, GivesBackEveryVerdictWhateverTheOrderAndTheInterruptions) {
   Random random(Digest{}, "letters");
   MadeUpLog::Letters letters;

@@ -7,8 +7,8 @@
 namespace driftway::test {
 
 // A relay is verified by other places (v) or its own town (t), rejected (r), offline (u), not enrolled (-), or verified
-// in Iceland (m) and not in Germany. The first relay's letters also mark epochs as incomplete (i) or not kept (?).
-// Epoch N closes N hours into 1 March 2027.
+// in Iceland (m) and not in Germany. The first relay's letters also mark epochs as incomplete (i), not kept (?) or
+// damaged (!). Epoch N closes N hours into 1 March 2027.
 struct MadeUpLog final : Archive {
   using Letters = std::map<std::string, std::string>;
   explicit MadeUpLog(Letters by_id) : letters(std::move(by_id)) {}
@@ -38,6 +38,7 @@ struct MadeUpLog final : Archive {
 
   std::optional<Bytes> get(const Key& key) const override {
     if (key.table != Table::kVerdict || first_letter(key.epoch) == '?') return std::nullopt;
+    if (first_letter(key.epoch) == '!') throw Error("a bad sector");
     ++verdicts_read;
     return encode(verdict(key.epoch));
   }

@@ -9,9 +9,14 @@ import { Table } from "./table";
 type Groups = Sheet<GroupRow> & { epoch: number };
 
 const OUTCOMES = { refused: "Refused", stands: "It stands", anchor: "Too large to be colluders" };
+const CHARGES = new Map([
+  ["record", "It has moved, or was refused before."],
+  ["too-fast", "It answers faster than its claims allow."],
+  ["odd", "It is new, and slow or unusually large."],
+]);
 
 function groupCard(rows: GroupRow[], sheet: Groups, isOpen: boolean): HTMLElement {
-  const [{ group, size, outcome }] = rows;
+  const [{ group, size, outcome, charges }] = rows;
   const members = rows.filter(({ role }) => role === "member");
   const countries = new Set(members.map((row) => countryName(row.claimed_country!)));
   const where = countries.size > 2 ? `${countries.size} countries` : [...countries].join(" and ");
@@ -20,7 +25,11 @@ function groupCard(rows: GroupRow[], sheet: Groups, isOpen: boolean): HTMLElemen
     [
       `Group ${group}: ${counted(members.length, "relay")} in ${where}${members.length < size ? `, of ${whole(size)}` : ""}`,
     ],
-    `${OUTCOMES[outcome]}. ${against === 0 ? "Nobody disputes it." : `Disputed by ${counted(against, "relay")}.`}`,
+    [
+      `${OUTCOMES[outcome]}.`,
+      ...(charges?.split(" ") ?? []).flatMap((charge) => CHARGES.get(charge) ?? []),
+      against === 0 ? "No neighbour disputes it." : `Disputed by ${counted(against, "relay")}.`,
+    ].join(" "),
     isOpen,
     () => {
       const table = new Table<GroupRow>(
@@ -44,14 +53,15 @@ export async function groupsView({ epoch, ...query }: Record<string, string>): P
   const sheet = await getSheet<Groups>(request);
   const byNumber = new Map<number, GroupRow[]>(sheet.rows.map(({ group }) => [group, []]));
   for (const row of sheet.rows) byNumber.get(row.group)!.push(row);
-  const isRefused = ([{ outcome }]: GroupRow[]): number => Number(outcome === "refused");
-  const groups = [...byNumber.values()].sort((a, b) => isRefused(b) - isRefused(a));
+  const trouble = (rows: GroupRow[]): number =>
+    rows[0].outcome === "refused" ? 2 : Number(rows.some(({ role }) => role !== "member"));
+  const groups = [...byNumber.values()].sort((a, b) => trouble(b) - trouble(a));
   return [
     card(
       groups.length === 0 ? "No group" : counted(groups.length, "group"),
       withFiles(
         request,
-        `In epoch ${sheet.epoch}, with the refused first. A relay that is in no group is judged alone.`,
+        `In epoch ${sheet.epoch}, with the refused and disputed first. A relay that is in no group is judged alone.`,
       ),
     ),
     ...groups.map((rows, place) => groupCard(rows, sheet, place === 0)),

@@ -28,6 +28,7 @@ export interface Stretch extends Mark {
   first_epoch: number;
   last_epoch: number;
   first_closed_at: string | null;
+  last_closed_at: string | null;
 }
 
 export interface EpochRow {
@@ -78,6 +79,7 @@ export interface GroupRow extends Mark {
   group: number;
   size: number;
   outcome: "anchor" | "stands" | "refused";
+  charges: string | null;
   role: "member" | "dissenter" | "objector";
   id: string;
 }

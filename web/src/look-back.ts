@@ -11,7 +11,7 @@ import { countsHistory, relayHistory } from "./timeline-views";
 const FIELDS = {
   country: ["Country", "All"],
   relay: ["Relay", "Any id or address"],
-  from: ["From", "YYYY-MM-DD, or epoch"],
+  from: ["From", "Date or epoch"],
   to: ["To", "The newest epoch"],
   epoch: ["Epoch", "The newest"],
 };

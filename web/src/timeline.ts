@@ -8,6 +8,7 @@ import { badge, mark } from "./marks";
 
 const LAYERS = ["verified", "vouched", "unverified", "rejected"] as const;
 const LABEL_ROOM = 20;
+const LEAST_BAR_WIDTH = 14; // Narrower epochs have no gaps between them.
 
 /** Of the strip. Height tells the grades apart for a reader who cannot tell the colours. */
 const HEIGHTS: Partial<Record<Grade | "blank", number>> = {
@@ -25,15 +26,17 @@ function figure(
   { first_epoch, last_epoch }: PeriodSheet<unknown>,
   attributes: { class: string; "aria-label": string },
   key: HTMLElement[],
+  closeAt: (epoch: number) => string | null | undefined,
   draw: (x: (epoch: number) => number, base: number) => SVGElement[],
 ): HTMLElement {
   const drawing = svg("svg", { role: "img", ...attributes });
+  const label = (epoch: number): string => [`Epoch ${epoch}`, closeAt(epoch)?.split("T")[0]].filter(Boolean).join(", ");
   whenSized(drawing, (width, height) => {
     const x = (epoch: number): number => (width * (epoch - first_epoch)) / (last_epoch + 1 - first_epoch);
     drawing.replaceChildren(
       ...draw(x, height - LABEL_ROOM),
-      svg("text", { x: 0, y: height - 4 }, `Epoch ${first_epoch}`),
-      svg("text", { x: width, y: height - 4, "text-anchor": "end" }, `Epoch ${last_epoch}`),
+      svg("text", { x: 0, y: height - 4 }, label(first_epoch)),
+      svg("text", { x: width, y: height - 4, "text-anchor": "end" }, label(last_epoch)),
     );
   });
   const grades = LAYERS.map((grade) => badge(grade, GRADE_NAMES[grade]));
@@ -42,7 +45,9 @@ function figure(
 
 export function relayTimeline(sheet: PeriodSheet<Stretch>): HTMLElement {
   const attributes = { class: "strip", "aria-label": "The relay's findings over time, which the table below lists" };
-  return figure(sheet, attributes, [], (x, base) =>
+  const closeAt = (epoch: number) =>
+    epoch === sheet.first_epoch ? sheet.rows[0].first_closed_at : sheet.rows[sheet.rows.length - 1].last_closed_at;
+  return figure(sheet, attributes, [], closeAt, (x, base) =>
     sheet.rows.map((stretch) => {
       const grade = gradeOfMark(stretch) ?? "blank";
       const height = base * (HEIGHTS[grade] ?? 1);
@@ -70,14 +75,17 @@ function tipOf(row: EpochRow): string {
 export function countsTimeline(sheet: PeriodSheet<EpochRow>): HTMLElement {
   const most = sheet.rows.reduce((largest, row) => Math.max(largest, row.relays ?? 0), 1);
   const attributes = { class: "counts", "aria-label": "The counts of each epoch, which the table below lists" };
-  return figure(sheet, attributes, [badge("raised", "alarm")], (x, base) => {
+  const closeAt = (epoch: number) => sheet.rows.find((row) => row.epoch === epoch)?.closed_at;
+  return figure(sheet, attributes, [badge("raised", "alarm")], closeAt, (x, base) => {
     const top = 2 * LABEL_ROOM;
     const scale = (base - top) / most;
+    const filled = x(1) - x(0) < LEAST_BAR_WIDTH ? 1 : 0.92;
     const outlines = LAYERS.map(() => "");
     for (const row of sheet.rows) {
       let floor = base;
       layersOf(row).forEach((count, layer) => {
-        outlines[layer] += `M${x(row.epoch)},${floor}H${x(row.epoch + 1)}V${(floor -= count * scale)}H${x(row.epoch)}z`;
+        outlines[layer] +=
+          `M${x(row.epoch)},${floor}H${x(row.epoch + filled)}V${(floor -= count * scale)}H${x(row.epoch)}z`;
       });
     }
     const width = x(sheet.last_epoch + 1);
@@ -91,7 +99,7 @@ export function countsTimeline(sheet: PeriodSheet<EpochRow>): HTMLElement {
       svg("path", { class: "grid", d: `M0,${top}H${width}M0,${base}H${width}` }),
       svg("text", { x: 0, y: top - 5 }, counted(most, "relay")),
       ...LAYERS.map((grade, layer) => svg("path", { class: `span ${grade}`, d: outlines[layer] })),
-      ...sheet.rows.filter(({ alarms }) => alarms).map(({ epoch }) => mark("raised", x(epoch + 0.5), 9, 6)),
+      ...sheet.rows.filter(({ alarms }) => alarms).map(({ epoch }) => mark("raised", x(epoch + filled / 2), 9, 6)),
       sensor,
     ];
   });
