@@ -4,10 +4,17 @@ set -euo pipefail
 program=$1
 folder=$2
 
+commands_of() {
+  "$program" "$@" --help | sed -n 's/^  \([a-z][a-z-]*\) .*/\1/p'
+}
+
 describe_commands() {
-  "$program" --help | sed -n 's/^  \([a-z][a-z-]*\) .*/\1/p' | while read -r command; do
-    echo ".SS $command"
-    "$program" "$command" --help | sed -E '
+  {
+    commands_of | grep -vx history
+    commands_of history | sed 's/^/history /'
+  } | while read -r -a command; do
+    echo ".SS ${command[*]}"
+    "$program" "${command[@]}" --help | sed -E '
       /^(Options:|Positionals:|  -h,--help.*|)$/d
       s/\\/\\e/g
       s/^Usage: .*//

@@ -1,0 +1,102 @@
+// From signed reports, through the newest rule and the index, to the routes.
+#include <gmock/gmock.h>
+
+#include "geo/places.h"
+#include "history/indexing.h"
+#include "http/json.h"
+#include "tests/api/served_log.h"
+#include "tests/log/chain.h"
+
+namespace driftway::test {
+namespace {
+
+// The movers and those who stay all claim Reykjavik. The rest are two to a town.
+constexpr std::uint32_t kMovers = 12;
+constexpr std::uint32_t kIslanders = 18;
+constexpr std::uint32_t kRelays = 98;
+constexpr Epoch kMove{4};
+
+Genesis island_genesis() {
+  Genesis genesis = testing::small_genesis(kRelays, 4);
+  for (std::uint32_t relay = 0; relay < kRelays; ++relay) {
+    const Place town = relay < kIslanders ? Place{{{'I', 'S'}}, {641, -219}} : places(Spacing::k960Km)[(relay - kIslanders) / 2];
+    genesis.founders[relay].entry.description.claim = {town.country, town.position};
+  }
+  return genesis;
+}
+
+class SealedLog : public ::testing::Test {
+ protected:
+  SealedLog() {
+    for (; view.epoch <= kMove + 1; view.epoch = view.epoch + 1) {
+      std::vector<Part> reports;
+      for (std::uint32_t relay = 0; chain.context->takes_reports() && relay < kRelays; ++relay) {
+        reports.push_back(report_of(relay));
+      }
+      Body body = chain.body([&](std::uint32_t /*seat*/, List& list) { list.reports = slots_of(reports); });
+      body[Section::kReports] = reports;
+      if (chain.close(body).statement.complete) view.last_complete = view.epoch;
+    }
+  }
+
+  Position true_position(std::uint32_t relay) const {
+    return relay < kMovers && view.epoch >= kMove ? Position{482, 164}
+                                                  : chain.context->state.roster[relay].entry.description.claim.position;
+  }
+
+  Part report_of(std::uint32_t relay) const {
+    std::vector<RoundTrip> trips;
+    for (const RelayIndex partner : chain.context->schedule.partners_of({relay})) {
+      const Kilometres away = distance(true_position(relay), true_position(partner.value));
+      trips.push_back(RoundTrip::of(LatencyModel::built_in().at(away).typical));
+    }
+    return chain.sign(testing::key_of(relay), Purpose::kReport, relay, Report{view.epoch, {relay}, {1}, trips});
+  }
+
+  // As a node would answer that has just made its history.
+  Json answer(const std::string& target) {
+    ApiSources sources{chain.network, chain.archive, clock, [this] { return std::make_shared<const NodeView>(view); }};
+    const auto index = std::make_shared<history::Index>();
+    update_index(*index, chain.network, chain.archive, view.epoch);
+    sources.history = index;
+    return Json::parse(*Api(sources, Audience::kPublic).answer({.target = target}).body);
+  }
+
+  static std::vector<Json> ids(std::uint32_t first, std::uint32_t end) {
+    std::vector<Json> all;
+    while (first < end) all.emplace_back(testing::description_of(first++).id);
+    return all;
+  }
+
+  testing::Chain chain{island_genesis()};
+  SetClock clock;
+  NodeView view;
+};
+
+TEST_F(SealedLog, AMoveIsOneAlarmThatListsTheMoversAndNotTheirNeighbours) {
+  EXPECT_EQ(answer("/v1/history/alarms.json").at("rows").size(), 1);
+  std::vector<Json> listed;
+  for (const Json alarm = answer("/v1/epochs/4/alarms.json"); const Json& row : alarm.at("rows")) listed.push_back(row["id"]);
+  EXPECT_EQ(listed, ids(0, kMovers));
+}
+
+TEST_F(SealedLog, ANodeThatLacksAnEpochDoesNotGuessAtTheAlarmsThatDependOnIt) {
+  chain.archive.values.erase({Table::kVerdict, {2}});
+  const Json alarms = answer("/v1/history/alarms.json");
+  EXPECT_EQ(alarms.at("epochs_missing"), 3);
+  EXPECT_EQ(alarms.at("rows"), Json::array());
+}
+
+TEST_F(SealedLog, TheMoversAreOneRefusedGroupWhichThoseWhoStayedDispute) {
+  std::map<std::string, std::vector<Json>> by_role;
+  for (const Json groups = answer("/v1/epochs/4/groups.json?country=IS"); const Json& row : groups.at("rows")) {
+    if (row["outcome"] != "refused" || row["size"] != kMovers) continue;
+    by_role[row["role"]].push_back(row["id"]);
+    EXPECT_TRUE(row["charges"].is_string());
+  }
+  EXPECT_EQ(by_role["member"], ids(0, kMovers));
+  EXPECT_EQ(by_role["dissenter"], ids(kMovers, kIslanders));
+}
+
+}  // namespace
+}  // namespace driftway::test
