@@ -146,7 +146,7 @@ BUGS_OF_TICKETS = [
         "for (const auto& relay : local.settings.relays) tickets.push_back({relay.key.public_key()});"
         "forget_quarantine(local, outbox);",
     ),
-    Bug("draws-repeat", GUARD, "local_.fresh_entropy()", 'hash_of("repeated", key, context_.epoch())'),
+    Bug("draws-repeat", GUARD, "local_.fresh_entropy().", 'hash_of("repeated", key, context_.epoch()).'),
     Bug("no-stamp", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = false;"),
     Bug("stamp-erases", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = true;"),
     Bug("recover-keeps-tickets", NODE, "erase_tickets(local_, outbox_);", "local_.head.quarantine.reset();"),

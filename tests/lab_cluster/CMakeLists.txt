@@ -6,3 +6,6 @@ add_test(NAME Cluster.KeepsItsPromisesThroughKills
 set_tests_properties(Cluster.KeepsItsPromisesThroughKills PROPERTIES PROCESSORS 8 TIMEOUT 600 COST 100)
 add_test(NAME Cluster.AFailedEpochIsKeptAndReplayed
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay.sh $<TARGET_FILE:driftway-lab> ${CMAKE_CURRENT_BINARY_DIR}/replay)
+add_test(NAME Cluster.GoesOnWithoutAQuarterAndSeatsTheLiving
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/loss.sh $<TARGET_FILE:driftway-lab> ${CMAKE_CURRENT_BINARY_DIR}/loss)
+set_tests_properties(Cluster.GoesOnWithoutAQuarterAndSeatsTheLiving PROPERTIES PROCESSORS 4 TIMEOUT 600 COST 60)
