@@ -96,8 +96,9 @@ void Layout::place_relays() {
   const std::vector<std::uint32_t> lone = take_lone_relays(plan_, honest);
   if (plan_.loss.one_region && !honest.empty()) {
     const Position centre = scenario().cast[honest.front()].body.position;
-    std::ranges::stable_sort(
-        honest, {}, [&](std::uint32_t relay) { return distance(centre, scenario().cast[relay].body.position); });
+    std::ranges::sort(honest, {}, [&](std::uint32_t relay) {
+      return std::pair(distance(centre, scenario().cast[relay].body.position), relay);
+    });
   }
   if (lone.size() + (colluding.empty() ? 1 : 2) > plan_.nodes()) {
     throw Error("{} nodes are too few for {} lone relays and the rest", plan_.nodes(), lone.size());

@@ -209,7 +209,7 @@ class Cluster:
         healed = time.time()
         epoch = self.await_fresh_epoch(lambda each: each.closes_at - self.length >= healed + 1)
         self.await_epoch(epoch.number + 1, HEALING_S + epoch.closes_at - time.time())
-        # A staller that has lost its disk withholds its nonce, and so stays in quarantine.
+        # A staller that has lost its disk withholds its new ticket, and so never votes again.
         lost = {node for fault in read_faults(self.faults) if fault.kind == "disk" for node in fault.nodes}
         voters = [node for node in self.nodes if not (self.stalls and node in self.colluders and node in lost)]
         self.wait_until(

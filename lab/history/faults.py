@@ -10,7 +10,7 @@ from history import Unusable
 from ledger import Ledger
 from record import HEALING_S
 
-QUARANTINE_EPOCHS = 3  # One for a block to take the node's nonce, one if it came too late for that, and one to vote in.
+QUARANTINE_EPOCHS = 3  # One for a block to take the node's ticket, one if it came too late for that, one to vote in.
 KINDS = ("down", "paused", "disk", "clock", "slow", "partition", "noise", "roster")
 
 
