@@ -40,8 +40,7 @@ bool remembers(const FormerRelays& former, const Description& relay, const Publi
 std::optional<KeptStanding> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key) {
   const auto found = find_former(former, relay, key);
   if (found == former.end()) return std::nullopt;
-  const KeptStanding standing =
-      found->addresses == relay.addresses ? found->standing : found->standing.at_new_address();
+  KeptStanding standing = found->addresses == relay.addresses ? found->standing : found->standing.at_new_address();
   former.erase(found);
   return standing;
 }
