@@ -88,7 +88,8 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
     }
     (due_machines.contains(change.machine) ? due : memory_.waiting).push_back(change);
   }
-  if (now < fresh_until) check_freshness({}, now);  // The end of a gap is told before what it hid.
+  // The end of a gap is told before what it hid.
+  if (now < fresh_until) check_freshness(client::Cause::kOther, now);
   post_changes(std::move(due), now);
 }
 
