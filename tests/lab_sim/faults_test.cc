@@ -63,6 +63,17 @@ TEST(Partitions, OnlyTheSideWithAQuorumGoesOnThoughColludersAreOnBoth) {
   scene.heal_and_recover();
 }
 
+// This is beyond the assumptions. Each half of the honest is a quorum with the colluders.
+TEST(Partitions, ColludersInMoreThanFSeatsForkTheLog) {
+  Shape shape = five_and_two_colluders();
+  shape.honest_nodes = shape.honest_relays = 4;
+  shape.colluding_nodes = shape.colluding_relays = 3;
+  Scene scene(shape, {{Trick::kEquivocate, Trick::kEchoVotes}});
+  scene.faults.partition({{{0, 1}, {1, 1}}}, kUntilHealed);
+  EXPECT_THAT([&] { scene.simulation.run_for(2 * shape.epoch_length); },
+              testing::ThrowsMessage<Violation>(testing::HasSubstr("No fork")));
+}
+
 TEST(Partitions, AnEvenOneStopsBothSides) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
