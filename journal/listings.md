@@ -21,7 +21,7 @@ The figures here are computed. Only the first row's loser was built.
 | Question | Option | Outcome |
 |---|---|---|
 | Who is evicted | Unlisted at 24 of the last 32 closes | An old test caught it. Two sets that alternate were never evicted, so colluders kept 26% of the roster, by which neighbours and keepers are drawn. |
-| | Not steady for a day | Chosen. |
+| | Not steady for a day | Chosen. A newcomer goes at its second unlisted close. At first it had the day too, but a block takes joins of a sixteenth of the roster, so ids that were listed once could have outnumbered the rest. |
 | Who is a witness | Listed at 11 of the last 12, as first designed | A town whose provider is down for two hours would have no witnesses for 11 more. It also needs a second row of bits, for directories that were cut short. |
 | | Listed at the last close | Chosen. A relay that is wrongly dropped for one close is no witness for one epoch, which version 2 let pass. The rule's own probation already holds newcomers back. |
 | The pool's floor | Three quarters of the roster | Swapped ids swell the roster, and the floor then takes them in. |
@@ -34,3 +34,6 @@ The figures here are computed. Only the first row's loser was built.
 ## What remains
 
 A close that drops over a fifth of the listed relays is let pass once. If that is a real ban, the banned witness for one more epoch. If colluders swap sets at such a close, both of their sets do.
+
+An operator that lists a new set every 11 epochs keeps two more sets in the roster, and so has 36% of it. Those neither witness, nor get seats, nor have a say on new rules.
+They are still drawn as neighbours and keepers, and count in whether an epoch is complete. Version 2 allowed about as many.

@@ -27,8 +27,13 @@ void advance_roster(State& next, const Context& context, const Body& body, const
 }
 
 Signals signals_of(const Context& context, const Body& body, const Committee& next_committee, bool complete) {
+  // Ids that the directory has dropped could otherwise outvote the rest.
+  const auto has_a_say = [&](const Relay& relay) { return !context.rules->draws_for_new_rules || is_steady(relay); };
   std::set<PublicKey> ready;
+  std::size_t reports = 0;
   for (const Part& report : body[Section::kReports]) {
+    if (!has_a_say(context.state.roster[report.slot])) continue;
+    ++reports;
     if (body_of<Report>(report.bytes).newest_rules > context.state.rules) {
       ready.insert(context.state.roster[report.slot].entry.key);
     }
@@ -38,8 +43,8 @@ Signals signals_of(const Context& context, const Body& body, const Committee& ne
   return {.next_epoch = next_epoch,
           .proposed = {context.state.rules + 1, next_epoch + context.genesis().upgrade_notice_epochs},
           .complete = complete,
-          .enrolled = context.state.roster.size(),
-          .reports = body[Section::kReports].size(),
+          .enrolled = static_cast<std::size_t>(std::ranges::count_if(context.state.roster, has_a_say)),
+          .reports = reports,
           .ready = ready.size(),
           .quorum_is_ready = std::cmp_greater_equal(seats, Thresholds{next_committee.size()}.quorum()),
           .term_epochs = context.genesis().term_epochs,

@@ -42,8 +42,14 @@ void note_new_listing(Relay& relay, bool has_joined) {
   if (has_joined) relay.closes = 1;
 }
 
+std::uint64_t missed_closes(const Relay& relay) {
+  return unlisted_closes(relay) | ~latest_closes(std::min(relay.closes, kClosesKept));
+}
+
+// A newcomer gets no day of grace, or colluders could fill the roster with ids that were listed once.
 bool is_due_for_eviction(const Relay& relay) {
-  return !is_listed(relay) && !has_a_steady_spell(unlisted_closes(relay));
+  return !is_listed(relay) && !misses_one_at_most(unlisted_closes(relay), 0) &&
+         !has_a_steady_spell(missed_closes(relay));
 }
 
 bool has_had_its_warning(const Relay& relay) {
@@ -68,15 +74,11 @@ bool is_listed(const Relay& relay) { return (unlisted_closes(relay) & 1U) == 0; 
 
 int epochs_until_eviction(const Relay& relay) {
   int epochs = 0;
-  for (std::uint64_t closes = unlisted_closes(relay); has_a_steady_spell(closes); ++epochs) {
-    closes = closes << 1 | 1;
-  }
+  for (Relay later = relay; !is_due_for_eviction(later); ++epochs) note_close(later, false, {});
   return epochs;
 }
 
-bool is_steady(const Relay& relay, int closes_ago) {
-  return misses_one_at_most(unlisted_closes(relay) | ~latest_closes(std::min(relay.closes, kClosesKept)), closes_ago);
-}
+bool is_steady(const Relay& relay, int closes_ago) { return misses_one_at_most(missed_closes(relay), closes_ago); }
 
 ListingRules ListingRules::current() {
   return {driftway::note_close, driftway::note_new_listing, driftway::is_due_for_eviction,

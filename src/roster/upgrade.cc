@@ -17,7 +17,7 @@ std::optional<Upgrade> upgrade_after(const std::optional<Upgrade>& pending, cons
     return Upgrade{signals.proposed.version,
                    {(earliest.value + signals.term_epochs - 1) / signals.term_epochs * signals.term_epochs}};
   };
-  const bool counts = 100 * signals.reports >= kTurnoutPercent * signals.enrolled;
+  const bool counts = signals.reports > 0 && 100 * signals.reports >= kTurnoutPercent * signals.enrolled;
   const bool backed = counts && 100 * signals.ready >= kBackingPercent * signals.reports;
   if (!pending) return backed ? std::optional(with_a_term(signals.proposed.starts)) : std::nullopt;
   if (counts && 2 * signals.ready < signals.reports) return std::nullopt;  // The release was withdrawn.

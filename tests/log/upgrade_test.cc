@@ -19,7 +19,10 @@ class Upgrading {
 
   // The reports of the relays that `is_ready` signal the next version.
   State close_with(const std::function<bool(std::uint32_t)>& is_ready, std::uint32_t reporting = kRelays) {
-    Body body = chain.body([&](std::uint32_t, List& list) { list.reports = first_slots(reporting); });
+    Body body = chain.body([&](std::uint32_t, List& list) {
+      list.reports = first_slots(reporting);
+      list.listed = first_slots(listed);
+    });
     body[Section::kReports].resize(reporting);
     for (std::uint32_t relay = 0; relay < reporting; ++relay) {
       const RuleVersion current = chain.context->state.rules;
@@ -32,6 +35,7 @@ class Upgrading {
   }
 
   Chain chain;
+  std::uint32_t listed = kRelays;
 
  private:
   static Genesis genesis_of(RuleVersion first, std::uint32_t seats) {
@@ -105,6 +109,13 @@ TEST(Upgrade, IsNotDecidedByTheFewWhoReportInAPartition) {
   EXPECT_FALSE(network.close(11, 11).upgrade);
   ASSERT_TRUE(network.close(12, 12).upgrade);
   EXPECT_TRUE(network.close(0, 11).upgrade);
+}
+
+TEST(Upgrade, IsNotVetoedByIdsThatTheDirectoryHasDropped) {
+  Upgrading network(kNewestRules);
+  network.listed = 14;
+  for (int epoch = 0; epoch < 2; ++epoch) ASSERT_FALSE(network.close(12).upgrade);
+  EXPECT_TRUE(network.close(12).upgrade);
 }
 
 TEST(Upgrade, LeadsOutOfRulesThatAlwaysFail) {

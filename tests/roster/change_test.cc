@@ -128,6 +128,14 @@ TEST_F(Changes, AFewListingsDoNotPutOffAnEviction) {
   EXPECT_FALSE(find_relay(roster, relay.id));
 }
 
+TEST_F(Changes, ANewcomerIsEvictedAtItsSecondUnlistedClose) {
+  enrol(9, description_of(9));
+  pass(1, {3});
+  ASSERT_EQ(epochs_until_eviction(roster.at(3)), 1);
+  pass(1, {3});
+  EXPECT_EQ(roster.size(), 3U);
+}
+
 TEST_F(Changes, ARelayIsSteadyIfListedAtElevenOfTheLastTwelveCloses) {
   pass(1, {1});
   EXPECT_TRUE(is_steady(roster[1]));
