@@ -56,7 +56,7 @@ def number_of(relay_id: str) -> int:
 
 
 def relay_of(report: bytes) -> int:
-    return int.from_bytes(report[4:8], "little")
+    return int.from_bytes(report[4:8], "little") % (1 << 31)
 
 
 def lines_of(file: Path) -> Iterator[dict[str, Any]]:

@@ -13,6 +13,8 @@ from verify import Reader, decode, digest, require
 
 REPORT_PURPOSE, LIST_PURPOSE = 2, 5
 SIGNATURE_BYTES = 64
+# For each section after the reports: its pieces, and the slots in each.
+PIECES = ((512, 2), (512, 2), (288, 1024), (256, 1024))
 
 
 def read_parts(r: Reader) -> dict[int, bytes]:
@@ -30,19 +32,40 @@ def prints_sealed(printed: dict[str, Any], sealed: dict[str, Any]) -> bool:
     return covers and printed["margin"] <= sealed["margin"] and all(printed[field] == sealed[field] for field in exact)
 
 
+def root_of(level: list[bytes]) -> bytes:
+    while len(level) > 1:
+        level += [bytes(32)] * (len(level) % 2)
+        level = [digest("tree", level[left] + level[left + 1]) for left in range(0, len(level), 2)]
+    return level[0]
+
+
+def reports_named_by(signed_list: bytes, is_new_form: bool) -> list[int]:
+    r = Reader(signed_list[10 if is_new_form else 8 :])
+    if not is_new_form or r.unsigned(1) == 0:
+        return list(r.runs())
+    return [8 * at + bit for at, byte in enumerate(r.counted()) for bit in range(8) if byte >> bit & 1]
+
+
 class Block:
     def __init__(self, r: Reader) -> None:
         self.header, self.reports, start = verify.Header(r), read_parts(r), r.at
-        self.dealings, self.lists, self.changes, self.nonces = (read_parts(r) for _ in range(4))
-        self.other_parts = digest("other-parts", r.since(start))
+        self.leaves: list[bytes] = []
+        self.dealings, self.lists, self.changes, self.nonces = (self.read_section(r, *cut) for cut in PIECES)
+        self.other_parts = root_of(self.leaves) if self.header.has_parts_tree else digest("other-parts", r.since(start))
+
+    def read_section(self, r: Reader, pieces: int, slots_in_a_piece: int) -> dict[int, bytes]:
+        parts, encoded = {}, [b""] * pieces
+        for _ in range(r.count()):
+            start, slot = r.at, r.unsigned()
+            parts[slot] = r.counted()
+            require(slot < pieces * slots_in_a_piece, "a part is in no piece")
+            encoded[slot // slots_in_a_piece] += r.since(start)
+        self.leaves += [digest("piece", piece) for piece in encoded]
+        return parts
 
     def report_root(self) -> bytes:
         reports = (self.reports.get(relay) for relay in range(self.header.relays))
-        level = [verify.leaf(report and digest("part", report)) for report in reports]
-        while len(level) > 1:
-            level += [bytes(32)] * (len(level) % 2)
-            level = [digest("tree", level[left] + level[left + 1]) for left in range(0, len(level), 2)]
-        return level[0]
+        return root_of([verify.leaf(report and digest("part", report)) for report in reports])
 
 
 class Signer(NamedTuple):
@@ -160,7 +183,7 @@ class Ledger:
         named: Counter[int] = Counter()
         for seat, signed_list in block.lists.items():
             self.check_signed(committee[seat], LIST_PURPOSE, epoch, signed_list)
-            named.update(Reader(signed_list[8:]).runs())
+            named.update(reports_named_by(signed_list, header.has_parts_tree))
         require(len(block.lists) == verify.quorum(len(committee)), "it does not have a quorum of lists")
         included = {relay for relay, lists in named.items() if lists > (len(committee) - 1) // 3}
         require(included == block.reports.keys(), "it does not hold exactly the relays that f+1 lists name")

@@ -113,6 +113,7 @@ std::optional<Body> Forger::valid_body(const Pool& honest_items, std::uint32_t v
   const Inclusion inclusion = inclusion_of(context_, body[Section::kLists]);
   body[Section::kNonces] = honest_items.copy({Kind::kNonce}, inclusion.nonces);
   if (slots_of(body[Section::kNonces]) != inclusion.nonces) return std::nullopt;
+  body[Section::kChanges] = honest_items.copy({Kind::kChange}, inclusion.changed_slots());
   const Bitmap& named = inclusion.reports;
   std::vector<Part> own = reports(variant % 2 == 0).parts;
   std::erase_if(own, [&](const Part& report) { return !named.has(report.slot); });

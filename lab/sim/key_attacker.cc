@@ -161,7 +161,7 @@ void KeyAttacker::propose(LinkId link, Contact& contact) {
 bool KeyAttacker::serve(LinkId link, const Message& request) {
   const auto answer = [&]<typename Request>(const Request& asked) {
     if constexpr (requires {
-                    asked.block;
+                    asked.block.bytes;
                     asked.epoch;
                   }) {
       const std::map<Digest, Block>& forged = adversary_.knowledge(epoch_).forged;

@@ -124,4 +124,25 @@ Bitmap Bitmap::read(Reader& reader) {
   return set;
 }
 
+void Bitmap::write_shortest(Writer& writer) const {
+  if (!is_shorter_as_bits()) return writer.put_all(false, *this);
+  Bytes bits((bound() + 7) / 8);
+  for (std::size_t at = 0; at < bits.size(); ++at) bits[at] = words_[at / 8] >> (8 * (at % 8));
+  writer.put_all(true, bits);
+}
+
+Bitmap Bitmap::read_shortest(Reader& reader) {
+  const bool as_bits = reader.get<bool>();
+  Bitmap set = as_bits ? Bitmap{} : read(reader);
+  if (as_bits) {
+    const ByteView bits = reader.raw(reader.count());
+    require(bits.size() <= kCapacity / 8, "a set's member is too large");
+    require(bits.empty() || bits.back() != 0, "a set is not in its shortest form");
+    set.words_.resize((bits.size() + 7) / 8);
+    for (std::size_t at = 0; at < bits.size(); ++at) set.words_[at / 8] |= std::uint64_t{bits[at]} << (8 * (at % 8));
+  }
+  require(set.is_shorter_as_bits() == as_bits, "a set is not in its shortest form");
+  return set;
+}
+
 }  // namespace driftway

@@ -31,9 +31,13 @@ class Bitmap {
 
   void write(Writer& writer) const;
   static Bitmap read(Reader& reader);
+  // As runs or as bits, whichever is shorter. So no choice of members costs more than a bit for each number.
+  void write_shortest(Writer& writer) const;
+  static Bitmap read_shortest(Reader& reader);
 
  private:
   void trim();
+  bool is_shorter_as_bits() const { return (bound() + 7) / 8 < encode(*this).size(); }
 
   std::vector<std::uint64_t> words_;  // The last is never zero.
 };

@@ -23,7 +23,10 @@ MerkleTree::MerkleTree(std::vector<Digest> leaves) {
     const std::vector<Digest>& below = levels_.back();
     std::vector<Digest> level;
     for (std::size_t left = 0; left < below.size(); left += 2) {
-      level.push_back(parent(below[left], at_or_zero(below, left + 1)));
+      const Digest right = at_or_zero(below, left + 1);
+      const bool repeats =
+          left > 0 && below[left] == below[left - 2] && right == below[left - 1];  // As in a sparse tree.
+      level.push_back(repeats ? level.back() : parent(below[left], right));
     }
     levels_.push_back(std::move(level));
   }

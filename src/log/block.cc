@@ -1,11 +1,16 @@
 #include "log/block.h"
 
 #include "log/inclusion.h"
+#include "log/piece_range.h"
 
 namespace driftway {
 namespace {
 
-Digest hash_other_parts(const Body& body) {
+constexpr std::uint32_t kPartsTreeBit = 1U << 31;
+constexpr std::uint32_t kPagedStateBit = 1U << 30;
+
+Digest hash_other_parts(const Body& body, bool as_tree) {
+  if (as_tree) return other_parts_tree(body).root();
   return hash_of("other-parts", body[Section::kDealings], body[Section::kLists], body[Section::kChanges],
                  body[Section::kNonces]);
 }
@@ -26,18 +31,43 @@ Header make_header(const Context& context, const Body& body, const Inclusion& in
           .directory_size = inclusion.directory_size,
           .previous_was_late = inclusion.previous_was_late,
           .report_root = report_root,
-          .other_parts = hash_other_parts(body),
+          .other_parts = hash_other_parts(body, !context.has_old_form()),
           .recipients = recipients_hash(context.sharing.recipients),
           .next_committee = context.next_committee,
-          .cutoff = inclusion.cutoff};
+          .cutoff = inclusion.cutoff,
+          .has_parts_tree = !context.has_old_form(),
+          .has_paged_state = !context.state.has_old_form()};
 }
 
 }  // namespace
 
+void Header::write(Writer& writer) const {
+  const std::uint32_t forms = (has_parts_tree ? kPartsTreeBit : 0) | (has_paged_state ? kPagedStateBit : 0);
+  writer.put_all(network, epoch, previous_block, state, closed_at, next_close, relays, reports | forms, directory_size,
+                 previous_was_late, report_root, other_parts, recipients, next_committee, cutoff);
+}
+
+Header Header::read(Reader& reader) {
+  Header read;
+  reader.get_all(read.network, read.epoch, read.previous_block, read.state, read.closed_at, read.next_close,
+                 read.relays, read.reports, read.directory_size, read.previous_was_late, read.report_root,
+                 read.other_parts, read.recipients, read.next_committee, read.cutoff);
+  read.has_parts_tree = (read.reports & kPartsTreeBit) != 0;
+  read.has_paged_state = (read.reports & kPagedStateBit) != 0;
+  read.reports &= ~(kPartsTreeBit | kPagedStateBit);
+  return read;
+}
+
 bool Block::body_matches_header() const {
+  const auto is_in_pieces = [this](Section section) {
+    return ascends(body[section]) &&
+           (body[section].empty() || PieceRange::number_of(section, body[section].back().slot));
+  };
+  if (header.has_parts_tree && !std::ranges::all_of(kSections, is_in_pieces)) return false;
   const std::vector<Part>& reports = body[Section::kReports];
   return header.relays <= kMostRelays && ascends(reports) && (reports.empty() || reports.back().slot < header.relays) &&
-         report_tree(body, header.relays).root() == header.report_root && hash_other_parts(body) == header.other_parts;
+         report_tree(body, header.relays).root() == header.report_root &&
+         hash_other_parts(body, header.has_parts_tree) == header.other_parts;
 }
 
 Block make_block(const Context& context, Body body) {
@@ -54,7 +84,8 @@ void check_matched_block(const Context& context, const Block& block, const BySec
   const Body& body = block.body;
   require(body[Section::kLists].size() == context.thresholds.quorum(), "the block does not have a quorum of lists");
   require(body[Section::kDealings].size() == context.sharing.threshold, "the block does not have f+1 dealings");
-  require(body[Section::kChanges].size() <= context.genesis().most_changes, "the block has too many changes");
+  require(!context.has_old_form() || body[Section::kChanges].size() <= context.genesis().most_changes,
+          "the block has too many changes");
   for (const Section section : kSections) {
     require(ascends(body[section]), "the block's parts are not in the order of their slots");
     for (const Part& part : body[section]) {
@@ -70,6 +101,8 @@ void check_matched_block(const Context& context, const Block& block, const BySec
   for (const Part& change : body[Section::kChanges]) {
     require(inclusion.permits(context, change), "the block has a change that f+1 directories do not list");
   }
+  require((inclusion.changed_slots() - slots_of(body[Section::kChanges])).empty(),
+          "the block lacks a change that f+1 lists name");
   require(block.header == make_header(context, body, inclusion, block.header.report_root),
           "the header does not follow from the body");
 }

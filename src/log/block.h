@@ -24,6 +24,13 @@ struct Header {
   Digest recipients;  // The hash of the sharing keys that the dealings are for.
   Digest next_committee;
   WallTime cutoff;  // When the members did stop taking reports: the median of their lists' times.
+  // Versions 1 and 2 of the rules have neither. They are encoded as the top two bits of `reports`, so that a receipt
+  // keeps its layout.
+  bool has_parts_tree = false;   // `other_parts` is the root of other_parts_tree, and not one flat hash.
+  bool has_paged_state = false;  // `state` is the hash of a StateIndex.
+
+  void write(Writer& writer) const;
+  static Header read(Reader& reader);
 
   bool operator==(const Header&) const = default;
   Digest hash() const { return hash_of("header", *this); }

@@ -31,8 +31,16 @@ WallTime nearest_close_on_grid(const Context& context, WallTime time) {
 
 }  // namespace
 
+Bitmap Inclusion::changed_slots() const {
+  Bitmap slots;
+  for (const ChangeName& name : changes) slots.add(name.slot);
+  return slots;
+}
+
 bool Inclusion::permits(const Context& context, const Part& checked_change) const {
-  const std::optional<Digest> needed = listing_needed(body_of<Change>(checked_change.bytes), context.state.roster);
+  const auto change = body_of<Change>(checked_change.bytes);
+  if (!context.has_old_form()) return changes.contains(name_of(context, change));
+  const std::optional<Digest> needed = listing_needed(change, context.state.roster);
   return !needed || listings.contains(*needed);
 }
 
@@ -48,8 +56,12 @@ Inclusion inclusion_of(const Context& context, std::span<const Part> parts) {
     if (!listed.has(relay)) inclusion.unlisted.add(relay);
   }
   std::map<Digest, std::size_t> named;
+  std::map<ChangeName, std::size_t> times_named;
   for (const List& list : lists) {
-    for (const Digest& listing : list.listings) {
+    for (const ChangeName& name : list.changes) {
+      if (++times_named[name] == enough) inclusion.changes.insert(name);
+    }
+    for (const Digest& listing : list.listings.value_or(std::vector<Digest>{})) {
       if (++named[listing] == enough) inclusion.listings.insert(listing);
     }
   }

@@ -10,16 +10,18 @@
 namespace driftway {
 
 struct Inclusion {
-  Bitmap reports;  // The block holds a report of exactly these relays.
-  Bitmap nonces;   // Likewise.
-  std::set<Digest> listings;
-  Bitmap unlisted;  // The relays that fewer than f+1 lists find in their directories.
-  WallTime cutoff;  // These three are as in the header.
+  Bitmap reports;                // The block holds a report of exactly these relays.
+  Bitmap nonces;                 // Likewise.
+  std::set<ChangeName> changes;  // It holds one of these for each of their slots, and no other change.
+  std::set<Digest> listings;     // In their place, in the old form: it may hold enrolments that need these.
+  Bitmap unlisted;               // The relays that fewer than f+1 lists find in their directories.
+  WallTime cutoff;               // These three are as in the header.
   WallTime closed_at;
   WallTime next_close;
   std::uint32_t directory_size = 0;
   bool previous_was_late = false;
 
+  Bitmap changed_slots() const;
   bool permits(const Context& context, const Part& checked_change) const;
 };
 

@@ -10,6 +10,7 @@ void check_report(const Context& context, const Part& part) {
   const RelayIndex relay = report.body.relay;
   require(context.takes_reports(), "this epoch takes no reports");
   require(report.body.epoch == context.epoch(), "the report is for another epoch");
+  require(!report.body.is_short || !context.has_old_form(), "this epoch takes no one-byte round trips");
   require(relay.value == part.slot && relay.value < context.state.roster.size(), "the report's relay is wrong");
   require(report.body.round_trips.size() == context.schedule.partners_of(relay).size(),
           "the report does not have one entry for each scheduled partner");
@@ -27,9 +28,21 @@ void check_list(const Context& context, const Part& part) {
   require(std::max(list.reports.bound(), list.listed.bound()) <= context.state.roster.size() &&
               list.nonces.bound() <= nonce_slots(context),
           "the list names a relay outside the roster");
-  require(list.listings.size() <= 2 * context.genesis().most_changes, "the list names too many listings");
-  require(std::ranges::adjacent_find(list.listings, std::greater_equal{}) == list.listings.end(),
-          "the list's listings are not ascending");
+  require(list.listings.has_value() == context.has_old_form(), "the list has the form of other rules");
+  if (list.listings) {
+    require(list.listings->size() <= 2 * context.genesis().most_changes, "the list names too many listings");
+    return require(std::ranges::adjacent_find(*list.listings, std::greater_equal{}) == list.listings->end(),
+                   "the list's listings are not ascending");
+  }
+  const std::vector<ChangeName>& names = list.changes;
+  require(std::ranges::adjacent_find(names, std::greater_equal{}, &ChangeName::slot) == names.end() &&
+              (names.empty() || names.back().slot < change_slots(context)),
+          "the list's changes are not in ascending slots");
+  const auto joins = std::ranges::lower_bound(names, context.state.roster.size(), {}, &ChangeName::slot);
+  const ChangeQuota quota = ChangeQuota::of(context);
+  require(std::cmp_less_equal(joins - names.begin(), quota.of_relays) &&
+              std::cmp_less_equal(names.end() - joins, quota.of_joins),
+          "the list names too many changes");
 }
 
 void check_change(const Context& context, const Part& part) {
@@ -58,11 +71,6 @@ const PublicKey& signer_of_nonce(const Context& context, std::uint32_t slot) {
 }
 
 Digest part_hash(ByteView bytes) { return hash_bytes("part", bytes); }
-
-std::uint32_t change_slot(const Context& context, std::string_view id) {
-  return static_cast<std::uint32_t>(
-      Random(hash_of("change-slot", context.state.beacon, id), "slot").below(kChangeSlots));
-}
 
 void check_part(const Context& context, Section section, const Part& part) {
   switch (section) {

@@ -1,8 +1,8 @@
 // The five kinds of signed part that a block is made of. Each has a slot, and a block holds one part a slot.
 #pragma once
 
-#include "log/context.h"
-#include "roster/change.h"
+#include "log/due_changes.h"
+#include "log/report.h"
 
 namespace driftway {
 
@@ -27,35 +27,10 @@ struct Part {
   Bytes bytes;
 };
 
-// Its slot is its relay.
-struct Report {
-  Epoch epoch;
-  RelayIndex relay;
-  RuleVersion newest_rules;            // That its node knows.
-  std::vector<RoundTrip> round_trips;  // In the order of its scheduled partners.
-};
-
-// What a member held at the cutoff. Its slot, like a dealing's, is its seat.
-struct List {
-  WallTime time;
-  Bitmap reports;                // By relay.
-  std::vector<Digest> listings;  // Ascending: what waiting enrolments need, and the member's directory has.
-  Bitmap listed;                 // The relays that are in the member's directory.
-  std::uint32_t directory_size = 0;
-  bool previous_was_late = false;
-  Bitmap nonces;  // By slot.
-};
-
 std::size_t nonce_slots(const Context& context);
 const PublicKey& signer_of_nonce(const Context& context, std::uint32_t slot);
 
 Digest part_hash(ByteView bytes);
-
-// Not as many as there may be relays, since every link keeps sets of these slots in a network of any size.
-inline constexpr std::uint32_t kChangeSlots = 1 << 15;
-
-// Ids that meet in one slot wait for another epoch's beacon to part them.
-std::uint32_t change_slot(const Context& context, std::string_view id);
 
 // Throws Invalid unless `part` is well formed, in its own slot and signed by that slot's owner.
 // A dealing's proof, which is slow to check, is left to dealing_is_valid.

@@ -30,6 +30,17 @@ State State::read(Reader& reader) {
   return state;
 }
 
+Digest State::hash() const { return has_old_form() ? hash_of(kDomain, *this) : StateIndex::of(encode(*this)).hash(); }
+
+StateIndex StateIndex::of(ByteView encoded_state) {
+  StateIndex index;
+  for (std::size_t at = 0; at <= encoded_state.size(); at += kLeafBytes) {
+    index.leaves.push_back(
+        hash_bytes("state-leaf", encoded_state.subspan(at, std::min(kLeafBytes, encoded_state.size() - at))));
+  }
+  return index;
+}
+
 State first_state(const Genesis& genesis) {
   State state{.beacon = genesis.committee_seed,
               .closes_at = genesis.first_close,

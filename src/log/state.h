@@ -28,7 +28,17 @@ struct State {
   static State read(Reader& reader);
 
   static constexpr std::string_view kDomain = "state";
-  Digest hash() const { return hash_of(kDomain, *this); }
+  Digest hash() const;
+};
+
+// A state of the new form is hashed through this, so that each part of a download can be checked as it comes.
+struct StateIndex {
+  static constexpr std::size_t kLeafBytes = 1 << 16;
+
+  std::vector<Digest> leaves;  // Of each run of that many bytes, and of the shorter rest, which may be empty.
+
+  static StateIndex of(ByteView encoded_state);
+  Digest hash() const { return hash_of("state-index", *this); }
 };
 
 State first_state(const Genesis& genesis);

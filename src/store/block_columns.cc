@@ -33,8 +33,7 @@ std::vector<Part> reports_of(const Columns& columns) {
     for (std::size_t at = 0; at < row.partners; ++at) {
       round_trips[at] = static_cast<std::uint16_t>(high[at] << 8 | low[at]);
     }
-    reports.push_back(
-        {row.slot, encode(row.epoch, row.relay, row.newest_rules, round_trips, signature)});
+    reports.push_back({row.slot, encode(row.epoch, row.relay, row.newest_rules, round_trips, signature)});
   }
   return reports;
 }
@@ -45,6 +44,7 @@ Bytes block_to_columns(ByteView encoded_block) {
   Columns columns{.without_reports = decode<Block>(encoded_block)};
   for (const Part& part : std::exchange(columns.without_reports.body[Section::kReports], {})) {
     const auto [report, signature] = decode<Signed<Report>>(part.bytes);
+    require(!report.is_short, "one-byte round trips gain little from columns");
     require(report.round_trips.size() <= UINT8_MAX, "a report is too long");
     columns.rows.push_back({part.slot, report.epoch, report.relay, report.newest_rules,
                             static_cast<std::uint8_t>(report.round_trips.size())});

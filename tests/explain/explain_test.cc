@@ -385,11 +385,7 @@ TEST_F(ExplainTest, AnEpochIsExplainedByItsOwnRules) {
 TEST_F(ExplainTest, ANewcomerIsToldToWait) {
   const SecretKey key = testing::key_of(kRelays);
   const Change join{Enrolment::of(key, testing::description_of(kRelays))};
-  Body body = chain.body([&](std::uint32_t /*seat*/, List& list) {
-    list.listings = {listing_needed(join, chain.context->state.roster).value()};
-  });
-  body[Section::kChanges].push_back(chain.change(key, join));
-  chain.close(body);
+  chain.close(chain.body_with({chain.change(key, join)}));
   EXPECT_THAT(explain(testing::description_of(kRelays).id, "2")["summary"][0].dump(), HasSubstr("Not audited yet"));
 }
 

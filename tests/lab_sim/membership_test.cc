@@ -135,7 +135,6 @@ TEST(Membership, ALeaderCannotLeaveOutAJoinThatEveryListNames) {
   }
 }
 
-// From the fourth view on, members vote for any valid block.
 TEST(Membership, ABlockThatLeavesOutAJoinIsInvalid) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);
@@ -146,7 +145,7 @@ TEST(Membership, ABlockThatLeavesOutAJoinIsInvalid) {
   Body body = record.block->body;
   ASSERT_EQ(std::exchange(body[Section::kChanges], {}).size(), 1);
   const Block without = make_block(*record.context, std::move(body));
-  KNOWN_BUG("leader-can-leave-out-a-join", objection_to([&] { check_block(*record.context, without); }).has_value());
+  EXPECT_THROW(check_block(*record.context, without), Invalid);
 }
 
 TEST(Membership, RestartsKeepTheOrderOfTheQueue) {

@@ -174,14 +174,7 @@ TEST_F(BlockTest, AnUnlistedRelayThatGoesOnReportingIsNoLongerDrawnForACommittee
 
 TEST_F(BlockTest, AJoinNeedsFPlusOneListsAndCountsFromTheNextEpoch) {
   const Part join = chain.change(key_of(21), {Enrolment::of(key_of(21), description_of(21))});
-  const auto named_by = [&](std::uint32_t seats) {
-    Body body = chain.body([&](std::uint32_t seat, List& list) {
-      if (seat < seats)
-        list.listings = {listing_needed(body_of<Change>(join.bytes), chain.context->state.roster).value()};
-    });
-    body[Section::kChanges] = {join};
-    return body;
-  };
+  const auto named_by = [&](std::uint32_t seats) { return chain.body_with({join}, seats); };
   EXPECT_THAT(objection(named_by(2)), HasSubstr("change"));
   const Outcome outcome = chain.close(named_by(3));
   EXPECT_EQ(decode<Verdict>(outcome.verdict).relays.size(), 20U);
@@ -194,7 +187,7 @@ TEST_F(BlockTest, AChangeThatNeedsNoDirectoryStandsOnItsSignature) {
   ++moved.claim.position.latitude_tenths;
   Body body = chain.body();
   for (const Change& change : {Change{Enrolment::of(key_of(3), moved)}, Change{Departure{moved.id}}}) {
-    body[Section::kChanges] = {chain.change(key_of(3), change)};
+    body = chain.body_with({chain.change(key_of(3), change)});
     EXPECT_EQ(objection(body), "");
     body[Section::kChanges] = {chain.change(key_of(4), change)};
     EXPECT_THAT(objection(body), HasSubstr("signature"));

@@ -1,6 +1,8 @@
 // A log written by one party that holds every key, for tests of what may be in a log and of those who read one.
 #pragma once
 
+#include <set>
+
 #include "log/memory_archive.h"
 #include "tests/roster/founders.h"
 
@@ -52,6 +54,7 @@ class Chain {
     for (std::uint32_t seat = 0; seat < context->thresholds.quorum(); ++seat) {
       List list{context->state.closes_at, slots_of(made[Section::kReports]), {}, first_slots(relays), relays};
       if (edit) edit(seat, list);
+      if (context->has_old_form() && !list.listings) list.listings.emplace();
       made[Section::kLists].push_back(sign(seat_key(seat), Purpose::kList, seat, list));
     }
     Random random(context->state_hash, "dealings");
@@ -59,6 +62,26 @@ class Chain {
       made[Section::kDealings].push_back(
           sign(seat_key(seat), Purpose::kDealing, seat, deal(context->sharing, {seat}, random)));
     }
+    return made;
+  }
+
+  // The same with `changes`, which the first `seats` lists name.
+  Body body_with(std::vector<Part> changes, std::uint32_t seats = kMostSeats,
+                 const std::function<void(std::uint32_t, List&)>& edit = {}) const {
+    std::ranges::sort(changes, {}, &Part::slot);
+    std::vector<ChangeName> names;
+    std::set<Digest> listings;
+    for (const Part& part : changes) {
+      const auto request = body_of<Change>(part.bytes);
+      names.push_back(name_of(*context, request));
+      if (const auto needed = listing_needed(request, context->state.roster)) listings.insert(*needed);
+    }
+    Body made = body([&](std::uint32_t seat, List& list) {
+      if (seat < seats) list.changes = names;
+      if (seat < seats && context->has_old_form()) list.listings.emplace(listings.begin(), listings.end());
+      if (edit) edit(seat, list);
+    });
+    made[Section::kChanges] = std::move(changes);
     return made;
   }
 

@@ -117,8 +117,7 @@ TEST(Table, ForgetsWhatItStatedOfAnotherClaim) {
   Description moved = before[mover].entry.description;
   ++moved.claim.position.latitude_tenths;
   const SecretKey key = testing::key_of(mover);
-  Body body = chain.body();
-  body[Section::kChanges].push_back(chain.change(key, {Enrolment::of(key, moved)}));
+  const Body body = chain.body_with({chain.change(key, {Enrolment::of(key, moved)})});
   const Roster after = chain.close(body).next.roster;
   for (std::uint32_t relay = 0; relay < after.size(); ++relay) {
     EXPECT_EQ(after[relay].stated.has_value(), relay != mover && is_steadied(after[relay])) << relay;

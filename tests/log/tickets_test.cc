@@ -64,8 +64,7 @@ TEST_F(TicketsTest, StayWithARelayThatLeavesAsItIsSeated) {
   log_a_ticket_for_each();
   const std::uint32_t leaver = first_relay_that(
       [&](const PublicKey& key) { return !is_seated(key) && std::ranges::count(chain.context->next_keys, key) != 0; });
-  Body body = chain.body();
-  body[Section::kChanges] = {chain.change(key_of(leaver), {Departure{description_of(leaver).id}})};
+  const Body body = chain.body_with({chain.change(key_of(leaver), {Departure{description_of(leaver).id}})});
   chain.close(body);
   ASSERT_FALSE(chain.context->relay_with(key_of(leaver).public_key()));
   EXPECT_EQ(named(leaver), Ticket{100 + leaver});
@@ -77,11 +76,7 @@ TEST_F(TicketsTest, ComeFromAnEnrolmentOnlyForAKeyWithoutASlot) {
   log_a_ticket_for_each();
   const Change join{Enrolment::of(key_of(9), description_of(9), Digest{{1}})};
   const Change again{Enrolment::of(key_of(2), description_of(2), Digest{{1}})};
-  const Digest listing = listing_needed(join, chain.context->state.roster).value();
-  Body body = chain.body([&](std::uint32_t, List& list) { list.listings = {listing}; });
-  body[Section::kChanges] = {chain.change(key_of(9), join), chain.change(key_of(2), again)};
-  std::ranges::sort(body[Section::kChanges], {}, &Part::slot);
-  chain.close(body);
+  chain.close(chain.body_with({chain.change(key_of(9), join), chain.change(key_of(2), again)}));
   EXPECT_EQ(named(9), ticket_of(std::get<Enrolment>(join.request)));
   EXPECT_NE(named(9), ticket_of(Enrolment::of(key_of(9), description_of(9), Digest{{2}})));
   EXPECT_EQ(named(2), Ticket{102});

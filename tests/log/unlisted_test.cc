@@ -55,11 +55,8 @@ TEST(Unlisted, ANewAddressClearsArrearsInVersion2Alone) {
       moved.addresses = description_of(99).addresses;
       return moved;
     }())};
-    Body body = chain.body([&](std::uint32_t /*seat*/, List& list) {
-      list.listed.remove(0);
-      list.listings = {listing_needed(move, chain.context->state.roster).value()};
-    });
-    body[Section::kChanges] = {chain.change(key_of(0), move)};
+    Body body = chain.body_with({chain.change(key_of(0), move)}, kMostSeats,
+                                [&](std::uint32_t /*seat*/, List& list) { list.listed.remove(0); });
     chain.close(std::move(body));
     EXPECT_EQ(chain.context->state.roster[0].arrears, version == RuleVersion{1} ? kArrearsOfAnEpoch : 0);
   }

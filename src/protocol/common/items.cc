@@ -39,7 +39,7 @@ std::size_t slots_on(const Context& context, Topic topic) {
     case Kind::kNonce:
       return nonce_slots(context);
     case Kind::kChange:
-      return kChangeSlots;
+      return change_slots(context);
     case Kind::kProposal:
     case Kind::kNotarization:
     case Kind::kNullification:

@@ -145,7 +145,7 @@ struct Have {  // Adds to what this link has been told before.
   // A few bytes can stand for a large set, so the bounds are checked before more is read.
   static Have read(Reader& reader) {
     constexpr std::size_t kMostTopics = 32;
-    constexpr std::size_t kMostSlots = 2 * kMostRelays + 4 * kMostViews + kChangeSlots;
+    constexpr std::size_t kMostSlots = 3 * kMostRelays + 4 * kMostViews + kChangeSlots;
     Have have{reader.get<Epoch>()};
     const std::uint64_t count = reader.count();
     require(count <= kMostTopics, "too many topics are announced");
@@ -244,6 +244,24 @@ struct HavePieces {  // From a member that has some of a proposed block.
   Bitmap pieces;
 };
 
+// Members mostly hold the same, so their lists differ only in the time and the signature. All the bytes between those
+// are a list's *holding*, and these name it by its hash: see short_lists.h.
+struct ShortLists {
+  struct Short {
+    Seat seat;
+    WallTime time;
+    Digest holding;
+    Signature signature;
+  };
+
+  Epoch epoch;
+  std::vector<Short> lists;
+  std::optional<Digest> block;  // For a subscriber, in place of Parts. Then each holding comes too.
+  std::vector<Bytes> holdings;
+
+  static constexpr std::size_t kMostExpandedBytes = 8 << 20;
+};
+
 struct GetSeal {
   Epoch epoch;
   bool with_openings = true;
@@ -268,6 +286,8 @@ struct Format1Handovers {  // In its place, for an earlier log of that format.
 struct GetState {
   Epoch epoch;
   std::uint32_t page = 0;
+
+  static constexpr std::uint32_t kIndexAndFirstPage = UINT32_MAX;  // It comes as page 0, after the StateIndex.
 };
 struct StatePage {  // One that is shorter than kPageBytes is the last.
   Epoch epoch;
@@ -300,10 +320,11 @@ struct Unavailable {
   Epoch epoch;
 };
 
-using Message = std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline,
-                             GetParts, Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage,
-                             Unavailable, GetHoldings, Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening,
-                             EarlierHoldings, Format1Handovers, GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces>;
+using Message =
+    std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
+                 Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
+                 Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Format1Handovers,
+                 GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists>;
 
 // Salted with the block's hash, so that nobody can prepare two parts with one tag.
 inline std::uint64_t part_tag(const Digest& block, const Part& part) {

@@ -1,23 +1,15 @@
 // A block travels in pieces, each a fixed range of one section's slots. A node that holds other parts than the block's,
 // because somebody signed two, fetches only those, and from many peers at once.
 //
-// A piece of reports is a subtree of the header's report tree, so it can be checked, and passed on, by itself.
+// A piece comes with its path to the header, so it can be checked, and passed on, by itself. Under versions 1 and 2 of
+// the rules only pieces of reports have one.
 #pragma once
 
+#include "log/piece_range.h"
 #include "protocol/common/messages.h"
 #include "protocol/common/usual_sizes.h"
 
 namespace driftway {
-
-// The slots of a piece.
-struct PieceRange {
-  Section section{};
-  std::uint32_t first = 0;
-  std::uint32_t end = 0;
-
-  static bool exists(std::uint32_t number);
-  static PieceRange of(std::uint32_t number);  // Throws Invalid unless it exists.
-};
 
 // The pieces that a block with these slots has. That is all of its report tree, and of other sections those with a
 // part.
@@ -25,8 +17,8 @@ Bitmap pieces_of(const Outline& outline);
 
 // `parts` ascend, and are in the piece's range.
 Digest piece_digest(const Header& header, std::uint32_t number, std::span<const Part* const> parts);
-bool is_in_report_tree(const Header& header, std::uint32_t number, const Digest& digest,
-                       const std::vector<Digest>& path);
+bool has_path(const Header& header, std::uint32_t number);
+bool is_in_block(const Header& header, std::uint32_t number, const Digest& digest, const std::vector<Digest>& path);
 
 // Short, since whoever might prepare two values with one tag does not know the salt.
 std::uint32_t piece_tag(std::uint64_t salt, const Digest& digest);
@@ -44,11 +36,12 @@ class PiecedBlock {
   Piece piece(const WantedPiece& wanted, std::uint64_t salt) const;
 
  private:
-  std::span<const Part> parts_of(std::uint32_t number) const;
+  std::span<const Part> parts_of(std::uint32_t number) const { return PieceRange::of(number).in(block_->body); }
 
   std::shared_ptr<const Block> block_;
   std::map<std::uint32_t, Digest> digests_;
   MerkleTree above_reports_{{}};
+  MerkleTree above_others_{{}};
 };
 
 }  // namespace driftway

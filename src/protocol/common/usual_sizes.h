@@ -7,5 +7,6 @@ namespace driftway {
 
 inline constexpr std::size_t kUsualReportBytes = 240;
 inline constexpr std::size_t kUsualStateBytesPerRelay = 320;
+inline constexpr std::size_t kLeastStateBytesPerRelay = 110;  // Without the memory that version 3 of the rule has.
 
 }  // namespace driftway

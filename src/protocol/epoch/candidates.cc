@@ -57,7 +57,7 @@ void Candidates::on_pushed(LinkId link, const Message& message) {
     std::erase_if(pushed_, [this](const auto& other) { return !peers_.all().contains(other.first); });
     pushed_[link] = {{outline->header, outline->slots}};
   } else if (const auto* parts = std::get_if<Parts>(&message); parts != nullptr && pushed_.contains(link)) {
-    if (encode(*parts).size() <= Subscribe::kMostListBytes) pushed_.at(link).lists = *parts;
+    pushed_.at(link).lists = *parts;
   }
 }
 

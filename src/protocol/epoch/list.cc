@@ -12,13 +12,11 @@ bool previous_was_late(const Context& context, const Archive& archive) {
 
 }  // namespace
 
-List make_list(const Context& context, const LocalState& local, const Pool& pool, std::vector<Digest> listings,
-               WallTime now) {
+List make_list(const Context& context, const LocalState& local, const Pool& pool, WallTime now) {
   const Directory& directory = *local.directory;
   const Roster& roster = context.state.roster;
   List list{.time = now,
             .reports = pool.held({Kind::kReport}),
-            .listings = std::move(listings),
             .directory_size = static_cast<std::uint32_t>(directory.by_id.size()),
             .previous_was_late = previous_was_late(context, local.archive),
             .nonces = pool.held({Kind::kNonce})};

@@ -6,7 +6,6 @@
 namespace driftway {
 
 // What a member says at the close: the reports and nonces that it holds, and the relays that its directory lists.
-List make_list(const Context& context, const LocalState& local, const Pool& pool, std::vector<Digest> listings,
-               WallTime now);
+List make_list(const Context& context, const LocalState& local, const Pool& pool, WallTime now);
 
 }  // namespace driftway

@@ -40,17 +40,20 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       context_(std::move(context)),
       roles_(*context_, local.settings),
       gossip_(outbox, peers, pool_, context_->epoch()),
+      expander_(outbox, peers, pool_, gossip_),
       journal_(outbox, pool_, context_->epoch()),
       subscriptions_(outbox, peers, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
       guard_(make_guard()),
       changes_(*context_, local, outbox, pool_, publisher_),
+      change_supply_(*context_, outbox, peers, pool_, gossip_),
       reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
       dealer_(context_, roles_, local, outbox, pool_, publisher_, cutoff_),
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_),
-      proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, candidates_, dealer_.valid()),
+      proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, change_supply_, candidates_,
+                dealer_.valid()),
       voter_(*context_, outbox, pool_, journal_, publisher_, *guard_, candidates_, view_timer_, proposer_, changes_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
       sealer_(context_, roles_, outbox, peers, publisher_, subscriptions_),
@@ -118,6 +121,10 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     if (want->epoch == context.epoch()) gossip_.on_want(link, *want);
   } else if (const auto* items = std::get_if<Items>(&message)) {
     if (items->epoch == context.epoch()) on_items(link, *items);
+  } else if (const auto* lists = std::get_if<ShortLists>(&message)) {
+    if (lists->epoch != context.epoch()) return;
+    if (!lists->block) return on_expanded(expander_.on_short_lists(link, *lists));
+    if (may_push_blocks(link)) candidates_.on_pushed(link, expanded(*lists));
   } else if (const auto* decision = std::get_if<Decision>(&message)) {
     if (finalization_ || decision->header.epoch != context.epoch()) return;
     decision->check(context.network->id, context.keys);
@@ -150,6 +157,7 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
   if (topic == Census::kAnswers && follows_votes()) return guard_->on_answers(items.parts);
   if (!takes_topic(progress(), topic)) return;
   for (const Part& item : items.parts) {
+    if (topic.kind == Kind::kChange) change_supply_.offer(item);
     if (pool_.held(topic).has(item.slot)) continue;
     if (topic.kind == Kind::kProposal && View{item.slot} > voter_.view() + 1) continue;
     if (topic.kind == Kind::kChange && !changes_.backs(item)) {
@@ -163,6 +171,14 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
     pool_.add(topic, item);
     gossip_.on_new_item(link, item);
     if (topic.kind == Kind::kList) offer_listed_reports(link, item);
+  }
+}
+
+// A false one may have waited for another peer's list, and must not close that peer's link.
+void OpenEpoch::on_expanded(const std::vector<Part>& lists) {
+  for (const Part& list : lists) {
+    const std::optional<LinkId> signer = peers_.link_to(Seat{list.slot});
+    if (signer) objection_to([&] { on_items(*signer, {context_->epoch(), {Kind::kList}, {list}}); });
   }
 }
 
@@ -203,6 +219,7 @@ void OpenEpoch::dispatch_arrivals() {
       const Part* item = pool_.find(topic, slot);
       if (item == nullptr) continue;
       if (topic == Topic{Kind::kDealing}) dealer_.on_dealing({slot});
+      if (topic.kind == Kind::kList) on_expanded(expander_.on_pooled(*item));
       voter_.on_item(topic, *item);
       sealer_.on_item(topic, *item);
     }
@@ -251,7 +268,8 @@ void OpenEpoch::advance_until_decided() {
 }
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {
-  List list = make_list(*context_, local_, pool_, changes_.listings_to_name(), cutoff_.time_to_state());
+  List list = make_list(*context_, local_, pool_, cutoff_.time_to_state());
+  journal_.keep_pooled(Section::kChanges, changes_.name_in(list));
   // If the epoch was open in time for others, f + 1 of them are in any quorum of lists, and name its timely reports.
   if (cutoff_.opened_too_late() && !reporter_.others_are_reporting()) list.reports = {};
   journal_.keep_pooled(Section::kReports, list.reports);

@@ -4,6 +4,7 @@
 #include "protocol/epoch/reporter.h"
 #include "protocol/epoch/sealer.h"
 #include "protocol/epoch/voter.h"
+#include "protocol/peers/short_lists.h"
 
 namespace driftway {
 
@@ -40,6 +41,7 @@ class OpenEpoch {
   std::unique_ptr<VoteGuard> make_guard();
   void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
+  void on_expanded(const std::vector<Part>& lists);
   void offer_listed_reports(LinkId link, const Part& list);
   bool may_push_blocks(LinkId link) const;
   void dispatch_arrivals();
@@ -58,12 +60,14 @@ class OpenEpoch {
   // Each is given only those above it that it uses.
   Pool pool_;
   Gossip gossip_;
+  ListExpander expander_;
   Journal journal_;
   Subscriptions subscriptions_;
   Publisher publisher_;
   Cutoff cutoff_;
   const std::unique_ptr<VoteGuard> guard_;
   RosterChanges changes_;
+  ChangeSupply change_supply_;
   Reporter reporter_;
   Dealer dealer_;
   Candidates candidates_;

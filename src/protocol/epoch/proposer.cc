@@ -45,7 +45,7 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began, const 
 // The fullest lists refuse the fewest reports. A seat whose list has outlived its disk signs another, or the lists of
 // a few such seats could demand a report that nobody has.
 std::vector<Part> Proposer::fullest_quorum_of_lists(View view, const Bitmap& forgetful) const {
-  std::multimap<std::pair<bool, std::size_t>, Part, std::greater<>> by_reports;
+  std::multimap<std::tuple<bool, std::size_t, std::size_t>, Part, std::greater<>> by_reports;
   for (auto [seat, part] : pool_.topics().at({Kind::kList}).parts) {
     auto list = body_of<List>(part.bytes);
     bool is_usable = view < kGivesUpOnMissingFrom || !lacks_any_of(pool_, list);
@@ -55,7 +55,8 @@ std::vector<Part> Proposer::fullest_quorum_of_lists(View view, const Bitmap& for
       part = publisher_.sign(*roles_.seats.at({seat}), Purpose::kList, seat, list);
       is_usable = true;
     }
-    by_reports.emplace(std::pair(is_usable, list.reports.count()), std::move(part));
+    const std::size_t lacking = view < kGivesUpOnMissingFrom ? 0 : change_supply_.lacking_of(list);
+    by_reports.emplace(std::tuple(is_usable, SIZE_MAX - lacking, list.reports.count()), std::move(part));
   }
   std::vector<Part> chosen;
   for (auto& [reports, part] : by_reports) {
@@ -74,21 +75,17 @@ std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed, const
   body[Section::kLists] = fullest_quorum_of_lists(view, forgetful);
   const Inclusion inclusion = inclusion_of(context_, body[Section::kLists]);
   const Bitmap& held = pool_.held({Kind::kReport});
-  if (lacks_any_of(pool_, inclusion)) return std::nullopt;
+  changes_.take_up([&](const Part& change) { return inclusion.permits(context_, change); });
+  std::optional<std::vector<Part>> changes = context_.has_old_form()
+                                                 ? changes_.oldest_permitted(inclusion)
+                                                 : change_supply_.gather(inclusion, body[Section::kLists]);
+  if (!changes || lacks_any_of(pool_, inclusion)) return std::nullopt;
   // The first lists to come are the colluders', and those of members whose clocks are fast.
   if (!is_pressed && 100 * inclusion.reports.count() < kLeastPercentSaved * held.count()) return std::nullopt;
   body[Section::kReports] = pool_.copy({Kind::kReport}, inclusion.reports);
   body[Section::kNonces] = pool_.copy({Kind::kNonce}, inclusion.nonces);
   body[Section::kDealings] = pool_.copy({Kind::kDealing}, valid_dealings_.lowest(context_.sharing.threshold));
-
-  changes_.take_up([&](const Part& change) { return inclusion.permits(context_, change); });
-  std::vector<Part>& changes = body[Section::kChanges];
-  for (const Part* change : changes_.queued()) {
-    if (changes.size() < context_.genesis().most_changes && inclusion.permits(context_, *change)) {
-      changes.push_back(*change);
-    }
-  }
-  std::ranges::sort(changes, {}, &Part::slot);
+  body[Section::kChanges] = std::move(*changes);
   return make_block(context_, std::move(body));
 }
 

@@ -2,6 +2,7 @@
 
 #include "log/consensus.h"
 #include "protocol/epoch/candidates.h"
+#include "protocol/epoch/change_supply.h"
 #include "protocol/epoch/roster_changes.h"
 
 namespace driftway {
@@ -10,7 +11,8 @@ namespace driftway {
 class Proposer {
  public:
   Proposer(const Context& context, const Roles& roles, Outbox& outbox, const Pool& pool, const Gossip& gossip,
-           Publisher& publisher, RosterChanges& changes, Candidates& candidates, const Bitmap& valid_dealings)
+           Publisher& publisher, RosterChanges& changes, ChangeSupply& change_supply, Candidates& candidates,
+           const Bitmap& valid_dealings)
       : context_(context),
         roles_(roles),
         outbox_(outbox),
@@ -18,6 +20,7 @@ class Proposer {
         gossip_(gossip),
         publisher_(publisher),
         changes_(changes),
+        change_supply_(change_supply),
         candidates_(candidates),
         valid_dealings_(valid_dealings) {}
 
@@ -39,6 +42,7 @@ class Proposer {
   const Gossip& gossip_;
   Publisher& publisher_;
   RosterChanges& changes_;
+  ChangeSupply& change_supply_;
   Candidates& candidates_;
   const Bitmap& valid_dealings_;
   SteadyTime propose_at_;

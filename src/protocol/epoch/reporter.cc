@@ -102,7 +102,7 @@ void Reporter::sign(const ProbeResults& results) {
   std::vector<Part> reports;
   for (const auto& [relay, round_trips] : results.relays) {
     if (pool_.held(kReports).has(relay.value) || signed_.has(relay.value)) continue;
-    const Report report{results.epoch, relay, context_.network->rules.newest(), round_trips};
+    const Report report{results.epoch, relay, context_.network->rules.newest(), round_trips, !context_.has_old_form()};
     reports.push_back(publisher_.sign(*roles_.relays.at(relay), Purpose::kReport, relay.value, report));
     signed_.add(relay.value);
     const Milliseconds wait(outbox_.random.below(outbox_.timeouts.report_release.count()));

@@ -1,6 +1,5 @@
 #include "protocol/epoch/roster_changes.h"
 
-#include "log/inclusion.h"
 #include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/quarantine.h"
 
@@ -10,6 +9,7 @@ namespace {
 constexpr Topic kChanges{Kind::kChange};
 constexpr std::size_t kMostLinksSetAside = 64;  // Guests, as newcomers are, cannot take more than half.
 constexpr std::size_t kLargestChangeBytes = 1024;
+constexpr std::uint32_t kEpochsForAnOddJoin = 8;
 
 struct Waiting {
   std::string id;
@@ -81,6 +81,13 @@ void RosterChanges::publish_requests() {
     }
     const SecretKey* old_key = predecessor_of(relay.description);
     if (index && context_.state.roster[index->value].entry.description == relay.description && old_key == nullptr) {
+      continue;
+    }
+    const Roster& roster = context_.state.roster;
+    if (roster.size() >= context_.rules->changes.most_relays && !find_relay(roster, relay.description.id)) {
+      outbox_.warn(
+          fmt::format("relay {:?} cannot enrol: the roster is full, with {} relays. It joins when one has left",
+                      relay.description.id, roster.size()));
       continue;
     }
     const Enrolment enrolment = salted_enrolment(local_, relay);
@@ -183,6 +190,62 @@ std::vector<const Part*> RosterChanges::queued() const {
   return queue;
 }
 
+Bitmap RosterChanges::name_in(List& list) const {
+  if (context_.has_old_form()) {
+    list.listings = listings_to_name();
+    return {};
+  }
+  Bitmap relays;
+  Bitmap joins;
+  for (const std::uint32_t slot : pool_.held(kChanges).members()) {
+    if (backs(*pool_.find(kChanges, slot))) (slot < context_.state.roster.size() ? relays : joins).add(slot);
+  }
+  Bitmap named = relays_to_name(relays);
+  named |= joins_to_name(joins);
+  for (const std::uint32_t slot : named.members()) {
+    list.changes.push_back(name_of(context_, body_of<Change>(pool_.find(kChanges, slot)->bytes)));
+  }
+  return named;
+}
+
+// Those whose last change is oldest, so that whoever changes in every epoch goes to the back. The beacon breaks ties.
+Bitmap RosterChanges::relays_to_name(const Bitmap& backed) const {
+  std::map<std::pair<Epoch, Digest>, std::uint32_t> in_turn;
+  for (const std::uint32_t relay : backed.members()) {
+    in_turn[{context_.state.roster[relay].last_change, hash_of("change-turn", context_.state.beacon, relay)}] = relay;
+  }
+  Bitmap named;
+  for (std::size_t left = ChangeQuota::of(context_).of_relays; const auto& [turn, relay] : in_turn) {
+    if (left-- == 0) break;
+    named.add(relay);
+  }
+  return named;
+}
+
+// Half are the first by slot, on which members agree whatever colluders do. The rest are the oldest. A quota of one
+// goes by age, but by slot in one epoch of eight.
+Bitmap RosterChanges::joins_to_name(const Bitmap& backed) const {
+  const std::size_t quota = ChangeQuota::of(context_).of_joins;
+  Bitmap named = backed.lowest((quota + (context_.epoch().value % kEpochsForAnOddJoin == 0 ? 1 : 0)) / 2);
+  for (std::size_t left = quota - named.count(); const Part* change : queued()) {
+    if (left == 0 || !backed.has(change->slot) || named.has(change->slot)) continue;
+    named.add(change->slot);
+    --left;
+  }
+  return named;
+}
+
+std::vector<Part> RosterChanges::oldest_permitted(const Inclusion& inclusion) const {
+  std::vector<Part> changes;
+  for (const Part* change : queued()) {
+    if (changes.size() < context_.genesis().most_changes && inclusion.permits(context_, *change)) {
+      changes.push_back(*change);
+    }
+  }
+  std::ranges::sort(changes, {}, &Part::slot);
+  return changes;
+}
+
 // The oldest, and as many again by slot. Colluders can make members disagree on which are oldest, by showing theirs to
 // some members just before the cutoff, but they can only push an honest enrolment down the order of the slots.
 std::vector<Digest> RosterChanges::listings_to_name() const {
@@ -204,7 +267,7 @@ std::vector<Digest> RosterChanges::listings_to_name() const {
 }
 
 void RosterChanges::note_timely_by(SteadyTime time) {
-  if (!timely_ && outbox_.due(time)) timely_ = pool_.held(kChanges);
+  if (context_.has_old_form() && !timely_ && outbox_.due(time)) timely_ = pool_.held(kChanges);
 }
 
 bool RosterChanges::is_unfair(const Block& block) const {

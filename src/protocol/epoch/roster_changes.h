@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/inclusion.h"
 #include "protocol/common/local_state.h"
 #include "protocol/epoch/publisher.h"
 
@@ -19,9 +20,10 @@ class RosterChanges {
   void set_aside(LinkId link, bool is_guest, const Part& change);
   void take_up(const std::function<bool(const Part&)>& is_backed);  // Moves those that are valid into the pool.
 
-  std::vector<const Part*> queued() const;       // The pool's changes, those that have waited longest first.
-  std::vector<Digest> listings_to_name() const;  // For this member's list.
+  Bitmap name_in(List& list) const;  // This member's list. Returns the slots of the changes that it then vouches for.
 
+  // These three are for versions 1 and 2 of the rules, under which a leader picks the changes.
+  std::vector<Part> oldest_permitted(const Inclusion& inclusion) const;
   // The changes that the pool has by then are timely: gossip brings them to every leader.
   void note_timely_by(SteadyTime time);
   // Whether the valid block lacks a timely change that its lists permit, though it has room or holds a younger one.
@@ -33,6 +35,10 @@ class RosterChanges {
   void carry_over(const Body& final_body);
 
  private:
+  std::vector<const Part*> queued() const;  // The pool's changes, those that have waited longest first.
+  Bitmap relays_to_name(const Bitmap& backed) const;
+  Bitmap joins_to_name(const Bitmap& backed) const;
+  std::vector<Digest> listings_to_name() const;
   std::string reason_to_keep(const HostedRelay& leaving) const;
   Epoch waiting_since(const std::string& id) const;
   const SecretKey* predecessor_of(const Description& relay) const;

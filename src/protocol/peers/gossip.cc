@@ -1,6 +1,7 @@
 #include "protocol/peers/gossip.h"
 
 #include "protocol/common/items.h"
+#include "protocol/peers/short_lists.h"
 
 namespace driftway {
 namespace {
@@ -36,6 +37,8 @@ void Gossip::on_want(LinkId link, const Want& want) {
   const Topic topic = want.wanted.topic;
   if (pool_.held(topic).empty()) return;
   Exchange& exchange = exchange_with(link, topic);
+  // A leader may have set a change aside for another in its slot, and then find that it is due.
+  if (topic.kind == Kind::kChange) exchange.served = exchange.served - want.wanted.slots;
   exchange.owed |= (want.wanted.slots & pool_.held(topic)) - exchange.served;
   serve(link, topic, exchange);
 }
@@ -80,6 +83,13 @@ void Gossip::advance(const Progress& own) {
   if (announced_ != pool_.additions() && outbox_.due(announce_at_)) announce(own);
 }
 
+void Gossip::postpone(LinkId link, Topic topic, std::uint32_t slot) {
+  Bitmap slots;
+  slots.add(slot);
+  awaited_[{true, topic}] |= slots;
+  await({.is_relied_on = true, .topic = topic, .slots = std::move(slots), .link = link});
+}
+
 void Gossip::await(Request request) {
   request.expires = outbox_.now.steady + outbox_.timeouts.request;
   request.gained_by_all = gained_;
@@ -114,7 +124,13 @@ std::vector<LinkId> Gossip::members() const {
 }
 
 void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
-  const std::vector<LinkId> links = members();
+  std::vector<LinkId> links = members();
+  if (topic.kind == Kind::kList && is_worth_shortening(parts)) {
+    const auto newer =
+        std::ranges::partition(links, [this](LinkId link) { return !takes_pieces(peers_.all().at(link)); });
+    outbox_.send(std::vector(newer.begin(), newer.end()), shortened(epoch_, parts));
+    links.erase(newer.begin(), newer.end());
+  }
   for (std::span rest(parts); !rest.empty();) outbox_.send(links, Items{epoch_, topic, take_page(rest)});
 }
 

@@ -24,6 +24,9 @@ class Gossip {
   // everything and never deliver.
   void originate(Topic topic, std::uint32_t slot) { originated_[topic].add(slot); }
 
+  // The item is likely to come another way, so it is asked for only when a request for it would have run out.
+  void postpone(LinkId link, Topic topic, std::uint32_t slot);
+
   std::vector<LinkId> members() const;  // That are in this epoch.
 
   // Sends items straight to every member, ahead of any announcement.

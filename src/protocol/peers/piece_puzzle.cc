@@ -21,7 +21,8 @@ std::size_t largest_block_bytes(const Genesis& genesis, std::size_t relays) {
   const std::size_t dealing = kFixedBytes + genesis.seats * sizeof(Digest);
   const std::size_t list = kFixedBytes + 3 * relays + 2 * genesis.most_changes * sizeof(Digest);
   const std::size_t nonce = kFixedBytes;
-  return relays * (report + nonce) + genesis.seats * (dealing + list) + genesis.most_changes * kFixedBytes;
+  return relays * (report + nonce) + genesis.seats * (dealing + list) +
+         (relays / 2 + 6 * genesis.most_changes) * kFixedBytes;
 }
 
 bool PiecePuzzle::Guide::take(std::uint32_t number, const std::shared_ptr<const Solved>& piece) {
@@ -64,7 +65,7 @@ void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
     const auto parts = held_parts(guide.outline, number);
     if (parts && piece_tag(guide.salt, piece_digest(*header_, number, *parts)) == tag) continue;
     guide.lacking.add(number);
-    if (reports_.contains(number)) require(guide.take(number, reports_.at(number)), "a piece's tag is false");
+    if (checked_.contains(number)) require(guide.take(number, checked_.at(number)), "a piece's tag is false");
     for (const Guide& other : guides_) {
       if (other.fetched.contains(number)) guide.take(number, other.fetched.at(number));
     }
@@ -101,17 +102,17 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   const auto solved = std::make_shared<Solved>(Solved{.digest = piece_digest(*header_, number, parts)});
   for (const Part* part : parts) solved->parts.push_back(*part);
   if (encode(solved->parts).size() > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
-  const bool is_of_reports = range.section == Section::kReports;
-  if (is_of_reports) {
+  const bool is_checked = has_path(*header_, number);
+  if (is_checked) {
     // Not always a lie: once in 65,535 times two reports have one tag.
-    if (!is_in_report_tree(*header_, number, solved->digest, piece.path)) return Fit::kWrong;
+    if (!is_in_block(*header_, number, solved->digest, piece.path)) return Fit::kWrong;
     solved->path = piece.path;
-    reports_[number] = solved;
+    checked_[number] = solved;
   }
-  bool fits = is_of_reports;
+  bool fits = is_checked;
   for (Guide& guide : guides_) fits |= guide.take(number, solved);
   std::erase_if(guides_, [&](const Guide& guide) {
-    return (is_of_reports && guide.lacking.has(number)) ||
+    return (is_checked && guide.lacking.has(number)) ||
            guide.bytes > largest_block_bytes(network_->genesis, header_->relays);
   });
   return fits ? Fit::kNew : Fit::kDisputed;
@@ -173,7 +174,7 @@ WantedPiece PiecePuzzle::request(std::uint32_t number, std::uint64_t salt) const
 std::size_t PiecePuzzle::expected_bytes(std::uint32_t number) const { return expected_bytes_.at(number); }
 
 const PiecePuzzle::Solved* PiecePuzzle::find(std::uint32_t number) const {
-  if (reports_.contains(number)) return reports_.at(number).get();
+  if (checked_.contains(number)) return checked_.at(number).get();
   for (const Guide& guide : guides_) {
     if (guide.fetched.contains(number)) return guide.fetched.at(number).get();
   }

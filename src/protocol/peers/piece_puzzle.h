@@ -12,8 +12,8 @@ using PartsBySlot = BySection<std::map<std::uint32_t, Part>>;
 // Puts one block together from the pool's parts and from fetched pieces. It sends nothing.
 //
 // A peer's *guide*, which is its outline and a tag of each piece, says which pieces the pool does not make. A guide may
-// be false, so a few are followed side by side, and the first that leads to the header's hashes wins. A piece of
-// reports is checked against the header, and stays whatever becomes of the guides. Any other must fit some guide's tag.
+// be false, so a few are followed side by side, and the first that leads to the header's hashes wins. A piece with
+// a path is checked against the header, and stays whatever becomes of the guides. Any other must fit some guide's tag.
 class PiecePuzzle {
  public:
   struct Solved {
@@ -59,7 +59,7 @@ class PiecePuzzle {
   PartsBySlot added_;
   std::optional<Header> header_;
   std::deque<Guide> guides_;
-  std::map<std::uint32_t, std::shared_ptr<const Solved>> reports_;
+  std::map<std::uint32_t, std::shared_ptr<const Solved>> checked_;
   std::map<std::uint32_t, std::size_t> expected_bytes_;
 };
 

@@ -1,5 +1,7 @@
 #include "protocol/peers/subscriptions.h"
 
+#include "protocol/peers/short_lists.h"
+
 namespace driftway {
 namespace {
 
@@ -33,7 +35,13 @@ void Subscriptions::publish(const Decision& decision, const Block& block) {
   publish(Outline::of(block));
   Parts lists{block.header.hash()};
   lists.page[Section::kLists] = block.body[Section::kLists];
-  if (encode(lists).size() <= Subscribe::kMostListBytes) publish(std::move(lists));
+  const std::size_t bytes = encode(lists).size();
+  if (bytes <= Subscribe::kMostListBytes) {
+    publish(std::move(lists));
+  } else if (bytes <= ShortLists::kMostExpandedBytes) {
+    const Message message = shortened(epoch_, block.body[Section::kLists], lists.block);
+    if (encode(message).size() <= Subscribe::kMostListBytes) publish(message);
+  }
   publish(decision);
 }
 
@@ -41,6 +49,9 @@ void Subscriptions::publish(const Message& message) {
   std::vector<LinkId> links;
   std::ranges::copy_if(subscribers_, std::back_inserter(links),
                        [this](LinkId link) { return peers_.all().contains(link) && peers_.may_serve(link); });
+  if (std::holds_alternative<ShortLists>(message)) {
+    std::erase_if(links, [this](LinkId link) { return !takes_pieces(peers_.all().at(link)); });
+  }
   if (links.empty()) return;
   const std::size_t bytes = outbox_.send(links, message);
   for (const LinkId link : links) peers_.charge(link, bytes);

@@ -6,17 +6,23 @@ namespace driftway {
 
 void StateDownload::expect(const Header& header, Generation generation) {
   const Epoch filed = filed_under(generation, header.epoch);
-  if (std::exchange(filed_, filed) != filed) awaited_.clear();
+  if (std::exchange(filed_, filed) == filed) return;
+  awaited_.clear();
+  trusted_bytes_ = 0;
+  checked_ = header.has_paged_state ? std::optional(CheckedPages(header.state)) : std::nullopt;
   pages_.expect(header, generation);
-  usual_bytes_ = kUsualStateBytesPerRelay * header.relays;
+  usual_bytes_ = kLeastStateBytesPerRelay * header.relays;
 }
 
 void StateDownload::ask(LinkId link, std::uint32_t pages) {
   const SteadyTime now = outbox_.now.steady;
-  const std::uint32_t first = pages_.request(link).page;
+  const std::uint32_t first = next_page(link);
   Awaited& awaited = awaited_[link];
   if (awaited.next_page <= first || now >= awaited.since + outbox_.timeouts.silence) awaited = {now, first};
-  while (awaited.next_page < first + pages) outbox_.send(link, GetState{filed_.value(), awaited.next_page++});
+  while (awaited.next_page < first + pages) {
+    const std::uint32_t page = awaited.next_page++;
+    outbox_.send(link, GetState{filed_.value(), checked_ && page == 0 ? GetState::kIndexAndFirstPage : page});
+  }
 }
 
 bool StateDownload::on_message(LinkId link, const Message& message) {
@@ -26,9 +32,9 @@ bool StateDownload::on_message(LinkId link, const Message& message) {
     request_.give_up_on(link);
   }
   const auto* page = std::get_if<StatePage>(&message);
-  if (page == nullptr || !pages_.is_next(link, *page)) return false;
+  if (page == nullptr || page->epoch != filed_ || page->page != next_page(link)) return false;
   const Milliseconds took = outbox_.now.steady - std::exchange(awaited_.at(link).since, outbox_.now.steady);
-  const StatePages::Result result = pages_.add(link, *page);
+  const StatePages::Result result = checked_ ? checked_->add(page->bytes) : pages_.add(link, *page);
   if (result == StatePages::Result::kWrong) {
     awaited_.erase(link);
     request_.give_up_on(link);
@@ -36,12 +42,16 @@ bool StateDownload::on_message(LinkId link, const Message& message) {
   if (result == StatePages::Result::kWhole) awaited_.clear();
   if (result != StatePages::Result::kMore) return result == StatePages::Result::kWhole;
 
-  const bool is_furthest = pages_.is_furthest(link);
-  const std::size_t bytes = pages_.request(link).page * kPageBytes;
-  if (is_furthest && bytes <= 2 * usual_bytes_) request_.renew(std::min(took, Timeouts::earned_by(kPageBytes)));
+  const bool is_furthest = checked_ || pages_.is_furthest(link);
+  if (is_furthest && !checked_) trusted_bytes_ += kPageBytes;
+  if (is_furthest && trusted_bytes_ <= 2 * usual_bytes_)
+    request_.renew(std::min(took, Timeouts::earned_by(kPageBytes)));
   // A page beyond the end would be refused, and that could pass for the answer to the caller's next request.
-  const bool goes_on = bytes + kPageBytes < 3 * usual_bytes_ / 4;
-  if (is_furthest || request_.is_with(link)) ask(link, is_furthest && goes_on ? 2 : 1);
+  const std::size_t least_bytes = checked_ ? checked_->least_bytes() : 3 * usual_bytes_ / 4;
+  const bool goes_on = (next_page(link) + 1) * kPageBytes < least_bytes;
+  // Two peers that overtake each other would both send everything.
+  const bool leads = checked_ ? std::exchange(last_sender_, link).value_or(link) == link : is_furthest;
+  if (is_furthest || request_.is_with(link)) ask(link, leads && goes_on ? 2 : 1);
   return false;
 }
 

@@ -1,15 +1,16 @@
 #pragma once
 
 #include "protocol/peers/peer_request.h"
-#include "protocol/sync/state_pages.h"
+#include "protocol/sync/checked_pages.h"
 
 namespace driftway {
 
 // Asks for a state's pages, of the peer that `request` has chosen.
 //
 // A page is never wasted for being late, or asked for while it is on its way. The peer that has come furthest is always
-// asked for more, and a page ahead, so that its line does not idle for a round trip. Pages cannot be checked one by
-// one, so they keep `request` from trying another peer only while they come in time, and add up to a likely state.
+// asked for more, and a page ahead, so that its line does not idle for a round trip. Pages keep `request` from
+// trying another peer while they come in time. Those of an old form cannot be checked one by one, so all peers together
+// get that time only for as many as a likely state has.
 class StateDownload {
  public:
   StateDownload(Outbox& outbox, PeerRequest& request) : outbox_(outbox), request_(request) {}
@@ -18,7 +19,7 @@ class StateDownload {
   void ask() { ask(request_.link()); }
   bool on_message(LinkId link, const Message& message);  // Whether the state has become whole.
 
-  const Bytes& bytes() const { return pages_.bytes(); }
+  const Bytes& bytes() const { return checked_ ? checked_->bytes() : pages_.bytes(); }
 
  private:
   struct Awaited {
@@ -27,10 +28,14 @@ class StateDownload {
   };
 
   void ask(LinkId link, std::uint32_t pages = 1);
+  std::uint32_t next_page(LinkId link) const { return checked_ ? checked_->next_page() : pages_.request(link).page; }
 
   Outbox& outbox_;
   PeerRequest& request_;
-  StatePages pages_;
+  std::optional<CheckedPages> checked_;
+  StatePages pages_;               // In its place, for a state of the old form.
+  std::size_t trusted_bytes_ = 0;  // Of that, from all peers together.
+  std::optional<LinkId> last_sender_;
   std::optional<Epoch> filed_;
   std::size_t usual_bytes_ = 0;
   std::map<LinkId, Awaited> awaited_;

@@ -161,11 +161,15 @@ std::optional<Message> SyncServer::answer(const GetState& request, const OpenEpo
     paged_state_.emplace(request.epoch, std::move(*stored));
   }
   const ByteView state = paged_state_->second;
-  const std::size_t offset = request.page * kPageBytes;
+  const bool wants_index = request.page == GetState::kIndexAndFirstPage;
+  const std::uint32_t number = wants_index ? 0 : request.page;
+  const std::size_t offset = number * kPageBytes;
   if (offset > state.size()) return std::nullopt;
   const ByteView page = state.subspan(offset, std::min(kPageBytes, state.size() - offset));
-  StatePage reply{request.epoch, request.page, {page.begin(), page.end()}};
-  if (reply.bytes.size() < kPageBytes) paged_state_.reset();
+  StatePage reply{request.epoch, number, wants_index ? encode(StateIndex::of(state)) : Bytes{}};
+  if (wants_index) work_bytes_ += state.size();
+  reply.bytes.insert(reply.bytes.end(), page.begin(), page.end());
+  if (page.size() < kPageBytes) paged_state_.reset();
   return reply;
 }
 

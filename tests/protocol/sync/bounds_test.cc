@@ -27,7 +27,7 @@ State largest_state(std::size_t relays) {
 StatePages::Result receive(const State& state, std::size_t relays) {
   const Bytes bytes = encode(state);
   StatePages pages;
-  pages.expect({.state = state.hash(), .relays = static_cast<std::uint32_t>(relays)});
+  pages.expect({.state = hash_bytes(State::kDomain, bytes), .relays = static_cast<std::uint32_t>(relays)});
   for (ByteView rest = bytes;; rest = rest.subspan(kPageBytes)) {
     const ByteView page = rest.first(std::min(rest.size(), kPageBytes));
     const StatePages::Result result = pages.add({}, {.bytes = {page.begin(), page.end()}});
@@ -54,16 +54,19 @@ TEST(Bounds, AShortAnnouncementCannotClaimMuchMemory) {
 }
 
 TEST(Bounds, APageThatEndsWithTheLongestListFitsAMessage) {
-  constexpr std::size_t kMostListings = 2 * 1024;
-  Bitmap every_other;
-  for (std::uint32_t relay = 0; relay < format2::kMostRelays; relay += 2) every_other.add(relay);
-  const List list{.reports = every_other,
-                  .listings = std::vector<Digest>(kMostListings),
-                  .listed = every_other,
-                  .nonces = every_other};
-  const Items page{.parts = {{0, Bytes(kPageBytes - 1)}, {1, encode(list, Signature{})}}};
-  EXPECT_LE(encode(Message(page)).size(), kLargestMessageBytes);
-  EXPECT_EQ(decode<List>(encode(list)).listed, every_other);
+  constexpr std::uint32_t kMostChanges = 1024;
+  const auto with_every_other = [](std::size_t relays, List list) {
+    for (std::uint32_t relay = 0; relay < relays; relay += 2) list.reports.add(relay);
+    list.listed = list.nonces = list.reports;
+    return list;
+  };
+  const std::vector<ChangeName> names(3 * ChangeQuota::of(kMostChanges, kMostRelays).of_relays);
+  for (const List& list : {with_every_other(format2::kMostRelays, {.listings = std::vector<Digest>(2 * kMostChanges)}),
+                           with_every_other(kMostRelays, {.changes = names})}) {
+    const Items page{.parts = {{0, Bytes(kPageBytes - 1)}, {1, encode(list, Signature{})}}};
+    EXPECT_LE(encode(Message(page)).size(), kLargestMessageBytes);
+    EXPECT_EQ(decode<List>(encode(list)).listed, list.listed);
+  }
 }
 
 }  // namespace

@@ -36,8 +36,9 @@ class StateSyncTest : public ::testing::Test {
     }
     const auto* get = std::get_if<GetState>(&request);
     if (get == nullptr) return std::nullopt;
-    if (get->page > 0) return Unavailable{get->epoch};
-    return StatePage{get->epoch, 0, *chain.archive.get({Table::kState, get->epoch})};
+    if (get->page != GetState::kIndexAndFirstPage) return Unavailable{get->epoch};
+    const auto state = chain.archive.load<State>(Table::kState, get->epoch).value();
+    return StatePage{get->epoch, 0, encode(StateIndex::of(encode(state)), state)};
   }
 
   void talk_to(LinkId link, const Answer& answer) {
@@ -75,7 +76,7 @@ TEST_F(StateSyncTest, AFalsePageSpoilsOnlyItsSendersState) {
   talk_to({1}, [this](const Message& request) -> std::optional<Message> {
     const auto* get = std::get_if<GetState>(&request);
     if (get == nullptr) return honest(request);
-    if (get->page > 0) return std::nullopt;
+    if (get->page != GetState::kIndexAndFirstPage) return std::nullopt;
     return StatePage{get->epoch, 0, Bytes(kPageBytes)};
   });
   expect_the_honest_peer_to_suffice();

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/bitmap.h"
+#include "base/clock.h"
+#include "base/hash.h"
+
+namespace driftway {
+
+// Stands for every version of a request that its sender can sign without the directory's help: see due_changes.h.
+struct ChangeName {
+  std::uint32_t slot = 0;
+  std::uint64_t tag = 0;
+
+  auto operator<=>(const ChangeName&) const = default;
+};
+
+// What a member held at the cutoff. Its slot, like a dealing's, is its seat.
+struct List {
+  WallTime time;
+  Bitmap reports;                   // By relay.
+  std::vector<ChangeName> changes;  // Ascending by slot.
+  Bitmap listed;                    // The relays that are in the member's directory.
+  std::uint32_t directory_size = 0;
+  bool previous_was_late = false;
+  Bitmap nonces;  // By slot.
+  // Under versions 1 and 2 of the rules, and only then, in place of `changes`. Ascending: what waiting enrolments need,
+  // and the member's directory has.
+  std::optional<std::vector<Digest>> listings;
+
+  void write(Writer& writer) const;
+  static List read(Reader& reader);
+};
+
+}  // namespace driftway

@@ -1,0 +1,72 @@
+#include "log/report.h"
+
+#include <bit>
+
+#include "base/bitmap.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::uint32_t kShortReport = 1U << 31;  // In `relay`, where no valid report of two-byte times has it.
+
+// The units that each byte stands for: 32 even steps, then 32 to each doubling, and at last 16.
+constexpr std::array<std::uint16_t, 256> kScale = [] {
+  constexpr unsigned kFinestStep = 8;
+  constexpr std::size_t kFirstCoarse = 224;
+  std::array<std::uint16_t, 256> scale{};
+  const auto special = scale.end() - 3;
+  for (auto each = scale.begin(); each + 1 != special; ++each) {
+    const unsigned steps = each < scale.begin() + kFirstCoarse ? 32 : 16;
+    each[1] = *each + std::max(kFinestStep, std::bit_floor(*each) / steps);
+  }
+  std::ranges::copy(std::array{RoundTrip::kSlowest, RoundTrip::kNoAnswer, RoundTrip::kNotAsked}, special);
+  return scale;
+}();
+
+std::uint8_t byte_of(RoundTrip time) {
+  return std::ranges::lower_bound(kScale, time.unmarked().units) - kScale.begin();
+}
+
+RoundTrip time_of(std::uint8_t byte, bool is_ipv4_only) {
+  const RoundTrip time{kScale[byte]};
+  return is_ipv4_only ? RoundTrip::over_ipv4_only(time.time()) : time;
+}
+
+}  // namespace
+
+RoundTrip in_one_byte(RoundTrip exact) { return time_of(byte_of(exact), exact.is_ipv4_only()); }
+
+void Report::write(Writer& writer) const {
+  if (!is_short) return writer.put_all(epoch, relay, newest_rules, round_trips);
+  Bytes bytes;
+  Bitmap ipv4_only;
+  for (const RoundTrip exact : round_trips) {
+    const RoundTrip rounded = in_one_byte(exact);
+    if (rounded.is_ipv4_only()) ipv4_only.add(bytes.size());
+    bytes.push_back(byte_of(rounded));
+  }
+  writer.put_all(epoch, relay.value | kShortReport, newest_rules, bytes, ipv4_only);
+}
+
+Report Report::read(Reader& reader) {
+  Report report;
+  reader.get_all(report.epoch, report.relay, report.newest_rules);
+  report.is_short = report.relay.value >= kShortReport;
+  if (!report.is_short) {
+    reader.get_all(report.round_trips);
+    return report;
+  }
+  report.relay.value -= kShortReport;
+  const ByteView bytes = reader.raw(reader.count());
+  const auto ipv4_only = reader.get<Bitmap>();
+  require(ipv4_only.bound() <= bytes.size(), "the report marks a round trip that it does not have");
+  report.round_trips.reserve(bytes.size());
+  for (const std::uint8_t byte : bytes) report.round_trips.push_back({kScale[byte]});
+  for (const std::uint32_t at : ipv4_only.members()) {
+    report.round_trips[at] = time_of(bytes[at], true);
+    require(bytes[at] > 0 && report.round_trips[at].is_ipv4_only(), "a time over IPv4 alone is out of range");
+  }
+  return report;
+}
+
+}  // namespace driftway

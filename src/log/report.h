@@ -1,0 +1,25 @@
+#pragma once
+
+#include "audit/round_trip.h"
+#include "base/codec.h"
+#include "roster/upgrade.h"
+
+namespace driftway {
+
+// Its slot is its relay.
+struct Report {
+  Epoch epoch;
+  RelayIndex relay;
+  RuleVersion newest_rules;            // That its node knows.
+  std::vector<RoundTrip> round_trips;  // In the order of its scheduled partners.
+  // Each round trip is encoded in one byte, and not two. Versions 1 and 2 of the rules refuse that.
+  bool is_short = false;
+
+  void write(Writer& writer) const;
+  static Report read(Reader& reader);
+};
+
+// What a short report makes of it. Up to 327 ms, it is rounded up by at most 0.16 ms or 3.2%.
+RoundTrip in_one_byte(RoundTrip exact);
+
+}  // namespace driftway

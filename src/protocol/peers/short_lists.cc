@@ -1,0 +1,86 @@
+#include "protocol/peers/short_lists.h"
+
+#include <bit>
+
+namespace driftway {
+namespace {
+
+constexpr Topic kListTopic{Kind::kList};
+constexpr std::size_t kLongListBytes = 400;  // Up to this, the bytes cost less than the risk of a round trip.
+
+ByteView holding_of(const Part& list) {
+  return ByteView(list.bytes).first(list.bytes.size() - sizeof(Signature)).subspan(sizeof(WallTime));
+}
+
+Digest holding_hash(ByteView holding) { return hash_bytes("holding", holding); }
+
+Part whole_list(const ShortLists::Short& list, ByteView holding) {
+  Writer writer;
+  writer.put(list.time);
+  writer.raw(holding);
+  writer.put(list.signature);
+  return {list.seat.value, writer.take()};
+}
+
+}  // namespace
+
+bool is_worth_shortening(const std::vector<Part>& lists) {
+  return std::ranges::any_of(lists, [](const Part& list) { return list.bytes.size() > kLongListBytes; });
+}
+
+ShortLists shortened(Epoch epoch, const std::vector<Part>& lists, const std::optional<Digest>& block) {
+  ShortLists message{.epoch = epoch, .block = block};
+  std::set<Digest> sent;
+  for (const Part& list : lists) {
+    const ByteView holding = holding_of(list);
+    const Digest hash = holding_hash(holding);
+    const auto signature = decode<Signature>(ByteView(list.bytes).last(sizeof(Signature)));
+    message.lists.push_back({{list.slot}, Reader(list.bytes).get<WallTime>(), hash, signature});
+    if (block && sent.insert(hash).second) message.holdings.emplace_back(holding.begin(), holding.end());
+  }
+  return message;
+}
+
+Parts expanded(const ShortLists& of_a_block) {
+  std::map<Digest, ByteView> holdings;
+  require(of_a_block.holdings.size() <= kMostSeats, "there are too many holdings");
+  for (const Bytes& holding : of_a_block.holdings) holdings.emplace(holding_hash(holding), holding);
+  Parts parts{of_a_block.block.value()};
+  std::size_t bytes = 0;
+  for (const ShortLists::Short& list : of_a_block.lists) {
+    require(holdings.contains(list.holding), "a list's holding is missing");
+    bytes += parts.page[Section::kLists].emplace_back(whole_list(list, holdings.at(list.holding))).bytes.size();
+    require(bytes <= ShortLists::kMostExpandedBytes, "the lists are too long");
+  }
+  return parts;
+}
+
+std::vector<Part> ListExpander::on_short_lists(LinkId link, const ShortLists& message) {
+  std::vector<Part> whole;
+  Bitmap wanted;
+  for (const ShortLists::Short& list : message.lists) {
+    const std::uint32_t seat = list.seat.value;
+    if (!peers_.all().at(link).seats.has(seat) || heard_.has(seat) || pool_.held(kListTopic).has(seat)) continue;
+    heard_.add(seat);
+    if (const auto alike = pooled_.find(list.holding); alike != pooled_.end()) {
+      whole.push_back(whole_list(list, holding_of(*pool_.find(kListTopic, alike->second.value))));
+      continue;
+    }
+    waiting_.emplace(list.holding, list);
+    gossip_.postpone(link, kListTopic, seat);
+    // The first senders may be colluders who do not answer.
+    if (wanted.empty() && std::has_single_bit(waiting_.count(list.holding))) wanted.add(seat);
+  }
+  if (!wanted.empty()) outbox_.send(link, Want{message.epoch, {kListTopic, wanted}});
+  return whole;
+}
+
+std::vector<Part> ListExpander::on_pooled(const Part& list) {
+  const Digest hash = holding_hash(holding_of(list));
+  pooled_.emplace(hash, Seat{list.slot});
+  std::vector<Part> whole;
+  while (const auto waited = waiting_.extract(hash)) whole.push_back(whole_list(waited.mapped(), holding_of(list)));
+  return whole;
+}
+
+}  // namespace driftway

@@ -1,0 +1,37 @@
+// Sending lists without the bytes that they have in common.
+//
+// A list grows with each missing report and each waiting change, and every member sends its own to every other. But a
+// receiver nearly always has a list with the same holding: its own. So a long list is sent short, and whoever lacks the
+// holding asks a few of its senders for the whole list.
+#pragma once
+
+#include "protocol/peers/gossip.h"
+#include "protocol/peers/piece_fetch.h"
+
+namespace driftway {
+
+bool is_worth_shortening(const std::vector<Part>& lists);
+ShortLists shortened(Epoch epoch, const std::vector<Part>& lists, const std::optional<Digest>& block = {});
+Parts expanded(const ShortLists& of_a_block);  // Throws Invalid.
+
+// Short lists that wait for their holdings.
+class ListExpander {
+ public:
+  ListExpander(Outbox& outbox, const Peers& peers, const Pool& pool, Gossip& gossip)
+      : outbox_(outbox), peers_(peers), pool_(pool), gossip_(gossip) {}
+
+  // Both return the lists that have become whole, which nobody has checked.
+  std::vector<Part> on_short_lists(LinkId link, const ShortLists& message);
+  std::vector<Part> on_pooled(const Part& list);
+
+ private:
+  Outbox& outbox_;
+  const Peers& peers_;
+  const Pool& pool_;
+  Gossip& gossip_;
+  std::map<Digest, Seat> pooled_;  // A list with each holding.
+  std::multimap<Digest, ShortLists::Short> waiting_;
+  Bitmap heard_;  // One short list is taken from each seat.
+};
+
+}  // namespace driftway

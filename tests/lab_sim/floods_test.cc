@@ -1,0 +1,55 @@
+// Many roster changes at once.
+#include "tests/lab_sim/scene.h"
+
+namespace driftway::sim {
+namespace {
+
+void add_joiners(Scene& scene, Machine& node, int count) {
+  Installation& own = node.installation;
+  std::shared_ptr<const Directory> directory = own.directory;
+  for (int added = 0; added < count; ++added) {
+    directory = with_listing(*directory,
+                             own.settings.relays.emplace_back(scene.simulation.population.new_relay(own.addresses)));
+  }
+  for (Machine& machine : scene.simulation.machines) machine.set_directory(directory);
+  node.restart();
+}
+
+TEST(Floods, OfJoinsClearByTheRostersSizeAndHoldUpNoRelayOfTheRoster) {
+  Scene scene({.honest_nodes = 8, .honest_relays = 640, .followers = 1, .seats = 16, .epoch_length = Seconds{600}});
+  scene.run_epochs(1);
+  add_joiners(scene, scene.node(8), 215);  // A third of the roster, as in Tor's largest hour.
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.state().roster.size(), 680);
+  Description& moved = scene.node(0).installation.settings.relays[0].description;
+  ++moved.claim.position.latitude_tenths;
+  scene.node(0).restart();
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.enrolled(moved.id)->entry.description, moved);
+  scene.run_epochs(4);
+  EXPECT_EQ(scene.state().roster.size(), 855);
+}
+
+// Its node sets aside only a few of the joins that its directory lacks.
+TEST(Floods, ALeaderFetchesTheDueJoinsThatItsPoolLacks) {
+  Scene scene({.honest_nodes = 8,
+               .honest_relays = 1600,
+               .followers = 1,
+               .seats = 32,
+               .epoch_length = Seconds{600},
+               .most_changes = 1});
+  scene.run_epochs(1);
+  const Seat seat = scene.simulation.reference.open().context->leader({});
+  Machine& leader = *std::ranges::find_if(
+      scene.simulation.machines, [&](Machine& each) { return std::ranges::count(each.view().seats, seat) != 0; });
+  const std::shared_ptr<const Directory> stale = leader.installation.directory;
+  add_joiners(scene, scene.node(8), 60);
+  leader.set_directory(stale);
+  scene.run_epochs(1);
+  EXPECT_GT(scene.state().roster.size(), 1655);  // Two may meet in a slot.
+  EXPECT_EQ(leader.disk.load<Decision>(Table::kDecision, {1})->view, View{0});
+  EXPECT_GT(leader.view().counters["due_changes_fetched"], 0);
+}
+
+}  // namespace
+}  // namespace driftway::sim

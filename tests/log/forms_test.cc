@@ -1,0 +1,135 @@
+// The encodings that version 3 of the rules brought. Those that are spelt out here must never change.
+#include <gmock/gmock.h>
+
+#include "log/piece_range.h"
+#include "tests/log/chain.h"
+
+namespace driftway::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+Bitmap set_of(std::initializer_list<std::uint32_t> members) {
+  Bitmap set;
+  for (const std::uint32_t member : members) set.add(member);
+  return set;
+}
+
+TEST(Forms, AShortReportHasAByteForEachRoundTrip) {
+  const Report report{
+      {7},
+      {2},
+      {3},
+      {RoundTrip::of(Milliseconds{1}), RoundTrip::over_ipv4_only(Milliseconds{100}), {RoundTrip::kNoAnswer}, {}},
+      true};
+  EXPECT_EQ(to_hex(encode(report)), "070000000200008003000407a8feff010101");
+  const auto read = decode<Report>(encode(report));
+  EXPECT_EQ(read.relay, report.relay);
+  EXPECT_EQ(read.round_trips[1], RoundTrip::over_ipv4_only(Microseconds{102'400}));
+}
+
+TEST(Forms, OneByteNeverMakesARoundTripQuicker) {
+  for (std::uint32_t units = 1; units <= UINT16_MAX; ++units) {
+    const RoundTrip exact{static_cast<std::uint16_t>(units)};
+    const Bytes bytes = encode(Report{.round_trips = {exact}, .is_short = true});
+    const auto read = decode<Report>(bytes);
+    ASSERT_EQ(encode(read), bytes);
+    const Microseconds before = exact.unmarked().time();
+    const Microseconds after = read.round_trips[0].unmarked().time();
+    ASSERT_GE(after, before);
+    ASSERT_EQ(read.round_trips[0].asked(), exact.asked());
+    if (before > Milliseconds{320}) continue;
+    ASSERT_LE(after - before, std::max(Microseconds{160}, before / 32));
+    ASSERT_EQ(read.round_trips[0].is_ipv4_only(), exact.is_ipv4_only());
+  }
+}
+
+TEST(Forms, AListHasEachSetAsRunsOrBitsWhicheverIsShorter) {
+  const List list{WallTime{Milliseconds{1}}, set_of({0, 2, 4, 9}), {{5, 6}}, first_slots(100), 100, true, {}};
+  const std::string hex =
+      "01000000000000008000"
+      "01021502"
+      "00010064"
+      "0100"
+      "01050000000600000000000000"
+      "6400000001";
+  EXPECT_EQ(to_hex(encode(list)), hex);
+  EXPECT_EQ(decode<List>(from_hex(hex)).reports, list.reports);
+  for (const std::string_view longer : {"00010001", "01020100", "0104ffffffff"}) {
+    const Bytes bytes = from_hex(longer);
+    Reader reader(bytes);
+    EXPECT_THROW(Bitmap::read_shortest(reader), Invalid) << longer;
+  }
+}
+
+TEST(Forms, HashTreesHaveTheirRoots) {
+  Body body;
+  body[Section::kDealings] = {{0, {1}}, {1, {2}}};
+  body[Section::kLists] = {{3, {3}}};
+  body[Section::kChanges] = {{250'000, {4}}};
+  body[Section::kNonces] = {{1024, {5}}};
+  EXPECT_EQ(to_hex(other_parts_tree(body).root()), "497618e3216368228d9db9ec87c8c5932ef98bff544426ba103ba55c4f2c040a");
+  EXPECT_EQ(to_hex(StateIndex::of(Bytes(70'000, 7)).hash()),
+            "e3cbdb2694f4afd4d5c195b8603099da6128771c552e6ae3ec28feb1956b436e");
+}
+
+TEST(Forms, APartOutsideTheTreeDoesNotMatchTheHeader) {
+  const Chain chain(small_genesis(4, 4));
+  Block block = decode<Block>(encode(make_block(*chain.context, chain.body())));
+  EXPECT_TRUE(block.header.has_parts_tree && block.header.has_paged_state && block.body_matches_header());
+  block.body[Section::kNonces].push_back({1 << 18, {1}});
+  EXPECT_FALSE(block.body_matches_header());
+}
+
+// Nodes of release 0.3.0 refuse them, so taking one would split the committee.
+TEST(Forms, Version2TakesNoPartOfTheNewForm) {
+  Chain chain(small_genesis(4, 4, {2}));
+  chain.close();
+  auto report = body_of<Report>(chain.report(0).bytes);
+  report.is_short = true;
+  EXPECT_THROW(check_part(*chain.context, Section::kReports, chain.sign(key_of(0), Purpose::kReport, 0, report)),
+               Invalid);
+  EXPECT_THROW(check_part(*chain.context, Section::kLists, chain.sign(chain.seat_key(0), Purpose::kList, 0, List{})),
+               Invalid);
+}
+
+TEST(Forms, AProvenFindingIsEncodedAsOneThatOlderClientsRead) {
+  const Finding proven{.status = Status::kVerified, .margin = 9, .basis = Basis::kProven};
+  const Bytes bytes = encode(Verdict{.relays = {{}}, .findings = {proven}});
+  EXPECT_THAT(to_hex(bytes), ::testing::EndsWith("0980000002"));
+  EXPECT_EQ(decode<Verdict>(bytes).findings[0], proven);
+}
+
+TEST(DueChanges, ABlockHoldsTheVersionThatTheListsName) {
+  const Chain chain(small_genesis(20, 7));
+  const auto new_key = [&](std::uint32_t key) {
+    return chain.change(key_of(key), {Enrolment::of(key_of(key), description_of(3))});
+  };
+  Body body = chain.body_with({new_key(25)}, 3);
+  const auto check = [&] { check_block(*chain.context, make_block(*chain.context, body)); };
+  EXPECT_NO_THROW(check());
+  for (const Part& other : {new_key(26), chain.change(key_of(3), {Departure{description_of(3).id}})}) {
+    body[Section::kChanges] = {other};
+    EXPECT_THROW(check(), Invalid);
+  }
+  body[Section::kChanges].clear();
+  EXPECT_THAT(check, ThrowsMessage<Invalid>(HasSubstr("lacks a change")));
+}
+
+TEST(DueChanges, AListHasOneQuotaForJoinsAndAnotherForTheRoster) {
+  const Chain chain(small_genesis(20, 7));
+  const auto check = [&](std::vector<ChangeName> names) {
+    check_part(*chain.context, Section::kLists,
+               chain.sign(chain.seat_key(0), Purpose::kList, 0, List{.changes = std::move(names)}));
+  };
+  EXPECT_NO_THROW(check({{0}, {19}, {20}, {21}}));
+  EXPECT_THROW(check({{0}, {1}, {19}}), Invalid);
+  EXPECT_THROW(check({{20}, {21}, {22}}), Invalid);
+  EXPECT_THROW(check({{20, 1}, {20, 2}}), Invalid);
+  EXPECT_EQ(ChangeQuota::of(128, 9000).of_joins, 562);
+  EXPECT_EQ(ChangeQuota::of(128, kMostRelays - 1).of_joins, 1);
+}
+
+}  // namespace
+}  // namespace driftway::testing
