@@ -46,7 +46,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 # Each folder uses only those before it.
 driftway_folders(
   src/base src/net src/http
-  src/geo src/beacon src/audit src/roster src/past/rule2 src/past/rule1 src/probe src/log
+  src/geo src/beacon src/audit src/roster src/past/format2 src/past/rule2 src/past/rule1 src/probe src/log
   src/files src/client src/capi
   src/past/format1 src/protocol src/past/format1_tools src/store
   src/study src/directory src/config src/history src/explain web src/api

@@ -22,6 +22,7 @@ std::string kind_of(const Bytes& encoded) {
   constexpr std::array kItems{"reports", "dealings", "lists",        "changes",      "nonces",   "proposals",   "votes",
                               "votes",   "votes",    "certificates", "certificates", "openings", "endorsements"};
   const auto name = [&]<typename Sent>(const Sent& sent) -> std::string {
+    if constexpr (std::same_as<Sent, ShortLists>) return "lists";
     if constexpr (std::same_as<Sent, Items>) return kItems.at(std::to_underlying(sent.topic.kind));
     const std::string qualified = boost::core::demangle(typeid(Sent).name());
     return qualified.substr(qualified.rfind(':') + 1);

@@ -2,8 +2,8 @@
 
 #include "client/client_files.h"
 #include "http/client/client.h"
+#include "log/genesis.h"
 #include "log/memory_archive.h"
-#include "roster/genesis.h"
 
 namespace driftway {
 

@@ -239,7 +239,8 @@ class Doctor {
     if (std::any_of(relays.begin(), relays.end(), [](const Json& relay) { return relay.value("refused", false); })) {
       return "recent blocks had room for more changes";
     }
-    const std::uint32_t most = network_->genesis.most_changes;
+    const std::uint32_t least = network_->genesis.most_changes;
+    const std::size_t most = state_.has_old_form() ? least : ChangeQuota::of(least, state_.roster.size()).of_joins;
     throw Doubt(
         "{} joins or other changes are waiting, and the network takes at most {} an epoch, the oldest first. Keep the "
         "node running: `status` fails for a relay until its turn comes",

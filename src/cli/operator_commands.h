@@ -8,7 +8,7 @@
 
 #include "files/whole_file.h"
 #include "http/client/url.h"
-#include "roster/genesis.h"
+#include "log/genesis.h"
 
 namespace driftway {
 

@@ -162,7 +162,8 @@ void add_genesis(CLI::App& program) {
   command.number("--seats", options.genesis.seats, "The size of a committee");
   command.number("--term-epochs", options.genesis.term_epochs, "How long a committee serves");
   command.number("--valid-epochs", options.genesis.valid_epochs, "How long clients may use a verdict");
-  command.number("--most-changes", options.genesis.most_changes, "Joins, departures and new claims in one block");
+  command.number("--most-changes", options.genesis.most_changes,
+                 "Joins in one block, and other changes too. A large roster takes more");
   command.number("--upgrade-notice-epochs", options.genesis.upgrade_notice_epochs, "Before new rules start");
   command.option("--model", options.model, "FILE", "Output of fit; the default is built in");
   command.option("--directory", options.directory, "FILE", "CSV of id,key,address: refuse founders that it lacks");

@@ -7,7 +7,7 @@
 
 #include "directory/draft.h"
 #include "directory/endorsement.h"
-#include "roster/genesis.h"
+#include "log/genesis.h"
 
 namespace driftway {
 

@@ -22,7 +22,13 @@ void advance_roster(State& next, const Context& context, const Body& body, const
   }
   std::vector<Change> changes;
   for (const Part& change : body[Section::kChanges]) changes.push_back(body_of<Change>(change.bytes));
-  change_roster(roster, next.former, changes, context.genesis().most_changes, context.rules->changes);
+  const std::size_t most_evicted =
+      context.has_old_form() ? context.genesis().most_changes : ChangeQuota::of(context).of_relays;
+  change_roster(roster, next.former, changes, most_evicted, context.rules->changes);
+  for (const Change& change : changes) {
+    const std::optional<RelayIndex> relay = find_relay(roster, change.id());
+    if (relay && !context.has_old_form()) roster[relay->value].last_change = next.epoch;
+  }
   context.rules->expire_stated(roster, context.state.roster, next.epoch);
 }
 

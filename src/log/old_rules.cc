@@ -1,9 +1,9 @@
 #include "log/old_rules.h"
 
+#include "past/format2/relays.h"
 #include "past/rule1/rule1.h"
 #include "past/rule2/carry_over.h"
 #include "past/rule2/roster.h"
-#include "roster/format2.h"
 
 namespace driftway {
 namespace {

@@ -1,6 +1,6 @@
 #include "log/state.h"
 
-#include "roster/format2.h"
+#include "past/format2/relays.h"
 
 namespace driftway {
 namespace {

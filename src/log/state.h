@@ -1,7 +1,7 @@
 #pragma once
 
+#include "log/genesis.h"
 #include "log/rules.h"
-#include "roster/genesis.h"
 
 namespace driftway {
 

@@ -1,40 +1,84 @@
 #include "roster/change.h"
 
+#include <map>
+#include <set>
+
 namespace driftway {
 namespace {
-
-void remove(Roster& roster, FormerRelays& former, std::string_view id, const ChangeRules& rules) {
-  const std::optional<RelayIndex> relay = find_relay(roster, id);
-  if (!relay || roster.size() == 1) return;
-  rules.remember(former, roster[relay->value]);
-  roster.erase(roster.begin() + relay->value);
-}
 
 Digest listing_of(const Entry& entry) {
   return hash_of("listing", entry.description.id, entry.key, entry.description.addresses);
 }
 
-// An entry that is replaced becomes a former relay, so that one rule says who gets its standing, now or later.
-void enrol(Roster& roster, FormerRelays& former, const Entry& entry, const std::optional<Succession>& succession,
-           const ChangeRules& rules) {
-  const std::string& id = entry.description.id;
-  const auto shares_key = [&](const Relay& other) { return other.entry.key == entry.key && other.id() != id; };
-  if (std::ranges::any_of(roster, shares_key)) return;
-  auto relay = std::ranges::lower_bound(roster, id, {}, &Relay::id);
-  if (relay == roster.end() || relay->id() != id) {
-    if (roster.size() >= rules.most_relays) return;
-    relay = roster.insert(relay, Relay{entry});
-    rules.listing.note_new_listing(*relay, true);
-  } else if (listing_of(relay->entry) != listing_of(entry)) {
-    rules.listing.note_new_listing(*relay, false);
+// Joins and departures move every later relay, so they are kept apart until all are known.
+class RosterEdit {
+ public:
+  RosterEdit(Roster& roster, FormerRelays& former, std::span<const Change> changes, const ChangeRules& rules)
+      : roster_(roster), former_(former), rules_(rules), size_(roster.size()) {
+    std::set<PublicKey> enrolling;
+    for (const Change& change : changes) {
+      if (const auto* enrolment = std::get_if<Enrolment>(&change.request)) enrolling.insert(enrolment->entry.key);
+    }
+    for (const Relay& relay : roster) {
+      if (enrolling.contains(relay.entry.key)) taken_.insert(relay.entry.key);
+    }
   }
-  rules.remember(former, *relay);
-  const std::optional<KeptStanding> own = reclaim(former, entry.description, entry.key);
-  const std::optional<KeptStanding> given =
-      succession ? reclaim(former, entry.description, succession->old_key) : std::nullopt;
-  relay->standing = given.value_or(own.value_or(KeptStanding{}));
-  relay->entry = entry;
-}
+
+  // An entry that is replaced becomes a former relay, so that one rule says who gets its standing, now or later.
+  void enrol(const Entry& entry, const std::optional<Succession>& succession) {
+    Relay* relay = find(entry.description.id);
+    if (taken_.contains(entry.key) && (relay == nullptr || relay->entry.key != entry.key)) return;
+    if (relay == nullptr) {
+      if (size_ >= rules_.most_relays) return;
+      ++size_;
+      relay = &joined_.emplace(entry.description.id, Relay{entry}).first->second;
+      rules_.listing.note_new_listing(*relay, true);
+    } else if (listing_of(relay->entry) != listing_of(entry)) {
+      rules_.listing.note_new_listing(*relay, false);
+    }
+    rules_.remember(former_, *relay);
+    const std::optional<KeptStanding> own = reclaim(former_, entry.description, entry.key);
+    const std::optional<KeptStanding> given =
+        succession ? reclaim(former_, entry.description, succession->old_key) : std::nullopt;
+    relay->standing = given.value_or(own.value_or(KeptStanding{}));
+    taken_.erase(relay->entry.key);
+    taken_.insert(entry.key);
+    relay->entry = entry;
+  }
+
+  void remove(const std::string& id) {
+    const Relay* relay = find(id);
+    if (relay == nullptr || size_ == 1) return;
+    --size_;
+    rules_.remember(former_, *relay);
+    taken_.erase(relay->entry.key);
+    if (joined_.erase(id) == 0) left_.insert(id);
+  }
+
+  void apply() {
+    std::erase_if(roster_, [this](const Relay& relay) { return left_.contains(relay.id()); });
+    roster_.reserve(size_);
+    for (auto& [id, relay] : joined_) roster_.push_back(std::move(relay));
+    std::ranges::inplace_merge(roster_, roster_.end() - std::ssize(joined_), {}, &Relay::id);
+    joined_.clear();
+    left_.clear();
+  }
+
+ private:
+  Relay* find(const std::string& id) {
+    if (joined_.contains(id)) return &joined_.at(id);
+    const std::optional<RelayIndex> relay = find_relay(roster_, id);
+    return relay && !left_.contains(id) ? &roster_[relay->value] : nullptr;
+  }
+
+  Roster& roster_;
+  FormerRelays& former_;
+  const ChangeRules& rules_;
+  std::size_t size_;
+  std::set<PublicKey> taken_;  // Those of the enrolling keys that some relay has.
+  std::map<std::string, Relay> joined_;
+  std::set<std::string> left_;
+};
 
 }  // namespace
 
@@ -70,20 +114,23 @@ const PublicKey& signer_of(const Change& change, const Roster& roster) {
 
 void change_roster(Roster& roster, FormerRelays& former, std::span<const Change> changes, std::uint32_t most_evicted,
                    const ChangeRules& rules) {
+  RosterEdit edit(roster, former, changes, rules);
   for (const Change& change : changes) {
     if (const auto* enrolment = std::get_if<Enrolment>(&change.request)) {
-      enrol(roster, former, enrolment->entry, change.succession, rules);
+      edit.enrol(enrolment->entry, change.succession);
     } else if (std::holds_alternative<Departure>(change.request)) {
-      remove(roster, former, change.id(), rules);
+      edit.remove(change.id());
     }
   }
+  edit.apply();
   std::vector<std::string> evicted;
   for (const Relay& relay : roster) {
     if (rules.listing.is_due_for_eviction(relay) && evicted.size() < most_evicted) {
       evicted.push_back(relay.id());
     }
   }
-  for (const std::string& id : evicted) remove(roster, former, id, rules);
+  for (const std::string& id : evicted) edit.remove(id);
+  edit.apply();
   age(former);
 }
 

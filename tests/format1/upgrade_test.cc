@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "past/format1_tools/salvage.h"
-#include "roster/format2.h"
+#include "past/format2/relays.h"
 #include "study/state.h"
 #include "tests/format1/fixtures.h"
 

@@ -40,7 +40,7 @@ void forge_item(const Context& context, Topic topic, Part& part) {
     case Kind::kReport:
       return by(secret_of(roster[part.slot % roster.size()].entry.key), Purpose::kReport);
     case Kind::kNonce:
-      return by(secret_of(roster[part.slot % roster.size()].entry.key), Purpose::kNonce);
+      return by(secret_of(signer_of_nonce(context, part.slot % nonce_slots(context))), Purpose::kNonce);
     case Kind::kDealing:
       return by(seat, Purpose::kDealing);
     case Kind::kList:

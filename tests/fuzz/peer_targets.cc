@@ -4,6 +4,7 @@
 
 #include "past/format1/structures.h"
 #include "protocol/common/pieces.h"
+#include "protocol/peers/short_lists.h"
 #include "tests/fuzz/forger.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/mutator.h"
@@ -104,6 +105,10 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         sample.emplace_back(moment, GetParts{outline->header.epoch, block, outline->slots});
         sample.emplace_back(moment, HavePieces{block, pieces_of(*outline)});
       }
+      if (items != nullptr && items->topic.kind == Kind::kList) {
+        sample.emplace_back(moment, shortened(items->epoch, items->parts));
+        sample.emplace_back(moment, shortened(items->epoch, items->parts, Digest{}));
+      }
       sample.emplace_back(moment, std::move(message));
     }
   }
@@ -123,6 +128,15 @@ void add_peer_targets(Targets& targets) {
       return inputs;
     };
   };
+  const auto part_seed = [](Kind kind) {
+    return [kind](const Moment& /*moment*/, const Message& message) {
+      const auto* items = std::get_if<Items>(&message);
+      return items != nullptr && items->topic.kind == kind ? items->parts.at(0).bytes : Bytes{};
+    };
+  };
+  // Signatures are checked on what a part encodes to again, so a second encoding would be a second valid part.
+  targets.push_back({"list", seeds(part_seed(Kind::kList)), canonical<Signed<List>>});
+  targets.push_back({"report", seeds(part_seed(Kind::kReport)), canonical<Signed<Report>>});
   const auto report_seed = [](const Moment& moment, const Message& message) {
     const auto* items = std::get_if<Items>(&message);
     return items != nullptr && items->topic.kind == Kind::kReport ? with_head(moment, items->parts.at(0).bytes)

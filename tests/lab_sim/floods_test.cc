@@ -30,6 +30,30 @@ TEST(Floods, OfJoinsClearByTheRostersSizeAndHoldUpNoRelayOfTheRoster) {
   EXPECT_EQ(scene.state().roster.size(), 855);
 }
 
+TEST(Floods, DoNotMakeMembersSendEachOtherTheSameNames) {
+  const auto bytes_after_the_close = [](int joins) {
+    Scene scene({.honest_nodes = 16,
+                 .honest_relays = 64,
+                 .followers = 1,
+                 .seats = 64,
+                 .epoch_length = Seconds{600},
+                 .most_changes = 200});
+    scene.run_epochs(1);
+    add_joiners(scene, scene.node(16), joins);
+    const auto received = [&] {
+      std::uint64_t bytes = 0;
+      for (Host host = 0; host < 16; ++host) bytes += scene.node(host).view().counters["peer_received_bytes"];
+      return bytes / 16;
+    };
+    scene.run_to_close(Seconds{-5});
+    const std::uint64_t before = received();
+    scene.run_epochs(1);
+    return received() - before;
+  };
+  constexpr std::size_t kNamesBytes = 200 * 12;
+  EXPECT_LT(bytes_after_the_close(200), bytes_after_the_close(0) + 10 * kNamesBytes);  // Sixty lists come.
+}
+
 // Its node sets aside only a few of the joins that its directory lacks.
 TEST(Floods, ALeaderFetchesTheDueJoinsThatItsPoolLacks) {
   Scene scene({.honest_nodes = 8,

@@ -33,7 +33,8 @@ TEST(Forms, OneByteNeverMakesARoundTripQuicker) {
   for (std::uint32_t units = 1; units <= UINT16_MAX; ++units) {
     const RoundTrip exact{static_cast<std::uint16_t>(units)};
     const Bytes bytes = encode(Report{.round_trips = {exact}, .is_short = true});
-    const auto read = decode<Report>(bytes);
+    Report read;
+    ASSERT_NO_THROW(read = decode<Report>(bytes)) << units;
     ASSERT_EQ(encode(read), bytes);
     const Microseconds before = exact.unmarked().time();
     const Microseconds after = read.round_trips[0].unmarked().time();

@@ -1,1 +1,1 @@
-driftway_test(roster driftway_rule2)
+driftway_test(roster driftway_log)

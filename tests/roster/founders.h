@@ -1,6 +1,6 @@
 #pragma once
 
-#include "roster/genesis.h"
+#include "log/genesis.h"
 
 namespace driftway::testing {
 

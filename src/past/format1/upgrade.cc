@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "roster/format2.h"
+#include "past/format2/relays.h"
 
 namespace driftway::format1 {
 

@@ -1,8 +1,8 @@
 // The largest values that a full roster can make fit the bounds that their receivers set.
 #include <gtest/gtest.h>
 
+#include "past/format2/relays.h"
 #include "protocol/sync/state_pages.h"
-#include "roster/format2.h"
 
 namespace driftway {
 namespace {

@@ -22,7 +22,7 @@ struct Genesis {
   std::uint32_t seats = 256;
   std::uint32_t term_epochs = 24;
   std::uint32_t valid_epochs = 6;    // How long after its close a client may use a verdict.
-  std::uint32_t most_changes = 128;  // In one block; it may evict as many again.
+  std::uint32_t most_changes = 128;  // The least quota: see due_changes.h.
   std::uint32_t upgrade_notice_epochs = 168;
   Digest committee_seed;              // Public randomness that appeared after the founders were fixed.
   std::optional<Digest> predecessor;  // After a relaunch: the last block of the network that this one continues.

@@ -1,8 +1,8 @@
-#include "roster/genesis.h"
+#include "log/genesis.h"
 
 #include <set>
 
-#include "roster/format2.h"
+#include "past/format2/relays.h"
 
 namespace driftway {
 namespace {

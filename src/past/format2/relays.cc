@@ -1,4 +1,4 @@
-#include "roster/format2.h"
+#include "past/format2/relays.h"
 
 namespace driftway::format2 {
 namespace {
@@ -10,7 +10,9 @@ struct Standing {
   bool moved = false;
 
   static Standing of(const KeptStanding& kept) {
-    return {kept.witness, kept.verified_since, Counts::in(kept.memory).value(), kept.moved};
+    const std::optional<Counts> its_counts = Counts::in(kept.memory);
+    require(its_counts.has_value(), "the standing is that of later rules");
+    return {kept.witness, kept.verified_since, *its_counts, kept.moved};
   }
   KeptStanding kept() const { return {witness, verified_since, moved, counts.as_memory()}; }
 };

@@ -1,0 +1,1 @@
+driftway_library(format2 driftway_roster)
