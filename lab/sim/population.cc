@@ -7,13 +7,12 @@ namespace driftway::sim {
 namespace {
 
 constexpr std::uint16_t kPort = 7000;
-constexpr std::uint32_t kMostNewcomers = 64;
 constexpr RuleVersion kLastWithoutTickets{2};
 constexpr std::uint32_t kUpgradeNoticeEpochs = 2;
 
 Scenario draw_truth(const Shape& shape, Dice& dice) {
   static const auto kWorld = std::make_shared<const World>(1, Settings{{"mistaken", "0"}, {"outages", "0"}});
-  std::vector<bool> colludes(shape.honest_relays + shape.colluding_relays + kMostNewcomers);
+  std::vector<bool> colludes(shape.honest_relays + shape.colluding_relays + shape.most_newcomers);
   std::fill_n(colludes.begin() + shape.honest_relays, shape.colluding_relays, true);
   Scenario peaceful = Scenario::of(kWorld, colludes, dice);
   if (!shape.real_audit) return peaceful;
@@ -98,7 +97,7 @@ Installation Population::empty_node(Families families) {
 
 HostedRelay Population::new_relay(const Addresses& addresses) {
   const auto actor = static_cast<std::uint32_t>(actors_.size());
-  if (actor == truth_.cast.size()) throw Error("a simulation has room for {} new relays", kMostNewcomers);
+  if (actor == truth_.cast.size()) throw Error("a simulation has room for {} new relays", shape_.most_newcomers);
   const std::string id = fmt::format("relay-{:05}", actor);
   actors_[id] = actor;
   return {new_key(id), {id, addresses, kPort, kPort, truth_.claim(actor)}};

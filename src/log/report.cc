@@ -17,14 +17,17 @@ constexpr std::array<std::uint16_t, 256> kScale = [] {
   const auto special = scale.end() - 3;
   for (auto each = scale.begin(); each + 1 != special; ++each) {
     const unsigned steps = each < scale.begin() + kFirstCoarse ? 32 : 16;
-    each[1] = *each + std::max(kFinestStep, std::bit_floor(*each) / steps);
+    each[1] = std::min(*each + std::max(kFinestStep, std::bit_floor(*each) / steps), RoundTrip::kIpv4Only - 1U);
   }
   std::ranges::copy(std::array{RoundTrip::kSlowest, RoundTrip::kNoAnswer, RoundTrip::kNotAsked}, special);
   return scale;
 }();
 
+// To the nearest. Rounding up would make everyone look farther, which costs accuracy: see journal/version-3.md.
 std::uint8_t byte_of(RoundTrip time) {
-  return std::ranges::lower_bound(kScale, time.unmarked().units) - kScale.begin();
+  const std::uint16_t units = time.unmarked().units;
+  const std::size_t above = std::ranges::lower_bound(kScale, units) - kScale.begin();
+  return above > 1 && units - kScale[above - 1] <= kScale[above] - units ? above - 1 : above;
 }
 
 RoundTrip time_of(std::uint8_t byte, bool is_ipv4_only) {

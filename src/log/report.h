@@ -19,7 +19,7 @@ struct Report {
   static Report read(Reader& reader);
 };
 
-// What a short report makes of it. Up to 327 ms, it is rounded up by at most 0.16 ms or 3.2%.
+// What a short report makes of it. Up to 327 ms, it is off by at most 0.16 ms or 1.6%.
 RoundTrip in_one_byte(RoundTrip exact);
 
 }  // namespace driftway

@@ -132,7 +132,7 @@ TEST(Epochs, WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs) {
 }
 
 TEST(Epochs, AStateAndABlockThatAreLargerThanAMessageArriveInPages) {
-  Scene scene({.honest_nodes = 2, .honest_relays = 12'000, .term_epochs = 100, .recent_epochs = 2});
+  Scene scene({.honest_nodes = 2, .honest_relays = 12'500, .term_epochs = 100, .recent_epochs = 2});
   scene.run_epochs(4);
   Machine& late = scene.simulation.add_machine(scene.simulation.population.empty_node());
   late.start();

@@ -16,7 +16,12 @@ void add_joiners(Scene& scene, Machine& node, int count) {
 }
 
 TEST(Floods, OfJoinsClearByTheRostersSizeAndHoldUpNoRelayOfTheRoster) {
-  Scene scene({.honest_nodes = 8, .honest_relays = 640, .followers = 1, .seats = 16, .epoch_length = Seconds{600}});
+  Scene scene({.honest_nodes = 8,
+               .honest_relays = 640,
+               .followers = 1,
+               .seats = 16,
+               .epoch_length = Seconds{600},
+               .most_newcomers = 215});
   scene.run_epochs(1);
   add_joiners(scene, scene.node(8), 215);  // A third of the roster, as in Tor's largest hour.
   scene.run_epochs(1);
@@ -37,7 +42,8 @@ TEST(Floods, DoNotMakeMembersSendEachOtherTheSameNames) {
                  .followers = 1,
                  .seats = 64,
                  .epoch_length = Seconds{600},
-                 .most_changes = 200});
+                 .most_changes = 200,
+                 .most_newcomers = 200});
     scene.run_epochs(1);
     add_joiners(scene, scene.node(16), joins);
     const auto received = [&] {

@@ -23,13 +23,13 @@ TEST(Forms, AShortReportHasAByteForEachRoundTrip) {
       {3},
       {RoundTrip::of(Milliseconds{1}), RoundTrip::over_ipv4_only(Milliseconds{100}), {RoundTrip::kNoAnswer}, {}},
       true};
-  EXPECT_EQ(to_hex(encode(report)), "070000000200008003000407a8feff010101");
+  EXPECT_EQ(to_hex(encode(report)), "070000000200008003000406a7feff010101");
   const auto read = decode<Report>(encode(report));
   EXPECT_EQ(read.relay, report.relay);
-  EXPECT_EQ(read.round_trips[1], RoundTrip::over_ipv4_only(Microseconds{102'400}));
+  EXPECT_EQ(read.round_trips[1], RoundTrip::over_ipv4_only(Microseconds{99'840}));
 }
 
-TEST(Forms, OneByteNeverMakesARoundTripQuicker) {
+TEST(Forms, OneByteHoldsEveryRoundTripClosely) {
   for (std::uint32_t units = 1; units <= UINT16_MAX; ++units) {
     const RoundTrip exact{static_cast<std::uint16_t>(units)};
     const Bytes bytes = encode(Report{.round_trips = {exact}, .is_short = true});
@@ -38,10 +38,9 @@ TEST(Forms, OneByteNeverMakesARoundTripQuicker) {
     ASSERT_EQ(encode(read), bytes);
     const Microseconds before = exact.unmarked().time();
     const Microseconds after = read.round_trips[0].unmarked().time();
-    ASSERT_GE(after, before);
     ASSERT_EQ(read.round_trips[0].asked(), exact.asked());
     if (before > Milliseconds{320}) continue;
-    ASSERT_LE(after - before, std::max(Microseconds{160}, before / 32));
+    ASSERT_LE(std::chrono::abs(after - before), std::max(Microseconds{160}, before / 64));
     ASSERT_EQ(read.round_trips[0].is_ipv4_only(), exact.is_ipv4_only());
   }
 }
