@@ -81,3 +81,21 @@ On real processes, with the command in [the bug's page](bugs/two-reports-stall-t
 
 The state's first mend alone left 3.3 times. Taking old states from the peer that sent a block's last piece chose the slowest peer. Taking them from the quickest ran into its ration. So the holders take turns.
 Seals, decisions and handovers are under 30 KB each, and their requests already grow longer with each attempt.
+
+## Wholly spoiled pieces
+
+Version 3 changed every beacon, and so the leaders of `ThinLines.CarryABlockWhoseReportsWereSignedTwice`. It then took 15.2 s, over its limit of 15, where two other seeds took 4.8 and 6.2 s.
+Its colluders have neighbouring ids, so five pieces differ almost whole, and this leader held a mix of reports that hardly anyone else did. It was asked for 530 KB at once, on a line of 0.5 Mbit/s.
+The answers shared that line, so the first arrived after three seconds, and the view ran out.
+
+| Option | That seed | The other two |
+|---|---|---|
+| Nothing | 15.2 | 4.8, 6.2 |
+| An answer is at most 512 KB divided by the members | 15.8 | |
+| **At most 64 KB divided by the members,** or one piece | 14.8 | |
+| A view waits twice as long for the next piece | 15.8 | 4.8, 6.2 |
+| The last two together | 15.3 | 5.0, 6.2 |
+| [Two copies of a piece in 0.3 s](block-transfer/two-copies.patch), which also fails the test of false offers | 14.7 | 4.8, 6.1 |
+
+The kept option brings the test under its limit, but **these differences are as small as chance, and the weakness is not mended.** By calculation the leader need send only 40 KB.
+The next thing to try is for it to send each piece that it knows to be disputed to a few members unasked, before anyone asks.

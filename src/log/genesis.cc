@@ -51,7 +51,8 @@ void Genesis::check() const {
   check_range("a verdict's validity, in epochs,", valid_epochs, 1, 10'000);
   check_range("the number of changes in a block", most_changes, 1, 1024);
   check_range("the notice of an upgrade, in epochs,", upgrade_notice_epochs, 1, 100'000);
-  check_range("the number of founders", std::ssize(founders), 1, has_old_form() ? format2::kMostRelays : kMostRelays);
+  check_range("the number of founders", std::ssize(founders), 1,
+              static_cast<std::int64_t>(has_old_form() ? format2::kMostRelays : kMostRelays));
   audit.check();
 
   std::set<PublicKey> keys;
