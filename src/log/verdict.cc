@@ -3,23 +3,28 @@
 namespace driftway {
 namespace {
 
-constexpr std::uint16_t kProvenBit = 0x8000;  // A margin is at most the number of partners.
+// Each value of `within_km`, and what stands for it in a proven finding. Older clients rank all up to 250 alike, so
+// none of these makes them prefer the few proven relays.
+constexpr std::array<std::pair<std::uint16_t, std::uint16_t>, 4> kProvenWithin{
+    {{250, 249}, {500, 501}, {1000, 1001}, {20'015, 20'016}}};
 
 }  // namespace
 
 Finding as_encoded(Finding finding) {
-  if (finding.basis == Basis::kProven) {
-    finding.basis = Basis::kOtherPlaces;
-    finding.margin |= kProvenBit;
+  if (finding.basis != Basis::kProven) return finding;
+  finding.basis = Basis::kOtherPlaces;
+  for (const auto& [plain, marked] : kProvenWithin) {
+    if (finding.within_km == plain) finding.within_km = marked;
   }
   return finding;
 }
 
 Finding as_decoded(Finding finding) {
   require(finding.basis != Basis::kProven, "unknown kind");
-  if (finding.basis == Basis::kOtherPlaces && finding.margin >= kProvenBit) {
+  for (const auto& [plain, marked] : kProvenWithin) {
+    if (finding.basis != Basis::kOtherPlaces || finding.within_km != marked) continue;
     finding.basis = Basis::kProven;
-    finding.margin -= kProvenBit;
+    finding.within_km = plain;
   }
   return finding;
 }

@@ -37,7 +37,7 @@ struct Verdict {
 };
 
 // Clients of release 0.3.0 refuse a table with a basis that they do not know. So a proven finding is encoded as one
-// that other places vouch for, with the top bit of its margin set.
+// that other places vouch for, with its `within_km` off by one.
 Finding as_encoded(Finding finding);
 Finding as_decoded(Finding finding);
 

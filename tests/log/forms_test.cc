@@ -95,9 +95,9 @@ TEST(Forms, Version2TakesNoPartOfTheNewForm) {
 }
 
 TEST(Forms, AProvenFindingIsEncodedAsOneThatOlderClientsRead) {
-  const Finding proven{.status = Status::kVerified, .margin = 9, .basis = Basis::kProven};
+  const Finding proven{.status = Status::kVerified, .margin = 9, .within_km = 500, .basis = Basis::kProven};
   const Bytes bytes = encode(Verdict{.relays = {{}}, .findings = {proven}});
-  EXPECT_THAT(to_hex(bytes), ::testing::EndsWith("0980000002"));
+  EXPECT_THAT(to_hex(bytes), ::testing::EndsWith("0900f50102"));
   EXPECT_EQ(decode<Verdict>(bytes).findings[0], proven);
 }
 
