@@ -16,6 +16,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"blocks_fetched_by_tags", "Blocks that were put together from items that the node already held."},
     {"blocks_judged", "Blocks whose verdict this node has computed."},
     {"directory_errors", "Times that the directory could not be read, so that the last good one was kept."},
+    {"due_changes_fetched", "Roster changes that this node lacked when it led a view, and got from other members."},
     {"epochs_dropped", "Old epochs that were removed from the store."},
     {"epochs_repaired", "Old epochs that this node is to keep, and has fetched from others."},
     {"epochs_sealed", "Epochs that were sealed while this node took part."},
