@@ -28,11 +28,11 @@ everything: configured
 	cmake --build $(BUILD) --parallel $(JOBS)
 
 # The usual attack, on what two cores can probe. Not every world meets the promise, so the run fails only beyond wider
-# bounds, and says whether it met it. journal/bugs/demo-was-sized-for-its-seed.md has other seeds.
+# bounds, and says whether it met it. SEED=N gives another world: see journal/switch.md.
 demo: programs
 	rm -rf $(OUT)/demo
 	$(BUILD)/driftway-lab run --relays 1000 --nodes 7 --seats 32 --epochs 2 --epoch-seconds 60 --warm-up-seconds 5 \
-	  --family spread --least-verified 0.85 --most-accepted 0.05 --out $(OUT)/demo
+	  --family spread --least-verified 0.85 --most-accepted 0.05 $(SEED:%=--seed %) --out $(OUT)/demo
 	@echo "To see the page, and try fetch and explain: $(BUILD)/driftway-lab resume $(OUT)/demo"
 
 # Tests that keep real time do not run beside those that use all the processor that they can get.

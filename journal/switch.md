@@ -25,6 +25,21 @@ The row in bold was chosen. The harsher ones also hold down the honest whom vers
 **So the switch does admit some refused liars:** those whom version 3 judges differently, most of them behind escorts.
 It can cost the honest too. With 9,000 relays, seed 0 of `calm` fell from 98.2 to 95.1%, because version 3 objects to large towns there with or without a switch.
 
+## On real processes
+
+These ran on three cores of a busy machine, with an early draft of version 3.
+
+`driftway-lab run --relays 9000 --nodes 9 --seats 32 --epochs 3 --epoch-seconds 200 --warm-up-seconds 25 --family spread` gave nearly the arena's figures. The two have different beacons.
+
+| % verified / % accepted | Epoch 1 | 2 | 3 |
+|---|---|---|---|
+| On the nodes | 96.37 / 0.44 | 96.99 / 0 | 97.09 / 0 |
+| In the arena | 96.02 / 0.51 | 96.50 / 0 | 96.59 / 0 |
+
+Version 2 had verified 90 movers, most of whom beat light, in `--relays 600 --nodes 5 --family late --set aim=flood countries=IS calm=4 start=movers`. Version 3 verifies none of them.
+No verified row of that run has a radius over twice its `within_km`, where version 2 gave one 250 and 18,667 km.
+Resumed on one core beside eight busy loops, the run's first verdict left about 45 more relays unverified than usual, and rejected none. Version 2 had once rejected 99 after such a restart.
+
 ## How far clients prefer the proven
 
 About 1% of relays are proven, and all clients make the same choice. These options were reasoned about, and not measured.

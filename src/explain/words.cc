@@ -399,6 +399,7 @@ class Narrator {
         "far witnesses find it faster than its claims allow",
         "it has no record yet, and is late, ignores probes, is a large crowd or came with many late groups"};
     std::vector<std::string_view> charges;
+    charges.reserve(group.charges.size());
     for (const auto charge : group.charges) charges.emplace_back(kCharges.at(std::to_underlying(charge)));
     if (charges.empty()) return;
     say("What counts against the group, the weightiest first: {}. Other towns do not prove its place well enough to "
