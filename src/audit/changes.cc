@@ -6,16 +6,22 @@
 namespace driftway::rule3 {
 namespace {
 
-// Well over the median of what is added to one kept pair of each relay.
-Ticks noise_of(const Evidence& evidence) {
-  const auto shows_it = [](const Timing& timing) { return timing.has_past() && timing.said != kSilence; };
-  std::vector<Ticks> added;
+// Well over the median of what is added to kept pairs, which long routes may have more of.
+Changes::Noise noise_of(const Evidence& evidence) {
+  std::array<std::vector<Ticks>, Changes::Noise{}.size()> added;
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    const auto timings = evidence.timings_of(relay);
-    const auto kept = std::ranges::find_if(timings, shows_it);
-    if (kept != timings.end()) added.push_back(kept->said - kept->best);
+    std::array<bool, added.size()> sampled{};
+    for (const Timing& timing : evidence.timings_of(relay)) {
+      if (!timing.has_past() || timing.said == kSilence) continue;
+      const std::size_t band = Changes::band_of(timing);
+      if (!std::exchange(sampled[band], true)) added[band].push_back(timing.said - timing.best);
+    }
   }
-  return std::clamp(2 * scoring::quantile(added, 2).value_or(0), 0, kSlowestLine);
+  Changes::Noise noise{};
+  std::ranges::transform(added, noise.begin(), [](const std::vector<Ticks>& band) {
+    return std::max<Ticks>(2 * scoring::quantile(band, 2).value_or(0), 0);
+  });
+  return noise;
 }
 
 // Lateness is judged by the network itself, so a model that is too quick raises no alarm.
@@ -35,18 +41,22 @@ struct Census {
   std::int64_t slow_abroad = 0;
   std::int64_t same_abroad = 0;
   std::int64_t offline = 0;
+  std::int64_t unheard = 0;  // Offline, or without a report.
 
   void add(const Census& other) {
     all += other.all;
     slow_abroad += other.slow_abroad;
     same_abroad += other.same_abroad;
     offline += other.offline;
+    unheard += other.unheard;
   }
 
   // Beyond the whole network's rate by one and three standard deviations.
   bool lacks_many(const Census& network) const {
-    const Share usual = share_of(network.offline * all, network.all);
-    return kWhole * (offline - 1) > usual + 3 * static_cast<Share>(square_root(kWhole * usual));
+    return std::ranges::any_of(std::array{&Census::offline, &Census::unheard}, [&](auto missing) {
+      const Share usual = share_of(network.*missing * all, network.all);
+      return kWhole * (this->*missing - 1) > usual + 3 * static_cast<Share>(square_root(kWhole * usual));
+    });
   }
 };
 
@@ -137,7 +147,7 @@ void Changes::find_faults(std::span<const Shift> shifts) {
     const Standing& standing = evidence_.standing(relay);
     if (!standing.witness || standing.absences >= kMemory) continue;
     const Census own{1, shifts[relay].slow_abroad ? 1 : 0, shifts[relay].same_abroad && standing.misses == 0 ? 1 : 0,
-                     evidence_.relays[relay].up ? 0 : 1};
+                     evidence_.relays[relay].up ? 0 : 1, evidence_.relays[relay].filed ? 0 : 1};
     by_town[towns.town_of[relay]].add(own);
     network.add(own);
   }

@@ -13,6 +13,9 @@ inline constexpr std::size_t kKinds = 3;
 // The evidence must outlive it.
 class Changes {
  public:
+  using Noise = std::array<Ticks, 3>;  // For pairs within kNearKm, within kRegionKm, and beyond.
+  static std::size_t band_of(const Timing& timing) { return timing.km < kNearKm ? 0 : timing.km < kRegionKm ? 1 : 2; }
+
   explicit Changes(const Evidence& evidence);
 
   std::vector<Kind> kinds;      // By relay.
@@ -20,14 +23,15 @@ class Changes {
   std::vector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
 
   bool is_slower(Ticks time, const Timing& timing) const {
-    return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_;
+    return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_[band_of(timing)];
   }
   // How much slower a seat finds a neighbour than it did. A new pair is held to what its town was like when it got its
   // seat, so nobody can shed a past by padding toward each new partner.
-  Ticks news(std::uint32_t seat, const Timing& timing) const {
-    const Ticks usual = evidence_.standing(seat).usual_ms * kMs + evidence_.fastest(timing.km) +
-                        evidence_.relays[timing.partner].line / 2;
-    return timing.told - std::min<Ticks>(timing.best, usual);
+  Ticks news(std::uint32_t seat, const Timing& timing) const { return news(seat, timing.partner, timing.told, timing); }
+  Ticks news(std::uint32_t seat, std::uint32_t neighbour, Ticks time, const Timing& timing) const {
+    const Ticks usual =
+        evidence_.standing(seat).usual_ms * kMs + evidence_.fastest(timing.km) + evidence_.relays[neighbour].line / 2;
+    return time - std::min<Ticks>(timing.best, usual);
   }
   bool is_set_aside(std::uint32_t relay, const Timing& timing) const {
     return timing.abroad && (in_fault[relay] || in_fault[timing.partner]);
@@ -49,7 +53,7 @@ class Changes {
 
   const Evidence& evidence_;
   std::vector<Ticks> delays_;  // By relay: what its fault adds, at most.
-  Ticks noise_ = 0;            // What this epoch's congestion adds to most pairs.
+  Noise noise_;                // What this epoch's congestion adds to most pairs.
   Share pace_ = kWhole;        // The middle pair of strangers in one region, over a typical one.
 };
 

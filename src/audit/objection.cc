@@ -37,6 +37,7 @@ struct RiftCount {
 
 struct Group {
   std::vector<std::uint32_t> relays;  // That pass.
+  std::int64_t witnesses = 0;         // That timed some of them.
   RiftCount count;
   std::vector<std::uint32_t> objectors;
   std::vector<Ticks> rifts;            // The middle one of each objector.
@@ -68,6 +69,7 @@ class Objection {
         groups_[group_of(timing.partner)].count.add(rift);
       });
       for (const auto& [group, count] : by_group) {
+        ++groups_[group].witnesses;
         if (count.deeper.front() > 1) complaints.emplace_back(witness, group, count);
       }
     }
@@ -81,7 +83,8 @@ class Objection {
   }
 
   // Colluders in the towns around can forge proof. So it saves no mover from an objection, and no newcomer from most of
-  // its town. Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object.
+  // its town. Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a
+  // rush of movers or of barely passing newcomers.
   bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay]) return false;
     const Group& group = groups_[group_of(relay)];
@@ -91,8 +94,11 @@ class Objection {
       return true;
     }
     const Share slow = slow_share_of(relay);
+    const bool is_rushed =
+        rush_with(relay) == kWhole && (kinds_[relay] == Kind::kMoved || hearing_.votes[relay] < 3 * kBar);
     const auto town = std::span(groups_).subspan(group_of(relay, Kind::kNew), kKinds);
-    const bool is_doubted = std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow > kFaint;
+    const bool is_doubted =
+        std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow > kFaint || is_rushed;
     return slow >= 2 * kFaint || (is_doubted && is_unproven());
   }
 
@@ -115,9 +121,20 @@ class Objection {
   }
   std::size_t group_of(std::uint32_t relay) const { return group_of(relay, kinds_[relay]); }
 
-  // A relay could feign its line, so only half of it is allowed for.
+  std::int64_t steady_beside(std::uint32_t relay) const {
+    return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays);
+  }
+
+  // How far those who have arrived as this one has are more than a town's usual few.
+  Share rush_with(std::uint32_t relay) const {
+    return ramp(std::ssize(groups_[group_of(relay)].relays) - kChance, kFew + times(steady_beside(relay), kColluders));
+  }
+
+  // A relay could feign its line, so only half of it is allowed for. A seat counts only what is new to it.
   Ticks rift_of(std::uint32_t witness, std::uint32_t relay, Ticks time, const Timing& timing) const {
-    return time - evidence_.fastest(timing.km) - evidence_.relays[witness].line - evidence_.relays[relay].line / 2;
+    const Ticks rift =
+        time - evidence_.fastest(timing.km) - evidence_.relays[witness].line - evidence_.relays[relay].line / 2;
+    return kinds_[witness] == Kind::kNew ? rift : std::min(rift, hearing_.changes.news(witness, relay, time, timing));
   }
 
   // Of its pairs with the steady witnesses of its town. One alone may be a lost probe.
@@ -130,20 +147,17 @@ class Objection {
     return count.deeper.front() < 2 ? 0 : share_of(count.deeper.front(), count.pairs);
   }
 
-  // A town speaks for itself, and a seat holds against a steady relay only what is new. The towns near it speak about
-  // arrivals where it has no steady relays. While its witnesses are missing, all who have kept a pair with it speak.
+  // Routes between towns are worse than those within one, so a town nearby is heard only on deep rifts, unless it is
+  // about arrivals where nobody is steady. While a town's witnesses are missing, all who have kept a pair with it
+  // speak.
   std::optional<Ticks> rift_seen_by(std::uint32_t witness, const Timing& timing) const {
     const std::uint32_t relay = timing.partner;
-    const bool is_steady = kinds_[relay] == Kind::kSteady;
-    if (timing.km >= kTownKm && is_steady) {
-      if (!timing.has_past() || !is_in_outage(relay)) return std::nullopt;
+    if (timing.km >= kTownKm && timing.has_past() && kinds_[relay] == Kind::kSteady && is_in_outage(relay)) {
       return timing.told - timing.best - timing.best / kFew;
     }
     if (timing.km >= kNearKm) return std::nullopt;
-    const bool is_settled = std::ssize(groups_[group_of(relay, Kind::kSteady)].relays) > kChance;
-    if (timing.km >= kTownKm && (!has_arrived(relay) || is_settled)) return std::nullopt;
-    const Ticks rift = rift_of(witness, relay, timing.told, timing);
-    return is_steady && kinds_[witness] != Kind::kNew ? std::min(rift, hearing_.changes.news(witness, timing)) : rift;
+    const bool is_own = timing.km < kTownKm || (has_arrived(relay) && steady_beside(relay) <= kChance);
+    return rift_of(witness, relay, timing.told, timing) - (is_own ? 0 : kRift - kSlowestLine);
   }
 
   // Calls visit(timing, rift). A refused witness is heard too if it has shown itself near, or liars could silence the
@@ -172,7 +186,7 @@ class Objection {
 
   // It objects at the greatest depth at which chance would seldom give anybody of the town so many slow pairs.
   void hear(std::uint32_t witness, std::size_t number, const RiftCount& count) {
-    const std::int64_t odds = kObjectionOdds * (kFew + std::ssize(evidence_.towns.relays[number / kKinds]));
+    const std::int64_t odds = kObjectionOdds * (kFew + groups_[number].witnesses);
     for (std::size_t depth = kDepths.size(); depth-- > 0;) {
       if (count.deeper[depth] < 2 || !is_unlikely(count.deeper[depth], count.pairs, usual_rates_[depth], odds))
         continue;
@@ -205,7 +219,10 @@ class Objection {
     const Share later = word.lag() - other_towns_.word_on(group.objectors, heed).lag();
     const Share proof = ramp(other_towns_.vote_on(group.accused, heed), kBar) / 2;
     const std::uint32_t first = group.relays.front();
-    const Share presumed = has_arrived(first) ? 2 * kDoubt : kinds_[first] == Kind::kSteady ? -kDoubt / 3 : -kDoubt;
+    const Share presumed = has_arrived(first)
+                               ? times(2 * kDoubt, kinds_[first] == Kind::kMoved ? kWhole : rush_with(first))
+                           : kinds_[first] == Kind::kSteady ? -kDoubt / 2
+                                                            : -kDoubt;
     return presumed + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) + 2 * later - proof;
   }
 
