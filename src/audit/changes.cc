@@ -98,7 +98,7 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
     const std::int32_t voice = kinds[timing.partner] == Kind::kMoved ? kVoice / kFew : kVoice;
     const bool slower = is_slower(timing.said, timing);
     outside.add(slower ? kWhole : 0, voice);
-    if (timing.abroad) abroad.add(slower ? kWhole : 0, voice);
+    if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
     if (timing.km >= kRegionKm) continue;
     const std::int16_t* floors = evidence_.rivals.from(timing.offset, scoring::kFalseCircle).floors;
     const auto past = static_cast<Ticks>(share_of(timing.best - evidence_.relays[timing.partner].sure_line, kSlack));
@@ -124,7 +124,8 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
 Ticks Changes::delay_abroad(std::uint32_t relay) const {
   std::vector<Ticks> delays;
   for (const Timing& timing : evidence_.timings_of(relay)) {
-    if (timing.heard && timing.abroad) delays.push_back(timing.slower() - evidence_.fastest(timing.km));
+    if (timing.heard && timing.abroad && timing.raw != kSilence)
+      delays.push_back(timing.raw - evidence_.fastest(timing.km));
   }
   return scoring::quantile(std::move(delays), kFew).value_or(0) - evidence_.relays[relay].line;
 }
@@ -138,7 +139,7 @@ Changes::Shift Changes::borders_of(std::uint32_t relay) const {
 }
 
 // A fault is a delay abroad that a country's whole region shows at once, with nobody missing. A few witnesses who do
-// not show it are enough to refute it, however many feign it.
+// not show it are enough to refute it, however many feign it. Silence is no delay, nor is a time that beats light.
 void Changes::find_faults(std::span<const Shift> shifts) {
   const Towns& towns = evidence_.towns;
   std::vector<Census> by_town(towns.size());

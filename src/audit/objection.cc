@@ -37,6 +37,7 @@ struct RiftCount {
 
 struct Group {
   std::vector<std::uint32_t> relays;  // That pass.
+  std::int64_t arrivals = 0;          // Among those.
   std::int64_t witnesses = 0;         // That timed some of them.
   RiftCount count;
   std::vector<std::uint32_t> objectors;
@@ -46,6 +47,7 @@ struct Group {
   bool doubted = false;
 
   std::int64_t objectors_needed() const { return (least_allowance(kWhole * std::ssize(relays)) + kWhole - 1) / kWhole; }
+  bool has_case() const { return std::ssize(objectors) >= objectors_needed(); }
 };
 
 class Objection {
@@ -59,7 +61,9 @@ class Objection {
         groups_(evidence_.towns.size() * kKinds),
         barred_(evidence_.size()) {
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
-      if (hearing.passes[relay]) groups_[group_of(relay)].relays.push_back(relay);
+      if (!hearing.passes[relay]) continue;
+      groups_[group_of(relay)].relays.push_back(relay);
+      groups_[group_of(relay)].arrivals += has_arrived(relay) ? 1 : 0;
     }
     std::vector<std::tuple<std::uint32_t, std::size_t, RiftCount>> complaints;
     boost::container::flat_map<std::size_t, RiftCount> by_group;
@@ -75,9 +79,10 @@ class Objection {
     }
     find_usual_rates();
     for (const auto& [witness, group, count] : complaints) hear(witness, group, count);
-    for (Group& group : groups_) group.doubted = std::ssize(group.objectors) >= group.objectors_needed();
+    for (Group& group : groups_) group.doubted = group.has_case() || is_unwatched(group);
     bar_doubted();
-    for (Group& group : groups_) group.doubted = group.doubted && charge_against(group) >= kWhole;
+    for (Group& group : groups_)
+      group.doubted = is_unwatched(group) || (group.has_case() && charge_against(group) >= kWhole);
     bar_doubted();
     bar_countries();
   }
@@ -125,9 +130,22 @@ class Objection {
     return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays);
   }
 
+  // Where most witnesses have no report, those who do may be mostly colluders. Only a past can then speak for a relay.
+  bool is_unwatched(const Group& group) const {
+    if (group.relays.empty() || kinds_[group.relays.front()] == Kind::kSteady || !is_in_outage(group.relays.front()))
+      return false;
+    std::int64_t lead = 0;
+    for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[group.relays.front()]]) {
+      if (evidence_.standing(relay).witness) lead += evidence_.relays[relay].filed ? 1 : -1;
+    }
+    return lead < 0;
+  }
+
   // How far those who have arrived as this one has are more than a town's usual few.
   Share rush_with(std::uint32_t relay) const {
-    return ramp(std::ssize(groups_[group_of(relay)].relays) - kChance, kFew + times(steady_beside(relay), kColluders));
+    const Group& group = groups_[group_of(relay)];
+    const std::int64_t residents = steady_beside(relay) + std::ssize(group.relays) - group.arrivals;
+    return ramp(group.arrivals - kChance, kFew + times(residents, kColluders));
   }
 
   // A relay could feign its line, so only half of it is allowed for. A seat counts only what is new to it.

@@ -46,7 +46,6 @@ TEST_F(Patient, AThirdOfATownCannotCarryNewcomersIn) {
 }
 
 TEST_F(Patient, EscortsCannotCarryNewcomersInWhileTheHonestMissTheClose) {
-  UNDER_KNOWN_BUG("escorts-carry-newcomers-in");
   network.escorts(10, kJohannesburg);
   network.run(3);
   const Relays liars = network.hide(network.add(60, kJohannesburg), kFrankfurt);
@@ -54,7 +53,6 @@ TEST_F(Patient, EscortsCannotCarryNewcomersInWhileTheHonestMissTheClose) {
 }
 
 TEST_F(Patient, EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest) {
-  UNDER_KNOWN_BUG("claims-beside-a-town-escape-it");
   const Claim aside{kJohannesburg.country, {-262, 296}};  // 160 km east.
   const Relays movers = last_of(network.escorts(70, aside), 50);
   network.run(3);
