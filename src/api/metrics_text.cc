@@ -37,6 +37,24 @@ std::string country_metrics(const Verdict& verdict) {
   return text;
 }
 
+std::string alarm_metrics(const history::Index& history, Epoch open_epoch) try {
+  // The last sealed epoch may not be examined yet.
+  std::vector<history::EpochNote> notes = history.notes({open_epoch - std::min(open_epoch.value, 2U), open_epoch + 1});
+  std::optional<std::vector<history::AlarmNote>> alarms;
+  for (history::EpochNote& note : notes) {
+    if (note.alarms) alarms = std::move(note.alarms);
+  }
+  if (!alarms) return "";
+  std::string text = gauge_text("alarms", "The alarms that the last examined epoch raised.", std::ssize(*alarms));
+  text += family_heading("alarm_relays", "The relays that each of those alarms lists.");
+  for (const auto& [country, signs, relays] : *alarms) {
+    text += fmt::format("driftway_alarm_relays{{country={:?},signs={:?}}} {}\n", country.text(), signs.text(), relays);
+  }
+  return text;
+} catch (const Error&) {  // The node's log says why, and the other metrics matter more.
+  return "";
+}
+
 // Prometheus would not count the step with which a series first appears, so every counter is there from the start.
 std::string counter_metrics(std::map<std::string, std::uint64_t> counters) {
   for (const CounterHelp& known : kCounterHelp) counters.emplace(known.name, 0);

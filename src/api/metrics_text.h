@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "history/index.h"
 #include "log/verdict.h"
 
 namespace driftway {
@@ -16,6 +17,7 @@ std::string_view program_version();
 std::string gauge_text(std::string_view name, std::string_view help, std::int64_t value);
 std::string version_metric();
 std::string country_metrics(const Verdict& verdict);
+std::string alarm_metrics(const history::Index& history, Epoch open_epoch);  // Empty if the history cannot tell.
 std::string counter_metrics(std::map<std::string, std::uint64_t> counters);  // With 0 for those that it lacks.
 
 struct RelayMetrics {

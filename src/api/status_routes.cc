@@ -211,7 +211,8 @@ HttpResponse metrics(const Call& call) {
   const std::vector<RelayHealth> hosted = call.sources.hosted();
   gauge("relays_failing", "Relays of this node that are not enrolled, or were judged and not verified.",
         std::ranges::count_if(hosted, &RelayHealth::is_failing));
-  text += metrics_by_relay(hosted) + metrics_by_country(call) + counter_metrics(view.counters);
+  text += metrics_by_relay(hosted) + metrics_by_country(call) + alarm_metrics(*call.sources.history, view.epoch) +
+          counter_metrics(view.counters);
   return response_of(kMetricsType, std::move(text));
 }
 

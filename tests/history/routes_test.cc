@@ -133,6 +133,10 @@ TEST_F(HistoryRoutes, AnEpochThatWasNotExaminedIsNeverTakenForAQuietOne) {
   serve({{"ada", "vvm"}});
   EXPECT_EQ(json("history/alarms.json")["epochs_missing"], 3);
   EXPECT_THAT(refusal("epochs/latest/alarms.json"), HasSubstr("has not examined epoch 3"));
+  const auto metrics = [&] {
+    return std::string(*Api(sources(), Audience::kLocal).answer({.target = "/metrics"}).body);
+  };
+  EXPECT_FALSE(metrics().contains("driftway_alarms"));
 
   history::Alarm alarm{{{'I', 'S'}}, {{"ada", {641, -219}}}};
   for (const auto sign : {history::Sign::kMassJoin, history::Sign::kBeatsLight}) alarm.relays[0].signs.add(sign);
@@ -142,6 +146,7 @@ TEST_F(HistoryRoutes, AnEpochThatWasNotExaminedIsNeverTakenForAQuietOne) {
   EXPECT_THAT(text("epochs/latest/alarms.csv"), HasSubstr("\n3,ada,IS,64.1,-21.9,beats-light mass-join\n"));
   EXPECT_THAT(column("history/alarms.json?country=DE", "epoch"), ElementsAre());
   EXPECT_THAT(column("epochs/3/alarms.json?country=DE", "id"), ElementsAre());
+  EXPECT_THAT(metrics(), HasSubstr("\ndriftway_alarm_relays{country=\"IS\",signs=\"beats-light mass-join\"} 1\n"));
 }
 
 TEST_F(HistoryRoutes, OnlyTheOperatorGetsAVeryLongList) {
