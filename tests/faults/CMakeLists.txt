@@ -14,3 +14,5 @@ foreach(suite ${suites})
                                                            SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
   endforeach()
 endforeach()
+# It has cores to itself, since 200 relays time packets and all must stay verified.
+set_tests_properties(faults.fleet.one_message_names_a_dead_machines_relays_and_one_its_return PROPERTIES PROCESSORS 8 COST 100)
