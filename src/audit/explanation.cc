@@ -14,7 +14,7 @@ std::vector<Explanation::Group::Charge> heaviest_first(const Charge& charge) {
   const std::array weights{charge.dissent, charge.record, charge.early, charge.odd};
   const auto weight_of = [&](Explanation::Group::Charge name) { return weights.at(std::to_underlying(name)); };
   std::erase_if(names, [&](auto name) { return weight_of(name) <= charge.gross() / kFew; });
-  std::ranges::stable_sort(names, std::greater{}, weight_of);
+  std::ranges::sort(names, {}, [&](auto name) { return std::pair(-weight_of(name), name); });
   return names;
 }
 
@@ -64,7 +64,9 @@ class Transcript {
       group.anchor = hearing_.charges.of_cohort[side.cohort].anchor;
       group.sides.push_back(std::move(listed));
     }
-    std::ranges::stable_sort(groups, std::greater{}, &WholeGroup::size);
+    std::ranges::sort(groups, {}, [](const WholeGroup& group) {
+      return std::pair(-static_cast<std::int64_t>(group.size()), group.sides.front().members.front());
+    });
     return groups;
   }
 
@@ -72,7 +74,8 @@ class Transcript {
   void add_vote(std::uint32_t relay, Explanation& seen) const {
     const scoring::Tally tally = tally_of(hearing_, relay);
     auto rivals = scoring::kFarRivals;
-    std::ranges::stable_sort(rivals, {}, [&](scoring::Tally::Rival rival) { return tally.share(rival); });
+    std::ranges::sort(rivals, {},
+                      [&](auto rival) { return std::tuple(tally.share(rival), rival.circle, rival.direction); });
     for (const scoring::Tally::Rival rival : rivals) {
       seen.rivals.push_back(
           {.distance = {scoring::kCirclesKm.at(rival.circle)},

@@ -24,15 +24,6 @@ std::string move_of(const Account& account) {
       kept, median ? fmt::format(", typically by {} ms", std::chrono::round<Milliseconds>(*median).count()) : "");
 }
 
-// The rule takes such answers for slow ones, but no cable explains them.
-bool is_too_fast_abroad(const Account& account) {
-  int lead = 0;
-  for (const Testimony& each : account.testimonies) {
-    if (each.partner.claim.country != account.relay.claim.country) lead += each.ballot.beats_light ? 2 : -1;
-  }
-  return lead > 0;
-}
-
 }  // namespace
 
 void tell_of_changes(const Account& account, Words& words) {
@@ -46,14 +37,15 @@ void tell_of_changes(const Account& account, Words& words) {
         "old times return. After {} unverified epochs it is judged afresh.",
         past.memory));
   }
-  if (past.in_fault && !is_too_fast_abroad(account)) {
+  if (past.in_fault) {
     words.summary.emplace_back(
         "Its whole region is slow toward other countries, as after a cut cable. So its round trips abroad were set "
         "aside, and count neither for it nor against it.");
   }
   if (past.in_outage && account.obstacle == Explanation::Obstacle::kObjection) {
     words.summary.emplace_back(
-        "Unusually many witnesses of its town are offline. Meanwhile other towns have more say, so that an outage "
+        "Unusually many witnesses of its town are offline or filed no report. Meanwhile other towns have more say, so "
+        "that an outage "
         "cannot hand a town to liars.");
   }
 }

@@ -243,7 +243,8 @@ class Narrator {
 
   void answer_objected(const std::string& claim) {
     say("Unverified: its claim, {}, is contested. Some witnesses of its town support it, but too many object to it or "
-        "to relays like it, or are missing. Liars look like that when real machines there vouch for them, so the "
+        "to relays like it, or are missing, or it arrived with a crowd. Liars look like that when real machines there "
+        "vouch for them, so the "
         "town's word is not enough.",
         claim);
     advise_on_slowness();

@@ -106,6 +106,16 @@ TEST(MemoryWords, AnswersThatBeatLightAreNamedWhateverTheRelayReports) {
   EXPECT_THAT(all, HasSubstr("of them were drawn at random from the whole network"));
 }
 
+TEST(MemoryWords, NoCableIsBlamedForMoversWhoBeatLight) {
+  constexpr std::uint32_t kMovers = 30;
+  Cities cities(kMovers, kJohannesburg);
+  cities.close();
+  std::fill_n(cities.sites.begin() + kExtra, kMovers, kFrankfurt.position);
+  cities.close();
+  EXPECT_THAT(cities.words_on(kExtra), HasSubstr("witnesses faster than light"));
+  EXPECT_THAT(cities.words_on(kExtra), Not(HasSubstr("cut cable")));
+}
+
 TEST(MemoryWords, ARefusedGroupIsToldWhoDisputesIt) {
   constexpr std::uint32_t kLiars = 30;
   Cities cities(kLiars, kMadrid);
