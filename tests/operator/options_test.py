@@ -218,13 +218,14 @@ class Options(OperatorTest):
 
         subprocess.run([PACKAGING / "make-manual.sh", PROGRAM, self.folder], check=True)
         manual = (self.folder / "driftway-audit.1").read_text().replace("\\-", "-")
-        sections = {section.split()[0]: section for section in manual.split(".SS ")[1:]}
-        self.assertLessEqual({"init", "relaunch", "export", "fetch", "fit"}, set(sections))
-        self.assertEqual(completions(""), {"--help", "--version", *sections})
+        sections = {section.splitlines()[0]: section for section in manual.split(".SS ")[1:]}
+        self.assertLessEqual({"init", "relaunch", "export", "fetch", "fit", "history alarms"}, set(sections))
+        self.assertEqual(completions(""), {"--help", "--version", *(name.split()[0] for name in sections)})
         for command, section in sections.items():
             with self.subTest(command):
-                options = set(re.findall(r"(?m)^  (?:-\w,|\w+,)?(--[a-z-]+)", run(command, "--help").decode()))
-                self.assertEqual(completions(command, "--"), options)
+                words = command.split()
+                options = set(re.findall(r"(?m)^  (?:-\w,|\w+,)?(--[a-z-]+)", run(*words, "--help").decode()))
+                self.assertEqual(completions(*words, "--"), options)
                 self.assertEqual(set(re.findall(r"\\fB(?:\w+,)?(--[a-z-]+)", section)), options - {"--help"})
 
 
