@@ -22,8 +22,9 @@ void advance_roster(State& next, const Context& context, const Body& body, const
   }
   std::vector<Change> changes;
   for (const Part& change : body[Section::kChanges]) changes.push_back(body_of<Change>(change.bytes));
+  // Evictions must keep up with joins, of which a quorum of lists can make twice one list's share due.
   const std::size_t most_evicted =
-      context.has_old_form() ? context.genesis().most_changes : ChangeQuota::of(context).of_relays;
+      context.has_old_form() ? context.genesis().most_changes : 2 * ChangeQuota::of(context).of_joins;
   change_roster(roster, next.former, changes, most_evicted, context.rules->changes);
   for (const Change& change : changes) {
     const std::optional<RelayIndex> relay = find_relay(roster, change.id());

@@ -62,7 +62,9 @@ class HealthTest(NetworkTest):
 
         need(is_well_again, "the replacement to vote")
         dead.start()
-        promise(until(lambda: not spare.status()["voting"], 30), "the old machine was not noticed")
+        returned_in = spare.epoch()
+        noticed = until(lambda: all("another node" in str(node.status().get("troubles")) for node in (dead, spare)), 30)
+        promise(noticed and spare.epoch() <= returned_in + 2, "the two did not notice each other within two epochs")
         until_epoch = spare.epoch() + 4
         need(lambda: dead.status().get("caught_up"), "the old machine to catch up")
         while spare.epoch() < until_epoch:

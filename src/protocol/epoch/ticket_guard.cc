@@ -79,7 +79,10 @@ void TicketGuard::draw(bool for_seats) {
       continue;
     }
     const bool lacks_it = !std::ranges::binary_search(local_.head.hosted.value(), key);
-    const bool is_needy = lacks_it || named == kBlankTicket || signed_elsewhere.contains(relay.description.id);
+    // Not for an older sign: a twin signs only into an empty slot, and the alarm would lapse.
+    const auto sign = signed_elsewhere.find(relay.description.id);
+    const bool has_a_twin = sign != signed_elsewhere.end() && sign->second + 1 >= context_.epoch();
+    const bool is_needy = lacks_it || named == kBlankTicket || has_a_twin;
     const bool is_seat = *slot < context_.keys.size() || std::ranges::count(context_.next_keys, key) != 0;
     if (!is_needy && !(for_seats && is_seat)) continue;
     const std::uint64_t random = Reader(local_.fresh_entropy().bytes).get<std::uint64_t>() << 2;
