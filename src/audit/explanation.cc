@@ -65,7 +65,7 @@ class Transcript {
       group.sides.push_back(std::move(listed));
     }
     std::ranges::sort(groups, {}, [](const WholeGroup& group) {
-      return std::pair(-static_cast<std::int64_t>(group.size()), group.sides.front().members.front());
+      return std::pair(-static_cast<std::int64_t>(group.size), group.sides.front().members.front());
     });
     return groups;
   }
