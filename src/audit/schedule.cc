@@ -62,8 +62,7 @@ class Drawing {
     }
     for (const std::vector<std::uint32_t>& relays : order) {
       for (const std::uint32_t relay : relays) keep_panel(relay);
-      for (const std::uint32_t relay : relays) pick_evenly(relay);
-      fill_panels(relays);
+      pick_in_rounds(relays);
       most_picked_ = kMostPartners - kMostPicks;
     }
     for (const std::vector<std::uint32_t>& relays : order) pick_extras(relays);
@@ -153,15 +152,15 @@ class Drawing {
     }
   }
 
-  // A draw that fails is not repeated, so nothing makes any witness likelier than its even share.
-  void pick_evenly(std::uint32_t relay) {
-    for (std::int32_t pick = 0; pick < kStrangers && !everyone_.empty(); ++pick) {
+  // A draw that fails is not repeated, so nothing makes any witness likelier than its even share. Strangers come in the
+  // early rounds, and jurors in the last, when witnesses may have run out.
+  void pick_evenly(std::uint32_t relay, std::size_t round) {
+    if (round % 2 == 1 && round / 2 < kStrangers && !everyone_.empty()) {
       const std::uint32_t stranger = everyone_[random_.below(everyone_.size())];
       if (pair(relay, stranger)) result_.strangers.push_back(pairs_.back());
     }
-    for (std::int32_t pick = 0; pick < kJurors && is_central(relay); ++pick) {
-      if (pair(relay, draw_from(around(relay).jury))) result_.jurors.push_back(pairs_.back());
-    }
+    if (round + kJurors >= kSlots && is_central(relay) && pair(relay, draw_from(around(relay).jury)))
+      result_.jurors.push_back(pairs_.back());
   }
 
   // What a thin ring cannot supply comes from the next.
@@ -177,12 +176,13 @@ class Drawing {
 
   // Everybody's first pick comes before anybody's second, so a popular witness serves its neighbours first. A jury
   // takes the place of the rings that it spans.
-  void fill_panels(std::span<const std::uint32_t> relays) {
+  void pick_in_rounds(std::span<const std::uint32_t> relays) {
     for (std::size_t slot = 0; const std::size_t ring : rings_of(kPanelPicks)) {
       const bool is_spanned = ring < kRingEndsKm.size() && kRingEndsKm[ring] > kNearKm;
       for (const std::uint32_t relay : relays) {
         std::uint32_t& witness = result_.panels[relay][slot];
         if (witness == Draw::kNobody && !(is_spanned && is_central(relay))) witness = pick(relay, ring);
+        pick_evenly(relay, slot);
       }
       ++slot;
     }
