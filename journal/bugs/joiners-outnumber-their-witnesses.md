@@ -1,7 +1,6 @@
 # Many joiners beside few witnesses get no partners
 
-Status: open
-Known issue: Honest joiners stay unverified for some epochs | They are many times all the witnesses of the network | Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses
+Status: fixed
 
 - **Known from the project's own records.** Of 200 who joined four founders, 102 to 153 were verified.
 - **Cause.** A witness takes at most 160 partners.
@@ -11,4 +10,5 @@ Known issue: Honest joiners stay unverified for some epochs | They are many time
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-It is worse: 17 of the 200 are verified at first, since a witness that is drawn twice for one joiner uses up two places. `Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses` shows it.
+It is gone. Every relay's first pick now comes before anybody's second, and jurors come last. A launch at which a tenth have a history verifies 89% of the honest, where the draft verified 46%.
+Joiners then have few witnesses each, so a colluder among those weighs more. That launch accepted 0.1% of false claims, on three seeds. `Newcomers.AreVerifiedThoughTheyAreFiftyTimesTheWitnesses` shows it.

@@ -102,7 +102,6 @@ TEST(Newcomers, BecomeTheFirstWitnessesOfATownThatOthersSurround) {
 }
 
 TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
-  UNDER_KNOWN_BUG("joiners-outnumber-their-witnesses");
   Network network(0, Network::kTypical);
   network.founders(4, kFrankfurt);
   const Relays joiners = network.add(200, kFrankfurt);

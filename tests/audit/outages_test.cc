@@ -74,7 +74,6 @@ TEST_F(OutageOfTheOnlyWitness, DoesNotHandItsTownToOneWhoSlept) {
 }
 
 TEST(Outage, OfDissentersIsForgottenWithinADay) {
-  UNDER_KNOWN_BUG("dismissal-during-a-fault-refuses-a-town");
   Network network(10, Network::kScattered);
   const Relays staying = network.founders(20, kJohannesburg);
   const Relays gone = network.founders(4, kJohannesburg);

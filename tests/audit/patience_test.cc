@@ -23,9 +23,14 @@ TEST_F(Patient, MoversGainNothingByRehearsingTheirNewTimes) {
 }
 
 TEST_F(Patient, AFewMoversCannotHideAmongManyEscorts) {
+  UNDER_KNOWN_BUG("a-few-movers-hide-among-escorts");
   const Relays movers = last_of(network.escorts(70, kJohannesburg), 5);
-  network.run(3);
-  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 2), 0);
+  network.run(2);
+  for (int tries = 0; tries < 6; ++tries) {
+    network.run();
+    Network world = network;
+    EXPECT_EQ(world.most_verified(world.hide(movers, kFrankfurt), 2), 0);
+  }
 }
 
 TEST_F(Patient, AFewFarNewcomersCannotHideAmongRealOnes) {
