@@ -14,6 +14,7 @@ struct Dissenter {
   Share depth = 0;  // Of the rift, from kSlowestLine to kRift.
   bool news = false;
   std::uint32_t witness = 0;
+  bool unmet = false;
 
   auto operator<=>(const Dissenter&) const = default;
 };
@@ -29,10 +30,12 @@ class Court {
         dissenters_(cohorts.sides.size()),
         other_towns_(evidence, changes, cohorts, result_.believed) {
     result_.of_cohort.resize(cohorts.size());
+    result_.of_side.resize(cohorts.sides.size());
     result_.believed.resize(evidence.size());
     result_.dissenters.resize(cohorts.sides.size());
     for (std::uint32_t witness = 0; witness < evidence.size(); ++witness) find_dissent(witness);
     for (std::uint32_t cohort = 0; cohort < cohorts.size(); ++cohort) read_record(cohort);
+    for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) find_unmet(side);
     weigh_dissent();
     believe();
     for (const bool is_first : {true, false}) {
@@ -43,6 +46,7 @@ class Court {
       if (is_first) raise_alarm();
     }
     seek_proof();
+    try_sides();
   }
 
   Charges take() { return std::move(result_); }
@@ -56,7 +60,8 @@ class Court {
   }
 
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
-  // seats, and from steady ones only if the rift is new.
+  // seats, and from steady ones only if the rift is new. A stray's voice is faint, unless it is steady and its
+  // neighbours have left it.
   void find_dissent(std::uint32_t witness) {
     const std::uint32_t own = cohorts_.cohort_of[witness];
     const auto is_other = [&](const Timing& timing) {
@@ -81,7 +86,8 @@ class Court {
       if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
       const bool news = is_seat && changes_.news(witness, timing) > kSlowestLine;
       if (changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
-      const Share voice = times(own == Cohorts::kNone ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
+      const bool is_faint = own == Cohorts::kNone && (!news || changes_.kinds[witness] != Kind::kSteady);
+      const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
       strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
     }
@@ -89,6 +95,43 @@ class Court {
       dissenters_[side].push_back(dissenter);
       result_.dissenters[side].push_back({witness});
     }
+  }
+
+  // It has been heard within a day, and is not now.
+  bool is_quiet(std::uint32_t witness) const {
+    const Standing& standing = evidence_.standing(witness);
+    return !evidence_.relays[witness].filed && standing.witness && (standing.seated || standing.misses > 0) &&
+           standing.absences < kMemory;
+  }
+
+  // Relays without seats must not get in by avoiding their neighbours: by dodging, by an address family, or by sleeping
+  // until an outage. So the neighbours whose cohort has timed none of theirs are taken to dissent. So are the quiet, if
+  // they are as many as the cohort.
+  void find_unmet(std::uint32_t side) {
+    const auto& [cohort, relays] = cohorts_.sides[side];
+    if (is_anchor(cohort) || changes_.kinds[relays.front()] != Kind::kNew) return;
+    boost::container::flat_set<std::uint32_t> met{cohort, Cohorts::kNone};
+    for (const std::uint32_t relay : relays) {
+      for (const Timing& timing : evidence_.timings_of(relay)) {
+        if (timing.heard && timing.km < kNearKm) met.insert(cohorts_.cohort_of[timing.partner]);
+      }
+    }
+    const Towns& towns = evidence_.towns;
+    const std::int64_t reach = chord_squared(Kilometres{kNextKm});
+    std::vector<std::uint32_t> unmet;
+    std::vector<std::uint32_t> quiet;
+    for (std::uint32_t town = 0; town < towns.size(); ++town) {
+      if (chord_squared(towns.claimed[relays.front()], towns.centres[town]) >= reach) continue;
+      for (const std::uint32_t witness : towns.relays[town]) {
+        if (!met.contains(cohorts_.cohort_of[witness]))
+          unmet.push_back(witness);
+        else if (is_quiet(witness))
+          quiet.push_back(witness);
+      }
+    }
+    if (std::ssize(quiet) >= size_of(cohort)) unmet.insert(unmet.end(), quiet.begin(), quiet.end());
+    for (const std::uint32_t witness : unmet)
+      dissenters_[side].push_back({.voice = kWhole, .witness = witness, .unmet = true});
   }
 
   // Strangers are drawn evenly, so the colluders are only their share of them. Twice that share costs a charge of 1.
@@ -133,7 +176,7 @@ class Court {
   // That cannot wholly excuse a deep rift, since a liar at a hub is later than nobody. Where the rift is new, one of
   // the two has moved, and so it matters more which of them has shifted.
   Share blame_by(const Dissenter& dissenter, std::uint32_t cohort) const {
-    if (words_.empty()) return kEven;
+    if (words_.empty() || dissenter.unmet) return kEven;
     const std::uint32_t own = cohorts_.cohort_of[dissenter.witness];
     const Word& theirs = own == Cohorts::kNone ? stray_words_[dissenter.witness] : words_[own];
     const Share later = (words_[cohort].lateness - theirs.lateness) / (dissenter.news ? 2 : 1) +
@@ -142,7 +185,8 @@ class Court {
     return std::clamp(even + share_of(later, kLag), dissenter.news ? 0 : dissenter.depth / 2, kMostProof + kDoubt);
   }
 
-  // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent outlasts its authors.
+  // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent is remembered while enough of
+  // its town are quiet to have been its authors.
   void weigh_dissent() {
     const std::size_t sides = cohorts_.sides.size();
     std::vector<Share> against(sides);
@@ -160,8 +204,14 @@ class Court {
       Share blame = 0;
       for (const Dissenter& dissenter : dissenters_[side]) blame += dissenter.voice * blame_by(dissenter, cohort);
       blame /= std::max(against[side], std::min(allowance.of(heads[side]), heads[side] / 2));
+      is_disputed_[side] = against[side] >= allowance.of(heads[side]) + kChance * kWhole;
       Share remembered = 0;
       for (const std::uint32_t relay : relays) remembered += evidence_.standing(relay).dispute;
+      if (remembered > 0) {
+        const auto quiet = std::ranges::count_if(evidence_.towns.relays[evidence_.towns.town_of[relays.front()]],
+                                                 [&](std::uint32_t witness) { return is_quiet(witness); });
+        remembered = times(remembered, ramp(kWhole * quiet, least_allowance(heads[side])));
+      }
       sums[cohort] +=
           std::ssize(relays) * result_.dissent.emplace_back(std::max(blame, remembered / std::ssize(relays)));
     }
@@ -204,6 +254,39 @@ class Court {
     }
   }
 
+  // A disputed side cannot hide in an anchor, which a chain of false claims could have joined it to. It needs proof of
+  // its own. The anchor can give that only from
+  // where more of it lie within reach than can collude.
+  void try_sides() {
+    const std::int64_t reach = chord_squared(Kilometres{kReachKm});
+    const auto place_of = [&](const Side& side) { return evidence_.towns.claimed[side.relays.front()]; };
+    std::vector<bool> is_core;
+    for (const Side& side : cohorts_.sides) {
+      std::int64_t near = 0;
+      for (const Side& other : cohorts_.sides) {
+        if (other.cohort == side.cohort && chord_squared(place_of(side), place_of(other)) < reach)
+          near += std::ssize(other.relays);
+      }
+      is_core.push_back(near > times(evidence_.size(), kColluders));
+    }
+    for (std::size_t index = 0; index < cohorts_.sides.size(); ++index) {
+      const Side& side = cohorts_.sides[index];
+      if (!is_disputed_[index] || !is_anchor(side.cohort)) continue;
+      const OtherTowns::Heed heed = [&](const Timing& timing) {
+        return is_core[cohorts_.side_of[timing.partner]] || cohorts_.cohort_of[timing.partner] != side.cohort ? kWhole
+                                                                                                              : 0;
+      };
+      std::vector<std::uint32_t> dissenters;
+      for (const Dissenter& dissenter : dissenters_[index]) dissenters.push_back(dissenter.witness);
+      const Share later = other_towns_.word_on(side.relays, heed).lag() - other_towns_.word_on(dissenters, heed).lag();
+      const Charge& own = result_.of_side[index] = {
+          .dissent = std::max<Share>(kEven + share_of(later, kLag), 0),
+          .proof = std::min(share_of(other_towns_.vote_on(side.relays, heed), kProof), kMostProof)};
+      if (own.refuses())
+        for (const std::uint32_t relay : side.relays) result_.believed[relay] = 0;
+    }
+  }
+
   // Any world has a few late groups that nobody disputes or proves. Where there are many, most of them lie. No one
   // group counts for much, so a slow country raises no alarm.
   void raise_alarm() {
@@ -223,7 +306,8 @@ class Court {
   const Cohorts& cohorts_;
   std::vector<std::vector<Dissenter>> dissenters_;  // By side.
   std::vector<Word> words_;                         // By cohort. Empty until other towns are heard.
-  std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());  // By relay.
+  std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());       // By relay.
+  std::vector<bool> is_disputed_ = std::vector<bool>(cohorts_.sides.size());  // By side.
   Charges result_;
   OtherTowns other_towns_;
 };

@@ -21,6 +21,7 @@ struct Charge {
 
 struct Charges {
   std::vector<Charge> of_cohort;
+  std::vector<Charge> of_side;         // Only of a disputed side of an anchor.
   std::vector<Share> dissent;          // By side.
   std::vector<std::uint8_t> believed;  // By relay.
   Share usual_dissent = 0;             // For each relay of the middle town.
