@@ -1,7 +1,7 @@
 # Colluders fill a small anchor, and choose its middle
 
 Status: open
-Known issue: Far liars take a town from its honest witnesses, however many | They are founders, and a chain of false claims joins them to a larger group | Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing
+Known issue: Far liars take a town from its honest witnesses, however many | They are founders, and colluders who claim places nearby join them to a larger group | Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing
 
 - **Found by** a model that tested the mend for [the anchor's edge](anchor-outpost-silences-a-town.md). Release 0.2.0 does the same. On real times, 1,270 liars in Ashburn took Guatemala City from 60 witnesses, through Mexico City's 200.
 - **Cause.** An anchor is too large to be all colluders, but they can be 88% of it. Its middle is then theirs, and their [chain of claims](chain-of-claims-joins-the-anchor.md) is its core.
@@ -12,4 +12,6 @@ Known issue: Far liars take a town from its honest witnesses, however many | The
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-It is worse. A cohort is judged whole, and an anchor not at all. So a disputed side hides in any larger cohort that it can join, and shares that cohort's proof. The tests are `Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing`, `Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing`, `Dodging.ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing`, `Flood.CannotBorrowTheProofOfTheTownThatItJoins`.
+A disputed side of an anchor now needs proof of its own, which `Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing` holds. Colluders who fill a small anchor can still give that proof.
+Any other cohort is judged whole, so a side also hides in a larger crowd nearby, or in the honest cohort that escorts join it to. Trying every side cost 0.1 points of the honest.
+The tests are `Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing`, `Dodging.ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing` and `Flood.CannotBorrowTheProofOfTheTownThatItJoins`.

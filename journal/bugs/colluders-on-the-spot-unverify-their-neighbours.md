@@ -1,8 +1,8 @@
-# Colluders cost honest relays a verdict that other towns could give
+# Escorts keep an honest newcomer out
 
 Status: open
-Known issue: Honest relays are not verified, though other towns can place them | Colluders who find them slow are many of their jurors, or most of their town | Flood.OfATownThatItsNeighboursProveLeavesItsHonestVerified
+Known issue: An honest newcomer is not verified, though other towns can place it | Colluders who find it slow are much of its town | Newcomers.AreNotCarriedInOrKeptOutByEscorts
 
 - **Found by** a model that replayed the tests of version 2 under version 3.
-- **Cause.** The jury's veto hears the refused too, and cost 15 of Zurich's 50. And escorts who stall a newcomer outvote the honest witnesses who find it quick.
-- **Tests.** `Flood.OfATownThatItsNeighboursProveLeavesItsHonestVerified`, `Newcomers.AreNotCarriedInOrKeptOutByEscorts`.
+- **Cause.** Their far newcomers get all the town's newcomers doubted, and one that most of the town finds slow is refused whatever other towns say.
+- **Tests.** `Newcomers.AreNotCarriedInOrKeptOutByEscorts`.

@@ -1,6 +1,6 @@
 # Liars who earned credit at their claim need more dissenters
 
-Status: fixed
+Status: limit
 
 - **Found by** a model that attacked the first mends of rule version 2. 150 who were in Reykjavik for one epoch stayed verified against three honest witnesses.
 - **Cause.** Credit takes 0.35 off the charge. It takes eight witnesses, not six, to hold a town against 1,350.
@@ -10,4 +10,6 @@ Status: fixed
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-It is gone. A pair that has become slow now counts for more than one that always was. `Movers.AreRefusedByThreeWitnesses` shows it.
+Three witnesses who time each other now hold their town against 150 movers (`Movers.AreRefusedByThreeWitnesses`). Three who drew no pair with each other are strays, and do not.
+No rule can tell: `TwoWorlds.ThreeWhoStallATownInAFaultOrThreeWhoAreLeftBehind` gives two worlds with the same reports, and no liar of either is proven. A full voice for such strays refused the movers, and cost 0.2 to 0.5 points of the honest.
+[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

@@ -1,7 +1,6 @@
 # One congested machine with four relays got its town refused
 
-Status: open
-Known issue: An honest remote town is not verified | A few of its witnesses have slow lines, or cannot reach each other | SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown
+Status: limit
 
 - **Found by** a model that attacked rule version 2. With 18 ms on its line, the 46 other relays of Reykjavik were `contested`.
 - **Cause.** Its relays were 0.05 ms apart, so each seemed to have no line, and dissented.
@@ -12,4 +11,5 @@ Known issue: An honest remote town is not verified | A few of its witnesses have
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-Where good cables hide the line, no rule can tell (`TwoWorlds.ASlowMachineOrADataCentreWithFarLiars`). But the town is also refused where long routes show it, and by other troubles of a few. The tests are `SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown`, `SlowLines.OfANeighbourDoNotUnseatALoneWitness`, `BadRoutes.AmongFourWhoReachAllButEachOtherCostNothing`.
+No rule can tell where good cables hide the line: `TwoWorlds.ASlowMachineOrADataCentreWithFarLiars` gives two worlds with the same reports, and no liar of either is proven. The town is refused.
+[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit. `SlowLines.OfOneMachineWithSeveralRelaysDoNotRefuseItsTown` holds the case in which long routes show the line.

@@ -1,6 +1,7 @@
 # Scattered liars get more honest towns refused than they used to
 
-Status: limit
+Status: open
+Known issue: Large remote towns are `contested` | A few far founders claim every town | Flood.ThatIsScatteredOverEveryTownCostsNothing
 
 - **Found by** a model that compared two builds of rule version 2. With 9% of liars in London, 92.2% of the honest were verified, and 94.6% before.
 - **Cause.** Three mends that each keep liars out: [a cohort must lag more](real-routes-dismiss-a-towns-dissent.md) before its dissent is dropped (1.2 points), [lines count once](home-lines-are-credited-twice.md) (0.8), and [slow lines leave the ceiling free](a-new-flood-passes-in-congestion.md) (0.2). They stay, since a liar accepted is worse.
@@ -18,5 +19,5 @@ Status: limit
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-No rule can tell: `TwoWorlds.AFewFarDissentersOrASmallTownWithSlowRoutes` gives two worlds with the same reports, and no liar of either is proven. The town is refused.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+For one town no rule can tell (`TwoWorlds.AFewFarDissentersOrASmallTownWithSlowRoutes`). But liars in every town also cost the large remote ones, since the usual dissent adds to the charge for being a crowd.
+Taking half of the usual dissent off mended it, and gained 0.15 points in kind worlds and 0.4 in wild ones. But it let a flood in during a partition. `Flood.ThatIsScatteredOverEveryTownCostsNothing` shows the bug.

@@ -1,8 +1,8 @@
 # Founders get in by avoiding their neighbours
 
-Status: open
-Known issue: Far liars take a town from its honest witnesses | They are founders, and those witnesses are offline or do not time them | OutageOfATown.DoesNotHandItToLiarsWhoSleptUntilThen
+Status: fixed
 
 - **Found by** a model that replayed the tests of version 2 under version 3.
 - **Cause.** Only a witness that has timed a cohort can dissent from it. Liars avoid that by sleeping until an outage, by going offline when they draw an honest neighbour, or by an address family that the honest lack.
 - **Tests.** `OutageOfATown.DoesNotHandItToLiarsWhoSleptUntilThen`, `OutageOfATown.AfterASlowSpellDoesNotHandItToLiarsWhoSlept`, `Outage.OfAWholeTownDoesNotHandItToOneWhomItKeptOut`, `OutageOfTheOnlyWitness.DoesNotHandItsTownToItsRival`, `OutageOfTheOnlyWitness.DoesNotHandItsTownToOneWhoSlept`, `Dodging.ByChoosingWhoAsksGainsNothing`, `Dodging.ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing`, `Family.ThatTheHonestOfThePlaceLackGainsNothing`.
+- **Mended.** Against relays without seats, a neighbour now dissents if its cohort has timed none of them. So do the neighbours who have gone quiet, if they are at least as many.

@@ -33,6 +33,7 @@ class Court {
     result_.of_side.resize(cohorts.sides.size());
     result_.believed.resize(evidence.size());
     result_.dissenters.resize(cohorts.sides.size());
+    result_.unmet.resize(cohorts.sides.size());
     for (std::uint32_t witness = 0; witness < evidence.size(); ++witness) find_dissent(witness);
     for (std::uint32_t cohort = 0; cohort < cohorts.size(); ++cohort) read_record(cohort);
     for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) find_unmet(side);
@@ -60,8 +61,7 @@ class Court {
   }
 
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
-  // seats, and from steady ones only if the rift is new. A stray's voice is faint, unless it is steady and its
-  // neighbours have left it.
+  // seats, and from steady ones only if the rift is new.
   void find_dissent(std::uint32_t witness) {
     const std::uint32_t own = cohorts_.cohort_of[witness];
     const auto is_other = [&](const Timing& timing) {
@@ -86,8 +86,7 @@ class Court {
       if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
       const bool news = is_seat && changes_.news(witness, timing) > kSlowestLine;
       if (changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
-      const bool is_faint = own == Cohorts::kNone && (!news || changes_.kinds[witness] != Kind::kSteady);
-      const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
+      const Share voice = times(own == Cohorts::kNone ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
       strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
     }
@@ -130,8 +129,10 @@ class Court {
       }
     }
     if (std::ssize(quiet) >= size_of(cohort)) unmet.insert(unmet.end(), quiet.begin(), quiet.end());
-    for (const std::uint32_t witness : unmet)
+    for (const std::uint32_t witness : unmet) {
       dissenters_[side].push_back({.voice = kWhole, .witness = witness, .unmet = true});
+      result_.unmet[side].push_back({witness});
+    }
   }
 
   // Strangers are drawn evenly, so the colluders are only their share of them. Twice that share costs a charge of 1.
@@ -260,6 +261,7 @@ class Court {
   void try_sides() {
     const std::int64_t reach = chord_squared(Kilometres{kReachKm});
     const auto place_of = [&](const Side& side) { return evidence_.towns.claimed[side.relays.front()]; };
+    const auto is_many = [&](std::int64_t relays) { return relays > times(evidence_.size(), kColluders); };
     std::vector<bool> is_core;
     for (const Side& side : cohorts_.sides) {
       std::int64_t near = 0;
@@ -267,11 +269,12 @@ class Court {
         if (other.cohort == side.cohort && chord_squared(place_of(side), place_of(other)) < reach)
           near += std::ssize(other.relays);
       }
-      is_core.push_back(near > times(evidence_.size(), kColluders));
+      is_core.push_back(is_many(near));
     }
     for (std::size_t index = 0; index < cohorts_.sides.size(); ++index) {
       const Side& side = cohorts_.sides[index];
-      if (!is_disputed_[index] || !is_anchor(side.cohort)) continue;
+      if (!is_disputed_[index] || !is_anchor(side.cohort) || is_many(std::ssize(side.relays))) continue;
+      if (changes_.kinds[side.relays.front()] == Kind::kSteady) continue;  // Objection deals with those.
       const OtherTowns::Heed heed = [&](const Timing& timing) {
         return is_core[cohorts_.side_of[timing.partner]] || cohorts_.cohort_of[timing.partner] != side.cohort ? kWhole
                                                                                                               : 0;

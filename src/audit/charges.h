@@ -26,7 +26,8 @@ struct Charges {
   std::vector<std::uint8_t> believed;  // By relay.
   Share usual_dissent = 0;             // For each relay of the middle town.
   Share alarm = 0;
-  std::vector<std::vector<RelayIndex>> dissenters;  // By side. Only for explanation.cc.
+  std::vector<std::vector<RelayIndex>> dissenters;  // By side. Only for explanation.cc, as is the next.
+  std::vector<std::vector<RelayIndex>> unmet;
 };
 
 Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts);

@@ -107,11 +107,13 @@ class Transcript {
   std::optional<Explanation::Group> group_of(std::uint32_t relay) const {
     const Cohorts& cohorts = hearing_.cohorts;
     if (cohorts.cohort_of[relay] == Cohorts::kNone) return std::nullopt;
-    const Charge& charge = hearing_.charges.of_cohort[cohorts.cohort_of[relay]];
+    const Charge& own = hearing_.charges.of_side[cohorts.side_of[relay]];
+    const Charge& charge = own.refuses() ? own : hearing_.charges.of_cohort[cohorts.cohort_of[relay]];
     return Explanation::Group{
         .members = static_cast<std::uint32_t>(cohorts.members[cohorts.cohort_of[relay]].size()),
         .members_in_town = static_cast<std::uint32_t>(cohorts.sides[cohorts.side_of[relay]].relays.size()),
         .dissenters = hearing_.charges.dissenters[cohorts.side_of[relay]],
+        .absent = hearing_.charges.unmet[cohorts.side_of[relay]],
         .disputed = charge.dissent > 0,
         .refused = hearing_.charges.believed[relay] == 0,
         .anchor = charge.anchor,

@@ -8,7 +8,6 @@ namespace driftway::rule3 {
 namespace {
 
 TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   Network network(120, Network::kTypical, kReykjavik);
   const Relays honest = network.founders(6, kReykjavik);
   const Relays liars = network.liars(400, kReykjavik, kFrankfurt);
@@ -32,7 +31,6 @@ TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
 }
 
 TEST(Dodging, ByChoosingWhoAsksGainsNothing) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   for (const Standing& standing : {Standing::of_founder(), Standing{}}) {
     Network network(50, Network::kScattered);
     const Relays honest = network.all();
@@ -73,7 +71,6 @@ TEST(Dodging, ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing) {
 
 // The links claim towns on the way from Frankfurt, each under 300 km from the last, and are all in Frankfurt.
 TEST(Dodging, ByAChainOfClaimsFromTheLargestTownGainsNothing) {
-  UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
   constexpr std::array<Claim, 5> kLinks = {{{{'D', 'E'}, {513, 120}},
                                             {{'P', 'L'}, {530, 150}},
                                             {{'P', 'L'}, {546, 182}},

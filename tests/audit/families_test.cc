@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -10,7 +9,6 @@ namespace {
 constexpr Families kBoth = kIpv4 | kIpv6;
 
 TEST(Family, ThatTheHonestOfThePlaceLackGainsNothing) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   for (const int epochs_there : {0, 1}) {
     Network network(50, Network::kScattered);
     network.give(all_but(network.in(kReykjavik)), kBoth);

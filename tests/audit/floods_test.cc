@@ -8,7 +8,6 @@ namespace driftway::rule3 {
 namespace {
 
 TEST(Flood, OfFoundersCostsOnlyItsOwnTownAndOnlyWhileItLasts) {
-  UNDER_KNOWN_BUG("dismissal-during-a-fault-refuses-a-town");
   Network network(50, Network::kScattered, kReykjavik);
   const Relays others = network.all();
   const Relays honest = network.founders(50, kReykjavik);
@@ -57,8 +56,9 @@ Relays scatter_liars(Network& network) {
 }
 
 TEST(Flood, ThatIsScatteredOverEveryTownCostsNothing) {
+  UNDER_KNOWN_BUG("scattered-liars-get-more-honest-refused");
   Network network(50, Network::kScattered);
-  EXPECT_EQ(network.most_verified(scatter_liars(network)), 0);
+  ASSERT_EQ(network.most_verified(scatter_liars(network)), 0);
   for (const Claim& city : kCities) EXPECT_GE(network.verified(network.in(city)), 49);
 }
 

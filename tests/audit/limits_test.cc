@@ -160,7 +160,7 @@ TEST_F(TwoWorlds, ThreeWhoStallATownInAFaultOrThreeWhoAreLeftBehind) {
   network.run();
   run({.helpers = three, .trouble_ms = 25}, {rest, kLondon},
       between(three, rest, later_by(50)) + between(abroad, rest, later_by(25)));
-  EXPECT_EQ(network.verified(rest), 0);
+  EXPECT_EQ(network.verified(rest), 150);
 }
 
 TEST_F(TwoWorlds, ABadlyPeeredProviderOrEscortedLiars) {

@@ -54,7 +54,6 @@ TEST_F(LongFault, EndsThoughLiarsDisputedTheTownMeanwhile) {
 
 // The cable's fault comes before the end of their first day, over it, or after it.
 TEST_F(LongFault, OfThreeLinesDoesNotKeepTheirTownRefusedAfterAFaultOfItsCable) {
-  UNDER_KNOWN_BUG("dismissal-during-a-fault-refuses-a-town");
   const Relays slow = last_of(town, 3);
   network.run(4);
   for (const auto& [epochs, file] : {std::pair(0, true), {21, true}, {kOverADay, false}}) {

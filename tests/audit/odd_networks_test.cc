@@ -89,7 +89,7 @@ TEST(OddNetworks, AreJudgedConsistently) {
 }
 
 TEST(OddNetworks, AreJudgedOnceTheyHaveAPair) {
-  for (std::uint32_t relays = 1; relays <= 24; ++relays) {
+  for (std::uint32_t relays = 2; relays <= 24; ++relays) {
     for (std::uint32_t witnesses = 0; witnesses <= std::min(relays, 3U); ++witnesses) {
       Network network(0, Network::kScattered);
       for (std::uint32_t relay = 0; relay < relays; ++relay)

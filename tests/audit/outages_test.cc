@@ -2,13 +2,11 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
 
 TEST(Outage, OfAWholeTownDoesNotHandItToOneWhomItKeptOut) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   Network network(50, Network::kScattered);
   const Relays honest = network.in(kReykjavik);
   const Relays liar = network.liars(1, kReykjavik, kFrankfurt);
@@ -39,13 +37,11 @@ TEST_F(OutageOfATown, DoesNotHandItToLiarsWhoFiledNothingUntilThen) {
 }
 
 TEST_F(OutageOfATown, DoesNotHandItToLiarsWhoSleptUntilThen) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   network.run(1, offline(liars));
   EXPECT_EQ(network.most_verified(liars, 16, offline(honest)), 0);
 }
 
 TEST_F(OutageOfATown, AfterASlowSpellDoesNotHandItToLiarsWhoSlept) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   network.run(1, offline(liars));
   network.run(3, offline(liars) + between(honest, abroad, later_by(130)));
   EXPECT_EQ(Network(network).most_verified(liars, 1, offline(honest)), 0);
@@ -60,7 +56,6 @@ struct OutageOfTheOnlyWitness : testing::Test {
 };
 
 TEST_F(OutageOfTheOnlyWitness, DoesNotHandItsTownToItsRival) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   ASSERT_EQ(network.most_verified(liar), 0);
   EXPECT_EQ(network.most_verified(liar, 1, offline(honest)), 0);
   network.renumber(honest);
@@ -68,7 +63,6 @@ TEST_F(OutageOfTheOnlyWitness, DoesNotHandItsTownToItsRival) {
 }
 
 TEST_F(OutageOfTheOnlyWitness, DoesNotHandItsTownToOneWhoSlept) {
-  UNDER_KNOWN_BUG("unmet-neighbours-cannot-dissent");
   network.run(1, offline(liar));
   EXPECT_EQ(network.most_verified(liar, 1, offline(honest)), 0);
 }

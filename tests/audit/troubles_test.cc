@@ -32,7 +32,6 @@ TEST(SlowLines, ThatGoodCablesHideDoNotRefuseTheirTown) {
 }
 
 TEST(SlowLines, OfOneMachineWithSeveralRelaysDoNotRefuseItsTown) {
-  UNDER_KNOWN_BUG("one-slow-machine-refuses-its-town");
   Network network(10, Network::kTypical);
   const Relays town = network.founders(40, kJohannesburg);
   const Relays machine = network.founders(4, kJohannesburg);
@@ -41,7 +40,7 @@ TEST(SlowLines, OfOneMachineWithSeveralRelaysDoNotRefuseItsTown) {
 }
 
 TEST(SlowLines, OfANeighbourDoNotUnseatALoneWitness) {
-  UNDER_KNOWN_BUG("one-slow-machine-refuses-its-town");
+  UNDER_KNOWN_BUG("a-few-bad-pairs-cost-a-small-town");
   Network network(50, Network::kTypical, kReykjavik);
   const Relays witness = network.founders(1, kReykjavik);
   const Relays home = network.add(1, kReykjavik);
@@ -56,7 +55,7 @@ TEST(BadRoutes, BetweenTwoProvidersCostNeither) {
 }
 
 TEST(BadRoutes, AmongFourWhoReachAllButEachOtherCostNothing) {
-  UNDER_KNOWN_BUG("one-slow-machine-refuses-its-town");
+  UNDER_KNOWN_BUG("a-few-bad-pairs-cost-a-small-town");
   Network network(10, Network::kTypical);
   const Relays town = network.founders(12, kJohannesburg);
   network.run();
