@@ -61,7 +61,7 @@ Assume that at most 15% of the roster collude or are over 15 km from their claim
 
 **Proven.** Take a relay whose hosts are all over 1,000 km from its claim, and never beat the model's fastest curve toward an honest juror. In each epoch, the chance that the beacon lets it be proven is at most 1 in 2,000.
 
-A juror that is d km from the claim confirms it only with a time under the curve's for 985 − d km. So no honest juror confirms this relay, and it needs the threshold's number of colluders among its jurors.
+A juror that is d km from the claim confirms it only with a time under the curve's for 985 − d km, less the 1.7% that a report's rounding can take off. So no honest juror confirms this relay, and it needs the threshold's number of colluders among its jurors.
 Each of its own picks is a colluder with a chance of at most C / P, for C colluders and a pool of P. Each pick of each colluder is this relay with a chance of at most 1 / P. The rule adds up those independent trials exactly.
 
 **Rejected.** In each epoch, a claim within 100 km of the truth is `contradicted` with a chance of at most 1 in 10,000. The threshold is eight strangers, as in the draft, whose bound was five times too loose.

@@ -38,7 +38,7 @@ Proofs::Proofs(const Evidence& evidence, const Draw& draw)
 bool Proofs::is_proven(std::uint32_t relay) const {
   const auto confirms = [&](const Timing& timing) {
     return timing.juror && timing.heard && timing.km + kRoundingKm < kFalseKm &&
-           timing.said < evidence_.fastest(kFalseKm - kRoundingKm - timing.km);
+           timing.said < rounded_down(evidence_.fastest(kFalseKm - kRoundingKm - timing.km));
   };
   return std::ranges::count_if(evidence_.timings_of(relay), confirms) >= jurors_needed_;
 }
