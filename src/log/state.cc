@@ -15,6 +15,12 @@ void State::write(Writer& writer) const {
   writer.put_all(roster, former, tickets);
 }
 
+bool State::has_old_form(ByteView encoded) {
+  State head;
+  Reader(encoded).get_all(head.epoch, head.previous_block, head.beacon, head.closes_at, head.rules);
+  return head.rules.value < kNewForm;
+}
+
 State State::read(Reader& reader) {
   State state;
   reader.get_all(state.epoch, state.previous_block, state.beacon, state.closes_at, state.rules, state.upgrade,

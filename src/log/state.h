@@ -24,6 +24,7 @@ struct State {
   // Versions 1 and 2 of the rules seal states in an older form, and so the first state of version 3 has it too. It
   // lacks the tickets. The top bit of the encoded `rules` tells the forms apart.
   bool has_old_form() const { return tickets.empty(); }
+  static bool has_old_form(ByteView encoded);
   void write(Writer& writer) const;
   static State read(Reader& reader);
 

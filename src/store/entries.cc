@@ -34,9 +34,22 @@ Query& bind_key(Query& query, const Key& key) {
   return query.bind(static_cast<std::int64_t>(key.table)).bind(key.epoch.value).bind(key.slot);
 }
 
-Bytes checked_value(const Connection& connection, const Key& key, ByteView stored, std::uint8_t format) {
+Key base_of(Epoch state) { return {Table::kState, state - state.value % kStatesInARun + (kStatesInARun - 1)}; }
+
+// It keeps the row's place, by which check_open_epoch_is_indexed goes.
+void repack(Connection& connection, const Key& key, ByteView stored) {
+  Query update(connection, "UPDATE entries SET value = ?4 WHERE (kind, epoch, slot) = (?1, ?2, ?3)");
+  bind_key(update, key).bind(stored).next_row();
+}
+
+// The query that found `stored` is still open, so the base is read from the same snapshot. It may be marked as erased.
+Bytes checked_value(Connection& connection, const Key& key, ByteView stored, std::uint8_t format) {
   try {
-    return unpack_value(key, stored, format);
+    if (!is_difference(stored)) return unpack_value(key, stored, format);
+    const Key base = base_of(key.epoch);
+    Query find(connection, "SELECT value FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
+    require(bind_key(find, base).next_row(), "the state that it rests on is missing");
+    return unpack_difference(key, stored, unpack_value(base, find.bytes(0)));
   } catch (const Invalid& cause) {
     connection.damaged(
         fmt::format("table {}, epoch {}: {}", static_cast<int>(key.table), key.epoch.value, cause.what()));
@@ -117,7 +130,29 @@ void write_all(Connection& connection, std::span<const Write> writes) {
   }
 }
 
-void delete_erased(Connection& connection) { connection.execute(kDeleteMarked); }
+void delete_erased(Connection& connection) {
+  std::vector<Key> orphans;
+  Query erased(connection, "SELECT epoch FROM entries WHERE kind = ~?");
+  for (erased.bind(static_cast<std::int64_t>(Table::kState)); erased.next_row();) {
+    const Epoch epoch{static_cast<std::uint32_t>(erased.number(0))};
+    if (base_of(epoch).epoch != epoch) continue;
+    for (std::uint32_t back = 1; back < kStatesInARun; ++back) orphans.push_back({Table::kState, epoch - back});
+  }
+  for (const Key& key : orphans) {
+    if (const std::optional<Bytes> state = value_of(connection, key)) repack(connection, key, pack_value(key, *state));
+  }
+  connection.execute(kDeleteMarked);
+}
+
+// Release 0.3.0 must still be able to read those of its own form.
+void store_state_as_difference(Connection& connection, Epoch epoch) {
+  const Key key{Table::kState, epoch};
+  if (key == base_of(epoch)) return;
+  const std::optional<Bytes> state = value_of(connection, key);
+  const std::optional<Bytes> base =
+      state && !State::has_old_form(*state) ? value_of(connection, base_of(epoch)) : std::nullopt;
+  if (base) repack(connection, key, pack_difference(key, *state, *base));
+}
 
 std::optional<Epoch> epoch_of_newest_state(Connection& connection) {
   Query newest(connection, "SELECT epoch FROM entries WHERE kind = ? ORDER BY epoch DESC LIMIT 1");

@@ -19,6 +19,11 @@ std::optional<Epoch> epoch_of_newest_state(sqlite::Connection& connection);
 void write_all(sqlite::Connection& connection, std::span<const Write> writes);
 void delete_erased(sqlite::Connection& connection);
 
+// Little of a state changes in an epoch. So of each run of this many, all but the last are in time stored as their
+// differences from the last. Readers see no change, and those that outlive the last are made whole again.
+inline constexpr std::uint32_t kStatesInARun = 12;
+void store_state_as_difference(sqlite::Connection& connection, Epoch epoch);  // Inside a transaction.
+
 // A value is found through the index, which has no checksums, and a vote that is not found looks like one that was
 // never cast. So this looks up every row since the newest state, which are those of the open epoch.
 void check_open_epoch_is_indexed(sqlite::Connection& connection);

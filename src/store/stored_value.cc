@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <bit>
+
 #include "store/block_columns.h"
 
 namespace driftway {
@@ -11,7 +13,7 @@ constexpr int kCompressionLevel = 1;
 constexpr std::size_t kSmallestCompressedBytes = 1024;
 constexpr std::size_t kLargestValueBytes = 1 << 28;
 
-enum class Form : std::uint8_t { kPlain, kCompressed, kCompressedColumns, kLast = kCompressedColumns };
+enum class Form : std::uint8_t { kPlain, kCompressed, kCompressedColumns, kDifference, kLast = kDifference };
 
 Digest checksum(const Key& key, Form form, ByteView payload) {
   return hash_of("stored", key, form, hash_bytes("stored payload", payload));
@@ -23,6 +25,12 @@ Bytes packed(const Key& key, Form form, ByteView payload) {
   writer.put(form);
   writer.raw(payload);
   return writer.take();
+}
+
+Form form_of(ByteView stored) {
+  Reader reader(stored);
+  reader.raw(sizeof(Digest));
+  return reader.get<Form>();
 }
 
 std::optional<Bytes> columns_of(const Key& key, ByteView value) try {
@@ -46,18 +54,44 @@ Bytes pack_value(const Key& key, ByteView value) {
 }
 
 Bytes unpack_value(const Key& key, ByteView stored, std::uint8_t format) {
-  Reader reader(stored);
-  const auto expected = reader.get<Digest>();
-  const auto form = reader.get<Form>();
+  Bytes value = unpack_difference(key, stored, {});
+  if (form_of(stored) == Form::kCompressedColumns) return block_from_columns(value, format);
+  return value;
+}
+
+Bytes pack_difference(const Key& key, ByteView value, ByteView base) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> packer(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  const int window = std::max<int>(std::bit_width(value.size() + base.size()), 20);
+  for (const auto& [parameter, setting] : {std::pair(ZSTD_c_windowLog, window),
+                                           {ZSTD_c_enableLongDistanceMatching, 1},
+                                           {ZSTD_c_ldmMinMatch, 32},
+                                           {ZSTD_c_ldmHashLog, window - 5},
+                                           {ZSTD_c_ldmHashRateLog, 4},
+                                           {ZSTD_c_checksumFlag, 1}}) {
+    ZSTD_CCtx_setParameter(packer.get(), parameter, setting);
+  }
+  ZSTD_CCtx_refPrefix(packer.get(), base.data(), base.size());
+  Bytes compressed(ZSTD_compressBound(value.size()));
+  const std::size_t size =
+      ZSTD_compress2(packer.get(), compressed.data(), compressed.size(), value.data(), value.size());
+  return ZSTD_isError(size) != 0 ? pack_value(key, value) : packed(key, Form::kDifference, {compressed.data(), size});
+}
+
+bool is_difference(ByteView stored) { return form_of(stored) == Form::kDifference; }
+
+Bytes unpack_difference(const Key& key, ByteView stored, ByteView base) {
+  const Form form = form_of(stored);
   const ByteView payload = stored.subspan(sizeof(Digest) + 1);
-  require(checksum(key, form, payload) == expected, "its checksum is wrong");
+  require(checksum(key, form, payload) == Reader(stored).get<Digest>(), "its checksum is wrong");
   if (form == Form::kPlain) return {payload.begin(), payload.end()};
 
   const auto size = ZSTD_getFrameContentSize(payload.data(), payload.size());
   require(size <= kLargestValueBytes, "its length is unknown or too large");
   Bytes value(size);
-  require(ZSTD_decompress(value.data(), size, payload.data(), payload.size()) == size, "it does not decompress");
-  if (form == Form::kCompressedColumns) return block_from_columns(value, format);
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> unpacker(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  ZSTD_DCtx_refPrefix(unpacker.get(), base.data(), base.size());
+  require(ZSTD_decompressDCtx(unpacker.get(), value.data(), size, payload.data(), payload.size()) == size,
+          "it does not decompress");
   return value;
 }
 

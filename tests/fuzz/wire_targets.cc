@@ -144,7 +144,8 @@ std::vector<Bytes> http_seeds() {
         boost::replace_all(path, name, value);
       }
       path += '?';
-      for (const std::string_view name : route.query) path += fmt::format("{}={}&", name, values.at(name));
+      for (const std::string_view name : route.query)
+        path += fmt::format("{}={}&", name, values.contains(name) ? values.at(name) : "1");
       const std::string text =
           fmt::format("{}\n{}\n\"tag\"\n{}", route.method, path, route.method == "GET" ? "" : text_of(report.bytes));
       seeds.push_back(with_head(true, bytes_of(text)));

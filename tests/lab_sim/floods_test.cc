@@ -60,6 +60,25 @@ TEST(Floods, DoNotMakeMembersSendEachOtherTheSameNames) {
   EXPECT_LT(bytes_after_the_close(200), bytes_after_the_close(0) + 10 * kNamesBytes);  // Sixty lists come.
 }
 
+TEST(Floods, OfColludersChangesGoToTheBack) {
+  Scene scene({.honest_nodes = 6,
+               .honest_relays = 68,
+               .colluding_nodes = 1,
+               .colluding_relays = 12,
+               .seats = 19,
+               .most_changes = 2},
+              {{Trick::kFillQueue}});
+  scene.run_epochs(7);  // Each of them has had a turn.
+  for (Host host = 0; host < 3; ++host) {
+    Description& moved = scene.node(host).installation.settings.relays[0].description;
+    ++moved.claim.position.latitude_tenths;
+    scene.node(host).restart();
+    scene.run_epochs(1);
+    EXPECT_EQ(scene.last_sealed().block->body[Section::kChanges].size(), 2);
+    EXPECT_EQ(scene.enrolled(moved.id)->entry.description, moved);
+  }
+}
+
 // Its node sets aside only a few of the joins that its directory lacks.
 TEST(Floods, ALeaderFetchesTheDueJoinsThatItsPoolLacks) {
   Scene scene({.honest_nodes = 8,

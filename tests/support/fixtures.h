@@ -27,7 +27,7 @@ class Scratch {
   }
 
  private:
-  std::filesystem::path path_ = testing::TempDir() + "driftway-" + to_hex(system_entropy()).substr(0, 16);
+  std::filesystem::path path_ = ::testing::TempDir() + "driftway-" + to_hex(system_entropy()).substr(0, 16);
 };
 
 // One of millions of loopback addresses, so nobody else has its ports.
