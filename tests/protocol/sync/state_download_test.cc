@@ -56,7 +56,8 @@ Milliseconds time_lost_to(std::uint32_t liars, bool has_paged_state) {
     EXPECT_TRUE(request.choose({link}));
     download.expect({.relays = 9000, .has_paged_state = has_paged_state});
     download.ask();
-    for (std::uint32_t tenths = 1, page = 0; request.is_with(link); ++tenths) {
+    std::uint32_t page = 0;
+    for (std::uint32_t tenths = 1; request.is_with(link); ++tenths) {
       outbox.end();
       outbox.begin({{}, outbox.now.steady + Milliseconds{100}});
       if (tenths == 19 * (page + 1)) {
@@ -65,7 +66,7 @@ Milliseconds time_lost_to(std::uint32_t liars, bool has_paged_state) {
       }
       request.choose({});
     }
-    download.on_message(link, StatePage{{}, 3, {}});  // Ends its state, so that the next liar can be the furthest.
+    download.on_message(link, StatePage{{}, page, {}});  // Ends its state, so that the next liar can be the furthest.
   }
   return outbox.now.steady - began;
 }
