@@ -47,6 +47,10 @@ Units have a price: three names clashed in the first half hour of work beside th
 
 **The sanitizers get whole cores, and the rest is `nice`.** With equal shares each job gets half a core, and the longest test under TSan alone would outlast the phase.
 
+**TSan leaves out suites that provably have one thread.** Most of its time went to simulations, in which it can find no race.
+At first we kept them, since a test that gained a thread would have been missed. Then the sources grew by a seventh.
+Now each test in such a suite asks glibc at its end whether the process ever had a second thread, and fails if so.
+
 ## Tried and dropped
 
 | Idea | Result |
@@ -56,8 +60,3 @@ Units have a price: three names clashed in the first half hour of work beside th
 | `-O2` under TSan | The build takes 20% longer, and two long tests 12 and 17% less. That is about even. |
 | TSan without its record of calls | Only 6% of a simulation's time is there. Most is in the checks of reads and writes. |
 | A quicker linker | All links of the ASan build take 170 s together, or 5 s of the machine. |
-
-## If it grows too long again
-
-Most of TSan's time goes to tests, most of them simulations on one thread, in which it can find no race. Running only tests with threads would save about two minutes.
-We kept them all, since a test that gains a thread later would be missed.
