@@ -71,7 +71,7 @@ void route(benchmark::State& state, std::string target) {
   sources.history = recorded().index;
   if (target.ends_with("relay=")) target += recorded().relays.begin()->first;
   for ([[maybe_unused]] auto round : state) {
-    const HttpResponse response = Api(sources, Audience::kPublic).answer({.target = target});
+    const HttpResponse response = Api(sources, Audience::kLocal).answer({.target = target});
     if (response.status != HttpStatus::kOk) state.SkipWithError("the route fails");
     state.counters["answer_bytes"] = static_cast<double>(response.body->size());
   }

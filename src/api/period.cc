@@ -12,7 +12,7 @@ Period::Period(const Call& call)
       to_(bound_of(call, "to")),
       notes_(call.sources.history->notes({{}, call.view.epoch + 1})) {
   if (from_ && to_ && from_->index() == to_->index() && *from_ > *to_) {
-    throw HttpError(HttpStatus::kBadRequest, "from", "it is later than `to`");
+    throw HttpError(HttpStatus::kBadRequest, "from", "`from` is later than `to`");
   }
   if (notes_.empty()) throw HttpError(HttpStatus::kNotFound, "epoch", "this node's history has no epoch yet");
 }
@@ -85,7 +85,7 @@ EpochNote Period::verdict_at(const Bound& bound, const char* name) const {
 std::array<EpochNote, 2> Period::ends() const {
   const EpochNote last = to_ ? verdict_at(*to_, "to") : last_complete_before(notes_.back().epoch + 1, "to");
   const EpochNote first = from_ ? verdict_at(*from_, "from") : last_complete_before(last.epoch, "from");
-  if (first.epoch > last.epoch) throw HttpError(HttpStatus::kBadRequest, "from", "it is later than `to`");
+  if (first.epoch > last.epoch) throw HttpError(HttpStatus::kBadRequest, "from", "`from` is later than `to`");
   return {first, last};
 }
 
