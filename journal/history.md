@@ -1,0 +1,63 @@
+# History and alarms
+
+A model designed and measured this. [The manual](../docs/history.md) has today's definitions and figures.
+
+## The problem
+
+A model that tried the work of a network's health team found no list of epochs, no lookup by date and no difference between two verdicts. A node forgot a relay's findings after 48 epochs.
+Worse, 90 relays that moved from Iceland to Austria stayed verified under version 2, and nothing drew anyone's eye to them, though their times beat light.
+And "since when" was found by [reading every verdict](bugs/first-explain-reads-the-whole-archive.md).
+
+## Where the history lies
+
+| Option | Outcome |
+|---|---|
+| Read the verdicts when asked | 5.3 ms each at 30,000 relays, so 3.8 s for a month, and only on an archive node |
+| A table of the store, written with each seal | Not built. It would put work between the close and the seal, make a fault in it stop the node, and need a migration of its own. |
+| One row for each change of a relay | Not built. Archive nodes fetch epochs out of order, and each such insertion must mend both neighbours. |
+| **A file of its own, in volumes of 512 epochs** | 1.4 to 2.0 ms for a month, in four runs |
+
+One routine adds whatever the log holds and the index lacks. So an old store, a new epoch, a late fetch and a damaged index are one case, and there is no migration to get wrong.
+The price is that each epoch rewrites the open volume, in up to 0.44 s, and that the history lags the seal by seconds.
+A volume is spread over 64 shelves, so one relay costs a 64th of it. A whole epoch, as `changes` needs, reads all of them in 70 ms.
+
+Round trips have no route. An epoch of 600 relays is already 1.9 MB of CSV, and one of 30,000 would be hundreds. The command downloads the block and checks it instead.
+
+## Alarms
+
+They read claims, findings and reported times, and nothing inside the rule. They depend on a fixed window of three complete epochs, with no state, so a node that starts late gets the same as any other.
+A node that lacks a part of the window says so, and does not guess.
+
+Rough worlds slow whole countries by 15 to 90 ms and starve whole halls, every day. So `shifted` does not ask whether times changed, but whether they changed *unevenly*.
+Neither it, `beats-light` nor `went-dark` raised a false alarm in any trial, so their thresholds are first guesses, and may be higher than they need be.
+
+### What failed
+
+- **"A country loses its verdicts."** Half of a country's verified relays, unverified for six epochs, raised 4 alarms in three calm weeks of 2,000 relays, and 9 in one week of 9,000.
+  They were true: a draft of version 3 did refuse those honest countries. But the alarm measured the rule's errors, and would change with every change to the rule.
+  Only relays that are offline or gone count now. The code is in [history/lost-verdicts.patch](history/lost-verdicts.patch), with a higher bar that was never measured.
+- **Joins at 20 plus 5% of the place** raised an alarm for 33 honest relays, in two weeks of 3,000. The lab's honest operators bring racks of up to 120, and we calculated about ten such alarms a week at 9,000.
+  A count cannot tell those from an attack. So the bar now grows with the network, unless the joins would take over a country. That is less sensitive than the 50 an hour at which Tor's health team is alerted.
+- **Listing only the relays that show a sign plainly** listed 87 of the 90 movers under version 2. It listed 84 once both ends' reports counted, which keeps slanderers from framing a town.
+  Listing the faint cases too, where most of a place is plain, gives 90.
+
+### The 90 movers, on real nodes
+
+```sh
+driftway-lab run --relays 600 --nodes 5 --seats 32 --epochs 8 --epoch-seconds 30 --family late \
+    --set aim=flood --set countries=IS --set calm=4 --set start=movers --out out/movers
+```
+
+| Run by | The rule | Alarms in eight epochs |
+|---|---|---|
+| Release 0.3.0, whose store this build then opened | Accepts all 90 | One, in epoch 5, with the 90 |
+| This build, under version 3, twice | Accepts none | The same. In the run where they were compared, all five nodes served the same bytes. |
+
+The listing was tuned on that case, so it is no unseen test. `PlayedAlarms.*` keeps it, without packets. `docs/page.png` shows its epoch 5.
+
+## Not measured
+
+- False alarms on real packets for longer than eight epochs, or above 9,000 relays. The played cases also lack the rounding of one-byte reports.
+- Why 13 of the 60 late attacks raised no alarm of their own.
+- The time to examine an epoch, to list its groups or to write its round trips, above 600 relays. An archive's first examination draws each epoch's schedule again, and will take hours for a year.
+- An operator who sets off an alarm in every epoch makes each node store its ids again. That is bounded only by the 15%.
