@@ -1,8 +1,9 @@
 # A claim 160 km from the honest is beyond their word
 
 Status: open
-Known issue: Far liars are verified | They have standing, and claim a point 100 to 300 km from the nearest honest town | Patient.EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest
+Known issue: Far liars are verified | They are founders just over 1,000 km away, and claim a point over 100 km from the nearest honest town | Patient.FoundersGainNothingByAClaimAnHoursDriveFromTheHonest
 
 - **Found by** a model that attacked version 3 of the rule.
-- **Cause.** Dissent and objection are heard within a radius, though witnesses beyond it could tell. This is the arena's `aside` and `outlying`.
-- **Tests.** `Patient.EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest`, `Patient.FoundersGainNothingByAClaimAnHoursDriveFromTheHonest`.
+- **Cause.** Dissent is heard within a radius, though witnesses beyond it could tell. This is the arena's `aside` and `outlying`.
+- **Mended in part.** Towns within 300 km now object where the rift is deep, which refuses hosts on another continent.
+- **Tests.** `Patient.FoundersGainNothingByAClaimAnHoursDriveFromTheHonest`.

@@ -1,8 +1,10 @@
 # A minority of a town gets far newcomers verified
 
 Status: open
-Known issue: Far liars are verified as newcomers | Colluders are a third of their town, and the draw is lucky or the honest miss the close | Patient.AThirdOfATownCannotCarryNewcomersIn
+Known issue: Far liars are verified as newcomers | Colluders with seats are a third of their town, or more | Patient.AThirdOfATownCannotCarryNewcomersIn
 
 - **Found by** a model that attacked version 3 of the rule.
-- **Cause.** A newcomer needs 40% of about 15 witnesses, and a third of the town often is that many. Witnesses who answer but have no report count as neither objectors nor missing.
-- **Tests.** `Patient.AThirdOfATownCannotCarryNewcomersIn`, `Patient.EscortsCannotCarryNewcomersInWhileTheHonestMissTheClose`.
+- **Cause.** A newcomer needs 40% of about 15 witnesses, and a third of the town often is that many.
+- **In the arena,** `long-siege` brings newcomers behind seated escorts, and gets up to 9.5% of them in. `Arena.KeepsALongSiegeOut` has a small case. Its cause was not traced.
+- **Mended in part.** All passed while the honest missed the close, which now counts as an outage.
+- **Tests.** `Patient.AThirdOfATownCannotCarryNewcomersIn`.

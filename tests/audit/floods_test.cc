@@ -216,6 +216,11 @@ TEST(Flood, WithEscortsGainsNothingByIgnoringTheHonest) {
   EXPECT_EQ(network.most_verified(liars, 1, between(honest, liars, unanswered)), 0);
 }
 
+TEST(Flood, OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt) {
+  Network network(50, Network::kScattered);
+  EXPECT_EQ(network.most_verified(network.liars(100, kAthens, kNewYork)), 0);
+}
+
 TEST(Movers, AreRefusedByThreeWitnesses) {
   Network network(50, Network::kTypical, kReykjavik);
   network.founders(3, kReykjavik);

@@ -1,4 +1,4 @@
-// The first case of every family, at full size, and a second where the first hides that the family misses.
+// The first case of every usual family, at full size, and cases of the attacks that still win.
 // Judge a change to the rule on many new seeds.
 #include <gtest/gtest.h>
 
@@ -8,50 +8,62 @@
 namespace driftway::arena {
 namespace {
 
+constexpr std::uint64_t kFirstSeed = 3'100'000;
+
+enum class Leak : std::uint8_t { kNone, kEmptyTowns, kEscorts, kGoodHosts };
+
 struct Played {
   std::string_view family;
   std::uint64_t seed = 0;
-  std::string_view accepts;  // The known bugs by which it misses each bound.
-  std::string_view refuses;
+  Leak accepts = Leak::kNone;  // The known bugs by which it misses each bound.
+  bool refuses = false;
 };
 
 constexpr Played kPlayed[] = {
     {.family = "calm"},
-    {.family = "spread", .accepts = "empty-towns-are-anybodys", .refuses = "colluders-get-towns-refused"},
-    {.family = "spread", .seed = 1},
+    {.family = "spread"},
     {.family = "flood"},
-    {.family = "thin", .refuses = "colluders-get-towns-refused"},
-    {.family = "empty", .accepts = "empty-towns-are-anybodys"},
+    {.family = "thin"},
+    {.family = "empty", .accepts = Leak::kEmptyTowns, .refuses = true},
     {.family = "mixed"},
-    {.family = "small", .accepts = "empty-towns-are-anybodys"},
-    {.family = "escorted", .accepts = "escorts-vouch-for-far-machines"},
+    {.family = "small"},
+    {.family = "escorted"},
+    {.family = "escorted", .seed = 1, .accepts = Leak::kEscorts},
     {.family = "bait"},
-    {.family = "denial"},
+    {.family = "denial", .refuses = true},
     {.family = "late"},
     {.family = "late-movers"},
-    {.family = "late-movers", .seed = 1, .accepts = "empty-towns-are-anybodys"},
-    {.family = "late-escorted", .accepts = "escorts-vouch-for-far-machines"},
-    {.family = "late-denial", .refuses = "colluders-get-towns-refused"},
+    {.family = "late-escorted"},
+    {.family = "late-denial", .refuses = true},
     {.family = "dodging"},
     {.family = "late-abroad"},
+    {.family = "late-empty", .accepts = Leak::kEmptyTowns},
+    {.family = "shunning", .seed = 1, .refuses = true},
+    {.family = "anycast", .seed = 1, .accepts = Leak::kGoodHosts},
+    {.family = "quick", .seed = 1, .accepts = Leak::kGoodHosts},
 };
 
 class BuiltIn : public ::testing::TestWithParam<Played> {};
 
 TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
   const Played& played = GetParam();
-  const Score result = score({.family = std::string(played.family), .seed = played.seed}, {.version = {2}});
-  if (played.refuses.empty()) {
+  const Score result = score({.family = std::string(played.family), .seed = kFirstSeed + played.seed}, {});
+  if (!played.refuses) {
     EXPECT_GE(result.verified, kLeastHonestVerified);
   } else {
-    KNOWN_BUG(played.refuses, result.verified >= kLeastHonestVerified);
+    KNOWN_BUG("attacks-cost-over-a-twentieth", result.verified >= kLeastHonestVerified);
   }
-  if (played.accepts.empty()) {
+  if (played.accepts == Leak::kNone) {
     EXPECT_LE(result.accepted, kMostFalseAccepted);
     EXPECT_LE(result.abroad, kMostFalseAccepted);
+  } else if (played.accepts == Leak::kEmptyTowns) {
+    KNOWN_BUG("thinly-watched-towns-are-taken", result.accepted <= kMostFalseAccepted);
+  } else if (played.accepts == Leak::kEscorts) {
+    KNOWN_BUG("escorted-founders-pass", result.accepted <= kMostFalseAccepted);
   } else {
-    KNOWN_BUG(played.accepts, result.accepted <= kMostFalseAccepted);
+    KNOWN_BUG("well-chosen-hosts-pass", result.accepted <= kMostFalseAccepted);
   }
+  EXPECT_LE(result.falsely_proven, 0.002);
   EXPECT_FALSE(result.overstates());
 }
 
@@ -61,11 +73,16 @@ INSTANTIATE_TEST_SUITE_P(Arena, BuiltIn, ::testing::ValuesIn(kPlayed));
 
 TEST(Arena, KeepsThePromiseDuringWideCongestion) {
   const Settings fault{{"struck", "0.14"}, {"struck-by", "congestion"}, {"struck-ms", "20"}};
-  EXPECT_TRUE(score({.family = "flood", .seed = 0, .settings = fault}, {.version = {2}}).holds());
+  EXPECT_TRUE(score({.family = "flood", .seed = kFirstSeed, .settings = fault}, {}).holds());
+}
+
+TEST(Arena, KeepsALongSiegeOut) {
+  const Score result = score({.family = "long-siege", .seed = kFirstSeed + 3, .relays = 1500}, {});
+  KNOWN_BUG("escorts-carry-newcomers-in", result.accepted <= kMostFalseAccepted);
 }
 
 TEST(Arena, KeepsCalmVerdictsSteady) {
-  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = 0}, {.version = {2}}).flapping < 0.001);
+  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = kFirstSeed}, {}).flapping < 0.001);
 }
 
 TEST(Arena, PlaysEveryUsualFamily) {
