@@ -43,7 +43,8 @@ struct Group {
   std::vector<std::uint32_t> objectors;
   std::vector<Ticks> rifts;            // The middle one of each objector.
   std::vector<std::uint32_t> accused;  // Once for each objector that finds it slow.
-  std::int64_t silences = 0;           // Among those pairs.
+  std::int64_t silences = 0;           // Among those pairs, as is the next.
+  std::int64_t changed = 0;
   bool doubted = false;
 
   std::int64_t objectors_needed() const { return (least_allowance(kWhole * std::ssize(relays)) + kWhole - 1) / kWhole; }
@@ -100,7 +101,7 @@ class Objection {
     }
     const Share slow = slow_share_of(relay);
     const bool is_rushed =
-        rush_with(relay) == kWhole && (kinds_[relay] == Kind::kMoved || hearing_.votes[relay] < 3 * kBar);
+        rush_with(relay) == kWhole && (kinds_[relay] == Kind::kMoved || hearing_.votes[relay] < kWhole / 2);
     const auto town = std::span(groups_).subspan(group_of(relay, Kind::kNew), kKinds);
     const bool is_doubted =
         std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow > kFaint || is_rushed;
@@ -130,10 +131,16 @@ class Objection {
     return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays);
   }
 
-  // Where most witnesses have no report, those who do may be mostly colluders. Only a past can then speak for a relay.
+  // While a town's witnesses are missing, a doubt is not lifted, and a few seen to move cast one on the rest. Where
+  // most have no report, those who do may be mostly colluders, and only a past can speak for a relay.
   bool is_unwatched(const Group& group) const {
-    if (group.relays.empty() || kinds_[group.relays.front()] == Kind::kSteady || !is_in_outage(group.relays.front()))
-      return false;
+    if (group.relays.empty() || !is_in_outage(group.relays.front())) return false;
+    if (kinds_[group.relays.front()] == Kind::kSteady) {
+      const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
+      const std::int64_t moved = groups_[group_of(group.relays.front(), Kind::kMoved)].arrivals;
+      return 2 * std::ranges::count_if(group.relays, was_refused) > std::ssize(group.relays) ||
+             moved > kChance + times(std::ssize(group.relays), 2 * kLeastRate);
+    }
     std::int64_t lead = 0;
     for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[group.relays.front()]]) {
       if (evidence_.standing(relay).witness) lead += evidence_.relays[relay].filed ? 1 : -1;
@@ -214,6 +221,7 @@ class Objection {
         if (group_of(timing.partner) != number || rift <= kDepths[depth]) return;
         rifts.push_back(rift);
         group.accused.push_back(timing.partner);
+        group.changed += timing.told - timing.best > kSlowestLine ? 1 : 0;
         group.silences += timing.told == kSilence ? 1 : 0;
       });
       group.objectors.push_back(witness);
@@ -222,10 +230,20 @@ class Objection {
     }
   }
 
+  // It is in favour of those who were there, but less so if pairs that were quick have become slow. It is against
+  // movers, and against a rush into a settled town.
+  Share presumption(const Group& group, Share changed) const {
+    const std::uint32_t first = group.relays.front();
+    if (kinds_[first] == Kind::kMoved) return 2 * kDoubt;
+    if (2 * group.arrivals <= std::ssize(group.relays)) return times(kFaint, changed) - kDoubt;
+    return steady_beside(first) > kChance ? times(2 * kDoubt, rush_with(first)) : 0;
+  }
+
   // Two providers that peer badly make objectors too, and that is presumed. But they answer, their rift is seldom deep,
   // and other towns find them alike. The accused are a sample of the liars, if there are any.
   Share charge_against(Group& group) {
     const auto heed = [&](const Timing& timing) { return hearing_.heed_elsewhere(timing, barred_); };
+    const Share changed = share_of(group.changed, std::ssize(group.accused));
     const Share silent = share_of(group.silences, std::ssize(group.accused));
     std::ranges::sort(group.accused);
     group.accused.erase(std::ranges::unique(group.accused).begin(), group.accused.end());
@@ -236,12 +254,8 @@ class Objection {
     const Word word = other_towns_.word_on(group.accused, heed);
     const Share later = word.lag() - other_towns_.word_on(group.objectors, heed).lag();
     const Share proof = ramp(other_towns_.vote_on(group.accused, heed), kBar) / 2;
-    const std::uint32_t first = group.relays.front();
-    const Share presumed = has_arrived(first)
-                               ? times(2 * kDoubt, kinds_[first] == Kind::kMoved ? kWhole : rush_with(first))
-                           : kinds_[first] == Kind::kSteady ? -kDoubt / 2
-                                                            : -kDoubt;
-    return presumed + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) + 2 * later - proof;
+    return presumption(group, changed) + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) +
+           2 * later - proof;
   }
 
   void bar_doubted() {

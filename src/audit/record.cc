@@ -32,7 +32,7 @@ void give_tags(std::vector<Standing>& standings) {
   }
 }
 
-// What all but a tenth of its verified neighbours answer within, beyond the fastest curve and half of their lines.
+// What all but a twentieth of its verified neighbours answer within, beyond the fastest curve and half of their lines.
 std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
   const Evidence& evidence = hearing.evidence;
   std::vector<Ticks> leads;
@@ -42,7 +42,7 @@ std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
       continue;
     leads.push_back(evidence.fastest(timing.km) + evidence.relays[timing.partner].line / 2 - timing.told);
   }
-  return std::clamp(-scoring::quantile(leads, kFew).value_or(0) / kMs, 0, UINT8_MAX);
+  return std::clamp(-scoring::quantile(leads, 2 * kFew).value_or(0) / kMs, 0, UINT8_MAX);
 }
 
 Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
