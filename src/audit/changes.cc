@@ -67,6 +67,7 @@ Changes::Changes(const Evidence& evidence)
     : kinds(evidence.size()),
       in_fault(evidence.size()),
       evidence_(evidence),
+      is_across_(evidence.size()),
       noise_(noise_of(evidence)),
       pace_(pace_of(evidence)) {
   const auto weigh = [&] {
@@ -147,7 +148,9 @@ void Changes::find_faults(std::span<const Shift> shifts) {
   for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
     const Standing& standing = evidence_.standing(relay);
     if (!standing.witness || standing.absences >= kMemory) continue;
-    const Census own{1, shifts[relay].slow_abroad ? 1 : 0, shifts[relay].same_abroad && standing.misses == 0 ? 1 : 0,
+    const bool is_native = evidence_.country(relay) == evidence_.country(towns.relays[towns.town_of[relay]].front());
+    const Census own{1, is_native && shifts[relay].slow_abroad ? 1 : 0,
+                     is_native && shifts[relay].same_abroad && standing.misses == 0 ? 1 : 0,
                      evidence_.relays[relay].up ? 0 : 1, evidence_.relays[relay].filed ? 0 : 1};
     by_town[towns.town_of[relay]].add(own);
     network.add(own);
@@ -165,7 +168,11 @@ void Changes::find_faults(std::span<const Shift> shifts) {
     }
     if (2 * region.slow_abroad <= region.all - region.offline) continue;
     if (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network)) continue;
-    for (const std::uint32_t relay : towns.relays[town]) in_fault[relay] = evidence_.country(relay) == country;
+    for (const std::uint32_t relay : towns.relays[town]) {
+      const auto crosses = [](const Timing& timing) { return timing.quick && timing.abroad; };
+      in_fault[relay] = evidence_.country(relay) == country;
+      is_across_[relay] = shifts[relay].same_abroad && std::ranges::any_of(evidence_.timings_of(relay), crosses);
+    }
   }
 }
 

@@ -29,6 +29,7 @@ class Changes {
   // seat, so nobody can shed a past by padding toward each new partner.
   Ticks news(std::uint32_t seat, const Timing& timing) const { return news(seat, timing.partner, timing.told, timing); }
   Ticks news(std::uint32_t seat, std::uint32_t neighbour, Ticks time, const Timing& timing) const {
+    if (is_across_[seat]) return 0;
     const Ticks usual =
         evidence_.standing(seat).usual_ms * kMs + evidence_.fastest(timing.km) + evidence_.relays[neighbour].line / 2;
     return time - std::min<Ticks>(timing.best, usual);
@@ -52,9 +53,10 @@ class Changes {
   void find_faults(std::span<const Shift> shifts);
 
   const Evidence& evidence_;
-  std::vector<Ticks> delays_;  // By relay: what its fault adds, at most.
-  Noise noise_;                // What this epoch's congestion adds to most pairs.
-  Share pace_ = kWhole;        // The middle pair of strangers in one region, over a typical one.
+  std::vector<bool> is_across_;  // By relay: a fault spares it, and it may well be just across the border.
+  std::vector<Ticks> delays_;    // By relay: what its fault adds, at most.
+  Noise noise_;                  // What this epoch's congestion adds to most pairs.
+  Share pace_ = kWhole;          // The middle pair of strangers in one region, over a typical one.
 };
 
 }  // namespace driftway::rule3
