@@ -169,7 +169,7 @@ void Changes::find_faults(std::span<const Shift> shifts) {
     if (2 * region.slow_abroad <= region.all - region.offline) continue;
     if (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network)) continue;
     for (const std::uint32_t relay : towns.relays[town]) {
-      const auto crosses = [](const Timing& timing) { return timing.quick && timing.abroad; };
+      const auto crosses = [](const Timing& timing) { return timing.abroad && timing.km < kNearKm; };
       in_fault[relay] = evidence_.country(relay) == country;
       is_across_[relay] = shifts[relay].same_abroad && std::ranges::any_of(evidence_.timings_of(relay), crosses);
     }

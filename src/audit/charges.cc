@@ -175,15 +175,16 @@ class Court {
 
   // Of two who contradict each other, the one that other towns find later is likelier to lie, or to have the bad route.
   // That cannot wholly excuse a deep rift, since a liar at a hub is later than nobody. Where the rift is new, one of
-  // the two has moved, and so it matters more which of them has shifted.
+  // the two has moved, and only a shift of the other excuses a deep one.
   Share blame_by(const Dissenter& dissenter, std::uint32_t cohort) const {
     if (words_.empty() || dissenter.unmet) return kEven;
     const std::uint32_t own = cohorts_.cohort_of[dissenter.witness];
     const Word& theirs = own == Cohorts::kNone ? stray_words_[dissenter.witness] : words_[own];
-    const Share later = (words_[cohort].lateness - theirs.lateness) / (dissenter.news ? 2 : 1) +
-                        2 * (words_[cohort].shift - theirs.shift);
+    const Share shifted = 2 * (words_[cohort].shift - theirs.shift);
+    const Share later = (words_[cohort].lateness - theirs.lateness) / (dissenter.news ? 2 : 1) + shifted;
     const Share even = kEven + (dissenter.news ? kDoubt : times(kFaint, dissenter.depth));
-    return std::clamp(even + share_of(later, kLag), dissenter.news ? 0 : dissenter.depth / 2, kMostProof + kDoubt);
+    const Share least = dissenter.news ? std::clamp<Share>(kEven + share_of(shifted, kLag), 0, kEven) : kWhole / 2;
+    return std::clamp(even + share_of(later, kLag), times(dissenter.depth, least), kMostProof + kDoubt);
   }
 
   // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent is remembered while enough of

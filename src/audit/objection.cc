@@ -131,12 +131,15 @@ class Objection {
     return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays);
   }
 
-  // While a town's witnesses are missing, a doubt is not lifted, and a few seen to move cast one on the rest. Where
-  // most have no report, those who do may be mostly colluders, and only a past can speak for a relay.
+  // While a town's witnesses are missing, only a return to their old times lifts a doubt, and a few seen to move cast
+  // one on the rest. Where most have no report, those who do may be mostly colluders, and only a past can speak for a
+  // relay.
   bool is_unwatched(const Group& group) const {
     if (group.relays.empty() || !is_in_outage(group.relays.front())) return false;
     if (kinds_[group.relays.front()] == Kind::kSteady) {
-      const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
+      const auto was_refused = [&](std::uint32_t relay) {
+        return evidence_.standing(relay).misses > 0 && !evidence_.standing(relay).moved;
+      };
       const std::int64_t moved = groups_[group_of(group.relays.front(), Kind::kMoved)].arrivals;
       return 2 * std::ranges::count_if(group.relays, was_refused) > std::ssize(group.relays) ||
              moved > kChance + times(std::ssize(group.relays), 2 * kLeastRate);

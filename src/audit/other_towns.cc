@@ -37,7 +37,9 @@ Word OtherTowns::word_on(std::span<const std::uint32_t> relays, const Heed& heed
       lateness.add(changes_.lateness(relay, timing), voice);
       silence.add(timing.said == kSilence ? kWhole : 0, voice);
     }
-    if (changes_.kinds[relay] == Kind::kNew || !timing.has_past() || changes_.is_set_aside(relay, timing)) return;
+    if (changes_.kinds[relay] == Kind::kNew || !timing.has_past() || changes_.in_fault[relay] ||
+        changes_.is_set_aside(relay, timing))
+      return;
     if (timing.km >= kRegionKm || cohorts_.is_anchor(cohorts_.cohort_of[timing.partner])) {
       shift.add(changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
     }
