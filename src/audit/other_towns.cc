@@ -37,11 +37,11 @@ Word OtherTowns::word_on(std::span<const std::uint32_t> relays, const Heed& heed
       lateness.add(changes_.lateness(relay, timing), voice);
       silence.add(timing.said == kSilence ? kWhole : 0, voice);
     }
-    if (changes_.kinds[relay] == Kind::kNew || !timing.has_past() || changes_.in_fault[relay] ||
-        changes_.is_set_aside(relay, timing))
-      return;
+    if (changes_.kinds[relay] == Kind::kNew || !timing.has_past()) return;
+    const bool is_excused = changes_.in_fault[relay];  // It still counts, or the few who are not would speak for all.
+    if (!is_excused && changes_.is_set_aside(relay, timing)) return;
     if (timing.km >= kRegionKm || cohorts_.is_anchor(cohorts_.cohort_of[timing.partner])) {
-      shift.add(changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
+      shift.add(!is_excused && changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
     }
   });
   return {lateness.share(), silence.share(), shift.share()};
