@@ -1,63 +1,85 @@
 # The sealed bytes of version 3
 
-This is a design, and **none of it is built**. It covers all that version 3 changes in the log, but for [tickets](tickets.md), which are built, and the rule itself.
-Every figure is computed. R is the size of the roster.
+This covers what version 3 changes in the log, but for [tickets](tickets.md) and the rule itself. [formats.md](../docs/formats.md#the-log) has the bytes. R is the size of the roster.
 
 ## What must not change
 
-- Nodes of 0.3.0 help to seal the state of the first new epoch, S. So that state keeps today's bytes, and the block of S is the first in the new form.
-- `Statement`, `Header`, `Seal`, `Handover` and the receipt's path keep their layout, so that today's clients go on. Only the meaning of `state`, `next_state` and `other_parts` changes, and clients do not open those.
-- A state in the new form has the top bit of `rules` set, as one with tickets does today. A reader learns the form from there, and a block's form from its state. A stored or sent block is tagged, since its reader may lack the state.
+- Nodes of 0.3.0 help to seal the state of the first new epoch, S. So that state keeps the old bytes, and the block of S is the first in the new form.
+- `Statement`, `Header`, `Seal`, `Handover` and the receipt's path keep their layout, so that clients of 0.3.0 go on.
+- Before S, both programs must find exactly the same parts valid, or a colluder could split them.
+
+Each value says its own form, so that a reader needs no state. The mark is always something that no valid old value can have, whoever signs it.
+The top bit of a report's `newest_rules` would not do, since a colluder may set it under version 2.
+
+| Value | Its mark |
+|---|---|
+| State | The top bit of `rules` |
+| Header | The top two bits of `reports`: one for the block, and one for its state |
+| List | A count that is not in its shortest form |
+| Report | The top bit of `relay` |
+
+Old relays are converted on reading, in `past/format2`, and keep every bit. Old lists, headers and blocks differ by a few lines each, and are read beside the new ones.
+The plan was to freeze copies of all of them. But this release must still make, sign and vote on old blocks until the switch, so those lines can go only with the next release.
+
+## Standing
+
+The log reads three things of a relay's standing: whether it is a witness, since when it is verified, and whether its address has changed. The rest is `memory`, of at most 256 bytes, which only the rule reads.
+Version 2's memory is three counts. Version 3 carries those over when it first reads them, and not in a pass at the switch. So the same code serves a former relay, a suspended one, an incomplete first epoch and a relaunch.
+
+## The proven tier
+
+Clients of 0.3.0 refuse a basis that they do not know, and hash what they decoded. So the tier must hide in a field that they have.
+
+| Option | Outcome |
+|---|---|
+| The top bit of `margin` | Built first. The released `fetch` then printed 32,779 for 11, and `--least-margin 20` passed that relay. |
+| The parity of `margin` | Not built. A table has nowhere to say that it means this. |
+| **`within_km` off by one** | Kept. 500 and 1,000 become one more, which only understates. 250 becomes 249, which those clients rank as 250, so they do not pile onto the few proven. |
 
 ## Lists
 
-Today a list holds three sets, and 171 lists are in each block. With 3% of 30,000 reports missing, each takes 1.8 KB, though honest members nearly agree. A colluder's can take 3 bytes a relay.
+A list holds three sets, and every member sends its own to every other. With 3% of 30,000 reports missing, each takes 1.8 KB, though honest members nearly agree.
 
-So a list signs only the hash of what its member holds, and equal holdings are sent and stored once.
+The first design had a list sign only the hash of its *holding*, and a block carry each distinct holding as a difference. That needs two new sealed structures, and a list that is not valid until its holding has come.
+The same bytes can be spared without sealing anything. A list is sent as its time, its signature and the hash of the rest, and the receiver completes it from a list that it has.
+Subscribers get a block's lists in that form too, and the store's compression removes the repeats on disk.
 
-```
-List       Time time, Digest holding, u32 directory_size, bool previous_was_late
-Holding    Set reports, Set tickets, Set listed, Set requests, list<Name> listings
-Name       u32 slot, u64 tag
-Set        one of (runs, as today; bytes bits)           The shorter, and runs if they are equal
-Block      Header, reports, dealings, lists, changes, tickets, Holding agreed, list<Holding> differences
-```
+These are single runs of `network_bench --relays 30000 --nodes 32 --epoch-seconds 1200 --missing 0.03 --line-mbit 10`, in virtual time, built with `-O1`.
 
-`agreed` has what f + 1 of the block's lists name, and so follows from the rest. Each distinct holding appears once, in the order of their hashes, as its symmetric difference from `agreed`.
-A reader undoes that and hashes the result.
+| | Whole lists | Short lists |
+|---|---|---|
+| Lists that a member sends, on average | 459 KB | 27 KB |
+| From the close to a quorum of lists, at worst | 0.59 s | 0.16 s |
+| To the seal | 1.56 s | 1.19 s |
 
-A signed list is then 109 bytes. When members agree, the block's lists take 20 KB at any size. A holding has at most 1.7 bytes a relay, or 15 KB at 9,000.
-That bound needs a flood of names. Its sets alone take 0.5 bytes a relay. An honest leader prefers the lists that differ least, among the fullest.
+Lists of up to 400 bytes go whole. A receiver whose own holding differs pays one round trip. If every member's differed, all would pay that and gain nothing. That case was not measured.
 
-A member asks for a holding only if it has not met that hash. How it is sent is no part of the seal.
+The one sealed change is that a set is written as bits where runs would be longer. Without it, a colluder's list would not fit a page at 250,000 relays.
 
 ## Roster changes
 
-Today a block takes 128 changes for good, and a leader may leave one out. Version 3 treats a change as it treats a report: the lists decide what the block holds.
+Under version 2 a block takes 128 changes for good, and a leader may leave one out. Version 3 treats a change as it treats a report: a block holds exactly those that f + 1 lists name.
 
 | | A change to a relay of the roster | A join |
 |---|---|---|
 | Its slot | The relay's place | R plus a hash of the id and the beacon, below 32,768 |
-| A block takes | max(`most_changes`, R / 32) | All that are due |
-| A list names | Any number in `requests`, and that many in `listings` | max(`most_changes`, R / 16) |
+| A list names at most | max(`most_changes`, R / 32) | max(`most_changes`, R / 16) |
+| An honest member names first | Those whose last change is oldest | Half by age, and half by slot, much [as before](roster-changes.md#what-failed) |
 
-A request that needs no word from the directory, such as a departure or a new claim, is named by its slot in `requests`. Any other is named in `listings`.
-Its tag is the first eight bytes of `H("listing", beacon ‖ id ‖ key ‖ addresses)`, as the member's directory has them. So a sender cannot split the lists by signing several versions.
+A name is the slot and a tag of what the directory must vouch for. So a sender cannot split the lists by signing several claims.
 
-A slot is *due* if f + 1 lists have it in `requests`, or give it one tag. A block holds one request for each due slot, which needs no listing or fits that tag.
-If too many relays are due, it holds those whose last change is oldest, and the beacon breaks ties. The state records each relay's last change for that.
+- Joins have a quota of their own, so an existing relay never waits behind newcomers.
+- Colluders who change in every epoch go to the back. By calculation, a first wave of 15% delays an honest change by five epochs at most.
+- Tor's largest hour added a third to the roster. In the simulator, 215 joins on 640 relays clear in six epochs or fewer. At 9,000 relays version 2 takes 24.
+- Lists can differ, so with colluders' help a block can hold about twice a quota.
 
-- Joins have a share of their own, so an existing relay never waits behind newcomers.
-- Colluders who change in every epoch go to the back. A first wave of 15% delays an honest change by five epochs at most.
-- Tor's largest hour, 3,020 joins at 9,000 relays, clears in five or six epochs, where it takes 24 today.
-- A block without a due change is invalid, which ends [leader-can-leave-out-a-join](bugs/leader-can-leave-out-a-join.md). The vote against unfair blocks is deleted.
-- A member has each request that it names on its disk. If the only honest holder dies, a later leader picks other lists, as it does for a report.
-- Which joins a member names is its own choice: half are the oldest, and half the first by slot among the rest, much [as today](roster-changes.md#what-failed).
+The first design let a list name any number of requests, and had the block cut them down. Putting the quota on the list made that second rule needless.
+
+**It also missed a way to stall the log.** A pool keeps one request a slot. If it has another than the due one, gossip never brings the right one. Two joins meet in a slot by chance in every flood, and a colluder can sign both a departure and a new key.
+So a leader asks for what it lacks from members whose lists name it. From the fourth view on it prefers the lists that name least of what has not come. A member has each request that it names on its disk.
 
 Eight bytes of tag are enough. To take an honest id, a leader needs a second preimage within the epoch, and only while that id has a request waiting.
-An operator can find a collision for its own id, and so enrol an address that the directory lacks. That entry is unlisted at its first close, and counts for nothing.
-
-Changes are not left unbounded, because each is a row in every client's update. `change_roster` must index keys first: today each enrolment reads the whole roster.
+An operator can find a collision for its own id, and so enrol an address that the directory lacks. That entry is unlisted from its next close on.
 
 ## Listed in 11 of the last 12
 
@@ -100,39 +122,47 @@ This cannot help the switch to version 3 itself, whose committee 0.3.0 must draw
 
 ## Reports
 
-A round trip takes one byte, rounded up. Steps are 0.1 ms up to 6.4 ms. They then double with each doubling of the time, 32 steps to each, up to 204.8 ms.
-The next 29 are 12.8 ms. So 0 to 252 are times up to 576 ms, 253 is slower, 254 is no answer and 255 is not asked. Up to 204.8 ms the error is at most 0.1 ms or 3.1%.
+A round trip takes one byte, so a signed report with 80 partners falls from 235 bytes to 156. Steps are 0.16 ms up to 10 ms, and then 32 to each doubling.
+Reports of two bytes stay valid, so outside probers go on working.
 
-```
-Report     u32 epoch, u32 relay, u16 newest_rules, bytes round_trips, Set ipv4_only
-```
+These are the shares of the honest verified and of the false accepted, from `driftway-lab report --rules 3 --first-seed 3100000` with [a patch](version-3/one-byte.patch) that rounds the times.
+The rule changed between the two pairs of runs.
 
-A signed report with 80 partners falls from 235 bytes to 157. The rule reads the times as today's units, so it needs no change. Check its accuracy with this scale before keeping it.
+| Rounding | Seeds | Usual families | With two bytes | Running networks | With two bytes |
+|---|---|---|---|---|---|
+| Up, as first designed | 8 | 96.1 / 4.7 | 96.4 / 3.6 | 97.0 / 6.4 | 97.0 / 7.3 |
+| **To the nearest** | 10 | 96.4 / 3.0 | 96.3 / 2.8 | 96.8 / 5.1 | 96.9 / 4.4 |
+
+Rounding up makes everybody about 1% slower, which lost 0.3 points of the honest. Single cases move the second figure by a point either way, so these runs cannot show that rounding to the nearest is free.
+Wild worlds were not played. A time can now be 0.08 ms or 1.6% quicker than it was measured. Nodes can go back to two bytes without a new version.
 
 ## Hash trees
 
-A transfer on a thin line can be checked piece by piece only under a hash tree. Reports have one, and two more are added.
+A transfer on a thin line can be checked piece by piece only under a hash tree. Reports had one.
 
-| Hash | Its leaves |
-|---|---|
-| `other_parts` | The count of parts in each section, then `H("other-part", section ‖ slot ‖ part hash)` for each part in order, then `agreed` and each difference |
-| A state's | A first page with all but the long lists, and their lengths. Then the committee, the roster in pages of 128 relays, the former relays in pages of 512, and the tickets in pages of 8,192. |
+`other_parts` is now the root of a tree whose leaves are the block's other pieces. Each of those travels with a path of 352 bytes, and a false guide is known by its first piece.
 
-The state's hash is `H("state-root", u32 pages ‖ root)`. A page is then about 64 KB at most.
+A state is hashed as a flat list of the hashes of each 64 KB of its encoding. That list comes with the first page, and is 5 KB at 30,000 relays, so no paths are needed.
+Pages of whole relays were planned, so that a client could learn a larger committee's quorum from the first. Nothing needs that while the quorum follows from the seats.
+Five liars held a download of 9,000 relays' state for 95 s, and now for under 10 s.
 
 ## Room
 
-`Set` holds numbers below 2¹⁹, and the roster 250,000 relays. Version 2 must keep its own limit of 100,000, since a join beyond that is ignored and this is sealed. A join beyond 250,000 is not due, and its node says why.
-Former relays are kept up to max(32,768, R). Today's clients cannot read a table of over 100,000 rows.
+`Set` holds numbers below 300,000, and the roster 250,000 relays. Version 2 keeps its own limit of 100,000, since a join beyond that is ignored and this is sealed.
+Former relays still end at 32,768. Clients of 0.3.0 cannot read a table of over 100,000 rows. No network of that size has been run.
 
-Each relay has `bytes memory`, of at most 256, which belongs to the rule. The log carries it with the standing, to a former relay and back, and never reads it.
+## Storing states
 
-A state is then about 350 bytes a relay, or 10 MB at 30,000, and most of it changes in every epoch. So a node keeps the last two states, and the first of each term.
-Any other follows by judging at most 23 blocks, and keepers hold whole terms. That is 0.4 MB an epoch. It changes no sealed byte.
+The rule's memory makes a state 320 bytes a relay, which is more than its block. These are from a run of 3,000 relays on real processes.
 
-## The order in which to build it
+| Stored | KB |
+|---|---|
+| Whole, compressed | 666 |
+| As its difference from the state 1, 3, 6 or 9 epochs later | 94, 174, 263, 330 |
+| The block, and the verdict | 406, 51 |
 
-1. Freeze version 2: copy its `State`, `Block`, `List` and `Report` beside the old rules, and convert on reading, keeping each one's own hash.
-2. The new `Set`, holdings and hash trees, which change every block.
-3. Changes, then the listing. Turn tickets on.
-4. One-byte times and the larger committee, each of which may lose its measurement.
+So the store keeps every twelfth state whole, and each of the eleven before it as a zstd difference from that one. That is about 95 bytes a relay in place of 222. It takes 10 ms at this size, after the seal, and no reader knows of it.
+The base is the later state, because nodes drop the oldest first. A state that outlives its base is made whole again.
+
+**So this helps archives, recent epochs and young networks, but not a keeper's scattered share.** For that, shares must be drawn by runs of twelve, which changes no sealed byte.
+Keeping one state a term and judging up to 23 blocks again would need only 10 bytes a relay. It was not built, since every old explanation, export and repair would then cost seconds of judging.

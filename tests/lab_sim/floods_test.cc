@@ -79,6 +79,28 @@ TEST(Floods, OfColludersChangesGoToTheBack) {
   }
 }
 
+// For each of twenty ids the old key departs while a new one enrols elsewhere, and a pool keeps whichever came first.
+TEST(Floods, OfRivalRequestsForOneSlotCostNoView) {
+  Scene scene(
+      {.honest_nodes = 20, .honest_relays = 200, .seats = 31, .epoch_length = Seconds{600}, .most_changes = 20});
+  scene.run_epochs(1);
+  for (Host host = 0; host < 20; ++host) {
+    HostedRelay& old = scene.node(host).installation.settings.relays[0];
+    old.leaving = true;
+    Installation& other = scene.node((host + 10) % 20).installation;
+    Description description = old.description;
+    description.addresses = other.addresses;
+    scene.list(other.settings.relays.emplace_back(scene.simulation.population.new_key(description.id), description));
+  }
+  for (Machine& machine : scene.simulation.machines) machine.restart();
+  scene.run_epochs(1);
+  std::uint64_t fetched = 0;
+  for (Machine& machine : scene.simulation.machines) fetched += machine.view().counters["due_changes_fetched"];
+  EXPECT_GT(fetched, 0);
+  EXPECT_EQ(scene.last_sealed().block->body[Section::kChanges].size(), 20);
+  EXPECT_EQ(scene.node(0).disk.load<Decision>(Table::kDecision, {1})->view, View{0});
+}
+
 // Its node sets aside only a few of the joins that its directory lacks.
 TEST(Floods, ALeaderFetchesTheDueJoinsThatItsPoolLacks) {
   Scene scene({.honest_nodes = 8,
