@@ -1,6 +1,7 @@
 #include "roster/change.h"
 
 #include <map>
+#include <ranges>
 #include <set>
 
 namespace driftway {
@@ -57,9 +58,16 @@ class RosterEdit {
 
   void apply() {
     std::erase_if(roster_, [this](const Relay& relay) { return left_.contains(relay.id()); });
+    auto unmoved = std::ssize(roster_);
     roster_.reserve(size_);
-    for (auto& [id, relay] : joined_) roster_.push_back(std::move(relay));
-    std::ranges::inplace_merge(roster_, roster_.end() - std::ssize(joined_), {}, &Relay::id);
+    roster_.resize(size_);
+    auto placed = roster_.end();
+    for (auto& [id, relay] : std::views::reverse(joined_)) {
+      const auto later = std::ranges::lower_bound(roster_.begin(), roster_.begin() + unmoved, id, {}, &Relay::id);
+      placed = std::move_backward(later, roster_.begin() + unmoved, placed);
+      *--placed = std::move(relay);
+      unmoved = later - roster_.begin();
+    }
     joined_.clear();
     left_.clear();
   }

@@ -61,7 +61,7 @@ Bytes unpack_value(const Key& key, ByteView stored, std::uint8_t format) {
 
 Bytes pack_difference(const Key& key, ByteView value, ByteView base) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> packer(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  const int window = std::max<int>(std::bit_width(value.size() + base.size()), 20);
+  const int window = std::max(static_cast<int>(std::bit_width(value.size() + base.size())), 20);
   for (const auto& [parameter, setting] : {std::pair(ZSTD_c_windowLog, window),
                                            {ZSTD_c_enableLongDistanceMatching, 1},
                                            {ZSTD_c_ldmMinMatch, 32},
