@@ -15,11 +15,11 @@ And "since when" was found by [reading every verdict](bugs/first-explain-reads-t
 | Read the verdicts when asked | 5.3 ms each at 30,000 relays, so 3.8 s for a month, and only on an archive node |
 | A table of the store, written with each seal | Not built. It would put work between the close and the seal, make a fault in it stop the node, and need a migration of its own. |
 | One row for each change of a relay | Not built. Archive nodes fetch epochs out of order, and each such insertion must mend both neighbours. |
-| **A file of its own, in volumes of 512 epochs** | 1.4 to 2.0 ms for a month, in four runs |
+| **A file of its own, in volumes of 512 epochs** | 1.4 to 2.1 ms for a month, in four runs |
 
 One routine adds whatever the log holds and the index lacks. So an old store, a new epoch, a late fetch and a damaged index are one case, and there is no migration to get wrong.
-The price is that each epoch rewrites the open volume, in up to 0.44 s, and that the history lags the seal by seconds.
-A volume is spread over 64 shelves, so one relay costs a 64th of it. A whole epoch, as `changes` needs, reads all of them in 70 ms.
+The price is that each epoch rewrites the open volume, in up to 0.5 s, and that the history lags the seal by seconds.
+A volume is spread over 64 shelves, so one relay costs a 64th of it. A whole epoch, as `changes` needs, reads all of them in about 0.1 s.
 
 Round trips have no route. An epoch of 600 relays is already 1.9 MB of CSV, and one of 30,000 would be hundreds. The command downloads the block and checks it instead.
 
