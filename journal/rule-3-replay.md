@@ -17,7 +17,7 @@ A known issue became a *limit* only with a test in `limits_test.cc`. That checks
 and honest pairs are no slower than the slow curve and a stated trouble. Without that last check, any flood could be passed off as bad peering.
 Each page in [bugs/](bugs/) says how its issue ended.
 
-Version 2's own tests shrank to two digests, which release 0.3.0's libraries also give.
+Version 2's own tests shrank to two digests, which release 0.3.0's libraries also give. The tests that older pages in bugs/ name are in that release, 12eaaee.
 
 ## The mends
 

@@ -105,7 +105,7 @@ class Court {
 
   // Relays without seats must not get in by avoiding their neighbours: by dodging, by an address family, or by sleeping
   // until an outage. So the neighbours whose cohort has timed none of theirs are taken to dissent. So are the quiet, if
-  // they are as many as the cohort.
+  // they are as many as those of the cohort who were up in the last epoch.
   void find_unmet(std::uint32_t side) {
     const auto& [cohort, relays] = cohorts_.sides[side];
     if (is_anchor(cohort) || changes_.kinds[relays.front()] != Kind::kNew) return;
@@ -128,7 +128,9 @@ class Court {
           quiet.push_back(witness);
       }
     }
-    if (std::ssize(quiet) >= size_of(cohort)) unmet.insert(unmet.end(), quiet.begin(), quiet.end());
+    const auto was_up = [&](std::uint32_t relay) { return evidence_.standing(relay).absences == 0; };
+    if (std::ssize(quiet) >= std::ranges::count_if(cohorts_.members[cohort], was_up))
+      unmet.insert(unmet.end(), quiet.begin(), quiet.end());
     for (const std::uint32_t witness : unmet) {
       dissenters_[side].push_back({.voice = kWhole, .witness = witness, .unmet = true});
       result_.unmet[side].push_back({witness});

@@ -221,6 +221,26 @@ TEST(Flood, OfAnEmptyTownIsRefusedIfItsRegionCannotFindIt) {
   EXPECT_EQ(network.most_verified(network.liars(100, kAthens, kNewYork)), 0);
 }
 
+TEST(Flood, OfLateSquattersLeavesATownToItsOnlyWitnessForGood) {
+  UNDER_KNOWN_BUG("refused-squatters-keep-a-town-shut");
+  Network network(20, Network::kTypical, kReykjavik);
+  const Relays squatters = network.liars(60, kReykjavik, kSingapore);
+  network.founders(1, kReykjavik);
+  network.add(6, kReykjavik);
+  network.run(kOverADay + 9);
+  EXPECT_EQ(network.verified(network.after(squatters)), 7);
+  ASSERT_EQ(network.most_verified(network.hide(squatters, kLondon), 2), 0);
+}
+
+TEST(Movers, ToTheNextCountryAreNotVerifiedOnTheirRecord) {
+  constexpr Claim kChicago{{'U', 'S'}, {419, -876}};
+  Network network(15, Network::kTypical);
+  network.founders(30, kChicago);
+  const Relays from_toronto = first_of(network.founders(12, {{'C', 'A'}, {437, -794}}), 1);
+  network.run(6);
+  EXPECT_EQ(network.most_verified(network.hide(from_toronto, kChicago), 1, slow_lines(from_toronto, 6)), 0);
+}
+
 TEST(Movers, AreRefusedByThreeWitnesses) {
   Network network(50, Network::kTypical, kReykjavik);
   network.founders(3, kReykjavik);

@@ -49,6 +49,14 @@ TEST_F(OutageOfATown, AfterASlowSpellDoesNotHandItToLiarsWhoSlept) {
   EXPECT_EQ(network.most_verified(liars, 1, offline(honest)), 0);
 }
 
+TEST(Outage, OfATownDoesNotHandItToALargerCrowdThatSlept) {
+  Network network(50, Network::kTypical);
+  const Relays honest = network.founders(20, kJohannesburg);
+  const Relays liars = network.liars(100, kJohannesburg, kFrankfurt);
+  network.run(1, offline(liars));
+  EXPECT_EQ(network.most_verified(liars, 4, offline(honest)), 0);
+}
+
 struct OutageOfTheOnlyWitness : testing::Test {
   Network network{10, Network::kScattered};
   Relays honest = network.founders(1, kJohannesburg);
