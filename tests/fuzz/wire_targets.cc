@@ -2,6 +2,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "api/route.h"
+#include "history/indexing.h"
 #include "net/framing.h"
 #include "probe/prober.h"
 #include "store/stored_value.h"
@@ -123,19 +124,26 @@ void run_http(ByteView input) {
     return Admission{body_of<Report>(report).epoch < head.epoch ? Admission::Kind::kSealed : Admission::Kind::kPending};
   };
   const StillClock clock;
-  const HttpResponse response =
-      Api({history.network, history.log, clock, [&] { return view; }, submit}, audience).answer(request);
+  static const auto kIndex = [&] {
+    auto index = std::make_shared<history::Index>();
+    update_index(*index, history.network, history.log, head.epoch);
+    return index;
+  }();
+  ApiSources sources{history.network, history.log, clock, [&] { return view; }, submit};
+  sources.history = kIndex;
+  const HttpResponse response = Api(sources, audience).answer(request);
   // A header with a line break is such a fault.
   expect(response.body != nullptr && response.status != HttpStatus::kInternalError, "a request caused a fault");
-  require(response.status < HttpStatus::kBadRequest, "the request was refused");
+  if (response.status >= HttpStatus::kBadRequest) throw Invalid("{} was refused: {}", request.target, *response.body);
 }
 
 std::vector<Bytes> http_seeds() {
   const Part report = History::get().log.load<Block>(Table::kBlock, {3}).value().body[Section::kReports].at(0);
   const std::string& id = History::get().network->genesis.founders.at(0).id();
-  const std::map<std::string_view, std::string> values{
-      {"from", "0"},        {"relay", id},          {"hash", to_hex(part_hash(report.bytes))},
-      {"country", "DE,IS"}, {"status", "verified"}, {"basis", "own-town"}};
+  const std::map<std::string_view, std::string> values{{"from", "1"},        {"to", "3"},
+                                                       {"relay", id},        {"hash", to_hex(part_hash(report.bytes))},
+                                                       {"country", "DE,IS"}, {"status", "verified"},
+                                                       {"basis", "own-town"}};
   std::vector<Bytes> seeds;
   for (const Route& route : all_routes()) {
     for (const char* epoch : {"3", "latest"}) {

@@ -19,7 +19,8 @@ constexpr Epoch kMove{4};
 Genesis island_genesis() {
   Genesis genesis = testing::small_genesis(kRelays, 4);
   for (std::uint32_t relay = 0; relay < kRelays; ++relay) {
-    const Place town = relay < kIslanders ? Place{{{'I', 'S'}}, {641, -219}} : places(Spacing::k960Km)[(relay - kIslanders) / 2];
+    const Place town =
+        relay < kIslanders ? Place{{{'I', 'S'}}, {641, -219}} : places(Spacing::k960Km)[(relay - kIslanders) / 2];
     genesis.founders[relay].entry.description.claim = {town.country, town.position};
   }
   return genesis;
@@ -76,7 +77,8 @@ class SealedLog : public ::testing::Test {
 TEST_F(SealedLog, AMoveIsOneAlarmThatListsTheMoversAndNotTheirNeighbours) {
   EXPECT_EQ(answer("/v1/history/alarms.json").at("rows").size(), 1);
   std::vector<Json> listed;
-  for (const Json alarm = answer("/v1/epochs/4/alarms.json"); const Json& row : alarm.at("rows")) listed.push_back(row["id"]);
+  for (const Json alarm = answer("/v1/epochs/4/alarms.json"); const Json& row : alarm.at("rows"))
+    listed.push_back(row["id"]);
   EXPECT_EQ(listed, ids(0, kMovers));
 }
 
