@@ -687,7 +687,7 @@ components:
             members: *whole
             members_in_town: *whole
             dissenters: {type: array, items: {type: string}, description: Witnesses of its town who are slow with the group.}
-            absent: {type: array, items: {type: string}, description: "Its town's witnesses who have just gone absent, if that counts against it."}
+            absent: {type: array, items: {type: string}, description: "Its town's witnesses who are absent or have timed none of it, if that counts against it."}
             late: {type: [number, "null"], description: The share of its pairs with other towns that are far too slow.}
             proof: {type: [number, "null"], description: The share of other towns' vote that proves its place.}
             anchor: {type: boolean, description: It is too large to be colluders. Both shares are then null.}

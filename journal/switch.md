@@ -40,6 +40,15 @@ Version 2 had verified 90 movers, most of whom beat light, in `--relays 600 --no
 No verified row of that run has a radius over twice its `within_km`, where version 2 gave one 250 and 18,667 km.
 Resumed on one core beside eight busy loops, the run's first verdict left about 45 more relays unverified than usual, and rejected none. Version 2 had once rejected 99 after such a restart.
 
+## The demo
+
+It keeps its size, attack and default seed. In the arena, its settings keep the promise on 77.7% of seeds 7000 to 7299, with means of 96.6 / 0.5
+(`driftway-lab arena --family spread --relays 1000 --first-seed 7000 --seeds 300 --set after=1 churn=0 outages=0`).
+On real processes, an earlier draft kept it on only three of seeds 1 to 8, where the arena kept it on four. The worst figures were 93.9% verified, and 1.9% accepted.
+**The default seed is one that misses:** it accepts 2 of 151 false claims, both in one town of Cyprus. `make demo SEED=N` plays another.
+
+Six demos at once on three cores delayed one time in a hundred by 4 to 20 ms. Only one then kept the promise, and the worst verified 88.4% or accepted 5.1%.
+
 ## How far clients prefer the proven
 
 About 1% of relays are proven, and all clients make the same choice. These options were reasoned about, and not measured.
@@ -51,7 +60,9 @@ About 1% of relays are proven, and all clients make the same choice. These optio
 | Weights | A torrc and a list of ids have none. |
 | **The proven hide their equals only if they are at least half of them** | It seldom applies today. |
 
-The last at most doubles a relay's share, and never offers a relay that the old choice would not. Liars who dilute the proven only bring back the old choice.
+The last at most doubles a relay's share. Liars who dilute the proven only bring back the old choice.
+It first ranked the proven as `other-places`, so three of them hid the other 27 relays of a lone town. Now the best unproven relay sets the bar.
+The price is that `own-town` relays are offered beside a few proven ones, if their country has no `other-places` relay.
 
 ## The genesis's four old settings
 

@@ -56,34 +56,30 @@ class Jurisdiction {
   std::bitset<1 << 16> covered_;
 };
 
-// Few relays are proven, and all clients make the same choice. So the proven hide their equals only if they are half of
-// them, which at most doubles any relay's share of a country's users.
-void prefer_proven(const Verdict& verdict, std::vector<std::size_t>& equals) {
+// Few relays are proven, and all clients make the same choice. So the best unproven relay sets the bar, and the proven
+// hide the others who reach it only if they are half of them. That at most doubles a relay's share of the users.
+void keep_strongest(const Verdict& verdict, Country country, std::vector<std::size_t>& rows) {
   const auto is_unproven = [&](std::size_t row) { return verdict.findings[row].basis != Basis::kProven; };
-  if (2 * std::ranges::count_if(equals, is_unproven) <= std::ssize(equals)) std::erase_if(equals, is_unproven);
+  const auto strength = [&](std::size_t row) { return strength_of(verdict.findings[row], country); };
+  std::pair<bool, Strength> bar;
+  for (const std::size_t row : rows) bar = std::max(bar, {is_unproven(row), strength(row)});
+  std::erase_if(rows, [&](std::size_t row) { return strength(row) < bar.second; });
+  if (2 * std::ranges::count_if(rows, is_unproven) <= std::ssize(rows)) std::erase_if(rows, is_unproven);
 }
 
 // By row: whether it is among the strongest of `rows` for a country that is named, which may be its own or its state.
 std::vector<bool> strongest_among(const Verdict& verdict, const std::vector<std::size_t>& rows,
                                   const Jurisdiction& claimed) {
-  std::map<Country, std::pair<Strength, std::vector<std::size_t>>> best;
+  std::map<Country, std::vector<std::size_t>> by_country;
   for (const std::size_t row : rows) {
     const Country own = verdict.relays[row].claim.country;
-    const auto compete_in = [&](Country country) {
-      if (!claimed.names(country)) return;
-      auto& [strongest, holders] = best[country];
-      const Strength strength = strength_of(verdict.findings[row], country);
-      if (strength > strongest) holders.clear();
-      if (strength >= strongest) holders.push_back(row);
-      strongest = std::max(strongest, strength);
-    };
-    compete_in(own);
-    if (const Country state = state_of(own); state != own) compete_in(state);
+    if (claimed.names(own)) by_country[own].push_back(row);
+    if (const Country state = state_of(own); state != own && claimed.names(state)) by_country[state].push_back(row);
   }
   std::vector<bool> is_strongest(verdict.relays.size());
-  for (auto& [country, tier] : best) {
-    prefer_proven(verdict, tier.second);
-    for (const std::size_t row : tier.second) is_strongest[row] = true;
+  for (auto& [country, competitors] : by_country) {
+    keep_strongest(verdict, country, competitors);
+    for (const std::size_t row : competitors) is_strongest[row] = true;
   }
   return is_strongest;
 }

@@ -414,7 +414,14 @@ class Narrator {
           "be there: {}.",
           some_ids(account_.dissenters));
     }
-    if (!group.refused || !group.charges.empty()) return;
+    if (!group.refused) return;
+    if (account_.past) {
+      if (account_.absent.empty()) return;
+      say("Witnesses near it who have timed none of the group, or are absent now: {}. They count against a group with "
+          "no record, so that it cannot get in by avoiding them.",
+          some_ids(account_.absent));
+      return;
+    }
     if (!account_.absent.empty()) {
       say("Witnesses of its town who were in good standing or dissented when last heard, and are absent now: {}. They "
           "count against a side with no record, so that an outage does not hand it their town.",

@@ -68,6 +68,13 @@ TEST_F(ChoiceTest, PrefersTheProvenOnlyIfTheyAreHalfOfTheirEquals) {
   EXPECT_THAT(in("DE"), ElementsAre("a", "d"));
 }
 
+TEST_F(ChoiceTest, AFewProvenDoNotHideATownThatOnlyVouchesForItself) {
+  add("a", "DE", kProven, 250, "DE");
+  add("b", "DE", kOwnTown, 250, "DE");
+  add("c", "DE", kOwnTown, 250, "DE");
+  EXPECT_THAT(in("DE"), ElementsAre("a", "b", "c"));
+}
+
 TEST_F(ChoiceTest, AProvenRelayThatMayBeAbroadHidesNoNearerOne) {
   add("wide", "LU", kProven, 1000, "DE,FR,LU");
   add("near", "LU", kOtherPlaces, 250, "DE,LU");

@@ -57,7 +57,8 @@ TEST_F(TwinTest, MendsLostAndLateTimesFromTheFirstFaultOn) {
   }
 }
 
-// As if a fault had cost most relays their standing, and so their part in the schedule.
+// As if a fault had cost most relays their standing, and so their part in the schedule. Only those count that
+// their own witnesses verify, since a founder with few partners still stands with its cohort.
 TEST_F(TwinTest, WithItsOwnPairsIsSparedWhatAFaultDidToTheRuns) {
   const auto verified_with = [&](Twin::Pairs pairs, bool is_struck) {
     Twin twin(layout, network->genesis, {}, {2}, 0, pairs);
@@ -65,11 +66,12 @@ TEST_F(TwinTest, WithItsOwnPairsIsSparedWhatAFaultDidToTheRuns) {
     twin.judge(calm, layout.scenario({1}).measure(calm.schedule, {1}));
     State state = context_of({2}).state;
     for (std::size_t relay = 0; relay < state.roster.size(); ++relay) {
-      if (is_struck && relay % 30 != 0) state.roster[relay].standing = {};
+      if (is_struck && relay > 1) state.roster[relay].standing = {};
     }
     const Context next(network, state);
     const Measurements measurements = layout.scenario({2}).measure(next.schedule, {2});
-    return std::ranges::count(twin.judge(next, measurements), Status::kVerified, &Finding::status);
+    return std::ranges::count_if(twin.judge(next, measurements),
+                                 [](const Finding& finding) { return finding.basis != Basis::kNone; });
   };
   const std::ptrdiff_t unharmed = verified_with(Twin::Pairs::kOfTheRun, false);
   EXPECT_EQ(verified_with(Twin::Pairs::kOwn, false), unharmed);

@@ -104,7 +104,7 @@ function dispute(explanation: Explanation): HTMLElement[] {
       group.dissenters,
     ),
     ...side(
-      "These witnesses of its town were in good standing or dissented when last heard, and are absent now. They " +
+      "These witnesses of its town have timed none of its group in this epoch, or are absent now. They " +
         "count against a side with no record:",
       group.refused ? group.absent : [],
     ),
