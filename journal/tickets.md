@@ -139,9 +139,10 @@ Under tickets it also restores backups without `--recover`, and remounts many fo
 | 1 to 640, before those two faults were added | 8,526 | 608 | 31 | Seed 215. The checker did not know that an image from before a `--recover` has its tickets, and is mended. |
 | 1,001 to 1,240 | 3,115 | 227 | 12 | Seed 1,140. A node was paused across a seal, then cut off, and said that it was caught up as it resumed. It held its ticket throughout, and [the cause](bugs/words-that-waited-pass-for-new.md) is mended. |
 
+On the real version 3, seeds 2,001 to 2,200 and 3,001 to 3,300 all passed, and 23 of them paused. Half began on version 2.
 No seed forked. About 5% pause, where the last sweep without tickets had 2.6%: these networks are small, and no longer copy votes.
 
-`lab/sim/plant_bugs.py` plants 17 bugs in this code, most of them the model's. The scenarios catch all 17.
+`lab/sim/plant_bugs.py` plants 19 bugs in this code, most of them the model's. The scenarios caught each when it was added.
 
 Tickets ran once on real processes, in a build whose version 3 was version 2 with tickets. It started from the four stores of `tests/released/rule2.tar.xz`, and one node ran 0.3.0.
 That node stopped at the switch, and voted at once when it was upgraded. The network then came through the death of every process, one lost disk, and new inodes everywhere followed by `--moved`. The log recomputed from genesis.
@@ -159,5 +160,7 @@ That node stopped at the switch, and voted at once when it was upgraded. The net
 | Every process is killed, at four moments of an epoch. | No seat loses its vote. |
 | A second machine has the key, with an empty disk or an image. | It abstains, and both raise the alarm within two epochs. |
 | Three seats of seven lose one disk. | Every node names the pause, and a relaunch continues from the last block. Version 2 went on by copying votes, so this is the cost to small networks. |
+
+Six of these tests also ran on 0.3.0, and five failed there. It passes the returning disk, by that relay's arrears, so only the simulator's twin tells the two guards apart.
 
 A related cost: under version 2, a small network could end a stall by moving dead seats' keys to another node. Now it must move their folder too.
