@@ -59,6 +59,9 @@ class TwoReleasesTest(NetworkTest):
 
     def test_the_release_seals_the_switch_to_new_rules_and_goes_on_once_it_is_upgraded(self):
         *upgraded, straggler = self.found([PROGRAM] * 5 + [RELEASED], "--upgrade-notice-epochs", 2)
+        old_client = [RELEASED, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "client", "--all"]
+        with upgraded[0].inside():
+            run(*old_client, "--from", upgraded[0].url)
         promise(until(lambda: upgraded[0].status()["rules"] == 3, 60), "the rules did not switch")
         promise(until(lambda: "upgrade" in straggler.status()["abstains_because"]), "the release did not halt")
         promise(all_reach(upgraded, upgraded[0].epoch() + 3), "the log stalled")
@@ -67,6 +70,8 @@ class TwoReleasesTest(NetworkTest):
         straggler.start()
         need(lambda: straggler.epoch() == upgraded[0].epoch() and straggler.status().get("voting"), "its vote")
         self.check_one_log(self.machines)
+        with upgraded[0].inside():
+            promise(run(*old_client, "--from", upgraded[0].url).count("r0,") == 6, "the release's client failed")
         run(PROGRAM, "recompute", "--genesis", self.genesis, "--data", straggler.data, "--format", "summary")
 
     def test_latecomers_of_both_learn_from_the_release(self):
