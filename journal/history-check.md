@@ -638,3 +638,20 @@ Seed 1, on one machine of 32 cores that other work shared. **It did not pass, an
 
 Judged again under the rule of 100dd74, those records lose the same relays in the same epochs, so no later change to the rule is the cause. They look like [the close case](bugs/a-close-case-does-not-recover.md), but their charges were not examined.
 The outages, the deep models and the planted bugs were not run again.
+
+## Two releases, and the switch to version 3
+
+`few-side_by_side` and `liars-upgrade` ran with real nodes of 0.3.0, on four to six cores of a busy machine. No run found a fork, a lost `saved` or a failed fetch.
+
+| Commit and seed | `few-side_by_side` | `liars-upgrade` |
+|---|---|---|
+| 9840e30, seed 1 | Passed | Passed |
+| e23c00c9, seed 2 | Passed | **Failed** 18 comparisons of accuracy with its twin |
+
+In the failed run 22 honest relays stayed unverified, which the twin verified. The three that we read are in New York.
+They were `contested` from epoch 2 on, under version 2, and verified in epoch 20, after the switch in epoch 17.
+
+A second model checked two earlier edits of these scenarios.
+
+- `few-side_by_side` went from 16 seats to 48. No check, fault or limit changed. It is kinder in one way, since one node is now less likely to hold over f seats, but nothing is promised then.
+- `liars-upgrade` had come to accept any newer rules, where it had demanded version 2. It now demands exactly the next version. Seed 2 ran with that.
