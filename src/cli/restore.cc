@@ -37,9 +37,9 @@ SealedFiles files_behind(const Statement& statement, std::span<const std::string
   const auto take = [&](const client::Source& source) {
     Bytes genesis = source("/v1/genesis");
     require(Network(decode<Genesis>(genesis)).id == statement.network, "its genesis is another network's");
-    const Bytes state = source(fmt::format("/v1/epochs/{}/state", statement.epoch.value + 1));
-    require(hash_bytes(State::kDomain, state) == statement.next_state, "its roster is not the one that was sealed");
-    files = {std::move(genesis), decode<State>(state)};
+    auto state = decode<State>(source(fmt::format("/v1/epochs/{}/state", statement.epoch.value + 1)));
+    require(state.hash() == statement.next_state, "its roster is not the one that was sealed");
+    files = {std::move(genesis), std::move(state)};
   };
   for (const client::Problem& problem :
        client::ask_in_turn(sources, *HttpOptions().transport(), {.run = take, .waits = kWaitsForGenesis})) {
