@@ -21,11 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-SecretKey make_key_file(const fs::path& file) {
-  const SecretKey key(KeySeed{system_entropy().bytes});
-  write_key_file(file, key);
-  return key;
-}
+SecretKey fresh_key() { return SecretKey(KeySeed{system_entropy().bytes}); }
 
 // The wildcard of each of the relays' families, which also works behind a NAT. Relays on loopback stay there.
 std::vector<Endpoint> listeners(std::span<const Description> relays, std::uint16_t port) {
@@ -167,22 +163,38 @@ NodeConfig existing_config(const InitOptions& options, const NodePlan& plan) {
 }
 
 struct WrittenNodes {
+  std::map<fs::path, SecretKey> new_keys;
   Directory rows;
   std::size_t settings = 0;
   std::size_t kept_keys = 0;  // Of nodes whose settings are new.
 };
 
-// The settings come last, so that a run which fails can be repeated. A key is never replaced.
+// For the nodes that have no settings yet. A key is never replaced.
+std::map<fs::path, SecretKey> make_missing_keys(std::span<const NodePlan> plans) {
+  std::map<fs::path, SecretKey> keys;
+  for (const NodePlan& plan : plans) {
+    if (fs::exists(plan.folder / "node.toml")) continue;
+    for (const RelayConfig& relay : plan.relays) {
+      const fs::path file = plan.folder / relay.key_file;
+      if (fs::exists(file)) continue;
+      make_folder(file.parent_path());
+      keys.emplace(file, fresh_key());
+    }
+  }
+  write_key_files(keys);
+  return keys;
+}
+
+// The settings come last, so that a run which fails can be repeated.
 void write_node(const InitOptions& options, const NodePlan& plan, const NodeConfig& config, WrittenNodes& written) {
   const bool is_new = !fs::exists(plan.folder / "node.toml");
   make_folder(plan.folder);
   std::vector<FoundingRequest> requests;
   for (const RelayConfig& relay : config.relays) {
     const fs::path file = plan.folder / relay.key_file;
-    const bool is_kept = !is_new || !options.key.empty() || fs::exists(file);
-    if (!is_kept) make_folder(file.parent_path());
+    const bool is_kept = !written.new_keys.contains(file);
     if (is_kept && is_new) ++written.kept_keys;
-    const SecretKey key = is_kept ? read_key_file(file, plan.folder / config.data) : make_key_file(file);
+    const SecretKey key = is_kept ? read_key_file(file, plan.folder / config.data) : written.new_keys.at(file);
     written.rows.by_id[relay.description.id] = {key.public_key(), relay.description.addresses};
     if (!options.network.empty()) requests.push_back(founding_request(options.network, key, relay.description));
   }
@@ -220,7 +232,11 @@ void tell_next_steps(const InitOptions& options, const WrittenNodes& written) {
 
 }  // namespace
 
-void run_keygen(const fs::path& key_file) { write_output(to_hex(make_key_file(key_file).public_key()) + "\n"); }
+void run_keygen(const fs::path& key_file) {
+  const SecretKey key = fresh_key();
+  write_key_file(key_file, key);
+  write_output(to_hex(key.public_key()) + "\n");
+}
 
 void run_init(const InitOptions& options) {
   const std::vector<NodePlan> plans = plans_of(options);
@@ -235,6 +251,7 @@ void run_init(const InitOptions& options) {
   doubts.check_addresses(relays);
   if (!options.restore) doubts.settle(options.force);  // The roster has those addresses already.
   WrittenNodes written;
+  if (options.key.empty()) written.new_keys = make_missing_keys(plans);
   for (std::size_t node = 0; node < plans.size(); ++node) write_node(options, plans[node], configs[node], written);
   tell_next_steps(options, written);
   write_output(directory_text(written.rows));

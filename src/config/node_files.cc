@@ -28,6 +28,27 @@ SecretKey read_key_for(const fs::path& file, uid_t reader) {
   }
 }
 
+void create_key_file(const fs::path& file, const SecretKey& key, bool syncs) {
+  const std::string text = to_hex(key.seed()) + "\n";
+  const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  const bool written = descriptor >= 0 && write(descriptor, text.data(), text.size()) == std::ssize(text) &&
+                       (!syncs || fsync(descriptor) == 0);
+  const std::string cause = std::generic_category().message(errno);
+  if (descriptor >= 0) close(descriptor);
+  if (descriptor >= 0 && !written) fs::remove(file);
+  if (!written) throw Error("cannot write the key file {}: {}", file.string(), cause);
+}
+
+void sync_file_system_once(const fs::path& folder, std::set<dev_t>& synced) {
+  const int descriptor = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  struct stat status{};
+  const bool is_synced = descriptor >= 0 && fstat(descriptor, &status) == 0 &&
+                         (!synced.insert(status.st_dev).second || syncfs(descriptor) == 0);
+  const std::string cause = std::generic_category().message(errno);
+  if (descriptor >= 0) close(descriptor);
+  if (!is_synced) throw Error("cannot sync {}: {}", folder.string(), cause);
+}
+
 }  // namespace
 
 SecretKey read_key_file(const fs::path& file) { return read_key_for(file, geteuid()); }
@@ -51,15 +72,30 @@ std::vector<SecretKey> read_keys_of(const NodeConfig& config) {
 }
 
 void write_key_file(const fs::path& file, const SecretKey& key) {
-  const std::string text = to_hex(key.seed()) + "\n";
-  const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  const bool written =
-      descriptor >= 0 && write(descriptor, text.data(), text.size()) == std::ssize(text) && fsync(descriptor) == 0;
-  const std::string cause = std::generic_category().message(errno);
-  if (descriptor >= 0) close(descriptor);
-  if (descriptor >= 0 && !written) fs::remove(file);
-  if (!written) throw Error("cannot write the key file {}: {}", file.string(), cause);
+  create_key_file(file, key, true);
   sync_folder_of(file);
+}
+
+// Syncing a whole file system waits for other programs' writes too, so it pays only for many keys.
+void write_key_files(const std::map<fs::path, SecretKey>& keys) {
+  constexpr std::size_t kMostKeysSyncedSingly = 100;
+  const bool are_few = keys.size() <= kMostKeysSyncedSingly;
+  const auto draft_of = [](const fs::path& file) { return fs::path(file.string() + ".draft"); };
+  std::map<fs::path, fs::path> one_by_folder;
+  for (const auto& [file, key] : keys) {
+    fs::remove(draft_of(file));
+    create_key_file(draft_of(file), key, are_few);
+    one_by_folder.emplace(fs::absolute(file).parent_path(), file);
+  }
+  std::set<dev_t> synced;
+  for (const auto& [folder, file] : one_by_folder) {
+    if (!are_few) sync_file_system_once(folder, synced);
+  }
+  for (const auto& [file, key] : keys) {
+    if (fs::exists(fs::symlink_status(file))) throw Error("cannot write the key file {}: it exists", file.string());
+    fs::rename(draft_of(file), file);
+  }
+  for (const auto& [folder, file] : one_by_folder) sync_folder_of(file);
 }
 
 std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "config/config.h"
 #include "directory/directory_watch.h"
@@ -16,7 +17,9 @@ namespace driftway {
 SecretKey read_key_file(const std::filesystem::path& file, const std::filesystem::path& data);
 SecretKey read_key_file(const std::filesystem::path& file);  // For a key that this process's own user is to sign with.
 void write_key_file(const std::filesystem::path& file, const SecretKey& key);  // Never over another.
-std::vector<SecretKey> read_keys_of(const NodeConfig& config);                 // By relay. No two may be the same.
+// The same for any number, which share their waits for the disk. A power cut leaves none of them cut short.
+void write_key_files(const std::map<std::filesystem::path, SecretKey>& keys);
+std::vector<SecretKey> read_keys_of(const NodeConfig& config);  // By relay. No two may be the same.
 
 std::shared_ptr<const Network> read_genesis_file(const std::filesystem::path& file);  // Holds encode(genesis).
 // Null if it is newer.

@@ -146,6 +146,21 @@ TEST(Config, EveryMistakeNamesItsLineAndKey) {
   EXPECT_EQ(read_config(scratch.write("node.toml", twice + "leaving = true")).relays.size(), 2);
 }
 
+TEST(KeyFile, ManyAreWrittenTogetherAndReplaceOnlyDrafts) {
+  for (const int count : {2, 150}) {
+    const Scratch scratch;
+    std::map<fs::path, SecretKey> keys;
+    for (int number = 0; number < count; ++number) {
+      keys.emplace(scratch / fmt::format("{}.key", number), key_number(static_cast<std::uint8_t>(number)));
+    }
+    const fs::path left_by_a_crash = scratch.write("1.key.draft", "");
+    write_key_files(keys);
+    EXPECT_FALSE(fs::exists(left_by_a_crash));
+    EXPECT_THAT(failure_of([&] { write_key_files({{scratch / "1.key", key_number(0)}}); }), HasSubstr("it exists"));
+    for (const auto& [file, key] : keys) EXPECT_EQ(read_key_file(file).public_key(), key.public_key());
+  }
+}
+
 TEST(KeyFile, IsPrivateNeverOverwrittenAndNeverQuoted) {
   const Scratch scratch;
   const fs::path file = scratch / "relay.key";
