@@ -20,6 +20,14 @@ One bad row of 9,415 failed the file, while a file that was cut after a row [pas
 The endorsement is dated, and the edition publishes the date. Otherwise whoever stole an old audit key could send its old request again.
 A relay that Tor drops loses that record, so the manual has maintainers keep all requests.
 
+A second model read the code, and found no way for a stranger to list a key under another's id. The audit key signs the id and the network's name, and the identity key signs that request with its date.
+So both keys consent, and neither signature can be moved to another request. It found these limits:
+
+- Only the maintainer checks an endorsement. An edition leaves it out, so nodes cannot tell if the maintainer lists a key of its own under an honest id.
+- A request names the network and not its genesis. One that was made for a rehearsal of the same name counts, unless a later one replaces it.
+- A request can be replaced, but not withdrawn. An operator who gives up the audit stays listed until the maintainer excludes the relay.
+- A key that came in by `--directory` is carried into later editions from Tor's lists. Its column `endorsed` stays empty.
+
 ## Cut files
 
 An end mark helps only a reader who knows to expect one, and old files have none. So the signed line comes *first*, with the hash of the rest: a file that has lost its end still says what it should be.
