@@ -62,8 +62,9 @@ void LocalNode::require_no_trouble() const {
 }
 
 std::string local_url(const NodeConfig& config) {
-  if (config.local_http.empty()) throw Error("the configuration has no local_http, so the node cannot be asked");
-  return "http://" + to_string(config.local_http.front());
+  const std::vector<Endpoint>& listeners = config.local_http.empty() ? config.monitor_http : config.local_http;
+  if (listeners.empty()) throw Error("the configuration has no local_http, so the node cannot be asked");
+  return "http://" + to_string(listeners.front());
 }
 
 std::string describe(const Json& relay) {

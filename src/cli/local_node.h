@@ -20,7 +20,7 @@ struct LocalNode {
   void require_no_trouble() const;  // Throws Error with what its operator must see to, apart from failing relays.
 };
 
-std::string local_url(const NodeConfig& config);  // Throws Error if it has no local_http.
+std::string local_url(const NodeConfig& config);  // Throws Error if it has neither local_http nor monitor_http.
 std::string describe(const Json& relay);          // One of `relays`.
 
 }  // namespace driftway

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/couriers.h"
 #include "cli/ending_signals.h"
+#include "cli/missed_verdicts.h"
 #include "cli/operator_commands.h"
 #include "cli/watch_metrics.h"
 #include "client/follower.h"
@@ -50,6 +51,7 @@ class WatchRun {
   WatchRun(const WatchOptions& options, watch::Watched relays)
       : file_(options.test ? "" : options.state / "watch.json"),
         couriers_(couriers_of(options)),
+        missed_(options.session),
         watcher_(restored({.relays = std::move(relays), .tells_at_once = options.at_once})) {
     if (options.test) watcher_.test(clock_.now().wall);
     if (!options.metrics.empty()) {
@@ -108,10 +110,21 @@ class WatchRun {
     }
   }
 
+  // They make nothing fresh.
+  void see_those_before(const client::Snapshot& newest, WallTime now) {
+    const watch::Watcher::Memory& seen = watcher_.memory();
+    if (seen.network == to_hex(newest.verdict.network)) {
+      const WallTime fresh_until{Milliseconds{seen.fresh_until_ms}};
+      missed_.between({seen.epoch}, newest, [&](const Verdict& verdict) { watcher_.see(verdict, fresh_until, now); });
+    }
+    missed_.note_committee(newest.verdict.epoch);
+  }
+
   // A verdict is fresh until its successor is an epoch and a half late, so that one incomplete epoch wakes nobody.
   void see(const client::Snapshot& snapshot, WallTime now) {
     const Verdict& verdict = snapshot.verdict;
     const WallTime late = snapshot.successor_due + (snapshot.successor_due - snapshot.statement.closed_at) * 3 / 2;
+    see_those_before(snapshot, now);
     watcher_.see(verdict, std::min(late, snapshot.statement.valid_until), now);
     if (std::exchange(shown_, verdict.epoch) == verdict.epoch) return;
     if (metrics_) metrics_->show(verdict);
@@ -129,6 +142,7 @@ class WatchRun {
   SystemClock clock_;
   std::filesystem::path file_;  // Empty for a test, which may run beside the real watch.
   Couriers couriers_;
+  MissedVerdicts missed_;
   watch::Watcher watcher_;
   std::optional<WatchMetrics> metrics_;
   std::optional<Epoch> shown_;

@@ -136,6 +136,46 @@ class FleetTest(NetworkTest):
         need(lambda: ",verdict-again," in run(*once), "word of the stall's end")
         self.assertEqual([each["event"] for each in self.messages()], ["no-verdict"])
 
+    def test_a_loss_that_ends_while_watch_is_stopped_is_told_unless_it_is_forged(self):
+        node, *_, victim = self.launch_fleet(5, 2, "--term-epochs", 2, epoch_seconds=4)
+        once = [PROGRAM, "watch", "--checkpoint", self.genesis, "--once", "--format", "json", f"{victim.name}r0"]
+        states = [self.folder / name for name in ("honest", "seal", "verdict")]
+        for state in states:
+            self.assertEqual(run(*once, "--state", state), "")
+
+        def has(finding):
+            verdict = node.request("/v1/epochs/latest/verdict.csv")[1].decode()
+            return re.search(f"{victim.name}r0,.*{finding}", verdict)
+
+        victim.stop(signal.SIGKILL)
+        need(lambda: has("offline"), "the loss")
+        victim.start()
+        need(lambda: has(r"\bverified"), "its end")
+        told = run(*once, "--state", states[0], "--from", f"{node.addresses[0]}:{MONITOR_PORT}").splitlines()
+        self.assertEqual([json.loads(line)["event"] for line in told], ["lost", "regained"])
+
+        class Forger(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                status, body = node.request(self.path)
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(body[:-9] + bytes(byte ^ self.path.endswith(self.server.file) for byte in body[-9:]))
+
+        mirror = http.server.HTTPServer(("127.0.0.1", 0), Forger)
+        threading.Thread(target=mirror.serve_forever, daemon=True).start()
+        for state in states[1:]:
+            mirror.file = state.name
+            done = attempt(*once, "--state", state, "--from", f"127.0.0.1:{mirror.server_port}")
+            self.assertEqual(done.stdout, "")
+            self.assertIn("cannot be had", done.stderr)
+
+    def test_a_node_with_no_local_address_is_asked_at_its_monitor(self):
+        node, *_ = self.launch_fleet(4, 1, epoch_seconds=4)
+        node.stop()
+        node.set("local_http", [])
+        node.start()
+        need(lambda: f"{node.name}r0" in node.tool("status").stdout, "its status")
+
     def test_an_altered_verdict_is_not_believed(self):
         node, *_ = self.launch_fleet(4, 1, epoch_seconds=4)
 

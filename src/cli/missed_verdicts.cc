@@ -1,0 +1,63 @@
+#include "cli/missed_verdicts.h"
+
+#include "client/past_verdict.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::uint32_t kMostMissedEpochs = 47;  // With the newest, a default node's recent ones.
+constexpr Seconds kLongestLookBack{120};         // The newest verdict's message waits for it.
+
+std::optional<client::Checkpoint> checkpoint_saved_in(const std::filesystem::path& state) {
+  try {
+    return client::read_client_file(state).checkpoint();
+  } catch (const Error&) {  // There is no state yet, or the session will say what is wrong with it.
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+MissedVerdicts::MissedVerdicts(client::SessionOptions session)
+    : session_(std::move(session)), trusted_(checkpoint_saved_in(session_.state)) {}
+
+// A follower refreshes on its own thread, so its state may be past `seen` already.
+void MissedVerdicts::note_committee(Epoch seen) {
+  std::optional<client::Checkpoint> saved = checkpoint_saved_in(session_.state);
+  if (saved && saved->term_start <= seen + 1) trusted_ = std::move(saved);
+}
+
+void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
+                             const std::function<void(const Verdict&)>& take) {
+  const Epoch end = newest.verdict.epoch;
+  if (end <= seen + 1) return;
+  const std::uint32_t missed = end.value - seen.value - 1;
+  std::uint32_t unseen = missed;
+  Random random(system_entropy(), "missed verdicts");
+  const SteadyTime deadline = clock_.now().steady + kLongestLookBack;
+  for (Epoch epoch = end - std::min(missed, kMostMissedEpochs);
+       trusted_ && epoch < end && clock_.now().steady < deadline; epoch = epoch + 1) {
+    std::optional<Verdict> verdict;
+    const auto get = [&](const client::Source& source) {
+      verdict = client::past_verdict(*trusted_, epoch, source, clock_.now().wall);
+      --unseen;
+    };
+    // Drawn for each epoch, since a mirror rations its old ones.
+    const std::vector<std::string> sources =
+        session_.sources.empty() ? client::draw_mirrors(client::mirrors_of(newest.verdict), random) : session_.sources;
+    const std::vector<client::Problem> problems =
+        client::ask_in_turn(sources, *session_.new_transport({}), {.run = get});
+    if (verdict) {
+      take(*verdict);
+    } else if (!problems.empty()) {
+      session_.notice(fmt::format("for epoch {}, passed over {}: {}", epoch.value, problems.front().source,
+                                  problems.front().cause));
+    }
+  }
+  if (unseen == 0) return;
+  session_.notice(
+      fmt::format("{} of the verdicts between epochs {} and {} cannot be had, so a loss in them is not told", unseen,
+                  seen.value, end.value));
+}
+
+}  // namespace driftway
