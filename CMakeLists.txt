@@ -49,7 +49,7 @@ driftway_folders(
   src/geo src/beacon src/audit src/roster src/past/format2 src/past/rule2 src/past/rule1 src/probe src/log
   src/files src/client src/capi
   src/past/format1 src/protocol src/past/format1_tools src/store
-  src/study src/directory src/config src/history src/explain web src/api
+  src/directory src/config src/history src/explain src/study src/preview web src/api
   src/watch src/node src/cli
   lab packaging)
 
@@ -66,5 +66,5 @@ if(DRIFTWAY_TESTS)
 
   # These only compute, or have a fake clock, so a busy machine cannot fail them. All others are run on a quiet one.
   driftway_timeless(audit base beacon directory files fuzz/seeds geo history lab_arena lab_churn lab_sim lab_verloc lab_world
-                    layout log protocol roster rule2 vectors)
+                    layout log preview protocol roster rule2 vectors)
 endif()

@@ -166,6 +166,52 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         "304": *unchanged
         default: *error
+  /v1/epochs/{epoch}/preview:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: What a new relay's finding would likely have been in a complete epoch. It is rationed.
+      parameters:
+        - {name: lat, in: query, required: true, schema: {type: number, minimum: -90, maximum: 90}}
+        - {name: lon, in: query, required: true, schema: {type: number, minimum: -180, maximum: 180}}
+        - {name: country, in: query, description: "By default, the one at that point.", schema: {type: string}}
+        - name: line
+          in: query
+          description: The milliseconds that its access line adds to a round trip.
+          schema: {type: number, minimum: 0, maximum: 1000, default: 0.3}
+      responses:
+        "200":
+          description: The commonest outcome of some trials, and the verified witnesses nearby.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                minProperties: 18
+                properties:
+                  network: {$ref: "#/components/schemas/Hash"}
+                  epoch: {type: integer}
+                  closed_at_ms: {type: integer}
+                  claimed_country: {type: string}
+                  claimed_lat: {type: number}
+                  claimed_lon: {type: number}
+                  line_ms: {type: number}
+                  status: {enum: [verified, unverified, rejected]}
+                  reason: {type: string}
+                  basis: {enum: [proven, other-places, own-town, null]}
+                  within_km: {type: [integer, "null"]}
+                  offered: {type: boolean, description: "Whether `fetch --country` would offer it, in most trials."}
+                  trials: {type: integer}
+                  trials_verified: {type: integer}
+                  trials_offered: {type: integer}
+                  summary: {type: array, items: {type: string}}
+                  witnesses_within: {type: array, items: {type: object, required: [km, witnesses]}}
+                  witnesses:
+                    type: array
+                    description: The ten nearest.
+                    items: {type: object, required: [id, country, lat, lon, distance_km, likely_ms]}
+        "304": *unchanged
+        default: *error
   /v1/epochs/{epoch}/partners:
     parameters: *epoch
     get:

@@ -10,6 +10,7 @@ int main(int argc, char** argv) {
   driftway::add_cluster_commands(program);
   driftway::add_simulate_command(program);
   driftway::add_arena_commands(program);
+  driftway::add_joins_command(program);
   driftway::add_probing_commands(program);
   driftway::add_history_commands(program);
   driftway::add_churn_command(program);

@@ -10,12 +10,11 @@ namespace {
 void write_study(const Case& which, Epoch epoch, const std::filesystem::path& folder) {
   Plot plot(which);
   BuiltInRule rule;
-  StudyState state;
-  state.switch_to_rule3();
+  StudyState state{kNewestRules};
   const std::vector<Finding> last = play(plot, rule, epoch - 1, [&](const Round& round) {
-    std::vector<rule3::Standing> standings;
-    for (const rule3::Subject& subject : subjects_of(rule.auditees())) standings.push_back(subject.standing);
-    state.record(round.roster, standings);
+    std::vector<KeptStanding> standings;
+    for (const Auditee& each : rule.auditees()) standings.push_back(each.standing);
+    state.after.record(round.roster, standings);
   });
   const Scenario& scenario = plot.advance(last);
   const StudyRoster roster = roster_of(scenario);

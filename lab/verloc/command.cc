@@ -4,8 +4,8 @@
 #include "files/whole_file.h"
 #include "lab/commands.h"
 #include "lab/verloc/verloc.h"
-#include "study/files.h"
 #include "study/model_csv.h"
+#include "study/round_trips.h"
 
 namespace driftway {
 namespace {
@@ -29,9 +29,8 @@ void run(const VerlocOptions& options, bool judging) {
   const std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
   check_samples(roster.positions(), samples);  // Refuses times in another unit.
   const Measurements measurements = measurements_of(schedule, samples, Missing::kNoAnswer, note);
-  write_output(verdict_csv(
-      roster,
-      {.complete = true, .findings = verloc::verify(model, roster.claims, schedule, measurements, options.threshold)}));
+  write_output(
+      verdict_csv(roster.ids, verloc::verify(model, roster.claims, schedule, measurements, options.threshold)));
 }
 
 }  // namespace

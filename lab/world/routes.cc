@@ -10,7 +10,7 @@
 #include "geo/latency_fit.h"
 #include "geo/sphere.h"
 #include "geo/zone_map.h"
-#include "study/files.h"
+#include "study/round_trips.h"
 
 namespace driftway {
 namespace {

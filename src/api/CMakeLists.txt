@@ -1,2 +1,2 @@
-driftway_library(api driftway_client driftway_directory driftway_explain driftway_files driftway_http_server driftway_page)
+driftway_library(api driftway_client driftway_directory driftway_explain driftway_files driftway_http_server driftway_page driftway_preview)
 set_source_files_properties(metrics_text.cc PROPERTIES COMPILE_DEFINITIONS DRIFTWAY_VERSION="${PROJECT_VERSION}")

@@ -68,7 +68,7 @@ const Routes& all_routes() {
     // They are tried in order, and nearly every request is a client's.
     for (const auto add : {add_bundle_routes, add_status_routes, add_epoch_routes, add_verdict_routes, add_log_routes,
                            add_partner_routes, add_report_routes, add_explain_routes, add_group_routes,
-                           add_history_routes, add_page_routes}) {
+                           add_history_routes, add_preview_routes, add_page_routes}) {
       add(all);
     }
     return all;
@@ -112,6 +112,7 @@ HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
 HttpResponse Api::answer(const HttpRequest& request) {
   for (;;) {
     if (std::optional<HttpResponse> response = try_answer(request)) return std::move(*response);
+    if (caches_.preview.made.valid()) caches_.preview.made.wait();
     for (const AccountsSlot* slot : {&caches_.latest_accounts, &caches_.other_accounts}) {
       if (slot->made.valid()) slot->made.wait();
     }

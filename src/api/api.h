@@ -46,9 +46,23 @@ struct AccountsSlot {
   bool is_awaited = false;  // It has not yet been seen to be ready.
 };
 
+// The one preview that is being made, likewise.
+struct PreviewSlot {
+  struct Made {
+    HttpResponse response;
+    Milliseconds work;
+  };
+
+  std::string name;
+  std::future<Made> made;
+
+  bool is_finished() const { return made.valid() && made.wait_for(Seconds{}) == std::future_status::ready; }
+};
+
 // What the routes keep between requests.
 struct ApiCaches {
   RenderCache responses;
+  PreviewSlot preview;
   std::map<Epoch, ReceiptBook> receipt_books;
   std::shared_ptr<const Context> scheduled;
   std::pair<std::optional<Epoch>, std::string> country_metrics;

@@ -23,6 +23,9 @@ void add_checkpoint_command(CLI::App& program);
 void add_relaunch_command(CLI::App& program);  // After the operator commands, whose group it joins.
 void add_inherit_command(CLI::App& program);   // Likewise.
 void add_history_command(CLI::App& program);
+void add_preview_command(CLI::App& program);  // Likewise.
 void add_study_commands(CLI::App& program);
+struct StudyOptions;
+void add_explained_study_options(CLI::App& explain, StudyOptions& options);
 
 }  // namespace driftway

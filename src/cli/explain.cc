@@ -1,5 +1,4 @@
 #include <cmath>
-#include <sstream>
 
 #include "api/remote_archive.h"
 #include "cli/local_node.h"
@@ -14,25 +13,11 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kColumns = 100;
 constexpr std::size_t kWitnessesShown = 12;
 constexpr std::size_t kMostMirrorsAskedToExplain = 8;
 
 std::string words(const Json& json, const char* field) { return json.at(field).get<std::string>(); }
 double number(const Json& json, const char* field) { return json.at(field).get<double>(); }
-
-// Continues lines under the end of `lead`.
-std::string wrapped(std::string lead, const std::string& sentence) {
-  const std::string indent(lead.size(), ' ');
-  std::string text;
-  std::string line = std::move(lead);
-  std::istringstream stream(sentence);
-  for (std::string word; stream >> word;) {
-    if (line.size() + 1 + word.size() > kColumns) text += std::exchange(line, indent) + "\n";
-    line += " " + word;
-  }
-  return text + line + "\n";
-}
 
 // As the page rounds: never 100 unless it is all.
 long percent(double share) { return std::min(std::lround(100 * share), share < 1 ? 99L : 100L); }
@@ -112,14 +97,22 @@ std::string relays_at_address(const Json& explanation) {
 
 std::string explanation_text(const Json& explanation, bool all) {
   const bool is_address = !explanation.value("at_address", Json::array()).empty();
-  std::string text = fmt::format("{} {:?} in epoch {}, which closed at {}\n\n", is_address ? "Address" : "Relay",
-                                 words(explanation, "id"), explanation.at("epoch").dump(),
-                                 utc_text(WallTime{Milliseconds{explanation.at("closed_at_ms").get<std::int64_t>()}}));
+  std::string text = fmt::format("{} {:?} in epoch {}", is_address ? "Address" : "Relay", words(explanation, "id"),
+                                 explanation.at("epoch").dump());
+  const Json& closed_at = explanation.at("closed_at_ms");
+  text += closed_at.is_null() ? " of the study\n\n"
+                              : fmt::format(", which closed at {}\n\n",
+                                            utc_text(WallTime{Milliseconds{closed_at.get<std::int64_t>()}}));
   for (const Json& sentence : explanation.at("summary")) text += wrapped("-", sentence);
   text += relays_at_address(explanation) + witness_table(explanation, all) + history_text(explanation);
-  text += "\nWhat the operator can do\n";
+  if (!explanation.at("advice").empty()) text += "\nWhat the operator can do\n";
   for (const Json& sentence : explanation.at("advice")) text += wrapped("-", sentence);
   return text;
+}
+
+std::string explanation_as_asked(const Json& explanation, const ExplainOptions& options) {
+  return options.json ? explanation.dump(2, ' ', true, Json::error_handler_t::replace) + "\n"
+                      : without_controls(explanation_text(explanation, options.all));
 }
 
 std::string explanation_from(const Url& url, const ExplainOptions& options, WhenBusy when_busy) {
@@ -129,9 +122,7 @@ std::string explanation_from(const Url& url, const ExplainOptions& options, When
                                ? download_newest(node, file, [](const std::string& notice) { tell("{}", notice); })
                                : node.get(fmt::format("/v1/epochs/{}/{}", url_escaped(options.epoch), file)).required();
   try {
-    const Json explanation = Json::parse(body);
-    return options.json ? explanation.dump(2, ' ', true) + "\n"
-                        : without_controls(explanation_text(explanation, options.all));
+    return explanation_as_asked(Json::parse(body), options);
   } catch (const Json::exception&) {
     throw Error("{} did not answer as a Driftway Audit node does", url);
   }
@@ -157,6 +148,9 @@ std::string explanation_from_mirrors(const ExplainOptions& options) {
 }  // namespace
 
 void run_explain(const ExplainOptions& options) {
+  if (!options.study.rtts.empty()) {
+    return write_output(explanation_as_asked(explanation_in_study(options.study, options.relay), options));
+  }
   if (!options.checkpoint.empty()) return write_output(explanation_from_mirrors(options));
   if (!options.node.empty()) return write_output(explanation_from(options.node, options, WhenBusy::kWait));
   std::string text;

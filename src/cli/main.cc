@@ -61,6 +61,7 @@ int main(int argc, char** argv) {
   program.require_subcommand(1);
   driftway::add_operator_commands(program);
   driftway::add_watch_command(program);
+  driftway::add_preview_command(program);
   driftway::add_relaunch_command(program);
   driftway::add_inherit_command(program);
   driftway::add_history_command(program);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/study.h"
 #include "files/whole_file.h"
 #include "http/client/url.h"
 #include "log/genesis.h"
@@ -121,6 +122,7 @@ struct ExplainOptions {
   std::string epoch = "latest";
   bool all = false;
   bool json = false;
+  StudyOptions study;  // With round trips, no node is asked.
 };
 void run_explain(const ExplainOptions& options);
 

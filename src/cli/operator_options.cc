@@ -143,6 +143,7 @@ void add_explain(CLI::App& program) {
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
   explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
   explain.app->add_flag("--json", options.json, "Print the node's answer");
+  add_explained_study_options(*explain.app, options.study);
 }
 
 void add_genesis(CLI::App& program) {

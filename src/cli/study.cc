@@ -7,29 +7,25 @@
 #include <limits>
 #include <memory>
 
+#include "api/account_json.h"
+#include "api/verdict_text.h"
 #include "base/quoted_text.h"
 #include "cli/commands.h"
+#include "cli/study.h"
+#include "explain/words.h"
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
 #include "geo/latency_fit.h"
 #include "geo/zone_map.h"
-#include "past/rule2/audit.h"
 #include "study/files.h"
 #include "study/model_csv.h"
-#include "study/state.h"
+#include "study/round_trips.h"
+#include "study/study_epoch.h"
 
 namespace driftway {
 namespace {
 
-struct StudyOptions {
-  std::string roster;
-  std::string beacon;
-  std::string state;
-  std::string model;
-  std::string rtts;
-  bool any_pairs = false;
-  std::optional<int> rules;
-};
+constexpr const char* kHostsHelp = "CSV of id,country,lat,lon, or RIPE Atlas's list of probes or anchors";
 
 void note(std::string_view message) { write_notice(fmt::format("driftway-audit: {}\n", message)); }
 
@@ -46,102 +42,53 @@ void prepare_heap() {
   std::free(heap);
 }
 
-AuditParameters parameters_of(const StudyOptions& options) {
-  AuditParameters parameters = AuditParameters::built_in();
-  if (!options.model.empty()) parameters.model = read_model(options.model);
-  parameters.check();
-  return parameters;
-}
-
-void check_physics(const StudyRoster& roster, std::span<const LatencySample> samples) {
-  const std::vector<SuspectHost> suspects = check_samples(roster.positions(), samples);
-  if (suspects.empty()) return;
-  note(fmt::format("relays whose claims or times would need signals faster than light in fibre: {} of {}, above all {}",
-                   suspects.size(), roster.ids.size(), quoted_text(roster.ids[suspects.front().host])));
-}
-
 StudyState state_of(const StudyOptions& options) {
   StudyState state = options.state.empty() ? StudyState{} : StudyState::load(options.state);
-  if (options.rules == 2 && state.has_rule3()) throw Error("--rules: this study has gone on to version 3");
-  if (options.rules == 3) state.switch_to_rule3();
+  if (options.rules < state.rules) throw Error("--rules: this study has gone on to version {}", state.rules.value);
   return state;
 }
 
+StudyEpoch study_epoch_of(const StudyOptions& options) {
+  const bool is_scheduled = !options.any_pairs && options.trusted.empty();
+  if (options.roster.empty() && options.trusted.empty()) throw Error("a study needs --roster or --trusted");
+  if (is_scheduled && (options.beacon.empty() || options.state.empty())) {
+    throw Error("a study needs --beacon and --state, unless --any-pairs or --trusted is given");
+  }
+  return {{options.roster,
+           options.trusted,
+           {options.rtts.begin(), options.rtts.end()},
+           options.model,
+           is_scheduled ? std::optional(parse_beacon(options.beacon)) : std::nullopt},
+          note};
+}
+
 void run_schedule(const StudyOptions& options) {
-  const Digest beacon = parse_beacon(options.beacon);
-  const StudyRoster roster = read_study_roster(options.roster, note);
-  const StudyState state = state_of(options);
-  const AuditParameters parameters = parameters_of(options);
-  write_output(pairs_csv(roster, state.has_rule3() ? rule3::draw(state.rule3_subjects_of(roster), beacon).schedule
-                                                   : draw_schedule(parameters, state.subjects_of(roster), beacon)));
+  StudyEpoch epoch = study_epoch_of(options);
+  epoch.open(state_of(options).after, options.rules);
+  write_output(epoch.pairs_csv());
 }
 
 void run_judge(const StudyOptions& options) {
-  if (!options.any_pairs && (options.beacon.empty() || options.state.empty())) {
-    throw Error("judge needs --beacon and --state, unless --any-pairs is given");
-  }
-  AuditParameters parameters = parameters_of(options);
-  const StudyRoster roster = read_study_roster(options.roster, note);
-  std::vector<LatencySample> samples = read_round_trips(options.rtts, roster, note);
+  StudyEpoch epoch = study_epoch_of(options);
   std::optional<StudyLock> lock;
   if (!options.state.empty()) lock.emplace(options.state);
   StudyState state = state_of(options);
-  if (state.is_of_older_rule()) {
+  if (state.rules < options.rules && state.after.last_epoch != Epoch{0}) {
     note(fmt::format(
-        "an older rule judged this study's epochs so far. Epoch {} has today's, and relays keep their standing",
-        state.next_epoch().value));
+        "an older rule judged this study's epochs so far. Epoch {} has version {}, and relays keep their standing",
+        state.after.next_epoch().value, options.rules.value));
   }
-  rule3::Draw draw;
-  if (options.any_pairs) {
-    draw.schedule = schedule_sampled(roster.ids.size(), samples);
-  } else if (state.has_rule3()) {
-    draw = rule3::draw(state.rule3_subjects_of(roster), parse_beacon(options.beacon));
-  } else {
-    draw.schedule = draw_schedule(parameters, state.subjects_of(roster), parse_beacon(options.beacon));
-  }
-  const Schedule& schedule = draw.schedule;
-  Measurements measurements =
-      measurements_of(schedule, samples, options.any_pairs ? Missing::kNotAsked : Missing::kNoAnswer, note);
-  keep_counted(samples, schedule, measurements);
-  check_physics(roster, samples);
-  if (options.any_pairs) {
-    fill_in_missing_directions(schedule, measurements, note);
-    parameters.least_asked_percent = parameters.least_answered_percent = 0;
-  }
-  samples = std::vector<LatencySample>();  // Frees them.
-
-  // With no pair there is nothing to fall short of, and a wrong roster would make the study forget every witness.
-  Judgement judgement;
-  rule3::Judgement by_rule3;
-  if (!measurements.empty() && state.has_rule3()) {
-    by_rule3 = rule3::judge(parameters.model, state.rule3_subjects_of(roster), draw, measurements, state.next_epoch());
-    judgement = {.complete = by_rule3.complete, .findings = std::move(by_rule3.findings)};
-  } else if (!measurements.empty()) {
-    judgement = judge(parameters, state.subjects_of(roster), schedule, measurements, state.next_epoch());
-  }
-  if (measurements.empty()) {
-    note(fmt::format("epoch {} is incomplete: no two relays of {} are paired. No relay loses its standing",
-                     state.next_epoch().value, options.roster));
-  } else if (!judgement.complete) {
-    note(fmt::format("epoch {} is incomplete: {} has {} of the {} scheduled round trips. No relay loses its standing",
-                     state.next_epoch().value, options.rtts, std::ranges::count_if(measurements, &RoundTrip::answered),
-                     measurements.size()));
-  }
+  epoch.open(state.after, options.rules);
   // The verdict goes first: if it cannot be written, the same command can be run again.
-  write_output(verdict_csv(roster, judgement, by_rule3.proven));
-  if (!judgement.complete) {
-    state.record_incomplete(roster);
-  } else if (state.has_rule3()) {
-    state.record(roster, by_rule3.standings);
-  } else {
-    state.record(roster, judgement.standings);
-  }
+  write_output(epoch.judge(state));
   if (!options.state.empty()) state.save(options.state);
 }
 
 void run_fit(const StudyOptions& options) {
   const StudyRoster hosts = read_study_roster(options.roster, note);
-  std::vector<LatencySample> samples = read_round_trips(options.rtts, hosts, note);
+  std::vector<LatencySample> samples =
+      read_pings(std::vector<std::filesystem::path>(options.rtts.begin(), options.rtts.end()), hosts, note);
+  std::erase_if(samples, got_no_reply);
   keep_least_of_repeats(samples, note);
   std::erase_if(samples, [&](const LatencySample& sample) {
     return !in_country(hosts.claims[sample.from]) || !in_country(hosts.claims[sample.to]);
@@ -164,17 +111,60 @@ void run_fit(const StudyOptions& options) {
 }
 
 void add_epoch_options(CLI::App& command, StudyOptions& options, bool required) {
-  command.add_option("--roster", options.roster, "CSV of id,country,lat,lon")->type_name("FILE")->required();
+  command.add_option("--roster", options.roster, kHostsHelp)->type_name("FILE")->required(required);
   command.add_option("--beacon", options.beacon, "The epoch's random value")->type_name("HEX64")->required(required);
   command.add_option("--state", options.state, "What earlier epochs left; empty or absent for the first")
       ->type_name("DIR")
       ->required(required);
   command.add_option("--model", options.model, "Output of fit; the default is built in")->type_name("FILE");
-  command.add_option("--rules", options.rules, "The version of the rules. A study keeps its own; a new one has 2")
-      ->check(CLI::Range(2, 3));
+  command.add_option("--rules", options.rules.value, "An older version of the rules, which a study cannot go back to")
+      ->check(CLI::Range(1, int{kNewestRules.value}));
+}
+
+CLI::Option* add_rtts_option(CLI::App& command, StudyOptions& options) {
+  return command.add_option("--rtts", options.rtts, "CSV of from,to,rtt_ms, or RIPE Atlas's ping results")
+      ->type_name("FILE");
+}
+
+CLI::Option* add_judging_options(CLI::App& command, StudyOptions& options) {
+  add_epoch_options(command, options, false);
+  command.add_flag(
+      "--any-pairs", options.any_pairs,
+      "Use every row, scheduled or not; a missing row means \"not asked\". It needs no --beacon or --state");
+  command
+      .add_option("--trusted", options.trusted,
+                  "Hosts, as in --roster, whose places are taken on trust. Only they are witnesses")
+      ->type_name("FILE")
+      ->excludes("--beacon", "--state", "--rules");
+  return add_rtts_option(command, options);
 }
 
 }  // namespace
+
+// With the roster and beacon that `judge` last had, it is that epoch which is explained, and otherwise the next.
+Json explanation_in_study(const StudyOptions& options, const std::string& id) {
+  StudyEpoch epoch = study_epoch_of(options);
+  const StudyState state = state_of(options);
+  const bool is_judged = state.last_name == epoch.name();
+  epoch.open(is_judged ? state.before : state.after, is_judged ? state.rules : options.rules);
+  const Account account = epoch.account_of(id);
+  const bool has_claim = epoch.has_claim(id);
+  Json answer{{"id", account.relay.id},  {"epoch", epoch.number()},
+              {"closed_at_ms", nullptr}, {"summary", words_for_studied(account, has_claim).summary},
+              {"advice", Json::array()}, {"finding", has_claim ? row_of(account.relay, account.finding) : Json()}};
+  answer.update(evidence_json(account, epoch.model()));
+  return answer;
+}
+
+void add_explained_study_options(CLI::App& explain, StudyOptions& options) {
+  const std::size_t of_a_node = explain.get_options().size();
+  CLI::Option* rtts = add_judging_options(explain, options)->excludes("--node", "--config", "--checkpoint", "--epoch");
+  const std::vector<CLI::Option*> all = explain.get_options();
+  for (CLI::Option* option : std::span(all).subspan(of_a_node)) {
+    option->group("For a study, in place of a node");
+    if (option != rtts) option->needs(rtts);
+  }
+}
 
 void add_study_commands(CLI::App& program) {
   const auto options = std::make_shared<StudyOptions>();
@@ -184,23 +174,16 @@ void add_study_commands(CLI::App& program) {
       run(*options);
     });
   };
-  const auto add_rtts = [&](CLI::App* command) {
-    command->add_option("--rtts", options->rtts, "CSV of from,to,rtt_ms")->type_name("FILE")->required();
-  };
 
   add_epoch_options(*add_command("schedule", "Print the pairs that time each other, as CSV", run_schedule), *options,
                     true);
 
   CLI::App* judging = add_command("judge", "Print an epoch's verdict as CSV, and record it in --state", run_judge);
-  add_epoch_options(*judging, *options, false);
-  add_rtts(judging);
-  judging->add_flag("--any-pairs", options->any_pairs,
-                    "Use every row, scheduled or not; a missing row means \"not asked\". "
-                    "Only then may --beacon and --state be left out");
+  add_judging_options(*judging, *options)->required();
 
   CLI::App* fitting = add_command("fit", "Print a latency model fitted to hosts at known places", run_fit);
-  fitting->add_option("--hosts", options->roster, "CSV of id,country,lat,lon")->type_name("FILE")->required();
-  add_rtts(fitting);
+  fitting->add_option("--hosts", options->roster, kHostsHelp)->type_name("FILE")->required();
+  add_rtts_option(*fitting, *options)->required();
 }
 
 }  // namespace driftway

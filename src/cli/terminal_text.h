@@ -1,6 +1,8 @@
 #pragma once
 
+#include <sstream>
 #include <string>
+#include <utility>
 
 namespace driftway {
 
@@ -12,6 +14,20 @@ inline std::string without_controls(std::string text) {
     if (byte == 0xc2 && static_cast<unsigned char>(text[at + 1]) < 0xa0) text.replace(at, 2, "?");
   }
   return text;
+}
+
+// Continues lines under the end of `lead`.
+inline std::string wrapped(std::string lead, const std::string& sentence) {
+  constexpr std::size_t kColumns = 100;
+  const std::string indent(lead.size(), ' ');
+  std::string text;
+  std::string line = std::move(lead);
+  std::istringstream stream(sentence);
+  for (std::string word; stream >> word;) {
+    if (line.size() + 1 + word.size() > kColumns) text += std::exchange(line, indent) + "\n";
+    line += " " + word;
+  }
+  return text + line + "\n";
 }
 
 }  // namespace driftway

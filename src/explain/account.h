@@ -1,11 +1,14 @@
 // Why one relay got its finding, as the rule saw it.
 #pragma once
 
+#include "audit/schedule.h"
+#include "base/bitmap.h"
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "history/spell.h"
 #include "log/verdict.h"
 #include "past/rule2/explanation.h"
+#include "roster/upgrade.h"
 
 namespace driftway {
 
@@ -54,6 +57,19 @@ struct Account {
   std::vector<PastFinding> history;  // Oldest first, ending with this epoch.
   std::optional<Spell> spell;        // Unless it is verified. It is from the node's history, and the route adds it.
 };
+
+// What was measured in an epoch, of a network or of a study.
+struct Proceedings {
+  RuleVersion rules;
+  const LatencyModel& model;
+  std::span<const Audited> relays;
+  const Schedule& schedule;
+  const Measurements& measurements;
+  const Bitmap& reported;
+};
+
+// With nothing that only a log knows: addresses and history.
+Account account_in(const Proceedings& epoch, RelayIndex relay, const Explanation& seen);
 
 inline const Place& nearest_town(const Point& point) {
   static const PlaceIndex towns(Spacing::k60Km);

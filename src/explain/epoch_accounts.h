@@ -28,7 +28,6 @@ class EpochAccounts {
   Account account_of(RelayIndex relay) const;
 
  private:
-  std::vector<Testimony> testimonies_on(RelayIndex relay, std::span<const Explanation::Ballot> ballots) const;
   void read_history(const Archive& archive);
 
   Context context_;

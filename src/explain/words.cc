@@ -73,7 +73,15 @@ class Narrator {
   explicit Narrator(const Account& account)
       : account_(account), finding_(account.finding), claim_(account.relay.claim) {}
 
-  Words tell() && {
+  Words tell_place() && {
+    say("It has no claim to verify, so the study only locates it.");
+    give_estimate();
+    if (words_.summary.size() == 1) say("No witness was quick enough to say where it is.");
+    say("The witnesses' distances and votes are for the place of the quickest.");
+    return std::move(words_);
+  }
+
+  Words tell(bool has_operator = true) && {
     answer();
     say_since_when();
     describe_proof();
@@ -87,6 +95,7 @@ class Narrator {
     quote_chief_witness();
     list_rivals();
     give_estimate();
+    if (!has_operator) return {std::move(words_.summary)};
     tell_of_probation(account_, words_);
     if (!account_.reported) {
       say("The log holds no report from it. It is judged by what others measured, but it was a witness for nobody.");
@@ -544,6 +553,10 @@ bool has_proof(const Account& account) {
 }
 
 Words words_for(const Account& account) { return Narrator(account).tell(); }
+
+Words words_for_studied(const Account& account, bool has_claim) {
+  return has_claim ? Narrator(account).tell(false) : Narrator(account).tell_place();
+}
 
 Words words_for_stranger(Epoch epoch, bool admitted) {
   if (admitted) {

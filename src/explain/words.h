@@ -16,7 +16,8 @@ struct Words {
 bool has_proof(const Account& account);
 
 Words words_for(const Account& account);
-Words words_for_stranger(Epoch epoch, bool admitted);  // For an id or address that the epoch's roster lacks.
+Words words_for_studied(const Account& account, bool has_claim);  // With no advice: a study has no nodes.
+Words words_for_stranger(Epoch epoch, bool admitted);             // For an id or address that the epoch's roster lacks.
 Words words_for_shared_address(std::size_t relays);
 Words words_for_incomplete(Epoch epoch);
 

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "files/csv_writer.h"
+#include "files/whole_file.h"
 #include "geo/zone_map.h"
 
 namespace driftway {
@@ -27,22 +28,33 @@ void refuse_estimates(const CsvRow& row) {
 
 }  // namespace
 
-Claim make_claim(std::string_view country, double latitude, double longitude) {
+Position make_position(double latitude, double longitude) {
   const auto within = [](double degrees, double limit) { return std::abs(degrees) <= limit; };
   if (!within(latitude, 90)) {
     throw Invalid("lat is {}, which is not between -90 and 90{}", latitude,
                   within(latitude, 180) && within(longitude, 90) ? "; lat and lon may be swapped" : "");
   }
   if (!within(longitude, 180)) throw Invalid("lon is {}, which is not between -180 and 180", longitude);
-  return {parse_country(country), {tenths(latitude), tenths(longitude)}};
+  return {tenths(latitude), tenths(longitude)};
+}
+
+Claim make_claim(std::string_view country, double latitude, double longitude) {
+  const Position position = make_position(latitude, longitude);
+  return {parse_country(country), position};
 }
 
 void read_claims_csv(const std::filesystem::path& path, std::vector<std::string_view> others,
                      const std::function<void(CsvRow&, const Claim&)>& handle, std::vector<std::string_view> optional) {
+  parse_claims_csv(read_file(path), path.string(), std::move(others), handle, std::move(optional));
+}
+
+void parse_claims_csv(std::string_view content, std::string_view name, std::vector<std::string_view> others,
+                      const std::function<void(CsvRow&, const Claim&)>& handle,
+                      std::vector<std::string_view> optional) {
   others.insert(others.end(), {"country", "lat", "lon"});
   bool is_first = true;
   const CsvColumns columns{std::move(others), std::move(optional), "claimed_"};
-  read_csv(path, columns, [&](CsvRow& row) {
+  parse_csv(content, name, columns, [&](CsvRow& row) {
     if (std::exchange(is_first, false)) refuse_estimates(row);
     const double latitude = row.number("lat");
     const double longitude = row.number("lon");

@@ -48,9 +48,14 @@ std::string visible_part(const std::string& text) {
   return std::string(without_invisibles(boost::trim_copy(text, std::locale::classic())));
 }
 
+bool is_compressed(std::string_view content) {
+  const bool is_bzip2 = content.starts_with("BZh") && content.substr(0, 10).ends_with("1AY&SY");
+  return is_bzip2 || content.starts_with("\x1f\x8b") || content.starts_with("PK\x03\x04");
+}
+
 std::string binary_fault(std::string_view content, const Invalid& cause) {
   if (content.empty()) return "it is empty";
-  if (content.starts_with("\x1f\x8b") || content.starts_with("PK\x03\x04")) return "it is compressed; unpack it first";
+  if (is_compressed(content)) return "it is compressed; unpack it first";
   const auto is_control = [](unsigned char letter) { return letter < '\t'; };
   if (std::ranges::none_of(content, is_control) || content.starts_with(kByteOrderMark)) {
     return "it is text, as a failed download or an editor leaves; get the binary file again";

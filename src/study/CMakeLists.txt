@@ -1,1 +1,1 @@
-driftway_library(study driftway_files driftway_format1)
+driftway_library(study driftway_explain driftway_files driftway_format1)

@@ -2,88 +2,94 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <cmath>
-#include <map>
+#include <set>
 #include <utility>
 
 #include "audit/pairs.h"
+#include "base/address.h"
 #include "base/quoted_text.h"
 #include "files/claim_csv.h"
+#include "files/content.h"
 #include "files/csv_writer.h"
 #include "files/finding_csv.h"
+#include "files/whole_file.h"
+#include "study/atlas.h"
+#include "study/json_records.h"
 
 namespace driftway {
 namespace {
 
-constexpr double kLongestMs = 3'600'000;  // Longer times are read as this.
-
-// A large roster's ids do not fit in the cache. Looked up in batches, their misses overlap.
-class SampleReader {
- public:
-  explicit SampleReader(const StudyRoster& roster) {
-    index_of_.reserve(roster.ids.size());
-    for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of_.emplace(roster.ids[relay], relay);
-    samples_.reserve(roster.ids.size() * kMostPartners);
-  }
-
-  void add(CsvRow& row) {
-    Row& kept = batch_[waiting_++];
-    kept.from = row.text("from");
-    kept.to = row.text("to");
-    const bool of_itself = kept.from == kept.to;  // The diagonal of a mesh, which holds 0, nothing or a filler.
-    of_themselves_ += of_itself ? 1 : 0;
-    kept.time = of_itself ? Microseconds{} : round_trip_in(row, "rtt_ms");
-    kept.line = row.line();
-    if (waiting_ == batch_.size()) look_up();
-  }
-
-  std::vector<LatencySample> finish(const std::filesystem::path& path, const Notice& notice) && {
-    look_up();
-    if (of_themselves_ > 0) {
-      notice(fmt::format("{}: rows ignored in which a host times itself: {}", path.string(), of_themselves_));
-    }
-    if (strangers_ > 0) {
-      const bool ascii = std::ranges::all_of(first_stranger_, [](unsigned char letter) { return letter < 0x80; });
-      notice(fmt::format("{}, line {}: unknown id {}{}; rows ignored for an unknown id: {}", path.string(),
-                         first_stranger_line_, quoted_text(first_stranger_),
-                         ascii ? "" : " (the roster may encode the same letters differently)", strangers_));
-    } else if (samples_.empty()) {
-      notice(fmt::format("{}: there are no rows below the header", path.string()));
-    }
-    return std::move(samples_);
-  }
-
- private:
-  struct Row {
-    std::string from;
-    std::string to;
-    Microseconds time{};
-    std::size_t line = 0;
-  };
-
-  void look_up() {
-    auto from = index_of_.end();  // Rows mostly come in runs from one relay.
-    for (const Row& row : std::span(batch_).first(std::exchange(waiting_, 0))) {
-      if (from == index_of_.end() || from->first != row.from) from = index_of_.find(row.from);
-      const auto to = index_of_.find(row.to);
-      if (from != index_of_.end() && to != index_of_.end()) {
-        samples_.push_back({from->second, to->second, row.time});
-      } else if (strangers_++ == 0) {
-        first_stranger_ = from == index_of_.end() ? row.from : row.to;
-        first_stranger_line_ = row.line;
-      }
-    }
-  }
-
-  boost::unordered_flat_map<std::string, std::uint32_t> index_of_;
-  std::array<Row, 64> batch_;
-  std::size_t waiting_ = 0;
-  std::vector<LatencySample> samples_;
-  std::size_t of_themselves_ = 0;  // Rows, as is the next.
-  std::size_t strangers_ = 0;
-  std::string first_stranger_;
-  std::size_t first_stranger_line_ = 0;
+struct RosterRow {
+  Claim claim;
+  std::size_t line = 0;
 };
+using RosterRows = std::map<std::string, RosterRow>;
+
+StudyRoster roster_of_rows(const RosterRows& rows) {
+  StudyRoster roster;
+  for (const auto& [id, row] : rows) {
+    roster.ids.push_back(id);
+    roster.claims.push_back(row.claim);
+  }
+  return roster;
+}
+
+// An IPv6 address has many spellings, and results have the usual one.
+std::optional<std::string> usual_spelling(const std::string& id) {
+  try {
+    return id.contains(':') ? std::optional(to_string(parse_ip(id))) : std::nullopt;
+  } catch (const Invalid&) {
+    return std::nullopt;
+  }
+}
+
+StudyRoster roster_of_csv(std::string_view text, std::string_view name, const Notice& notice) {
+  RosterRows rows;
+  parse_claims_csv(text, name, {"id"}, [&](CsvRow& row, const Claim& claim) {
+    const std::string_view id = row.text("id");
+    const auto [entry, added] = rows.try_emplace(std::string(id), RosterRow{claim, row.line()});
+    if (!added) throw Invalid("duplicate id {}, which is also on line {}", quoted_text(id), entry->second.line);
+    if (id.starts_with('#')) {
+      notice(fmt::format("{}: {} is read as an id, since CSV has no comments", row.where(), quoted_text(id)));
+    }
+    if (const auto problem = claim_problem(claim)) {
+      notice(fmt::format("{}: the claim of {} is refused: {}", row.where(), quoted_text(id), *problem));
+    }
+  });
+  if (rows.empty()) throw Error("{}: there are no rows below the header", name);
+  StudyRoster roster = roster_of_rows(rows);
+  for (const std::string& id : roster.ids) {
+    if (const auto address = usual_spelling(id)) roster.ids_by_alias.emplace(*address, id);
+  }
+  return roster;
+}
+
+// Pages that were downloaded in turn can overlap. An address that probes share, as behind one router, names none.
+StudyRoster roster_of_atlas(std::string_view text, std::string_view name, const Notice& notice) {
+  RosterRows rows;
+  std::map<std::string, std::set<std::string>> holders;
+  for (const AtlasProbe& probe : parse_atlas_probes(text, name, notice)) {
+    if (rows.try_emplace(probe.id, RosterRow{probe.place}).first->second.claim != probe.place) {
+      throw Error("{}: probe {} is listed at two places", name, probe.id);
+    }
+    for (const std::string& alias : probe.aliases) holders[usual_spelling(alias).value_or(alias)].insert(probe.id);
+  }
+  StudyRoster roster = roster_of_rows(rows);
+  for (const auto& [alias, ids] : holders) {
+    if (ids.size() == 1) roster.ids_by_alias.emplace(alias, *ids.begin());
+  }
+  const auto is_refused = [](const auto& row) { return claim_problem(row.second.claim).has_value(); };
+  if (const auto first = std::ranges::find_if(rows, is_refused); first != rows.end()) {
+    notice(fmt::format("{}: probes whose places are refused: {}, such as {}: {}", name,
+                       std::ranges::count_if(rows, is_refused), first->first,
+                       claim_problem(first->second.claim).value()));
+  }
+  return roster;
+}
+
+RoundTrip round_trip_of(const LatencySample& sample) {
+  return got_no_reply(sample) ? RoundTrip{RoundTrip::kNoAnswer} : RoundTrip::of(sample.time);
+}
 
 void tell_of_repeats(std::size_t rows, const Notice& notice) {
   if (rows > 0) notice(fmt::format("rows that repeat an earlier from and to: {}; the least time is used", rows));
@@ -97,43 +103,16 @@ std::vector<Position> StudyRoster::positions() const {
   return all;
 }
 
+std::string read_study_file(const std::filesystem::path& path) {
+  std::string content = read_file(path);
+  if (is_compressed(content)) throw Error("{}: it is compressed; unpack it first", path.string());
+  content.erase(0, content.size() - as_text(content, path.string()).size());
+  return content;
+}
+
 StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice) {
-  struct Entry {
-    Claim claim;
-    std::size_t line;
-  };
-  std::map<std::string, Entry> entries;
-  read_claims_csv(path, {"id"}, [&](CsvRow& row, const Claim& claim) {
-    const std::string_view id = row.text("id");
-    const auto [entry, added] = entries.try_emplace(std::string(id), Entry{claim, row.line()});
-    if (!added) throw Invalid("duplicate id {}, which is also on line {}", quoted_text(id), entry->second.line);
-    if (id.starts_with('#')) {
-      notice(fmt::format("{}: {} is read as an id, since CSV has no comments", row.where(), quoted_text(id)));
-    }
-    if (const auto problem = claim_problem(entry->second.claim)) {
-      notice(fmt::format("{}: the claim of {} is refused: {}", row.where(), quoted_text(id), *problem));
-    }
-  });
-  if (entries.empty()) throw Error("{}: there are no rows below the header", path.string());
-  StudyRoster roster;
-  for (const auto& [id, entry] : entries) {
-    roster.ids.push_back(id);
-    roster.claims.push_back(entry.claim);
-  }
-  return roster;
-}
-
-Microseconds round_trip_in(CsvRow& row, std::string_view column) {
-  const double milliseconds = row.number(column);
-  if (milliseconds <= 0) throw Invalid("{} is {}, but a round trip must be positive", column, milliseconds);
-  return Microseconds{std::max(std::llround(std::min(milliseconds, kLongestMs) * 1000), 1LL)};
-}
-
-std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,
-                                            const Notice& notice) {
-  SampleReader reader(roster);
-  read_csv(path, {{"from", "to", "rtt_ms"}}, [&](CsvRow& row) { reader.add(row); });
-  return std::move(reader).finish(path, notice);
+  const std::string text = read_study_file(path);
+  return (is_json_records(text) ? roster_of_atlas : roster_of_csv)(text, path.string(), notice);
 }
 
 Digest parse_beacon(std::string_view hex) {
@@ -160,7 +139,7 @@ Measurements measurements_of(const Schedule& schedule, std::span<const LatencySa
     reported[sample.from] = true;
     RoundTrip& least = measurements[*entry];
     repeated += least.asked() ? 1 : 0;
-    least.units = std::min(least.units, RoundTrip::of(sample.time).units);
+    least.units = std::min(least.units, round_trip_of(sample).units);
   }
   if (unscheduled > 0) notice(fmt::format("unscheduled rows ignored: {}", unscheduled));
   tell_of_repeats(repeated, notice);
@@ -176,7 +155,7 @@ Measurements measurements_of(const Schedule& schedule, std::span<const LatencySa
 void keep_counted(std::vector<LatencySample>& samples, const Schedule& schedule, const Measurements& measurements) {
   std::erase_if(samples, [&](const LatencySample& sample) {
     const std::optional<std::uint32_t> entry = entry_of(schedule, {sample.from}, {sample.to});
-    return !entry || measurements[*entry].units != RoundTrip::of(sample.time).units;
+    return !entry || got_no_reply(sample) || measurements[*entry].units != round_trip_of(sample).units;
   });
 }
 
@@ -241,16 +220,23 @@ std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule) {
   return text;
 }
 
-std::string verdict_csv(const StudyRoster& roster, const Judgement& judgement, const std::vector<bool>& proven) {
-  auto unjudged = finding_cells({});
-  unjudged[std::ranges::find(kFindingColumns, "reason") - kFindingColumns.begin()] = "incomplete";
+std::string verdict_csv(std::span<const std::string> ids, std::span<const Finding> findings,
+                        const std::vector<bool>& has_claim) {
+  const auto unjudged = [](const Finding& located, std::string_view reason) {
+    auto cells = finding_cells({.estimate = located.estimate, .countries = located.countries});
+    cells[std::ranges::find(kFindingColumns, "reason") - kFindingColumns.begin()] = reason;
+    return cells;
+  };
   CsvWriter writer;
   writer.cell("id").row(kFindingColumns);
-  for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
-    auto cells = judgement.complete ? finding_cells(judgement.findings[relay]) : unjudged;
-    if (!proven.empty() && proven[relay])
-      cells[std::ranges::find(kFindingColumns, "basis") - kFindingColumns.begin()] = "proven";
-    writer.cell(roster.ids[relay]).row(cells);
+  for (std::size_t relay = 0; relay < ids.size(); ++relay) {
+    writer.cell(ids[relay]);
+    if (findings.empty()) {
+      writer.row(unjudged({}, "incomplete"));
+    } else {
+      writer.row(has_claim.empty() || has_claim[relay] ? finding_cells(findings[relay])
+                                                       : unjudged(findings[relay], "no-claim"));
+    }
   }
   return writer.take();
 }

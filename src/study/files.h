@@ -3,12 +3,15 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "audit/finding.h"
+#include "audit/schedule.h"
+#include "base/hash.h"
 #include "files/csv_reader.h"
 #include "geo/latency_check.h"
-#include "past/rule2/audit.h"
 
 namespace driftway {
 
@@ -19,19 +22,20 @@ using Notice = std::function<void(std::string_view)>;
 struct StudyRoster {
   std::vector<std::string> ids;
   std::vector<Claim> claims;
+  std::map<std::string, std::string> ids_by_alias;  // Other names that round trips may use, such as addresses.
 
   std::vector<Position> positions() const;
 };
 
-// A claim outside its country is kept, with a notice: one bad claim never stops an epoch.
+std::string read_study_file(const std::filesystem::path& path);  // Throws Error unless it is text.
+
+// From CSV or RIPE Atlas. A claim outside its country is kept, with a notice: one bad claim never stops an epoch.
 StudyRoster read_study_roster(const std::filesystem::path& path, const Notice& notice);
 
-// Rows that name an id outside the roster are left out, with a notice. One in which a host times itself has a notice
-// too, and gives a sample with no time.
-std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,
-                                            const Notice& notice);
+// The time of a ping that got no reply.
+inline constexpr Microseconds kNoReply = Microseconds::max();
+inline bool got_no_reply(const LatencySample& sample) { return sample.time == kNoReply; }
 
-Microseconds round_trip_in(CsvRow& row, std::string_view column);  // From milliseconds. Throws Invalid unless positive.
 Digest parse_beacon(std::string_view hex);
 
 // What a missing row means, from a relay that has other rows.
@@ -40,7 +44,7 @@ enum class Missing : std::uint8_t { kNoAnswer, kNotAsked };
 // Unscheduled samples are ignored, and of repeated ones the least is taken. A notice counts each kind.
 Measurements measurements_of(const Schedule& schedule, std::span<const LatencySample> samples, Missing missing,
                              const Notice& notice);
-// Drops the samples that those measurements ignore.
+// Drops the samples that those measurements ignore, and those with no reply.
 void keep_counted(std::vector<LatencySample>& samples, const Schedule& schedule, const Measurements& measurements);
 // Only for a mesh that gives most pairs once. A host that nobody timed still gets no time on its own word.
 void fill_in_missing_directions(const Schedule& schedule, Measurements& measurements, const Notice& notice);
@@ -49,7 +53,8 @@ Schedule schedule_sampled(std::size_t relays, std::span<const LatencySample> sam
 
 std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule);
 
-// In an incomplete epoch every relay is unverified, for the reason "incomplete".
-std::string verdict_csv(const StudyRoster& roster, const Judgement& judgement, const std::vector<bool>& proven = {});
+// With no findings, every relay is unverified for the reason "incomplete". One without a claim has only its estimate.
+std::string verdict_csv(std::span<const std::string> ids, std::span<const Finding> findings,
+                        const std::vector<bool>& has_claim = {});
 
 }  // namespace driftway

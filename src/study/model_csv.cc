@@ -7,7 +7,7 @@
 #include "files/csv_reader.h"
 #include "files/csv_writer.h"
 #include "geo/sphere.h"
-#include "study/files.h"
+#include "study/round_trips.h"
 
 namespace driftway {
 namespace {

@@ -1,33 +1,19 @@
 #include "study/state.h"
 
-#include <algorithm>
-
 #include "files/whole_file.h"
 #include "past/format1/door.h"
-#include "past/rule2/carry_over.h"
+#include "past/format2/relays.h"
 
 namespace driftway {
 namespace {
 
-// The file is this line, the digest of the rest, and the encoding of Saved. Raise the number when Standing or the rule
-// changes.
-constexpr std::string_view kVersionLine = "driftway study state 3\n";
-constexpr std::string_view kRule3Line = "driftway study state 4\n";
+// The file is this line, the digest of the rest, and the encoding of StudyState.
+constexpr std::string_view kVersionLine = "driftway study state 4\n";
+// The releases before it kept only the standings.
+constexpr std::string_view kRule2Line = "driftway study state 3\n";
 constexpr std::string_view kRule1Line = "driftway study state 2\n";
 constexpr std::string_view kFormat1Line = "driftway study state 1\n";
 constexpr std::string_view kFileName = "state";
-
-template <typename AnyStanding>
-struct Saved {
-  struct Entry {
-    std::string id;
-    Claim claim;
-    AnyStanding standing;
-  };
-
-  Epoch last_epoch;
-  std::vector<Entry> entries;
-};
 
 std::filesystem::path file_in(const std::filesystem::path& folder) {
   const std::filesystem::file_status found = status(folder);
@@ -35,11 +21,26 @@ std::filesystem::path file_in(const std::filesystem::path& folder) {
   return folder / kFileName;
 }
 
-struct Format1Standing {
-  Standing upgraded;
+template <bool IsFormat1>
+struct OldSubject {
+  struct Upgraded {
+    KeptStanding kept;
 
-  static Format1Standing read(Reader& reader) { return {format1::read_standing(reader)}; }
+    static Upgraded read(Reader& reader) {
+      const Standing old = IsFormat1 ? format1::read_standing(reader) : reader.get<Standing>();
+      const format2::Counts counts{old.streak, old.refusals, old.contradictions};
+      return {{old.witness, old.verified_since, old.moved, counts.as_memory()}};
+    }
+  } standing;
 };
+
+template <bool IsFormat1>
+StudyState upgraded_state(ByteView body, RuleVersion rules) {
+  const auto old = decode<StandingsById<OldSubject<IsFormat1>>>(body);
+  StudyState state{rules, {old.last_epoch}};
+  for (const auto& [id, claim, standing] : old.entries) state.after.entries.push_back({id, claim, standing.kept});
+  return state;
+}
 
 }  // namespace
 
@@ -67,109 +68,39 @@ StudyLock::~StudyLock() {
 
 StudyState StudyState::load(const std::filesystem::path& folder) {
   const std::filesystem::path path = file_in(folder);
-  StudyState state;
-  if (!exists(path)) return state;
+  if (!exists(path)) return {};
   const std::string content = read_file(path);
   try {
-    const bool is_format1 = content.starts_with(kFormat1Line);
-    state.is_of_older_rule_ = is_format1 || content.starts_with(kRule1Line);
-    state.has_rule3_ = content.starts_with(kRule3Line);
-    const std::string_view line = state.has_rule3_ ? kRule3Line : kVersionLine;
-    require(state.is_of_older_rule_ || content.starts_with(line), "it is not a state file of this version");
-    Reader reader(bytes_of(content).subspan(kVersionLine.size()));
-    const auto expected = reader.get<Digest>();
-    const ByteView body = bytes_of(content).subspan(kVersionLine.size() + expected.bytes.size());
-    require(hash_bytes(state.is_of_older_rule_ ? "study state" : line, body) == expected, "it is damaged");
-    state.last_epoch_ = Reader(body).get<Epoch>();
-    if (is_format1) {
-      for (const auto& [id, claim, standing] : decode<Saved<Format1Standing>>(body).entries) {
-        state.entries_.push_back({id, claim, standing.upgraded});
-      }
-    } else if (state.has_rule3_) {
-      for (const auto& [id, claim, standing] : decode<Saved<rule3::Standing>>(body).entries) {
-        state.rule3_entries_.push_back({id, claim, standing});
-      }
-    } else {
-      for (const auto& [id, claim, standing] : decode<Saved<Standing>>(body).entries) {
-        state.entries_.push_back({id, claim, standing});
-      }
-    }
+    const std::string_view line = std::string_view(content).substr(0, kVersionLine.size());
+    const bool is_of_rule1 = line == kFormat1Line || line == kRule1Line;
+    require(is_of_rule1 || line == kRule2Line || line == kVersionLine, "it is not a state file of this version");
+    const auto expected = Reader(bytes_of(content).subspan(line.size())).get<Digest>();
+    const ByteView body = bytes_of(content).subspan(line.size() + expected.bytes.size());
+    require(hash_bytes(is_of_rule1 ? "study state" : line, body) == expected, "it is damaged");
+    if (line == kVersionLine) return decode<StudyState>(body);
+    if (line == kFormat1Line) return upgraded_state<true>(body, {1});
+    return upgraded_state<false>(body, is_of_rule1 ? RuleVersion{1} : RuleVersion{2});
   } catch (const Invalid& error) {
     throw Error("{}: {}; restore it, or start again with an empty folder", path.string(), error.what());
   }
-  return state;
 }
 
 void StudyState::save(const std::filesystem::path& folder) const {
   create_directories(folder);
-  const Bytes body = has_rule3_ ? encode(last_epoch_, rule3_entries_) : encode(last_epoch_, entries_);
-  const std::string_view line = has_rule3_ ? kRule3Line : kVersionLine;
-  write_file_atomically(folder / kFileName,
-                        fmt::format("{}{}{}", line, text_of(hash_bytes(line, body).bytes), text_of(body)));
+  const Bytes body = encode(*this);
+  write_file_atomically(folder / kFileName, fmt::format("{}{}{}", kVersionLine,
+                                                        text_of(hash_bytes(kVersionLine, body).bytes), text_of(body)));
 }
 
-void StudyState::switch_to_rule3() {
-  has_rule3_ = true;
-  for (const auto& [id, claim, standing] : std::exchange(entries_, {})) {
-    rule3_entries_.push_back({id, claim, rule3::carried_over(standing)});
-    is_of_older_rule_ = true;
-  }
-}
-
-template <typename AnySubject, typename AnyStanding>
-std::vector<AnySubject> StudyState::subjects_from(const std::vector<Entry<AnyStanding>>& entries,
-                                                  const StudyRoster& roster) const {
-  std::vector<AnySubject> subjects;
-  for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
-    AnySubject subject{.claim = roster.claims[relay]};
-    const auto known = std::ranges::lower_bound(entries, roster.ids[relay], {}, &Entry<AnyStanding>::id);
-    if (last_epoch_ == Epoch{0}) {
-      subject.standing = AnyStanding::of_founder();
-    } else if (known != entries.end() && known->id == roster.ids[relay] && known->claim == subject.claim) {
-      subject.standing = known->standing;
-    }
-    subjects.push_back(subject);
-  }
-  return subjects;
-}
-
-std::vector<Subject> StudyState::subjects_of(const StudyRoster& roster) const {
-  return subjects_from<Subject>(entries_, roster);
-}
-
-std::vector<rule3::Subject> StudyState::rule3_subjects_of(const StudyRoster& roster) const {
-  return subjects_from<rule3::Subject>(rule3_entries_, roster);
-}
-
-template <typename AnyStanding>
-std::vector<StudyState::Entry<AnyStanding>> StudyState::end_epoch(const StudyRoster& roster,
-                                                                  const std::vector<AnyStanding>& standings) {
-  last_epoch_ = next_epoch();
-  is_of_older_rule_ = false;
-  std::vector<Entry<AnyStanding>> entries;
-  entries.reserve(roster.ids.size());
-  for (std::size_t relay = 0; relay < roster.ids.size(); ++relay) {
-    entries.push_back({roster.ids[relay], roster.claims[relay], standings[relay]});
-  }
-  return entries;
-}
-
-void StudyState::record(const StudyRoster& roster, const std::vector<Standing>& standings) {
-  entries_ = end_epoch(roster, standings);
-}
-
-void StudyState::record(const StudyRoster& roster, const std::vector<rule3::Standing>& standings) {
-  rule3_entries_ = end_epoch(roster, standings);
-}
-
-void StudyState::record_incomplete(const StudyRoster& roster) {
-  if (last_epoch_ != Epoch{0}) {
-    last_epoch_ = next_epoch();
-    is_of_older_rule_ = false;
-  } else if (has_rule3_) {
-    record(roster, std::vector(roster.ids.size(), rule3::Standing::of_founder()));
+void StudyState::record(const Digest& name, RuleVersion version, const StudyRoster& roster,
+                        const Assessment& assessment) {
+  last_name = name;
+  rules = version;
+  before = after;
+  if (assessment.complete) {
+    after.record(roster, assessment.standings);
   } else {
-    record(roster, std::vector(roster.ids.size(), Standing::of_founder()));
+    after.record_incomplete(roster);
   }
 }
 

@@ -92,14 +92,14 @@ TEST(Format1Standing, ARejectedWitnessKeepsItsRecord) {
 
 TEST(Format1Study, TheStateKeepsItsEpochAndStanding) {
   const StudyState state = StudyState::load(kFixtures / "study");
-  EXPECT_EQ(state.next_epoch(), Epoch{5});
+  EXPECT_EQ(state.after.next_epoch(), Epoch{5});
   const StudyRoster roster = read_study_roster(kFixtures / "study/roster.csv", [](std::string_view) {});
-  const std::vector<Subject> subjects = state.subjects_of(roster);
+  const std::vector<Auditee> subjects = state.after.subjects_of(roster);
   ASSERT_EQ(roster.ids.back(), "late");
   EXPECT_TRUE(subjects.front().standing.witness);
   EXPECT_EQ(subjects.front().standing.verified_since, Epoch{1});
   EXPECT_EQ(subjects.back().standing.verified_since, Epoch{2});
-  EXPECT_GT(subjects.front().standing.streak, 0);
+  EXPECT_GT(subjects_of(subjects).front().standing.streak, 0);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "directory/onionoo.h"
 #include "files/whole_file.h"
 #include "study/model_csv.h"
+#include "study/round_trips.h"
 #include "study/state.h"
 #include "tests/fuzz/history.h"
 #include "tests/fuzz/target.h"
@@ -17,6 +18,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view kRoster = "id,country,lat,lon\na,DE,50.1,8.7\n\"b, c\",IS,64.1,-21.9\nd,NA,-22.6,17.1\n";
 constexpr std::string_view kSpreadsheetRoster = "\xef\xbb\xbfRelays\r\nLon;LAT;id;Country\r\n8,7;50,1;a;de\r\n;;;\r\n";
 constexpr std::string_view kRoundTrips = "from,to,rtt_ms\na,d,160.5\nd,a,1.61e2\na,\"b, c\",41\nx,a,3\n";
+constexpr std::string_view kAtlasProbes =
+    R"({"results":[{"id":1,"country_code":"DE","geometry":{"coordinates":[8.7,50.1]},"address_v6":"::1"}]})";
+constexpr std::string_view kAtlasPings =
+    R"([{"type":"ping","prb_id":1,"dst_addr":"a","result":[{"rtt":1.5},{"x":"*"},{"rtt":1,"dup":1}]}])";
 constexpr std::string_view kHistory = "id,country,since\nrelay-00000,DE,2024-02-29\nx,IS,2026-03-01T12:00:00Z\n";
 constexpr std::size_t kMostRelaysJudged = 40;
 
@@ -30,13 +35,14 @@ const StudyRoster& sample_roster() {
 void study(const StudyRoster& roster, const StudyState& state, const AuditParameters& parameters,
            std::span<const LatencySample> samples) {
   require(roster.ids.size() <= kMostRelaysJudged, "the roster would take too long");
-  const std::vector<Subject> subjects = state.subjects_of(roster);
-  const Schedule schedule = draw_schedule(parameters, subjects, {});
+  const std::vector<Auditee> subjects = state.after.subjects_of(roster);
+  const Draw draw = draw_partners(parameters, subjects, {});
+  const Schedule& schedule = draw.schedule;
   const Measurements measurements = samples.empty()
                                         ? Measurements(schedule.partners.size(), RoundTrip::of(Milliseconds{40}))
                                         : measurements_of(schedule, samples, Missing::kNoAnswer, ignore);
   pairs_csv(roster, schedule);
-  verdict_csv(roster, judge(parameters, subjects, schedule, measurements, state.next_epoch()));
+  verdict_csv(roster.ids, assess(parameters, subjects, draw, measurements, state.after.next_epoch()).findings);
 }
 
 void read_roster(const fs::path& file) { study(read_study_roster(file, ignore), {}, {}, {}); }
@@ -93,7 +99,7 @@ std::size_t preamble_bytes(std::string_view content) { return content.find('\n')
 std::string sample_state() {
   const fs::path file = scratch_file({}, "state");
   StudyState state;
-  state.record(sample_roster(), std::vector(sample_roster().ids.size(), Standing::of_founder()));
+  state.after.record(sample_roster(), std::vector(sample_roster().ids.size(), KeptStanding::of_founder()));
   state.save(file.parent_path());
   return read_file(file);
 }
@@ -102,8 +108,9 @@ void run_study_state(ByteView input) {
   Bytes content(input.begin(), input.end());
   if (const std::size_t body = preamble_bytes(text_of(input)); body <= input.size()) {
     const std::string_view line = text_of(input.first(body - sizeof(Digest)));
-    std::ranges::copy(hash_bytes(line.ends_with("3\n") ? line : "study state", input.subspan(body)).bytes,
-                      content.data() + body - sizeof(Digest));
+    std::ranges::copy(
+        hash_bytes(line.ends_with("3\n") || line.ends_with("4\n") ? line : "study state", input.subspan(body)).bytes,
+        content.data() + body - sizeof(Digest));
   }
   study(sample_roster(), StudyState::load(scratch_file(content, "state").parent_path()), {}, {});
 }
@@ -116,8 +123,8 @@ void add_file_targets(Targets& targets) {
                        [=](ByteView input) { read(scratch_file(input)); }});
   };
   const auto text = [](std::string_view fixed) { return [=] { return fixed; }; };
-  add("roster_csv", read_roster, text(kRoster), text(kSpreadsheetRoster));
-  add("round_trips_csv", read_samples, text(kRoundTrips));
+  add("roster_csv", read_roster, text(kRoster), text(kSpreadsheetRoster), text(kAtlasProbes));
+  add("round_trips_csv", read_samples, text(kRoundTrips), text(kAtlasPings));
   add("model_csv", read_latency_model, [] { return model_csv(LatencyModel::built_in()); });
   add("directory_csv", read_directory, [] { return directory_text(*History::get().directory); });
   add("directory_edition", read_directory,

@@ -13,8 +13,8 @@ BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 # All that today's code knows of old rules and formats. Shorten this if you can, and think twice before adding to it.
 DOORS_TO_THE_PAST = {
     "past/rule1": {"log/old_rules"},
-    "past/rule2": {"cli/study", "explain/account", "log/old_rules", "study/files", "study/state"},
-    "past/format2": {"log/genesis", "log/old_rules", "log/state"},
+    "past/format2": {"log/genesis", "log/old_rules", "log/state", "study/state"},
+    "past/rule2": {"explain/account", "log/old_rules"},
     "past/format1": {
         *("config/node_files", "store/block_columns", "store/entries", "study/state"),  # Old files.
         *("node/inherit", "protocol/common/messages", "protocol/sync/predecessor"),  # Inherited logs.

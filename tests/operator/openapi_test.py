@@ -12,6 +12,7 @@ from operators import LOCAL_PORT, PUBLIC_PORT, OperatorTest
 
 DESCRIPTION = yaml.safe_load((Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
 QUERY_VALUES = {"from": "1", "to": "2100-01-01", "relay": "ada", "hash": "0" * 64}
+QUERY_VALUES |= {"lat": "50.1", "lon": "8.7", "line": "3"}
 QUERY_VALUES |= {"country": "DE,IS", "status": "verified", "basis": "own-town,other-places"}
 
 
@@ -24,7 +25,8 @@ class OpenApi(OperatorTest):
         """Returns the response, once it has checked it against the description."""
         operation = DESCRIPTION["paths"][path]["get" if method == "head" else method]
         names = [each["name"] for each in operation.get("parameters", []) if each["in"] == "query"]
-        query = "&".join(f"{name}={QUERY_VALUES[name]}" for name in names)
+        values = QUERY_VALUES | ({"country": "DE"} if path.endswith("/preview") else {})
+        query = "&".join(f"{name}={values[name]}" for name in names)
         target = path.format(epoch=epoch, relay=0, file="page.js") + f"?{query}"
         response, body = self.operators[0].request(target, method.upper(), port, **options)
         described = operation["responses"]
@@ -40,11 +42,12 @@ class OpenApi(OperatorTest):
     def check_reading(self, path: str, tags: list[str]) -> None:
         response = self.ask(path, "get", "latest")
         self.assertEqual(response.status, 200)
-        self.assertEqual(self.ask(path, "head", 0).status, 200)
-        self.assertEqual(self.ask(path, "get", 0, PUBLIC_PORT).status, 200 if tags == ["public"] else 404)
+        first = self.complete if path.endswith("/preview") else 0  # It needs a complete epoch.
+        self.assertEqual(self.ask(path, "head", first).status, 200)
+        self.assertEqual(self.ask(path, "get", first, PUBLIC_PORT).status, 200 if tags == ["public"] else 404)
         if "304" in DESCRIPTION["paths"][path]["get"]["responses"] and "{epoch}" in path:
-            tag = self.ask(path, "get", 0).headers["ETag"]
-            self.assertEqual(self.ask(path, "get", 0, headers={"If-None-Match": tag}).status, 304)
+            tag = self.ask(path, "get", first).headers["ETag"]
+            self.assertEqual(self.ask(path, "get", first, headers={"If-None-Match": tag}).status, 304)
         if "{epoch}" in path:
             self.assertEqual(self.ask(path, "get", 1_000_000).status, 404)
             self.assertEqual(self.ask(path, "get", "soon").status, 400)
@@ -54,6 +57,7 @@ class OpenApi(OperatorTest):
             founder.start("--new")
         status = self.operators[0].wait_for("/v1/status", lambda status: status["last_complete"])
         self.operators[0].wait_for("/v1/epochs/latest/alarms.json", bool)
+        self.complete = status["last_complete"]
         for path, item in DESCRIPTION["paths"].items():
             if "get" in item:
                 with self.subTest(path):

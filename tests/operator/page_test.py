@@ -26,6 +26,8 @@ class Page(OperatorTest):
         ben.wait_for("/v1/status", lambda status: status["last_complete"])
         with self.subTest("explain"):
             self.explain(ada, ben, absent)
+        with self.subTest("preview"):
+            self.preview(ada)
         with self.subTest("browser"):
             setting = {
                 "PUBLIC_PAGE": f"{ben.public_url}/",
@@ -33,6 +35,13 @@ class Page(OperatorTest):
                 "HOSTILE_ID": HOSTILE_ID,
             }
             subprocess.run(["node", BROWSER_TESTS / "page.test.js"], env=os.environ | setting, check=True)
+
+    def preview(self, ada: Operator) -> None:
+        ask = ["preview", "--node", ada.public_url, "--lat", "50.1", "--lon", "8.7"]
+        self.assertRegex(run(*ask).decode(), r'(?s)Germany.*Likely verified.*likely offer.*4 within 100 km.*DE "ben"')
+        self.assertEqual(json.loads(run(*ask, "--line", "60", "--format", "json"))["status"], "unverified")
+        self.assertRegex(run(*ask, "--format", "csv").decode(), r"(?s)^epoch,.*,DE,50.1,8.7,0.3,verified,.*,ben,DE,0,")
+        self.assertIn("is not in Iceland", failure(*ask, "--country", "IS"))
 
     def explain(self, ada: Operator, ben: Operator, absent: Operator) -> None:
         own = ["--config", ada.config]

@@ -38,12 +38,24 @@ measure <pairs.csv >rtts.csv
 (($(grep -c ,verified, verdict.csv) >= 285))
 grep -qE "^'=liar,(rejected|unverified)," verdict.csv
 
+# The epoch that was just judged is explained, and that records nothing.
+"$audit" explain =liar --roster roster.csv --beacon "$beacon" --state state --rtts rtts.csv >explained
+grep -q "in epoch 1 of the study" explained
+grep -qE '^- (Rejected|Unverified)' explained
+
+# A mark of no reply is as good as a missing row.
+marked() { awk -F, -v OFS=, -v mark="$1" '$2 == "DE-1" { if (mark == "") next; $3 = mark } 1' rtts.csv; }
+for mark in "" -1 '*'; do
+  "$audit" judge --roster roster.csv --beacon "$beacon" --state "marks$mark" --rtts <(marked "$mark") >"marked$mark"
+  cmp marked "marked$mark"
+done
+
 # The order of rows makes no difference.
 "$audit" judge --roster <(reversed roster.csv) --beacon "$beacon" --state other --rtts <(reversed rtts.csv) | cmp - verdict.csv
 cmp state/state other/state
 
 # A refused file leaves the state alone, and an incomplete epoch is said to be so.
-refuses "line 2: rtt_ms is -1" judge --roster roster.csv --beacon "$beacon" --state state --rtts <(printf 'from,to,rtt_ms\na,b,-1\n')
+refuses "line 2: rtt_ms is -2" judge --roster roster.csv --beacon "$beacon" --state state --rtts <(printf 'from,to,rtt_ms\na,b,-2\n')
 refuses "--beacon: expected 64 hex digits" schedule --roster roster.csv --beacon ab --state state
 refuses "needs --beacon and --state" judge --roster roster.csv --rtts rtts.csv
 cmp state/state other/state
@@ -99,12 +111,12 @@ awk -F, 'NR == 1 || $2 != "IS-1" || ($1 ~ /^GB/ && !seen++)' rtts.csv >own-word.
 [[ $(grep -c "one way only" message) == 0 && $(grep -c ^IS-1,verified own.csv) == 0 ]]
 
 # A study goes on to version 3 with its standing, and then keeps that version.
-cp -r state third
 epoch() {
   "$audit" schedule --roster "$1" --beacon "$beacon" --state third "${@:2}" | measure >third.csv
   "$audit" judge --roster "$1" --beacon "$beacon" --state third --rtts third.csv "${@:2}" 2>message >verdict.csv
 }
-epoch roster.csv --rules 3
+epoch roster.csv --rules 2
+epoch roster.csv
 grep -q "keep their standing" message
 epoch roster.csv
 (($(grep -cE ',verified,.*,1,[0-9]+,[0-9]+,[a-z-]+$' verdict.csv) >= 285))
@@ -114,6 +126,6 @@ refuses "gone on to version 3" schedule --roster roster.csv --beacon "$beacon" -
 # Where most of the roster is near, claims are proven.
 for number in {31..700}; do echo "DE-$number,DE,50.1,8.7"; done | tee -a truth.csv | cat honest.csv - >crowded.csv
 rm -r third
-epoch crowded.csv --rules 3
+epoch crowded.csv
 (($(grep -c '^DE-.*,proven$' verdict.csv) >= 600))
 [[ $(grep -c '^IS-.*,proven$' verdict.csv) == 0 ]]

@@ -7,6 +7,7 @@
 #include "files/whole_file.h"
 #include "study/files.h"
 #include "study/model_csv.h"
+#include "study/round_trips.h"
 #include "study/state.h"
 
 namespace driftway {
@@ -112,23 +113,23 @@ TEST_F(Study, SaysWhyNoRowWasUsed) {
 TEST_F(Study, StateFollowsIdsAndForgetsChangedClaims) {
   const StudyRoster founders = roster("a,DE,50,8\nb,DE,50,8\nc,DE,50,8\n");
   StudyState state = StudyState::load(folder / "new");
-  EXPECT_EQ(state.subjects_of(founders)[0].standing, Standing::of_founder());
-  Standing earned = Standing::of_founder();
+  EXPECT_EQ(state.after.subjects_of(founders)[0].standing, KeptStanding::of_founder());
+  KeptStanding earned = KeptStanding::of_founder();
   earned.verified_since = Epoch{1};
-  state.record(founders, {earned, earned, earned});
+  state.after.record(founders, {earned, earned, earned});
   state.save(folder / "new");
 
   state = StudyState::load(folder / "new");
-  EXPECT_EQ(state.next_epoch(), Epoch{2});
-  const std::vector<Subject> subjects = state.subjects_of(roster("b,DE,50,8\nc,DE,51,8\nd,DE,50,8\n"));
+  EXPECT_EQ(state.after.next_epoch(), Epoch{2});
+  const std::vector<Auditee> subjects = state.after.subjects_of(roster("b,DE,50,8\nc,DE,51,8\nd,DE,50,8\n"));
   EXPECT_EQ(subjects[0].standing, earned);
-  EXPECT_EQ(subjects[1].standing, Standing{});
-  EXPECT_EQ(subjects[2].standing, Standing{});
+  EXPECT_EQ(subjects[1].standing, KeptStanding{});
+  EXPECT_EQ(subjects[2].standing, KeptStanding{});
 }
 
 TEST_F(Study, ADamagedStateIsNeverTakenForAFirstEpoch) {
   StudyState state;
-  state.record(roster("a,DE,50,8\n"), {Standing{}});
+  state.after.record(roster("a,DE,50,8\n"), {KeptStanding{}});
   state.save(folder);
   const std::string whole = read_file(folder / "state");
   for (std::size_t size = 0; size < whole.size(); size += 7) {

@@ -135,12 +135,12 @@ export class Missing extends Error {}
 export class BadLink extends Error {}
 
 /** It gives up on silence, and not on length, so a slow line gets its answer and a dead one is soon tried again. */
-async function exchange(path: string): Promise<[Response, string]> {
+async function exchange(path: string, patienceMs: number): Promise<[Response, string]> {
   const control = new AbortController();
   let timer = 0;
   const bePatient = (): void => {
     clearTimeout(timer);
-    timer = window.setTimeout(() => control.abort(), PATIENCE_MS);
+    timer = window.setTimeout(() => control.abort(), patienceMs);
   };
   try {
     bePatient();
@@ -168,19 +168,23 @@ function parsed(text: string): { error?: { field?: string; cause?: string } } | 
 }
 
 /** Waits out a node that is rationing its work. Whatever it throws has a sentence for the reader, less the full stop. */
-export async function get<Answer>(path: string): Promise<Answer> {
-  const giveUpAt = Date.now() + LONGEST_RATION_MS;
+export async function get<Answer>(
+  path: string,
+  { patienceMs = PATIENCE_MS, isWanted = (): boolean => true } = {},
+): Promise<Answer> {
+  const giveUpAt = Date.now() + Math.max(LONGEST_RATION_MS, patienceMs);
   for (;;) {
-    const [{ ok, status }, text] = await exchange(path);
+    const [{ ok, status }, text] = await exchange(path, patienceMs);
     const answer = parsed(text);
     if (ok && answer !== null) return answer as Answer;
     if (status !== TOO_MANY_REQUESTS || Date.now() > giveUpAt) {
       const cause = answer?.error?.cause;
       if (cause === undefined) throw new Error(`Something other than the node answers (HTTP ${status})`);
-      if (status === BAD_REQUEST) throw new BadLink(`The link's ${answer?.error?.field} is wrong: ${cause}`);
+      if (status === BAD_REQUEST) throw new BadLink(`The link's ${answer?.error?.field} is wrong: ${cause}`, { cause });
       throw new (status === NOT_FOUND ? Missing : Error)(cause.charAt(0).toUpperCase() + cause.slice(1));
     }
     await new Promise((resume) => setTimeout(resume, RETRY_MS));
+    if (!isWanted()) throw new Error("The question was withdrawn");
   }
 }
 

@@ -8,6 +8,7 @@ import { counted, countryName, utc, whole } from "./format";
 import { amendAddress, amended, pinTo, relayLink } from "./links";
 import { badge } from "./marks";
 import { countryRows, countryTable, relayTable } from "./overview-tables";
+import { Preview } from "./preview";
 import { searched } from "./search";
 import { countryCard } from "./timeline-views";
 import { WorldMap } from "./world-map";
@@ -57,10 +58,16 @@ export class Overview {
     card("Relays", this.found, this.unfilter, this.relays.element),
     card("Countries", this.countriesFound, this.countries.element),
   );
-  private readonly map = new WorldMap(({ relays }) => {
-    this.narrow({ places: placesOf(relays) }, true);
-    this.found.scrollIntoView({ block: "center" });
-  });
+  private readonly map = new WorldMap(
+    ({ relays, centre }) => {
+      this.narrow({ places: placesOf(relays) }, true);
+      this.found.scrollIntoView({ block: "center" });
+      this.preview.suggest(centre);
+    },
+    (place) => this.preview.askAt(place),
+  );
+  private readonly preview: Preview = new Preview((place) => this.map.pin(place));
+  private readonly mapped = html("div", {}, this.map.element, this.preview.element);
   private readonly chips = { country: this.chip("country"), places: this.chip("places") };
   private readonly tiles = STATUSES.map((status) => {
     const figure = html("strong");
@@ -87,7 +94,7 @@ export class Overview {
         tiles,
       ),
       html("div", { class: "search", role: "search" }, this.search, this.chips.country, this.chips.places),
-      this.map.element,
+      this.mapped,
       this.results,
     );
     addEventListener("addressamended", () => this.linkVerdict());
@@ -108,6 +115,7 @@ export class Overview {
     this.alarms.show(verdict?.epoch);
     this.element.classList.toggle("empty", !verdict?.complete);
     [this.heading.textContent, this.subheading.textContent] = headlines(verdict);
+    this.preview.show(verdict);
     this.draw();
   }
 
@@ -129,7 +137,7 @@ export class Overview {
     this.label(this.chips.places, filter.places && describePlaces(filter.places));
 
     // What a search finds belongs under the box, where the map would push it off the screen.
-    const last = filter.search === "" ? this.results : this.map.element;
+    const last = filter.search === "" ? this.results : this.mapped;
     if (this.element.lastChild !== last) this.element.append(last);
 
     // A country's row counts all its relays, or a search for a status would make every share 0 or 100%.

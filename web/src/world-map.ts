@@ -1,8 +1,8 @@
 // The claims on a map that zooms. Everything that it shows is also in the tables.
 import { geoNaturalEarth1, geoPath } from "d3-geo";
-import { select } from "d3-selection";
+import { pointer, select } from "d3-selection";
 import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
-import type { Relay } from "./api";
+import type { Place, Relay } from "./api";
 import { GRADE_NAMES, GRADES } from "./basis";
 import { type Cluster, clustersOf, gradesOf, grouped, type Site } from "./clusters";
 import { button, html, svg, whenSized } from "./dom";
@@ -14,6 +14,7 @@ import { badge, mark } from "./marks";
 const MOST_ZOOM = 60;
 const MOST_FITTED_ZOOM = 12;
 const DETAILED_FROM_ZOOM = 2.5;
+const DOUBLE_CLICK_MS = 300;
 const PAN_PX = 80;
 const PANS: Partial<Record<string, [number, number]>> = {
   ArrowLeft: [1, 0],
@@ -41,25 +42,32 @@ export class WorldMap {
   private readonly marks = svg("g");
   /** Above every cluster, so that a neighbour's mark cannot hide a crowded place's rejected relays. */
   private readonly rims = svg("g");
+  private readonly pinned = svg("g", { class: "prospect" });
   private readonly canvas = svg(
     "svg",
     { tabindex: 0, role: "img", "aria-label": "Map of claims. Arrow keys move it, and plus and minus zoom." },
     this.land,
     this.marks,
     this.rims,
+    this.pinned,
   );
   private readonly selection = select(this.canvas);
   private readonly projection = geoNaturalEarth1();
   private readonly zoomer = zoom<SVGSVGElement, unknown>().scaleExtent([1, MOST_ZOOM]);
   private relays: Relay[] = [];
   private sites: Site[] = [];
+  private pinnedAt?: Place;
   private detail?: Detail;
   private width = 0;
   private height = 0;
   private view?: string; // The address's `map`, as it was last read or written: zoom, latitude and longitude.
   private isFollowing = false;
+  private clickTimer = 0;
 
-  constructor(private readonly choose: (cluster: Cluster) => void) {
+  constructor(
+    private readonly choose: (cluster: Cluster) => void,
+    private readonly point: (place: Place) => void,
+  ) {
     this.element = html(
       "figure",
       { class: "map" },
@@ -74,7 +82,7 @@ export class WorldMap {
         "figcaption",
         {},
         ...GRADES.map((grade) => badge(grade, GRADE_NAMES[grade])),
-        "Marks are at the claimed places, and grow with the number of relays. Choose one to list them.",
+        "Marks are at the claimed places, and grow with the number of relays. Choose one to list them, or any other spot to preview a new relay there.",
       ),
     );
     this.zoomer
@@ -83,6 +91,7 @@ export class WorldMap {
       .on("end", () => this.noteView());
     this.selection.call(this.zoomer);
     this.canvas.addEventListener("keydown", (event) => this.press(event));
+    this.canvas.addEventListener("click", (event) => this.click(event));
     whenSized(this.canvas, (width, height) => this.resize(width, height));
   }
 
@@ -95,6 +104,12 @@ export class WorldMap {
         return { x, y, relays: group };
       });
     this.followAddress();
+    this.draw();
+  }
+
+  /** Marks the place of a preview, or none. */
+  pin(place?: Place): void {
+    this.pinnedAt = place;
     this.draw();
   }
 
@@ -145,6 +160,17 @@ export class WorldMap {
     return (event as TouchEvent).touches.length > 1 || zoomTransform(this.canvas).k > 1;
   }
 
+  /** It waits for a second click, which zooms instead. */
+  private click(event: MouseEvent): void {
+    clearTimeout(this.clickTimer);
+    if (event.detail > 1 || (event.target !== this.canvas && event.target !== this.land)) return;
+    const spot = zoomTransform(this.canvas).invert(pointer(event, this.canvas));
+    const [lon, lat] = this.projection.invert?.(spot) ?? [NaN, NaN];
+    if (Math.abs(lat) <= 90 && Math.abs(lon) <= 180) {
+      this.clickTimer = window.setTimeout(() => this.point({ lat, lon }), DOUBLE_CLICK_MS);
+    }
+  }
+
   private press(event: KeyboardEvent): void {
     const [pan, factor] = [PANS[event.key], ZOOMS[event.key]];
     if (event.ctrlKey || event.metaKey || event.altKey) return;
@@ -192,6 +218,8 @@ export class WorldMap {
     const visible = this.sites
       .map(({ x, y, relays }) => ({ x: view.applyX(x), y: view.applyY(y), relays }))
       .filter(({ x, y }) => x >= 0 && x <= this.width && y >= 0 && y <= this.height);
+    const pin = this.pinnedAt && this.projection(pointOf(this.pinnedAt));
+    this.pinned.replaceChildren(...(pin ? [mark("claim", ...view.apply(pin), 8)] : []));
     this.rims.replaceChildren();
     this.marks.replaceChildren(...clustersOf(visible, 25 * size).map((cluster) => this.drawCluster(cluster, size)));
   }

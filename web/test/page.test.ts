@@ -5,6 +5,7 @@ import type { Page } from "playwright-core";
 import { browser, drawn, newerVerdict, openOverview, PAGE, relays, tabTo, visit } from "./browser";
 import { testChanges } from "./changes";
 import { testFinding } from "./finding";
+import { testPreview } from "./preview";
 
 const HOSTILE_ID = process.env.HOSTILE_ID ?? assert.fail("HOSTILE_ID must be one relay's id");
 const PUBLIC_PAGE = process.env.PUBLIC_PAGE ?? assert.fail("PUBLIC_PAGE must be a node's public address");
@@ -148,4 +149,5 @@ await test("all text has a contrast of 4.5, in both schemes", async () => {
 
 await testFinding();
 await testChanges();
+await testPreview();
 await browser.close();

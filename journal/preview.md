@@ -1,0 +1,35 @@
+# Previews, and studies with trusted hosts
+
+A model designed both. [The manual](../docs/preview.md) has the current figures.
+
+## The problem
+
+A volunteer could not learn whether a place would be verified, and a researcher's probes were no witnesses because nobody timed them.
+Both answers must come from the rule itself, which keeps changing.
+
+## Guessing a newcomer's times
+
+These are % of usual joins with the previewed status / basis, on 320 joins in eight worlds of 1,000 relays, from seed 1, under a draft of version 3. Differences under two points are noise.
+
+| Routes come from | Kind | Wild |
+|---|---|---|
+| Nothing: always say `verified` | 89.4 | 87.2 |
+| The model's typical curve | 92.8 / 76.2 | 91.6 / 71.2 |
+| The pairs of one relay nearby | 91.9 / 82.5 | 91.2 / 81.2 |
+| The partner's pairs with relays nearby | 94.4 / 84.7 | 91.9 / 84.1 |
+| **The more similar of those two** | 95.3 / 86.2 | 92.2 / 84.7 |
+| That, with lines gauged halfway to the typical curve | 95.6 / 85.6 | 91.9 / 84.1 |
+| The same, with three trials for nine | 95.6 / 85.3 | 91.6 / 84.4 |
+
+The first three losers are `LikelyTimes::to` without one or both calls of `consider_pairs_of`.
+It is too hopeful 50 to 400 km from the nearest witness. The guess that lone relays' lines were overestimated did not mend that.
+
+## Cost
+
+By a profile at 30,000 relays, skipping the other relays' findings and standing would save about a third. So the whole epoch is judged, and the work is rationed.
+Two options were not built. Judging only a region changes the shares of the roster that the rule reads. Judging many questions at once lets one asker change another's answer.
+
+## Trust
+
+A flag for trust would put a study's needs into the sealed rule. So each trusted host gets a made-up neighbour instead, and loses its pairs with the others.
+`tests/study/atlas_test.py` fails if a later rule stops believing such hosts.

@@ -1,0 +1,30 @@
+// Holds `preview` against what becomes of relays that then join.
+#pragma once
+
+#include "lab/world/families.h"
+
+namespace driftway::arena {
+
+// Who joins.
+enum class Joiners : std::uint8_t {
+  kUsual,    // As the world's relays are: most are in the data centres of busy towns.
+  kAnywhere  // At any site, with any line of up to 20 ms.
+};
+
+struct JoinCounts {
+  std::size_t joins = 0;
+  std::size_t verified = 0;  // In the epoch in which they joined, as is the next.
+  std::size_t offered = 0;
+  std::size_t same_status = 0;  // As the preview of the epoch before, as are the next three.
+  std::size_t same_basis = 0;
+  std::size_t same_offer = 0;
+  std::size_t same_in_all = 0;
+  std::size_t refusals_foreseen = 0;
+
+  void add(const JoinCounts& other);
+};
+
+// Plays the case's world until it has settled. Then some relays join in each epoch, until `joins` have.
+JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins);
+
+}  // namespace driftway::arena

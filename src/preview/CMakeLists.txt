@@ -1,0 +1,1 @@
+driftway_library(preview driftway_client driftway_files)

@@ -1,0 +1,156 @@
+#include "study/round_trips.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
+#include <utility>
+
+#include "base/quoted_text.h"
+#include "study/atlas.h"
+#include "study/json_records.h"
+
+namespace driftway {
+namespace {
+
+constexpr double kLongestMs = 3'600'000;  // Longer times are read as this.
+constexpr double kNoReplyMs = -1;
+
+Microseconds positive_time(double milliseconds, std::string_view column) {
+  if (milliseconds <= 0) throw Invalid("{} is {}, but a round trip must be positive", column, milliseconds);
+  return Microseconds{std::max(std::llround(std::min(milliseconds, kLongestMs) * 1000), 1LL)};
+}
+
+// A large roster's ids do not fit in the cache. Looked up in batches, their misses overlap.
+class SampleReader {
+ public:
+  SampleReader(const StudyRoster& roster, std::vector<std::string>* other_targets)
+      : hosts_(roster.ids.size()), other_targets_(other_targets) {
+    index_of_.reserve(roster.ids.size());
+    for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of_.emplace(roster.ids[relay], relay);
+    for (const auto& [alias, id] : roster.ids_by_alias) index_of_.emplace(alias, std::uint32_t{index_of_.at(id)});
+    samples_.reserve(roster.ids.size() * kMostPartners);
+  }
+
+  void read(const std::filesystem::path& path, const Notice& notice) {
+    const std::string text = read_study_file(path);
+    const std::string name = path.string();
+    file_ = {};
+    const bool is_atlas = is_json_records(text);
+    if (is_atlas) {
+      parse_atlas_pings(text, name, notice, [&](const AtlasPing& ping) { add(ping); });
+    } else {
+      parse_csv(text, name, {{"from", "to", "rtt_ms"}}, [&](CsvRow& row) { add(row); });
+    }
+    look_up();
+    if (file_.of_themselves > 0) {
+      notice(fmt::format("{}: rows ignored in which a host times itself: {}", name, file_.of_themselves));
+    }
+    if (file_.strangers > 0) {
+      const bool ascii = std::ranges::all_of(file_.first_stranger, [](unsigned char letter) { return letter < 0x80; });
+      notice(fmt::format("{}, line {}: unknown id {}{}; rows ignored for an unknown id: {}", name,
+                         file_.first_stranger_line, quoted_text(file_.first_stranger),
+                         ascii ? "" : " (the roster may encode the same letters differently)", file_.strangers));
+    }
+    if (file_.rows == 0) notice(fmt::format("{}: there are no {}", name, is_atlas ? "pings" : "rows below the header"));
+  }
+
+  std::vector<LatencySample> take() { return std::move(samples_); }
+
+ private:
+  struct Row {
+    std::string from;
+    std::string to;
+    Microseconds time{};
+    std::size_t line = 0;
+  };
+  struct FileCounts {
+    std::size_t rows = 0;
+    std::size_t of_themselves = 0;
+    std::size_t strangers = 0;
+    std::string first_stranger;
+    std::size_t first_stranger_line = 0;
+  };
+
+  void add(CsvRow& row) {
+    const std::string_view from = row.text("from");
+    const std::string_view to = row.text("to");
+    if (from == to) {  // The diagonal of a mesh, which holds 0, nothing or a filler.
+      ++file_.of_themselves;
+      add(from, to, {}, row.line());
+      return;
+    }
+    const double milliseconds = row.optional_text("rtt_ms") == "*" ? kNoReplyMs : row.number("rtt_ms");
+    add(from, to, milliseconds == kNoReplyMs ? kNoReply : positive_time(milliseconds, "rtt_ms"), row.line());
+  }
+
+  void add(const AtlasPing& ping) {
+    const auto is_known = [&](std::string_view id) { return index_of_.contains(std::string(id)); };
+    const bool by_name = !is_known(ping.target_address) && is_known(ping.target_name);
+    add(ping.probe, by_name ? ping.target_name : ping.target_address,
+        ping.least_ms ? positive_time(*ping.least_ms, "rtt") : kNoReply, ping.line);
+  }
+
+  void add(std::string_view from, std::string_view to, Microseconds time, std::size_t line) {
+    Row& kept = batch_[waiting_++];
+    kept.from = from;
+    kept.to = to;
+    kept.time = time;
+    kept.line = line;
+    ++file_.rows;
+    if (waiting_ == batch_.size()) look_up();
+  }
+
+  void look_up() {
+    const std::string* last_from = nullptr;  // Rows mostly come in runs from one relay.
+    std::optional<std::uint32_t> from;
+    for (const Row& row : std::span(batch_).first(std::exchange(waiting_, 0))) {
+      if (last_from == nullptr || *last_from != row.from) from = find(row.from);
+      last_from = &row.from;
+      if (from >= hosts_) from.reset();
+      std::optional<std::uint32_t> to = find(row.to);
+      if (from && !to && other_targets_ != nullptr) {
+        to = index_of_[row.to] = hosts_ + other_targets_->size();
+        other_targets_->push_back(row.to);
+      }
+      if (from && to) {
+        samples_.push_back({*from, *to, row.time});
+      } else if (file_.strangers++ == 0) {
+        file_.first_stranger = from ? row.to : row.from;
+        file_.first_stranger_line = row.line;
+      }
+    }
+  }
+
+  std::optional<std::uint32_t> find(const std::string& id) const {
+    const auto found = index_of_.find(id);
+    return found == index_of_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  std::size_t hosts_;
+  std::vector<std::string>* other_targets_;
+  boost::unordered_flat_map<std::string, std::uint32_t> index_of_;
+  std::array<Row, 64> batch_;
+  std::size_t waiting_ = 0;
+  std::vector<LatencySample> samples_;
+  FileCounts file_;
+};
+
+}  // namespace
+
+std::vector<LatencySample> read_pings(std::span<const std::filesystem::path> paths, const StudyRoster& roster,
+                                      const Notice& notice, std::vector<std::string>* other_targets) {
+  SampleReader reader(roster, other_targets);
+  for (const std::filesystem::path& path : paths) reader.read(path, notice);
+  return reader.take();
+}
+
+std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,
+                                            const Notice& notice) {
+  std::vector<LatencySample> samples = read_pings({&path, 1}, roster, notice);
+  std::erase_if(samples, got_no_reply);
+  return samples;
+}
+
+Microseconds round_trip_in(CsvRow& row, std::string_view column) { return positive_time(row.number(column), column); }
+
+}  // namespace driftway

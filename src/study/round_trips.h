@@ -1,0 +1,20 @@
+// A study's round trips, from CSV or from RIPE Atlas.
+#pragma once
+
+#include "study/files.h"
+
+namespace driftway {
+
+// Rows that name an id outside the roster are left out, with a notice. One in which a host times itself has a notice
+// too, and gives a sample with no time. Given `other_targets`, an unknown host that a known one timed is added there
+// instead, and numbered on from the roster's end.
+std::vector<LatencySample> read_pings(std::span<const std::filesystem::path> paths, const StudyRoster& roster,
+                                      const Notice& notice, std::vector<std::string>* other_targets = nullptr);
+
+// The same, without the pings that got no reply.
+std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,
+                                            const Notice& notice);
+
+Microseconds round_trip_in(CsvRow& row, std::string_view column);  // From milliseconds. Throws Invalid unless positive.
+
+}  // namespace driftway

@@ -1,0 +1,121 @@
+#include "study/study_epoch.h"
+
+#include "base/quoted_text.h"
+#include "study/model_csv.h"
+#include "study/round_trips.h"
+#include "study/trusted.h"
+
+namespace driftway {
+
+StudyEpoch::StudyEpoch(StudySources sources, Notice notice) : sources_(std::move(sources)), notice_(std::move(notice)) {
+  if (!sources_.model.empty()) parameters_.model = read_model(sources_.model);
+  parameters_.check();
+  if (!sources_.beacon) parameters_.least_asked_percent = parameters_.least_answered_percent = 0;
+  if (!sources_.roster.empty()) roster_ = read_study_roster(sources_.roster, notice_);
+  if (sources_.trusted.empty()) {
+    has_claim_.assign(roster_.ids.size(), true);
+    if (!sources_.round_trips.empty()) samples_ = read_pings(sources_.round_trips, roster_, notice_);
+    return;
+  }
+  TrustedStudy study = read_trusted_study(read_study_roster(sources_.trusted, notice_), roster_, sources_.round_trips,
+                                          parameters_.model, notice_);
+  roster_ = std::move(study.roster);
+  has_claim_ = std::move(study.has_claim);
+  samples_ = std::move(study.samples);
+}
+
+Digest StudyEpoch::name() const { return hash_of("study epoch", roster_.ids, roster_.claims, sources_.beacon); }
+
+void StudyEpoch::open(const StandingsById<Auditee>& standings, RuleVersion version) {
+  version_ = version;
+  rules_ = RuleBook::released().versions.at(version.value - 1);
+  number_ = standings.next_epoch();
+  subjects_ = standings.subjects_of(roster_);
+  const bool has_trust = !sources_.trusted.empty();
+  for (std::size_t row = 0; has_trust && row < has_claim_.size(); ++row) subjects_[row].standing = {};
+  draw_ = sources_.beacon ? rules_.draw_schedule(parameters_, subjects_, *sources_.beacon)
+                          : Draw{schedule_sampled(subjects_.size(), samples_)};
+  if (sources_.round_trips.empty()) return;
+
+  measurements_ =
+      measurements_of(draw_.schedule, samples_, sources_.beacon ? Missing::kNoAnswer : Missing::kNotAsked, notice_);
+  check_physics();
+  if (sources_.beacon || has_trust) return;
+  fill_in_missing_directions(draw_.schedule, measurements_, notice_);
+  tell_of_untimed();
+}
+
+// It uses the samples up.
+void StudyEpoch::check_physics() {
+  std::vector<LatencySample> counted = std::move(samples_);
+  keep_counted(counted, draw_.schedule, measurements_);
+  std::erase_if(counted,
+                [&](const LatencySample& each) { return each.to >= has_claim_.size() || !has_claim_[each.to]; });
+  const std::vector<SuspectHost> suspects = check_samples(roster_.positions(), counted);
+  if (suspects.empty()) return;
+  notice_(
+      fmt::format("relays whose claims or times would need signals faster than light in fibre: {} of {}, above all {}",
+                  suspects.size(), has_claim_.size() + (roster_.ids.size() - has_claim_.size()) / 2,
+                  quoted_text(roster_.ids[suspects.front().host])));
+}
+
+// As when probes ping a few targets.
+void StudyEpoch::tell_of_untimed() const {
+  const Measurements heard = incoming(draw_.schedule, measurements_);
+  std::size_t timers = 0;
+  std::size_t untimed = 0;
+  for (RelayIndex host; host.value < subjects_.size(); ++host.value) {
+    if (std::ranges::none_of(draw_.schedule.part_of(measurements_, host), &RoundTrip::asked)) continue;
+    ++timers;
+    untimed += std::ranges::none_of(draw_.schedule.part_of(heard, host), &RoundTrip::asked) ? 1 : 0;
+  }
+  if (2 * untimed <= timers) return;
+  notice_(
+      fmt::format("nobody timed {} of the {} hosts that timed others, so they are no witnesses. To take their "
+                  "places on trust, give them with --trusted",
+                  untimed, timers));
+}
+
+std::string StudyEpoch::pairs_csv() const { return driftway::pairs_csv(roster_, draw_.schedule); }
+
+// With no pair there is nothing to fall short of, and a wrong roster would make the study forget every witness.
+std::string StudyEpoch::judge(StudyState& state) const {
+  Assessment assessment;
+  if (measurements_.empty()) {
+    notice_(fmt::format("epoch {} is incomplete: no two relays of {} are paired. No relay loses its standing",
+                        number_.value, sources_.roster.string()));
+  } else if (assessment = rules_.judge(parameters_, subjects_, draw_, measurements_, number_); !assessment.complete) {
+    notice_(fmt::format(
+        "epoch {} is incomplete: --rtts has {} of the {} scheduled round trips. No relay loses its standing",
+        number_.value, std::ranges::count_if(measurements_, &RoundTrip::answered), measurements_.size()));
+  }
+  state.record(name(), version_, roster_, assessment);
+  if (!assessment.complete) assessment.findings.clear();
+  return verdict_csv(std::span(roster_.ids).first(has_claim_.size()), assessment.findings, has_claim_);
+}
+
+std::uint32_t StudyEpoch::row_of(const std::string& id) const {
+  const auto judged = std::span(roster_.ids).first(has_claim_.size());
+  auto found = std::ranges::find(judged, id);
+  if (const auto alias = roster_.ids_by_alias.find(id); found == judged.end() && alias != roster_.ids_by_alias.end()) {
+    found = std::ranges::find(judged, alias->second);
+  }
+  if (found == judged.end()) throw Error("the study judges no host {}", quoted_text(id));
+  return static_cast<std::uint32_t>(found - judged.begin());
+}
+
+Account StudyEpoch::account_of(const std::string& id) const {
+  const RelayIndex relay{row_of(id)};
+  if (measurements_.empty()) throw Error("epoch {} is incomplete: no two relays are paired", number_.value);
+  std::vector<Audited> hosts;
+  Bitmap reported;
+  for (std::uint32_t row = 0; row < subjects_.size(); ++row) {
+    hosts.push_back({.id = roster_.ids[row], .claim = roster_.claims[row]});
+    if (std::ranges::any_of(draw_.schedule.part_of(measurements_, {row}), &RoundTrip::asked)) reported.add(row);
+  }
+  const Explainer explainer = rules_.explain(parameters_, subjects_, draw_, measurements_, number_);
+  return account_in({version_, parameters_.model, hosts, draw_.schedule, measurements_, reported}, relay,
+                    explainer(relay));
+}
+
+}  // namespace driftway

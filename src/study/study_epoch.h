@@ -1,0 +1,57 @@
+// One epoch of a study, from its files to what the rule is given.
+#pragma once
+
+#include "explain/account.h"
+#include "log/rules.h"
+#include "study/state.h"
+
+namespace driftway {
+
+struct StudySources {
+  std::filesystem::path roster;
+  std::filesystem::path trusted;  // If this is given, `roster` need not be, and there is no beacon.
+  std::vector<std::filesystem::path> round_trips;
+  std::filesystem::path model;   // Empty for the built-in one.
+  std::optional<Digest> beacon;  // Empty if the round trips followed no schedule.
+};
+
+class StudyEpoch {
+ public:
+  // Reads the files. `open` must come before anything but `roster` and `name`.
+  StudyEpoch(StudySources sources, Notice notice);
+
+  const StudyRoster& roster() const { return roster_; }  // The judged come first, and any trusted witnesses last.
+  Digest name() const;                                   // Tells it from the study's other epochs.
+
+  // Gives the relays their standing, and pairs them.
+  void open(const StandingsById<Auditee>& standings, RuleVersion version);
+
+  std::string pairs_csv() const;
+  std::string judge(StudyState& state) const;  // Records the epoch, and returns its verdict as CSV.
+
+  // Throws Error if no such relay is judged, or the epoch is incomplete.
+  Account account_of(const std::string& id) const;
+  bool has_claim(const std::string& id) const { return has_claim_[row_of(id)]; }
+  Epoch number() const { return number_; }
+  const LatencyModel& model() const { return parameters_.model; }
+
+ private:
+  std::uint32_t row_of(const std::string& id) const;
+  void check_physics();
+  void tell_of_untimed() const;
+
+  StudySources sources_;
+  Notice notice_;
+  RuleVersion version_;
+  Rules rules_;
+  AuditParameters parameters_ = AuditParameters::built_in();
+  StudyRoster roster_;
+  std::vector<bool> has_claim_;  // For each of the judged.
+  std::vector<LatencySample> samples_;
+  Epoch number_;
+  std::vector<Auditee> subjects_;
+  Draw draw_;
+  Measurements measurements_;
+};
+
+}  // namespace driftway

@@ -1,0 +1,98 @@
+#include "study/trusted.h"
+
+#include <algorithm>
+
+#include "geo/zone_map.h"
+#include "study/round_trips.h"
+
+namespace driftway {
+namespace {
+
+struct StudyHost {
+  std::string id;
+  std::optional<Claim> trusted_place;
+  std::optional<Claim> claim;
+  bool is_judged = false;
+  std::optional<LatencySample> quickest;  // Of the trusted hosts' pings to it.
+  std::uint32_t row = 0;                  // If it is judged.
+  std::optional<std::uint32_t> witness_row;
+};
+
+std::optional<Claim> claim_in(const StudyRoster& roster, const std::string& id) {
+  const auto found = std::ranges::lower_bound(roster.ids, id);
+  if (found == roster.ids.end() || *found != id) return std::nullopt;
+  return roster.claims[found - roster.ids.begin()];
+}
+
+// Only their names. A target's id or address goes before a trusted host's address.
+StudyRoster names_of_both(const StudyRoster& trusted, const StudyRoster& targets) {
+  StudyRoster both{.ids_by_alias = targets.ids_by_alias};
+  std::ranges::set_union(trusted.ids, targets.ids, std::back_inserter(both.ids));
+  both.ids_by_alias.insert(trusted.ids_by_alias.begin(), trusted.ids_by_alias.end());
+  return both;
+}
+
+std::uint32_t add_row(StudyRoster& roster, const std::string& id, const Claim& claim) {
+  roster.ids.push_back(id);
+  roster.claims.push_back(claim);
+  return static_cast<std::uint32_t>(roster.ids.size() - 1);
+}
+
+}  // namespace
+
+TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& targets,
+                                std::span<const std::filesystem::path> round_trips, const LatencyModel& model,
+                                const Notice& notice) {
+  const StudyRoster both = names_of_both(trusted, targets);
+  std::vector<std::string> others;
+  const std::vector<LatencySample> pings =
+      read_pings(round_trips, both, notice, targets.ids.empty() ? &others : nullptr);
+
+  std::vector<StudyHost> hosts;
+  for (const std::string& id : both.ids) {
+    const std::optional<Claim> place = claim_in(trusted, id);
+    const std::optional<Claim> claim = claim_in(targets, id);
+    hosts.push_back({id, place && in_country(*place) ? place : std::nullopt, claim ? claim : place, claim.has_value()});
+  }
+  for (const std::string& id : others) hosts.push_back({id});
+  for (const LatencySample& ping : pings) {
+    StudyHost& target = hosts[ping.to];
+    if (ping.from == ping.to || !hosts[ping.from].trusted_place) continue;
+    target.is_judged |= targets.ids.empty();
+    if (!target.quickest || std::tie(ping.time, ping.from) < std::tie(target.quickest->time, target.quickest->from)) {
+      target.quickest = ping;
+    }
+  }
+
+  std::vector<StudyHost*> judged;
+  for (StudyHost& host : hosts) {
+    if (host.is_judged) judged.push_back(&host);
+  }
+  if (std::ranges::none_of(judged, [](const StudyHost* host) { return host->quickest.has_value(); })) {
+    throw Error("no trusted host timed {}", targets.ids.empty() ? "another host" : "a host of the roster");
+  }
+  std::ranges::sort(judged, {}, &StudyHost::id);
+  TrustedStudy study{.roster = {.ids_by_alias = both.ids_by_alias}};
+  for (StudyHost* host : judged) {
+    study.has_claim.push_back(host->claim.has_value());
+    host->row = add_row(study.roster, host->id,
+                        host->claim ? *host->claim : hosts[host->quickest.value().from].trusted_place.value());
+  }
+
+  const auto witness_row = [&](StudyHost& host) {
+    if (host.witness_row) return *host.witness_row;
+    const std::uint32_t row = add_row(study.roster, host.id, host.trusted_place.value());
+    const std::uint32_t neighbour = add_row(study.roster, host.id, host.trusted_place.value());
+    study.samples.push_back({row, neighbour, model.at({}).fastest});
+    study.samples.push_back({neighbour, row, model.at({}).fastest});
+    return host.witness_row.emplace(row);
+  };
+  for (const auto& [from, to, time] : pings) {
+    if (from == to || !hosts[from].trusted_place || !hosts[to].is_judged) continue;
+    const std::uint32_t witness = witness_row(hosts[from]);
+    study.samples.push_back({witness, hosts[to].row, time});
+  }
+  return study;
+}
+
+}  // namespace driftway

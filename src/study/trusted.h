@@ -1,0 +1,23 @@
+// A study in which some hosts' places are taken on trust, and only those hosts are witnesses.
+//
+// The rule trusts nobody, so it is shown a roster in which it has no cause to doubt them. Their times with each other
+// are left out, and each has a made-up neighbour who finds it quick. The hosts to be judged are newcomers. A host that
+// is both appears twice, and so is judged by all the others.
+#pragma once
+
+#include "study/files.h"
+
+namespace driftway {
+
+struct TrustedStudy {
+  StudyRoster roster;           // Those to be judged, sorted by id, and then the witnesses.
+  std::vector<bool> has_claim;  // For each to be judged. One without is put where its quickest witness is.
+  std::vector<LatencySample> samples;
+};
+
+// With no `targets`, it judges every host that a trusted one timed.
+TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& targets,
+                                std::span<const std::filesystem::path> round_trips, const LatencyModel& model,
+                                const Notice& notice);
+
+}  // namespace driftway

@@ -1,0 +1,1 @@
+driftway_test(preview driftway_api driftway_lab_arena)

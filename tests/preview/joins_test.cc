@@ -1,0 +1,36 @@
+#include "lab/arena/joins.h"
+
+#include <gtest/gtest.h>
+
+namespace driftway::arena {
+namespace {
+
+JoinCounts joins_in(const std::string& world, Joiners joiners, std::uint64_t seeds) {
+  JoinCounts counts;
+  for (std::uint64_t seed = 700; seed < 700 + seeds; ++seed) {
+    const Case which{
+        .family = "calm", .seed = seed, .relays = 1000, .settings = {{"world", world}, {"routes", "drawn"}}};
+    counts.add(compare_joins(which, joiners, 40));
+  }
+  return counts;
+}
+
+void expect_nine_in_ten(const JoinCounts& counts) {
+  EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
+  EXPECT_GE(4 * counts.same_basis, 3 * counts.joins);
+  EXPECT_GE(4 * counts.same_offer, 3 * counts.joins);
+}
+
+TEST(Joins, HaveThePreviewedStatusInKindWorlds) { expect_nine_in_ten(joins_in("kind", Joiners::kUsual, 6)); }
+TEST(Joins, HaveThePreviewedStatusInWildWorlds) { expect_nine_in_ten(joins_in("wild", Joiners::kUsual, 6)); }
+
+// Most usual joins are verified, so a preview that always said so would agree with most of those.
+TEST(Joins, ThatAreRefusedAreForeseen) {
+  const JoinCounts counts = joins_in("kind", Joiners::kAnywhere, 3);
+  EXPECT_LT(3 * counts.verified, 2 * counts.joins);
+  EXPECT_GE(4 * counts.refusals_foreseen, 3 * (counts.joins - counts.verified));
+  EXPECT_GE(4 * counts.same_status, 3 * counts.joins);
+}
+
+}  // namespace
+}  // namespace driftway::arena

@@ -1,0 +1,95 @@
+#include <gmock/gmock.h>
+
+#include "http/json.h"
+#include "preview/preview.h"
+#include "tests/api/served_log.h"
+#include "tests/log/chain.h"
+
+namespace driftway::test {
+namespace {
+
+using enum HttpStatus;
+
+// Thirty relays in Frankfurt.
+class PreviewRoute : public ::testing::Test {
+ protected:
+  PreviewRoute() {
+    view.caught_up = true;
+    close();
+    close();
+  }
+
+  void close() {
+    std::vector<Part> reports;
+    for (std::uint32_t relay = 0; chain.context->takes_reports() && relay < 30; ++relay) {
+      const std::vector trips(chain.context->draw.schedule.partners_of({relay}).size(), RoundTrip::of(Milliseconds{1}));
+      reports.push_back(chain.sign(testing::key_of(relay), Purpose::kReport, relay,
+                                   Report{chain.context->epoch(), {relay}, {1}, trips}));
+    }
+    Body body = chain.body([&](std::uint32_t /*seat*/, List& list) { list.reports = slots_of(reports); });
+    body[Section::kReports] = reports;
+    if (chain.close(body).statement.complete) view.last_complete = view.epoch;
+    view.epoch = view.epoch + 1;
+  }
+
+  static HttpRequest request(const std::string& query) { return {.target = "/v1/epochs/latest/preview?" + query}; }
+  Json ask(const std::string& query) {
+    clock.time.steady += Seconds{3600};
+    return Json::parse(*api.answer(request(query)).body);
+  }
+
+  testing::Chain chain{testing::small_genesis(30, 4)};
+  SetClock clock;
+  NodeView view;
+  Api api{{chain.context->network, chain.archive, clock, [this] { return std::make_shared<const NodeView>(view); }},
+          Audience::kPublic};
+};
+
+TEST_F(PreviewRoute, TheAnswerFollowsThePlaceAndTheLine) {
+  const Json hosted = ask("lat=50.1&lon=8.7");
+  EXPECT_EQ(hosted["claimed_country"], "DE");
+  EXPECT_EQ(hosted["status"], "verified");
+  const auto sealed = chain.archive.load<Verdict>(Table::kVerdict, Epoch{1}).value().findings;
+  const bool are_most_proven =
+      std::ranges::count(sealed, Basis::kProven, &Finding::basis) > 15;  // Those hide a newcomer.
+  EXPECT_EQ(hosted["offered"], !are_most_proven);
+  EXPECT_EQ(hosted["witnesses_within"][0]["witnesses"], 30);
+
+  const Json slow = ask("lat=50.1&lon=8.7&line=40");
+  EXPECT_EQ(slow["reason"], "inconclusive");
+  EXPECT_EQ(slow["offered"], false);
+  EXPECT_NEAR(slow["witnesses"][0]["likely_ms"].get<double>(), 41, 1);
+
+  const Json remote = ask("lat=64.1&lon=-21.9");
+  EXPECT_EQ(remote["claimed_country"], "IS");
+  EXPECT_EQ(remote["reason"], "too-few-witnesses");
+}
+
+TEST_F(PreviewRoute, RefusesWhatIsNoPlaceOrLine) {
+  for (const char* query : {"lat=50", "lat=50,1&lon=8", "lat=nan&lon=8", "lat=120&lon=8", "lat=30&lon=-40",
+                            "lat=50&lon=8&country=IS", "lat=50&lon=8&line=-1", "lat=50&lon=8&line=nan"}) {
+    EXPECT_EQ(api.answer(request(query)).status, kBadRequest) << query;
+  }
+  EXPECT_EQ(api.answer({.target = "/v1/epochs/0/preview?lat=50&lon=8"}).status, kNotFound);
+}
+
+TEST_F(PreviewRoute, NewQuestionsWaitForTheRationAndAnsweredOnesDoNot) {
+  const Json first = ask("lat=50.1&lon=8.7");
+  int asked = 0;  // The clock stands still, so the node never rests.
+  while (api.answer(request(fmt::format("lat=50&lon=8&line={}", asked))).status == kOk) ++asked;
+  EXPECT_EQ(api.answer(request("lat=51&lon=9")).status, kTooManyRequests);
+  EXPECT_EQ(Json::parse(*api.answer(request("lat=50.12&lon=8.68&country=de")).body), first);
+  EXPECT_TRUE(ask("lat=51&lon=9").contains("status"));
+}
+
+TEST(Preview, OffersARelayOnlyIfNoCompatriotIsStronger) {
+  const Claim claim{{{'D', 'E'}}, {501, 87}};
+  const auto with = [](Basis basis) { return Finding{.status = Status::kVerified, .within_km = 250, .basis = basis}; };
+  const Verdict verdict{.relays = {{.claim = claim}}, .findings = {with(Basis::kOtherPlaces)}};
+  EXPECT_TRUE(would_be_offered(verdict, claim, with(Basis::kOtherPlaces)));
+  EXPECT_FALSE(would_be_offered(verdict, claim, with(Basis::kOwnTown)));
+  EXPECT_TRUE(would_be_offered(verdict, {{{'I', 'S'}}, {641, -219}}, with(Basis::kOwnTown)));
+}
+
+}  // namespace
+}  // namespace driftway::test

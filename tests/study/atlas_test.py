@@ -1,0 +1,119 @@
+"""Studies on made-up files in RIPE Atlas's formats. The argument is driftway-audit."""
+
+import bz2
+import csv
+import json
+import math
+import random
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+PROGRAM = sys.argv.pop(1)
+TOWNS = [("DE", 50.1, 8.7), ("NL", 52.2, 5.2), ("FR", 48.9, 2.3), ("GB", 51.6, -0.5), ("ES", 40.4, -3.7)]
+TOWNS += [("PL", 52.2, 21.0), ("IT", 45.4, 9.2), ("US", 39.0, -77.5), ("US", 41.8, -88.2), ("BR", -23.3, -46.8)]
+DICE = random.Random(1)
+ANCHORS = [(c, lat + DICE.uniform(-0.3, 0.3), lon + DICE.uniform(-0.3, 0.3)) for c, lat, lon in TOWNS * 27][:268]
+PROBES = [
+    {"id": 6000 + n, "country_code": c, "geometry": {"coordinates": [lon, lat]}, "address_v6": f"2001:db8::{n + 1}"}
+    for n, (c, lat, lon) in enumerate(ANCHORS)
+]
+TARGET = "192.0.2.1"
+
+
+def km(a, b):
+    (lat_a, lon_a), (lat_b, lon_b) = ([math.radians(float(each)) for each in place[-2:]] for place in (a, b))
+    cosine = math.sin(lat_a) * math.sin(lat_b) + math.cos(lat_a) * math.cos(lat_b) * math.cos(lon_a - lon_b)
+    return 6371 * math.acos(min(cosine, 1))
+
+
+def pings_to(place, address=TARGET):
+    dice = random.Random(2)
+    results = []
+    for n, anchor in enumerate(ANCHORS):
+        ms = 0.5 + km(anchor, place) / dice.uniform(45, 70) + dice.expovariate(1)
+        packets = [{"rtt": ms + 3}, {"x": "*"}, {"rtt": ms}, {"rtt": 0.01, "dup": 1}]
+        packets = {7: [{"x": "*"}] * 3, 8: [{"error": "sendto failed: Network is unreachable"}]}.get(n % 23, packets)
+        results.append(
+            {"type": "ping", "prb_id": 6000 + n, "dst_addr": address, "dst_name": "a.example", "result": packets}
+        )
+    return results
+
+
+class Atlas(unittest.TestCase):
+    def attempt(self, *words, **files):
+        with tempfile.TemporaryDirectory() as folder:
+            command = [PROGRAM, *words]
+            for option, content in files.items():
+                Path(folder, option).write_bytes(
+                    content if isinstance(content, bytes) else json.dumps(content).encode()
+                )
+                command += [f"--{option}", f"{folder}/{option}"]
+            return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def judge(self, *words, **files):
+        done = self.attempt("judge", *words, **files)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return list(csv.DictReader(done.stdout.splitlines()))
+
+    def test_268_anchors_place_a_target_within_100_km_of_its_nearest(self):
+        for town in TOWNS:
+            (row,) = self.judge(trusted={"count": 268, "results": PROBES}, rtts=pings_to(town))
+            _, nearest = min((km(anchor, town), anchor) for anchor in ANCHORS)
+            self.assertLess(km(nearest, (row["lat"], row["lon"])), 100)
+            self.assertEqual((row["id"], row["status"], row["reason"]), (TARGET, "unverified", "no-claim"))
+            self.assertIn(town[0], row["countries"])
+
+    def test_a_claim_is_judged_and_explained(self):
+        files = {"trusted": PROBES, "roster": b"id,country,lat,lon\na.example,DE,50.1,8.7\n"}
+        self.assertEqual(self.judge(**files, rtts=pings_to(TOWNS[0]))[0]["status"], "verified")
+        self.assertNotEqual(self.judge(**files, rtts=pings_to(TOWNS[4]))[0]["status"], "verified")
+        files["rtts"] = pings_to(TOWNS[0])
+        self.assertRegex(self.attempt("explain", "a.example", **files).stdout, r'(?s)- Verified.* for +DE "6')
+        witnesses = json.loads(self.attempt("explain", "a.example", "--json", **files).stdout)["witnesses"]
+        by_id = {each["id"]: each for each in witnesses}
+        self.assertEqual({each["voice"] for each in witnesses}, {1})
+        self.assertEqual((by_id["6007"]["asked"], by_id["6007"]["rtt_ms"]), (True, None))
+        self.assertNotIn("6008", by_id)
+
+    def test_every_form_of_download_gives_the_same(self):
+        pings = pings_to(TOWNS[2])
+        expected = self.judge(trusted=PROBES, rtts=pings)
+        others = [{"type": "traceroute", "prb_id": 6000}, {"type": "ping", "prb_id": 6001, "dnserr": "failure"}]
+        lines = "\r\n".join(json.dumps(each) for each in pings[::-1] + others + pings)
+        for text in ("\ufeff" + lines, json.dumps(pings[:9], indent=1) + json.dumps(pings[9:])):
+            self.assertEqual(self.judge(trusted=PROBES, rtts=text.encode()), expected)
+        anchors = [{"id": 1, "probe": p["id"], "country": p["country_code"], "geometry": p["geometry"]} for p in PROBES]
+        archive = [
+            {"id": 6000 + n, "country_code": c, "latitude": y, "longitude": x} for n, (c, y, x) in enumerate(ANCHORS)
+        ]
+        for hosts in ({"results": anchors}, {"objects": [*archive, {"id": 5, "latitude": None}]}):
+            self.assertEqual(self.judge(trusted=hosts, rtts=pings), expected)
+
+    def test_a_mesh_names_its_targets_by_their_probes(self):
+        mesh = [ping for n in range(80) for ping in pings_to(ANCHORS[n], PROBES[n]["address_v6"])[:80]]
+        for rows in (self.judge("--any-pairs", roster=PROBES[:80], rtts=mesh), self.judge(trusted=PROBES, rtts=mesh)):
+            self.assertEqual([row["id"] for row in rows], [str(6000 + n) for n in range(80)])
+            self.assertGreater(sum(row["status"] == "verified" for row in rows), 64)
+
+    def test_a_wrong_file_is_named_with_its_cause(self):
+        whole = json.dumps(pings_to(TOWNS[0])).encode()
+        for content, cause in [
+            (whole[:-1], "ends too early"),
+            (whole[:5000], "ends too early"),
+            (whole.replace(b'"x"', b"x", 1), "line 1: this is not valid JSON"),
+            (bz2.compress(whole), "compressed"),
+            (PROBES, "prb_id"),
+            ({"error": {"detail": "Not found."}}, "Not found"),
+            ([{"type": "dns", "prb_id": 6000}], "is a ping"),
+            ([], "no trusted host timed"),
+        ]:
+            done = self.attempt("judge", trusted=PROBES, rtts=content)
+            self.assertEqual((done.returncode, done.stdout), (1, ""))
+            self.assertIn(cause, done.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
