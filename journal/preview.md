@@ -24,6 +24,8 @@ These are % of usual joins with the previewed status / basis, on 320 joins in ei
 The first three losers are `LikelyTimes::to` without one or both calls of `consider_pairs_of`.
 It is too hopeful 50 to 400 km from the nearest witness. The guess that lone relays' lines were overestimated did not mend that.
 
+Under a later rule, nine trials agreed with only 88% and 83% of usual joins, from seed 9000. They probably counted as a crowd, so there are three. Those were measured on other seeds.
+
 ## Cost
 
 By a profile at 30,000 relays, skipping the other relays' findings and standing would save about a third. So the whole epoch is judged, and the work is rationed.
