@@ -38,7 +38,12 @@ class Page(OperatorTest):
 
     def preview(self, ada: Operator) -> None:
         ask = ["preview", "--node", ada.public_url, "--lat", "50.1", "--lon", "8.7"]
-        self.assertRegex(run(*ask).decode(), r'(?s)Germany.*Likely verified.*likely offer.*4 within 100 km.*DE "ben"')
+        founders = [relay for relay in ada.json("/v1/epochs/latest/verdict")["relays"] if relay["status"] == "verified"]
+        self.assertEqual([relay["basis"] for relay in founders], ["proven"] * 4)  # So they hide one that is not.
+        self.assertRegex(
+            " ".join(run(*ask).decode().split()),
+            r'Germany.*Likely verified.*be own-town.*likely not offer.*--any-evidence.*4 within 100 km.*DE "ben"',
+        )
         self.assertEqual(json.loads(run(*ask, "--line", "60", "--format", "json"))["status"], "unverified")
         self.assertRegex(run(*ask, "--format", "csv").decode(), r"(?s)^epoch,.*,DE,50.1,8.7,0.3,verified,.*,ben,DE,0,")
         self.assertIn("is not in Iceland", failure(*ask, "--country", "IS"))
