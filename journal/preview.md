@@ -34,4 +34,4 @@ Two options were not built. Judging only a region changes the shares of the rost
 ## Trust
 
 A flag for trust would put a study's needs into the sealed rule. So each trusted host gets a made-up neighbour instead, and loses its pairs with the others.
-`tests/study/atlas_test.py` fails if a later rule stops believing such hosts.
+`tests/study/atlas_test.py` fails if a later rule stops believing such hosts. That happened once, when neighbours who had not timed each other came to count as dissent. Made-up quick pairs now join them.

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "geo/sphere.h"
 #include "geo/zone_map.h"
 #include "study/round_trips.h"
 
 namespace driftway {
 namespace {
+
+constexpr Kilometres kMustHaveMetWithin{200};
 
 struct StudyHost {
   std::string id;
@@ -36,6 +39,30 @@ std::uint32_t add_row(StudyRoster& roster, const std::string& id, const Claim& c
   roster.ids.push_back(id);
   roster.claims.push_back(claim);
   return static_cast<std::uint32_t>(roster.ids.size() - 1);
+}
+
+void add_made_up_pair(std::uint32_t a, std::uint32_t b, Microseconds time, TrustedStudy& study) {
+  study.samples.push_back({a, b, time});
+  study.samples.push_back({b, a, time});
+}
+
+// The rule suspects neighbours who avoid each other. So quick pairs join them, as few as will do.
+void introduce_neighbours(std::span<const StudyHost> hosts, const LatencyModel& model, TrustedStudy& study) {
+  std::vector<std::pair<std::uint32_t, Point>> witnesses;
+  for (const StudyHost& host : hosts) {
+    if (host.witness_row) witnesses.emplace_back(*host.witness_row, point_at(host.trusted_place.value().position));
+  }
+  const std::int64_t reach = chord_squared(kMustHaveMetWithin);
+  for (std::size_t next = 0, joined = 0; next < witnesses.size(); ++next) {
+    joined = std::max(joined, next + 1);
+    const auto [row, point] = witnesses[next];
+    for (std::size_t other = joined; other < witnesses.size(); ++other) {
+      const auto [other_row, other_point] = witnesses[other];
+      if (chord_squared(point, other_point) >= reach) continue;
+      add_made_up_pair(row, other_row, model.at(distance(point, other_point)).fastest, study);
+      std::swap(witnesses[other], witnesses[joined++]);
+    }
+  }
 }
 
 }  // namespace
@@ -83,8 +110,7 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
     if (host.witness_row) return *host.witness_row;
     const std::uint32_t row = add_row(study.roster, host.id, host.trusted_place.value());
     const std::uint32_t neighbour = add_row(study.roster, host.id, host.trusted_place.value());
-    study.samples.push_back({row, neighbour, model.at({}).fastest});
-    study.samples.push_back({neighbour, row, model.at({}).fastest});
+    add_made_up_pair(row, neighbour, model.at({}).fastest, study);
     return host.witness_row.emplace(row);
   };
   for (const auto& [from, to, time] : pings) {
@@ -92,6 +118,7 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
     const std::uint32_t witness = witness_row(hosts[from]);
     study.samples.push_back({witness, hosts[to].row, time});
   }
+  introduce_neighbours(hosts, model, study);
   return study;
 }
 

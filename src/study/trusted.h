@@ -1,8 +1,8 @@
 // A study in which some hosts' places are taken on trust, and only those hosts are witnesses.
 //
 // The rule trusts nobody, so it is shown a roster in which it has no cause to doubt them. Their times with each other
-// are left out, and each has a made-up neighbour who finds it quick. The hosts to be judged are newcomers. A host that
-// is both appears twice, and so is judged by all the others.
+// are left out. Instead each finds a made-up neighbour quick, and some of those near it. The hosts to be judged are
+// newcomers. A host that is both appears twice, and so is judged by all the others.
 #pragma once
 
 #include "study/files.h"

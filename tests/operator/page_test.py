@@ -38,14 +38,15 @@ class Page(OperatorTest):
 
     def preview(self, ada: Operator) -> None:
         ask = ["preview", "--node", ada.public_url, "--lat", "50.1", "--lon", "8.7"]
-        founders = [relay for relay in ada.json("/v1/epochs/latest/verdict")["relays"] if relay["status"] == "verified"]
-        self.assertEqual([relay["basis"] for relay in founders], ["proven"] * 4)  # So they hide one that is not.
+        bases = [relay["basis"] for relay in ada.json("/v1/epochs/latest/verdict.json")["relays"]]
+        self.assertEqual(bases.count("proven"), 4)  # So they hide a compatriot that is not.
         self.assertRegex(
             " ".join(run(*ask).decode().split()),
             r'Germany.*Likely verified.*be own-town.*likely not offer.*--any-evidence.*4 within 100 km.*DE "ben"',
         )
         self.assertEqual(json.loads(run(*ask, "--line", "60", "--format", "json"))["status"], "unverified")
         self.assertRegex(run(*ask, "--format", "csv").decode(), r"(?s)^epoch,.*,DE,50.1,8.7,0.3,verified,.*,ben,DE,0,")
+        self.assertRegex(run(*ask[:3], "--lat", "49.6", "--lon", "6.1").decode(), r"LU`\s+would\s+likely\s+offer")
         self.assertIn("is not in Iceland", failure(*ask, "--country", "IS"))
 
     def explain(self, ada: Operator, ben: Operator, absent: Operator) -> None:
