@@ -214,7 +214,9 @@ class Court {
       if (remembered > 0) {
         const auto quiet = std::ranges::count_if(evidence_.towns.relays[evidence_.towns.town_of[relays.front()]],
                                                  [&](std::uint32_t witness) { return is_quiet(witness); });
-        remembered = times(remembered, ramp(kWhole * quiet, least_allowance(heads[side])));
+        remembered =
+            times(remembered, ramp(kWhole * quiet + (changes_.kinds[relays.front()] == Kind::kNew ? against[side] : 0),
+                                   least_allowance(heads[side])));
       }
       sums[cohort] +=
           std::ssize(relays) * result_.dissent.emplace_back(std::max(blame, remembered / std::ssize(relays)));
@@ -239,11 +241,22 @@ class Court {
     }
   }
 
+  // Where most of a country is disputed, its other towns may only lack the honest witnesses to dissent. So they prove
+  // nothing, unless the disputed are more than can collude.
   Share proof_of(std::uint32_t cohort) {
-    return std::min(share_of(other_towns_.vote_on(cohorts_.members[cohort], outside(cohort)), kProof), kMostProof);
+    const auto heed = [&, is_outside = outside(cohort)](const Timing& timing) {
+      const std::int64_t lead = timing.abroad ? 0 : leads_[evidence_.country(timing.partner)];
+      return lead > 0 && lead <= times(evidence_.size(), kColluders) ? 0 : is_outside(timing);
+    };
+    return std::min(share_of(other_towns_.vote_on(cohorts_.members[cohort], heed), kProof), kMostProof);
   }
 
   void seek_proof() {
+    leads_.clear();
+    for (std::size_t side = 0; side < cohorts_.sides.size(); ++side) {
+      const std::vector<std::uint32_t>& relays = cohorts_.sides[side].relays;
+      leads_[evidence_.country(relays.front())] += (result_.dissent[side] >= kWhole ? 1 : -1) * std::ssize(relays);
+    }
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       Charge& charge = result_.of_cohort[cohort];
       charge.proof = charge.gross() >= kWhole ? proof_of(cohort) : 0;
@@ -314,6 +327,7 @@ class Court {
   std::vector<Word> words_;                         // By cohort. Empty until other towns are heard.
   std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());       // By relay.
   std::vector<bool> is_disputed_ = std::vector<bool>(cohorts_.sides.size());  // By side.
+  boost::container::flat_map<Country, std::int64_t> leads_;  // Of its disputed witnesses over the rest.
   Charges result_;
   OtherTowns other_towns_;
 };

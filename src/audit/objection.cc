@@ -85,7 +85,6 @@ class Objection {
     for (Group& group : groups_)
       group.doubted = is_unwatched(group) || (group.has_case() && charge_against(group) >= kWhole);
     bar_doubted();
-    bar_countries();
   }
 
   // Colluders in the towns around can forge proof. So it saves no mover from an objection, and no newcomer from most of
@@ -189,13 +188,16 @@ class Objection {
   }
 
   // Calls visit(timing, rift). A refused witness is heard too if it has shown itself near, or liars could silence the
-  // honest by getting them refused.
+  // honest by getting them refused. But it needs a seat against seats, and is not heard while liars trouble most towns.
   void for_neighbours(std::uint32_t witness, const auto& visit) const {
     const auto timings = evidence_.timings_of(witness);
     const auto shows_near = [&](const Timing& timing) { return timing.quick && hearing_.passes[timing.partner]; };
-    if (!hearing_.passes[witness] && std::ranges::none_of(timings, shows_near)) return;
+    const bool is_refused = !hearing_.passes[witness];
+    if (is_refused && (hearing_.charges.usual_dissent > kLeastRate || std::ranges::none_of(timings, shows_near)))
+      return;
     for (const Timing& timing : timings) {
       if (!timing.asked || !hearing_.passes[timing.partner] || hearing_.changes.is_set_aside(witness, timing)) continue;
+      if (is_refused && kinds_[witness] == Kind::kNew && kinds_[timing.partner] == Kind::kSteady) continue;
       if (const std::optional<Ticks> rift = rift_seen_by(witness, timing)) visit(timing, *rift);
     }
   }
@@ -225,7 +227,7 @@ class Objection {
         rifts.push_back(rift);
         group.accused.push_back(timing.partner);
         group.changed += timing.told - timing.best > kSlowestLine ? 1 : 0;
-        group.silences += timing.told == kSilence ? 1 : 0;
+        group.silences += timing.told == kSilence && hearing_.passes[witness] ? 1 : 0;
       });
       group.objectors.push_back(witness);
       group.rifts.push_back(scoring::quantile(rifts, 2).value());
@@ -261,20 +263,20 @@ class Objection {
            2 * later - proof;
   }
 
+  // Where most of a country is in doubt, its other towns may only lack the honest witnesses to object. But if far more
+  // are in doubt than can collude, most of them are honest, and barring them would let slander refuse a continent.
   void bar_doubted() {
-    for (const Group& group : groups_) {
-      for (const std::uint32_t relay : group.relays) barred_[relay] = group.doubted;
-    }
-  }
-
-  // Where most of a country is in doubt, its other towns may only lack the honest witnesses to object.
-  void bar_countries() {
     boost::container::flat_map<Country, std::int64_t> leads;
+    std::int64_t doubted = 0;
     for (const Group& group : groups_) {
+      doubted += group.doubted ? std::ssize(group.relays) : 0;
       for (const std::uint32_t relay : group.relays) leads[evidence_.country(relay)] += group.doubted ? 1 : -1;
     }
-    for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
-      if (leads[evidence_.country(relay)] > 0) barred_[relay] = true;
+    const bool may_collude = doubted < times(evidence_.size(), 2 * kColluders);
+    for (const Group& group : groups_) {
+      for (const std::uint32_t relay : group.relays) {
+        barred_[relay] = may_collude && (group.doubted || leads[evidence_.country(relay)] > 0);
+      }
     }
   }
 
