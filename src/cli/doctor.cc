@@ -242,7 +242,7 @@ class Doctor {
     const std::uint32_t least = network_->genesis.most_changes;
     const std::size_t most = state_.has_old_form() ? least : ChangeQuota::of(least, state_.roster.size()).of_joins;
     throw Doubt(
-        "{} joins or other changes are waiting, and the network takes at most {} an epoch, the oldest first. Keep the "
+        "{} joins or other changes are waiting, and the network takes about {} an epoch. Keep the "
         "node running: `status` fails for a relay until its turn comes",
         waiting, most);
   }

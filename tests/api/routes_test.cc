@@ -326,6 +326,7 @@ TEST_F(RoutesTest, ThePageOpensFromALinkWithATrackersQuery) {
 TEST_F(RoutesTest, AQueryNarrowsTheVerdictsText) {
   log.table.relays[1].claim.country = log.table.relays[2].claim.country = {{'I', 'S'}};
   log.table.findings[0].basis = Basis::kProven;
+  log.table.findings[0].within_km = 500;
   log.table.findings[1].basis = Basis::kOwnTown;
   log.table.findings[2].status = Status::kRejected;
   log.seal();
