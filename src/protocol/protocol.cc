@@ -145,6 +145,8 @@ void Node::start() {
     quarantine_new_keys(local_, outbox_, *context_);
   } else if (local_.head.quarantine) {
     erase_tickets(local_, outbox_);
+  } else if (!local_.head.hosted) {
+    throw Error("the store is damaged: it holds tickets, and its head names no keys");
   }
   for (const HostedRelay& relay : local_.settings.relays) {
     if (is_in_quarantine(local_, relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());

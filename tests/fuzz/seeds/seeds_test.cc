@@ -19,6 +19,20 @@ TEST(Fuzz, EveryTargetAcceptsItsSeeds) {
   }
 }
 
+TEST(Fuzz, ANodeWithTicketsRefusesAHeadThatNamesNoKeys) {
+  const Target& target = *std::ranges::find(all_targets(), "table", &Target::name);
+  const std::vector<Life>& lives = History::get().lives;
+  const auto life =
+      std::ranges::find_if(lives, [](const Life& each) { return each.store.values.contains({Table::kTickets}); });
+  ASSERT_NE(life, lives.end());
+  Head head = life->store.load<Head>(Table::kHead).value();
+  head.hosted.reset();
+  head.quarantine.reset();
+  const Bytes input =
+      with_head(static_cast<std::uint8_t>(life - lives.begin()), with_head(Key{Table::kHead}, encode(head)));
+  EXPECT_THROW(target.run(input), Error);
+}
+
 TEST(Fuzz, ANodeRefusesAHeadThatContradictsItsStore) {
   const Target& target = *std::ranges::find(all_targets(), "table", &Target::name);
   const std::vector<Life>& lives = History::get().lives;
