@@ -42,8 +42,8 @@ Resumed on one core beside eight busy loops, the run's first verdict left about 
 
 ## The demo
 
-It keeps its size, attack and default seed. In the arena, its settings keep the promise on 77.7% of seeds 7000 to 7299, with means of 96.6 / 0.5
-(`driftway-lab arena --family spread --relays 1000 --first-seed 7000 --seeds 300 --set after=1 churn=0 outages=0`).
+It keeps its size, attack and default seed. In the arena, its settings keep the promise on 73% of seeds 8000 to 8299, with means of 96.4 / 0.4
+(`driftway-lab arena --family spread --relays 1000 --first-seed 8000 --seeds 300 --set after=1 churn=0 outages=0`).
 On real processes, an earlier draft kept it on only three of seeds 1 to 8, where the arena kept it on four. The worst figures were 93.9% verified, and 1.9% accepted.
 **The default seed is one that misses:** it accepts 2 of 151 false claims, both in one town of Cyprus. `make demo SEED=N` plays another.
 
