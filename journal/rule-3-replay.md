@@ -67,7 +67,7 @@ These are the draft's seven sentences. [proven-tier.md](proven-tier.md) has the 
 | 2. A few honest witnesses refuse founders. | Skipped probes, dodging, sleeping, a rare family, a chain into the anchor | Each broke it, and is mended. |
 | | [A larger crowd nearby](bugs/colluders-fill-a-small-anchor.md), [a false line](bugs/padded-rings-buy-a-line.md), [a claim 160 km aside](bugs/claims-beside-a-town-escape-it.md) | The liars pass. They can bring about the sentence's exceptions themselves. |
 | 3. Movers face the same few. | [Rehearsing for two days](bugs/rehearsed-moves-are-no-news.md) | **Broken:** 40 of 40 pass against 20 honest witnesses. |
-| | [Two towns that move together](bugs/movers-make-the-honest-look-moved.md) | **Broken:** the honest are blamed. |
+| | [Two towns that move together](bugs/movers-make-the-honest-look-moved.md) | It broke, since the honest were blamed, and is mended. |
 | 4. Escorted movers are doubted. | [Five among 70](bugs/a-few-movers-hide-among-escorts.md) | It holds as worded, but so few pass. |
 | 5. Escorted newcomers are doubted. | [A third of the town, and a feigned line](bugs/escorts-carry-newcomers-in.md) | It holds as worded, but 20 ms is then not "slow", and 9 of 60 passed. |
 | 6. An outage opens no town to arrivals. | The honest answer, but miss the close | It broke, with 60 of 60, and is mended. |

@@ -273,7 +273,6 @@ TEST(Movers, AreRefusedByTwoPairsOfWitnessesThatPeerBadly) {
 }
 
 TEST(Movers, OfTwoTownsCannotProveEachOther) {
-  UNDER_KNOWN_BUG("movers-make-the-honest-look-moved");
   Network network(50, Network::kTypical);
   const Relays few = network.founders(2, kBloemfontein);
   const Relays honest = network.founders(20, kJohannesburg);
