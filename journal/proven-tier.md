@@ -44,6 +44,10 @@ Figures are the % of the honest who are proven, and after the slash the % of fal
 We chose the last. A juror now counts only if its time rules out every far place at once. That holds against any number of hosts, and takes three lines.
 It proves the fewest, but a tier whose whole point is certainty should not have a known way in.
 
+The finished rule proves 0.4% of the honest in the usual families, on three seeds, and no false claim. On nine seeds of each attack, none was proven from six hosts.
+**But the ringed movers reached 0.28% in their worst case, which misses the 0.2%.** That is about one liar of 350 in one epoch, and within the theorem.
+Any odds allow that in some case, so only a tier with no chance in it could promise none.
+
 By calculation, finer sectors alone raise the share from 1.1% to 1.4, and each further juror in the threshold costs about a quarter of it.
 The exact tail shows that the draft's 23 were really odds of 1 in 390.
 
