@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: commands.sh BUILD FOLDER, where `BUILD/bench/month_log RELAYS FOLDER` finished within the last hour.
 # Prints the milliseconds of each command, three times, and of each route's first three requests.
-# The node has no peers, so it never serves `latest`: commands fall back on `held`, and status and doctor end with 1.
+# The node has no peers, so doctor ends with status 1.
 set -euo pipefail
 [[ ${IN_NAMESPACE:-} ]] || IN_NAMESPACE=1 exec unshare --map-root-user --net --pid --kill-child "$0" "$@"
 ip link set lo up
@@ -35,14 +35,16 @@ time_command export --genesis genesis --data data --out out
 mv out exported
 time_command recompute --genesis genesis --file exported
 
-driftway-audit node --config node.toml 2>node.log & # It ends with the namespace.
-download --retry 60 --retry-delay 1 --retry-all-errors "$node/v1/epochs/held"
+# Without --moved it takes the copy for a backup, so its seats abstain and it never serves `latest`.
+driftway-audit node --moved --config node.toml 2>node.log & # It ends with the namespace.
+download --retry 60 --retry-delay 1 --retry-all-errors "$node/v1/epochs/latest"
+last=$(download --write-out '%header{driftway-epoch}' "$node/v1/epochs/latest/handover")
 sleep 10 # It first deals, and derives its probe keys.
 for route in "" {/verdict{,.csv,.json,.geojson},/bundle,/update,/seal,/decision,/block,/openings,/state,/handover} \
   /overview "/explanation?relay=$relay" "/reports/0?hash=$(printf %064d 0)"; do
-  time_thrice "N${route%\?*}" download "$node/v1/epochs/720$route"
+  time_thrice "N${route%\?*}" download "$node/v1/epochs/$last$route"
 done
-time_thrice N/partners download "$node/v1/epochs/721/partners?relay=$relay"
+time_thrice N/partners download "$node/v1/epochs/$((last + 1))/partners?relay=$relay"
 for route in / /v1/{progress,genesis,handovers?from=0,status} /metrics; do time_thrice "$route" download "$node$route"; done
 time_command status --config node.toml
 time_command doctor --config node.toml
