@@ -5,6 +5,7 @@
 #include "cli/operator_commands.h"
 #include "cli/terminal_text.h"
 #include "client/mirrors.h"
+#include "files/csv_writer.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
 #include "http/client/client.h"
@@ -110,9 +111,44 @@ std::string explanation_text(const Json& explanation, bool all) {
   return text;
 }
 
+// A row for each partner, or else for each relay at the address. One that has neither still has its row.
+std::string explanation_csv(const Json& explanation) {
+  constexpr std::array kOfWitness{"id",         "country",    "distance_km", "asked",  "rtt_ms",
+                                  "own_rtt_ms", "fastest_ms", "slow_ms",     "weight", "vote"};
+  Json relays = explanation.value("at_address", Json::array());
+  if (relays.empty()) relays.push_back(explanation.at("finding"));
+  if (relays.front().is_null()) {
+    const bool is_timed = !explanation.at("witnesses").empty();  // As a study's target that claims nothing is.
+    relays.front() = {{"id", explanation.at("id")},
+                      {"status", is_timed ? "unverified" : "not-enrolled"},
+                      {"reason", is_timed ? "no-claim" : "not-enrolled"}};
+  }
+  Json witnesses = explanation.at("witnesses");
+  if (witnesses.empty()) witnesses.push_back(Json::object());
+
+  CsvWriter csv;
+  for (const char* name : {"epoch", "id", "status", "reason", "witness", "witness_country"}) csv.cell(name);
+  csv.row(std::span(kOfWitness).subspan(2));
+  const auto add = [&](const Json& object, const char* field) {
+    const Json value = object.value(field, Json());
+    csv.cell(value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump());
+  };
+  for (const Json& relay : relays) {
+    for (const Json& witness : witnesses) {
+      add(explanation, "epoch");
+      for (const char* field : {"id", "status", "reason"}) add(relay, field);
+      for (const char* field : kOfWitness) add(witness, field);
+      csv.end_row();
+    }
+    witnesses = Json::array({Json::object()});  // A node that sends both lists cannot have them multiplied.
+  }
+  return csv.take();
+}
+
 std::string explanation_as_asked(const Json& explanation, const ExplainOptions& options) {
-  return options.json ? explanation.dump(2, ' ', true, Json::error_handler_t::replace) + "\n"
-                      : without_controls(explanation_text(explanation, options.all));
+  if (options.format == "json") return explanation.dump(2, ' ', true, Json::error_handler_t::replace) + "\n";
+  return without_controls(options.format == "csv" ? explanation_csv(explanation)
+                                                  : explanation_text(explanation, options.all));
 }
 
 std::string explanation_from(const Url& url, const ExplainOptions& options, WhenBusy when_busy) {

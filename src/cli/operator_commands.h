@@ -121,7 +121,7 @@ struct ExplainOptions {
   std::filesystem::path checkpoint;
   std::string epoch = "latest";
   bool all = false;
-  bool json = false;
+  std::string format = "text";
   StudyOptions study;  // With round trips, no node is asked.
 };
 void run_explain(const ExplainOptions& options);

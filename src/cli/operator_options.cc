@@ -142,7 +142,10 @@ void add_explain(CLI::App& program) {
       ->excludes("--config", "--node");
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
   explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
-  explain.app->add_flag("--json", options.json, "Print the node's answer");
+  explain.option("--format", options.format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));
+  explain.app->add_flag_callback(
+                 "--json", [&options] { options.format = "json"; }, "The same as --format json")
+      ->excludes("--format");
   add_explained_study_options(*explain.app, options.study);
 }
 

@@ -1,5 +1,6 @@
 """Commands that ask a node: a stranger's, one that is behind, and one that runs as another user."""
 
+import csv
 import json
 import os
 import subprocess
@@ -20,6 +21,11 @@ class Asking(OperatorTest):
         for source in (["--node", ben.public_url], ["--checkpoint", self.genesis]):
             for name in ("ada", ada.address):
                 self.assertEqual(json.loads(run("explain", name, "--json", *source))["finding"]["id"], "ada")
+        for name, witnesses in [("ada", ["ben", "cy"]), ("nobody", [""])]:
+            table = run("explain", name, "--format", "csv", "--node", ben.public_url).decode()
+            rows = list(csv.DictReader(table.splitlines()))
+            self.assertEqual(sorted((row["id"], row["witness"]) for row in rows), [(name, each) for each in witnesses])
+            self.assertEqual(rows[0]["status"] == "not-enrolled", name == "nobody")
 
         for founder in founders:
             founder.stop()
