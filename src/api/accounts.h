@@ -5,7 +5,9 @@
 
 namespace driftway {
 
-// One is kept for the latest epoch, and one for whichever other was asked for last. Throws NotReady while it is made.
-const EpochAccounts& accounts_of(const Call& call, Epoch epoch);
+// Throws HttpError if a stranger asks, and the epoch is too large for this machine. Returns its number of relays.
+std::size_t require_room_to_judge(const Call& call, Epoch epoch);
+
+AccountsShelf::Accounts accounts_of(const Call& call, Epoch epoch);  // Throws NotReady while they are made.
 
 }  // namespace driftway

@@ -113,9 +113,7 @@ HttpResponse Api::answer(const HttpRequest& request) {
   for (;;) {
     if (std::optional<HttpResponse> response = try_answer(request)) return std::move(*response);
     if (caches_.preview.made.valid()) caches_.preview.made.wait();
-    for (const AccountsSlot* slot : {&caches_.latest_accounts, &caches_.other_accounts}) {
-      if (slot->made.valid()) slot->made.wait();
-    }
+    sources_.accounts->wait();
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "api/accounts_shelf.h"
 #include "api/render_cache.h"
 #include "explain/relay_health.h"
 #include "history/index.h"
@@ -11,8 +12,6 @@
 #include "protocol/view.h"
 
 namespace driftway {
-
-class EpochAccounts;
 
 // Each is served what those before it are.
 enum class Audience : std::uint8_t {
@@ -32,21 +31,10 @@ struct ApiSources {
   std::function<std::vector<RelayHealth>()> hosted = [] { return std::vector<RelayHealth>(); };
   Digest settings;
   std::shared_ptr<const history::Index> history = std::make_shared<const history::Index>();  // Lags behind the view.
+  std::shared_ptr<AccountsShelf> accounts = std::make_shared<AccountsShelf>();
 };
 
-// One epoch's accounts, which are made on a thread of its own.
-struct AccountsSlot {
-  struct Made {
-    std::shared_ptr<const EpochAccounts> accounts;
-    Milliseconds work;
-  };
-
-  Epoch epoch;
-  std::shared_future<Made> made;
-  bool is_awaited = false;  // It has not yet been seen to be ready.
-};
-
-// The one preview that is being made, likewise.
+// The one preview that is being made, on a thread of its own.
 struct PreviewSlot {
   struct Made {
     HttpResponse response;
@@ -66,8 +54,6 @@ struct ApiCaches {
   std::map<Epoch, ReceiptBook> receipt_books;
   std::shared_ptr<const Context> scheduled;
   std::pair<std::optional<Epoch>, std::string> country_metrics;
-  AccountsSlot latest_accounts;
-  AccountsSlot other_accounts;
 };
 
 // For one thread.

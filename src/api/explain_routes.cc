@@ -23,7 +23,8 @@ HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
   Words words = words_for_incomplete(epoch);
   Json sharers = Json::array();
   if (statement.complete) {
-    const EpochAccounts& accounts = accounts_of(call, epoch);
+    const AccountsShelf::Accounts taken = accounts_of(call, epoch);
+    const EpochAccounts& accounts = *taken;
     const std::vector<RelayIndex> relays = relays_called(accounts.roster(), name);
     if (relays.empty()) {
       words = words_for_stranger(epoch, !relays_called(accounts.admitted(), name).empty());

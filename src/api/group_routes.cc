@@ -72,7 +72,8 @@ Sheet groups_sheet(const Call& call) {
               {"group", "size", "outcome", "charges", "role", "id", "claimed_country", "claimed_lat", "claimed_lon",
                "status", "reason", "basis"}};
   if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) return sheet;
-  const EpochAccounts& accounts = accounts_of(call, epoch);
+  const AccountsShelf::Accounts taken = accounts_of(call, epoch);
+  const EpochAccounts& accounts = *taken;
   const std::optional<std::vector<WholeGroup>>& groups = accounts.groups();
   if (!groups) throw HttpError(HttpStatus::kNotFound, "epoch", "groups are listed only from version 3 of the rules on");
   const std::vector<RelayIndex> asked = relays_asked(call, accounts);

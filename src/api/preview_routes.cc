@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "api/accounts.h"
 #include "api/route.h"
 #include "api/verdict_text.h"
 #include "base/quoted_text.h"
@@ -82,6 +83,7 @@ std::function<HttpResponse()> preview_work(const Call& call, Epoch epoch, const 
   if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is incomplete", epoch.value);
   }
+  require_room_to_judge(call, epoch);
   return [network = call.sources.network, prospect, state = call.stored(Table::kState, epoch, "state"),
           block = call.stored(Table::kBlock, epoch, "block"),
           sealed = call.stored(Table::kVerdict, epoch, "verdict")]() mutable {

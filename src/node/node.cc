@@ -3,6 +3,8 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
+
 #include "api/api.h"
 #include "config/node_files.h"
 #include "http/server/server.h"
@@ -22,6 +24,16 @@ constexpr std::uint64_t kBytesPerMegabit = 125'000;
 void give_large_buffers_back() {
   constexpr int kLargeBufferBytes = 256 << 10;
   mallopt(M_MMAP_THRESHOLD, kLargeBufferBytes);  // NOLINT(concurrency-mt-unsafe): no other thread is at work yet.
+}
+
+void free_idle_accounts(const std::stop_token& stop, const ApiSources& sources) {
+  constexpr Seconds kBetweenSweeps{10};
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  while (!stopped.wait_for(lock, stop, kBetweenSweeps, [&] { return stop.stop_requested(); })) {
+    if (sources.accounts->drop_idle(sources.clock.now().steady)) malloc_trim(0);  // They are many small blocks.
+  }
 }
 
 }  // namespace
@@ -69,6 +81,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            [&monitor] { return monitor.relays(); },
                            config.file_digest,
                            historian.index()};
+  const std::jthread sweeper(free_idle_accounts, std::cref(sources));
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};
   if (const std::size_t percent = connections_percent(config); percent < 100) {

@@ -463,6 +463,8 @@ TEST_F(ExplainTest, AnEpochIsJudgedOnceAndStrangersAreRationed) {
   explain(kLiar);
   chain.archive.values.erase({Table::kBlock, {1}});
   EXPECT_EQ(explain(kOffline)["finding"]["reason"], "offline");
+  EXPECT_EQ(Api(sources, Audience::kPublic).answer({.target = path("x")}).status, kOk);
+  sources.accounts = std::make_shared<AccountsShelf>();
   EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = path("x")}).status, kNotFound);
 
   close();
@@ -471,6 +473,39 @@ TEST_F(ExplainTest, AnEpochIsJudgedOnceAndStrangersAreRationed) {
   EXPECT_EQ(opened.answer({.target = path("first")}).status, kOk);
   EXPECT_EQ(opened.answer({.target = path("second")}).status, kTooManyRequests);
   EXPECT_EQ(opened.answer({.target = path("first")}).status, kOk);
+}
+
+TEST_F(ExplainTest, AccountsThatNobodyUsesAreFreed) {
+  const auto sweep_at = [&](int rests) {
+    return sources.accounts->drop_idle(SteadyTime{} + rests * AccountsShelf::kLongestIdle);
+  };
+  EXPECT_FALSE(local.try_answer({.target = path("hangs up")}));
+  sources.accounts->wait();
+  EXPECT_FALSE(sweep_at(0));
+  EXPECT_TRUE(local.try_answer({.target = path("is in time")}));
+  EXPECT_FALSE(sweep_at(1));
+  EXPECT_TRUE(sweep_at(2));
+  EXPECT_FALSE(local.try_answer({.target = path("is late")}));
+  EXPECT_EQ(local.answer({.target = path("is late")}).status, kOk);
+}
+
+TEST_F(ExplainTest, ASecondEpochIsHeldOnlyIfThereIsRoom) {
+  close();
+  for (const int room : {2 * kRelays, 2 * kRelays - 1}) {
+    sources.accounts = std::make_shared<AccountsShelf>(room);
+    Api api(sources, Audience::kLocal);
+    EXPECT_EQ(api.answer({.target = path("x")}).status, kOk);
+    EXPECT_EQ(api.answer({.target = path("x", "1")}).status, kOk);
+    EXPECT_EQ(api.try_answer({.target = path("y")}).has_value(), room == 2 * kRelays);
+  }
+}
+
+TEST_F(ExplainTest, StrangersCannotFillASmallMachine) {
+  sources.accounts = std::make_shared<AccountsShelf>(kRelays - 1);
+  for (const std::string& target : {path("x"), std::string("/v1/epochs/1/preview?lat=50&lon=8")}) {
+    EXPECT_THAT(*Api(sources, Audience::kPage).answer({.target = target}).body, HasSubstr("too little memory"));
+  }
+  EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = path("x")}).status, kOk);
 }
 
 TEST_F(ExplainTest, AFailureThatPassesIsNotRemembered) {
