@@ -141,9 +141,9 @@ std::vector<Bytes> http_seeds() {
   const Part report = History::get().log.load<Block>(Table::kBlock, {3}).value().body[Section::kReports].at(0);
   const std::string& id = History::get().network->genesis.founders.at(0).id();
   const std::map<std::string_view, std::string> values{
-      {"from", "1"},          {"to", "3"},          {"relay", id},  {"hash", to_hex(part_hash(report.bytes))},
-      {"country", "DE"},      {"lat", "50.1"},      {"lon", "8.7"}, {"line", "home"},
-      {"status", "verified"}, {"basis", "own-town"}};
+      {"from", "1"},        {"to", "3"},     {"relay", id},  {"hash", to_hex(part_hash(report.bytes))},
+      {"country", "DE"},    {"lat", "50.1"}, {"lon", "8.7"}, {"status", "verified"},
+      {"basis", "own-town"}};
   std::vector<Bytes> seeds;
   for (const Route& route : all_routes()) {
     for (const char* epoch : {"3", "latest"}) {
