@@ -26,6 +26,17 @@ It is too hopeful 50 to 400 km from the nearest witness. The guess that lone rel
 
 Under a later rule, nine trials agreed with only 88% and 83% of usual joins, from seed 9000. They probably counted as a crowd, so there are three. Those were measured on other seeds.
 
+## The misses in wild worlds
+
+Of 640 usual joins on drawn routes, from seed 1, 556 were verified and 584 had the previewed status.
+
+| Change | Gain | |
+|---|---|---|
+| A town with no verified relay gets no route quicker than the typical curve | 2 joins | Dropped. It gained nothing on 320 usual joins from seed 9100, and the failing test stayed at 213 of 240. It is `usual.typical` for `usual.fastest` in `LikelyTimes::to`, where there is no lender. |
+| A `contested` trial is judged again alone ([patch](preview/judge-alone.patch)) | None | Dropped, since it lets one question cost four verdicts. |
+
+Both ran together, and each changed answer was traced to one of them. A third of the misses are joiners whose provider has a distant carrier.
+
 ## Cost
 
 By a profile at 30,000 relays, skipping the other relays' findings and standing would save about a third. So the whole epoch is judged, and the work is rationed.

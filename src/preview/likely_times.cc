@@ -1,6 +1,7 @@
 #include "preview/likely_times.h"
 
 #include <algorithm>
+#include <map>
 
 namespace driftway {
 namespace {
@@ -25,11 +26,13 @@ LikelyTimes::LikelyTimes(const JudgedEpoch& epoch, Position place, Microseconds 
     }
   }
   Random(Digest{}, "lenders").shuffle(ranked);  // Neighbouring ids are often one operator's.
-  std::ranges::stable_sort(ranked, {}, [](const auto& each) { return each.first; });
-  ranked.resize(std::min(ranked.size(), kMostCandidates));
-  for (auto& [unlikeness, relay] : ranked) unlikeness += kKmPerMsOfLine * abs(line_of(relay) - line) / Milliseconds{1};
-  std::ranges::stable_sort(ranked, {}, [](const auto& each) { return each.first; });
-  for (const auto& [unlikeness, relay] : ranked) lenders_.push_back(relay);
+  const std::multimap<std::int64_t, std::uint32_t> nearest(ranked.begin(), ranked.end());
+  std::multimap<std::int64_t, std::uint32_t> likest;
+  for (const auto& [km, relay] : nearest) {
+    if (likest.size() == kMostCandidates) break;
+    likest.emplace(km + kKmPerMsOfLine * abs(line_of(relay) - line) / Milliseconds{1}, relay);
+  }
+  for (const auto& [unlikeness, relay] : likest) lenders_.push_back(relay);
 }
 
 // The slower of the two reports, so that no one liar makes a route look quick.

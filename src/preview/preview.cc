@@ -82,7 +82,7 @@ void add_witnesses(const JudgedEpoch& epoch, Position place, LikelyTimes& likely
       all.push_back({{relay}, distance(place, subject.claim.position)});
     }
   }
-  std::ranges::stable_sort(all, {}, &Preview::Witness::distance);
+  std::ranges::sort(all, {}, [](const Preview::Witness& each) { return std::pair(each.distance, each.relay); });
   for (const std::int32_t km : kCountedWithinKm) {
     const auto end = std::ranges::upper_bound(all, Kilometres{km}, {}, &Preview::Witness::distance);
     preview.witnesses_within.emplace_back(Kilometres{km}, end - all.begin());
