@@ -29,7 +29,7 @@ void expect_receipts(const Endpoint& server, const EpochExport& exported) {
   const Bytes& saved = exported.record.body[Section::kReports].at(0).bytes;
   EXPECT_EQ(fate_of(saved), std::pair(std::string("saved"), Fate::kSaved));
   auto other = decode<Signed<Report>>(saved);
-  ++other.body.round_trips.at(0).units;
+  while (encode(other) == saved) ++other.body.round_trips.at(0).units;  // By the least that rounding keeps.
   EXPECT_EQ(fate_of(encode(other)), std::pair(std::string("refused"), Fate::kRefused));
 }
 
