@@ -28,6 +28,8 @@ That is 670 s of 32 cores. The real-time tests then wait for about 1,500 s in al
 So the first phase is bound by the processor, and only less work will shorten it.
 
 The whole of `.ci/run` took 973 s at 6230927, in a fresh clone on 32 idle cores.
+With version 3 and the new commands, the ASan build took 4,100 CPU seconds, the vectors 1,200, and the fuzzers' build over 900.
+The TSan build took 1,550, once it left out most suites that have one thread.
 
 ## Decisions
 

@@ -64,7 +64,9 @@ async function searches(page: Page): Promise<void> {
   for (const [words, id] of Object.entries({ IS: "in-IS", us: "in-US", UK: "in-GB", rejected: "liar" })) {
     await page.getByRole("searchbox").fill(words);
     assert.deepEqual(await relays(page).allInnerTexts(), [id]);
-    assert.ok((await relays(page).boundingBox())!.y < page.viewportSize()!.height);
+    // A row has no box if a new verdict replaces it just then.
+    const box = (await relays(page).boundingBox()) ?? (await relays(page).boundingBox());
+    assert.ok(box!.y < page.viewportSize()!.height);
   }
 }
 
