@@ -46,8 +46,8 @@ void for_each_json_record(std::string_view text, std::string_view name,
                           const std::function<void(const boost::json::object&, std::size_t line)>& handle) {
   constexpr const char* kCutShort = "the JSON ends too early, as an interrupted download does; get the file again";
   JsonCursor cursor(text);
+  std::vector<unsigned char> room(1 << 16);  // It outlives the parser, which may end with half a record in it.
   boost::json::stream_parser parser;
-  std::vector<unsigned char> room(1 << 16);
   const auto read_one = [&] {
     require(!cursor.rest().empty(), kCutShort);
     require(cursor.rest().starts_with('{'), "expected a JSON object");
