@@ -6,13 +6,14 @@
 namespace driftway::rule3 {
 namespace {
 
-// Well over the median of what is added to kept pairs, which long routes may have more of.
+// Well over the median of what is added to kept pairs, which long routes may have more of. Pairs abroad are left out,
+// since the fault of one large country can slow most of them.
 Changes::Noise noise_of(const Evidence& evidence) {
   std::array<std::vector<Ticks>, Changes::Noise{}.size()> added;
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     std::array<bool, added.size()> sampled{};
     for (const Timing& timing : evidence.timings_of(relay)) {
-      if (!timing.has_past() || timing.said == kSilence) continue;
+      if (!timing.has_past() || timing.said == kSilence || timing.abroad) continue;
       const std::size_t band = Changes::band_of(timing);
       if (!std::exchange(sampled[band], true)) added[band].push_back(timing.said - timing.best);
     }

@@ -94,6 +94,16 @@ TEST(Outage, OfMostOfATownDoesNotKeepTheLivingRefused) {
   EXPECT_EQ(network.least_verified(living, 3, offline(dead)), 50);
 }
 
+// Most long pairs then cross its border, and that must not pass for the hour's usual noise.
+TEST(Fault, OfTheLargestCountryCostsNoVerdicts) {
+  Network network(30, Network::kScattered);
+  network.founders(500, kFrankfurt);
+  network.run(3);
+  const auto before = network.verified(network.all());
+  const Some germany([&](std::uint32_t relay) { return network.subjects[relay].claim.country == kFrankfurt.country; });
+  EXPECT_GE(network.least_verified(network.all(), 2, out_of(germany, later_by(40))), before * 98 / 100);
+}
+
 TEST(Outage, OfACountryForOverADayEndsAsSoonAsItIsBack) {
   Network network(10, Network::kScattered);
   const Relays island = network.in(kReykjavik);
