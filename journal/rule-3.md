@@ -1,7 +1,9 @@
 # Version 3 of the rule
 
-A model designed it. The code is `src/audit`. Pairs such as 96.0 / 3.0 are % of the honest verified / % of false claims accepted, as means of each case's worst epoch.
+A model designed it. Pairs such as 96.0 / 3.0 are % of the honest verified / % of false claims accepted, as means of each case's worst epoch.
 A case is *safe* if it accepts at most 1%.
+
+This page is about the draft. [rule-3-mended.md](rule-3-mended.md) has what changed before it shipped, and [proven-tier.md](proven-tier.md) the theorems that replace these.
 
 ## The problem
 
@@ -187,14 +189,3 @@ With ordinary hosts, the best-placed colluders got 0.5% of their liars proven, w
 
 **What to try next,** on new seeds. Trade a little of the honest for safety: a ceiling on what lag and proof can excuse would stop single floods from passing whole. Let a witness without a seat dissent when it is punctual.
 Find why large honest towns fall for an hour in wild worlds, which verify 95 in a first epoch and 91 at worst. Raise `kProofOdds` to 500 if the tier's worst case matters more than its size.
-
-## What wiring remains
-
-- The log, genesis, store, `explain`, the API and the demo still use version 2. `Standing` encodes as it is. A node needs the `Draw`, and not only its schedule, when it judges.
-- `Basis::kProven` does not exist. `Judgement::proven` holds the tier, and only a study's CSV and the arena read it. With so few proven, a client's default choice must not pile onto them.
-- `Hearing` has every number that `explain` needs, but no words. A refusal by the jury or for a rare address family is reported as `inconclusive`.
-- The rule ignores the genesis's two percentages and two numbers of epochs. It has its own gate, `kProbation` and `kMemory`.
-- A relay that returns to the roster with an old standing may find its tags reused. It then looks moved, which is safe.
-- The rivals, pairs, position estimate and `leaves_possible` are still in `src/audit`, and must move when that is frozen.
-- There are no pinned vectors, fuzz target or benchmark yet, and `margin` is version 2's formula, which was not checked against this rule.
-- Version 2's known issues were not replayed under version 3, and nothing has run on real processes.

@@ -152,3 +152,14 @@ as a node answers until it has caught up. Then it got 404 until epoch 1 was comp
 | Nullify at once when there is no link to the leader | A member that lacks those links for good could never vote to finalize. That wait grows with the view. |
 
 A colluder that lists and then does not propose still costs 2.3 s, and one that hides its block 4 s.
+
+## Version 3 against 0.3.0
+
+12eaaee and bacd36bc ran in turn on 32 quiet cores, with 9,000 relays on 100 nodes and the commands of [performance.md](../docs/performance.md#the-wait). These are the waits at 99%, in seconds.
+
+| | 0.3.0 | Version 3 |
+|---|---|---|
+| No faults | 1.23, 1.32, 1.34 | **2.51, 2.83, 2.27** |
+| Two reports, silent seats and kills | 4.08, 4.18, 3.81 | 3.21, 3.31, 3.23 |
+
+With no faults the slowest node waits twice as long, and the median 1.5 s for 1.2. A whole run takes 15% more CPU. The cause was not looked for.
