@@ -93,7 +93,7 @@ class Health(OperatorTest):
         for each in self.operators:
             each.start("--new")
         joiners[0].wait_for("/v1/status", lambda status: status["waiting_changes"] >= 2)
-        self.assertRegex(doctor(joiners[0]), r"warn +queue: \d joins .* at most 1 an epoch")
+        self.assertRegex(doctor(joiners[0]), r"warn +queue: \d joins .* about 1 an epoch")
 
     def test_doctor_names_a_binding_on_loopback_before_the_node_runs(self) -> None:
         ada = self.enlist("ada")
