@@ -6,7 +6,6 @@ int main(int argc, char** argv) {
   CLI::App program("Runs Driftway Audit in made-up worlds, with injected delays, colluders and faults.",
                    "driftway-lab");
   program.require_subcommand(1);
-  driftway::add_verloc_commands(program);
   driftway::add_cluster_commands(program);
   driftway::add_simulate_command(program);
   driftway::add_arena_commands(program);
@@ -15,6 +14,9 @@ int main(int argc, char** argv) {
   driftway::add_history_commands(program);
   driftway::add_churn_command(program);
   driftway::add_alarms_command(program);
+  driftway::add_verloc_commands(program);
+  for (CLI::App* command : program.get_subcommands({})) command->group("For work on the product");
+  for (const char* name : {"run", "resume", "arena", "choices"}) program.get_subcommand(name)->group("To try it out");
 
   try {
     program.parse(argc, argv);
