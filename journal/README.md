@@ -1,0 +1,107 @@
+# The journal
+
+Each page records one design decision: the problem, every option that was tried with its numbers, and what failed. A folder of the same name has the code of the options that lost.
+A page's figures are those of its day. [The manual](../README.md#manual) has the current ones.
+
+[bugs/](bugs/) has a file for each bug, with its status. [docs/bugs.md](../docs/bugs.md) lists the open ones.
+
+## Decisions that stand
+
+### The rule
+
+- [rule-3](rule-3.md): Judge each pair against its own past.
+- [rule-3-mended](rule-3-mended.md): What the draft of that rule got wrong, and what shipped.
+- [rule-3-replay](rule-3-replay.md): The old rule's attacks and bugs, played against the new one.
+- [proven-tier](proven-tier.md): Which claims can be proven whatever 15% do, and why half cannot.
+- [switch](switch.md): What standing carries over when a network changes rules.
+- [schedule](schedule.md): Draw partners from rings around the claim.
+- [latency-model](latency-model.md): Three percentiles at each distance, and no formula.
+- [position-estimate](position-estimate.md): Estimate a position and countries without the claim.
+- [geometry](geometry.md): Distances in integers, so that all nodes get the same bytes.
+- [zone-map](zone-map.md): Borders and towns, built into the program.
+- [rule-failures](rule-failures.md): An epoch in which the rule throws is incomplete, and stops no node.
+
+### The log
+
+- [consensus](consensus.md): Simplex for one decision, and a seal after it.
+- [tickets](tickets.md): The log names the one store that may vote for a key.
+- [beacon](beacon.md): Secret sharing, summed before it is opened.
+- [committee-size](committee-size.md): Why 256 seats, and the odds that they fail.
+- [overlay](overlay.md): Reports spread over eight neighbours, who announce and ask.
+- [block-transfer](block-transfer.md): A leader sends an outline, and members fetch what differs.
+- [forecast](forecast.md): Judge before the close.
+- [wait](wait.md): The floor of the wait for a verdict, and each step towards it.
+- [wrong-clocks](wrong-clocks.md): A close is kept, or given up at once.
+- [latest](latest.md): A verdict is the latest only on the word of half of the seats.
+- [roster-changes](roster-changes.md): A change is asked for again in each epoch.
+- [listings](listings.md): A relay can be seated if it was listed at 11 of the last 12 closes.
+- [counting-operators](counting-operators.md): Weigh peers by the beacon's draw, since links are free.
+- [old-epochs](old-epochs.md): Old epochs are kept by share, and copied when keepers leave.
+- [encoding](encoding.md): One encoding, derived from the structs.
+- [version-3](version-3.md): The sealed bytes of version 3.
+- [format-2](format-2.md): How a log of format 1 is read and relaunched.
+
+### The node
+
+- [probes](probes.md): Timing partners on a busy machine.
+- [probe-batches](probe-batches.md): Large nodes send probes in batches.
+- [not-asked](not-asked.md): No partner can make itself "not asked".
+- [starved-probes](starved-probes.md): Probing when the processor is short.
+- [store](store.md): SQLite, and what it does not do for us.
+- [slow-disks](slow-disks.md): Keep the disk off the protocol's thread.
+- [http](http.md): How verdicts are served.
+- [mirror-admission](mirror-admission.md): Whom a busy mirror serves.
+
+### Clients and other users
+
+- [client-table](client-table.md): A small table, and an update to it each hour.
+- [mirrors](mirrors.md): How clients find mirrors, and share them.
+- [way-in](way-in.md): How a new or returning client gets a committee that it can trust.
+- [which-country](which-country.md): A country offers its relays with the strongest evidence.
+- [client-choice](client-choice.md): An empty choice fails, and a torrc is never empty.
+- [directory](directory.md): A signed directory that nodes follow.
+- [history](history.md): What a node remembers of past verdicts, and its alarms.
+- [telling-operators](telling-operators.md): One message for a machine, neither lost nor repeated.
+- [preview](preview.md): Ask the rule itself whether a place would be verified.
+- [csv](csv.md): One CSV reader for the whole product.
+- [wrong-units](wrong-units.md): Refuse a study whose times are in the wrong unit.
+- [page](page.md): Where an explanation comes from.
+
+### Testing
+
+- [simulator](simulator.md): The real protocol on a seeded network, clock and disk.
+- [model-check](model-check.md): Exhaustive models, and fuzzers.
+- [history-check](history-check.md): Checking the promises from outside, with every run.
+- [lab](lab.md): Real processes with injected delay.
+- [arena](arena.md): One model of worlds and plots.
+- [rough-worlds](rough-worlds.md): Worlds as hard as the Internet.
+- [holdout](holdout.md): A second generator of worlds, kept for judging only.
+- [ci](ci.md): A shorter CI.
+
+## Runs and reviews
+
+Each describes the code of its day.
+
+- [large-losses](large-losses.md): Losing a quarter of the relays or more, and over 15% colluding.
+- [large-rosters](large-rosters.md): A live network of 90,000 relays.
+- [separate-machines](separate-machines.md): Runs on up to 937 machines.
+- [node-cost](node-cost.md): What a volunteer's node costs.
+- [clients](clients.md): What a client's refresh costs.
+- [verdict-speed](verdict-speed.md): The speed of earlier rules.
+- [paused-machine](paused-machine.md): Why one run accepted half of the false claims.
+- [review](review.md): A model's review of the protocol.
+- [faults](faults.md): The faults of release 0.1.0, and their tests.
+- [first-release](first-release.md): The figures of release 0.1.0.
+- [baseline](baseline.md): The first commit that ran whole epochs.
+
+## Designs that were replaced
+
+Read these before you try one of their ideas again.
+
+| Design | Replaced by | Pages |
+|---|---|---|
+| Quarantine: a key votes unless there is a sign that it ran elsewhere | [tickets](tickets.md) | [lost-disks](lost-disks.md), [quarantine](quarantine.md) |
+| Version 2 of the rule, in release 0.3.0 | [rule-3](rule-3.md) | [rule-2](rule-2.md), [rule-version-2](rule-version-2.md) |
+| Version 1, the cohort rule, in 0.2.0 | Version 2 | [cohort-rule](cohort-rule.md), [outages](outages.md), [sketches/](sketches/) |
+| The rule of 0.1.0 | The cohort rule | [rule-1/](rule-1/), [scoring](scoring.md), [alibis](alibis.md), [attack-search](attack-search.md), [captures](captures.md), [hecklers](hecklers.md), [honest-losses](honest-losses.md), [last-witness](last-witness.md), [sides](sides.md), [small-floods](small-floods.md), [steadiness](steadiness.md) |
+| Two rivals of that rule | Never shipped | [rival-rule](rival-rule.md), [likelihood-cut](likelihood-cut.md) |
