@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "client/filter.h"
 #include "lab/world/play.h"
+#include "log/report.h"
 #include "preview/preview.h"
 #include "study/standings_by_id.h"
 
@@ -73,7 +74,8 @@ JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins) 
     const StudyRoster roster = roster_of(scenario);
     const auto subjects = state.subjects_of(roster);
     const auto draw = rules.draw_schedule(parameters, subjects, hash_of("lab beacon", which.key(), epoch));
-    const Measurements measurements = scenario.measure(draw.schedule, epoch);
+    Measurements measurements = scenario.measure(draw.schedule, epoch);
+    std::ranges::transform(measurements, measurements.begin(), in_one_byte);
     const auto judgement = rules.judge(parameters, subjects, draw, measurements, epoch);
     if (!judgement.complete) throw Error("epoch {} is incomplete", epoch.value);
     state.record(roster, judgement.standings);

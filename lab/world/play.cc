@@ -1,6 +1,7 @@
 #include "lab/world/play.h"
 
 #include "files/csv_writer.h"
+#include "log/report.h"
 
 namespace driftway {
 
@@ -61,7 +62,8 @@ std::vector<Finding> play(Plot& plot, Rule& rule, Epoch last, const std::functio
     const Digest beacon = hash_of("lab beacon", scenario.world->key(), epoch);
     const Schedule schedule = rule.schedule(roster, beacon);
     plot.see(schedule);
-    const Measurements measurements = scenario.measure(schedule, epoch);
+    Measurements measurements = scenario.measure(schedule, epoch);
+    if (rule.has_short_reports()) std::ranges::transform(measurements, measurements.begin(), in_one_byte);
     std::vector<Finding> by_row = rule.judge(roster, schedule, measurements);
     findings.assign(scenario.cast.size(), {});
     for (std::size_t row = 0; row < by_row.size(); ++row) findings[listed[row]] = std::move(by_row[row]);

@@ -18,6 +18,9 @@ class Rule {
 
   virtual Schedule schedule(const StudyRoster& roster, const Digest& beacon) = 0;
 
+  // Whether the epoch that was last scheduled rounds each time to one byte.
+  virtual bool has_short_reports() const { return true; }
+
   // In step with the roster. Empty if the epoch is incomplete.
   virtual std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
                                      const Measurements& measurements) = 0;
@@ -31,6 +34,7 @@ class BuiltInRule final : public Rule {
 
   void launch(const std::vector<bool>& has_history) override { has_history_ = has_history; }
   Schedule schedule(const StudyRoster& roster, const Digest& beacon) override;
+  bool has_short_reports() const override { return book_.find(version_)->has_tickets; }
   std::vector<Finding> judge(const StudyRoster& roster, const Schedule& schedule,
                              const Measurements& measurements) override;
   std::span<const Auditee> auditees() const { return auditees_; }  // In step with the last roster.

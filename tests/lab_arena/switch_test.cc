@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/world/play.h"
+#include "log/report.h"
 #include "past/rule2/carry_over.h"
 #include "past/rule2/record.h"
 
@@ -41,6 +42,15 @@ TEST_P(Switch, CostsTheHonestNoEpochAndKeepsTheRefusedOut) {
 
 INSTANTIATE_TEST_SUITE_P(Arena, Switch,
                          ::testing::Values("spread", "flood", "bait", "late", "late-movers", "sleepers"));
+
+TEST(Arena, RoundsTimesAsNodesDoFromTheSwitchOn) {
+  Plot plot({.family = "calm", .relays = 200});
+  BuiltInRule rule({2}, Epoch{2});
+  play(plot, rule, Epoch{2}, [](const Round& round) {
+    const Report sent{.round_trips = round.measurements, .is_short = true};
+    EXPECT_EQ(decode<Report>(encode(sent)).round_trips == round.measurements, round.epoch == Epoch{2});
+  });
+}
 
 TEST(CarriedStanding, HasNoSeatForAWitnessThatWasJustRefused) {
   Standing standing = Standing::of_founder();
