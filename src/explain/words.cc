@@ -263,10 +263,11 @@ class Narrator {
   void answer_too_fast(std::string_view status, const std::string& claim) {
     say("{}: it answers {} of its witnesses faster than light could travel between their claims and its own, {}.",
         status, count(finds_too_fast), claim);
-    if (account_.past && finding_.status == Status::kRejected) {
+    const auto strangers = count([](const Testimony& each) { return each.ballot.stranger && each.ballot.beats_light; });
+    if (strangers > 0 && finding_.status == Status::kRejected) {
       say("{} of them were drawn at random from the whole network, which is more than colluders could expect to be. No "
           "bad route or busy machine makes an answer too fast.",
-          count([](const Testimony& each) { return each.ballot.stranger && each.ballot.beats_light; }));
+          strangers);
     }
     advise_on_claim();
     advise("If they are right, check that its address leads to that machine alone, and not to a proxy or by anycast.");

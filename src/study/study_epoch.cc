@@ -1,6 +1,7 @@
 #include "study/study_epoch.h"
 
 #include "base/quoted_text.h"
+#include "study/contradictions.h"
 #include "study/model_csv.h"
 #include "study/round_trips.h"
 #include "study/trusted.h"
@@ -40,9 +41,26 @@ void StudyEpoch::open(const StandingsById<Auditee>& standings, RuleVersion versi
   measurements_ =
       measurements_of(draw_.schedule, samples_, sources_.beacon ? Missing::kNoAnswer : Missing::kNotAsked, notice_);
   check_physics();
-  if (sources_.beacon || has_trust) return;
-  fill_in_missing_directions(draw_.schedule, measurements_, notice_);
-  tell_of_untimed();
+  if (sources_.beacon) return;
+  if (!has_trust) {
+    fill_in_missing_directions(draw_.schedule, measurements_, notice_);
+    tell_of_untimed();
+  }
+  if (version >= RuleVersion{3}) find_contradicted();
+}
+
+// The rule places a host by a time that beats light only if both ends report it. So the rejected are made to.
+void StudyEpoch::find_contradicted() {
+  std::vector<Pair> pairs = pairs_beating_light(roster_, draw_.schedule, measurements_);
+  std::erase_if(pairs, [&](Pair pair) { return pair.b >= has_claim_.size() || !has_claim_[pair.b]; });
+  if (pairs.empty()) return;
+  const Assessment assessment = rules_.judge(parameters_, subjects_, draw_, measurements_, number_);
+  if (!assessment.complete) return;
+  for (const auto [witness, host] : contradictions_among(std::move(pairs), assessment.findings, has_claim_.size())) {
+    contradicted_.insert(host);
+    RoundTrip& reply = measurements_[entry_of(draw_.schedule, {host}, {witness}).value()];
+    if (!reply.asked()) reply = measurements_[entry_of(draw_.schedule, {witness}, {host}).value()];
+  }
 }
 
 // It uses the samples up.
@@ -89,6 +107,10 @@ std::string StudyEpoch::judge(StudyState& state) const {
         "epoch {} is incomplete: --rtts has {} of the {} scheduled round trips. No relay loses its standing",
         number_.value, std::ranges::count_if(measurements_, &RoundTrip::answered), measurements_.size()));
   }
+  for (const std::uint32_t host : contradicted_) {
+    assessment.findings[host] = as_contradicted(assessment.findings[host]);
+    assessment.standings[host] = {};
+  }
   state.record(name(), version_, roster_, assessment);
   if (!assessment.complete) assessment.findings.clear();
   return verdict_csv(std::span(roster_.ids).first(has_claim_.size()), assessment.findings, has_claim_);
@@ -114,8 +136,9 @@ Account StudyEpoch::account_of(const std::string& id) const {
     if (std::ranges::any_of(draw_.schedule.part_of(measurements_, {row}), &RoundTrip::asked)) reported.add(row);
   }
   const Explainer explainer = rules_.explain(parameters_, subjects_, draw_, measurements_, number_);
-  return account_in({version_, parameters_.model, hosts, draw_.schedule, measurements_, reported}, relay,
-                    explainer(relay));
+  Explanation seen = explainer(relay);
+  if (contradicted_.contains(relay.value)) seen.finding = as_contradicted(seen.finding);
+  return account_in({version_, parameters_.model, hosts, draw_.schedule, measurements_, reported}, relay, seen);
 }
 
 }  // namespace driftway

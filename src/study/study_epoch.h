@@ -1,6 +1,8 @@
 // One epoch of a study, from its files to what the rule is given.
 #pragma once
 
+#include <set>
+
 #include "explain/account.h"
 #include "log/rules.h"
 #include "study/state.h"
@@ -38,6 +40,7 @@ class StudyEpoch {
  private:
   std::uint32_t row_of(const std::string& id) const;
   void check_physics();
+  void find_contradicted();
   void tell_of_untimed() const;
 
   StudySources sources_;
@@ -52,6 +55,7 @@ class StudyEpoch {
   std::vector<Auditee> subjects_;
   Draw draw_;
   Measurements measurements_;
+  std::set<std::uint32_t> contradicted_;  // Only without a beacon: see contradictions.h.
 };
 
 }  // namespace driftway

@@ -78,6 +78,25 @@ class Atlas(unittest.TestCase):
         self.assertEqual((by_id["6007"]["asked"], by_id["6007"]["rtt_ms"]), (True, None))
         self.assertNotIn("6008", by_id)
 
+    def test_a_claim_that_beats_light_is_rejected_and_its_host_placed(self):
+        files = {"trusted": PROBES, "roster": b"id,country,lat,lon\na.example,DE,50.1,8.7\n"}
+        in_madrid = pings_to(TOWNS[4])
+        anycast = in_madrid + pings_to(TOWNS[0])
+        for pings in (in_madrid, in_madrid[:5], anycast):
+            (row,) = self.judge(**files, rtts=pings)
+            self.assertEqual((row["status"], row["reason"], row["basis"]), ("rejected", "contradicted", ""))
+            if pings is not anycast:
+                self.assertLess(km(TOWNS[4], (row["lat"], row["lon"])), 100)
+            words = self.attempt("explain", "a.example", **files, rtts=pings).stdout
+            self.assertIn("- Rejected: it answers", words)
+            self.assertNotIn("at random", words)
+
+    def test_a_misplaced_probe_is_rejected_and_gets_nobody_else_rejected(self):
+        mesh = [ping for n in range(80) for ping in pings_to(ANCHORS[n], PROBES[n]["address_v6"])[:80]]
+        probes = [*PROBES[:4], {**PROBES[0], "id": 6004, "address_v6": PROBES[4]["address_v6"]}, *PROBES[5:80]]
+        for rows in (self.judge("--any-pairs", roster=probes, rtts=mesh), self.judge(trusted=probes, rtts=mesh)):
+            self.assertEqual([row["id"] for row in rows if row["status"] == "rejected"], ["6004"])
+
     def test_every_form_of_download_gives_the_same(self):
         pings = pings_to(TOWNS[2])
         expected = self.judge(trusted=PROBES, rtts=pings)
