@@ -180,5 +180,24 @@ TEST(Radius, CoversAnUnverifiedHostWhoseCableBeatsTheModel) {
   EXPECT_TRUE(radius_covers_a_host_on_a_straight_cable({}, Status::kUnverified));
 }
 
+TEST(Rejected, IsSaidOfNewcomersWhoBeatLightTowardEverybody) {
+  UNDER_KNOWN_BUG("newcomers-are-never-contradicted");
+  Network network;
+  const Relays misplaced = network.add(20, kSydney);
+  for (const std::uint32_t relay : misplaced) network.machines[relay].site = kFrankfurt.position;
+  network.run(3);
+  EXPECT_GT(network.count(misplaced, Status::kRejected), 0);
+}
+
+TEST(Rejected, IsNotSaidOnTheWordOfOneMisplacedRelayInATinyNetwork) {
+  UNDER_KNOWN_BUG("one-accuser-rejects-a-tiny-network");
+  Network network(0);
+  const Relays honest = network.founders(5, kFrankfurt);
+  network.founders(1, kSydney);
+  network.machines.back().site = kFrankfurt.position;
+  network.run();
+  EXPECT_EQ(network.count(honest, Status::kRejected), 0);
+}
+
 }  // namespace
 }  // namespace driftway::rule3

@@ -1,6 +1,7 @@
 // Relays that join a running network.
 #include <gtest/gtest.h>
 
+#include "geo/zone_map.h"
 #include "tests/audit/network.h"
 #include "tests/support/known_bug.h"
 
@@ -106,6 +107,62 @@ TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
   network.founders(4, kFrankfurt);
   const Relays joiners = network.add(200, kFrankfurt);
   EXPECT_GE(network.least_verified(joiners), 190);
+}
+
+// Two relays on a machine in Cologne get seats. Two more then claim a point 40 km on, and the first two leave.
+TEST(Newcomers, OnOneMachineCannotCarryTheirTownAway) {
+  UNDER_KNOWN_BUG("newcomers-carry-a-town-away");
+  constexpr Claim kCologne{{'D', 'E'}, {509, 70}};
+  Network network(10, Network::kTypical);
+  Claim claim = kCologne;
+  network.hide(network.add(2, claim), kCologne);
+  network.run(4);
+  while (distance(claim.position, kCologne.position).value < 1100) {
+    claim.position.latitude_tenths -= 3;
+    claim.position.longitude_tenths -= 3;
+    for (const Country country : {Country{'B', 'E'}, {'L', 'U'}, {'F', 'R'}, {'E', 'S'}}) {
+      if (in_country({country, claim.position})) claim.country = country;
+    }
+    network.hide(network.add(2, claim), kCologne);
+    network.run(4);
+    network.subjects.erase(network.subjects.end() - 4, network.subjects.end() - 2);
+    network.machines.resize(network.size());
+  }
+  EXPECT_EQ(network.most_verified(network.hide(network.add(30, claim), kSingapore)), 0);
+}
+
+// They are 1,020 km away, by a route of 20 ms, where the fastest curve has 16.7.
+TEST(Newcomers, GainNothingByALineThatALoneWitnessDoesNotHave) {
+  UNDER_KNOWN_BUG("a-lone-witness-is-lent-a-line");
+  Network network(20, Network::kTypical);
+  const Relays witness = network.founders(1, kJohannesburg);
+  network.run(2);
+  const Relays liars = network.hide(network.add(60, kJohannesburg), kMariental);
+  EXPECT_EQ(network.most_verified(liars, 1, between(witness, liars, exactly(Milliseconds{20}))), 0);
+}
+
+// A quarter of the town are escorts. Each liar reads the schedule, and is offline unless they are two fifths of its
+// partners there.
+TEST(Newcomers, CannotWaitOfflineForALuckyPanel) {
+  UNDER_KNOWN_BUG("newcomers-wait-offline-for-luck");
+  Network network(20, Network::kTypical);
+  const Relays honest = network.founders(90, kJohannesburg);
+  const Relays escorts = network.escorts(30, kJohannesburg);
+  network.run(3);
+  const Relays liars = network.hide(network.add(10, kJohannesburg), kMariental);
+  const Tamper feigned_lines = between(liars, network.after(honest), exactly(Milliseconds{12})) +
+                               between(liars, honest, exactly(Milliseconds{20}));
+  ASSERT_EQ(Network(network).most_verified(liars, kOverADay, feigned_lines), 0);
+  for (int epoch = 0; epoch < kOverADay; ++epoch) {
+    const Schedule schedule = network.next_draw().schedule;
+    for (const std::uint32_t liar : liars) {
+      int lead = 0;
+      for (const auto [partner] : schedule.partners_of({liar}))
+        lead += among(escorts, partner) ? 3 : among(honest, partner) ? -2 : 0;
+      network.machines[liar].down = lead <= 0;
+    }
+    EXPECT_EQ(network.most_verified(liars, 1, feigned_lines), 0);
+  }
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 // on one stops every node at once. The sanitizers make this test see overflows too.
 #include <gtest/gtest.h>
 
+#include "audit/hearing.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -106,6 +108,30 @@ TEST(OddNetworks, CannotBeStoppedByTheirOnlyWitness) {
   network.add(3, kFrankfurt);
   network.run(1, reports(witness, anybody(), unasked));
   EXPECT_TRUE(network.last.complete);
+}
+
+// The colluders claim one town, and each is quick with just one other, so that every two are a cohort.
+TEST(OddNetworks, WithVeryManyCohortsTakeMemoryInProportion) {
+  UNDER_KNOWN_BUG("hostile-rosters-take-quadratic-memory");
+  const auto dissenters_listed = [](std::uint32_t each) {
+    Network network(each);
+    const Relays colluders = network.escorts(each * 7 / 2, kFrankfurt);
+    network.drawn = network.next_draw();
+    std::vector<std::uint32_t> mates(network.size());
+    for (const std::uint32_t relay : colluders) {
+      for (const auto [partner] : network.drawn.schedule.partners_of({relay})) {
+        if (!among(colluders, partner) || mates[relay] != 0 || mates[partner] != 0) continue;
+        mates[relay] = partner;
+        mates[partner] = relay;
+      }
+    }
+    const Measurements times = network.measure([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      if (among(colluders, to) && mates[to] != from) delay(time, 30);
+    });
+    const Hearing hearing(network.model, network.subjects, network.drawn, times);
+    return network.size() + std::ranges::distance(std::views::join(hearing.charges.unmet));
+  };
+  EXPECT_LT(dissenters_listed(400), 6 * dissenters_listed(100));
 }
 
 }  // namespace

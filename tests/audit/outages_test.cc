@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -146,6 +147,16 @@ TEST(Renumbering, OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar)
     EXPECT_EQ(network.verified(witness), 1);
   }
   EXPECT_EQ(network.verified(successor), 1);
+}
+
+TEST(Fault, IsNotHiddenByOneFalseClaimThatComesFirstInTheRoster) {
+  UNDER_KNOWN_BUG("the-first-ids-speak-for-all");
+  Network network(0);
+  network.add(1, {kFrankfurt.country, kAmsterdam.position});
+  for (const Claim& city : kCities) network.founders(50, city);
+  const Relays town = network.in(kAmsterdam);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(town, 1, out_of(town, later_by(90))), 50);
 }
 
 }  // namespace

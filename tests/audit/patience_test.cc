@@ -80,5 +80,16 @@ TEST(Ring, OfRealMachinesAroundAHubDoesNotProveFarFounders) {
   EXPECT_EQ(network.most_verified(network.liars(100, kFrankfurt, kMadrid), 2), 0);
 }
 
+// Their new host is 19 ms from the town, where the fastest curve has 16.7, so no witness rules it out.
+TEST_F(Patient, MoversWhoPassForSlowLinesAreNotSaidToBeNear) {
+  UNDER_KNOWN_BUG("slack-passes-for-proof");
+  const Relays movers = network.escorts(40, kJohannesburg);
+  network.run(3);
+  network.hide(movers, kMariental);
+  network.run(1, between(honest, movers, exactly(Milliseconds{19})) + inside(movers, exactly(Milliseconds{38})));
+  EXPECT_EQ(network.finding(movers).basis, Basis::kNone);
+  EXPECT_LE(network.verified(movers), 4);
+}
+
 }  // namespace
 }  // namespace driftway::rule3

@@ -61,6 +61,7 @@ inline constexpr Claim kJohannesburg{{'Z', 'A'}, {-262, 280}};
 inline constexpr Claim kLisbon{{'P', 'T'}, {387, -91}};
 inline constexpr Claim kMariental{{'N', 'A'}, {-246, 180}};        // 1,020 km from Johannesburg.
 inline constexpr Claim kReykjavikSuburb{{'I', 'S'}, {645, -210}};  // 62 km from Reykjavik.
+inline constexpr Claim kSeville{{'E', 'S'}, {374, -60}};           // 390 km from Madrid.
 inline constexpr Claim kSydney{{'A', 'U'}, {-339, 1512}};
 inline constexpr Claim kWindhoek{{'N', 'A'}, {-226, 171}};  // 1,170 km from Johannesburg.
 

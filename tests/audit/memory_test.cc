@@ -1,0 +1,65 @@
+// Liars who earn seats at their claim and then leave. Only the past of their pairs exposes them, so they attack that.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::rule3 {
+namespace {
+
+// Madrid's witnesses then find them about 20 ms later than before, and nobody else sees a change.
+Relays leave_seville(Network& network, std::uint32_t count) {
+  const Relays movers = network.escorts(count, kSeville);
+  network.run(3);
+  return network.hide(movers, kFrankfurt);
+}
+
+TEST(Memory, ExposesMoversWhoAreAsManyAsTheirWitnesses) {
+  UNDER_KNOWN_BUG("movers-and-their-witnesses-clear-each-other");
+  for (const std::uint32_t count : {10, 20, 40}) {
+    Network network(20);
+    EXPECT_EQ(network.most_verified(leave_seville(network, count), 2), 0) << count;
+  }
+}
+
+TEST(Memory, IsNotShedByWaitingForADay) {
+  UNDER_KNOWN_BUG("refused-movers-start-afresh");
+  Network network;
+  const Relays movers = leave_seville(network, 10);
+  ASSERT_EQ(network.most_verified(movers), 0);
+  EXPECT_EQ(network.most_verified(movers, kOverADay), 0);
+}
+
+TEST(Memory, IsNotShedByAnHourWithAnotherAddressFamily) {
+  UNDER_KNOWN_BUG("a-change-of-family-sheds-the-past");
+  Network network;
+  const Relays movers = leave_seville(network, 10);
+  ASSERT_EQ(network.most_verified(movers), 0);
+  for (const Families family : {kIpv6, kIpv4}) {
+    network.give(movers, family);
+    network.renumber(movers);
+    EXPECT_EQ(network.most_verified(movers), 0);
+  }
+}
+
+// The roster is in the order of the ids, which their owners choose.
+TEST(Memory, IsNotDrownedByAFewWhoComeFirstInTheRoster) {
+  UNDER_KNOWN_BUG("the-first-ids-speak-for-all");
+  const auto verified_movers = [](bool come_first) {
+    Network network(come_first ? 0 : 50);
+    for (const Claim& city : {kFrankfurt, kBerlin, kNewYork, kCities[15]}) network.escorts(20, city);
+    const Relays stallers = last_of(network.all(), 80);
+    for (const Claim& city : kCities) network.founders(come_first ? 50 : 0, city);
+    const Tamper toward_other_towns = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+      const Claim& own = network.subjects[from].claim;
+      const Claim& other = network.subjects[to].claim;
+      if (among(stallers, from) && own.country == other.country && own != other) delay(time, 200);
+    };
+    return network.most_verified(leave_seville(network, 10), 1, toward_other_towns);
+  };
+  ASSERT_EQ(verified_movers(false), 0);
+  EXPECT_EQ(verified_movers(true), 0);
+}
+
+}  // namespace
+}  // namespace driftway::rule3
