@@ -97,6 +97,11 @@ TEST(Certificate, NeedsAQuorumOfRightSignatures) {
   const Certificate good = chain.certify(Purpose::kVote, 1);
   EXPECT_NO_THROW(good.check(chain.context->keys, scope, encode(1)));
   EXPECT_THROW(good.check(chain.context->keys, scope, encode(2)), Invalid);
+  for (std::size_t place = 0; place < good.signatures.size(); ++place) {
+    Certificate spoiled = good;
+    spoiled.signatures[place] = chain.certify(Purpose::kVote, 2).signatures[place];
+    EXPECT_THROW(spoiled.check(chain.context->keys, scope, encode(1)), Invalid) << place;
+  }
   Certificate fewer = good;
   fewer.seats.remove(4);
   fewer.signatures.pop_back();
