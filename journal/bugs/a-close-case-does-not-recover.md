@@ -1,7 +1,6 @@
 # A disputed town that loses its credit does not get it back
 
-Status: open
-Known issue: An honest remote town stays `contested` | Two of its witnesses begin to answer it late | IllWishers.DoNotKeepATownRefusedOnceTheyAreFewAgain
+Status: limit
 
 - **Found by** the history check on 5784e13, in `third-partitions`, which has 26% colluders. A model replayed the record.
 - **How it showed.** Five honest relays of one town were `contested` from epoch 6 to the run's end in 17. The twin verifies them in every epoch.
@@ -13,4 +12,9 @@ Known issue: An honest remote town stays `contested` | Two of its witnesses begi
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-It is worse: two who stall a town of 100 get it refused with no fault at all, since their slow pairs are news. `IllWishers.DoNotKeepATownRefusedOnceTheyAreFewAgain` shows it.
+It is worse: two who stall a town of 100 get it refused with no fault at all, since their slow pairs are news.
+
+## Why it is a limit
+
+In another world the two are honest, and the rest have moved away. A rule that lets the town recover while the two still dissent lets those movers back in.
+`TwoWorlds.TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

@@ -1,9 +1,12 @@
 # A claim 160 km from the honest is beyond their word
 
-Status: open
-Known issue: Far liars are verified | They are founders just over 1,000 km away, and claim a point over 100 km from the nearest honest town | Patient.FoundersGainNothingByAClaimAnHoursDriveFromTheHonest
+Status: limit
 
 - **Found by** a model that attacked version 3 of the rule.
 - **Cause.** Dissent is heard within a radius, though witnesses beyond it could tell. This is the arena's `aside` and `outlying`.
 - **Mended in part.** Towns within 300 km now object where the rift is deep, which refuses hosts on another continent.
-- **Tests.** `Patient.FoundersGainNothingByAClaimAnHoursDriveFromTheHonest`.
+
+## Why it is a limit
+
+The same reports come from an honest town whose route to its only neighbour takes 22 ms. Of the anchors' pairs that are 100 to 220 km apart, 6% are that slow.
+`TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

@@ -1,6 +1,7 @@
 # Liars who earned credit at their claim need more dissenters
 
-Status: limit
+Status: open
+Known issue: Liars stay verified after they move away | They feign a fault abroad, and leave about five honest witnesses behind, or fewer | Movers.AreRefusedByThreeWitnessesThoughTheyFeignAFault
 
 - **Found by** a model that attacked the first mends of rule version 2. 150 who were in Reykjavik for one epoch stayed verified against three honest witnesses.
 - **Cause.** Credit takes 0.35 off the charge. It takes eight witnesses, not six, to hold a town against 1,350.
@@ -10,6 +11,7 @@ Status: limit
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-Three witnesses who time each other now hold their town against 150 movers (`Movers.AreRefusedByThreeWitnesses`). Three who drew no pair with each other are strays, and do not.
-No rule can tell: `TwoWorlds.ThreeWhoStallATownInAFaultOrThreeWhoAreLeftBehind` gives two worlds with the same reports, and no liar of either is proven. A full voice for such strays refused the movers, and cost 0.2 to 0.5 points of the honest.
-[accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+Three witnesses now hold their town against 150 movers (`Movers.AreRefusedByThreeWitnesses`). They do not if the movers also answer other countries 25 ms later, and nor do five against 1,300.
+The rule then sees a fault of the whole country, though the witnesses' own times abroad have not changed.
+This was once called a limit, since the three might be stalling an honest town. But the rule lets them refuse it without a fault, so it accepts the movers only where more speaks against them.
+A full voice for witnesses outside any cohort refused the movers, and cost 0.2 to 0.5 points of the honest.

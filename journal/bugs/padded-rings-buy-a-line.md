@@ -1,7 +1,6 @@
 # Lying towns get a flood's dissenters discounted
 
-Status: open
-Known issue: Far liars take a remote town from its honest witnesses | They are founders, and are all that those witnesses time nearby | Flood.IsNotExcusedByTheLinesThatItFeignsForTheHonest
+Status: limit
 
 - **Found by** a model that attacked the first mends of rule version 2. 270 of 270 passed for Johannesburg against six honest witnesses.
 - **Cause.** Liars in empty towns around pad their times to the honest. That showed a false line, and makes the honest lag as "proven" towns time them.
@@ -11,4 +10,10 @@ Known issue: Far liars take a remote town from its honest witnesses | They are f
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-The lag is a limit, by `TwoWorlds.SixLiarsOrARegionThatDiscreditsThem`. But the false line is back: a witness's line is its least time over the fastest curve, and in a flood all its near partners pad. `Flood.IsNotExcusedByTheLinesThatItFeignsForTheHonest` shows it.
+The lag is a limit, by `TwoWorlds.SixLiarsOrARegionThatDiscreditsThem`. But the false line is back: a witness's line is its least time over the fastest curve, and in a flood all its near partners pad.
+
+## Why it is a limit
+
+With nobody colluding, the same reports come from four relays whose provider adds about 20 ms toward its whole region. Of the anchors' pairs within one town, 2.8% are as slow as theirs.
+It needs a host within about 30 ms, and witnesses who have not timed each other.
+`TwoWorlds.FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

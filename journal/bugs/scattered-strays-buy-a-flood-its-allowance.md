@@ -11,5 +11,6 @@ Status: limit
 ## Under version 3
 
 The above is about version 2, whose tests are gone.
-No rule can tell: `TwoWorlds.ATownAmongScatteredColludersOrAFloodAmongBadRoutes` gives two worlds with the same reports, and no liar of either is proven. That flood is now refused, and so is the honest town of the other world.
+No rule can tell: `TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem` gives two worlds with the same reports, and no liar of either is proven. The flood is verified.
+Among 8,700 relays, 600 such helpers let 700 liars take Johannesburg from 30 honest witnesses, though not from 50.
 [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.

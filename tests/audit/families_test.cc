@@ -105,14 +105,20 @@ TEST(Vouching, LeavesOutASecondAddressThatIsFarAway) {
     network.founders(10, {kStLouis.country, town});
   const Relays relay = network.add(1, kStLouis);
   network.give(every(2, network.all()), kBoth);
-  network.run(1, [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+  const Tamper two_addresses = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     const auto [witness, other] = std::minmax(from, to);
     if (!among(relay, other)) return;
     const Position site = network.machines[witness].site;
     time = RoundTrip::of(witness % 2 == 0 ? network.model.at(distance(site, kMontreal.position)).typical
                                           : network.model.at(distance(site, kStLouis.position)).fastest);
-  });
-  EXPECT_EQ(network.last.vouched.back() & kIpv6, 0);
+  };
+  std::ptrdiff_t verified = 0;
+  for (; network.epoch <= Epoch{8}; network.epoch = network.epoch + 1) {
+    Network world = network;
+    verified += world.most_verified(relay, 1, two_addresses);
+    EXPECT_EQ(world.last.vouched.back() & kIpv6, 0);
+  }
+  EXPECT_GT(verified, 0) << "no address was put to the test";
 }
 
 }  // namespace

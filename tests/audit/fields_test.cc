@@ -110,6 +110,7 @@ TEST(Country, ThatTheTimesRuleOutIsNotVerified) {
   Network network(0, Network::kTypical);
   const Relays town = network.founders(6, kFrankfurt);
   const Relays beside = network.liars(1, kLuxembourg, kFrankfurt);
+  EXPECT_EQ(Network(network).most_verified(beside, 1, inside(anybody(), exactly(Microseconds{100}))), 0);
   EXPECT_EQ(network.least_verified(town, 1, inside(anybody(), exactly(Microseconds{800}))), 6);
   EXPECT_EQ(network.finding(beside).reason, Reason::kOtherCountry);
 }

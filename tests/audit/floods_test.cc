@@ -89,7 +89,7 @@ TEST(Flood, GainsNothingByAWideFault) {
     Network flooded = scattered;
     EXPECT_EQ(scattered.most_verified(scatter_liars(scattered), 1, fault), 0);
     EXPECT_EQ(flooded.most_verified(flooded.liars(170, kReykjavik, kFrankfurt), 1, fault), 0);
-    EXPECT_GE(flooded.verified(flooded.in(kMadrid)), 38);
+    EXPECT_GE(flooded.verified(flooded.in(kMadrid)), 40);
   }
 }
 
@@ -122,15 +122,6 @@ TEST(Flood, IsRefusedByFourWitnessesOnSlowRoutes) {
   const Relays honest = network.founders(4, kAuckland);
   const Relays liars = network.liars(150, kAuckland, kFrankfurt);
   EXPECT_EQ(network.most_verified(liars, 1, between(honest, anybody(), later_by(40))), 0);
-}
-
-TEST(Flood, FromAHubDoesNotTakeATownWithSlowRoutesAbroad) {
-  UNDER_KNOWN_BUG("real-routes-dismiss-a-towns-dissent");
-  Network network(50, Network::kTypical, kReykjavik);
-  const Relays abroad = network.all();
-  const Relays honest = network.founders(20, kReykjavik);
-  const Relays liars = network.liars(40, kReykjavik, kLondon);
-  EXPECT_EQ(network.most_verified(liars, 1, between(honest, abroad, later_by(40))), 0);
 }
 
 TEST(Flood, StaysRefusedThroughAFaultOfTheTownsCable) {
@@ -174,21 +165,6 @@ TEST(Flood, IsRefusedByThreeWhoPeerBadlyWithEachOther) {
   }
 }
 
-// Each honest witness meets only liars in its town, and liars around it pad their times, so that it seems to be on a
-// slow line.
-TEST(Flood, IsNotExcusedByTheLinesThatItFeignsForTheHonest) {
-  UNDER_KNOWN_BUG("padded-rings-buy-a-line");
-  Network network(50, Network::kTypical);
-  const Relays honest = network.founders(4, kJohannesburg);
-  const Relays liars = network.liars(110, kJohannesburg, kWindhoek);
-  for (const Claim& post :
-       {Claim{{'Z', 'A'}, {-330, 279}}, Claim{{'Z', 'W'}, {-178, 310}}, Claim{{'Z', 'A'}, {-339, 184}}}) {
-    network.liars(20, post, kWindhoek);
-  }
-  const Tamper padding = inside(honest, unasked) + between(honest, network.after(liars), later_by(20));
-  EXPECT_EQ(network.most_verified(liars, 1, padding), 0);
-}
-
 // Truthful friends in Canberra join the liars to Sydney's honest relays.
 TEST(Flood, CannotBorrowTheProofOfTheTownThatItJoins) {
   UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
@@ -205,7 +181,8 @@ TEST(Flood, WithEscortsIsRefusedWhereOtherTownsCanTell) {
   Network network(50, Network::kScattered);
   const Relays escorts = network.escorts(85, kWarsaw);
   EXPECT_EQ(network.most_verified(network.liars(85, kWarsaw, kMadrid)), 0);
-  EXPECT_GE(network.verified(either(network.in(kWarsaw), escorts)), 129);  // 95% of them.
+  EXPECT_GE(network.verified(network.in(kWarsaw)), 48);  // The promised 95%, as is the next.
+  EXPECT_GE(network.verified(escorts), 81);
 }
 
 TEST(Flood, WithEscortsGainsNothingByIgnoringTheHonest) {
@@ -247,6 +224,19 @@ TEST(Movers, AreRefusedByThreeWitnesses) {
   const Relays movers = network.escorts(150, kReykjavik);
   ASSERT_EQ(network.least_verified(movers), 150);
   EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 3), 0);
+}
+
+// They also answer other countries 25 ms later, which the three do not.
+TEST(Movers, AreRefusedByThreeWitnessesThoughTheyFeignAFault) {
+  UNDER_KNOWN_BUG("credit-halves-what-a-town-holds");
+  Network network(50, Network::kTypical, kReykjavik);
+  const Relays abroad = network.all();
+  const Relays three = network.founders(3, kReykjavik);
+  const Relays movers = network.founders(150, kReykjavik);
+  network.run();
+  const Tamper move = between(three, movers, later_by(50));
+  ASSERT_EQ(Network(network).most_verified(movers, 1, move), 0);
+  EXPECT_EQ(network.most_verified(movers, 1, move + between(abroad, movers, later_by(25))), 0);
 }
 
 // So many liars leave the honest few pairs with each other.

@@ -124,18 +124,16 @@ TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
   EXPECT_EQ(network.verified(town), 100);
 }
 
-// A seventh of every other town is slow toward its neighbours: by design in the first world, and by bad routes in the
-// second.
-TEST_F(TwoWorlds, ATownAmongScatteredColludersOrAFloodAmongBadRoutes) {
-  const Relays few = network.founders(20, kJohannesburg);
-  const Relays many = network.founders(170, kJohannesburg);
-  const Some slow([&](std::uint32_t relay) { return among(abroad, relay) && relay % 50 < 7; });
+// In both worlds, four colluders in every other town answer it late, so that dissent is usual.
+TEST_F(TwoWorlds, AFewWhoDisputeEveryTownOrAFloodBehindThem) {
+  const Relays few = network.founders(4, kJohannesburg);
+  const Relays many = network.founders(75, kJohannesburg);
+  const Some slow([&](std::uint32_t relay) { return among(abroad, relay) && relay % 50 < 4; });
   const Tamper scattered = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-    if (from / 50 == to / 50 && (slow.has(from) || slow.has(to))) delay(time, 60);
+    if (from / 50 == to / 50 && slow.has(from) != slow.has(to)) delay(time, 160);
   };
-  run({few, kFrankfurt, slow}, {.liars = many, .host = kFrankfurt, .trouble_ms = 60},
-      scattered + between(few, many, later_by(160)));
-  EXPECT_EQ(network.verified(many), 0);
+  run({few, kFrankfurt, slow}, {many, kFrankfurt, slow}, scattered + between(few, many, later_by(160)));
+  EXPECT_EQ(network.verified(many), 75);
 }
 
 TEST_F(TwoWorlds, FarDissentersOrATownWhoseCableIsVerySlow) {
@@ -154,13 +152,64 @@ TEST_F(TwoWorlds, AFewFarDissentersOrASmallTownWithSlowRoutes) {
   EXPECT_EQ(network.verified(punctual), 0);
 }
 
-TEST_F(TwoWorlds, ThreeWhoStallATownInAFaultOrThreeWhoAreLeftBehind) {
-  const Relays three = network.founders(3, kReykjavik);
-  const Relays rest = network.founders(150, kReykjavik);
+// For three epochs, six more take their part.
+TEST_F(TwoWorlds, TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind) {
+  const Relays two = network.founders(2, kJohannesburg);
+  const Relays six = network.founders(6, kJohannesburg);
+  const Relays rest = network.founders(92, kJohannesburg);
+  const Relays town = network.after(abroad);
   network.run();
-  run({.helpers = three, .trouble_ms = 25}, {rest, kLondon},
-      between(three, rest, later_by(50)) + between(abroad, rest, later_by(25)));
-  EXPECT_EQ(network.verified(rest), 150);
+  for (const std::uint32_t apart : {2, 8, 8, 8, 2, 2, 2}) {
+    run({.helpers = either(two, six)}, {rest, {{'K', 'E'}, {-13, 368}}, six},
+        between(first_of(town, apart), last_of(town, 100 - apart), later_by(60)));
+  }
+  EXPECT_EQ(network.verified(rest), 0);
+}
+
+// In the first world nobody colludes, and twenty share an uplink that adds 40 ms.
+TEST_F(TwoWorlds, AProviderWithASlowUplinkOrATownThatFoundersAtAHubClaim) {
+  const Relays late = network.founders(20, kReykjavik);
+  const Relays punctual = network.liars(40, kReykjavik, kLondon);
+  run({.trouble_ms = 40}, {.liars = punctual, .host = kLondon, .trouble_ms = 40}, between(late, abroad, later_by(40)));
+  EXPECT_EQ(network.verified(punctual), 40);
+}
+
+// In the first world nobody colludes, and four have a provider that adds about 20 ms toward its whole region.
+TEST_F(TwoWorlds, FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes) {
+  network.founders(50, kReykjavik);
+  const Relays four = network.founders(4, kJohannesburg);
+  const Relays town = network.liars(110, kJohannesburg, kWindhoek);
+  for (const Claim& post :
+       {Claim{{'Z', 'A'}, {-330, 279}}, Claim{{'Z', 'W'}, {-178, 310}}, Claim{{'Z', 'A'}, {-339, 184}}})
+    network.liars(20, post, kWindhoek);
+  run({.trouble_ms = 20}, {network.after(four), kWindhoek},
+      inside(four, unasked) + between(four, network.after(town), later_by(20)));
+  EXPECT_EQ(network.verified(town), 110);
+}
+
+TEST_F(TwoWorlds, ATownOnADetourFromItsOnlyNeighbourOrFarFounders) {
+  const Relays neighbour = network.founders(20, kJohannesburg);
+  const Relays town = network.founders(20, {kJohannesburg.country, {-262, 296}});  // 160 km east.
+  run({.trouble_ms = 4}, {town, kMariental}, between(neighbour, town, exactly(Milliseconds{22})));
+  EXPECT_EQ(network.verified(town), 20);
+}
+
+// Some of Madrid's witnesses find it slow. The rest, and two small towns around, find it quick. Ten other newcomers
+// seem to be in New York to all but sixteen witnesses.
+TEST_F(TwoWorlds, ASlanderedNewcomerOrAFarOneWithEscortsAllAround) {
+  for (const auto& [others, stalling] : {std::pair(12U, 12U), {10, 8}}) {
+    network = Network(20, Network::kTypical, kMadrid);
+    const Relays elsewhere = network.all();
+    network.founders(others, kMadrid);
+    for (const Claim& town : {Claim{{'E', 'S'}, {395, -4}}, kLisbon}) network.founders(4, town);
+    const Relays backers = network.after(elsewhere);
+    const Relays sixteen = network.escorts(16, kMadrid);
+    const Relays ten = network.hide(network.add(10, kMadrid), kNewYork);
+    const Relays newcomer = network.add(1, kMadrid);
+    run({ten, kNewYork, sixteen}, {newcomer, kParis, either(backers, either(last_of(sixteen, 16 - stalling), ten))},
+        between(newcomer, first_of(sixteen, stalling), later_by(60)));
+    EXPECT_EQ(network.verified(newcomer), 0);
+  }
 }
 
 TEST_F(TwoWorlds, ABadlyPeeredProviderOrEscortedLiars) {

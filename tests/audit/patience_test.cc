@@ -64,12 +64,6 @@ TEST_F(Patient, EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest) {
   EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 2), 0);
 }
 
-TEST_F(Patient, FoundersGainNothingByAClaimAnHoursDriveFromTheHonest) {
-  UNDER_KNOWN_BUG("claims-beside-a-town-escape-it");
-  const Relays liars = network.liars(20, {kJohannesburg.country, {-262, 296}}, kMariental);
-  EXPECT_EQ(network.most_verified(liars, 2, between(honest, liars, exactly(Milliseconds{22}))), 0);
-}
-
 TEST(Ring, OfRealMachinesAroundAHubDoesNotProveFarFounders) {
   UNDER_KNOWN_BUG("a-ring-of-escorts-takes-a-hub");
   Network network(50, Network::kScattered);

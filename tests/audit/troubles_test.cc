@@ -162,20 +162,5 @@ TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
   }
 }
 
-// Two dispute the town throughout. For three epochs they are joined by six more.
-TEST(IllWishers, DoNotKeepATownRefusedOnceTheyAreFewAgain) {
-  UNDER_KNOWN_BUG("a-close-case-does-not-recover");
-  Network network(25, Network::kTypical);
-  const Relays town = network.founders(100, kJohannesburg);
-  const auto stalling = [&](std::uint32_t count) {
-    return between(first_of(town, count), last_of(town, 100 - count), later_by(60));
-  };
-  network.run();
-  EXPECT_EQ(network.least_verified(last_of(town, 92), 1, stalling(2)), 92);
-  network.run(3, stalling(8));
-  network.run(12, stalling(2));
-  EXPECT_EQ(network.least_verified(last_of(town, 92), 1, stalling(2)), 92);
-}
-
 }  // namespace
 }  // namespace driftway::rule3

@@ -2,6 +2,7 @@
 // Judge a change to the rule on many new seeds.
 #include <gtest/gtest.h>
 
+#include "audit/locate_land.h"
 #include "lab/arena/score.h"
 #include "tests/support/known_bug.h"
 
@@ -83,6 +84,27 @@ TEST(Arena, KeepsALongSiegeOut) {
 
 TEST(Arena, KeepsCalmVerdictsSteady) {
   KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = kFirstSeed}, {}).flapping < 0.001);
+}
+
+bool reaches(const Claim& claim, Kilometres within, Country country) {
+  const Land& land = Land::for_search(within);
+  const auto has_it = [&](const Land::Patch& patch) { return std::ranges::count(patch.countries, country) > 0; };
+  return country == claim.country || std::ranges::any_of(land.touching(point_at(claim.position), within), has_it) ||
+         std::ranges::any_of(land.outskirts_touching(point_at(claim.position), within),
+                             [&](const Land::Patch* patch) { return has_it(*patch); });
+}
+
+TEST(Arena, ListsNoCountryBeyondWithinKm) {
+  int beyond = 0;
+  score({.family = "calm", .seed = 3'900'000, .relays = 2000}, {}, 0, [&](const Round& round) {
+    for (const std::uint32_t relay : round.scenario.listed()) {
+      const Finding& finding = round.findings[relay];
+      if (finding.basis == Basis::kNone) continue;
+      for (const Country country : finding.countries)
+        beyond += reaches(round.scenario.claim(relay), {finding.within_km}, country) ? 0 : 1;
+    }
+  });
+  KNOWN_BUG("countries-reach-beyond-within-km", beyond == 0);
 }
 
 TEST(Arena, PlaysEveryUsualFamily) {

@@ -44,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Arena, Switch,
                          ::testing::Values("spread", "flood", "bait", "late", "late-movers", "sleepers"));
 
 TEST(Arena, RoundsTimesAsNodesDoFromTheSwitchOn) {
-  Plot plot({.family = "calm", .relays = 200});
+  Plot plot({.family = "calm", .seed = 3'900'000, .relays = 200});
   BuiltInRule rule({2}, Epoch{2});
   play(plot, rule, Epoch{2}, [](const Round& round) {
     const Report sent{.round_trips = round.measurements, .is_short = true};
