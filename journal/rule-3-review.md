@@ -20,6 +20,9 @@ Nobody had tried to break the bound as the manual finally worded it. Nobody had 
 | A few witnesses dispute any flood. | Five against 1,350 founders, for 20 beacons | It holds, but not [behind scattered helpers](bugs/scattered-strays-buy-a-flood-its-allowance.md) or [a feigned fault](bugs/credit-halves-what-a-town-holds.md). |
 | Movers become slower than their past. | Movers as many as their witnesses; chosen ids | Broken [with no trick](bugs/movers-and-their-witnesses-clear-each-other.md), and [everywhere at once](bugs/the-first-ids-speak-for-all.md). |
 | A witness cannot shed its past. | Waiting; another address family | Broken [in a day](bugs/refused-movers-start-afresh.md), and [in an hour](bugs/a-change-of-family-sheds-the-past.md). |
+| Colluders on the spot can only get a town refused. | Two stall it for a day, and two sleep | [They take it](bugs/sleepers-outlast-a-stalled-town.md). |
+| Newcomers cost the honest nothing. | 1,300 offline claims | [They keep honest newcomers out](bugs/idle-claims-use-up-a-towns-witnesses.md). |
+| Padding toward each new partner sheds no past. | 160 ms, also from the first epoch on, to raise what the town finds usual | It holds. |
 | Nobody redraws a panel until it is lucky. | Answering only in lucky epochs | [Broken](bugs/newcomers-wait-offline-for-luck.md) |
 | The cost is near linear. | Tiny cohorts; a town for each colluder | [Memory is quadratic](bugs/hostile-rosters-take-quadratic-memory.md). At 30,000 relays the time less than doubled. |
 | Every machine gives the same bytes. | Reading for overflow, order of evaluation and shared writes | Nothing was found below 65,536 witnesses in one town, where a 32-bit machine's odds would overflow. |

@@ -163,5 +163,15 @@ TEST(Newcomers, CannotWaitOfflineForALuckyPanel) {
   }
 }
 
+TEST(Newcomers, AreNotKeptOutByACrowdThatIsOffline) {
+  UNDER_KNOWN_BUG("idle-claims-use-up-a-towns-witnesses");
+  Network network(170, Network::kTypical);
+  network.founders(2, kJohannesburg);
+  const Relays crowd = network.add(600, kJohannesburg);
+  const Relays honest = network.add(10, kJohannesburg);
+  network.run(6, offline(crowd));
+  EXPECT_EQ(network.verified(honest), 10);
+}
+
 }  // namespace
 }  // namespace driftway::rule3

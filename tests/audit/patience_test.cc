@@ -85,5 +85,16 @@ TEST_F(Patient, MoversWhoPassForSlowLinesAreNotSaidToBeNear) {
   EXPECT_LE(network.verified(movers), 4);
 }
 
+// Four join the town and earn seats. For a day two of them stall it, and two are offline. Those come back far away.
+TEST_F(Patient, FourCannotTakeATownByStallingItForADay) {
+  UNDER_KNOWN_BUG("sleepers-outlast-a-stalled-town");
+  const Relays stallers = network.hide(network.add(2, kJohannesburg), kJohannesburg);
+  const Relays sleepers = network.hide(network.add(2, kJohannesburg), kJohannesburg);
+  network.run(8);
+  network.run(kOverADay, between(stallers, honest, later_by(160)) + offline(sleepers));
+  EXPECT_EQ(network.most_verified(network.hide(sleepers, kFrankfurt), 2, offline(stallers)), 0);
+  EXPECT_EQ(network.most_verified(network.hide(network.add(60, kJohannesburg), kFrankfurt), 1, offline(stallers)), 0);
+}
+
 }  // namespace
 }  // namespace driftway::rule3
