@@ -1,0 +1,40 @@
+// An hour that a relay is down, or slow, must cost it that hour alone.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::rule3 {
+namespace {
+
+TEST(Dead, AreOfflineThoughColludersReportAnswersFromThem) {
+  Network network(25, Network::kTypical);
+  const Some colluders = every(7, network.all());
+  const Relays dead = network.founders(1, kBerlin);
+  network.run(2);
+  int offline_epochs = 0;
+  for (int epoch = 0; epoch < 20; ++epoch) {
+    network.run(1, reports(all_but(colluders), dead, unanswered) + reports(dead, anybody(), unasked));
+    offline_epochs += network.finding(dead).reason == Reason::kOffline ? 1 : 0;
+  }
+  KNOWN_BUG("colluders-call-the-dead-alive", offline_epochs == 20);
+}
+
+// The colluder is its only partner that is near enough to rule out some rivals.
+TEST(SlowHour, IsForgivenThoughOneColluderGoesOnReportingIt) {
+  Network network(25, Network::kTypical);
+  const Relays remote = network.founders(2, kJohannesburg);
+  const Relays colluder = network.escorts(1, kBloemfontein);
+  const Tamper slander = reports(colluder, remote, later_by(40));
+  ASSERT_EQ(network.least_verified(remote, 4), 2);
+  ASSERT_EQ(network.least_verified(remote, 2, slander), 2);
+  Network without_slander = network;
+  without_slander.run(1, slow_lines(remote, 40));
+  ASSERT_EQ(without_slander.least_verified(remote), 2);
+  network.run(1, slow_lines(remote, 40));
+  network.run(4, slander);
+  KNOWN_BUG("one-slow-pair-keeps-a-relay-moved", network.verified(remote) == 2);
+}
+
+}  // namespace
+}  // namespace driftway::rule3
