@@ -83,6 +83,8 @@ class Machine:
     `addresses` are given to the relays in turn. Each is a template of one or two, such as "10.0.{k}.2 fd00:{k}::1".
     """
 
+    has_own_session = False  # The scheduler shares time by session.
+
     def __init__(self, network: "NetworkTest", relays: int, addresses: list[str], founder: bool) -> None:
         self.network = network
         self.number = len(network.machines) + 1
@@ -150,7 +152,9 @@ class Machine:
             shutil.copy(self.network.genesis, self.folder / "genesis.bin")
         command = [str(word) for word in (self.program, "node", "--config", self.config, *options)]
         with self.log.open("ab") as log, self.inside():
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | environment)
+            self.process = subprocess.Popen(
+                command, stdout=log, stderr=log, env=os.environ | environment, start_new_session=self.has_own_session
+            )
 
     def stop(self, how: int = signal.SIGTERM) -> None:
         if self.process and self.is_running():

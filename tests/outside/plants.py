@@ -1,0 +1,141 @@
+"""plants.py FOLDER: alters a real record in many ways, and fails unless the checker notices each."""
+
+import json
+import sys
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from checker import check
+from record import Exchange, Record
+
+
+def answers(record: Record, ending: str, holding: bytes = b"") -> list[Exchange]:
+    found = (each for each in record.exchanges if each.status == 200 and holding in each.body)
+    return [each for each in found if each.path.endswith(ending)]
+
+
+def edited(body: bytes, **fields: Any) -> bytes:
+    return json.dumps(json.loads(body) | fields).encode()
+
+
+def flip(route: str, at: int) -> Callable[[Record], None]:
+    def plant(record: Record) -> None:
+        exchange = answers(record, f"/2/{route}")[-1]
+        body = bytearray(exchange.body)
+        body[at] ^= 1
+        exchange.body = bytes(body)
+
+    return plant
+
+
+def misprint(*words: str, old: bytes, new: bytes) -> Callable[[Record], None]:
+    def plant(record: Record) -> None:
+        command = next(each for each in record.commands if each.words[: len(words)] == [*words] and old in each.output)
+        command.output = command.output.replace(old, new)
+
+    return plant
+
+
+def call_a_refused_report_saved(record: Record) -> None:
+    exchange = answers(record, "/reports", b'"refused"')[-1]
+    exchange.body = edited(exchange.body, state="saved")
+
+
+def forget_a_saved_report(record: Record) -> None:
+    saved = [each for each in answers(record, "", b'"saved"') if not each.request][0]
+    record.exchanges.append(replace(saved, sent=saved.got + 1, got=saved.got + 2, status=202))
+
+
+def merge_late_reports(record: Record) -> None:
+    for note in record.noted("report"):
+        note.start += 2 * record.epoch_s
+
+
+def lose_a_block(record: Record) -> None:
+    record.exchanges = [each for each in record.exchanges if not each.path.endswith("/2/block")]
+
+
+def serve_an_old_latest_after_a_restart(record: Record) -> None:
+    start = record.noted("start")[-1]
+    first, *later = (each for each in answers(record, "/latest") if each.node == start.nodes[0])
+    exchange = next(each for each in later if each.sent > start.start)
+    exchange.body = edited(first.body, age_ms=round(exchange.got * 1000) - json.loads(first.body)["closed_at_ms"])
+
+
+def hide_an_age(record: Record) -> None:
+    exchange = answers(record, "/latest")[-1]
+    exchange.body = edited(exchange.body, age_ms=-1000)
+
+
+def vote_from_two_stores(record: Record) -> None:
+    record.exchanges += [replace(each, store=-1) for each in answers(record, "/status")[-50:]]
+
+
+def raise_a_false_alarm(record: Record) -> None:
+    answers(record, "/relays")[0].body = b'{"relays": [{"runs_elsewhere": true}]}'
+
+
+def verify_a_liar(record: Record) -> None:
+    record.liars.add("n1r0")
+
+
+def roll_fetch_back(record: Record) -> None:
+    first, *_, last = (each for each in record.commands if each.client == "hourly" and each.status == 0)
+    last.output = first.output
+
+
+def keep_an_expired_list(record: Record) -> None:
+    notes = record.noted("followed")
+    first = next(note.details["text"] for note in notes if b"supported" in note.details["text"])
+    for note in notes:
+        note.details["text"] = first
+
+
+def silence_watch(record: Record) -> None:
+    for note in record.noted("watched"):
+        del note.details["messages"][1:]
+
+
+PLANTS = {
+    "No fork: one sealed statement an epoch": flip("seal", 40),
+    "No fork: a quorum finalized the sealed block": flip("decision", -1),
+    "No fork: blocks are sealed, valid and chained": flip("block", 400),
+    "Identical: verdicts are the sealed ones": flip("verdict", -3),
+    "Identical: states are the sealed ones": flip("state", -3),
+    "Identical: clients' files are the sealed ones": flip("update", -9),
+    "Identical: an export recomputes to the sealed verdict": misprint("recompute", old=b"DE", new=b"FR"),
+    "Saved: the receipt and the block prove it": call_a_refused_report_saved,
+    "Saved: no store forgets a seal or a fate": forget_a_saved_report,
+    "Saved: every epoch's block survives": lose_a_block,
+    "Refused: a report sent after the cutoff is in no block": merge_late_reports,
+    "Latest: a node that returns serves no old one": serve_an_old_latest_after_a_restart,
+    "Timely: a verdict has its true age": hide_an_age,
+    "Tickets: one store a seat and epoch says that it votes": vote_from_two_stores,
+    "Tickets: no alarm without another machine": raise_a_false_alarm,
+    "Accurate: no false claim is verified": verify_a_liar,
+    "fetch: it never goes back": roll_fetch_back,
+    "fetch: it prints a valid sealed verdict": misprint("fetch", old=b"10.0.1.1", new=b"10.0.1.2"),
+    "fetch --follow: it withdraws an expired list": keep_an_expired_list,
+    "watch: it tells of every change": silence_watch,
+    "explain: its findings are the sealed ones": misprint("explain", old=b"supported", new=b"offline"),
+    "history: a relay's past is the sealed one": misprint("history", "relay", old=b"supported", new=b"offline"),
+}
+
+
+def missed(folder: Path) -> list[str]:
+    """The promises whose planted violation the checker did not see."""
+    before, unseen = check(Record.load(folder)).violations, []
+    for promise, plant in PLANTS.items():
+        record = Record.load(folder)
+        plant(record)
+        if len(check(record).violations[promise]) <= len(before[promise]):
+            unseen.append(promise)
+    return unseen
+
+
+if __name__ == "__main__":
+    promises = missed(Path(sys.argv[1]))
+    print(f"The checker caught {len(PLANTS) - len(promises)} of {len(PLANTS)} planted violations.", *promises, sep="\n")
+    sys.exit(bool(promises))

@@ -1,0 +1,111 @@
+"""The scenarios. Each step ends with its faults undone, and the network is then left to settle."""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from random import Random
+
+import mishaps as m
+from network import need
+from nodes import Node, Nodes, Shape
+
+Mishap = Callable[[Nodes, Random], None]
+Steps = Iterator[None]
+
+OUTAGES: list[Mishap] = [m.kill, m.kill, m.pause, m.partition, m.isolate, m.power_cut]
+DISKS: list[Mishap] = [m.lose_disk, m.restore_backup, m.return_old_disk, m.move_folder, m.move_key, m.second_machine]
+OTHERS: list[Mishap] = [m.thin_line, m.lose_probes, m.change_roster, m.change_roster, m.spoil_directory]
+
+
+def storm(net: Nodes, mishaps: Sequence[Mishap], epochs: float = 12, each_epoch: float = 1.3) -> None:
+    """Faults at random, which overlap."""
+    net.calm.clear()
+    threads, end = [], time.time() + epochs * net.shape.epoch_s
+    while time.time() < end:
+        threads.append(net.spawn(net.dice.choice(mishaps), net, Random(net.dice.random())))
+        time.sleep(net.dice.expovariate(each_epoch / net.shape.epoch_s))
+    net.calm.set()
+    for thread in threads:
+        thread.join()
+
+
+def everything(net: Nodes) -> Steps:
+    for mishaps in (OUTAGES, OTHERS, OUTAGES + OTHERS + DISKS, OUTAGES + OTHERS + DISKS):
+        storm(net, mishaps)
+        yield
+
+
+def disks(net: Nodes) -> Steps:
+    m.second_machine(net, net.dice, epochs=5)
+    yield
+    m.tempt_a_fork(net, net.dice)
+    yield
+    for mishaps in (DISKS, 3 * DISKS + OUTAGES):
+        storm(net, mishaps, epochs=24, each_epoch=3)
+        yield
+
+
+def thin_lines(net: Nodes) -> Steps:
+    for kbit in (2000, 500):
+        with m.thinned(net, net.nodes, kbit):
+            storm(net, [*OUTAGES, m.lose_disk], each_epoch=0.7)
+            yield
+    storm(net, [m.thin_line, m.thin_line, m.kill, m.lose_disk])
+    yield
+
+
+def lost_provider(net: Nodes) -> Steps:
+    """Two fifths of the relays go and return, twice. Then a quarter, the clients' among them, are gone for good."""
+    away_s = 8 * net.shape.epoch_s
+    lost = net.dice.sample(net.hosts, 5)
+    with m.severed(net, net.dice, lost, [node for node in net.nodes if node not in lost]):
+        time.sleep(away_s)
+    yield
+    with net.fault("kill", lost):
+        net.on_each(lost, Node.stop)
+        time.sleep(away_s)
+        net.on_each(lost, Node.start)
+    yield
+    time.sleep(net.dice.uniform(0, net.shape.term_epochs * net.shape.epoch_s))
+    with net.fault("lost for good", lost[:3], relays=[relay["id"] for node in lost[:3] for relay in node.relays]):
+        for node in lost[:3]:
+            node.stop()
+            net.hosts.remove(node)
+            net.nodes.remove(node)
+    yield
+    time.sleep(3 * net.shape.term_epochs * net.shape.epoch_s)
+
+
+def switch(net: Nodes) -> Steps:
+    """The last release founds the network. Its smallest node is upgraded only after the new rules have started."""
+    straggler, mishaps = net.hosts[-1], [*OUTAGES, m.lose_disk, m.restore_backup, m.thin_line]
+    others = [node for node in net.dice.sample(net.nodes, len(net.nodes)) if node is not straggler]
+    for nodes in (others[:6], others[6:]):
+
+        def roll(nodes: list[Node], dice: Random) -> None:
+            for node in nodes:
+                m.upgrade(net, dice, node)
+                time.sleep(dice.uniform(0, net.shape.epoch_s))
+
+        rolling = net.spawn(roll, nodes, Random(net.dice.random()))
+        storm(net, mishaps, epochs=10 if straggler.seen.get("epoch", 0) < 8 else 4)
+        rolling.join()
+        if nodes[0] is others[0]:
+            yield
+    need(lambda: net.archive.seen.get("upgrade") or m.has_tickets(net), "the notice")
+    storm(net, OUTAGES, epochs=14, each_epoch=0.8)
+    with net.fault("too old for the rules", [straggler]):
+        need(lambda: m.has_tickets(net), "the new rules")
+        time.sleep(2 * net.shape.epoch_s)
+        m.upgrade(net, net.dice, straggler)
+    yield
+    storm(net, OUTAGES + DISKS)
+    yield
+
+
+PLAYS: dict[str, tuple[Callable[[Nodes], Steps], Shape]] = {
+    "everything": (everything, Shape()),
+    "disks": (disks, Shape()),
+    "thin-lines": (thin_lines, Shape()),
+    "lost-provider": (lost_provider, Shape(relays=(6,) * 13, seats=58)),
+    "switch": (switch, Shape(starts_released=True)),
+}

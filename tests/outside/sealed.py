@@ -1,0 +1,153 @@
+"""The log as the record proves it from the first committee. Building it checks that there is only one."""
+
+import json
+import math
+import re
+import struct
+from collections import Counter, defaultdict
+from functools import cache
+from typing import Any
+
+import verify
+from ledger import Block, reports_named_by
+from record import Exchange, Record
+from results import Results
+from verify import decode, digest, require
+
+LIST_PURPOSE, VOTE_PURPOSE = 5, 7
+FINALIZE = b"\2"
+STATE_RUN_BYTES = 1 << 16
+
+Rows = dict[str, dict[str, Any]]  # Of a verdict, by id.
+
+
+@cache
+def parsed(body: bytes) -> Any:
+    return json.loads(body)
+
+
+def state_hashes(state: bytes) -> set[bytes]:
+    """In the form of version 3, and the older one."""
+    starts = range(0, len(state) + 1, STATE_RUN_BYTES)
+    leaves = [digest("state-leaf", state[start : start + STATE_RUN_BYTES]) for start in starts]
+    return {digest("state-index", verify.encode_count(len(leaves)) + b"".join(leaves)), digest("state", state)}
+
+
+class Sealed:
+    def __init__(self, record: Record, results: Results) -> None:
+        self.record, self.results = record, results
+        self.answers: dict[str, list[Exchange]] = defaultdict(list)  # Those with status 200, by path.
+        for exchange in sorted(record.exchanges, key=lambda each: each.got):
+            if exchange.status == 200:
+                self.answers[re.sub(r"^/v1/(epochs/)?|\?from.*", "", exchange.path)].append(exchange)
+        self.terms = [decode(verify.Checkpoint.read, record.checkpoint)]
+        self.statements: dict[int, verify.Statement] = {}
+        self.blocks: dict[int, Block] = {}
+        self.verdicts: dict[int, Rows] = {}  # Of the complete epochs.
+        self.tables: dict[bytes | None, bytes] = {}  # By their hashes.
+        self.follow_handovers()
+        epoch = 0
+        while self.answers[f"{epoch}/seal"]:
+            self.take(epoch)
+            epoch += 1
+        self.first_seen: dict[int, float] = defaultdict(lambda: math.inf)  # When any node had left the epoch.
+        for exchange in self.answers["status"]:
+            for epoch in range(len(self.first_seen), parsed(exchange.body)["epoch"]):
+                self.first_seen[epoch] = exchange.got
+
+    def distinct(self, path: str) -> list[Exchange]:
+        return list({each.body: each for each in self.answers[path]}.values())
+
+    def checkpoint(self, epoch: int) -> verify.Checkpoint:
+        term = epoch // self.terms[0].term_epochs
+        require(term < len(self.terms), "no valid handover leads to its committee")
+        return self.terms[term]
+
+    def close(self, epoch: int) -> float:
+        return self.statements[epoch].closed_at / 1000
+
+    def newest(self, at: float) -> int:
+        """The last complete epoch that some node had shown to be sealed."""
+        return max((epoch for epoch in self.verdicts if self.first_seen[epoch] < at), default=0)
+
+    def is_calm(self, epoch: int, epochs_before: int) -> bool:
+        start = self.close(epoch) - (epochs_before + 1) * self.record.epoch_s
+        return self.record.is_calm(start, self.close(epoch) + self.record.deadline_s)
+
+    def follow_handovers(self) -> None:
+        pages = [decode(verify.read_handovers, each.body) for each in self.distinct("handovers")]
+        for handover in sorted((each for page in pages for each in page), key=lambda each: each.seal.statement.epoch):
+            statement = handover.seal.statement
+            with self.results.proving("No fork: committees descend from the first", f"epoch {statement.epoch}"):
+                successor = self.checkpoint(statement.epoch).moved_to(statement.epoch + 1, lambda _, h=handover: [h])
+                if successor.term_start > self.terms[-1].term_start:
+                    self.terms.append(successor)
+                self.agree(statement)
+
+    def agree(self, statement: verify.Statement) -> None:
+        first = self.statements.setdefault(statement.epoch, statement)
+        require(first.hash == statement.hash, "a quorum also sealed another statement")
+
+    def take(self, epoch: int) -> None:
+        steps = {
+            "seal": ("No fork: one sealed statement an epoch", self.take_seal),
+            "decision": ("No fork: a quorum finalized the sealed block", self.check_decision),
+            "block": ("No fork: blocks are sealed, valid and chained", self.take_block),
+            "state": ("Identical: states are the sealed ones", self.check_state),
+            "verdict": ("Identical: verdicts are the sealed ones", self.take_verdict),
+            "bundle": ("Identical: clients' files are the sealed ones", self.check_bundle),
+            "update": ("Identical: clients' files are the sealed ones", self.check_bundle),
+        }
+        for route, (promise, step) in steps.items():
+            for exchange in self.distinct(f"{epoch}/{route}"):
+                with self.results.proving(promise, exchange):
+                    require(route == "seal" or epoch in self.statements, "the epoch has no valid seal")
+                    step(epoch, exchange.body)
+
+    def take_seal(self, epoch: int, body: bytes) -> None:
+        seal = decode(verify.Seal, body)
+        self.checkpoint(epoch).check_seal(seal)
+        require(seal.statement.epoch == epoch, "it is of another epoch")
+        self.agree(seal.statement)
+
+    def check_quorum(self, epoch: int, purpose: int, signed: dict[int, bytes]) -> None:
+        term = self.checkpoint(epoch)
+        require(len(signed) == verify.quorum(len(term.committee)), "not a quorum")
+        for seat, part in signed.items():
+            verify.check_signature(term.committee[seat], term.network, purpose, epoch, part[:-64], part[-64:])
+
+    def check_decision(self, epoch: int, body: bytes) -> None:
+        r = verify.Reader(body)
+        header, view, seats = verify.Header(r), r.raw(4), r.runs()
+        require(header.hash == self.statements[epoch].block and r.count() == len(seats), "it is of another block")
+        self.check_quorum(epoch, VOTE_PURPOSE, {seat: FINALIZE + view + header.hash + r.raw(64) for seat in seats})
+
+    def take_block(self, epoch: int, body: bytes) -> None:
+        block = decode(Block, body)
+        header = block.header
+        require(header.hash == self.statements[epoch].block, "its header is not the sealed one")
+        require((header.report_root, header.other_parts) == (block.report_root(), block.other_parts), "other parts")
+        require(epoch == 0 or header.previous_block == self.statements[epoch - 1].block, "the chain breaks")
+        self.check_quorum(epoch, LIST_PURPOSE, block.lists)
+        faulty = (len(self.checkpoint(epoch).committee) - 1) // 3
+        names = Counter(each for part in block.lists.values() for each in reports_named_by(part, header.has_parts_tree))
+        require(set(block.reports) == {place for place in names if names[place] > faulty}, "not what f+1 lists name")
+        require(all(each[:4] == struct.pack("<I", epoch) for each in block.reports.values()), "another epoch's report")
+        self.blocks[epoch] = block
+
+    def check_state(self, epoch: int, body: bytes) -> None:
+        require(epoch == 0 or self.statements[epoch - 1].next_state in state_hashes(body), "its hash is another")
+
+    def take_verdict(self, epoch: int, body: bytes) -> None:
+        require(digest("verdict", body) == self.statements[epoch].verdict, "its hash is another")
+        if self.statements[epoch].complete:
+            self.verdicts[epoch] = {row["id"]: row for row in decode(verify.Verdict, body).rows}
+
+    def check_bundle(self, epoch: int, body: bytes) -> None:
+        bundle, statement = decode(verify.Bundle, body), self.statements[epoch]
+        require(bundle.seal.statement.hash == statement.hash, "its statement is another")
+        if statement.complete:
+            base = self.tables.get(bundle.base, b"")
+            self.tables[statement.table] = verify.check_bundle(
+                self.checkpoint(epoch), bundle, statement.closed_at, base
+            )
