@@ -277,6 +277,26 @@ TEST(Tickets, AreErasedByAnImageThatMeetsItsOwnList) {
   EXPECT_TRUE(scene.node(0).has_quarantine());
 }
 
+// If both drew the same, the log would name two stores.
+TEST(Tickets, OfAnImageAndItsOriginalDifferThoughBothDrawInOneEpoch) {
+  Scene scene({});
+  Machine& node = scene.node(0);
+  const auto newest = [&] { return node.disk.load<HeldTickets>(Table::kTickets).value().back(); };
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-17});
+  ASSERT_LT(newest().drawn_in, scene.open_epoch());
+  const Disk image = node.disk;
+  scene.faults.partition({{{0, 1}}}, Seconds{4});
+  scene.simulation.run_for(Seconds{3});
+  const HeldTicket unheard = newest();
+  scene.faults.reset_links(node);
+  scene.faults.lose_disk(node, Loss::kRolledBack, image);
+  scene.run_to_close(Time{-100});
+  ASSERT_EQ(unheard.drawn_in, scene.open_epoch());
+  ASSERT_EQ(newest().drawn_in, scene.open_epoch());
+  EXPECT_NE(newest().ticket, unheard.ticket);
+}
+
 TEST(Tickets, AreDrawnAtOnceByARelayWithoutASeatThatHasLostItsDisk) {
   Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
   scene.run_epochs(2);
@@ -309,8 +329,10 @@ TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
 // The state hides the reports of an unlisted relay, and the blocks in between are gone.
 TEST(Tickets, KeepAFolderFromSpeakingForAKeyThatAnotherStoreHasTaken) {
   Scene scene({.term_epochs = 20});
-  drop_from_directories(scene, relays_on(scene.node(0)).front());
+  relays_on(scene.node(0)).front().leaving = true;  // Or its last report in the roster would tell.
+  scene.node(0).restart();
   scene.run_epochs(3);
+  ASSERT_EQ(scene.state().roster.size(), 3);
   const Disk old = scene.node(0).disk;
   scene.run_epochs(3);
   Disk newest = scene.node(1).disk;
