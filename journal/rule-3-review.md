@@ -43,7 +43,7 @@ The arena had shown few of these. Its liars never choose their ids, change their
 | `TwoWorlds.SixLiarsOr…`, two tests | Expect the region to be verified | Not eased. Version 2 verified it too, as an expected failure. |
 | `TwoWorlds.ThreeWhoStallATownInAFault…` | From none verified to all 150 | **Restored,** as an expected failure. |
 | `TwoWorlds.AHostThatMostPartnersSkipped…` | From refused to verified | A true limit, but version 2 erred on the safe side. It is left, since only a study's own gaps can bring it about. |
-| `Arena/BuiltIn` | Seeds 0 and 1, to 3100000 and the next | **Weak.** The replay chose its mends on the new seeds, and no reason for the change is on record. The old seeds were not played again. |
+| `Arena/BuiltIn` | Seeds 0 and 1, to 3100000 and the next | **It hid four misses that version 2 did not have.** On the old seeds `calm` verifies 94.8%, `spread` 94.9 and `empty` 87.5, and `thin` accepts 1.6%. The replay chose its mends on the new ones, and no reason for the change is on record. |
 
 ## The twelve limits
 

@@ -164,6 +164,7 @@ TEST_F(TwoWorlds, TwoWhoKeepStallingATownOrTwoWhoAreLeftBehind) {
         between(first_of(town, apart), last_of(town, 100 - apart), later_by(60)));
   }
   EXPECT_EQ(network.verified(rest), 0);
+  EXPECT_EQ(network.least_verified(rest, 2), 92) << "once the stalling has ended";
 }
 
 // In the first world nobody colludes, and twenty share an uplink that adds 40 ms.

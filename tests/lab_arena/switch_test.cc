@@ -5,20 +5,19 @@
 #include "log/report.h"
 #include "past/rule2/carry_over.h"
 #include "past/rule2/record.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::arena {
 namespace {
 
-class Switch : public ::testing::TestWithParam<std::string> {};
-
-// The switch comes one, two and three epochs into the attack. Two rules never agree on every marginal relay.
-TEST_P(Switch, CostsTheHonestNoEpochAndKeepsTheRefusedOut) {
-  Proportion before;
+struct Crossing {
+  Proportion before;  // The honest who are verified, as is the next.
   Proportion after;
-  Proportion admitted;
-  for (std::uint32_t seed = 0; seed < 3; ++seed) {
-    Plot plot({.family = GetParam(), .seed = seed, .relays = 2000});
-    const Epoch first = plot.begins() + 1 + seed;
+  Proportion admitted;  // Of the liars whom version 2 last refused.
+
+  void add(const Case& which, std::uint32_t epochs_into_attack) {
+    Plot plot(which);
+    const Epoch first = plot.begins() + epochs_into_attack;
     BuiltInRule rule({2}, first);
     std::vector<Finding> last;
     play(plot, rule, first, [&](const Round& round) {
@@ -34,14 +33,35 @@ TEST_P(Switch, CostsTheHonestNoEpochAndKeepsTheRefusedOut) {
       last.assign(round.findings.begin(), round.findings.end());
     });
   }
-  EXPECT_GT(before.share(), 0.9);
-  EXPECT_GE(after.share(), before.share() - 0.01);
-  EXPECT_GT(admitted.of, 100);
-  EXPECT_LE(admitted.share(), kMostFalseAccepted);
+};
+
+class Switch : public ::testing::TestWithParam<std::string> {};
+
+// The switch comes one, two and three epochs into the attack. Two rules never agree on every marginal relay.
+TEST_P(Switch, CostsTheHonestNoEpochAndKeepsTheRefusedOut) {
+  Crossing crossing;
+  for (std::uint32_t seed = 0; seed < 3; ++seed)
+    crossing.add({.family = GetParam(), .seed = seed, .relays = 2000}, 1 + seed);
+  EXPECT_GT(crossing.before.share(), 0.9);
+  EXPECT_GE(crossing.after.share(), crossing.before.share() - 0.01);
+  EXPECT_GT(crossing.admitted.of, 100);
+  EXPECT_LE(crossing.admitted.share(), kMostFalseAccepted);
 }
 
 INSTANTIATE_TEST_SUITE_P(Arena, Switch,
                          ::testing::Values("spread", "flood", "bait", "late", "late-movers", "sleepers"));
+
+// Each is the worst of 40 seeds.
+TEST(Arena, KeepsRefusedMoversOutAtTheSwitch) {
+  UNDER_KNOWN_BUG("the-switch-admits-refused-movers");
+  for (const auto& [family, seed, epochs] :
+       {std::tuple("late-movers", 3'900'001U, 2), {"late-escorted", 3'900'035, 3}}) {
+    Crossing crossing;
+    crossing.add({.family = family, .seed = seed, .relays = 2000, .settings = {{"start", "movers"}}}, epochs);
+    ASSERT_GT(crossing.admitted.of, 50);
+    EXPECT_EQ(crossing.admitted.some, 0) << family;
+  }
+}
 
 TEST(Arena, RoundsTimesAsNodesDoFromTheSwitchOn) {
   Plot plot({.family = "calm", .seed = 3'900'000, .relays = 200});
