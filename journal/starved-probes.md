@@ -63,3 +63,45 @@ The losers were a line each: `sched_setscheduler`, `sched_setattr`, and `kMachin
 
 At half as much again as the campaign's load, epochs are now complete, but the cores are full for 14 s in 16 and the times are
 too long. No timetable mends that: a partner cannot tell a late answer from a far one.
+
+## Fewer turns
+
+A pair needed 12 turns, and now makes do with 4. These are single runs of `driftway-lab run --family spread --seats 16 --epochs 3`, in epochs too short for the large nodes' `probes_per_second`.
+
+| Cluster | Seed | Verified before | After | Accepted before | After |
+|---|---|---|---|---|---|
+| `--relays 900 --nodes 12 --uneven --epoch-seconds 20` | 1 | 94.0 to 95.0% | 94.6 to 95.0% | 6.6% | 5.1% |
+| The same | 2 | 88.0 to 91.6% | 92.2 to 93.4% | Up to 1.4% | 0% |
+| The same | 3 | 87.5 to 88.0%, and one incomplete | 80.4 to 82.9% | 2.2 to 10.2% | 0% |
+| `--relays 800 --nodes 5 --epoch-seconds 16` | 1 | All incomplete | 88.4 to 89.6% | | 0% |
+
+## Reporting nothing
+
+With 4 turns, a cluster on one core completed its epochs, with wrong answers. So a starved node now reports nothing.
+These are single runs of `driftway-lab run --family spread --seats 16 --relays 900 --nodes 12 --epoch-seconds 16 --epochs 4`, pinned, on a busy machine.
+"Held" is a node's share of turns for which its thread was over 2 ms late. In brackets is what the same world gives without packets.
+
+| Cores | Seed | Build | Held | Median excess | Verified | Accepted |
+|---|---|---|---|---|---|---|
+| 1 | 1 | Before | | | 86 to 93% (96 to 97) | 2.2 to 5.1% (0 to 3.7) |
+| 1 | 2 | Before | | | 82 to 90% (96 to 97) | 0% (0) |
+| 1 | 3 | Before | | 3.5 to 4.4 ms | 74 to 79% (92 to 93) | **18 to 19%** (11.7) |
+| 1 | 1 | After | 79 to 85% | | All four epochs incomplete | |
+| 1 | 3 | After | 82 to 85% | | The first incomplete; the run was then stopped | |
+| 2 | 2 | After | 51 to 67% | 1.2 to 1.7 ms | 92 to 95% (97) | 0% (0) |
+| 2 | 3 | After | 54 to 67% | 1.4 to 1.6 ms | 91 to 92% (92 to 93) | 9.5 to 11.7% (10.2 to 11.7) |
+
+A bar of 5 ms caught no node on one core. Seed 3 was used to choose 2 ms, and the others were not. A network in which only some nodes are starved was not run: to the rule it is one in which they file nothing.
+
+Three other designs were dropped without being built.
+
+- **Judge by how long real questions were held.** That is the exact figure, but partners choose when they ask. Colluders could ask only during bursts of their own, and so silence an honest witness at little cost.
+- **Withhold single pairs.** The same, for one liar and one witness.
+- **Say in the answer how long it was held.** A liar would state a hold that it never had, and look nearer.
+
+That leaves two limits.
+
+- A starved node's own relays look far away. Its partners get exactly the packets, at exactly the times, that a prompt machine farther off could send. A rule that verified the one would accept the other.
+- A node that starts in the last seconds leaves partners unasked. Whatever the rate and the fewest turns, some start is too late for them. It says "not asked", which is true.
+
+Under the bar, times can still be too long: with 12 turns, for at most 3% of the pairs by over 2 ms, if the delays are independent. The rule must bear that anyway, as it does a busy line.

@@ -133,7 +133,7 @@ std::vector<bool> Asker::connected_tasks() const {
 // machine at each address could choose the nearer for each partner.
 RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<bool>& connected) const {
   const PairRecord& record = records_[pair];
-  if (record.asked < kLeastSamplesIfShort) return {};
+  if (record.asked < kLeastSamplesIfShort || timetable_.is_starved()) return {};
   const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least;
   if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
   for (std::size_t place = 0; marks_ipv4_only_ && place < record.samples.size(); ++place) {
@@ -158,6 +158,7 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   if (!results_ || now < ends_at()) return std::nullopt;
   void_open_questions();
   sent_.clear();
+  shortfall_.is_starved = timetable_.is_starved();
   const std::vector<bool> connected = connected_tasks();
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const std::uint32_t task = pairs_[pair].task;

@@ -4,8 +4,10 @@
 // was secret until then, and it is thrown away if the clock stepped in between.
 //
 // Nothing that a partner does makes it "not asked". A question counts from when it falls due, whatever becomes of it:
-// the partner chose its destination, and anyone can fill a socket. Only two things excuse the asker, and neither is
-// about one partner. It ran out of time, or it was cut off, which a single partner that answers disproves.
+// the partner chose its destination, and anyone can fill a socket. Only three things excuse the asker, and none is
+// about one partner. It ran out of time; or it was cut off, which a single partner that answers disproves; or it was
+// starved of CPU. A starved node answers late, and the rule takes a pair's slower time, so its word would be a wrong
+// one.
 #pragma once
 
 #include <deque>

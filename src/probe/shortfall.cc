@@ -30,7 +30,12 @@ std::string cause_of_leaving_out(const Pacing& allowed, const Pacing& needed) {
 
 std::string Shortfall::warning() const {
   std::vector<std::string> parts;
-  if ((left_out + hurried) * kPairsPerLeftOut > pairs) {
+  if (is_starved) {
+    parts.emplace_back(
+        "was so short of CPU that its answers were late. It reports no times, and its relays may go unverified. Give "
+        "it "
+        "more CPU, or allow it niceness -10");
+  } else if ((left_out + hurried) * kPairsPerLeftOut > pairs) {
     parts.push_back(
         fmt::format("left {} of its relays' {} partners unasked, and timed {} in haste, in the {:.1f} s that it had, "
                     "which can leave them unverified. {}",

@@ -51,13 +51,14 @@ Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, con
     // Room for the most questions, so that a second address does not make a partner likelier to be left out.
     const Nanoseconds needed = std::max(time_for(booked[task] + kFamilies, pacing.relay_questions_per_second),
                                         time_for(all_booked + kFamilies, pacing.machine_questions_per_second));
-    if (needed * kLeastSamplesIfShort > window.ends - window.starts) continue;
+    if (needed * kLeastSamplesIfShort > window.overtime_ends - window.starts) continue;
     const auto questions = static_cast<std::uint32_t>(pairs[pair].endpoints.size());
     booked[task] += questions;
     all_booked += questions;
     shortest_round_ = std::max(shortest_round_, needed);
     first.push_back({.round_ends = window.starts, .pair = pair, .task = task, .questions = questions});
   }
+  pairs_ = std::ssize(first);
   for (const Turn& turn : first) book(turn, 0, window.starts);
 }
 
@@ -83,7 +84,10 @@ void Timetable::book(Turn turn, int asked, FineTime now) {
   const FineTime limit = has_lost_time ? window_.overtime_ends : window_.ends;
   turn.round = std::max(lacking > 0 ? round_for(lacking, starts, limit) : std::min(turn.round, usual_round_ / 2),
                         shortest_round_);
-  if (asked == kProbeRounds || starts + std::max(kLeastSamplesIfShort - asked, 1) * turn.round > limit) return;
+  if (asked == kProbeRounds || starts + std::max(kLeastSamplesIfShort - asked, 1) * turn.round > limit) {
+    if (asked < kLeastSamplesIfShort) shortest_round_ -= shortest_round_ / pairs_--;
+    return;
+  }
   turn.round_ends = starts + turn.round;
   turn.due = time_in_round(turn, asked);
   queue(turn, turn.due);
@@ -100,11 +104,21 @@ Timetable::Turn Timetable::draw_next() {
   std::vector<Turn>& together = turns_.begin()->second;
   const Turn turn = std::exchange(together[random_.below(together.size())], together.back());
   together.pop_back();
+  if (turn.due == turns_.begin()->first) ++due_turns_;
   if (together.empty()) turns_.erase(turns_.begin());
   return turn;
 }
 
+// Waiting for a rate limit does not count.
+void Timetable::count_held_turns(FineTime now) {
+  const FineTime since = std::max(std::exchange(looked_at_, now), resumes_at_);
+  for (auto at = turns_.upper_bound(since); at != turns_.end() && now - at->first > kLongestHold; ++at) {
+    held_turns_ += std::ranges::count(at->second, at->first, &Turn::due);
+  }
+}
+
 std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairRecord> records) {
+  count_held_turns(now);
   while (next_due() <= now) {
     const Turn turn = draw_next();
     const PairRecord& record = records[turn.pair];

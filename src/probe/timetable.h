@@ -31,6 +31,7 @@ inline constexpr int kLeastSamplesIfShort =
 inline constexpr int kProbeRounds = 16;
 
 inline constexpr Milliseconds kLongestDelay{250};  // Anything later than this is a pause, not a busy moment.
+inline constexpr Milliseconds kLongestHold{2};     // An answer that waits this long looks 200 km farther off.
 inline constexpr std::uint32_t kRelayClump = 4;    // Questions that may leave back to back.
 inline constexpr std::uint32_t kMachineClump = 48;
 static_assert(kLargestBatch * kFamilies <= kMachineClump);
@@ -65,6 +66,10 @@ class Timetable {
   FineTime next_due() const;
   bool is_over() const { return turns_.empty(); }
 
+  // Turns fall due at secret and random times, so they wait for the thread as long as partners' questions do. If over
+  // three in four wait too long, then so do all the questions of many a partner.
+  bool is_starved() const { return 4 * held_turns_ > 3 * due_turns_; }
+
  private:
   struct Turn {
     FineTime due;
@@ -80,10 +85,15 @@ class Timetable {
   void book(Turn turn, int asked, FineTime now);
   void queue(const Turn& turn, FineTime at);
   Turn draw_next();
+  void count_held_turns(FineTime now);
 
   Window window_;
   Nanoseconds usual_round_;
-  Nanoseconds shortest_round_{1};  // In which the rate limits let every pair have a question.
+  Nanoseconds shortest_round_{1};  // In which the rate limits let every pair have a question,
+  std::int64_t pairs_ = 0;         // of those that have not been given up.
+  FineTime looked_at_;
+  std::size_t due_turns_ = 0;
+  std::size_t held_turns_ = 0;  // For longer than kLongestHold.
   Random random_;
   ProbeCounts& counts_;
   std::int64_t batch_size_ = 1;

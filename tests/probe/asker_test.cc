@@ -111,8 +111,24 @@ TEST(Asker, SaysNotAskedOnlyIfItsRatesDoNotFitTheFewestTurnsIntoWhatIsLeftAfterA
     exchange.run(kStart + Seconds{10});
     exchange.now += pause;
     exchange.run();
-    EXPECT_EQ(exchange.count(pause == Seconds{48} ? kNotAsked : kSilent), pause == Seconds{48} ? 80 : 79);
+    std::array<int, 80> turns{};
+    for (const Exchange::Asked& each : exchange.asked) ++turns.at(each.probe.answerer.value - 1000);
+    for (std::size_t partner = 1; partner < turns.size(); ++partner) {
+      const bool had_enough = turns[partner] >= kLeastSamplesIfShort;
+      EXPECT_EQ(exchange.results->relays[0].round_trips[partner], had_enough ? kSilent : kNotAsked);
+    }
+    EXPECT_EQ(exchange.count(kNotAsked) == 0, pause == Seconds{44});
   }
+}
+
+TEST(Asker, GivesWhatIsLeftAfterAPauseToSomePartnersIfItIsTooLittleForAll) {
+  Exchange exchange(1, 80, kStart, {.relay_questions_per_second = 100});
+  exchange.run(kStart + Seconds{2});
+  exchange.now += Seconds{54};
+  exchange.run();
+  EXPECT_GT(exchange.count(kTrue), 40);
+  EXPECT_EQ(exchange.count(kTrue) + exchange.count(kNotAsked), 80);
+  EXPECT_LE(exchange.busiest(Seconds{1}), 100 + kRelayClump);
 }
 
 TEST(Asker, AfterSleepingThroughMostOfTheWindowAsksNoFasterThanALateStarter) {

@@ -3,7 +3,6 @@
 #include <rapidcheck/gtest.h>
 
 #include "tests/probe/exchange.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -132,11 +131,54 @@ TEST(LateStart, DoesNotLetASilentPartnerPassForNotAsked) {
   EXPECT_EQ(exchange.count(kSilent), 159);
 }
 
-TEST(LateStart, InTheLastSecondsLeavesEveryPartnerATime) {
+// A limit: 640 questions and the wait for their answers do not fit into two seconds at a relay's rate.
+TEST(LateStart, InTheLastSecondsTimesAsManyAsFitAndSaysNothingOfTheRest) {
   Exchange exchange(1, 160, kStart + Seconds{58});
   exchange.run();
-  ASSERT_GT(exchange.count(kTrue), 0);
-  KNOWN_BUG("starved-probes-cost-verdicts", exchange.count(kNotAsked) == 0);
+  // A quarter of the time is for the last answers, and random times need 15% of the rate as slack.
+  const std::size_t fitting = Pacing{}.relay_questions_per_second * 3 / 2 / kLeastSamplesIfShort;
+  EXPECT_LT(fitting, 160);
+  EXPECT_GE(exchange.count(kTrue) + 1, fitting * 85 / 100);
+  EXPECT_EQ(exchange.count(kTrue) + exchange.count(kNotAsked), 160);
+}
+
+TEST(LateStart, CountsOnItsOvertime) {
+  Exchange exchange(1, 160, kStart + Seconds{59}, {}, 0, Seconds{3});
+  exchange.run();
+  EXPECT_EQ(exchange.count(kTrue), 160);
+}
+
+void run_a_millisecond_in_fifty(Exchange& exchange, FineTime until) {
+  while (!exchange.results && exchange.now < until) {
+    exchange.run(exchange.now + Milliseconds{1});
+    exchange.now += Milliseconds{49};
+  }
+}
+
+// It kept its partners' questions waiting too, and the rule takes a pair's slower time for the word of both.
+TEST(Starved, ReportsNothing) {
+  for (const std::size_t relays : {1, 10}) {
+    Exchange exchange(relays, 80);
+    run_a_millisecond_in_fifty(exchange, kStart + Seconds{59});
+    exchange.run();
+    EXPECT_EQ(exchange.count(kNotAsked), relays * 80);
+    EXPECT_TRUE(exchange.near.prober.asker().shortfall().warning().contains("short of CPU"));
+  }
+}
+
+// So a flood must last for most of the probing to silence a witness.
+TEST(Starved, ForHalfOfTheWindowStillReports) {
+  Exchange exchange(1, 80);
+  exchange.round_trip = Exchange::only_first_answers;
+  run_a_millisecond_in_fifty(exchange, kStart + Seconds{30});
+  exchange.run();
+  EXPECT_EQ(exchange.count(kSilent), 79);
+}
+
+TEST(Starved, IsNotSaidOfANodeThatOnlyWaitsForItsOwnRate) {
+  Exchange exchange(200, 10, kStart, {.machine_questions_per_second = 200});
+  exchange.run();
+  EXPECT_GT(exchange.count(kTrue), 1900);
 }
 
 TEST(NotAsked, IsSaidOfNobodyWhileTheFewestTurnsFitTheRate) {
