@@ -1,2 +1,2 @@
 find_package(SQLite3 REQUIRED)
-driftway_library(store driftway_format1 SQLite::SQLite3 PkgConfig::zstd Threads::Threads)
+driftway_library(store driftway_files driftway_format1 SQLite::SQLite3 PkgConfig::zstd Threads::Threads)

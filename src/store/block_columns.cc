@@ -38,7 +38,63 @@ std::vector<Part> reports_of(const Columns& columns) {
   return reports;
 }
 
+// It takes the reports as bytes, which is much quicker than decoding them.
+struct ShortColumns {
+  struct Head {
+    std::uint32_t slot_step = 0;
+    std::uint32_t middle_bytes = 0;
+    Epoch epoch;
+    std::uint32_t relay_less_slot = 0;
+    RuleVersion newest_rules;
+  };
+  static constexpr std::size_t kFixedBytes =
+      sizeof(Epoch) + sizeof(RelayIndex) + sizeof(RuleVersion) + sizeof(Signature);
+
+  Header header;
+  std::vector<Head> heads;
+  Bytes middles;
+  Bytes signatures;
+  Bytes other_sections;
+};
+
+void append(Bytes& column, ByteView bytes) { column.insert(column.end(), bytes.begin(), bytes.end()); }
+
 }  // namespace
+
+Bytes block_to_short_columns(ByteView encoded_block) {
+  Reader block(encoded_block);
+  ShortColumns columns{block.get<Header>()};
+  std::uint32_t slot = 0;
+  for (std::uint64_t left = block.count(); left > 0; --left) {
+    const std::uint32_t last_slot = std::exchange(slot, block.get<std::uint32_t>());
+    const std::uint64_t size = block.count();
+    require(size >= ShortColumns::kFixedBytes && size <= UINT32_MAX, "a report has an impossible size");
+    columns.heads.push_back({slot - last_slot, static_cast<std::uint32_t>(size - ShortColumns::kFixedBytes),
+                             block.get<Epoch>(), block.get<std::uint32_t>() - slot, block.get<RuleVersion>()});
+    append(columns.middles, block.raw(columns.heads.back().middle_bytes));
+    append(columns.signatures, block.raw(sizeof(Signature)));
+  }
+  append(columns.other_sections, encoded_block.subspan(block.raw(0).data() - encoded_block.data()));
+  return encode(columns);
+}
+
+Bytes block_from_short_columns(ByteView encoded_columns) {
+  const auto columns = decode<ShortColumns>(encoded_columns);
+  Reader middles(columns.middles);
+  Reader signatures(columns.signatures);
+  Writer block;
+  block.put(columns.header);
+  block.count(columns.heads.size());
+  for (std::uint32_t slot = 0; const ShortColumns::Head& head : columns.heads) {
+    block.put(slot += head.slot_step);
+    block.count(head.middle_bytes + ShortColumns::kFixedBytes);
+    block.put_all(head.epoch, head.relay_less_slot + slot, head.newest_rules);
+    block.raw(middles.raw(head.middle_bytes));
+    block.raw(signatures.raw(sizeof(Signature)));
+  }
+  block.raw(columns.other_sections);
+  return block.take();
+}
 
 Bytes block_to_columns(ByteView encoded_block) {
   Columns columns{.without_reports = decode<Block>(encoded_block)};

@@ -10,4 +10,8 @@ namespace driftway {
 Bytes block_to_columns(ByteView encoded_block);
 Bytes block_from_columns(ByteView encoded_columns, std::uint8_t format = kFormatVersion);
 
+// The same for a block of version 3, whose round trips have one byte each.
+Bytes block_to_short_columns(ByteView encoded_block);
+Bytes block_from_short_columns(ByteView encoded_columns);
+
 }  // namespace driftway

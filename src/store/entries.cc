@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <ranges>
+
 #include "past/format1/door.h"
 #include "store/folder.h"
 #include "store/sqlite_store.h"
@@ -34,22 +36,27 @@ Query& bind_key(Query& query, const Key& key) {
   return query.bind(static_cast<std::int64_t>(key.table)).bind(key.epoch.value).bind(key.slot);
 }
 
-Key base_of(Epoch state) { return {Table::kState, state - state.value % kStatesInARun + (kStatesInARun - 1)}; }
-
-// It keeps the row's place, by which check_open_epoch_is_indexed goes.
-void repack(Connection& connection, const Key& key, ByteView stored) {
-  Query update(connection, "UPDATE entries SET value = ?4 WHERE (kind, epoch, slot) = (?1, ?2, ?3)");
-  bind_key(update, key).bind(stored).next_row();
-}
-
-// The query that found `stored` is still open, so the base is read from the same snapshot. It may be marked as erased.
+// The query that found `stored` is still open, so its bases are read from the same snapshot. They may be marked as
+// erased.
 Bytes checked_value(Connection& connection, const Key& key, ByteView stored, std::uint8_t format) {
   try {
-    if (!is_difference(stored)) return unpack_value(key, stored, format);
-    const Key base = base_of(key.epoch);
-    Query find(connection, "SELECT value FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
-    require(bind_key(find, base).next_row(), "the state that it rests on is missing");
-    return unpack_difference(key, stored, unpack_value(base, find.bytes(0)));
+    std::vector<std::pair<Key, std::int64_t>> bases;  // With their rows.
+    for (std::optional<Epoch> later = base_of(stored); later;) {
+      const Key base{key.table, *later};
+      Query find(connection, "SELECT rowid FROM entries WHERE (kind, epoch, slot) = (?, ?, ?)");
+      require(base > (bases.empty() ? key : bases.back().first) && bind_key(find, base).next_row(),
+              "the value that it rests on is missing");
+      bases.emplace_back(base, find.number(0));
+      later = base_of(connection.first_bytes(find.number(0), kStoredHeadBytes));
+    }
+    if (bases.empty()) return unpack_value(key, stored, format);
+    Bytes value;
+    for (const auto& [base, row] : std::views::reverse(bases)) {
+      Query read(connection, "SELECT value FROM entries WHERE rowid = ?");
+      read.bind(row).next_row();
+      value = unpack_difference(base, read.bytes(0), value);
+    }
+    return unpack_difference(key, stored, value);
   } catch (const Invalid& cause) {
     connection.damaged(
         fmt::format("table {}, epoch {}: {}", static_cast<int>(key.table), key.epoch.value, cause.what()));
@@ -130,28 +137,12 @@ void write_all(Connection& connection, std::span<const Write> writes) {
   }
 }
 
-void delete_erased(Connection& connection) {
-  std::vector<Key> orphans;
-  Query erased(connection, "SELECT epoch FROM entries WHERE kind = ~?");
-  for (erased.bind(static_cast<std::int64_t>(Table::kState)); erased.next_row();) {
-    const Epoch epoch{static_cast<std::uint32_t>(erased.number(0))};
-    if (base_of(epoch).epoch != epoch) continue;
-    for (std::uint32_t back = 1; back < kStatesInARun; ++back) orphans.push_back({Table::kState, epoch - back});
-  }
-  for (const Key& key : orphans) {
-    if (const std::optional<Bytes> state = value_of(connection, key)) repack(connection, key, pack_value(key, *state));
-  }
-  connection.execute(kDeleteMarked);
-}
+void delete_erased(Connection& connection) { connection.execute(kDeleteMarked); }
 
-// Release 0.3.0 must still be able to read those of its own form.
-void store_state_as_difference(Connection& connection, Epoch epoch) {
-  const Key key{Table::kState, epoch};
-  if (key == base_of(epoch)) return;
-  const std::optional<Bytes> state = value_of(connection, key);
-  const std::optional<Bytes> base =
-      state && !State::has_old_form(*state) ? value_of(connection, base_of(epoch)) : std::nullopt;
-  if (base) repack(connection, key, pack_difference(key, *state, *base));
+// It keeps the row's place, by which check_open_epoch_is_indexed goes.
+void repack(Connection& connection, const Key& key, ByteView stored) {
+  Query update(connection, "UPDATE entries SET value = ?4 WHERE (kind, epoch, slot) = (?1, ?2, ?3)");
+  bind_key(update, key).bind(stored).next_row();
 }
 
 std::optional<Epoch> epoch_of_newest_state(Connection& connection) {

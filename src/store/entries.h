@@ -17,12 +17,8 @@ std::optional<Epoch> epoch_of_newest_state(sqlite::Connection& connection);
 
 // Inside a transaction. An erased value keeps its space until delete_erased.
 void write_all(sqlite::Connection& connection, std::span<const Write> writes);
-void delete_erased(sqlite::Connection& connection);
-
-// Little of a state changes in an epoch. So of each run of this many, all but the last are in time stored as their
-// differences from the last. Readers see no change, and those that outlive the last are made whole again.
-inline constexpr std::uint32_t kStatesInARun = 12;
-void store_state_as_difference(sqlite::Connection& connection, Epoch epoch);  // Inside a transaction.
+void delete_erased(sqlite::Connection& connection);  // Only after `shrink`, since others may rest on them.
+void repack(sqlite::Connection& connection, const Key& key, ByteView stored);
 
 // A value is found through the index, which has no checksums, and a vote that is not found looks like one that was
 // never cast. So this looks up every row since the newest state, which are those of the open epoch.

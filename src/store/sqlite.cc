@@ -38,6 +38,16 @@ std::string Connection::ask(const char* query) {
   return asked.next_row() ? std::string(text_of(asked.bytes(0))) : "";
 }
 
+Bytes Connection::first_bytes(std::int64_t row, std::size_t most) {
+  sqlite3_blob* opened = nullptr;
+  errno = 0;
+  check(sqlite3_blob_open(handle(), "main", "entries", "value", row, 0, &opened));
+  const std::unique_ptr<sqlite3_blob, int (*)(sqlite3_blob*)> blob(opened, sqlite3_blob_close);
+  Bytes bytes(std::min<std::size_t>(most, sqlite3_blob_bytes(opened)));
+  if (!bytes.empty()) check(sqlite3_blob_read(opened, bytes.data(), static_cast<int>(bytes.size()), 0));
+  return bytes;
+}
+
 sqlite3_file& Connection::main_file() const {
   sqlite3_file* file = nullptr;
   check(sqlite3_file_control(handle(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)));

@@ -18,7 +18,8 @@ class Connection {
   Connection(std::filesystem::path file, int open_flags, const char* vfs = nullptr);
 
   void execute(const char* script);
-  std::string ask(const char* query);  // The first column of the first row.
+  std::string ask(const char* query);                     // The first column of the first row.
+  Bytes first_bytes(std::int64_t row, std::size_t most);  // Of an entry's value. A query would read all of it.
   void check(int result) const;
   [[noreturn]] void damaged(std::string_view cause) const;
   sqlite3* handle() const { return handle_.get(); }

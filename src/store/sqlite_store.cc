@@ -8,7 +8,7 @@
 
 #include "store/commit_mark.h"
 #include "store/continuity.h"
-#include "store/entries.h"
+#include "store/differences.h"
 #include "store/folder.h"
 #include "store/system_call.h"
 
@@ -89,27 +89,18 @@ class SqliteStore final : public Store {
   void commit(std::span<const Write> writes) override {
     if (log_pages_ >= kMostLogPages) compact();
     transact([&] { write_all(*writer_, writes); });
+    add_runs_of(writes, written_runs_);
   }
 
   void compact() override {
     transact([&] {
+      shrink(*writer_, std::exchange(written_runs_, {}));
       delete_erased(*writer_);
-      shrink_states();
     });
     if (log_pages_ >= kPagesWorthCompaction) write([&] { writer_->checkpoint(); });
   }
 
  private:
-  // Those whose runs have ended. A node that moves on faster than it compacts leaves some whole.
-  void shrink_states() {
-    constexpr std::uint32_t kMostAtOnce = 4;
-    const auto before = [](Epoch epoch, std::uint32_t epochs) { return epoch - std::min(epoch.value, epochs); };
-    const Epoch end = before(epoch_of_newest_state(*writer_).value_or(Epoch{}), kStatesInARun - 1);
-    for (shrunk_to_ = std::max(shrunk_to_, before(end, kMostAtOnce)); shrunk_to_ < end; shrunk_to_ = shrunk_to_ + 1) {
-      store_state_as_difference(*writer_, shrunk_to_);
-    }
-  }
-
   void write(const std::function<void()>& action) {
     if (std::exchange(failed_, true)) throw Error("the store takes no more writes after one has failed");
     // After a failure the log may hold the only good copy of a page, and closing must not empty it.
@@ -141,7 +132,7 @@ class SqliteStore final : public Store {
   std::uint32_t commits_ = 0;
   bool needs_new_id_ = false;
   int log_pages_ = 0;
-  Epoch shrunk_to_;
+  Runs written_runs_;
   bool failed_ = false;
 };
 

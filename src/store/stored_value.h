@@ -10,9 +10,11 @@ namespace driftway {
 Bytes pack_value(const Key& key, ByteView value);
 Bytes unpack_value(const Key& key, ByteView stored, std::uint8_t format = kFormatVersion);  // Throws Invalid.
 
-// A value as its difference from another, which is then needed to unpack it. Both of the last two throw Invalid.
-Bytes pack_difference(const Key& key, ByteView value, ByteView base);
-bool is_difference(ByteView stored);
+inline constexpr std::size_t kStoredHeadBytes = sizeof(Digest) + 1 + sizeof(Epoch);  // All that base_of reads.
+
+// A value as its difference from another epoch's in its table, which is then needed to unpack it.
+Bytes pack_difference(const Key& key, ByteView value, Epoch base_epoch, ByteView base);
+std::optional<Epoch> base_of(ByteView stored);
 Bytes unpack_difference(const Key& key, ByteView stored, ByteView base);
 
 }  // namespace driftway

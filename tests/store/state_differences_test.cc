@@ -1,4 +1,4 @@
-#include "store/entries.h"
+#include "store/differences.h"
 #include "store/sqlite_store.h"
 #include "tests/roster/founders.h"
 #include "tests/support/fixtures.h"
@@ -6,59 +6,82 @@
 namespace driftway::test {
 namespace {
 
-class StateDifferences : public ::testing::Test {
- protected:
-  static constexpr std::uint32_t kEpochs = 2 * store::kStatesInARun;
+constexpr std::uint32_t kLast = store::kEpochsInARun - 1;
 
+class StateDifferences : public ::testing::TestWithParam<Table> {
+ protected:
+  // The verdicts are the states' bytes again: the store does not look into them.
   void fill(RuleVersion rules) {
     create_store(folder, {});
     opened = open_store(folder);
     State state = first_state(testing::small_genesis(500, 4, rules));
-    for (; state.epoch.value < kEpochs; state.epoch = state.epoch + 1) {
+    for (; state.epoch.value < kLast + 4; state.epoch = state.epoch + 1) {
       for (Relay& relay : state.roster) relay.last_report = state.epoch;
-      states.push_back(encode(state));
-      opened->commit(std::array{write_of(Table::kState, state.epoch, state)});
+      values.emplace_back();
+      set(state.epoch.value, encode(state));
       opened->compact();
+    }
+  }
+
+  void set(std::uint32_t epoch, const std::optional<Bytes>& value) {
+    values.at(epoch) = value;
+    opened->commit(std::array{Write{{Table::kState, {epoch}}, value}, Write{{Table::kVerdict, {epoch}}, value}});
+  }
+
+  void expect_all_whole() const {
+    for (Epoch epoch; epoch.value < values.size(); epoch = epoch + 1) {
+      ASSERT_EQ(opened->get({GetParam(), epoch}), values[epoch.value]) << epoch.value;
     }
   }
 
   std::size_t stored_bytes(std::uint32_t epoch) const {
     const std::string query = fmt::format("SELECT length(value) FROM entries WHERE kind = {} AND epoch = {}",
-                                          std::to_underlying(Table::kState), epoch);
+                                          std::to_underlying(GetParam()), epoch);
     return std::stoul(store::connect(folder, SQLITE_OPEN_READONLY)->ask(query.c_str()));
   }
 
   Scratch scratch;
   const std::filesystem::path folder = scratch / "data";
   std::unique_ptr<Store> opened;
-  std::vector<Bytes> states;
+  std::vector<std::optional<Bytes>> values;
 };
 
-TEST_F(StateDifferences, AreSmallAndReadWhole) {
+INSTANTIATE_TEST_SUITE_P(Of, StateDifferences, ::testing::Values(Table::kState, Table::kVerdict),
+                         [](const auto& each) { return each.param == Table::kState ? "States" : "Verdicts"; });
+
+TEST_P(StateDifferences, AreSmallAndReadWhole) {
   fill(kNewestRules);
-  for (std::uint32_t epoch = 0; epoch + 1 < store::kStatesInARun; ++epoch) {
-    EXPECT_LT(stored_bytes(epoch), stored_bytes(store::kStatesInARun - 1) / 5);
-  }
-  for (Epoch epoch; epoch.value < kEpochs; epoch = epoch + 1) {
-    EXPECT_EQ(open_archive(folder)->get({Table::kState, epoch}), states[epoch.value]);
-  }
+  for (std::uint32_t epoch = 0; epoch < kLast; ++epoch) EXPECT_LT(stored_bytes(epoch), stored_bytes(kLast) / 5);
+  expect_all_whole();
   EXPECT_NO_THROW(store::check_every_value(*store::connect(folder, SQLITE_OPEN_READONLY)));
 }
 
-TEST_F(StateDifferences, OutliveTheStateThatTheyRestOn) {
+TEST_P(StateDifferences, OutliveWhatTheyRestOnEvenAcrossARestart) {
   fill(kNewestRules);
-  const Key base{Table::kState, {store::kStatesInARun - 1}};
-  opened->commit(std::array{Write{base}, Write{{Table::kState, {2}}}});
-  for (int compactions = 0; compactions < 2; ++compactions) {
-    EXPECT_EQ(opened->get({Table::kState, {3}}), states[3]);
-    EXPECT_FALSE(opened->get({Table::kState, {2}}) || opened->get(base));
-    opened->compact();
-  }
+  for (const std::uint32_t epoch : {2U, 5U, 6U, kLast}) set(epoch, std::nullopt);
+  expect_all_whole();
+  opened.reset();
+  opened = open_store(folder);
+  opened->compact();
+  expect_all_whole();
 }
 
-TEST_F(StateDifferences, AreNotMadeOfStatesThatTheLastReleaseReads) {
+TEST_P(StateDifferences, StaySmallInAKeepersScatteredShare) {
+  fill(kNewestRules);
+  const std::optional<Bytes> repaired = values[9];
+  for (std::uint32_t epoch = 0; epoch <= kLast; ++epoch) {
+    if (epoch % 7 != 0) set(epoch, std::nullopt);
+    opened->compact();
+  }
+  set(9, repaired);
+  opened->compact();
+  for (const std::uint32_t epoch : {0, 7, 9, 14}) EXPECT_LT(stored_bytes(epoch), stored_bytes(21) / 5);
+  expect_all_whole();
+}
+
+TEST_P(StateDifferences, AreNotMadeOfEpochsThatTheLastReleaseReads) {
   fill({2});
-  EXPECT_GT(stored_bytes(3), stored_bytes(store::kStatesInARun - 1) / 2);
+  for (std::uint32_t epoch = 0; epoch < kLast; ++epoch) EXPECT_GT(stored_bytes(epoch), stored_bytes(kLast) / 2);
 }
 
 }  // namespace

@@ -754,5 +754,20 @@ TEST(StoredValue, ABlockIsSmallerInColumnsAndComesBackByteForByte) {
   EXPECT_EQ(unpack_value(key, pack_value(key, no_block)), no_block);
 }
 
+TEST(StoredValue, ABlockOfVersion3TakesLittleMoreThanItsSignaturesAndTimes) {
+  auto block = decode<Block>(block_of_noisy_reports());
+  block.header.has_parts_tree = true;
+  for (Part& part : block.body[Section::kReports]) {
+    auto report = decode<Signed<Report>>(part.bytes);
+    report.body.is_short = true;
+    part.bytes = encode(report);
+  }
+  std::erase_if(block.body[Section::kReports], [](const Part& part) { return part.slot % 30 == 7; });
+  const Key key{Table::kBlock, {7}};
+  const Bytes stored = pack_value(key, encode(block));
+  EXPECT_EQ(unpack_value(key, stored), encode(block));
+  EXPECT_LT(stored.size(), pack_value(kFirst, encode(block)).size() * 92 / 100);
+}
+
 }  // namespace
 }  // namespace driftway::test
