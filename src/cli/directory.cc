@@ -7,6 +7,7 @@
 #include "directory/onionoo.h"
 #include "files/content.h"
 #include "files/csv_writer.h"
+#include "files/patch.h"
 #include "files/utc_time.h"
 #include "http/json.h"
 
@@ -76,8 +77,9 @@ void run_directory(const DirectoryOptions& options) {
   const WallTime now = SystemClock().now().wall;
   WallTime published_at = now;
   DraftBasis basis;
+  std::string text;  // Of the last edition.
   if (key && std::filesystem::is_regular_file(options.out)) {
-    const std::string text = read_file(options.out);
+    text = read_file(options.out);
     const std::string name = options.out.string();
     try {
       const Edition last = parse_directory(text, name, {network->id, key->public_key()}).edition.value_or(Edition{});
@@ -107,7 +109,11 @@ void run_directory(const DirectoryOptions& options) {
     return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft));
   }
   const Edition edition{network->id, published_at, published_at + options.valid_epochs * network->genesis.epoch_length};
-  write_file_atomically(options.out, signed_directory_text(edition_rows(draft.relays), edition, *key));
+  const std::string next = signed_directory_text(edition_rows(draft.relays), edition, *key);
+  if (!text.empty()) {
+    write_file_atomically(options.out.string() + kPatchSuffix, text_of(make_patch(bytes_of(next), bytes_of(text))));
+  }
+  write_file_atomically(options.out, next);
   tell("wrote {} with {} relays, valid until {}. Nodes follow it with directory_key = \"{}\"", options.out.string(),
        draft.relays.size(), utc_text(edition.valid_until), to_hex(key->public_key()));
   write_summary_of(options.out, listed_rows_as(options.format, changes_between(basis.last, draft.relays),

@@ -3,9 +3,10 @@
 #include <sys/stat.h>
 
 #include "files/csv_records.h"
+#include "files/patch.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
-#include "http/client/changed_file.h"
+#include "http/client/file_start.h"
 
 namespace driftway {
 namespace {
@@ -45,6 +46,7 @@ void DirectoryWatch::take_spare() {
     DirectoryCopy copy = parse_directory(text, feed_.spare.string(), feed_.trust);
     directory_ = std::make_shared<const Directory>(std::move(copy.directory));
     edition_ = copy.edition;
+    kept_text_ = hash_bytes("directory text", bytes_of(text));
     if (edition_) kept_start_ = through_signed_line(text);
   } catch (const Error&) {
     return;  // There is none yet, or it is from before a change of key or network.
@@ -52,6 +54,8 @@ void DirectoryWatch::take_spare() {
 }
 
 void DirectoryWatch::take(std::string_view text, const std::string& name, WallTime now) {
+  const Digest hash = hash_bytes("directory text", bytes_of(text));
+  if (hash == kept_text_) return;
   DirectoryCopy fresh = parse_directory(text, name, feed_.trust);
   if (feed_.trust.signer && fresh.edition && fresh.edition != edition_) {
     refuse_future_edition(*fresh.edition, name, now);
@@ -65,7 +69,9 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
   }
   edition_ = fresh.edition;
   kept_start_.clear();
+  kept_text_ = {};
   if (feed_.writes_spare) write_file_atomically(feed_.spare, text);
+  kept_text_ = hash;
   if (edition_) kept_start_ = through_signed_line(text);
 }
 
@@ -82,11 +88,28 @@ void DirectoryWatch::read(WallTime now) {
   }
 }
 
+bool DirectoryWatch::keep_up_cheaply(WallTime now, const std::stop_token& stop) {
+  if (kept_start_.empty()) return false;
+  const std::string start = download_start(feed_.url, kept_start_.size(), feed_.download_mbit, stop);
+  if (start.starts_with(kept_start_)) return true;
+  try {
+    const std::string last = read_file(feed_.spare);
+    const std::string patch =
+        download_start(feed_.url.with_secret() + kPatchSuffix, last.size(), feed_.download_mbit, stop);
+    take(text_of(apply_patch(bytes_of(patch), bytes_of(last), 2 * last.size())), feed_.url.shown(), now);
+  } catch (const Error&) {
+    return false;  // The server has no patch, or this node has missed an edition.
+  }
+  return start.starts_with(kept_start_);
+}
+
 void DirectoryWatch::download(WallTime now, const std::stop_token& stop) {
   bool has_answered = false;
   try {
     // Nothing is probed before there is a directory.
-    const auto text = download_changed_file(feed_.url, kept_start_, directory_ ? feed_.download_mbit : 0, stop);
+    const std::uint32_t mbit = directory_ ? feed_.download_mbit : 0;
+    const auto text =
+        keep_up_cheaply(now, stop) ? std::nullopt : std::optional(download_start(feed_.url, kWholeFile, mbit, stop));
     has_answered = true;
     excused_failures_ = kDownloadsAnEpoch;
     if (text) take(*text, feed_.url.shown(), now);

@@ -10,6 +10,9 @@
 
 namespace driftway {
 
+// Beside an edition, under its name with this added, may lie its difference from the one before.
+inline constexpr const char* kPatchSuffix = ".patch";
+
 struct DirectoryFeed {
   std::filesystem::path file;  // This or the next. With neither, the directory is empty and never changes.
   Url url;
@@ -43,6 +46,7 @@ class DirectoryWatch {
   Stamp stamp() const;
   void take_spare();
   void read(WallTime now);
+  bool keep_up_cheaply(WallTime now, const std::stop_token& stop);  // False if it takes the whole file.
   void download(WallTime now, const std::stop_token& stop);
   void take(std::string_view text, const std::string& name, WallTime now);
 
@@ -52,6 +56,7 @@ class DirectoryWatch {
   std::optional<SteadyTime> download_due_;
   int excused_failures_ = 0;
   std::string kept_start_;  // The signed line of the copy in use, once that is in the spare too.
+  Digest kept_text_;        // Likewise, the hash of all of it.
   std::shared_ptr<const Directory> directory_;
   std::optional<Edition> edition_;
   std::string problem_;

@@ -159,9 +159,20 @@ class DirectoryFeedTest(NetworkTest):
         print("bytes a poll:", (sent() - before) // (len(server.asked) - asked))
         self.assertLess(sent() - before, len(rows))
 
+        before = sent()
+        (self.folder / "plain.csv").write_text("id,key,address\n" + rows.replace("ab" * 32, "cd" * 32, 100))
         run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing)
+        need(lambda: node.status()["directory_published_ms"] > first, "the patched edition")
+        print("bytes for an edition with 100 new keys:", sent() - before)
+        self.assertLess(sent() - before, len(rows) / 4)
+
+        second = node.status()["directory_published_ms"]
+        unseen = self.folder / "unseen.csv"  # So the patch on the server is for another edition.
+        unseen.write_bytes(self.published.read_bytes())
+        run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing[:-1], unseen)
+        unseen.rename(self.published)
         began = time.monotonic()
-        self.assertTrue(until(lambda: node.status()["directory_published_ms"] > first))
+        self.assertTrue(until(lambda: node.status()["directory_published_ms"] > second))
         self.assertGreater(time.monotonic() - began, 0.7 * 8 * len(rows) / 40e6)
 
     def test_only_its_owner_can_bind_a_key_to_an_id(self):

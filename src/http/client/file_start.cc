@@ -1,4 +1,4 @@
-#include "http/client/changed_file.h"
+#include "http/client/file_start.h"
 
 #include "http/client/client.h"
 #include "http/client/transfer.h"
@@ -6,8 +6,7 @@
 
 namespace driftway {
 
-std::optional<std::string> download_changed_file(const Url& url, std::string_view known_start, std::uint32_t mbit,
-                                                 const std::stop_token& stop) {
+std::string download_start(const Url& url, std::size_t enough_bytes, std::uint32_t mbit, const std::stop_token& stop) {
   constexpr int kBetweenLooksMs = 100;
   HttpTransfer transfer(kDefaultSourcePatience);
   CURL* handle = transfer.prepare(url, "", HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload);
@@ -20,11 +19,11 @@ std::optional<std::string> download_changed_file(const Url& url, std::string_vie
   curl_multi_add_handle(multi.get(), handle);
 
   for (int count = 0; !stop.stop_requested() && curl_multi_perform(multi.get(), &count) == CURLM_OK;) {
-    if (!known_start.empty() && transfer.body().starts_with(known_start)) return std::nullopt;
     if (const CURLMsg* ended = curl_multi_info_read(multi.get(), &count)) {
       if (transfer.status(ended->data.result) == std::to_underlying(HttpStatus::kOk)) return std::move(transfer.body());
       throw Error("{}", transfer.cause());
     }
+    if (transfer.body().size() >= enough_bytes) return std::move(transfer.body());
     curl_multi_poll(multi.get(), nullptr, 0, kBetweenLooksMs, nullptr);
   }
   throw Error("the download of {} was broken off", url);
