@@ -3,11 +3,19 @@
 #include "protocol/common/usual_sizes.h"
 
 namespace driftway {
+namespace {
+
+constexpr std::size_t kMostStateHelpers = 3;
+constexpr std::uint32_t kPagesLeftToTheChosen = 4;  // It may have been asked for these before a helper's page comes.
+
+}  // namespace
 
 void StateDownload::expect(const Header& header, Generation generation) {
   const Epoch filed = filed_under(generation, header.epoch);
   if (std::exchange(filed_, filed) == filed) return;
   awaited_.clear();
+  helpers_.clear();
+  pages_left_to_helpers_ = 0;
   trusted_bytes_ = 0;
   checked_ = header.has_paged_state ? std::optional(CheckedPages(header.state)) : std::nullopt;
   pages_.expect(header, generation);
@@ -25,13 +33,36 @@ void StateDownload::ask(LinkId link, std::uint32_t pages) {
   }
 }
 
+void StateDownload::ask_for_help(std::vector<LinkId> others) {
+  if (!checked_ || checked_->held().size() <= 2 * kPagesLeftToTheChosen) return;
+  std::erase_if(others, [this](LinkId link) { return awaited_.contains(link) || helpers_.contains(link); });
+  if (!others.empty() && helpers_.size() < kMostStateHelpers) ask_helper(others[outbox_.random.below(others.size())]);
+}
+
+void StateDownload::ask_helper(LinkId link) {
+  const auto end = static_cast<std::uint32_t>(checked_->held().size()) - pages_left_to_helpers_;
+  if (end <= checked_->next_page() + kPagesLeftToTheChosen) return;
+  ++pages_left_to_helpers_;
+  outbox_.send(link, GetState{filed_.value(), helpers_[link] = end - 1});
+}
+
+// The next page is left to the chosen peer, since only its answer brings the next request.
+bool StateDownload::take_from_helper(LinkId link, const StatePage& page) {
+  const auto helper = helpers_.find(link);
+  if (helper == helpers_.end() || page.epoch != filed_ || page.page != helper->second) return false;
+  if (page.page <= checked_->next_page()) return false;
+  if (checked_->add(page.page, page.bytes) == StatePages::Result::kMore) ask_helper(link);
+  return true;
+}
+
 bool StateDownload::on_message(LinkId link, const Message& message) {
+  const auto* page = std::get_if<StatePage>(&message);
+  if (page != nullptr && take_from_helper(link, *page)) return false;
   if (!awaited_.contains(link)) return false;
   if (const auto* refusal = std::get_if<Unavailable>(&message); refusal != nullptr && refusal->epoch == filed_) {
     awaited_.erase(link);
     request_.give_up_on(link);
   }
-  const auto* page = std::get_if<StatePage>(&message);
   if (page == nullptr || page->epoch != filed_ || page->page != next_page(link)) return false;
   const Milliseconds took = outbox_.now.steady - std::exchange(awaited_.at(link).since, outbox_.now.steady);
   const StatePages::Result result = checked_ ? checked_->add(page->bytes) : pages_.add(link, *page);

@@ -17,6 +17,12 @@ class StateDownload {
 
   void expect(const Header& header, Generation generation = 0);
   void ask() { ask(request_.link()); }
+
+  // A peer that is probing serves at half of a thin line's rate. So a few of `others` are asked for a large state's
+  // pages from the end. Nothing waits for them: the chosen peer is asked for whatever is still missing when it gets
+  // there.
+  void ask_for_help(std::vector<LinkId> others);
+
   bool on_message(LinkId link, const Message& message);  // Whether the state has become whole.
 
   const Bytes& bytes() const { return checked_ ? checked_->bytes() : pages_.bytes(); }
@@ -30,6 +36,9 @@ class StateDownload {
   void ask(LinkId link, std::uint32_t pages = 1);
   std::uint32_t next_page(LinkId link) const { return checked_ ? checked_->next_page() : pages_.request(link).page; }
 
+  void ask_helper(LinkId link);
+  bool take_from_helper(LinkId link, const StatePage& page);
+
   Outbox& outbox_;
   PeerRequest& request_;
   std::optional<CheckedPages> checked_;
@@ -39,6 +48,8 @@ class StateDownload {
   std::optional<Epoch> filed_;
   std::size_t usual_bytes_ = 0;
   std::map<LinkId, Awaited> awaited_;
+  std::map<LinkId, std::uint32_t> helpers_;  // With the page that each was last asked for.
+  std::uint32_t pages_left_to_helpers_ = 0;
 };
 
 }  // namespace driftway

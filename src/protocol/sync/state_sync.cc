@@ -18,18 +18,20 @@ StateSync::StateSync(Outbox& outbox, Peers& peers, const Context& from, const st
 void StateSync::advance() {
   if (opening_) return;
   const Epoch term_start = committees_.begin()->first;
-  const std::vector<LinkId> ahead = peers_.that_reached(std::max(term_start, from_ + 1), Stage::kSealed);
+  std::vector<LinkId> ahead = peers_.that_reached(std::max(term_start, from_ + 1), Stage::kSealed);
   if (request_.choose(ahead)) {
     has_target_ = false;
     request_.ask(GetHandovers{term_start});
   }
+  std::erase_if(ahead, [this](LinkId link) { return !peers_.all().at(link).overlay; });
+  if (has_target_) state_.ask_for_help(std::move(ahead));
 }
 
 void StateSync::on_message(LinkId link, const Message& message) {
   request_.on_message(link, message);
-  if (opening_ || !request_.has_asked(link)) return;
-  if (const auto* reply = std::get_if<Handovers>(&message); reply != nullptr && !has_target_)
-    on_handovers(link, *reply);
+  if (opening_) return;
+  const auto* reply = std::get_if<Handovers>(&message);
+  if (reply != nullptr && request_.has_asked(link) && !has_target_) on_handovers(link, *reply);
   if (state_.on_message(link, message)) open_state();
 }
 

@@ -71,6 +71,47 @@ Milliseconds time_lost_to(std::uint32_t liars, bool has_paged_state) {
   return outbox.now.steady - began;
 }
 
+// Link 1 is the chosen peer. Of its helpers, 2 is honest, 3 lies and 4 is silent.
+TEST(StateDownload, HelpersShareALargeStateAndNoneCanHoldItUp) {
+  constexpr std::uint32_t kPages = 30;
+  Bytes state(kPages * kPageBytes - 9);
+  Random(Digest{}, "state").fill(state);
+  const Chain chain(small_genesis(10, 4));
+  const NodeSettings settings;
+  Outbox outbox{Timeouts(Seconds{3600}), {}};
+  Peers peers{outbox, settings, chain.context};
+  const std::vector<LinkId> links{{1}, {2}, {3}, {4}};
+  for (const LinkId link : links) {
+    peers.on_opened({link, description_of(link.value).peer_endpoint(kIpv4)});
+    peers.on_message(link, Hello{.network = chain.network->id, .session = link.value});
+  }
+  PeerRequest request(outbox, peers);
+  StateDownload download(outbox, request);
+  ASSERT_TRUE(request.choose({links[0]}));
+  download.expect({.state = StateIndex::of(state).hash(), .has_paged_state = true});
+  download.ask();
+  std::map<LinkId, std::uint32_t> asked;
+  bool is_whole = false;
+  for (std::uint32_t round = 0; round < kPages && !is_whole; ++round) {
+    download.ask_for_help(links);
+    const Effects effects = outbox.end();
+    outbox.begin(outbox.now);
+    for (const Send& send : effects.sends) {
+      const auto message = decode<Message>(*send.message);
+      const auto* get = std::get_if<GetState>(&message);
+      if (get == nullptr || (++asked[send.link], send.link == links[3])) continue;
+      const std::uint32_t number = get->page == GetState::kIndexAndFirstPage ? 0 : get->page;
+      StatePage page{{}, number, page_of(state, number)};
+      if (send.link == links[2]) page.bytes.back() ^= 1;
+      is_whole |= download.on_message(send.link, page);
+    }
+  }
+  EXPECT_TRUE(is_whole && download.bytes() == state);
+  EXPECT_GE(asked[links[1]], kPages / 5);
+  EXPECT_EQ(asked[links[2]], 1);
+  EXPECT_LE(asked[links[0]] + asked[links[1]], kPages + 3);
+}
+
 TEST(StateDownload, ALiarHoldsItForOneRequest) { EXPECT_LE(time_lost_to(5, true), 5 * Seconds{2}); }
 
 TEST(StateDownload, OnlyTheFirstLiarGainsTimeByFalsePagesOfAnOldState) {
