@@ -1,5 +1,7 @@
 #include "api/accounts.h"
 
+#include "protocol/common/timeouts.h"
+
 namespace driftway {
 namespace {
 
@@ -13,8 +15,10 @@ AccountsShelf::Order order_accounts(const Call& call, Epoch epoch) {
   auto make = [network = call.sources.network, &archive = call.sources.archive, state = std::move(state),
                block = call.stored(Table::kBlock, epoch, "block"),
                verdict = call.stored(Table::kVerdict, epoch, "verdict")]() mutable {
-    return std::make_shared<const EpochAccounts>(network, std::move(state), decode<Block>(block).body,
-                                                 decode<Verdict>(verdict), archive);
+    Body body = decode<Block>(std::exchange(block, {})).body;
+    auto sealed = decode<Verdict>(std::exchange(verdict, {}));
+    return std::make_shared<const EpochAccounts>(network, std::move(state), std::move(body), std::move(sealed),
+                                                 archive);
   };
   // The latest would use up the ration for everyone. It is made again only after a rationed one, or a long rest.
   return {relays, epoch != call.view.last_complete, std::move(make)};
@@ -22,11 +26,25 @@ AccountsShelf::Order order_accounts(const Call& call, Epoch epoch) {
 
 }  // namespace
 
+// Nodes judge from when the reports are due. An epoch that stalls has been judged after a minute, if it ever will be.
+bool needs_room_to_judge(const ApiSources& sources, const NodeView& view) {
+  constexpr std::size_t kMostRelaysJudgedTwiceAtOnce = 40'000;
+  constexpr Seconds kLongestMaking{10};
+  const Timeouts timeouts(sources.network->genesis.epoch_length);
+  if (view.roster_size <= kMostRelaysJudgedTwiceAtOnce) return false;
+  const Milliseconds to_close = view.closes_at - sources.clock.now().wall;
+  return to_close < timeouts.report_slack + kLongestMaking && -to_close < timeouts.long_overdue;
+}
+
 std::size_t require_room_to_judge(const Call& call, Epoch epoch) {
   const std::size_t relays = decode<Decision>(call.stored(Table::kDecision, epoch, "decision")).header.relays;
   if (call.audience < Audience::kMonitor && !call.sources.accounts->has_room_for(relays)) {
     throw HttpError(HttpStatus::kNotFound, "epoch",
                     "this node has too little memory to judge {} relays again: ask another", relays);
+  }
+  if (needs_room_to_judge(call.sources, call.view)) {
+    throw HttpError(HttpStatus::kUnavailable, "epoch",
+                    "this node needs its memory to close an epoch: ask again in three minutes");
   }
   return relays;
 }

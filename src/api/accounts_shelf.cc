@@ -1,9 +1,11 @@
 #include "api/accounts_shelf.h"
 
 #include <malloc.h>
-#include <unistd.h>
 
 #include <utility>
+
+#include "api/memory_limit.h"
+#include "base/large_chore.h"
 
 namespace driftway {
 namespace {
@@ -12,8 +14,7 @@ constexpr std::size_t kAccountBytesPerRelay = 6 << 10;  // With a margin.
 
 }  // namespace
 
-AccountsShelf::AccountsShelf()
-    : AccountsShelf(static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 4 / kAccountBytesPerRelay) {}
+AccountsShelf::AccountsShelf() : AccountsShelf(memory_limit_bytes() / 4 / kAccountBytesPerRelay) {}
 
 // The latest epoch is the last to go.
 void AccountsShelf::make_room(std::size_t relays) {
@@ -48,6 +49,7 @@ AccountsShelf::Accounts AccountsShelf::take(Epoch epoch, const std::function<Ord
   make_room(next.relays);
   ordered_ = epoch;
   making_ = std::async(std::launch::async, [next = std::move(next)] {
+    const std::scoped_lock turn(large_chore);
     malloc_trim(0);  // What made room is many small blocks, which this thread's heap may not reuse.
     const auto begun_at = std::chrono::steady_clock::now();
     Shelved made{next.make(), next.relays};
@@ -65,11 +67,11 @@ void AccountsShelf::wait() {
   if (making.valid()) making.wait();
 }
 
-bool AccountsShelf::drop_idle(SteadyTime now) {
+bool AccountsShelf::drop_idle(SteadyTime now, Seconds longest_idle) {
   const std::scoped_lock lock(mutex_);
   if (is_made()) unpaid_ += shelve(std::nullopt);  // Whoever asked may have hung up.
   for (auto& [epoch, each] : shelved_) each.idle_since = each.idle_since.value_or(now);
-  return std::erase_if(shelved_, [&](const auto& each) { return now - *each.second.idle_since >= kLongestIdle; }) != 0;
+  return std::erase_if(shelved_, [&](const auto& each) { return now - *each.second.idle_since >= longest_idle; }) != 0;
 }
 
 }  // namespace driftway

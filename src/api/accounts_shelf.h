@@ -1,6 +1,6 @@
 // Bounds the memory that explanations take. All of a node's listeners share one shelf, from any threads.
 //
-// An epoch's accounts take about 5 KB a relay, and anybody may ask for them. So the shelf makes one epoch's at a time,
+// An epoch's accounts take about 4 KB a relay, and anybody may ask for them. So the shelf makes one epoch's at a time,
 // holds two only of a small network, makes room before it makes more, and gives up what nobody has used for a while.
 #pragma once
 
@@ -28,15 +28,17 @@ class AccountsShelf {
   static constexpr Seconds kLongestIdle{300};
   static constexpr std::size_t kMostRelaysInTwoEpochs = 20'000;
 
-  AccountsShelf();  // With room for what a quarter of this machine's memory holds.
+  AccountsShelf();  // With room for what a quarter of memory_limit_bytes holds.
   explicit AccountsShelf(std::size_t room_in_relays) : room_(room_in_relays) {}
   bool has_room_for(std::size_t relays) const { return relays <= room_; }
 
   // Null while the caller must wait, and ask again. What `order` or its `make` throws is passed on.
   // `charge` is told how long the rationed orders took that have ended since the last call.
   Accounts take(Epoch epoch, const std::function<Order()>& order, const std::function<void(Milliseconds)>& charge);
-  void wait();                     // For the order that is being made, if any.
-  bool drop_idle(SteadyTime now);  // To be called every few seconds. Returns whether it freed anything.
+  void wait();  // For the order that is being made, if any.
+
+  // To be called every few seconds. Returns whether it freed anything.
+  bool drop_idle(SteadyTime now, Seconds longest_idle = kLongestIdle);
 
  private:
   struct Shelved {

@@ -32,13 +32,16 @@ void tell_systemd_ready() {
 
 Environment trusted_environment(const NodeConfig& config, std::optional<Origin> origin) {
   const WallTime now = SystemClock().now().wall;
-  const Genesis genesis = read_genesis_file(config.genesis)->genesis;
+  const std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
+  const Genesis& genesis = network->genesis;
   // Before --new is used up.
-  if (origin == Origin::kNew) refuse_old_trust(genesis, first_state(genesis), config.checkpoint, now);
-  Environment environment = system_environment(config, origin);
-  const Epoch open = environment.store->load_required<Head>(Table::kHead, {}, "head").epoch;
-  refuse_old_trust(genesis, environment.store->load_required<State>(Table::kState, open, "state"), config.checkpoint,
-                   now);
+  if (origin == Origin::kNew) refuse_old_trust(genesis, {.closes_at = genesis.first_close}, config.checkpoint, now);
+  Environment environment = system_environment(config, origin, network);
+  const Epoch epoch = environment.store->load_required<Head>(Table::kHead, {}, "head").epoch;
+  State open;  // Its first fields are enough.
+  Reader(environment.store->get({Table::kState, epoch}).value())
+      .get_all(open.epoch, open.previous_block, open.beacon, open.closes_at);
+  refuse_old_trust(genesis, open, config.checkpoint, now);
   return environment;
 }
 

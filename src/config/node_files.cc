@@ -104,9 +104,7 @@ std::shared_ptr<const Network> read_genesis_file(const fs::path& file) {
     require(!format1::is_genesis(bytes_of(bytes)),
             "it is of format 1. Use the genesis that the network's maintainers make from it with `driftway-audit "
             "relaunch`");
-    auto genesis = decode<Genesis>(bytes_of(bytes));
-    genesis.check();
-    return std::make_shared<const Network>(std::move(genesis));
+    return std::make_shared<const Network>(decode<Genesis>(bytes_of(bytes)));
   } catch (const Invalid& cause) {
     throw Error("{} is not a genesis file that this program can use: {}", file.string(), binary_fault(bytes, cause));
   }

@@ -15,28 +15,35 @@ class EpochAccounts {
   static Epoch history_from(Epoch last) { return last - std::min(last.value, kHistoryEpochs - 1); }
 
   // The epoch must be complete, and its rules must have `explain`. `archive` gives the history, and is not kept.
-  EpochAccounts(const std::shared_ptr<const Network>& network, State state, const Body& body, Verdict verdict,
+  EpochAccounts(const std::shared_ptr<const Network>& network, State state, Body body, Verdict verdict,
                 const Archive& archive);
   EpochAccounts(const EpochAccounts&) = delete;
   EpochAccounts& operator=(const EpochAccounts&) = delete;
 
   Epoch epoch() const { return context_.epoch(); }
-  const Roster& roster() const { return context_.state.roster; }
-  const Roster& admitted() const { return admitted_; }  // Those that the next epoch's roster adds.
+  const Roster& roster() const { return context_.state.roster; }  // Without what the rule remembers.
+  const Roster& admitted() const { return admitted_; }            // Those that the next epoch's roster adds.
   const Verdict& verdict() const { return verdict_; }
   const std::optional<std::vector<WholeGroup>>& groups() const { return explainer_.groups; }
   Account account_of(RelayIndex relay) const;
 
  private:
+  struct ShortFinding {
+    Status status{};
+    Reason reason{};
+    std::uint8_t score_percent = kNotJudged;
+    Basis basis{};
+  };
+  static constexpr std::uint8_t kNotJudged = UINT8_MAX;
+
   void read_history(const Archive& archive);
 
   Context context_;
-  std::vector<Auditee> subjects_;
   Measurements measurements_;
   Explainer explainer_;
   Verdict verdict_;  // As sealed. In step with the roster.
   Bitmap reported_;
-  std::vector<std::vector<PastFinding>> histories_;  // By relay.
+  std::map<Epoch, std::vector<ShortFinding>> history_;  // Each by relay.
   Roster admitted_;
 };
 

@@ -64,21 +64,25 @@ std::vector<Epoch> window_epochs(std::span<const EpochNote> notes) {
   return epochs;
 }
 
-// Empty unless the archive holds the epoch's block and state, and this program knows its rules.
-std::optional<Timings> load_timings(const std::shared_ptr<const Network>& network, const Archive& archive,
-                                    Epoch epoch) {
+// Null unless the archive holds the epoch's block and state, and this program knows its rules.
+std::shared_ptr<const Timings> load_timings(const std::shared_ptr<const Network>& network, const Archive& archive,
+                                            Epoch epoch) {
   const std::optional<Block> block = archive.load<Block>(Table::kBlock, epoch);
   std::optional<State> state = block ? archive.load<State>(Table::kState, epoch) : std::nullopt;
-  if (!block || !state) return std::nullopt;
+  if (!block || !state) return nullptr;
   const Context context(network, std::move(*state));
-  return context.rules == nullptr ? std::nullopt : std::optional(timings_of(context, block->body));
+  return context.rules == nullptr ? nullptr : std::make_shared<const Timings>(timings_of(context, block->body));
 }
 
 // Goes from later epochs to earlier ones, and keeps what the next window shares with the last.
 class Examiner {
  public:
-  Examiner(const Index& index, const std::shared_ptr<const Network>& network, const Archive& archive)
-      : index_(index), network_(network), archive_(archive) {}
+  Examiner(const Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, LastTimings* last)
+      : index_(index),
+        network_(network),
+        archive_(archive),
+        last_(last),
+        timings_(last == nullptr ? LastTimings{} : *last) {}
 
   std::optional<std::vector<Alarm>> alarms_in(std::span<const Epoch> epochs) {
     rolls_.erase(rolls_.upper_bound(epochs.front()), rolls_.end());
@@ -86,9 +90,10 @@ class Examiner {
     AlarmWindow window;
     for (const Epoch epoch : epochs.first(std::min<std::size_t>(epochs.size(), 2))) {
       if (!timings_.contains(epoch)) timings_[epoch] = load_timings(network_, archive_, epoch);
-      const std::optional<Timings>& timings = timings_[epoch];
+      const std::shared_ptr<const Timings>& timings = timings_[epoch];
       if (!timings) return std::nullopt;
-      window.timings.push_back(&*timings);
+      window.timings.push_back(timings.get());
+      if (last_ != nullptr && last_->lower_bound(epoch) == last_->end()) *last_ = {{epoch, timings}};
     }
     for (const Epoch epoch : epochs) {
       if (!rolls_.contains(epoch)) rolls_[epoch] = index_.roll(epoch);
@@ -106,7 +111,8 @@ class Examiner {
   const std::shared_ptr<const Network>& network_;
   const Archive& archive_;
   std::map<Epoch, Roll> rolls_;
-  std::map<Epoch, std::optional<Timings>> timings_;
+  LastTimings* last_;
+  LastTimings timings_;
 };
 
 }  // namespace
@@ -120,10 +126,10 @@ Timings timings_of(const Context& context, const Body& body) {
 }
 
 bool update_index(Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
-                  const std::function<bool()>& may_go_on) {
+                  const std::function<bool()>& may_go_on, LastTimings* last) {
   const ForgivingArchive log(archive);
   if (!add_verdicts(index, log, end, may_go_on)) return false;
-  Examiner examiner(index, network, log);
+  Examiner examiner(index, network, log, last);
   for (std::vector<EpochNote> notes = index.notes({{}, end}); !notes.empty(); notes.pop_back()) {
     if (notes.back().alarms) continue;
     const std::vector<Epoch> epochs = window_epochs(notes);

@@ -20,7 +20,7 @@ constexpr Microseconds kLeastSpread{10'000};
 // How much slower a pair has become since the last epoch.
 struct Drift {
   Country country;  // The partner's.
-  Microseconds slower;
+  std::chrono::duration<std::int32_t, std::micro> slower;
   RelayIndex partner;
 
   auto operator<=>(const Drift&) const = default;
@@ -58,7 +58,7 @@ std::vector<Microseconds> by_country(std::vector<Drift> drifts) {
   std::vector<Microseconds> middles;
   for (auto first = drifts.begin(); first != drifts.end();) {
     const auto end = std::ranges::upper_bound(first, drifts.end(), first->country, {}, &Drift::country);
-    middles.push_back(first[(end - first) / 2].slower);
+    middles.emplace_back(first[(end - first) / 2].slower);
     first = end;
   }
   std::ranges::sort(middles);

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "base/large_chore.h"
 #include "config/node_files.h"
 
 namespace driftway {
@@ -69,6 +70,7 @@ bool HealthMonitor::update(const NodeView& view) {
   const std::vector<RelayHealth> before = relays();
   std::vector<RelayHealth> after = before;
   try {
+    const std::scoped_lock turn(large_chore);
     assess(after, archive_, view.epoch, view.last_complete, most_changes_);
   } catch (const std::exception& cause) {
     if (std::exchange(failure_, cause.what()) != cause.what()) {

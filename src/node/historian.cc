@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "base/large_chore.h"
 #include "history/indexing.h"
 #include "store/index_file.h"
 
@@ -45,20 +46,26 @@ void Historian::run(const std::stop_token& stop) {
 
   Epoch end;
   auto resumed_at = steady_clock::now();
+  history::LastTimings last_timings;
+  std::unique_lock turn(large_chore, std::defer_lock);
   const auto may_go_on = [&] {
+    turn.unlock();
     const bool is_running = rest(kRestPerWork * (steady_clock::now() - resumed_at));
+    turn.lock();
     resumed_at = steady_clock::now();
     return is_running && end_of_log() == end;  // A new epoch comes before old ones.
   };
   while (rest(kBetweenLooks)) {
     if (end_of_log() == end && steady_clock::now() < resumed_at + kBetweenSweeps) continue;
+    turn.lock();
     end = end_of_log();
     resumed_at = steady_clock::now();
     try {
-      update_index(*index_, network_, archive_, end, may_go_on);
+      update_index(*index_, network_, archive_, end, may_go_on, &last_timings);
     } catch (const std::exception& cause) {
       spdlog::warn("cannot bring the history up to date: {}", cause.what());
     }
+    turn.unlock();
   }
 }
 

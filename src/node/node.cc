@@ -3,8 +3,6 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
-
 #include "api/api.h"
 #include "config/node_files.h"
 #include "http/server/server.h"
@@ -14,6 +12,7 @@
 #include "node/health_monitor.h"
 #include "node/historian.h"
 #include "node/signals.h"
+#include "node/sweeper.h"
 
 namespace driftway {
 namespace {
@@ -26,14 +25,10 @@ void give_large_buffers_back() {
   mallopt(M_MMAP_THRESHOLD, kLargeBufferBytes);  // NOLINT(concurrency-mt-unsafe): no other thread is at work yet.
 }
 
-void free_idle_accounts(const std::stop_token& stop, const ApiSources& sources) {
-  constexpr Seconds kBetweenSweeps{10};
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
-  while (!stopped.wait_for(lock, stop, kBetweenSweeps, [&] { return stop.stop_requested(); })) {
-    if (sources.accounts->drop_idle(sources.clock.now().steady)) malloc_trim(0);  // They are many small blocks.
-  }
+bool hosts_a_founder(const NodeConfig& config, const Genesis& genesis) {
+  return std::ranges::any_of(config.relays, [&](const RelayConfig& relay) {
+    return find_relay(genesis.founders, relay.description.id).has_value();
+  });
 }
 
 }  // namespace
@@ -60,9 +55,12 @@ TcpOptions tcp_options(const NodeConfig& config) {
   return options;
 }
 
-Environment system_environment(const NodeConfig& config, std::optional<Origin> origin) {
-  std::shared_ptr<const Network> network = read_genesis_file(config.genesis);
-  check_founders_keys(network->genesis, config.genesis);
+Environment system_environment(const NodeConfig& config, std::optional<Origin> origin,
+                               std::shared_ptr<const Network> network) {
+  if (!network) network = read_genesis_file(config.genesis);
+  if (origin == Origin::kNew && hosts_a_founder(config, network->genesis)) {
+    check_founders_keys(network->genesis, config.genesis);
+  }
   std::unique_ptr<Links> links = make_tcp_links(tcp_options(config));  // It may refuse, before --new is used up.
   std::unique_ptr<Store> store = open_data_folder(config, *network, origin);
   return {std::move(network), std::move(store), std::make_shared<SystemClock>(), std::move(links)};
@@ -81,7 +79,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            [&monitor] { return monitor.relays(); },
                            config.file_digest,
                            historian.index()};
-  const std::jthread sweeper(free_idle_accounts, std::cref(sources));
+  const std::jthread sweeper(sweep_memory, std::cref(sources));
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};
   if (const std::size_t percent = connections_percent(config); percent < 100) {

@@ -34,14 +34,16 @@ struct Environment {
   std::function<void()> on_ready = [] {};  // Once every port is open.
 };
 
-// Throws Error, naming `file`. Later keys come with a proof. Clients are spared this check, which would double the cost
-// of a refresh.
+// Throws Error, naming `file`. Later keys come with a proof. It takes 25 s for 100,000 founders, and can stop only a
+// launch, so each founder's node runs it at its first start, and nobody else does.
 void check_founders_keys(const Genesis& genesis, const std::filesystem::path& file);
 
 TcpOptions tcp_options(const NodeConfig& config);
 
-// The real thing, whose parts a caller may then wrap or replace. `origin` is as in open_data_folder.
-Environment system_environment(const NodeConfig& config, std::optional<Origin> origin);
+// The real thing, whose parts a caller may then wrap or replace. `origin` is as in open_data_folder. It reads
+// the genesis file unless it is given the `network`.
+Environment system_environment(const NodeConfig& config, std::optional<Origin> origin,
+                               std::shared_ptr<const Network> network = {});
 
 // Returns after a clean shutdown once `stop` is requested. Throws Error if the node cannot start, or must stop.
 void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop);

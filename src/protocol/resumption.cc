@@ -8,12 +8,16 @@ void check_resumption(const Network& network, const Archive& archive) {
   const std::optional<Head> head = archive.load<Head>(Table::kHead);
   require(head.has_value(), "it has no head");
   const Epoch open = head->epoch;
-  const std::optional<State> state = archive.load<State>(Table::kState, open);
-  require(state && state->epoch == open, "it lacks the state of its open epoch");
+  const std::optional<Bytes> state = archive.get({Table::kState, open});
+  require(state && Reader(*state).get<Epoch>() == open, "it lacks the state of its open epoch");
   if (open == Epoch{0}) {
-    require(state->hash() == first_state(network.genesis).hash(), "its first state is not that of the genesis");
-  } else if (const auto seal = archive.load<Seal>(Table::kSeal, open - 1)) {  // A node that has just skipped has none.
-    require(state->hash() == seal->statement.next_state, "its state is not the sealed one");
+    require(*state == encode(first_state(network.genesis)), "its first state is not that of the genesis");
+  } else if (const auto seal = archive.load<Seal>(Table::kSeal, open - 1)) {
+    const Digest hash =
+        State::has_old_form(*state) ? hash_bytes(State::kDomain, *state) : StateIndex::of(*state).hash();
+    require(hash == seal->statement.next_state, "its state is not the sealed one");
+  } else {  // A node that has just skipped has no seal.
+    decode<State>(*state);
   }
   require(!head->last_complete || *head->last_complete < open, "its head names a verdict that is yet to come");
   if (const std::optional<EpochRange>& skipped = head->skipped) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "api/memory_limit.h"
 #include "explain/epoch_accounts.h"
 #include "explain/words.h"
 #include "history/indexing.h"
@@ -7,6 +8,7 @@
 #include "http/json.h"
 #include "tests/api/served_log.h"
 #include "tests/log/chain.h"
+#include "tests/support/fixtures.h"
 
 namespace driftway::test {
 namespace {
@@ -506,6 +508,31 @@ TEST_F(ExplainTest, StrangersCannotFillASmallMachine) {
     EXPECT_THAT(*Api(sources, Audience::kPage).answer({.target = target}).body, HasSubstr("too little memory"));
   }
   EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = path("x")}).status, kOk);
+}
+
+TEST_F(ExplainTest, AVeryLargeEpochIsNotJudgedAgainAroundTheClose) {
+  view.roster_size = 100'000;
+  for (const auto& [to_close, status] : {std::pair(200, kOk), {100, kUnavailable}, {-30, kUnavailable}, {-90, kOk}}) {
+    sources.accounts = std::make_shared<AccountsShelf>();
+    view.closes_at = clock.now().wall + Seconds{to_close};
+    EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = path("x")}).status, status) << to_close;
+  }
+}
+
+TEST(MemoryLimit, IsTheLeastOfTheGroupsAboveTheProcess) {
+  const Scratch root;
+  const std::size_t machine = memory_limit_bytes(root / "");
+  EXPECT_GT(machine, 100 << 20);
+  std::filesystem::create_directories(root / "proc/self");
+  std::filesystem::create_directories(root / "sys/fs/cgroup/system.slice/node.service");
+  root.write("proc/self/cgroup", "0::/system.slice/node.service\n");
+  root.write("sys/fs/cgroup/system.slice/node.service/memory.max", "max\n");
+  EXPECT_EQ(memory_limit_bytes(root / ""), machine);
+  root.write("sys/fs/cgroup/system.slice/memory.max", "5000000\n");
+  EXPECT_EQ(memory_limit_bytes(root / ""), 5'000'000);
+  root.write("proc/self/cgroup", "0::/\n");  // As in a container.
+  root.write("sys/fs/cgroup/memory.max", "7000000\n");
+  EXPECT_EQ(memory_limit_bytes(root / ""), 7'000'000);
 }
 
 TEST_F(ExplainTest, AFailureThatPassesIsNotRemembered) {

@@ -1,0 +1,34 @@
+#include "node/sweeper.h"
+
+#include <malloc.h>
+
+#include <condition_variable>
+#include <ctime>
+
+#include "api/accounts.h"
+
+namespace driftway {
+
+// Each thread has a heap of its own, which would stay as large as it ever was. Trimming them takes milliseconds, so it
+// is done only after work.
+void sweep_memory(const std::stop_token& stop, const ApiSources& sources) {
+  constexpr Milliseconds kWhileBusy{200};
+  constexpr Milliseconds kWhileIdle{2000};
+  constexpr std::clock_t kWorkBetweenTrims = CLOCKS_PER_SEC / 10;
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  std::clock_t trimmed_at = 0;
+  for (bool is_busy = true;
+       !stopped.wait_for(lock, stop, is_busy ? kWhileBusy : kWhileIdle, [&] { return stop.stop_requested(); });) {
+    const Now now = sources.clock.now();
+    const bool has_dropped = needs_room_to_judge(sources, *sources.view()) ? sources.accounts->drop_idle(now.steady, {})
+                                                                           : sources.accounts->drop_idle(now.steady);
+    is_busy = std::clock() - trimmed_at >= kWorkBetweenTrims;
+    if (!is_busy && !has_dropped) continue;
+    malloc_trim(0);
+    trimmed_at = std::clock();
+  }
+}
+
+}  // namespace driftway
