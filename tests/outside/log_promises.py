@@ -104,7 +104,7 @@ def timeliness(log: Sealed) -> None:
                 is_due = exchange.sent > close + record.deadline_s + 0.01
                 holds = summary["state"] == "incomplete" or not is_due
                 expect("Timely: an overdue epoch is called incomplete", holds, str(exchange))
-                if epoch in log.statements and log.is_calm(epoch, 1):
+                if record.is_calm(close - 2 * record.epoch_s, exchange.got):
                     expect("Timely: a calm epoch is sealed by the deadline", not is_due, str(exchange))
             elif statement := log.statements.get(epoch):
                 told = summary["state"] == "complete", summary["block"], summary["verdict"], summary["closed_at_ms"]
