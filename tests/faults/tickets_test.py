@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from known_bugs import promise
+from known_bugs import known_bug, promise
 from network import PROGRAM, NetworkTest, attempt, need, until, utc
 
 
@@ -172,6 +172,17 @@ class TicketsTest(NetworkTest):
             return "--moved"  # Like an image of the whole disk, it then passes for the node's own.
 
         self.check_two_machines(take_image)
+
+    @known_bug("second-machine-vouches-for-an-old-latest")
+    def test_a_second_machine_keeps_no_cut_off_node_level(self):
+        first, cut_off, *others = self.found((1, 1, 1, 1))
+        second = self.second_machine_for(first)
+        for node in (cut_off, second):
+            node.move_to_side(1)
+        need(lambda: goes_on([first, *others], 2) and cut_off.latest() < 0, "the cut to be noticed")
+        second.start("--recover")
+        need(lambda: second.epoch() == cut_off.epoch(), "the second machine to catch up with it")
+        promise(not until(lambda: cut_off.latest() >= 0, 15), "it calls an old verdict the latest")
 
     def test_one_large_lost_disk_pauses_the_log_without_a_fork_until_a_relaunch(self):
         large, *others = nodes = self.found((3, 2, 2))

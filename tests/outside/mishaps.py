@@ -286,7 +286,7 @@ def tempt_a_fork(net: Nodes, dice: Random) -> None:
     ):
         for second, first in zip(net.spares, doubled, strict=True):
             start_double(second, first, dice)
-        time.sleep(5 * net.shape.epoch_s)
+        time.sleep(12 * net.shape.epoch_s)
         net.on_each(net.spares, Node.stop)
 
 
