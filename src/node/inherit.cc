@@ -28,12 +28,12 @@ NetworkId id_of(const Network& network) { return network.id; }
 std::optional<Digest> predecessor_of(const Network& network) { return network.genesis.predecessor; }
 
 // Where an old network comes in this one's succession.
-struct Place {
+struct LogPlace {
   Generation generation = 1;
   std::optional<Predecessor> predecessor;  // Empty if it decided nothing: the one before it then has the generation.
 };
 
-Place place_of(const Archive& store, const Network& network, const Archive& old, const auto& old_network) {
+LogPlace place_of(const Archive& store, const Network& network, const Archive& old, const auto& old_network) {
   std::optional<Digest> sought = network.genesis.predecessor;
   if (!sought) throw Error("this node's genesis was not made by a relaunch");
   for (Generation generation = 1; sought && generation <= kOldestGeneration; ++generation) {
@@ -95,7 +95,7 @@ std::size_t copy_log(Store& store, const Genesis& genesis, Generation generation
   return epochs;
 }
 
-std::size_t copy_logs(Store& store, const Genesis& genesis, const Place& place, const Archive& old) {
+std::size_t copy_logs(Store& store, const Genesis& genesis, const LogPlace& place, const Archive& old) {
   std::size_t epochs = place.predecessor ? copy_log(store, genesis, place.generation, *place.predecessor, old) : 0;
   const Generation older_by = place.generation - (place.predecessor ? 0 : 1);
   for (Generation generation = 1; generation + older_by <= kOldestGeneration; ++generation) {
@@ -106,7 +106,7 @@ std::size_t copy_logs(Store& store, const Genesis& genesis, const Place& place, 
   return epochs;
 }
 
-void check_nothing_is_left_behind(const Place& place, const Archive& old) {
+void check_nothing_is_left_behind(const LogPlace& place, const Archive& old) {
   Epoch first;  // That the new network does not have.
   if (place.predecessor) first = place.predecessor->last + (has_rival_of(*place.predecessor, old) ? 0 : 1);
   if (start_of_head(old).epoch <= first && !old.get({Table::kDecision, first})) return;
