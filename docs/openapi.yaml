@@ -63,7 +63,7 @@ paths:
       tags: [public]
       summary: The verdict, with the fields of Relay as columns.
       parameters: &filter
-        - {name: country, in: query, explode: false, description: Only relays that claim one of these., schema: {type: array, items: {type: string}}}
+        - {name: country, in: query, explode: false, description: "Only relays that claim one of these. A group, such as `@eu`, stands for its countries.", schema: {type: array, items: {type: string}}}
         - {name: status, in: query, explode: false, schema: {type: array, items: {enum: [verified, rejected, unverified]}}}
         - {name: basis, in: query, explode: false, schema: {type: array, items: {enum: [proven, other-places, own-town]}}}
       responses:
@@ -187,7 +187,7 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                minProperties: 18
+                minProperties: 19
                 properties:
                   network: {$ref: "#/components/schemas/Hash"}
                   epoch: {type: integer}
@@ -201,6 +201,7 @@ paths:
                   basis: {enum: [proven, other-places, own-town, null]}
                   within_km: {type: [integer, "null"]}
                   offered: {type: boolean, description: "Whether `fetch --country` would offer it, in most trials."}
+                  spare_ms: {type: [integer, "null"], description: "With so much more on every round trip, it was still verified."}
                   trials: {type: integer}
                   trials_verified: {type: integer}
                   trials_offered: {type: integer}
@@ -209,7 +210,7 @@ paths:
                   witnesses:
                     type: array
                     description: The ten nearest.
-                    items: {type: object, required: [id, country, lat, lon, distance_km, likely_ms]}
+                    items: {type: object, required: [id, address, country, lat, lon, distance_km, likely_ms]}
         "304": *unchanged
         default: *error
   /v1/epochs/{epoch}/partners:
@@ -269,7 +270,7 @@ paths:
       tags: [public]
       summary: The date and counts of each epoch.
       parameters: &epochCountsQuery
-        - &claimedCountries {name: country, in: query, explode: false, description: Only relays that claim one of these., schema: {type: array, items: {type: string}}}
+        - &claimedCountries {name: country, in: query, explode: false, description: "Only relays that claim one of these. A group, such as `@eu`, stands for its countries.", schema: {type: array, items: {type: string}}}
         - *from
         - *to
       responses:
@@ -349,6 +350,25 @@ paths:
       tags: [public]
       summary: The same as CSV.
       parameters: *groupsQuery
+      responses: *sheetCsv
+  /v1/epochs/{epoch}/round-trips.json:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: What each relay reported about each partner.
+      parameters: &roundTripsQuery
+        - {name: relay, in: query, description: Only the pairs that it is in., schema: {type: string}}
+        - *claimedCountries
+        - {name: page, in: query, description: "The rows of 125 relays. A list of over 40,000 rows needs it.", schema: {type: integer, minimum: 1}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/RoundTrips"}}}}
+        default: *error
+  /v1/epochs/{epoch}/round-trips.csv:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: The same as CSV.
+      parameters: *roundTripsQuery
       responses: *sheetCsv
 components:
   parameters:
@@ -538,6 +558,27 @@ components:
               claimed_lat: {type: number}
               claimed_lon: {type: number}
               signs: *signs
+    RoundTrips:
+      type: object
+      additionalProperties: false
+      minProperties: 4
+      properties:
+        network: *hash
+        epoch: *whole
+        pages: *whole
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 6
+            properties:
+              from: {type: string}
+              to: {type: string}
+              rtt_ms: *pastNumber
+              distance_km: *whole
+              from_country: {type: string}
+              to_country: {type: string}
     Groups:
       type: object
       additionalProperties: false

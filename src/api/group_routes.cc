@@ -4,24 +4,9 @@
 #include "api/accounts.h"
 #include "api/sheet.h"
 #include "api/verdict_filter.h"
-#include "base/quoted_text.h"
-#include "explain/relay_lookup.h"
-#include "http/client/url_text.h"
 
 namespace driftway {
 namespace {
-
-// Empty if the query names none.
-std::vector<RelayIndex> relays_asked(const Call& call, const EpochAccounts& accounts) {
-  if (!call.parameters.contains("relay")) return {};
-  const std::string name = url_unescaped(call.text("relay"));
-  std::vector<RelayIndex> relays = relays_called(accounts.roster(), name);
-  if (relays.empty()) {
-    throw HttpError(HttpStatus::kNotFound, "relay", "no relay of epoch {} has the id or address {}",
-                    accounts.epoch().value, quoted_text(name));
-  }
-  return relays;
-}
 
 // The heaviest first.
 Json charges_against(RelayIndex member, const EpochAccounts& accounts) {

@@ -60,6 +60,7 @@ void add_partner_routes(Routes& routes);
 void add_report_routes(Routes& routes);
 void add_explain_routes(Routes& routes);
 void add_group_routes(Routes& routes);
+void add_round_trip_routes(Routes& routes);
 void add_history_routes(Routes& routes);
 void add_preview_routes(Routes& routes);
 void add_page_routes(Routes& routes);

@@ -6,8 +6,6 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kMostPublicRows = 40'000;  // The widest then fit the cache.
-
 HttpResponse sheet_as_csv(const Call& /*call*/, const Sheet& sheet) {
   CsvWriter csv;
   csv.row(sheet.columns);

@@ -6,6 +6,8 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kMostPublicRows = 40'000;  // The widest then fit the cache.
+
 struct Sheet {
   Json about = Json::object();  // Of the whole list. CSV leaves it out, so it holds nothing that a row depends on.
   std::vector<std::string_view> columns;

@@ -3,7 +3,9 @@
 #include <ranges>
 
 #include "base/quoted_text.h"
-#include "geo/country_codes.h"
+#include "client/groups.h"
+#include "explain/epoch_accounts.h"
+#include "explain/relay_lookup.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
@@ -33,11 +35,22 @@ std::set<Value> values_asked(const Call& call, const char* name, std::initialize
 std::set<Country> countries_asked(const Call& call) {
   if (!call.parameters.contains("country")) return {};
   try {
-    const std::vector<Country> countries = parse_countries(url_unescaped(call.text("country")));
+    const std::vector<Country> countries = client::Groups().countries_in(url_unescaped(call.text("country")));
     return {countries.begin(), countries.end()};
   } catch (const Invalid& cause) {
     throw HttpError(HttpStatus::kBadRequest, "country", "{}", cause.what());
   }
+}
+
+std::vector<RelayIndex> relays_asked(const Call& call, const EpochAccounts& accounts) {
+  if (!call.parameters.contains("relay")) return {};
+  const std::string name = url_unescaped(call.text("relay"));
+  std::vector<RelayIndex> relays = relays_called(accounts.roster(), name);
+  if (relays.empty()) {
+    throw HttpError(HttpStatus::kNotFound, "relay", "no relay of epoch {} has the id or address {}",
+                    accounts.epoch().value, quoted_text(name));
+  }
+  return relays;
 }
 
 VerdictFilter::VerdictFilter(const Call& call)

@@ -12,6 +12,8 @@ inline bool is_among(const std::set<Country>& asked, Country country) {
   return asked.empty() || asked.contains(country);
 }
 
+std::vector<RelayIndex> relays_asked(const Call& call, const EpochAccounts& accounts);  // Likewise for `relay`.
+
 class VerdictFilter {
  public:
   static std::vector<std::string_view> parameters() { return {"country", "status", "basis"}; }

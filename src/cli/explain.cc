@@ -1,10 +1,7 @@
 #include <cmath>
 
-#include "api/remote_archive.h"
-#include "cli/local_node.h"
 #include "cli/operator_commands.h"
 #include "cli/terminal_text.h"
-#include "client/mirrors.h"
 #include "files/csv_writer.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
@@ -15,7 +12,6 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kWitnessesShown = 12;
-constexpr std::size_t kMostMirrorsAskedToExplain = 8;
 
 std::string words(const Json& json, const char* field) { return json.at(field).get<std::string>(); }
 double number(const Json& json, const char* field) { return json.at(field).get<double>(); }
@@ -153,32 +149,12 @@ std::string explanation_as_asked(const Json& explanation, const ExplainOptions& 
 
 std::string explanation_from(const Url& url, const ExplainOptions& options, WhenBusy when_busy) {
   HttpClient node(url, kDefaultSourcePatience, when_busy);
-  const std::string file = "explanation?relay=" + url_escaped(options.relay);
-  const std::string body = options.epoch == "latest"
-                               ? download_newest(node, file, [](const std::string& notice) { tell("{}", notice); })
-                               : node.get(fmt::format("/v1/epochs/{}/{}", url_escaped(options.epoch), file)).required();
+  const std::string body = file_of_epoch(node, options.epoch, "explanation?relay=" + url_escaped(options.relay));
   try {
     return explanation_as_asked(Json::parse(body), options);
   } catch (const Json::exception&) {
     throw Error("{} did not answer as a Driftway Audit node does", url);
   }
-}
-
-std::string explanation_from_mirrors(const ExplainOptions& options) {
-  Random random(system_entropy(), "explain");
-  std::vector<std::string> mirrors =
-      client::draw_mirrors(client::read_client_file(options.checkpoint).known_mirrors(), random);
-  mirrors.resize(std::min(mirrors.size(), kMostMirrorsAskedToExplain));
-  for (const std::string& mirror : mirrors) {
-    try {
-      std::string text = explanation_from(mirror, options, WhenBusy::kFail);
-      tell("this is the word of the node at {}: no seal covers an explanation", mirror);
-      return text;
-    } catch (const Error& cause) {
-      tell("passed over {}: {}", mirror, cause.what());
-    }
-  }
-  throw Error("no mirror that {} names gave an explanation. Name a node with --node", options.checkpoint.string());
 }
 
 }  // namespace
@@ -187,14 +163,9 @@ void run_explain(const ExplainOptions& options) {
   if (!options.study.rtts.empty()) {
     return write_output(explanation_as_asked(explanation_in_study(options.study, options.relay), options));
   }
-  if (!options.checkpoint.empty()) return write_output(explanation_from_mirrors(options));
-  if (!options.node.empty()) return write_output(explanation_from(options.node, options, WhenBusy::kWait));
   std::string text;
-  try {
-    text = explanation_from(local_url(read_config(options.config)), options, WhenBusy::kFail);
-  } catch (const Error& cause) {
-    throw Error("{}. To ask another node, give --node or --checkpoint", cause.what());
-  }
+  options.asked.ask_in_turn(
+      [&](const Url& url, WhenBusy when_busy) { text = explanation_from(url, options, when_busy); });
   write_output(text);
 }
 

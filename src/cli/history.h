@@ -8,21 +8,18 @@
 namespace driftway {
 
 struct HistoryOptions {
-  std::filesystem::path config = kDefaultConfig;
-  std::vector<Url> nodes;
+  AskedNodes asked;
   std::string format = "text";
   std::string epoch;                         // Empty if it was not given.
   std::map<std::string, std::string> query;  // By the route's parameter. Those not given are empty.
   std::filesystem::path genesis;
-
-  std::vector<Url> urls() const;
+  std::filesystem::path groups;
 };
 
 // `path` is a route's, less ".csv" or ".json". Of several nodes it takes the one that lacks the fewest epochs.
 void print_sheet(const HistoryOptions& options, const std::string& path);
 
-// From the epoch's block, which it downloads and checks. As text they are many times its size, so no node serves
-// that.
+// From the epoch's block, which it downloads and checks. That is far smaller than the route's text.
 void print_round_trips(const HistoryOptions& options);
 
 }  // namespace driftway

@@ -1,9 +1,25 @@
+#include <set>
+
 #include "cli/commands.h"
 #include "cli/history.h"
+#include "client/groups.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
 namespace {
+
+HistoryOptions with_groups_spelled_out(HistoryOptions options) {
+  client::Groups groups;
+  if (!options.groups.empty()) groups.read(options.groups);
+  std::string& list = options.query["country"];
+  if (list.empty()) return options;
+  std::set<std::string> codes;
+  for (const Country country : parse_option("--country", [&] { return groups.countries_in(list); })) {
+    codes.emplace(country.text());
+  }
+  list = fmt::to_string(fmt::join(codes, ","));
+  return options;
+}
 
 // Every subcommand says the same thing with the same option.
 class HistorySubcommand {
@@ -11,15 +27,10 @@ class HistorySubcommand {
   HistorySubcommand(CLI::App& history, const char* name, const char* summary,
                     const std::function<void(const HistoryOptions&)>& print,
                     const std::vector<std::string>& formats = {"text", "csv", "json"})
-      : app_(history.add_subcommand(name, summary)->callback([print, held = options_] { print(*held); })) {
-    CLI::Option* config = app_->add_option_function<std::string>(
-        "--config", [held = options_](const std::string& file) { held->config = file; }, "The node's TOML file");
-    config->type_name("FILE")->default_str(options_->config.string());
-    app_->add_option("--node", options_->nodes,
-                     "Any node, instead of --config. Of several, the one that keeps most answers")
-        ->type_name("URL")
-        ->allow_extra_args(false)
-        ->excludes(config);
+      : app_(history.add_subcommand(name, summary)->callback([print, held = options_] {
+          print(with_groups_spelled_out(*held));
+        })) {
+    options_->asked.add_options(*app_);
     options_->format = formats.front();
     app_->add_option("--format", options_->format)
         ->check(CLI::IsMember(formats))
@@ -32,7 +43,9 @@ class HistorySubcommand {
     return *this;
   }
   HistorySubcommand& country() {
-    return text("--country", options_->query["country"], "CODES", "Only relays that claim one of these, such as IS,NO");
+    text("--country", options_->query["country"], "CODE,...", "Only relays that claim one of these, such as IS,@eu");
+    app_->add_option("--groups", options_->groups, "Your own groups: CSV of group,countries")->type_name("FILE");
+    return *this;
   }
   HistorySubcommand& period(
       const char* from_help = "A date, a UTC time or an epoch; by default 720 epochs before --to") {

@@ -1,6 +1,7 @@
 #include "base/quoted_text.h"
 #include "cli/checked_export.h"
 #include "cli/history.h"
+#include "client/client_files.h"
 #include "config/node_files.h"
 #include "explain/relay_lookup.h"
 #include "files/csv_writer.h"
@@ -30,6 +31,9 @@ std::shared_ptr<const Network> network_served_by(const Url& node) {
 
 TimedEpoch timed_epoch_from(const Url& node, const HistoryOptions& options) try {
   const auto network = options.genesis.empty() ? network_served_by(node) : read_genesis_file(options.genesis);
+  if (const auto& file = options.asked.checkpoint; !file.empty()) {
+    require(client::read_client_file(file).checkpoint().network == network->id, "it is not the checkpoint's network");
+  }
   EpochExport exported =
       checked_export({.node = node, .epoch = options.epoch.empty() ? "latest" : options.epoch}, network);
   Context context(network, std::move(exported.state));
@@ -39,20 +43,8 @@ TimedEpoch timed_epoch_from(const Url& node, const HistoryOptions& options) try 
   throw Error("the log of {} fails the check: {}", node, cause.what());
 }
 
-TimedEpoch first_timed_epoch(const HistoryOptions& options) {
-  const std::vector<Url> nodes = options.urls();
-  for (const Url& node : std::span(nodes).first(nodes.size() - 1)) {
-    try {
-      return timed_epoch_from(node, options);
-    } catch (const Error& failure) {
-      tell("{}", failure.what());
-    }
-  }
-  return timed_epoch_from(nodes.back(), options);
-}
-
 // By relay: its pairs are wanted.
-std::vector<bool> ends_wanted(const TimedEpoch& timed, const std::string& name, std::optional<Country> country) {
+std::vector<bool> ends_wanted(const TimedEpoch& timed, const std::string& name, std::span<const Country> countries) {
   const std::vector<RelayIndex> called = relays_called(timed.roster, name);
   if (!name.empty() && called.empty()) {
     throw Error("--relay: no relay of epoch {} has the id or address {}", timed.epoch.value, quoted_text(name));
@@ -60,7 +52,8 @@ std::vector<bool> ends_wanted(const TimedEpoch& timed, const std::string& name, 
   std::vector<bool> wanted;
   for (RelayIndex relay; relay.value < timed.roster.size(); ++relay.value) {
     wanted.push_back((name.empty() || std::ranges::binary_search(called, relay)) &&
-                     (!country || timed.roster[relay.value].entry.description.claim.country == country));
+                     (countries.empty() ||
+                      std::ranges::count(countries, timed.roster[relay.value].entry.description.claim.country) > 0));
   }
   return wanted;
 }
@@ -99,10 +92,10 @@ class TripWriter {
 
 void print_round_trips(const HistoryOptions& options) {
   const std::string& code = options.query.at("country");
-  std::optional<Country> country;
-  if (!code.empty()) country = parse_option("--country", [&] { return parse_country(code); });
-  const TimedEpoch timed = first_timed_epoch(options);
-  const std::vector<bool> wanted = ends_wanted(timed, options.query.at("relay"), country);
+  const std::vector<Country> countries = code.empty() ? std::vector<Country>{} : parse_countries(code);
+  TimedEpoch timed;
+  options.asked.ask_in_turn([&](const Url& node, WhenBusy /*when_busy*/) { timed = timed_epoch_from(node, options); });
+  const std::vector<bool> wanted = ends_wanted(timed, options.query.at("relay"), countries);
   const auto& [schedule, measurements] = timed.timings;
 
   const bool is_json = options.format == "json";

@@ -1,5 +1,4 @@
 #include "cli/history.h"
-#include "cli/local_node.h"
 #include "cli/terminal_text.h"
 #include "files/whole_file.h"
 #include "http/client/client.h"
@@ -92,13 +91,9 @@ std::string scope_of(const NodesSheet& found) {
 
 }  // namespace
 
-std::vector<Url> HistoryOptions::urls() const {
-  return nodes.empty() ? std::vector<Url>{local_url(read_config(config))} : nodes;
-}
-
 void print_sheet(const HistoryOptions& options, const std::string& path) {
   const std::string query = query_text(options);
-  const NodesSheet found = fullest_sheet(options.urls(), path + ".json" + query);
+  const NodesSheet found = fullest_sheet(options.asked.urls(), path + ".json" + query);
   if (options.format == "json") {
     write_output(found.sheet.dump(2, ' ', true) + "\n");
   } else if (options.format == "csv") {
@@ -107,6 +102,7 @@ void print_sheet(const HistoryOptions& options, const std::string& path) {
   } else if (const Json& rows = found.sheet["rows"]; !rows.empty()) {
     write_output(without_controls(aligned_text(rows)));
   }
+  if (!options.asked.checkpoint.empty()) tell("this is the word of the node at {}", found.node);
   tell("{}", scope_of(found));
 }
 

@@ -6,14 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "cli/asked_nodes.h"
 #include "cli/study.h"
 #include "files/whole_file.h"
 #include "http/client/url.h"
 #include "log/genesis.h"
 
 namespace driftway {
-
-inline constexpr const char* kDefaultConfig = "/etc/driftway-audit/node.toml";
 
 void run_keygen(const std::filesystem::path& key_file);
 
@@ -116,9 +115,7 @@ void run_doctor(const HealthOptions& options);
 
 struct ExplainOptions {
   std::string relay;
-  std::filesystem::path config = kDefaultConfig;
-  Url node;
-  std::filesystem::path checkpoint;
+  AskedNodes asked;
   std::string epoch = "latest";
   bool all = false;
   std::string format = "text";

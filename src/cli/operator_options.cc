@@ -136,10 +136,7 @@ void add_explain(CLI::App& program) {
                         run_explain);
   ExplainOptions& options = *explain.options;
   explain.option("relay", options.relay, "RELAY", "Its id in Driftway's directory, or its IP address")->required();
-  explain.option("--node", options.node, "URL", "Any node's HTTP address, instead of --config")
-      ->excludes(explain.config(options.config));
-  explain.option("--checkpoint", options.checkpoint, "FILE", "Or ask the mirrors that a checkpoint or genesis names")
-      ->excludes("--config", "--node");
+  options.asked.add_options(*explain.app);
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
   explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
   explain.option("--format", options.format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));

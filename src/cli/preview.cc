@@ -1,6 +1,5 @@
 // preview: asks a node what the audit would make of a new relay.
 #include "cli/commands.h"
-#include "cli/local_node.h"
 #include "cli/operator_commands.h"
 #include "cli/terminal_text.h"
 #include "files/csv_writer.h"
@@ -8,7 +7,6 @@
 #include "files/whole_file.h"
 #include "geo/zone_map.h"
 #include "http/client/client.h"
-#include "http/client/url_text.h"
 #include "preview/prospect.h"
 
 namespace driftway {
@@ -21,8 +19,7 @@ struct PreviewOptions {
   double longitude = 0;
   std::string country;
   double line_ms = Prospect::kDataCentreLineMs;
-  std::filesystem::path config = kDefaultConfig;
-  Url node;
+  AskedNodes asked;
   std::string epoch = "latest";
   std::string format = "text";
 };
@@ -45,18 +42,19 @@ std::string preview_text(const Json& answer, Country country) {
   }
   text += fmt::format("\nWitnesses: {}\n      km  likely ms  nearest\n", fmt::join(counts, ", "));
   for (const Json& witness : answer.at("witnesses")) {
-    text += fmt::format("  {:>6}  {:>9}  {} {:?}\n", witness.at("distance_km").dump(), witness.at("likely_ms").dump(),
-                        plain_value(witness.at("country")), plain_value(witness.at("id")));
+    text += fmt::format("  {:>6}  {:>9}  {} {:?} {}\n", witness.at("distance_km").dump(),
+                        witness.at("likely_ms").dump(), plain_value(witness.at("country")),
+                        plain_value(witness.at("id")), plain_value(witness.at("address")));
   }
   return without_controls(std::move(text));
 }
 
 // A row for each witness, which repeats the answer.
 std::string preview_csv(const Json& answer) {
-  constexpr std::array kOfAnswer{"epoch",  "claimed_country", "claimed_lat",   "claimed_lon", "line_ms",
-                                 "status", "reason",          "basis",         "within_km",   "offered",
-                                 "trials", "trials_verified", "trials_offered"};
-  constexpr std::array kOfWitness{"id", "country", "distance_km", "likely_ms"};
+  constexpr std::array kOfAnswer{"epoch",  "claimed_country", "claimed_lat",    "claimed_lon", "line_ms",
+                                 "status", "reason",          "basis",          "within_km",   "offered",
+                                 "trials", "trials_verified", "trials_offered", "spare_ms"};
+  constexpr std::array kOfWitness{"id", "country", "distance_km", "likely_ms", "address"};
   CsvWriter csv;
   for (const char* column : kOfAnswer) csv.cell(column);
   for (const char* column : kOfWitness) csv.cell(fmt::format("witness_{}", column));
@@ -72,25 +70,24 @@ std::string preview_csv(const Json& answer) {
 
 void run_preview(const PreviewOptions& options) {
   const Claim claim = prospective_claim(options.country, options.latitude, options.longitude);
-  const std::string path =
-      fmt::format("/v1/epochs/{}/preview?lat={}&lon={}&country={}&line={}", url_escaped(options.epoch),
-                  decimal_text(claim.position.latitude_tenths, 1), decimal_text(claim.position.longitude_tenths, 1),
-                  claim.country.text(), decimal_text(prospective_line(options.line_ms).count(), 3));
-  if (options.node.empty() && options.config == kDefaultConfig && !exists(options.config)) {
-    throw Error("there is no node on this machine. Give any node's address with --node");
-  }
-  const Url url = options.node.empty() ? local_url(read_config(options.config)) : options.node;
-  const std::string body = HttpClient(url, kPreviewPatience, WhenBusy::kWait).get(path).required();
-  try {
-    const Json answer = Json::parse(body);
-    if (options.format == "json") {
-      write_output(answer.dump(2, ' ', true) + "\n");
-    } else {
-      write_output(options.format == "csv" ? preview_csv(answer) : preview_text(answer, claim.country));
+  const std::string file =
+      fmt::format("preview?lat={}&lon={}&country={}&line={}", decimal_text(claim.position.latitude_tenths, 1),
+                  decimal_text(claim.position.longitude_tenths, 1), claim.country.text(),
+                  decimal_text(prospective_line(options.line_ms).count(), 3));
+  std::string text;
+  options.asked.ask_in_turn([&](const Url& url, WhenBusy when_busy) {
+    HttpClient node(url, kPreviewPatience, when_busy);
+    const std::string body = file_of_epoch(node, options.epoch, file);
+    try {
+      const Json answer = Json::parse(body);
+      text = options.format == "json"  ? answer.dump(2, ' ', true) + "\n"
+             : options.format == "csv" ? preview_csv(answer)
+                                       : preview_text(answer, claim.country);
+    } catch (const Json::exception&) {
+      throw Error("{} did not answer as a Driftway Audit node does", url);
     }
-  } catch (const Json::exception&) {
-    throw Error("{} did not answer as a Driftway Audit node does", url);
-  }
+  });
+  write_output(text);
 }
 
 }  // namespace
@@ -102,16 +99,16 @@ void add_preview_command(CLI::App& program) {
   command.add_option("--lat", options->latitude, "North is positive")->type_name("DEGREES")->required();
   command.add_option("--lon", options->longitude, "East is positive")->type_name("DEGREES")->required();
   command.add_option("--country", options->country, "By default, the one at that point")->type_name("CODE");
+  options->asked.add_options(command);
   command.option_defaults()->always_capture_default();
   command
       .add_option("--line", options->line_ms,
                   "What its access line adds to a round trip: about 3 for fibre at home, and 11 for cable or DSL")
       ->type_name("MS");
-  command.add_option("--node", options->node, "Any node's address, instead of --config")
-      ->type_name("URL")
-      ->excludes(command.add_option("--config", options->config, "The settings of your own node")->type_name("FILE"));
   command.add_option("--epoch", options->epoch, "A number, or latest for the last complete epoch")->type_name("N");
-  command.add_option("--format", options->format)->check(CLI::IsMember({"text", "csv", "json"}));
+  command.add_option("--format", options->format, "text, csv or json")
+      ->check(CLI::IsMember({"text", "csv", "json"}))
+      ->option_text("NAME=text");
 }
 
 }  // namespace driftway

@@ -60,6 +60,19 @@ class History(OperatorTest):
         witnesses = ada.json(f"/v1/epochs/{died}/explanation?relay=ada")["witnesses"]
         self.assertEqual([float(times["ben", "ada"])], [each["rtt_ms"] for each in witnesses if each["id"] == "ben"])
         self.assertNotIn(("ben", "cy"), times)
+        anyone = ["--checkpoint", self.genesis]
+        for name, value in (("relay", "ada"), ("country", "IS,@eu")):
+            checked = run("history", "round-trips", "--epoch", died, f"--{name}", value, "--format", "json", *anyone)
+            served = ada.json(f"/v1/epochs/{died}/round-trips.json?{name}={value}&page=1")
+            self.assertGreaterEqual(len(served["rows"]), len(trips))
+            self.assertEqual((served["rows"], served["pages"]), (json.loads(checked)["rows"], 1))
+
+        groups = ada.config.with_name("groups.csv")
+        groups.write_text("group,countries\nours,@five-eyes DE\n")
+        that_epoch = ["epochs", "--from", died, "--to", died, "--groups", groups, *anyone]
+        self.assertEqual(listed(*that_epoch, "--country", "@ours"), counts)
+        self.assertEqual(listed(*that_epoch, "--country", "@five-eyes")[0]["relays"], "0")
+        self.assertIn(b"Likely ", run("preview", "--lat", 50.1, "--lon", 8.7, *anyone))
 
         self.assertIn("not a date", failure("history", "epochs", "--from", "yesterday", *own))
         self.assertIn("it is empty", failure("history", "epochs", "--country", "", *own))

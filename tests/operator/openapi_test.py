@@ -11,7 +11,7 @@ import yaml
 from operators import LOCAL_PORT, PUBLIC_PORT, OperatorTest
 
 DESCRIPTION = yaml.safe_load((Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
-QUERY_VALUES = {"from": "1", "to": "2100-01-01", "relay": "ada", "hash": "0" * 64}
+QUERY_VALUES = {"page": 1, "from": "1", "to": "2100-01-01", "relay": "ada", "hash": "0" * 64}
 QUERY_VALUES |= {"lat": "50.1", "lon": "8.7", "line": "3"}
 QUERY_VALUES |= {"country": "DE,IS", "status": "verified", "basis": "own-town,other-places"}
 
@@ -42,7 +42,7 @@ class OpenApi(OperatorTest):
     def check_reading(self, path: str, tags: list[str]) -> None:
         response = self.ask(path, "get", "latest")
         self.assertEqual(response.status, 200)
-        first = self.complete if path.endswith("/preview") else 0  # It needs a complete epoch.
+        first = self.complete if "/preview" in path or "/round-trips" in path else 0  # They need a complete epoch.
         self.assertEqual(self.ask(path, "head", first).status, 200)
         self.assertEqual(self.ask(path, "get", first, PUBLIC_PORT).status, 200 if tags == ["public"] else 404)
         if "304" in DESCRIPTION["paths"][path]["get"]["responses"] and "{epoch}" in path:

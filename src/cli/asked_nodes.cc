@@ -1,0 +1,69 @@
+#include "cli/asked_nodes.h"
+
+#include <CLI/CLI.hpp>
+
+#include "api/remote_archive.h"
+#include "cli/local_node.h"
+#include "cli/operator_commands.h"
+#include "client/client_files.h"
+#include "client/mirrors.h"
+#include "http/client/url_text.h"
+
+namespace driftway {
+namespace {
+
+constexpr std::size_t kMostMirrorsAsked = 8;
+constexpr const char* kHowToAskAnother = "To ask another node, give --node or --checkpoint";
+
+}  // namespace
+
+void AskedNodes::add_options(CLI::App& command) {
+  command.add_option("--node", nodes, "Any node's HTTP address. Give it again for one to fall back on")
+      ->option_text("URL")
+      ->allow_extra_args(false);
+  command.add_option("--checkpoint", checkpoint, "Or ask the mirrors that a checkpoint or genesis names")
+      ->option_text("FILE")
+      ->excludes("--node");
+  command.add_option("--config", config, fmt::format("Or your own node's settings; by default {}", kDefaultConfig))
+      ->option_text("FILE")
+      ->excludes("--node", "--checkpoint");
+}
+
+std::vector<Url> AskedNodes::urls() const {
+  if (!nodes.empty()) return nodes;
+  if (checkpoint.empty()) {
+    try {
+      return {local_url(read_config(config))};
+    } catch (const Error& cause) {
+      throw Error("{}. {}", cause.what(), kHowToAskAnother);
+    }
+  }
+  Random random(system_entropy(), "mirrors to ask");
+  std::vector<std::string> mirrors = client::draw_mirrors(client::read_client_file(checkpoint).known_mirrors(), random);
+  if (mirrors.empty()) throw Error("{} names no mirror. Name a node with --node", checkpoint.string());
+  mirrors.resize(std::min(mirrors.size(), kMostMirrorsAsked));
+  return {mirrors.begin(), mirrors.end()};
+}
+
+void AskedNodes::ask_in_turn(const std::function<void(const Url&, WhenBusy)>& ask) const {
+  if (nodes.size() == 1) return ask(nodes.front(), WhenBusy::kWait);
+  for (const Url& url : urls()) {
+    try {
+      ask(url, WhenBusy::kFail);
+      if (!checkpoint.empty()) tell("this is the word of the node at {}", url);
+      return;
+    } catch (const Error& cause) {
+      if (nodes.empty() && checkpoint.empty()) throw Error("{}. {}", cause.what(), kHowToAskAnother);
+      tell("passed over {}: {}", url, cause.what());
+    }
+  }
+  if (checkpoint.empty()) throw Error("none of the {} nodes has the answer", nodes.size());
+  throw Error("no mirror that {} names has the answer. Name a node with --node", checkpoint.string());
+}
+
+std::string file_of_epoch(HttpClient& node, std::string_view epoch, std::string_view file) {
+  if (epoch == "latest") return download_newest(node, file, [](const std::string& notice) { tell("{}", notice); });
+  return node.get(fmt::format("/v1/epochs/{}/{}", url_escaped(epoch), file)).required();
+}
+
+}  // namespace driftway

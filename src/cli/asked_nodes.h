@@ -1,0 +1,34 @@
+// Whom a command asks, when any node's word will do: `explain`, `history` and `preview`.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "http/client/client.h"
+
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}
+
+namespace driftway {
+
+inline constexpr const char* kDefaultConfig = "/etc/driftway-audit/node.toml";
+
+struct AskedNodes {
+  std::filesystem::path config = kDefaultConfig;  // Counts only without the other two.
+  std::vector<Url> nodes;
+  std::filesystem::path checkpoint;
+
+  void add_options(CLI::App& command);
+
+  std::vector<Url> urls() const;  // In the order in which to ask them. Throws Error.
+
+  // Calls `ask` with one node after another, until it throws no Error. Throws Error if it always does.
+  void ask_in_turn(const std::function<void(const Url&, WhenBusy)>& ask) const;
+};
+
+std::string file_of_epoch(HttpClient& node, std::string_view epoch,
+                          std::string_view file);  // `epoch` is as in --epoch.
+
+}  // namespace driftway
