@@ -22,6 +22,8 @@ timed() {
 curl --silent --fail --output /dev/null --retry 60 --retry-delay 1 --retry-all-errors "$node/v1/epochs/held"
 sleep 10 # It first deals, and derives its probe keys.
 memory
+timed route 0 # The epoch's first.
+sleep "$((4 * ms))e-3"
 for line in 1 2 3; do
   for way in route command_line; do
     timed "$way" "$line"

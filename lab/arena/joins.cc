@@ -12,6 +12,7 @@ namespace {
 
 constexpr Epoch kSettled{4};
 constexpr std::size_t kJoinsAnEpoch = 20;
+constexpr Milliseconds kSafeSpare{6};
 constexpr double kSlowestJoinerMs = 20;
 
 std::vector<Placement> machines_of(const World& world, Joiners joiners, Dice& dice) {
@@ -28,7 +29,40 @@ std::vector<Placement> machines_of(const World& world, Joiners joiners, Dice& di
   return machines;
 }
 
-void count_join(const Preview& preview, const Verdict& verdict, std::size_t row, JoinCounts& counts) {
+// One epoch of a case, with some joiners last in its roster.
+struct JoinedEpoch {
+  JoinedEpoch(const Case& which, Scenario without, const StandingsById<Auditee>& state,
+              std::span<const Placement> joiners, Epoch epoch)
+      : scenario(std::move(without)) {
+    for (const Placement& machine : joiners) {
+      scenario.cast.push_back({.generation = epoch.value});
+      scenario.join(scenario.cast.size() - 1, machine);
+    }
+    roster = roster_of(scenario);
+    subjects = state.subjects_of(roster);
+    draw = rules.draw_schedule(parameters, subjects, hash_of("lab beacon", which.key(), epoch));
+    measurements = scenario.measure(draw.schedule, epoch);
+    std::ranges::transform(measurements, measurements.begin(), in_one_byte);
+    Assessment judgement = rules.judge(parameters, subjects, draw, measurements, epoch);
+    if (!judgement.complete) throw Error("epoch {} is incomplete", epoch.value);
+    standings = std::move(judgement.standings);
+    verdict = {.epoch = epoch, .complete = true, .findings = std::move(judgement.findings)};
+    for (const Claim& claim : roster.claims) verdict.relays.push_back({.claim = claim});
+  }
+
+  AuditParameters parameters = AuditParameters::built_in();
+  Rules rules = RuleBook::released().versions.back();
+  Scenario scenario;
+  StudyRoster roster;
+  std::vector<Auditee> subjects;
+  Draw draw;
+  Measurements measurements;
+  std::vector<KeptStanding> standings;
+  Verdict verdict;
+};
+
+void count_join(const Preview& preview, const Finding& tried, const Verdict& verdict, std::size_t row,
+                JoinCounts& counts) {
   const Finding& found = verdict.findings[row];
   const Finding& likely = preview.likeliest();
   const client::Choice choice(verdict, {.claimed = {verdict.relays[row].claim.country}});
@@ -37,8 +71,10 @@ void count_join(const Preview& preview, const Verdict& verdict, std::size_t row,
   const bool same_status = likely.status == found.status;
   const bool same_basis = likely.basis == found.basis;
   const bool same_offer = preview.is_likely_offered() == offered;
+  const bool is_safe = likely.status == Status::kVerified && preview.spare >= kSafeSpare;
+  const bool was_up = tried.reason != Reason::kOffline;
   counts.add({1, verified, offered, same_status, same_basis, same_offer, same_status && same_basis && same_offer,
-              same_status && !verified});
+              same_status && !verified, is_safe, is_safe && verified, was_up, was_up && tried.status == found.status});
 }
 
 }  // namespace
@@ -52,50 +88,45 @@ void JoinCounts::add(const JoinCounts& other) {
   same_offer += other.same_offer;
   same_in_all += other.same_in_all;
   refusals_foreseen += other.refusals_foreseen;
+  safe += other.safe;
+  safe_and_verified += other.safe_and_verified;
+  tried += other.tried;
+  same_as_tried += other.same_as_tried;
 }
 
-// Joiners come last in the roster, and stay for one epoch. One whose machine is down in it has not joined.
-JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins) {
-  const AuditParameters parameters = AuditParameters::built_in();
-  const Rules rules = RuleBook::released().versions.back();
+// Joiners stay for one epoch. One whose machine is down in it has not joined.
+JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins, std::size_t sample) {
   Plot plot(which);
   StandingsById<Auditee> state;
   Dice dice{which.key(), 'J'};
   std::vector<Placement> machines;
   std::vector<Preview> previews;
+  std::vector<Finding> tried;  // Had they joined in the epoch that was previewed.
   JoinCounts counts;
   for (Epoch epoch{1};; epoch = epoch + 1) {
-    Scenario scenario = plot.advance();
+    const Scenario scenario = plot.advance();
+    const JoinedEpoch played(which, scenario, state, machines, epoch);
     const auto first = static_cast<std::uint32_t>(scenario.cast.size());
-    for (const Placement& machine : machines) {
-      scenario.cast.push_back({.generation = epoch.value});
-      scenario.join(scenario.cast.size() - 1, machine);
-    }
-    const StudyRoster roster = roster_of(scenario);
-    const auto subjects = state.subjects_of(roster);
-    const auto draw = rules.draw_schedule(parameters, subjects, hash_of("lab beacon", which.key(), epoch));
-    Measurements measurements = scenario.measure(draw.schedule, epoch);
-    std::ranges::transform(measurements, measurements.begin(), in_one_byte);
-    const auto judgement = rules.judge(parameters, subjects, draw, measurements, epoch);
-    if (!judgement.complete) throw Error("epoch {} is incomplete", epoch.value);
-    state.record(roster, judgement.standings);
-    Verdict verdict{.epoch = epoch, .complete = true, .findings = judgement.findings};
-    for (const Claim& claim : roster.claims) verdict.relays.push_back({.claim = claim});
-
     for (std::uint32_t joiner = 0; joiner < previews.size(); ++joiner) {
-      if (!scenario.is_up(first + joiner, epoch)) continue;
-      count_join(previews[joiner], verdict, roster.ids.size() - previews.size() + joiner, counts);
+      if (!played.scenario.is_up(first + joiner, epoch)) continue;
+      count_join(previews[joiner], tried[joiner], played.verdict, played.subjects.size() - previews.size() + joiner,
+                 counts);
       if (counts.joins >= joins) return counts;
     }
-    if (epoch < kSettled) continue;
-    machines = machines_of(*scenario.world, joiners, dice);
-    machines.resize(std::min(machines.size(), joins - counts.joins));
-    previews.clear();
-    for (const Placement& machine : machines) {
-      const Claim claim{scenario.world->place(machine.site).country, machine.position};
-      previews.push_back(
-          preview_of({rules, parameters, subjects, draw, measurements, verdict}, {claim, time_of_ms(machine.line_ms)}));
+    if (epoch >= kSettled) {
+      machines = machines_of(*scenario.world, joiners, dice);
+      machines.resize(std::min(machines.size(), joins - counts.joins));
+      tried = JoinedEpoch(which, scenario, state, machines, epoch).verdict.findings;
+      tried.erase(tried.begin(), tried.end() - std::ssize(machines));
+      previews.clear();
+      const Survey survey(
+          {played.rules, played.parameters, played.subjects, played.draw, played.measurements, played.verdict}, sample);
+      for (const Placement& machine : machines) {
+        const Claim claim{scenario.world->place(machine.site).country, machine.position};
+        previews.push_back(preview_of(survey, {claim, time_of_ms(machine.line_ms)}));
+      }
     }
+    state.record(played.roster, played.standings);
   }
 }
 

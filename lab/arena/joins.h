@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/world/families.h"
+#include "preview/survey.h"
 
 namespace driftway::arena {
 
@@ -20,11 +21,17 @@ struct JoinCounts {
   std::size_t same_offer = 0;
   std::size_t same_in_all = 0;
   std::size_t refusals_foreseen = 0;
+  std::size_t safe = 0;  // Previewed as verified, with 6 ms or more to spare.
+  std::size_t safe_and_verified = 0;
+  // The same machines are also made to join in the previewed epoch itself, which shows how much of a status is luck.
+  std::size_t tried = 0;
+  std::size_t same_as_tried = 0;
 
   void add(const JoinCounts& other);
 };
 
 // Plays the case's world until it has settled. Then some relays join in each epoch, until `joins` have.
-JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins);
+JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins,
+                         std::size_t sample = Survey::kUsualSample);
 
 }  // namespace driftway::arena

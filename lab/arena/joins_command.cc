@@ -14,6 +14,7 @@ struct JoinOptions {
   MeshFiles mesh;
   std::uint32_t seeds = 10;
   std::size_t joins = 40;
+  std::size_t sample = Survey::kUsualSample;
   std::uint32_t jobs = std::thread::hardware_concurrency();
 };
 
@@ -21,11 +22,13 @@ void print_joins(const JoinOptions& options) {
   const std::vector<Case> cases = cases_of(options.first, {&options.first.family, 1}, options.seeds);
   write_output(
       "                  % that were       % as previewed\n"
-      "joiners   joins verified offered  status   basis   offer     all  refusals foreseen\n");
+      "joiners   joins verified offered  status   basis   offer     all  refusals foreseen  verified with 6 ms spare  "
+      "as a real try\n");
   for (const Joiners joiners : {Joiners::kUsual, Joiners::kAnywhere}) {
     std::vector<JoinCounts> by_case(cases.size());
-    in_parallel(cases.size(), options.jobs,
-                [&](std::size_t number) { by_case[number] = compare_joins(cases[number], joiners, options.joins); });
+    in_parallel(cases.size(), options.jobs, [&](std::size_t number) {
+      by_case[number] = compare_joins(cases[number], joiners, options.joins, options.sample);
+    });
     JoinCounts all;
     for (const JoinCounts& counts : by_case) all.add(counts);
     std::string row = fmt::format("{:9}{:6} ", joiners == Joiners::kUsual ? "usual" : "anywhere", all.joins);
@@ -33,7 +36,8 @@ void print_joins(const JoinOptions& options) {
          {all.verified, all.offered, all.same_status, all.same_basis, all.same_offer, all.same_in_all}) {
       row += fmt::format("{:8.1f}", 100.0 * static_cast<double>(count) / static_cast<double>(all.joins));
     }
-    write_output(fmt::format("{}  {} of {}\n", row, all.refusals_foreseen, all.joins - all.verified));
+    write_output(fmt::format("{}{:11} of {:4}{:18} of {:4}{:7} of {:4}\n", row, all.refusals_foreseen,
+                             all.joins - all.verified, all.safe_and_verified, all.safe, all.same_as_tried, all.tried));
   }
 }
 
@@ -50,6 +54,7 @@ void driftway::add_joins_command(CLI::App& program) {
   command.add_option("--first-seed", options->first.seed);
   command.add_option("--seeds", options->seeds)->check(CLI::Range(1, 100'000));
   command.add_option("--joins", options->joins, "Of each kind, in each world")->check(CLI::Range(1, 100'000));
+  command.add_option("--sample", options->sample, "The relays that a preview judges, besides those of quiet places");
   command.add_option("--jobs", options->jobs, "Threads")->check(CLI::Range(1, 1024));
   command.callback([options] {
     options->first.mesh = options->mesh.read();

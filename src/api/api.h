@@ -34,15 +34,19 @@ struct ApiSources {
   std::shared_ptr<AccountsShelf> accounts = std::make_shared<AccountsShelf>();
 };
 
+struct Survey;
+
 // The one preview that is being made, on a thread of its own.
 struct PreviewSlot {
   struct Made {
     HttpResponse response;
-    Milliseconds work;
+    Milliseconds work{};
+    std::shared_ptr<const Survey> survey;
   };
 
   std::string name;
   std::future<Made> made;
+  std::shared_ptr<const Survey> survey;  // That of the last one, until the next begins.
 
   bool is_finished() const { return made.valid() && made.wait_for(Seconds{}) == std::future_status::ready; }
 };

@@ -1,5 +1,6 @@
-// What the audit would make of a new relay. Each answer costs as much as a verdict, so one is made at a time, on a
-// thread that gives way to the node's own, and counts against the ration.
+// What the audit would make of a new relay. An epoch's first answer reads its whole block, so one is made at a time, on
+// a thread that gives way to the node's own, and counts against the ration.
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <charconv>
@@ -49,8 +50,9 @@ Json preview_json(const Prospect& prospect, const Preview& preview, const Verdic
   for (const auto& [km, count] : preview.witnesses_within) counts.push_back({{"km", km}, {"witnesses", count}});
   Json witnesses = Json::array();
   for (const Preview::Witness& witness : preview.nearest) {
-    const Audited& relay = verdict.relays[witness.relay.value];
+    const Audited& relay = witness.relay;
     witnesses.push_back({{"id", relay.id},
+                         {"address", to_string(relay.addresses)},
                          {"country", relay.claim.country.text()},
                          {"lat", degrees(relay.claim.position.latitude_tenths)},
                          {"lon", degrees(relay.claim.position.longitude_tenths)},
@@ -70,6 +72,7 @@ Json preview_json(const Prospect& prospect, const Preview& preview, const Verdic
           {"basis", basis_or_null(likely.basis)},
           {"within_km", likely.basis == Basis::kNone ? Json() : Json(likely.within_km)},
           {"offered", preview.is_likely_offered()},
+          {"spare_ms", likely.status == Status::kVerified ? Json(preview.spare.count()) : Json()},
           {"trials", preview.trials.size()},
           {"trials_verified", preview.verified_trials()},
           {"trials_offered", preview.offered_trials()},
@@ -78,44 +81,63 @@ Json preview_json(const Prospect& prospect, const Preview& preview, const Verdic
           {"witnesses", std::move(witnesses)}};
 }
 
+using SharedSurvey = std::shared_ptr<const Survey>;
+
+// Each part is read when it is needed, and dropped once it is not, since all of them at once are large.
+SharedSurvey survey_of(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch) {
+  const auto kept = [&]<typename Part>(std::optional<Part> part) {
+    if (!part) throw Error("this node does not keep all of epoch {}", epoch.value);
+    return std::move(*part);
+  };
+  auto context = std::make_unique<Context>(network, kept(archive.load<State>(Table::kState, epoch)));
+  require(context->takes_reports(), "this program does not know the epoch's rules");
+  const Measurements measurements = measurements_of(*context, kept(archive.load<Block>(Table::kBlock, epoch)).body);
+  const Rules& rules = *context->rules;
+  const std::vector<Auditee> subjects = context->subjects();
+  const Draw draw = std::move(context->draw);
+  context.reset();
+  const Verdict verdict = kept(archive.load<Verdict>(Table::kVerdict, epoch));
+  require(verdict.relays.size() == subjects.size(), "the stored verdict is not that of the stored roster");
+  return std::make_shared<const Survey>(
+      JudgedEpoch{rules, network->genesis.audit, subjects, draw, measurements, verdict});
+}
+
 // What another thread can run.
-std::function<HttpResponse()> preview_work(const Call& call, Epoch epoch, const Prospect& prospect) {
+std::function<SharedSurvey()> survey_work(const Call& call, Epoch epoch) {
+  if (const SharedSurvey& last = call.caches.preview.survey; last && last->verdict.epoch == epoch) {
+    return [last] { return last; };
+  }
   if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is incomplete", epoch.value);
   }
   require_room_to_judge(call, epoch);
-  return [network = call.sources.network, prospect, state = call.stored(Table::kState, epoch, "state"),
-          block = call.stored(Table::kBlock, epoch, "block"),
-          sealed = call.stored(Table::kVerdict, epoch, "verdict")]() mutable {
-    const Context context(network, decode<State>(std::exchange(state, {})));
-    require(context.takes_reports(), "this program does not know the epoch's rules");
-    const Measurements measurements = measurements_of(context, decode<Block>(std::exchange(block, {})).body);
-    const auto verdict = decode<Verdict>(sealed);
-    const std::vector<Auditee> subjects = context.subjects();
-    require(verdict.relays.size() == subjects.size(), "the stored verdict is not that of the stored roster");
-    const Preview preview =
-        preview_of({*context.rules, network->genesis.audit, subjects, context.draw, measurements, verdict}, prospect);
-    return json_response(preview_json(prospect, preview, verdict));
+  return [network = call.sources.network, &archive = call.sources.archive, epoch] {
+    SharedSurvey survey = survey_of(network, archive, epoch);
+    malloc_trim(0);
+    return survey;
   };
 }
 
 // A failure costs as much as an answer, so it is charged and kept as one.
-PreviewSlot::Made timed_preview(const std::function<HttpResponse()>& work) {
+PreviewSlot::Made timed_preview(const std::function<SharedSurvey()>& survey, const Prospect& prospect) {
   setpriority(PRIO_PROCESS, 0, kPreviewNiceness);  // On Linux, of this thread alone.
   const auto begun_at = std::chrono::steady_clock::now();
-  HttpResponse response;
+  PreviewSlot::Made made;
   try {
-    response = work();
+    made.survey = survey();
+    made.response = json_response(preview_json(prospect, preview_of(*made.survey, prospect), made.survey->verdict));
   } catch (const Error& error) {
-    response = response_of(HttpError(HttpStatus::kNotFound, "epoch", "{}", error.what()));
+    made.response = response_of(HttpError(HttpStatus::kNotFound, "epoch", "{}", error.what()));
   }
-  return {std::move(response), std::chrono::ceil<Milliseconds>(std::chrono::steady_clock::now() - begun_at)};
+  made.work = std::chrono::ceil<Milliseconds>(std::chrono::steady_clock::now() - begun_at);
+  return made;
 }
 
 void keep_finished_preview(const Call& call) {
   if (!call.caches.preview.is_finished()) return;
   PreviewSlot slot = std::exchange(call.caches.preview, {});
   PreviewSlot::Made made = slot.made.get();
+  call.caches.preview.survey = std::move(made.survey);
   call.caches.responses.old(slot.name, false, [&] { return std::move(made.response); });
   call.caches.responses.charge(made.work);
 }
@@ -129,7 +151,7 @@ HttpResponse preview_route(const Call& call) {
   if (slot.name == name) throw NotReady();
   return call.brief(call.cached(name, false, [&]() -> HttpResponse {
     if (!slot.made.valid()) {
-      slot = {name, std::async(std::launch::async, timed_preview, preview_work(call, epoch, prospect))};
+      slot = {name, std::async(std::launch::async, timed_preview, survey_work(call, epoch), prospect)};
     } else if (call.audience != Audience::kLocal) {
       throw HttpError(HttpStatus::kTooManyRequests, "place", "this node is busy with another preview");
     }

@@ -5,32 +5,27 @@
 // is most like it. Only verified relays lend theirs, as the others may be anywhere.
 #pragma once
 
-#include <unordered_map>
-
 #include "base/random.h"
 #include "geo/sphere.h"
-#include "preview/judged_epoch.h"
+#include "preview/survey.h"
 
 namespace driftway {
 
-// The epoch must outlive it.
+// The survey must outlive it.
 class LikelyTimes {
  public:
-  LikelyTimes(const JudgedEpoch& epoch, Position place, Microseconds line);
+  LikelyTimes(const Survey& survey, Position place, Microseconds line);
 
   // Each trial has the provider of another relay nearby.
-  Microseconds to(std::uint32_t partner, std::size_t trial, Random& random);
+  Microseconds to(std::uint32_t partner, std::size_t trial, Random& random) const;
 
  private:
   std::optional<Microseconds> measured(std::uint32_t relay, std::uint32_t entry) const;
-  Microseconds line_of(std::uint32_t relay);
 
-  const JudgedEpoch& epoch_;
+  const Survey& survey_;
   Point place_;
   Microseconds line_;
-  std::vector<Point> points_;  // By relay.
   std::vector<std::uint32_t> lenders_;
-  std::unordered_map<std::uint32_t, Microseconds> lines_;
 };
 
 }  // namespace driftway

@@ -1,12 +1,12 @@
 // What the audit would make of a relay that does not exist yet.
 //
-// Made-up newcomers are added to a sealed epoch. The rule itself draws their partners and judges the whole epoch again,
+// Made-up newcomers are added to a survey of a sealed epoch. The rule itself draws their partners and judges it again,
 // and the client's own filter chooses among the result. So nothing here knows how either decides. Only the newcomers'
 // round trips are guessed: see likely_times.h.
 #pragma once
 
-#include "preview/judged_epoch.h"
 #include "preview/prospect.h"
+#include "preview/survey.h"
 
 namespace driftway {
 
@@ -16,7 +16,7 @@ struct Preview {
     bool offered = false;  // To a client that asks for its country, with no other option.
   };
   struct Witness {
-    RelayIndex relay;
+    Audited relay;
     Kilometres distance;
     Microseconds likely_time{};
   };
@@ -24,6 +24,7 @@ struct Preview {
   std::vector<Trial> trials;     // Each with other partners and routes. The first has the likeliest outcome.
   std::vector<Witness> nearest;  // Some verified witnesses, the nearest first.
   std::vector<std::pair<Kilometres, std::size_t>> witnesses_within;  // All verified ones.
+  Milliseconds spare{};  // With so much more on every round trip, it was still verified.
 
   const Finding& likeliest() const { return trials.front().finding; }
   std::size_t verified_trials() const {
@@ -33,8 +34,8 @@ struct Preview {
   bool is_likely_offered() const { return 2 * offered_trials() > trials.size(); }
 };
 
-// It costs as much as the epoch's schedule and verdict did. The same question always has the same answer.
-Preview preview_of(const JudgedEpoch& epoch, const Prospect& prospect);
+// The same question always has the same answer.
+Preview preview_of(const Survey& survey, const Prospect& prospect);
 
 // Whether a client that asks for the claim's country would get this relay, were it added to the verdict.
 bool would_be_offered(const Verdict& verdict, const Claim& claim, const Finding& finding);

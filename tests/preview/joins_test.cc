@@ -7,12 +7,13 @@
 namespace driftway::arena {
 namespace {
 
-JoinCounts joins_in(const std::string& world, Joiners joiners, std::uint64_t seeds) {
+JoinCounts joins_in(const std::string& world, Joiners joiners, std::uint64_t seeds,
+                    std::size_t sample = Survey::kUsualSample) {
   JoinCounts counts;
   for (std::uint64_t seed = 700; seed < 700 + seeds; ++seed) {
     const Case which{
         .family = "calm", .seed = seed, .relays = 1000, .settings = {{"world", world}, {"routes", "drawn"}}};
-    counts.add(compare_joins(which, joiners, 40));
+    counts.add(compare_joins(which, joiners, 40, sample));
   }
   return counts;
 }
@@ -27,6 +28,14 @@ TEST(Joins, HaveThePreviewedStatusInKindWorlds) { expect_nine_in_ten(joins_in("k
 TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
   UNDER_KNOWN_BUG("previews-miss-in-wild-worlds");
   expect_nine_in_ten(joins_in("wild", Joiners::kUsual, 6));
+}
+
+TEST(Joins, HaveThePreviewedStatusWhenBusyPlacesAreSampled) {
+  const JoinCounts counts = joins_in("kind", Joiners::kUsual, 3, 200);
+  EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
+  EXPECT_GT(counts.same_status, counts.verified);
+  EXPECT_GT(2 * counts.safe, counts.joins);
+  EXPECT_GE(20 * counts.safe_and_verified, 19 * counts.safe);
 }
 
 // Most usual joins are verified, so a preview that always said so would agree with most of those.

@@ -51,6 +51,7 @@ TEST_F(PreviewRoute, TheAnswerFollowsThePlaceAndTheLine) {
   EXPECT_EQ(hosted["status"], "verified");
   EXPECT_EQ(hosted["offered"], true);  // Though a few of the thirty are proven.
   EXPECT_EQ(hosted["witnesses_within"][0]["witnesses"], 30);
+  EXPECT_GT(hosted["spare_ms"], ask("lat=50.1&lon=8.7&line=10")["spare_ms"]);
 
   const Json slow = ask("lat=50.1&lon=8.7&line=40");
   EXPECT_EQ(slow["reason"], "inconclusive");
