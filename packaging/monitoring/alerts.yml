@@ -72,6 +72,12 @@ groups:
         annotations:
           summary: "The last epoch measured too little for a verdict"
           description: "Much of the network was down or cut off. No relay loses its standing for it."
+      - alert: DriftwayAlarm
+        expr: max by (country, signs) (driftway_alarm_relays) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} relays that claim {{ $labels.country }} raised an alarm: {{ $labels.signs }}"
+          description: "`driftway-audit history alarms --epoch latest` lists them. They need not be yours."
   - name: driftway-watch
     rules:
       - alert: DriftwayWatchLacksVerdict

@@ -124,3 +124,15 @@ tests:
             exp_annotations:
               summary: "The watch at bad cannot deliver its messages"
               description: "Its hook or its webhook fails. Its log says how."
+  - input_series:
+      - {series: 'driftway_alarm_relays{instance="a",country="IS",signs="shifted"}', values: "90"}
+      - {series: 'driftway_alarm_relays{instance="b",country="IS",signs="shifted"}', values: "90"}
+    interval: 1m
+    alert_rule_test:
+      - alertname: DriftwayAlarm
+        eval_time: 0m
+        exp_alerts:
+          - exp_labels: {severity: info, country: IS, signs: shifted}
+            exp_annotations:
+              summary: "90 relays that claim IS raised an alarm: shifted"
+              description: "`driftway-audit history alarms --epoch latest` lists them. They need not be yours."
