@@ -10,9 +10,9 @@ type Groups = Sheet<GroupRow> & { epoch: number };
 
 const OUTCOMES = { refused: "Refused", stands: "It stands", anchor: "Too large to be colluders" };
 const CHARGES = new Map([
-  ["record", "It has moved, or was refused before."],
-  ["too-fast", "It answers faster than its claims allow."],
-  ["odd", "It is new, and slow or unusually large."],
+  ["record", "Some of it has moved, or was not verified last time."],
+  ["too-fast", "Some of it answers faster than its claims allow."],
+  ["odd", "Some of it is new, and slow or in a crowd."],
 ]);
 
 function groupCard(rows: GroupRow[], sheet: Groups, isOpen: boolean): HTMLElement {

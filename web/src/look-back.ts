@@ -9,7 +9,7 @@ import { addressOf, currentQuery } from "./links";
 import { countsHistory, relayHistory } from "./timeline-views";
 
 const FIELDS = {
-  country: ["Country", "All"],
+  country: ["Country", "All, or IS, @eu"],
   relay: ["Relay", "Any id or address"],
   from: ["From", "Date or epoch"],
   to: ["To", "The newest epoch"],
@@ -26,19 +26,20 @@ interface View {
 async function timelineView({ relay, country, ...period }: Record<string, string>): Promise<Child[]> {
   if (relay !== "") return [card(relay, ...(await relayHistory({ relay, ...period })))];
   const parts = await countsHistory({ country, ...period });
-  return [
-    card(
-      country === ""
-        ? "All relays"
-        : country
-            .toUpperCase()
-            .match(/[A-Z]{2}/g)!
-            .map(countryName)
-            .join(", "),
-      ...parts,
-    ),
-  ];
+  const names = country
+    .split(",")
+    .filter(Boolean)
+    .map((item) => (item.startsWith("@") ? item : countryName(item.toUpperCase())));
+  return [card(country === "" ? "All relays" : names.join(", "), ...parts)];
 }
+
+/** "Iceland, Norway, EU" is "IS,NO,@eu". Some names have a comma of their own. */
+const codesIn = (list: string): string =>
+  countryCalled(list) ??
+  list
+    .split(",")
+    .map((item) => countryCalled(item) ?? item.trim().replace(/^(eu|eea)$/i, "@$1"))
+    .join(",");
 
 const VIEWS = new Map<string, View>([
   [
@@ -124,7 +125,7 @@ export class LookBack {
     if (!view) return this.element.replaceChildren();
     document.title = `${view.title} · Driftway Audit`;
     const query = Object.fromEntries(view.fields.map((field) => [field, currentQuery().get(field) ?? ""]));
-    query.country = countryCalled(query.country) ?? query.country;
+    query.country = codesIn(query.country);
     const results = html("div", {}, html("p", { class: "quiet" }, "Looking back…"));
     const heading = html("h1", { tabindex: -1 }, view.title);
     this.element.replaceChildren(

@@ -11,6 +11,7 @@ const PATIENCE_MS = 60_000; // A large network takes seconds to judge, and the n
 
 interface Witness {
   id: string;
+  address: string;
   country: string;
   distance_km: number;
   likely_ms: number;
@@ -46,6 +47,7 @@ function partsOf(answer: Answer): Node[] {
         cell: (witness) => relayLink(witness, answer),
       },
       { title: "Country", style: "wide", key: ({ country }) => countryName(country) },
+      { title: "Address", style: "wide", key: ({ address }) => address },
       { title: "km", style: "number", key: (row) => row.distance_km, cell: (row) => whole(row.distance_km) },
       { title: "Likely ms", style: "number", key: (row) => row.likely_ms, cell: (row) => millis(row.likely_ms) },
     ],

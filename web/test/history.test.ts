@@ -102,6 +102,12 @@ await test("a wrong date or country is explained, and can be mended in place", (
     await page.getByRole("alert").getByText("not a date").waitFor();
   }));
 
+await test("a list of countries may have names and groups", () =>
+  visit({}, async (page) => {
+    await page.goto(`${PAGE}#/?view=timeline&country=Iceland, EU`);
+    await page.getByRole("heading", { name: "Iceland, @EU" }).waitFor();
+  }));
+
 await test("every view fits a phone", () =>
   visit({ viewport: { width: 360, height: 740 }, isMobile: true }, async (page) => {
     await raiseAlarm(page);
