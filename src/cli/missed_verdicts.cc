@@ -8,12 +8,16 @@ namespace {
 constexpr std::uint32_t kMostMissedEpochs = 47;  // With the newest, a default node's recent ones.
 constexpr Seconds kLongestLookBack{120};         // The newest verdict's message waits for it.
 
-std::optional<client::Checkpoint> checkpoint_saved_in(const std::filesystem::path& state) {
+std::optional<client::Client> client_saved_in(const std::filesystem::path& state) {
   try {
-    return client::read_client_file(state).checkpoint();
+    return client::read_client_file(state);
   } catch (const Error&) {  // There is no state yet, or the session will say what is wrong with it.
     return std::nullopt;
   }
+}
+
+std::optional<client::Checkpoint> checkpoint_saved_in(const std::filesystem::path& state) {
+  return client_saved_in(state).transform([](const client::Client& saved) { return saved.checkpoint(); });
 }
 
 }  // namespace
@@ -34,6 +38,8 @@ void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
   const std::uint32_t missed = end.value - seen.value - 1;
   std::uint32_t unseen = missed;
   Random random(system_entropy(), "missed verdicts");
+  const std::optional<client::Client> saved = client_saved_in(session_.state);
+  const auto former = saved ? saved->known_mirrors() : std::vector<client::MirrorAddress>{};  // A bad hour names none.
   const SteadyTime deadline = clock_.now().steady + kLongestLookBack;
   for (Epoch epoch = end - std::min(missed, kMostMissedEpochs);
        trusted_ && epoch < end && clock_.now().steady < deadline; epoch = epoch + 1) {
@@ -44,7 +50,8 @@ void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
     };
     // Drawn for each epoch, since a mirror rations its old ones.
     const std::vector<std::string> sources =
-        session_.sources.empty() ? client::draw_mirrors(client::mirrors_of(newest.verdict), random) : session_.sources;
+        session_.sources.empty() ? client::draw_mirrors(client::mirrors_of(newest.verdict), random, former)
+                                 : session_.sources;
     const std::vector<client::Problem> problems =
         client::ask_in_turn(sources, *session_.new_transport({}), {.run = get});
     if (verdict) {

@@ -68,9 +68,10 @@ std::string Message::text() const {
     const std::size_t shown = std::min(ids.size(), kMostIdsInText - named);
     if (shown == 0) break;
     named += shown;
-    text += fmt::format("\n{}{}{}: {} ({}) from epoch {}, which closed at {}\n  {:?}\n", first->machine,
-                        first->machine.empty() ? "" : ", ", relays_counted(ids.size()), first->status, first->reason,
-                        first->epoch, first->time, fmt::join(std::span(ids).first(shown), ", "));
+    const std::string finding = first->status + (first->reason == first->status ? "" : " (" + first->reason + ")");
+    text += fmt::format("\n{}{}{}: {} from epoch {}, which closed at {}\n  {:?}\n", first->machine,
+                        first->machine.empty() ? "" : ", ", relays_counted(ids.size()), finding, first->epoch,
+                        first->time, fmt::join(std::span(ids).first(shown), ", "));
   }
   if (named < relays.size()) text += fmt::format("\nThe message's JSON names {} more.\n", relays.size() - named);
   if (event == kLost) text += "\nFor the evidence, run: driftway-audit explain RELAY --epoch N --checkpoint FILE\n";

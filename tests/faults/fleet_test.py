@@ -169,6 +169,24 @@ class FleetTest(NetworkTest):
             self.assertEqual(done.stdout, "")
             self.assertIn("cannot be had", done.stderr)
 
+    def test_missed_verdicts_are_fetched_though_the_newest_verifies_no_mirror(self):
+        mirror, *others = self.launch_fleet(5, 1, epoch_seconds=4)
+        once = [PROGRAM, "watch", "--checkpoint", self.genesis, "--once", f"{mirror.name}r0"]
+        self.assertEqual(run(*once), "")
+        for machine in [*others, mirror]:
+            machine.stop()
+            if machine is mirror:
+                machine.edit('country = "DE"\nlat = 50.1\nlon = 8.7', 'country = "AU"\nlat = -33.9\nlon = 151.2')
+            else:
+                machine.set("public_http", [])
+            machine.start()
+        need(lambda: b",AU," in mirror.request("/v1/epochs/latest/verdict.csv")[1], "the false claim")
+        later = need(mirror.latest, "a verdict") + 2
+        need(lambda: mirror.latest() >= later, "two more verdicts")
+        done = attempt(*once)
+        self.assertIn("lost verification", done.stdout)
+        self.assertNotIn("cannot be had", done.stderr)
+
     def test_a_node_with_no_local_address_is_asked_at_its_monitor(self):
         node, *_ = self.launch_fleet(4, 1, epoch_seconds=4)
         node.stop()
