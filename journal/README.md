@@ -56,6 +56,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 ### Clients and other users
 
 - [client-table](client-table.md): A small table, and an update to it each hour.
+- [repeated-doubts](repeated-doubts.md): The table keeps a doubt only if it comes back.
 - [mirrors](mirrors.md): How clients find mirrors, and share them.
 - [way-in](way-in.md): How a new or returning client gets a committee that it can trust.
 - [which-country](which-country.md): A country offers its relays with the strongest evidence.

@@ -58,10 +58,9 @@ class Publisher {
       verdict.relays.push_back({relay.id(), {address}, round.roster.claims[row]});
       verdict.findings.push_back(round.findings[listed[row]]);
     }
-    roster_ = std::move(roster);
-    Verdict table = table_of(std::move(verdict), roster_, kNewestRules);
-    remember_table(roster_, table);
-    return table;
+    roster_ = roster;
+    remember_findings(roster_, verdict, kNewestRules);
+    return table_of(std::move(verdict), roster, kNewestRules);
   }
 
   Seal sealed(const Statement& statement) const {

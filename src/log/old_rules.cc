@@ -4,6 +4,7 @@
 #include "past/rule1/rule1.h"
 #include "past/rule2/carry_over.h"
 #include "past/rule2/roster.h"
+#include "past/rule2/table.h"
 
 namespace driftway {
 namespace {
@@ -49,6 +50,11 @@ Rules with_old_rule(auto old_judge, auto old_explain) {
           .draw_committee = rule2::draw_committee,
           .draws_for_new_rules = false,
           .changes = {.listing = rule2::listing_rules(), .most_relays = format2::kMostRelays},
+          .expire_stated =
+              [](Roster& roster, const Roster& before, Epoch epoch) {
+                expire_stated(roster, before, epoch);
+                rule2::start_afresh(roster, epoch);
+              },
           .upgrade_after = rule2::upgrade_after};
 }
 

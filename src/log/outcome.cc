@@ -50,10 +50,9 @@ Ruling rule_on(const Context& context, const Block& block, Assessment judgement)
   withhold_unlisted(judgement, context, unlisted);
   Verdict verdict = make_verdict(context, block.header, judgement);
   Bytes verdict_bytes = encode(verdict);
-  Verdict table = table_of(std::move(verdict), state.roster, state.rules);
-  const Digest table_hash = verdict_hash(encode(table));
   Roster roster = state.roster;
-  remember_table(roster, std::move(table));
+  remember_findings(roster, verdict, state.rules);
+  const Digest table_hash = verdict_hash(encode(table_of(std::move(verdict), state.roster, state.rules)));
   State next = state_after(context, block, judgement, unlisted, std::move(roster));
   return {judgement.complete, std::move(verdict_bytes), std::move(next), table_hash};
 }

@@ -52,10 +52,25 @@ struct Enrolment {
   void check() const;  // Throws Invalid.
 };
 
-// What the table said of a relay when it was last verified. See log/table.h.
+// What a table of version 1 or 2 of the rules said of a relay when it was last verified.
 struct Stated {
   std::uint16_t margin = 0;
   std::vector<Country> countries;
+};
+
+inline constexpr std::uint32_t kEpochsOfDoubt = 8;
+
+// What was found of a relay in those of the last kEpochsOfDoubt epochs that verified it (log/table.h). An epoch's
+// margin and its bit are at its number modulo that.
+struct RecentFindings {
+  static constexpr std::uint8_t kNoMargin = UINT8_MAX;
+  struct Possible {
+    Country country;
+    std::uint8_t epochs = 0;
+  };
+
+  std::array<std::uint8_t, kEpochsOfDoubt> margins{};
+  std::vector<Possible> countries;  // Sorted.
 };
 
 inline constexpr std::uint8_t kClosesKept = 34;
@@ -68,7 +83,7 @@ struct Relay {
   // Only versions 1 and 2 of the rules keep these two, in place of `unlisted`. Read either through listing.h.
   std::uint8_t unlisted_epochs = 0;  // In a row.
   std::uint8_t arrears = 0;          // An unlisted epoch adds kArrearsOfAnEpoch, and a listed one takes off 1.
-  std::optional<Stated> stated;
+  std::variant<std::monostate, Stated, RecentFindings> stated;
   // Versions 1 and 2 of the rules leave the rest as it is here.
   std::uint64_t unlisted = 0;         // A bit for each of the closes kept, with the latest as the lowest.
   std::uint8_t closes = kClosesKept;  // Those of them at which its id was enrolled. A founder has all.

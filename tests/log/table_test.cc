@@ -3,12 +3,13 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "past/rule2/table.h"
 #include "tests/log/chain.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
 
+using rule2::kEpochsBetweenFreshStarts;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
@@ -21,12 +22,12 @@ Finding verified(std::uint16_t margin, std::vector<Country> countries) {
           Basis::kOtherPlaces};
 }
 
-// One relay, whose key of zeros starts it afresh in the multiples of the period.
+// One relay.
 struct TableTest : ::testing::Test {
   Finding row(std::uint32_t epoch, const Finding& finding) {
-    const Verdict table =
-        table_of({.epoch = {epoch}, .complete = true, .relays = {{}}, .findings = {finding}}, roster, rules);
-    remember_table(roster, table);
+    const Verdict verdict{.epoch = {epoch}, .complete = true, .relays = {{}}, .findings = {finding}};
+    const Verdict table = table_of(verdict, roster, rules);
+    remember_findings(roster, verdict, rules);
     return table.findings.at(0);
   }
 
@@ -34,7 +35,12 @@ struct TableTest : ::testing::Test {
   RuleVersion rules = kNewestRules;
 };
 
-TEST_F(TableTest, WorsensAtOnceAndImprovesAtTheFreshStart) {
+// Its key of zeros starts the relay afresh in the multiples of the period.
+struct TableOfVersion2Test : TableTest {
+  TableOfVersion2Test() { rules = {2}; }
+};
+
+TEST_F(TableOfVersion2Test, WorsensAtOnceAndImprovesAtTheFreshStart) {
   EXPECT_EQ(row(1, verified(6, {kGermany})).margin, 6);
   EXPECT_EQ(row(2, verified(4, {kGermany, kLuxembourg})).margin, 4);
   const Finding held = row(3, verified(7, {kGermany, kFrance}));
@@ -47,10 +53,36 @@ TEST_F(TableTest, WorsensAtOnceAndImprovesAtTheFreshStart) {
 
 TEST_F(TableTest, RecoversWithItsVerdict) {
   ASSERT_EQ(row(1, verified(1, {kGermany, kFrance})).margin, 1);
-  KNOWN_BUG("table-ranks-honest-below-newcomer", row(2, verified(6, {kGermany})).margin == 6);
+  for (std::uint32_t epoch = 2; epoch < 20; ++epoch) {
+    const Finding stated = row(epoch, verified(6, {kGermany}));
+    EXPECT_EQ(stated.margin, 6);
+    EXPECT_THAT(stated.countries, ElementsAre(kGermany));
+  }
 }
 
-TEST_F(TableTest, RemembersOneBadHourUntilTheFreshStart) {
+TEST_F(TableTest, KeepsADoubtWhileTwoOfTheLastEightEpochsRaisedIt) {
+  for (std::uint32_t first = 1; first < 300; first += 13) {
+    row(first, verified(1, {kGermany, kFrance, kLuxembourg}));
+    row(first + 1, {});
+    row(first + 2, verified(2, {kGermany, kFrance}));
+    for (std::uint32_t epoch = first + 3; epoch < first + 13; ++epoch) {
+      const Finding stated = row(epoch, verified(6, {kGermany}));
+      const bool is_kept = epoch <= first + kEpochsOfDoubt;
+      EXPECT_EQ(stated.margin, is_kept ? 2 : 6);
+      EXPECT_EQ(stated.countries, (is_kept ? std::vector{kGermany, kFrance} : std::vector{kGermany}));
+    }
+  }
+}
+
+TEST_F(TableTest, AnEpochThatRuledOutNoCountryCountsForEach) {
+  row(1, verified(6, {kGermany, kFrance}));
+  row(2, verified(6, {}));
+  EXPECT_THAT(row(3, verified(6, {kGermany})).countries, ElementsAre(kGermany, kFrance));
+  row(4, verified(6, {}));
+  EXPECT_THAT(row(5, verified(6, {kGermany})).countries, IsEmpty());
+}
+
+TEST_F(TableOfVersion2Test, RemembersOneBadHourUntilTheFreshStart) {
   ASSERT_EQ(row(1, verified(1, {kGermany, kFrance})).margin, 1);
   for (std::uint32_t epoch = 2; epoch < kEpochsBetweenFreshStarts; ++epoch) {
     EXPECT_EQ(row(epoch, verified(6, {kGermany})).margin, 1);
@@ -64,7 +96,7 @@ TEST_F(TableTest, RulesOutNoCountryWhereTheVerdictDoesNotOrTheRelayIsNotVerified
   EXPECT_THAT(row(3, {.reason = Reason::kInconclusive, .countries = {kFrance}}).countries, IsEmpty());
 }
 
-TEST_F(TableTest, RemembersAnEpochThatRuledOutNoCountry) {
+TEST_F(TableOfVersion2Test, RemembersAnEpochThatRuledOutNoCountry) {
   row(1, verified(6, {kGermany, kFrance}));
   row(2, verified(6, {}));
   EXPECT_THAT(row(3, verified(6, {kGermany})).countries, IsEmpty());
@@ -90,37 +122,37 @@ TEST_F(TableTest, NeverStatesMoreThanItsEpochsVerdict) {
   }
 }
 
-// Relays whose state says that they once had a margin of 0.
+bool has_a_past(const Relay& relay) { return !std::holds_alternative<std::monostate>(relay.stated); }
+
+// Relays whose state says that they have had a margin of 0.
 testing::Chain chain_with_a_past() {
   Genesis genesis = testing::small_genesis(20, 4);
-  for (Relay& founder : genesis.founders) founder.stated = Stated{};
+  for (Relay& founder : genesis.founders) founder.stated = RecentFindings{.countries = {{kGermany, UINT8_MAX}}};
   return testing::Chain(genesis);
 }
 
-TEST(Table, ForgetsAfterTwelveEpochsThoughTheyAreIncomplete) {
+TEST(Table, ForgetsAfterEightEpochsThoughTheyAreIncomplete) {
   testing::Chain chain = chain_with_a_past();
-  for (std::uint32_t epoch = 0; epoch < kEpochsBetweenFreshStarts; ++epoch) {
+  for (std::uint32_t epoch = 0; epoch < kEpochsOfDoubt; ++epoch) {
+    EXPECT_TRUE(std::ranges::all_of(chain.context->state.roster, has_a_past));
     Body body = chain.body([](std::uint32_t, List& list) { list.reports = {}; });
     body[Section::kReports].clear();
     ASSERT_FALSE(chain.close(body).statement.complete);
   }
-  for (const Relay& relay : chain.context->state.roster) EXPECT_FALSE(relay.stated) << relay.id();
+  EXPECT_TRUE(std::ranges::none_of(chain.context->state.roster, has_a_past));
 }
 
 TEST(Table, ForgetsWhatItStatedOfAnotherClaim) {
   testing::Chain chain = chain_with_a_past();
   const Roster before = chain.context->state.roster;
-  const auto is_steadied = [](const Relay& relay) {
-    return (1 + relay.entry.key.bytes[0]) % kEpochsBetweenFreshStarts != 0;
-  };
-  const auto mover = static_cast<std::uint32_t>(std::ranges::find_if(before, is_steadied) - before.begin());
-  Description moved = before[mover].entry.description;
+  constexpr std::uint32_t kMover = 3;
+  Description moved = before[kMover].entry.description;
   ++moved.claim.position.latitude_tenths;
-  const SecretKey key = testing::key_of(mover);
+  const SecretKey key = testing::key_of(kMover);
   const Body body = chain.body_with({chain.change(key, {Enrolment::of(key, moved)})});
   const Roster after = chain.close(body).next.roster;
   for (std::uint32_t relay = 0; relay < after.size(); ++relay) {
-    EXPECT_EQ(after[relay].stated.has_value(), relay != mover && is_steadied(after[relay])) << relay;
+    EXPECT_EQ(has_a_past(after[relay]), relay != kMover) << relay;
   }
 }
 

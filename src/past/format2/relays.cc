@@ -50,8 +50,9 @@ Bytes Counts::as_memory() const {
 void write_relays(Writer& writer, const Roster& roster, const FormerRelays& former) {
   writer.count(roster.size());
   for (const auto& each : roster) {
+    const auto* stated = std::get_if<Stated>(&each.stated);
     writer.put(Relay{each.entry, Standing::of(each.standing), each.last_report, each.unlisted_epochs, each.arrears,
-                     each.stated});
+                     stated != nullptr ? std::optional(*stated) : std::nullopt});
   }
   writer.count(former.size());
   for (const auto& each : former) {
@@ -68,8 +69,8 @@ void read_relays(Reader& reader, Roster& roster, FormerRelays& former) {
                       .standing = each.standing.kept(),
                       .last_report = each.last_report,
                       .unlisted_epochs = each.unlisted_epochs,
-                      .arrears = each.arrears,
-                      .stated = std::move(each.stated)});
+                      .arrears = each.arrears});
+    if (each.stated) roster.back().stated = std::move(*each.stated);
   }
   for (FormerRelay& each : reader.get<std::vector<FormerRelay>>()) {
     former.push_back(

@@ -8,7 +8,7 @@ namespace driftway {
 
 // An upper bound, so that a peer cannot feed a node more pages than its network's state can have.
 inline std::size_t largest_state_bytes(std::size_t relays) {
-  constexpr std::size_t kRelayBytes = 800 + kMostMemoryBytes;  // Most of it is for a list of every country.
+  constexpr std::size_t kRelayBytes = 1100 + kMostMemoryBytes;  // Most of it is for a list of every country.
   constexpr std::size_t kFormerRelayBytes = 192 + kMostMemoryBytes;
   return (relays + kMostSeats) * kRelayBytes + kMostFormerRelays * kFormerRelayBytes;
 }

@@ -15,7 +15,7 @@ State largest_state(std::size_t relays) {
   const Relay relay{.entry = entry,
                     .standing = standing,
                     .last_report = Epoch{},
-                    .stated = Stated{0, std::vector<Country>(kMoreThanAllCountries)}};
+                    .stated = RecentFindings{{}, std::vector<RecentFindings::Possible>(kMoreThanAllCountries)}};
   return {.upgrade = Upgrade{},
           .committee = Committee(kMostSeats, entry),
           .roster = Roster(relays, relay),
