@@ -90,6 +90,21 @@ paths:
         "200": {description: The map., content: {application/geo+json: {schema: {$ref: "#/components/schemas/Map"}}}}
         "304": *unchanged
         default: *error
+  /v1/epochs/{epoch}/refresh/{step}:
+    parameters: *epoch
+    get:
+      tags: [public]
+      summary: All that a client needs to reach this epoch. Only the last complete epoch has these files.
+      parameters:
+        - name: step
+          in: path
+          required: true
+          description: The most epochs that the client's table is behind. `new` and `all` need no table.
+          schema: {enum: ["1", "3", "7", "26", "72", "180", new, all]}
+      responses: *bytes
+  /v1/epochs/{epoch}/statement:
+    parameters: *epoch
+    get: {tags: [public], summary: "What the seal signs, without the signatures.", responses: *bytes}
   /v1/epochs/{epoch}/bundle:
     parameters: *epoch
     get: {tags: [public], summary: The compressed table with its seal. It is what clients check., responses: *bytes}

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "api/accounts_shelf.h"
+#include "api/refresh_files.h"
 #include "api/render_cache.h"
 #include "explain/relay_health.h"
 #include "history/index.h"
@@ -32,6 +33,7 @@ struct ApiSources {
   Digest settings;
   std::shared_ptr<const history::Index> history = std::make_shared<const history::Index>();  // Lags behind the view.
   std::shared_ptr<AccountsShelf> accounts = std::make_shared<AccountsShelf>();
+  std::shared_ptr<RefreshFiles> refresh_files = std::make_shared<RefreshFiles>();
 };
 
 struct Survey;

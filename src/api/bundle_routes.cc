@@ -1,4 +1,8 @@
-// An epoch's table with its certificate, whole or as its difference from the one before.
+// An epoch's table with its certificate, whole or as its difference from earlier ones.
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "api/route.h"
 #include "client/bundle.h"
 
@@ -16,9 +20,38 @@ std::optional<Epoch> complete_before(const Archive& archive, Epoch epoch) {
   return std::nullopt;
 }
 
+HttpResponse refused_tersely(HttpResponse response) {
+  response.is_refused_tersely = true;
+  return response;
+}
+
+HttpResponse refresh_file(const Call& call) {
+  const auto* const step = std::ranges::find(client::kSteps, call.text("step"), &client::Step::name);
+  if (step == client::kSteps.end()) {
+    throw HttpError(HttpStatus::kNotFound, "step", "the steps are {}",
+                    fmt::join(client::kSteps | std::views::transform(&client::Step::name), ", "));
+  }
+  if (call.epoch() != call.view.last_complete) {
+    throw HttpError(HttpStatus::kNotFound, "epoch", "only the last complete epoch has refresh files");
+  }
+  return call.sealed_resource(fmt::format("refresh/{}", step->name), [&](Epoch epoch) {
+    const std::optional<client::RefreshFile> file = call.sources.refresh_files->make(call.sources, epoch, *step);
+    if (!file) throw NotReady();
+    return refused_tersely(binary_response(encode(*file)));
+  });
+}
+
+HttpResponse sealed_statement(const Call& call) {
+  return call.sealed_resource("statement", [&](Epoch epoch) {
+    return refused_tersely(binary_response(encode(decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement)));
+  });
+}
+
 }  // namespace
 
 void add_bundle_routes(Routes& routes) {
+  routes.push_back({"GET", "/v1/epochs/{epoch}/refresh/{step}", Audience::kPublic, refresh_file});
+  routes.push_back({"GET", "/v1/epochs/{epoch}/statement", Audience::kPublic, sealed_statement});
   for (const std::string name : {"update", "bundle"}) {
     const auto handle = [name](const Call& call) {
       return call.sealed_resource(name, [&](Epoch epoch) {

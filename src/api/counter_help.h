@@ -28,6 +28,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"http_bytes_sent", "Bytes that the HTTP listeners have sent."},
     {"http_connections_refused", "HTTP connections that were over a limit."},
     {"http_requests", "HTTP requests received."},
+    {"http_requests_capped", "HTTP requests that were sent elsewhere, to keep within http_gb_a_month."},
     {"http_requests_deferred", "HTTP requests that were told to come back, since the line was busy."},
     {"http_requests_malformed", "HTTP requests that could not be parsed."},
     {"invalid_blocks", "Proposed blocks that failed their checks."},

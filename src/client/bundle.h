@@ -5,7 +5,9 @@
 
 namespace driftway::client {
 
-// An epoch's table (log/table.h) with its certificate, as one file that anyone can carry.
+std::optional<Verdict> load_table(const Archive& archive, Epoch epoch);  // Empty unless it keeps the state and verdict.
+
+// Any epoch's table (log/table.h) with its certificate. For the latest, a RefreshFile is smaller.
 struct Bundle {
   std::uint8_t format = kFormatVersion;
   AggregateSeal seal;

@@ -4,6 +4,25 @@
 #include "log/term.h"
 
 namespace driftway::client {
+namespace {
+
+std::vector<Digest> follow_any(Checkpoint& checkpoint, const auto& handovers, Epoch epoch, const Statement* checked) {
+  std::vector<Digest> passed;
+  Term term{checkpoint.network, checkpoint.term_epochs, checkpoint.term_start, checkpoint.committee};
+  for (const auto& handover : handovers) {
+    const Statement& statement = handover.seal.statement;
+    if (statement.epoch >= epoch || !term.ends_with(handover)) continue;
+    const bool known =
+        checked != nullptr && statement == *checked && committee_hash(handover.successor) == statement.next_committee;
+    known ? term.pass_to(handover.successor) : term.hand_over(handover);
+    passed.push_back(checkpoint.committee_id());
+    checkpoint.term_start = term.start;
+    checkpoint.committee = term.committee;
+  }
+  return passed;
+}
+
+}  // namespace
 
 Checkpoint Checkpoint::of(const Network& network) {
   const Genesis& genesis = network.genesis;
@@ -40,19 +59,12 @@ void Checkpoint::learn_mirrors(const Verdict& checked) {
 }
 
 std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked) {
-  std::vector<Digest> passed;
-  Term term{network, term_epochs, term_start, committee};
-  for (const Handover& handover : handovers) {
-    const Statement& statement = handover.seal.statement;
-    if (statement.epoch >= epoch || !term.ends_with(handover)) continue;
-    const bool known =
-        checked != nullptr && statement == *checked && committee_hash(handover.successor) == statement.next_committee;
-    known ? term.pass_to(handover.successor) : term.hand_over(handover);
-    passed.push_back(committee_id());
-    term_start = term.start;
-    committee = term.committee;
-  }
-  return passed;
+  return follow_any(*this, handovers, epoch, checked);
+}
+
+std::vector<Digest> Checkpoint::follow(std::span<const AggregateHandover> handovers, Epoch epoch,
+                                       const Statement* checked) {
+  return follow_any(*this, handovers, epoch, checked);
 }
 
 void Checkpoint::renew(const AggregateSeal& seal, WallTime now) {

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "client/mirrors.h"
-#include "log/aggregate_seal.h"
+#include "client/refresh_file.h"
 
 namespace driftway::client {
 
@@ -37,6 +37,7 @@ struct Checkpoint {
   // Returns the ids of the committees that it left behind. Throws Invalid at one that is not genuine.
   // `checked` is a statement whose certificate this committee is already known to have made, if there is one.
   std::vector<Digest> follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked = nullptr);
+  std::vector<Digest> follow(std::span<const AggregateHandover> handovers, Epoch epoch, const Statement* checked);
 
   // Takes the date from a seal of this committee, and throws Invalid if it is not one. A handover's date is never used:
   // wrong clocks may have set it, and it would stand for a whole term.

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "client/visit.h"
+
 namespace driftway::client {
 namespace {
 
@@ -24,28 +26,6 @@ void add_new(std::vector<Value>& list, const std::vector<Value>& more, const std
 }
 
 Digest checksum(ByteView state) { return hash_bytes("saved state", state); }
-
-// Asks only for files that every client names alike: the last handover, and failing that the latest page of them.
-// Whoever took a whole bundle asks for the first even if it has it, or its source could tell in which term it last
-// came.
-std::vector<Digest> catch_up(Checkpoint& checkpoint, Epoch epoch, bool is_whole, const Source& source,
-                             const Statement* held) {
-  std::vector<Digest> passed;
-  if (is_whole || !checkpoint.serves(epoch)) {
-    std::vector<Handover> last;
-    try {
-      last = handovers_at(source, "/v1/epochs/latest/handover");
-    } catch (const Error&) {
-      last.clear();  // A static mirror may lack it.
-    }
-    passed = checkpoint.follow(last, epoch, held);  // Its seal is the one that an hourly refresh checked last time.
-  }
-  const auto epochs_trusted = kLongestTrust / checkpoint.epoch_length;
-  const bool page_outlasts_trust = epochs_trusted / checkpoint.term_epochs < kHandoversAPage;
-  const Source pages = [&](const std::string& path) { return source(page_outlasts_trust ? "/v1/handovers" : path); };
-  std::ranges::copy(follow_to(checkpoint, epoch, pages), std::back_inserter(passed));
-  return passed;
-}
 
 }  // namespace
 
@@ -136,43 +116,19 @@ void Client::resume(Client saved, WallTime now) {
   remember({.committees = saved.past_.committees});
 }
 
-void Client::refresh(const Source& source, WallTime now, const std::function<void(Epoch)>& proven) {
+void Client::refresh(const Source& source, WallTime now, Approach approach, const std::function<void(Epoch)>& proven) {
   memory_.checkpoint.check_age(now);
-  const Statement* held = statement();
-  // On a copy: a liar must not lead the client past the committee of the true latest verdict.
-  Checkpoint checkpoint = memory_.checkpoint;
-  std::vector<Digest> passed;
-  const auto check = [&](const Bundle& bundle, bool is_whole) {
-    const Statement& offered = bundle.seal.statement;
-    require(bundle.format == kFormatVersion, "the bundle's format is not one that this program reads");
-    require(offered.network == checkpoint.network, "the verdict is from another network");
-    if (held != nullptr && offered.epoch <= held->epoch) {
-      throw Error("it offers epoch {} in place of epoch {}, which is already held", offered.epoch.value,
-                  held->epoch.value);
-    }
-    std::ranges::copy(catch_up(checkpoint, offered.epoch, is_whole, source, held), std::back_inserter(passed));
-    checkpoint.renew(bundle.seal, now);
-    require(offered.complete, "the epoch is incomplete, and has no verdict");
-    check_is_valid(offered, now);
-  };
-
-  Bundle bundle = bundle_at(source, held != nullptr ? "/v1/epochs/latest/update" : "/v1/epochs/latest/bundle");
-  if (held != nullptr && bundle.seal.statement == *held) return check_is_valid(*held, now);
-  const bool lacks_base = held != nullptr && bundle.base && bundle.base != held->table;
-  check(bundle, !bundle.base || lacks_base);
-  if (lacks_base) {
-    const Statement announced = bundle.seal.statement;
-    proven(announced.epoch);
-    bundle = bundle_at(source, "/v1/epochs/latest/bundle");
-    if (bundle.seal.statement != announced) check(bundle, false);
-  }
-  Bytes table = bundle.unpack(memory_.held ? memory_.held->table : ByteView{});
-  std::vector<MirrorAddress> named = mirrors_of(decode<Verdict>(table));
+  Visit visit(memory_, source, now, proven);
+  std::optional<Held> taken = visit.take_latest(approach);
+  if (!taken) return check_is_valid(*statement(), now);
+  Checkpoint checkpoint = visit.checkpoint();
+  const std::vector<Digest>& passed = visit.passed();
+  std::vector<MirrorAddress> named = mirrors_of(decode<Verdict>(taken->table));
   if (!named.empty()) checkpoint.mirrors = with_second_addresses(std::move(named), known_mirrors());
 
   const Past just_now{std::exchange(memory_.checkpoint, std::move(checkpoint)).mirrors,
                       {passed.rbegin(), passed.rend()}};
-  memory_.held = Held{bundle.seal.statement, std::move(table)};
+  memory_.held = std::move(taken);
   const Past earlier = std::exchange(past_, {});
   remember(just_now);
   remember(earlier);

@@ -8,6 +8,10 @@
 
 namespace driftway::client {
 
+// In a stall no source has anything new, and millions of clients go from one to the next. So they should first ask for
+// its statement, which is a hundredth of a refresh.
+enum class Approach : std::uint8_t { kDirect, kStatementFirst };
+
 class Client {
  public:
   // From the bytes of a genesis file, a checkpoint or `saved()`. Throws Invalid.
@@ -30,8 +34,14 @@ class Client {
   // Takes the source's latest verdict. Throws Error, and changes nothing, if the source fails, or offers a verdict that
   // is altered, expired or older than the one held, or if the checkpoint is too old to trust. Whatever else than
   // Error the source throws is passed on, and changes nothing either.
-  // If it needs the whole bundle, it first checks the seal, and tells `proven` that this epoch exists.
-  void refresh(const Source& source, WallTime now, const std::function<void(Epoch)>& proven = [](Epoch) {});
+  // If it needs a second file for the table, it first checks the seal, and tells `proven` that this epoch exists.
+  void refresh(
+      const Source& source, WallTime now, Approach approach = Approach::kDirect,
+      const std::function<void(Epoch)>& proven = [](Epoch) {});
+
+  // How the next refresh had best begin, as the last one found. It is not saved.
+  Approach next_approach() const { return next_approach_; }
+  void set_next_approach(Approach approach) { next_approach_ = approach; }
 
   WallTime successor_due() const;  // Of the verdict held, which there must be.
   // Whether it holds a valid verdict whose successor is not due, so that no source can have a later one.
@@ -61,10 +71,13 @@ class Client {
     std::vector<Digest> committees;      // Checkpoint::committee_id of those before the present one.
   };
 
+  class Visit;
+
   void remember(const Past& more);
 
   Memory memory_;
   Past past_;
+  Approach next_approach_ = Approach::kDirect;
 };
 
 // Asks `source` for handovers until `checkpoint` is the committee of `epoch`, and returns as Checkpoint::follow does.

@@ -64,6 +64,7 @@ class Hedging {
 
  private:
   struct Attempt {
+    std::function<void(const Source&)> run;
     SteadyTime started_at;
     std::map<std::string, Reply> replies;  // By path.
     std::size_t bytes = 0;                 // In those.
@@ -91,7 +92,7 @@ class Hedging {
     hedge_at_ = now + back_off_ + hedge_wait();
     has_excused_ = false;
     last_start_ = now;
-    Attempt& attempt = attempts_[source];
+    Attempt& attempt = attempts_[source] = {errand_.run};
     if (auto earlier = set_aside_.extract(source)) attempt = std::move(earlier.mapped());
     attempt.started_at = now;
     advance(source);
@@ -152,7 +153,7 @@ class Hedging {
       return back_off();
     }
     Attempt& attempt = attempts_.at(source);
-    const bool is_first_file = reply.file && attempt.replies.empty();
+    const bool is_first_file = attempt.replies.empty();
     if (reply.file) attempt.bytes += reply.file->size();
     attempt.replies[attempt.awaited] = std::move(reply);
     advance(source);
@@ -187,11 +188,12 @@ class Hedging {
       const auto found = attempt.replies.find(path);
       if (found == attempt.replies.end()) throw FileNeeded(path);
       const Reply& reply = found->second;
+      if (reply.may_lack_file) throw Invalid("{}", reply.failure);
       if (!reply.file) throw Error("{}", reply.failure);
       return *reply.file;
     };
     try {
-      errand_.run(downloaded);
+      attempt.run(downloaded);
     } catch (const FileNeeded& needed) {
       if (is_behind_another(source)) return set_aside(source);
       attempt.awaited = needed.path;

@@ -15,7 +15,7 @@ struct Problem {
 
 struct Errand {
   // Returns once it is done, or throws Error to pass over the source. It is run again from the start after each
-  // download, and must let through whatever else than Error the source throws.
+  // download, and must let through whatever else than Error the source throws. Each try of a source has its own copy.
   std::function<void(const Source&)> run;
   int waits = 1;  // How many of the transport's usual waits its first file may take.
   // Whether there is now an outcome to fall back on, so that the last slow sources are not worth a long wait.

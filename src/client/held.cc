@@ -22,8 +22,8 @@ std::string with_held_for_latest(std::string path) {
 
 void ask_for_held(std::vector<Problem>& problems, Transport& transport, const Errand& errand) {
   Errand on_held = errand;
-  on_held.run = [&](const Source& source) {
-    errand.run([&](const std::string& path) { return source(with_held_for_latest(path)); });
+  on_held.run = [run = errand.run](const Source& source) {
+    run([&](const std::string& path) { return source(with_held_for_latest(path)); });
   };
   std::ranges::move(ask_in_turn(those_maybe_behind(problems), transport, on_held), std::back_inserter(problems));
 }

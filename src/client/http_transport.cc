@@ -22,7 +22,8 @@ client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) 
           .id = id,
           .failure = transfer.cause(),
           .retry_after = transfer.retry_after(),
-          .cause_is_lost = status == std::to_underlying(HttpStatus::kUnavailable) && transfer.stated_cause().empty()};
+          .cause_is_lost = status == std::to_underlying(HttpStatus::kUnavailable) && transfer.stated_cause().empty(),
+          .may_lack_file = status != std::to_underlying(HttpStatus::kUnavailable)};
     }
     return {.id = id,
             .file = Bytes(transfer.body().begin(), transfer.body().end()),

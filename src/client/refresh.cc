@@ -6,6 +6,7 @@ namespace driftway::client {
 namespace {
 
 constexpr int kWaitsForWholeBundle = 4;
+constexpr int kMostUselessFiles = 2;  // One may be from a liar, or from a mirror that lags.
 constexpr int kPausesAnEpoch = 60;
 constexpr int kPausesAfterLag = 5;
 
@@ -16,12 +17,31 @@ std::vector<Problem> refresh(Client& client, std::span<const std::string> source
   const SteadyTime began_at = transport.now();
   bool has_answer = false;
   Epoch latest_proven;
-  const auto take_verdict = [&](const Source& source) {
+  int useless_files = client.next_approach() == Approach::kStatementFirst ? kMostUselessFiles : 0;
+  const auto approach = [&] {
+    return useless_files < kMostUselessFiles ? Approach::kDirect : Approach::kStatementFirst;
+  };
+  const auto visit = [&](const Source& source, Approach chosen) {
     const WallTime later = now + (transport.now() - began_at);
-    client.refresh(source, later, [&](Epoch epoch) { latest_proven = std::max(latest_proven, epoch); });
+    client.refresh(source, later, chosen, [&](Epoch epoch) { latest_proven = std::max(latest_proven, epoch); });
     has_answer = true;
     if (client.is_current(later) && client.statement()->epoch >= latest_proven) return;
     throw Error("it has nothing newer than epoch {}", client.statement()->epoch.value);
+  };
+  const auto take_verdict = [&, chosen = std::optional<Approach>()](const Source& source) mutable {
+    if (!chosen) chosen = approach();
+    bool has_file = false;
+    const auto noting = [&](const std::string& path) {
+      Bytes file = source(path);
+      has_file = true;
+      return file;
+    };
+    try {
+      visit(noting, *chosen);
+    } catch (const Error&) {
+      useless_files += has_file ? 1 : 0;
+      throw;
+    }
   };
   // By the client's own clock, so that no source can buy itself time.
   const bool needs_bundle =
@@ -30,7 +50,9 @@ std::vector<Problem> refresh(Client& client, std::span<const std::string> source
                         return has_answer && client.statement()->epoch >= latest_proven;
                       }};
   std::vector<Problem> problems = ask_in_turn(sources, transport, errand);
-  if (!client.is_current(now + (transport.now() - began_at))) ask_for_held(problems, transport, errand);
+  const auto is_current = [&] { return client.is_current(now + (transport.now() - began_at)); };
+  if (!is_current()) ask_for_held(problems, transport, errand);
+  client.set_next_approach(is_current() ? Approach::kDirect : approach());
   return problems;
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kLargestHandoverBytes = 1024 + kMostSeats * (sizeof(PublicKey) + sizeof(Signature));
 constexpr std::size_t kLargestVerdictBytes = 64 << 20;
+constexpr std::size_t kLargestStatementBytes = 64 << 10;  // With room for a page that says that there is none.
 constexpr std::size_t kSniffedBytes = 32;
 
 // Only a guess, for a hash may look so too. It words an error, and must never cause one.
@@ -30,25 +31,48 @@ auto decoded_at(const Source& source, const std::string& path, Decode decode_fil
   }
 }
 
+constexpr const char* kTooManySeats = "a handover has more seats than any committee";
+
+// It is the rest of the file.
+template <typename AnyHandover>
+std::vector<AnyHandover> read_page(Reader reader) {
+  require(Reader(reader).count() <= kHandoversAPage, "it has more handovers than a page holds");
+  auto page = reader.get<std::vector<AnyHandover>>();
+  reader.finish();
+  for (const AnyHandover& each : page) require(each.successor.size() <= kMostSeats, kTooManySeats);
+  return page;
+}
+
 }  // namespace
 
 std::size_t largest_bytes_of(std::string_view path) {
   if (path.starts_with("/v1/handovers")) return kHandoversAPage * kLargestHandoverBytes;
   if (path.ends_with("/handover")) return kLargestHandoverBytes;
+  if (path.ends_with("/statement")) return kLargestStatementBytes;
   const bool has_whole_roster = path.ends_with("/verdict") || path.ends_with("/state") || path == "/v1/genesis";
   return has_whole_roster ? kLargestVerdictBytes : kLargestDeltaBytes;
 }
 
 Bundle bundle_at(const Source& source, const std::string& path) { return decoded_at(source, path, decode<Bundle>); }
 
+Statement statement_at(const Source& source, const std::string& path) {
+  return decoded_at(source, path, decode<Statement>);
+}
+
+RefreshFile refresh_file_at(const Source& source, const std::string& path) {
+  return decoded_at(source, path, [](ByteView bytes) {
+    Reader reader(bytes);
+    RefreshFile file;
+    reader.get_all(file.format, file.seal, file.oldest_base, file.packed);
+    file.handovers = read_page<AggregateHandover>(reader);
+    return file;
+  });
+}
+
 std::vector<Handover> handovers_at(const Source& source, const std::string& path) {
   return decoded_at(source, path, [](ByteView file) {
-    require(Reader(file).count() <= kHandoversAPage, "it has more handovers than a page holds");
-    auto page = decode<std::vector<Handover>>(file);
-    for (const Handover& handover : page) {
-      require(std::max(handover.successor.size(), handover.seal.certificate.signatures.size()) <= kMostSeats,
-              "a handover has more seats than any committee");
-    }
+    auto page = read_page<Handover>(Reader(file));
+    for (const Handover& each : page) require(each.seal.certificate.signatures.size() <= kMostSeats, kTooManySeats);
     return page;
   });
 }

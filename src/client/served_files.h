@@ -4,10 +4,12 @@
 #include <functional>
 
 #include "client/bundle.h"
+#include "client/refresh_file.h"
 
 namespace driftway::client {
 
-// Returns the file at a path such as "/v1/epochs/latest/bundle". Throws Error if it cannot.
+// Returns the file at a path such as "/v1/epochs/latest/bundle". Throws Error if it cannot, and Invalid if the source
+// may merely lack that file.
 using Source = std::function<Bytes(const std::string& path)>;
 
 // A mirror's cause for not serving `latest`. It serves the newest verdict that it has as `held`.
@@ -15,7 +17,9 @@ inline constexpr const char* kNotCaughtUp = "this node has not yet caught up wit
 
 std::size_t largest_bytes_of(std::string_view path);  // No honest file there is longer, on any network.
 
-// Each throws Error unless the file is of that kind. Neither checks a signature.
+// Each throws Invalid unless the file is of that kind. None checks a signature.
+Statement statement_at(const Source& source, const std::string& path);
+RefreshFile refresh_file_at(const Source& source, const std::string& path);
 Bundle bundle_at(const Source& source, const std::string& path);
 std::vector<Handover> handovers_at(const Source& source, const std::string& path);
 

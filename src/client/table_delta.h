@@ -1,4 +1,5 @@
-// A table as its difference from an earlier one, or from an empty one (docs/formats.md).
+// A table as its difference from earlier ones (docs/formats.md). A plain delta is from one table. A span delta applies
+// to any of several, so one file serves clients that last came at different times. Either may be from an empty table.
 #pragma once
 
 #include "log/verdict.h"
@@ -8,10 +9,24 @@ namespace driftway::client {
 // Above what kMostRelays allows, with the longest ids and with kMostCountries.
 inline constexpr std::size_t kLargestDeltaBytes = 60 << 20;
 
-// The delta is these sections, one after another. Each holds values of one kind, and compresses best alone.
-std::vector<Bytes> delta_between(const Verdict& base, const Verdict& table);
+// What differs in a row: a bit for each of the finding's seven fields, or this one if the relay itself does.
+using RowChanges = std::uint8_t;
+inline constexpr RowChanges kOtherRelay = 1 << 7;
+RowChanges changes_between(const Finding& before, const Finding& after);
 
-// Throws Invalid if the delta is malformed. Nothing vouches for the result until its hash is checked.
+// A delta is its sections, one after another. Each holds values of one kind, and compresses best alone.
+using Sections = std::vector<Bytes>;
+Sections delta_between(const Verdict& base, const Verdict& table);
+
+// `changes` has, by row, all that differs in any of the bases. `gone` has their ids that the table lacks, sorted.
+Sections span_delta(Verdict table, std::vector<RowChanges> changes, std::span<const std::string_view> gone);
+
+// Each throws Invalid if the delta is malformed. Nothing vouches for the result until its hash is checked.
 Verdict apply_delta(const Verdict& base, ByteView delta);
+Verdict apply_span_delta(Verdict base, ByteView delta);
+Bytes bytes_with_hash(const Verdict& table, const Digest& signed_hash);  // Throws Invalid if they have another.
+
+Bytes packed(const Sections& delta);  // As one zstd frame.
+Bytes unpacked(ByteView frame);       // Throws Invalid.
 
 }  // namespace driftway::client

@@ -25,6 +25,7 @@ struct Reply {
   std::string failure;                      // If there is no file.
   std::optional<Milliseconds> retry_after;  // The source is busy, and asks for this much peace.
   bool cause_is_lost = false;               // The source may have refused, but why was lost on the way.
+  bool may_lack_file = false;               // It may have others.
   Sender sender;
 
   Bytes required() && {
@@ -63,7 +64,7 @@ class BlockingTransport : public Transport {
     try {
       reply_ = {.id = id, .file = get_(source, path)};
     } catch (const Error& cause) {
-      reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = true};
+      reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = true, .may_lack_file = true};
     }
   }
   void cancel(std::size_t /*id*/) override { reply_.reset(); }

@@ -21,10 +21,17 @@ constexpr std::uint32_t kMostRecentEpochs = 1'000'000;
 constexpr std::uint32_t kMostWorkerThreads = 64;
 constexpr std::uint32_t kMostProbesPerSecond = 1'000'000;
 constexpr std::uint32_t kMostHttpMbit = 10'000;
-const std::initializer_list<std::string_view> kNodeKeys{
-    "genesis",   "data",        "directory",  "peer_listen",   "public_http",    "local_http",
-    "seeds",     "public_page", "archive",    "recent_epochs", "worker_threads", "probes_per_second",
-    "http_mbit", "mirror_port", "checkpoint", "directory_key", "monitor_http",   "relay"};
+constexpr std::uint32_t kMostHttpGbAMonth = 1'000'000;
+const std::initializer_list<std::string_view> kNodeKeys{"genesis",        "data",
+                                                        "directory",      "peer_listen",
+                                                        "public_http",    "local_http",
+                                                        "seeds",          "public_page",
+                                                        "archive",        "recent_epochs",
+                                                        "worker_threads", "probes_per_second",
+                                                        "http_mbit",      "http_gb_a_month",
+                                                        "mirror_port",    "checkpoint",
+                                                        "directory_key",  "monitor_http",
+                                                        "relay"};
 
 TrustedCommittee parse_checkpoint(std::string_view text) {
   const std::size_t space = text.find(' ');
@@ -191,6 +198,7 @@ NodeConfig read_config(const fs::path& file) {
   tune("worker_threads", config.worker_threads, 1, kMostWorkerThreads);
   tune("probes_per_second", config.probes_per_second, 1, kMostProbesPerSecond);
   tune("http_mbit", config.http_mbit, 0, kMostHttpMbit);
+  tune("http_gb_a_month", config.http_gb_a_month, 0, kMostHttpGbAMonth);
   if (top.has("checkpoint")) {
     config.checkpoint = top.checked("checkpoint", [&] { return parse_checkpoint(top.text("checkpoint")); });
   }

@@ -37,7 +37,8 @@ struct NodeConfig {
   std::uint32_t recent_epochs = 48;
   std::uint32_t worker_threads = 2;
   std::uint32_t probes_per_second = Pacing{}.machine_questions_per_second;
-  std::uint32_t http_mbit = 5;  // Half of the slowest line that is planned for. 0: no limit.
+  std::uint32_t http_mbit = 5;        // Half of the slowest line that is planned for. 0: no limit.
+  std::uint32_t http_gb_a_month = 0;  // 0: no limit.
   std::optional<TrustedCommittee> checkpoint;
   std::vector<RelayConfig> relays;
   Digest file_digest;  // Of the keys and values that it was read from, whatever their order, spaces and comments.

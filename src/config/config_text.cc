@@ -71,6 +71,9 @@ std::string config_text(const NodeConfig& config) {
   add("http_mbit", config.http_mbit,
       "The most that is sent there, in Mbit/s, or 0 for no limit. Keep it under half of your line, or downloads make\n"
       "# your relays look further away. Clients on loopback, such as a proxy, are not limited.");
+  if (config.http_gb_a_month != 0) {
+    add("http_gb_a_month", config.http_gb_a_month, "The most that is sent there in any 31 days, in GB.");
+  }
   add("local_http", list_of(config.local_http),
       "Serves all that, and status and metrics, and takes reports. Loopback only.");
   if (!config.monitor_http.empty()) {

@@ -1,6 +1,7 @@
 // HTTP requests and responses as plain values, so that the routes need no socket.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,6 +12,7 @@ namespace driftway {
 
 // Neither end gives up on a download that keeps to this. A crowded node gives each client more.
 inline constexpr std::int64_t kSlowestBytesASecond = 2000;
+inline constexpr std::chrono::seconds kBusyRetryAfter{5};  // Also if a 429 names no time.
 
 enum class HttpStatus : std::uint16_t {
   kOk = 200,
@@ -53,6 +55,7 @@ struct HttpResponse {
   std::shared_ptr<const std::string_view> body;  // Never null. It owns what it views, and responses may share it.
   std::optional<int> body_file;                  // A descriptor with the same bytes, open for as long as `body` lives.
   bool allows_other_origins = false;             // Any site's page may read it, with all its headers (CORS).
+  bool is_refused_tersely = false;  // If the line is busy. Only where all who ask know what a bare 429 means.
 };
 
 // What a route throws in order to answer with an error. `field` is the part of the request that is at fault.

@@ -11,6 +11,7 @@
 #include "node/driver.h"
 #include "node/health_monitor.h"
 #include "node/historian.h"
+#include "node/mirror.h"
 #include "node/signals.h"
 #include "node/sweeper.h"
 
@@ -78,7 +79,10 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            [&driver](Bytes report) { return driver.submit(std::move(report)); },
                            [&monitor] { return monitor.relays(); },
                            config.file_digest,
-                           historian.index()};
+                           historian.index(),
+                           std::make_shared<AccountsShelf>(),
+                           open_refresh_files(config)};
+  const std::jthread ledger_keeper(keep_refresh_files, std::cref(sources));
   const std::jthread sweeper(sweep_memory, std::cref(sources));
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};
@@ -91,6 +95,7 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
   std::list<HttpServer> servers;
   const auto serve = [&](const std::vector<Endpoint>& listen, Audience audience) {
     if (listen.empty()) return;
+    limits.cap = audience < Audience::kMonitor ? open_monthly_cap(config, *environment.clock) : nullptr;
     const HttpServer& server = servers.emplace_back(
         listen,
         [api = std::make_shared<Api>(sources, audience)](const HttpRequest& request) {

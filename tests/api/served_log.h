@@ -57,7 +57,7 @@ struct ServedLog {
     put(Table::kBlock, epoch, block);
     put(Table::kDecision, epoch, Decision{block.header});
     put(Table::kSealedAt, epoch, view.closes_at + Seconds{3});
-    put(Table::kCommittee, epoch + 1, CommitteeKeys(1));
+    for (const Epoch start : {Epoch{}, epoch + 1}) put(Table::kCommittee, start, CommitteeKeys(1));
     put(Table::kSeal, epoch,
         Seal{{.epoch = epoch,
               .block = block.header.hash(),

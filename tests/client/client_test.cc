@@ -11,14 +11,14 @@ using std::chrono::hours;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-// Terms of two epochs, and epochs 0 to 7 sealed.
+// Terms of two epochs, and epochs 0 to 7 sealed. refresh_file_test.cc has the mirrors that serve refresh files.
 class ClientTest : public ::testing::Test {
  protected:
   void SetUp() override {
     for (int epoch = 0; epoch < 8; ++epoch) chain.close();
   }
   WallTime after(std::uint32_t epoch) const { return chain.network->genesis.first_close + hours{epoch} + Seconds{30}; }
-  Mirror at(std::uint32_t epoch) const { return {chain, {epoch}}; }
+  Mirror at(std::uint32_t epoch) const { return Mirror(chain, {epoch}).with_only_bundles(); }
 
   // Also checks that a refusal changes nothing.
   std::string refusal(const Mirror& mirror, WallTime now) {
@@ -42,7 +42,7 @@ TEST_F(ClientTest, FollowsTheCommitteesFromGenesisAndThenNeedsOnlyUpdates) {
   client = Client::open(client.saved());
   const Mirror next = at(5);
   client.refresh(next, after(5));
-  EXPECT_THAT(*next.asked, ElementsAre("/v1/epochs/latest/update"));
+  EXPECT_THAT(*next.asked, ElementsAre(HasSubstr("/refresh/"), "/v1/epochs/latest/update"));
   EXPECT_EQ(encode(client.full_verdict(next)), chain.archive.get({Table::kVerdict, {5}}));
   client.refresh(at(7), after(7));
   EXPECT_EQ(client.verdict(after(7)).epoch, Epoch{7});
@@ -56,7 +56,8 @@ TEST_F(ClientTest, AtAChangeOfCommitteeTakesOneHandoverAndTheRestOnlyIfThatIsMis
     Client(client).refresh(mirror, after(4));
     return *mirror.asked;
   };
-  EXPECT_THAT(paths_asked(1), ElementsAre("/v1/epochs/latest/update", "/v1/epochs/latest/handover"));
+  EXPECT_THAT(paths_asked(1),
+              ElementsAre(HasSubstr("/refresh/"), "/v1/epochs/latest/update", "/v1/epochs/latest/handover"));
   EXPECT_EQ(paths_asked(0).back(), "/v1/handovers?from=2");
   EXPECT_EQ(paths_asked(std::nullopt).back(), "/v1/handovers?from=2");
 }
@@ -194,7 +195,7 @@ TEST_F(ClientTest, LeavesASourceThatDolesOutHandoversOrSendsMoreThanAPage) {
   EXPECT_THAT(refusal(mirror, after(7)), HasSubstr("more handovers than a page"));
 }
 
-TEST(ClientRequests, AreTheSameHoweverManyTermsAgoItLastCame) {
+TEST(ClientRequests, ForBundlesAreTheSameHoweverManyTermsAgoItLastCame) {
   Genesis genesis = small_genesis(30, 4);
   genesis.epoch_length = days{1};
   Chain chain(genesis);
@@ -202,14 +203,15 @@ TEST(ClientRequests, AreTheSameHoweverManyTermsAgoItLastCame) {
   const auto paths_after = [&](std::uint32_t last_came) {
     Client client = Client::open(encode(genesis));
     client.refresh(Mirror(chain, {last_came}), genesis.first_close + days{last_came});
-    Mirror mirror(chain, {11});
+    Mirror mirror = Mirror(chain, {11}).with_only_bundles();
     mirror.last_handover = {mirror.handovers.at(4)};
     client.refresh(mirror, genesis.first_close + days{11});
     return *mirror.asked;
   };
   for (const std::uint32_t epoch : {1, 4, 7}) {
-    EXPECT_THAT(paths_after(epoch), ElementsAre("/v1/epochs/latest/update", "/v1/epochs/latest/handover",
-                                                "/v1/handovers", "/v1/epochs/latest/bundle"));
+    EXPECT_THAT(paths_after(epoch),
+                ElementsAre(HasSubstr("/refresh/"), "/v1/epochs/latest/update", "/v1/epochs/latest/handover",
+                            "/v1/handovers", "/v1/epochs/latest/bundle"));
   }
 }
 

@@ -44,11 +44,19 @@ TEST_F(Forgery, OfAHandoverGainsNothingFromTheStatementThatIsHeld) {
 
 TEST_F(Forgery, OfAWholeBundleGainsNothingFromATrueUpdateBeforeIt) {
   client.refresh(Mirror(chain, {1}), now);
-  Mirror liar(chain, {5});
+  Mirror liar = Mirror(chain, {5}).with_only_bundles();
   auto table = decode<Verdict>(liar.bundle.unpack({}));
   ++table.findings.back().margin;
   liar.bundle.seal.statement.table = verdict_hash(encode(table));
   liar.bundle = client::Bundle::pack(liar.bundle.seal, table);
+  EXPECT_THAT([&] { client.refresh(liar, now); }, is_refused_as("wrong signature"));
+}
+
+TEST_F(Forgery, OfAWholeTableGainsNothingFromATrueRefreshFileBeforeIt) {
+  client.refresh(Mirror(chain, {1}), now);
+  Mirror liar(chain, {5});
+  liar.refresh_files.at("7").oldest_base = {4};
+  liar.refresh_files.at("new").seal.statement.valid_until += std::chrono::hours{1};
   EXPECT_THAT([&] { client.refresh(liar, now); }, is_refused_as("wrong signature"));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "client/table_ledger.h"
 #include "log/replay.h"
 #include "tests/log/chain.h"
 
@@ -14,10 +15,27 @@ struct Mirror {
     update = client::Bundle::load(archive, epoch, epoch - 1).value();
     verdict = archive.get({Table::kVerdict, epoch}).value();
     handovers = load_handovers(chain.network->genesis, archive, {}, chain.context->epoch());
+    if (!bundle.seal.statement.complete) return;
+    client::TableLedger ledger;
+    while (!ledger.is_at(epoch)) ledger.advance(archive, epoch);
+    for (const client::Step& step : client::kSteps) {
+      refresh_files[std::string(step.name)] = ledger.file_for(step, chain.network->genesis, archive);
+    }
+  }
+
+  // As a node of release 0.3.0 serves them.
+  Mirror with_only_bundles() && {
+    refresh_files.clear();
+    return std::move(*this);
   }
 
   Bytes operator()(const std::string& path) const {
     asked->push_back(path);
+    if (path.contains("/refresh/") || path.ends_with("/statement")) {
+      require(!refresh_files.empty(), "not found");
+      if (path.ends_with("/statement")) return encode(bundle.seal.statement);
+      return encode(refresh_files.at(path.substr(path.rfind('/') + 1)));
+    }
     if (path.ends_with("/verdict")) return verdict;
     if (path.ends_with("/bundle")) return encode(bundle);
     if (path.ends_with("/handover")) {
@@ -27,6 +45,7 @@ struct Mirror {
     return path.ends_with("/update") ? encode(update) : encode(handovers);
   }
 
+  std::map<std::string, client::RefreshFile> refresh_files;  // By step.
   client::Bundle bundle;
   client::Bundle update;
   Bytes verdict;

@@ -39,7 +39,9 @@ class SimulatedTransport : public client::Transport {
     } else if (!server.has_caught_up && path.contains("/latest/")) {
       reply = {.id = id, .failure = client::kNotCaughtUp, .retry_after = 1s};
     } else if (server.mirror) {
-      reply.file = (*server.mirror)(boost::replace_first_copy(path, "/held/", "/latest/"));
+      reply.may_lack_file =
+          server.mirror->refresh_files.empty() && (path.contains("/refresh/") || path.ends_with("/statement"));
+      if (!reply.may_lack_file) reply.file = (*server.mirror)(boost::replace_first_copy(path, "/held/", "/latest/"));
     }
     EXPECT_TRUE(running
                     .try_emplace(id,
@@ -84,10 +86,10 @@ class SharedLine : public client::Transport {
   static constexpr std::size_t kBytesAStep = 800;
   static constexpr Milliseconds kStep = 100ms;
 
-  explicit SharedLine(Mirror mirror) : mirror_(std::move(mirror)) { mirror_.last_handover = mirror_.handovers; }
+  explicit SharedLine(Mirror mirror) : mirror_(std::move(mirror)) {}
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
-    const std::size_t size = path.ends_with("/bundle") ? kBundleBytes : 1;
+    const std::size_t size = path.ends_with("/refresh/new") ? kBundleBytes : 1;
     running_[id] = {.size = source == "junk" ? SIZE_MAX : size, .file = mirror_(path)};
   }
   void cancel(std::size_t id) override { running_.erase(id); }
@@ -148,11 +150,11 @@ class RefreshTest : public ::testing::Test {
 
 TEST_F(RefreshTest, GoesOnAtOnceWhenASourceFailsLiesOrReplays) {
   Mirror liar = at(7);
-  liar.update.seal.statement.closed_at += 1s;
+  liar.refresh_files.at("1").seal.statement.closed_at += 1s;
   EXPECT_THAT(problems_with({{}, {liar}, {at(5)}, {at(6)}, {at(7)}, {at(7)}}),
               ElementsAre("it fails", HasSubstr("signature"), HasSubstr("already held"), HasSubstr("nothing newer")));
   EXPECT_EQ(held(), 7U);
-  EXPECT_EQ(transport.elapsed, 500ms);
+  EXPECT_EQ(transport.elapsed, 600ms);  // By then it asks for the statement first.
 }
 
 TEST_F(RefreshTest, AsksASecondSourceBesideOneThatIsSlow) {
@@ -163,11 +165,12 @@ TEST_F(RefreshTest, AsksASecondSourceBesideOneThatIsSlow) {
 
 TEST_F(RefreshTest, GivesASourceOneMoreWaitForItsSecondFile) {
   Mirror mirror = at(7);
-  mirror.last_handover = mirror.handovers;
-  for (const auto& [has_last_handover, sources_asked] : {std::pair(true, 1U), {false, 2U}}) {
+  mirror.refresh_files.at("new").handovers.clear();
+  for (const auto& [has_refresh_files, sources_asked] : {std::pair(true, 1U), {false, 2U}}) {
     client = Client::open(encode(chain.network->genesis));
     transport = {};
-    if (!has_last_handover) mirror.last_handover->clear();  // So it takes a third file.
+    mirror.last_handover = mirror.handovers;
+    if (!has_refresh_files) mirror.refresh_files.clear();  // So it takes a third request.
     problems_with(std::vector(48, Server{mirror, 1500ms}));
     EXPECT_EQ(held(), 7U);
     EXPECT_EQ(transport.most_at_once, sources_asked);
@@ -283,7 +286,7 @@ TEST_F(RefreshTest, TakesTheHandoverFromOneSourceThoughTwoSentTheUpdate) {
   now -= 1h;
   client.refresh(at(5), now);
   Mirror mirror = at(6);
-  mirror.last_handover = mirror.handovers;
+  mirror.refresh_files.at("1").handovers.clear();
   problems_with({{mirror, 550ms}, {mirror, 100ms}});
   EXPECT_EQ(held(), 6U);
   EXPECT_EQ(transport.asked.size(), 3U);
@@ -397,7 +400,7 @@ TEST(Mirrors, ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays) {
   std::vector<std::string> asked;
   std::vector<std::string> asked_for_held;  // Such a transport cannot tell a dead source from one that is behind.
   client::BlockingTransport all_down([&](const std::string& source, const std::string& path) -> Bytes {
-    (path.contains("/held/") ? asked_for_held : asked).push_back(source);
+    if (path.contains("/refresh/")) (path.contains("/held/") ? asked_for_held : asked).push_back(source);
     throw Error("it is down");
   });
   Random random({}, "test");

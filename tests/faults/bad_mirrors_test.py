@@ -34,6 +34,10 @@ def count(number):
     return bytes([number & 0x7F | 0x80]) + count(number >> 7) if number >= 0x80 else bytes([number])
 
 
+def lacks_refresh_files(exchange):
+    return "/refresh/" in exchange.path and not exchange.reply(b"", status=404)
+
+
 class BadMirrorsTest(MirrorsTest):
     def commands(self, source):
         out = ["--genesis", self.genesis, "--out", self.folder / "out", "--node", source]
@@ -76,7 +80,7 @@ class BadMirrorsTest(MirrorsTest):
         def lie(exchange):
             if "handover" in exchange.path:
                 exchange.reply(handovers, "Content-Encoding: gzip")
-            return "handover" in exchange.path
+            return "handover" in exchange.path or lacks_refresh_files(exchange)
 
         self.fails_in_little_memory(self.mirror(self.last, lie))
 
@@ -105,7 +109,9 @@ class BadMirrorsTest(MirrorsTest):
         """A full page begins with a space and the network's hash. Here handovers that nobody needs bring the hash."""
         true, last = self.file("/v1/handovers?from=0"), self.file(f"/v1/epochs/{self.last}/handover")[1:]
         page = count(32) + (b"<" * 32 + last[32:]) * (32 - true[0]) + true[1:]
-        mirror = self.mirror(self.last, lambda asked: "handovers" in asked.path and not asked.reply(page))
+        mirror = self.mirror(
+            self.last, lambda asked: not asked.reply(page) if "handovers" in asked.path else lacks_refresh_files(asked)
+        )
         self.assertEqual(self.shown("--no-state", "--from", mirror), self.last)
 
     def test_diagnostics_pass_over_a_slow_mirror_and_wait_for_a_busy_one(self):

@@ -1,12 +1,17 @@
+import contextlib
+import http.client
+import itertools
 import re
+import signal
 import socket
 import time
 import unittest
 
 from known_bugs import promise
-from network import PUBLIC_PORT, NetworkTest, need, run
+from network import PROGRAM, PUBLIC_PORT, NetworkTest, attempt, need, run, until
 
 TURN_BYTES = 5_000_000 // 8 // 40
+CAP_BYTES_A_DAY = 10**9 / 32
 
 
 class HttpRateTest(NetworkTest):
@@ -25,6 +30,39 @@ class HttpRateTest(NetworkTest):
         need(unsent, "the client's window to shut")
         time.sleep(3)
         promise(unsent() <= TURN_BYTES, f"{unsent()} bytes wait in the kernel")
+
+    def test_a_capped_node_sends_clients_on_also_after_a_crash_and_keeps_voting(self):
+        capped = self.machine()
+        capped.set("http_gb_a_month", 1)
+        capped.set("http_mbit", 0)
+        other = self.launch(2, epoch_seconds=4)[1]
+
+        def bytes_until_refused():
+            with contextlib.closing(http.client.HTTPConnection(capped.addresses[0], PUBLIC_PORT)) as connection:
+                for total in itertools.count(0, self.genesis.stat().st_size):
+                    connection.request("GET", "/v1/genesis")
+                    body = connection.getresponse().read()
+                    if b"monthly cap" in body or total > CAP_BYTES_A_DAY:
+                        return total
+
+        promise(CAP_BYTES_A_DAY / 3 < bytes_until_refused() < CAP_BYTES_A_DAY, "it did not send about a day's share")
+        capped.stop(signal.SIGKILL)
+        capped.start()
+        need(lambda: capped.latest() >= 1, "the restart")
+        promise(bytes_until_refused() < CAP_BYTES_A_DAY / 100, "the restart gave it a new share")
+        fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--all", "--no-state", "--from", capped.url]
+        done = attempt(*fetch, other.url)
+        promise(done.returncode == 0 and "monthly cap" in done.stderr, done.stderr)
+
+        capped.stop()
+        (capped.data / "http-sent").write_bytes(bytes(40))
+        capped.start()
+        need(lambda: capped.latest() >= 1, "the restart")
+        promise(attempt(*fetch).returncode == 1, "a damaged record gave it a new share")
+        epoch = capped.epoch() + 1
+        promise(until(lambda: capped.latest() >= epoch and capped.status()["voting"]), "it no longer votes")
+        relays = capped.get("/v1/epochs/latest/verdict.json")["relays"]
+        promise(relays[0]["reason"] == relays[1]["reason"], "its relay fares worse than the others")
 
 
 if __name__ == "__main__":

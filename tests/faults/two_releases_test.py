@@ -1,5 +1,7 @@
 """This build beside the last release. The tests are skipped unless RELEASED_PROGRAMS names that release's build."""
 
+import itertools
+import json
 import os
 import shutil
 import signal
@@ -73,6 +75,21 @@ class TwoReleasesTest(NetworkTest):
         with upgraded[0].inside():
             promise(run(*old_client, "--from", upgraded[0].url).count("r0,") == 6, "the release's client failed")
         run(PROGRAM, "recompute", "--genesis", self.genesis, "--data", straggler.data, "--format", "summary")
+
+    def test_the_clients_of_each_follow_the_nodes_of_both_after_any_gap(self):
+        nodes = self.found([RELEASED, PROGRAM, RELEASED, PROGRAM])
+        held = 0
+        for gap in (0, 1, 1, 1, 2, 7):
+            need(lambda wanted=held + gap: all_reach(nodes, wanted), "the next verdicts")
+            wanted = held + gap
+            for (number, build), node in itertools.product(enumerate(BUILDS), nodes[:2]):
+                fetch = [build, "fetch", "--checkpoint", self.genesis, "--all", "--format", "json", "--from", node.url]
+                table = json.loads(run(*fetch, "--state", self.folder / f"client-{number}-{node.name}"))
+                promise(table["epoch"] >= wanted, f"{build} stayed at epoch {table['epoch']} with {node.program}")
+                verdict = node.get(f"/v1/epochs/{table['epoch']}/verdict.json")
+                statuses = [[(row["id"], row["reason"]) for row in each["relays"]] for each in (table, verdict)]
+                promise(statuses[0] == statuses[1], f"{build} shows another verdict than {node.program}")
+                held = max(held, table["epoch"])
 
     def test_latecomers_of_both_learn_from_the_release(self):
         self.check_latecomers_learn_from(RELEASED)

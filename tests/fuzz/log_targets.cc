@@ -3,6 +3,7 @@
 #include "client/filter.h"
 #include "client/refresh.h"
 #include "client/table_delta.h"
+#include "client/table_ledger.h"
 #include "log/receipt.h"
 #include "node/epoch_export.h"
 #include "node/node.h"
@@ -160,6 +161,7 @@ struct Fetch {
   std::vector<Handover> handovers;
   Seal seal;  // If `forged`, the bundle carries its aggregate.
   client::Bundle bundle;
+  std::optional<client::RefreshFile> refresh_file;  // Likewise.
   bool forged = true;
 };
 
@@ -169,9 +171,11 @@ void run_client(ByteView input) {
     for (Handover& handover : fetch.handovers) forge(handover);
     forge(fetch.seal);
     fetch.bundle.seal = AggregateSeal::of(fetch.seal, History::get().context(kSample).keys);
+    if (fetch.refresh_file) fetch.refresh_file->seal = fetch.bundle.seal;
   }
   const WallTime now = History::get().context(kSample + 1).state.closes_at;
   const client::Source mirror = [&](const std::string& path) {
+    if (fetch.refresh_file && path.contains("refresh")) return encode(*fetch.refresh_file);
     return path.contains("handovers") ? encode(fetch.handovers) : encode(fetch.bundle);
   };
   client::Client client = client::Client::open(fetch.saved);
@@ -203,17 +207,34 @@ std::vector<Bytes> client_seeds() {
   Bytes unsummed = client::Client(client.checkpoint()).saved();
   unsummed.pop_back();
   std::ranges::copy(encode(true, *client.statement(), table), std::back_inserter(unsummed));
-  return {encode(first), encode(fetch(client.saved(), kSample, kSample - 1)),
+  client::TableLedger ledger;
+  while (!ledger.is_at(kSample)) ledger.advance(log(), kSample);
+  Fetch in_one_file = fetch(unsummed, kSample, kSample - 1);
+  in_one_file.refresh_file = ledger.file_for(client::step_for(kSample.value, true), genesis, log());
+  return {encode(first), encode(in_one_file), encode(fetch(client.saved(), kSample, kSample - 1)),
           encode(fetch(unsummed, kSample, kSample - 1))};
 }
 
 Verdict sample_table(Epoch epoch) { return decode<Verdict>(client::Bundle::load(log(), epoch).value().unpack({})); }
 
-Bytes delta_seed() {
+Bytes joined(const client::Sections& sections) {
   Writer writer;
-  for (const Bytes& section : client::delta_between(sample_table(kSample - 1), sample_table(kSample)))
-    writer.raw(section);
+  for (const Bytes& section : sections) writer.raw(section);
   return writer.take();
+}
+
+Bytes delta_seed() { return joined(client::delta_between(sample_table(kSample - 1), sample_table(kSample))); }
+
+Bytes span_delta_seed() {
+  const Verdict table = sample_table(kSample);
+  Bytes changes(table.relays.size(), 1);
+  changes.front() = changes.back() = client::kOtherRelay;
+  return joined(client::span_delta(table, changes, std::array<std::string_view, 2>{"relay", "relay-9"}));
+}
+
+void run_span_delta(ByteView input) {
+  static const Verdict base = sample_table(kSample - 1);
+  canonical<Verdict>(encode(client::apply_span_delta(base, input)));
 }
 
 // Apart from `client`, since few mutations of a compressed delta decompress.
@@ -235,6 +256,7 @@ void add_log_targets(Targets& targets) {
   targets.push_back({"receipt", one(receipt_seed), run_receipt, Mutator::mutated<Receipt>});
   targets.push_back({"verdict", one([] { return stored(Table::kVerdict); }), run_verdict, Mutator::mutated<Verdict>});
   targets.push_back({"delta", one(delta_seed), run_delta});
+  targets.push_back({"span_delta", one(span_delta_seed), run_span_delta});
   targets.push_back({"client", client_seeds, run_client, Mutator::mutated<Fetch>});
 }
 

@@ -89,6 +89,8 @@ class Mirror {
     return share_of(bytes);
   }
 
+  HttpRefusal refusal = HttpRefusal::kBusy;
+
  private:
   static constexpr Duration kStart = 1h;
 
@@ -105,7 +107,7 @@ class Mirror {
     visit.is_refused = !place;
     if (visit.is_refused) {
       ++visit.refusals;
-      visit.bytes_left = ResponseWriter::busy(true, {}).bytes_left();
+      visit.bytes_left = ResponseWriter::refusal(refusal, true, {}).bytes_left();
       place = line_.admit_refusal(source, visit.bytes_left);
     }
     if (!place) {
@@ -146,9 +148,10 @@ class Mirror {
 };
 
 // Checks that each visit took at most `longest` for an answer or a refusal, and returns the useful share of the line.
-double overload(const std::vector<std::vector<std::size_t>>& kinds, Duration longest,
-                std::uint64_t rate = kDefaultRate) {
+double overload(const std::vector<std::vector<std::size_t>>& kinds, Duration longest, std::uint64_t rate = kDefaultRate,
+                HttpRefusal refusal = HttpRefusal::kBusy) {
   Mirror mirror(rate);
+  mirror.refusal = refusal;
   mirror.add_crowd(kinds, 10, 60s);
   mirror.run(60s);
   Duration slowest{};
@@ -175,6 +178,12 @@ TEST(SharedLine, StaysUsefulAtTenTimesItsCapacity) {
   EXPECT_GT(overload({{20'000}}, 1s), 0.95);
   EXPECT_GT(overload({{kUpdate, kHandover}}, 2s), 0.95);
   EXPECT_GT(overload({{kUpdate}, {kUpdate, kHandover}, {100'000}, {kBundle}, {kBundle, kHandover}}, 20s), 0.95);
+}
+
+TEST(SharedLine, LosesUnderATwentiethToTheRefusalsOfRefreshFiles) {
+  for (const std::size_t bytes : {3'500, 11'000, 22'000, 115'000}) {
+    EXPECT_GT(overload({{bytes}}, 5s, kDefaultRate, HttpRefusal::kBusyInBrief), 0.95);
+  }
 }
 
 TEST(SharedLine, ClientsKeepThreeQuartersOfItBesideAddressesThatNeverStop) {

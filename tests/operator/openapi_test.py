@@ -27,7 +27,7 @@ class OpenApi(OperatorTest):
         names = [each["name"] for each in operation.get("parameters", []) if each["in"] == "query"]
         values = QUERY_VALUES | ({"country": "DE"} if path.endswith("/preview") else {})
         query = "&".join(f"{name}={values[name]}" for name in names)
-        target = path.format(epoch=epoch, relay=0, file="page.js") + f"?{query}"
+        target = path.format(epoch=epoch, relay=0, file="page.js", step=3) + f"?{query}"
         response, body = self.operators[0].request(target, method.upper(), port, **options)
         described = operation["responses"]
         is_error = response.status >= 400
@@ -43,10 +43,11 @@ class OpenApi(OperatorTest):
         response = self.ask(path, "get", "latest")
         self.assertEqual(response.status, 200)
         first = self.complete if "/preview" in path or "/round-trips" in path else 0  # They need a complete epoch.
+        first = "held" if "{step}" in path else first
         self.assertEqual(self.ask(path, "head", first).status, 200)
         self.assertEqual(self.ask(path, "get", first, PUBLIC_PORT).status, 200 if tags == ["public"] else 404)
         if "304" in DESCRIPTION["paths"][path]["get"]["responses"] and "{epoch}" in path:
-            tag = self.ask(path, "get", first).headers["ETag"]
+            tag = self.ask(path, "get", first).headers["ETag"] if first != "held" else "*"  # That one moves on.
             self.assertEqual(self.ask(path, "get", first, headers={"If-None-Match": tag}).status, 304)
         if "{epoch}" in path:
             self.assertEqual(self.ask(path, "get", 1_000_000).status, 404)

@@ -86,7 +86,7 @@ class Proxy(OperatorTest):
         numbered = Counter(self.ask(f"/v1/epochs/{last}/bundle").headers["Cache"] for _ in range(REQUESTS))
         self.assertEqual(numbered, {"MISS": 1, "HIT": REQUESTS - 1})
         started = time.monotonic()
-        latest = Counter(self.ask("/v1/epochs/latest/update").headers["Cache"] for _ in range(REQUESTS))
+        latest = Counter(self.ask("/v1/epochs/latest/refresh/1").headers["Cache"] for _ in range(REQUESTS))
         self.assertLessEqual(REQUESTS - latest["HIT"], 2 + time.monotonic() - started, "more than one a second")
 
     def an_error_is_not_kept(self) -> None:
@@ -118,7 +118,7 @@ class Proxy(OperatorTest):
             time.sleep(0.5)
         self.assertEqual(done.stdout, b"")
         self.assertIn(b"expired", done.stderr)
-        self.assertEqual(self.ask("/v1/epochs/latest/update").headers["Cache"], "STALE")
+        self.assertEqual(self.ask("/v1/epochs/latest/refresh/1").headers["Cache"], "STALE")
 
 
 if __name__ == "__main__":

@@ -72,7 +72,13 @@ class Surroundings(OperatorTest):
             needed = stat.S_IROTH | (stat.S_IXOTH if path.is_dir() else 0)
             self.assertEqual(path.stat().st_mode & needed, needed, path)
         mirror = self.serve(lambda *request: http.server.SimpleHTTPRequestHandler(*request, directory=root))
-        run("fetch", "--checkpoint", self.genesis, "--no-state", "--from", mirror)
+        latest = root / "v1/epochs/latest"
+        steps = founders[0].json("/v1/epochs/latest/refresh/none")["error"]["cause"].removeprefix("the steps are ")
+        self.assertCountEqual([path.name for path in (latest / "refresh").iterdir()], steps.split(", "))
+        for unused in (latest / "refresh", latest / "bundle"):  # Clients of 0.3.0 need the second.
+            hidden = unused.rename(root / "hidden")
+            run("fetch", "--checkpoint", self.genesis, "--no-state", "--from", mirror)
+            hidden.rename(unused)
 
 
 if __name__ == "__main__":

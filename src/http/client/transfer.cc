@@ -146,7 +146,7 @@ std::optional<Seconds> HttpTransfer::retry_after() const {
   const bool is_busy = answered() == std::to_underlying(HttpStatus::kTooManyRequests) ||
                        (answered() == std::to_underlying(HttpStatus::kUnavailable) && wait_s > 0);
   if (!is_busy) return std::nullopt;
-  return Seconds{std::clamp<curl_off_t>(wait_s, 1, kLongestRetryAfterS)};
+  return wait_s > 0 ? Seconds{std::min(wait_s, kLongestRetryAfterS)} : kBusyRetryAfter;
 }
 
 std::string HttpTransfer::text_about(CURLINFO what) const {

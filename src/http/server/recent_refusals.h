@@ -4,10 +4,9 @@
 #include <map>
 
 #include "base/address.h"
+#include "http/message.h"
 
 namespace driftway {
-
-inline constexpr std::chrono::seconds kBusyRetryAfter{5};
 
 // Which sources were told to wait, and have.
 class RecentRefusals {

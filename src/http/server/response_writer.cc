@@ -4,8 +4,6 @@
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
-#include "http/server/recent_refusals.h"
-
 namespace driftway {
 namespace {
 
@@ -57,12 +55,20 @@ ResponseWriter::ResponseWriter(HttpResponse response, RequestReader::Style style
       body_file_(response.body_file),
       keeps_alive_(style.keeps_alive) {}
 
-ResponseWriter ResponseWriter::busy(bool allows_other_origins, RequestReader::Style style) {
+ResponseWriter ResponseWriter::refusal(HttpRefusal kind, bool allows_other_origins, RequestReader::Style style) {
   ResponseWriter writer;
-  writer.head_ =
-      fmt::format("HTTP/1.{} 503 Busy\r\nRetry-After: {}\r\nConnection: close\r\n{}\r\n", style.is_http_1_0 ? 0 : 1,
-                  kBusyRetryAfter.count(), allows_other_origins && style.has_origin ? kOtherOriginsLines : "");
-  if (!style.is_head) writer.rest_ = R"({"error":{"field":"node","cause":"busy"}})";
+  std::string rest_of_head = "429 \r\n";
+  if (kind == HttpRefusal::kBusy) {
+    rest_of_head = fmt::format("503 Busy\r\nRetry-After: {}\r\nConnection: close\r\n", kBusyRetryAfter.count());
+    writer.rest_ = R"({"error":{"field":"node","cause":"busy"}})";
+  } else if (kind ==
+             HttpRefusal::kCapped) {  // With no Retry-After, so that clients go on at once, and do not come back.
+    rest_of_head = "503 Capped\r\nConnection: close\r\n";
+    writer.rest_ = R"({"error":{"field":"node","cause":"it is at its monthly cap: ask another mirror"}})";
+  }
+  writer.head_ = fmt::format("HTTP/1.{} {}{}\r\n", style.is_http_1_0 ? 0 : 1, rest_of_head,
+                             allows_other_origins && style.has_origin ? kOtherOriginsLines : "");
+  if (style.is_head) writer.rest_ = {};
   return writer;
 }
 
@@ -71,7 +77,8 @@ ssize_t ResponseWriter::send(int socket, std::size_t most_bytes) {
   const std::string_view piece = rest_.substr(0, most_bytes - head.size());
   ssize_t sent = 0;
   if (!body_file_ || piece.size() <= kMostCopiedBytes) {
-    sent = send_both(socket, head, piece, 0);
+    const bool is_last = !keeps_alive_ && most_bytes >= bytes_left();  // Its packet can end the connection too.
+    sent = send_both(socket, head, piece, is_last ? MSG_MORE : 0);
   } else {
     if (!head.empty()) sent = send_both(socket, head, {}, MSG_MORE);
     off_t offset = piece.data() - body_->data();

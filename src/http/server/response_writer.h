@@ -6,15 +6,17 @@
 
 namespace driftway {
 
+enum class HttpRefusal : std::uint8_t { kBusy, kBusyInBrief, kCapped };
+
 // One response's bytes, on their way into a socket.
 class ResponseWriter {
  public:
   ResponseWriter() = default;  // With nothing to send.
   ResponseWriter(HttpResponse response, RequestReader::Style style);
 
-  // A 503 that says that the line is busy, and ends the connection. Under overload most answers are this one, so it has
-  // no byte that a client can do without.
-  static ResponseWriter busy(bool allows_other_origins, RequestReader::Style style);
+  // It ends the connection. Under overload most answers are refusals, so they have no byte that a client can do
+  // without.
+  static ResponseWriter refusal(HttpRefusal kind, bool allows_other_origins, RequestReader::Style style);
 
   std::size_t bytes_left() const { return head_.size() + rest_.size(); }
   bool keeps_alive() const { return keeps_alive_; }

@@ -93,11 +93,9 @@ HttpServer::HttpServer(const std::vector<Endpoint>& listen, Handler handler, Htt
 HttpServer::~HttpServer() { loop_->sessions.loop.stop(); }
 
 std::map<std::string, std::uint64_t> HttpServer::counters() const {
-  return {{"http_requests", loop_->sessions.requests},
-          {"http_requests_malformed", loop_->sessions.malformed},
-          {"http_requests_deferred", loop_->sessions.deferred},
-          {"http_bytes_sent", loop_->sessions.bytes_sent},
-          {"http_connections_refused", loop_->refused}};
+  return {{"http_requests", loop_->sessions.requests},          {"http_requests_malformed", loop_->sessions.malformed},
+          {"http_requests_deferred", loop_->sessions.deferred}, {"http_requests_capped", loop_->sessions.capped},
+          {"http_bytes_sent", loop_->sessions.bytes_sent},      {"http_connections_refused", loop_->refused}};
 }
 
 }  // namespace driftway

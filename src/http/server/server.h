@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/numbers.h"
 #include "http/message.h"
+#include "http/server/monthly_cap.h"
 #include "net/connection_limits.h"
 
 namespace driftway {
@@ -19,6 +20,7 @@ struct HttpLimits {
   Milliseconds response_timeout{120'000};  // Behind kSlowestBytesASecond, not counting waits for the rate below.
   // For all clients together, or 0 for no limit. Those on loopback are exempt if `connections` exempts them.
   std::uint64_t bytes_per_second = 0;
+  std::shared_ptr<MonthlyCap> cap;  // If any. The same clients are exempt.
 };
 
 // Serves HTTP/1.1 on a thread of its own, from construction to destruction.

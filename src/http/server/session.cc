@@ -13,6 +13,7 @@ constexpr Milliseconds kLinger{1'000};
 constexpr std::size_t kBytesAReceive = 4096;
 constexpr Milliseconds kBetweenTries{20};  // Of a request whose answer is not ready.
 constexpr int kMostUnsentBytes = 128 << 10;
+constexpr std::size_t kMostPaidAheadBytes = 16 << 10;
 
 EventLoop::Instant now() { return EventLoop::now(); }
 
@@ -24,9 +25,11 @@ Session::Session(Sessions& shared, Descriptor socket, const IpAddress& remote, C
       ticket_(std::move(ticket)),
       source_(source_of(remote)),
       is_limited_(shared.limits.bytes_per_second != 0 && !shared.limits.connections.exempts(remote)),
+      cap_(shared.limits.connections.exempts(remote) ? nullptr : shared.limits.cap.get()),
       deadline_(now() + shared.limits.request_timeout),
       reader_(shared.limits) {
   if (!shared.limits.connections.exempts(remote)) shared.by_source[source_].insert(this);
+  if (cap_ != nullptr) cap_->count_connection();
   // What piled up in the kernel would hide a slow reader's progress, and a limited one's pieces would all leave at
   // once.
   const int most_unsent_bytes = is_limited_ ? 1 : kMostUnsentBytes;
@@ -80,7 +83,12 @@ void Session::answer() {
 void Session::respond(HttpResponse response) {
   request_.reset();
   const bool allows_other_origins = response.allows_other_origins;
+  const HttpRefusal when_busy = response.is_refused_tersely ? HttpRefusal::kBusyInBrief : HttpRefusal::kBusy;
   writer_ = ResponseWriter(std::move(response), reader_.style());
+  if (cap_ != nullptr && !cap_->admits(writer_.bytes_left())) {
+    ++shared_.capped;
+    writer_ = ResponseWriter::refusal(HttpRefusal::kCapped, allows_other_origins, reader_.style());
+  }
   close_after(shared_.limits.response_timeout);
   if (!is_limited_) {
     turn_bytes_ = writer_.bytes_left();
@@ -89,7 +97,7 @@ void Session::respond(HttpResponse response) {
   place_ = shared_.line.admit(now(), source_, writer_.bytes_left());
   if (!place_) {
     ++shared_.deferred;
-    writer_ = ResponseWriter::busy(allows_other_origins, reader_.style());
+    writer_ = ResponseWriter::refusal(when_busy, allows_other_origins, reader_.style());
     place_ = shared_.line.admit_refusal(source_, writer_.bytes_left());
     if (!place_) return close();
   }
@@ -116,12 +124,17 @@ void Session::take_turn(std::size_t bytes) {
 }
 
 void Session::send() {
-  const ssize_t sent = writer_.send(descriptor(), turn_bytes_);
+  if (paid_bytes_ == 0) {  // A piece at a time, or clients that ask and hang up would use the cap up.
+    paid_bytes_ = cap_ == nullptr ? turn_bytes_ : std::min(turn_bytes_, kMostPaidAheadBytes);
+    if (cap_ != nullptr && !cap_->spend(paid_bytes_)) return close();
+  }
+  const ssize_t sent = writer_.send(descriptor(), paid_bytes_);
   if (sent < 0) return errno == EAGAIN ? then(&Session::send, Readiness::kWritable) : close();
   shared_.bytes_sent += sent;
   deadline_ = std::min(deadline_ + std::chrono::microseconds(sent * std::micro::den / kSlowestBytesASecond),
                        now() + shared_.limits.response_timeout);
   turn_bytes_ -= sent;
+  paid_bytes_ -= sent;
   if (turn_bytes_ != 0) return then(&Session::send, Readiness::kWritable);
   if (writer_.bytes_left() == 0) return finish();
   queue();

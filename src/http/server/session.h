@@ -41,6 +41,7 @@ class Session final : public EventLoop::Waiter {
   ConnectionCensus::Ticket ticket_;
   IpAddress source_;
   bool is_limited_;  // By the rate.
+  MonthlyCap* cap_;  // Null if none applies.
   Step step_ = &Session::receive;
   EventLoop::Instant deadline_;
 
@@ -51,6 +52,7 @@ class Session final : public EventLoop::Waiter {
   ResponseWriter writer_;
   std::optional<SharedLine::Place> place_;
   std::size_t turn_bytes_ = 0;          // That it may still send before it queues again.
+  std::size_t paid_bytes_ = 0;          // That the cap has counted, and that are not yet sent.
   std::chrono::nanoseconds time_left_;  // The deadline stands still in the queue.
 };
 

@@ -29,6 +29,7 @@ struct Sessions {
   std::map<IpAddress, std::set<Session*>> by_source;  // Those that the limits apply to.
   std::map<int, std::unique_ptr<Session>> open;       // By descriptor.
   std::atomic<std::uint64_t> deferred = 0;
+  std::atomic<std::uint64_t> capped = 0;
   std::atomic<std::uint64_t> requests = 0;
   std::atomic<std::uint64_t> malformed = 0;
   std::atomic<std::uint64_t> bytes_sent = 0;

@@ -1,0 +1,48 @@
+#include "api/refresh_files.h"
+
+#include "api/api.h"
+#include "files/whole_file.h"
+
+namespace driftway {
+
+void RefreshFiles::advance(const Archive& archive, Epoch last_complete) {
+  if (!ledger_) {
+    try {
+      ledger_ = client::TableLedger::open(bytes_of(read_file(ledger_file_)), archive);
+    } catch (const Error&) {
+      ledger_.emplace();  // The tables that the node keeps give most of it back.
+    }
+  }
+  if (ledger_->is_at(last_complete)) return;
+  ledger_->advance(archive, last_complete);
+  has_changed_ = true;
+}
+
+std::optional<client::RefreshFile> RefreshFiles::make(const ApiSources& sources, Epoch last_complete,
+                                                      const client::Step& step) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  // If the caller's view is out of date, the ledger may be past it, and would have to begin again.
+  if (!lock || sources.view()->last_complete != last_complete) return std::nullopt;
+  advance(sources.archive, last_complete);
+  if (!ledger_ || !ledger_->is_at(last_complete)) return std::nullopt;
+  return ledger_->file_for(step, sources.network->genesis, sources.archive);
+}
+
+bool RefreshFiles::catch_up(const ApiSources& sources) {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<Epoch> last_complete = sources.view()->last_complete;
+  if (!last_complete) return false;
+  advance(sources.archive, *last_complete);
+  return ledger_ && !ledger_->is_at(*last_complete);
+}
+
+bool RefreshFiles::save() {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(has_changed_, false) || !ledger_) return false;
+  const Bytes saved = ledger_->saved();
+  lock.unlock();
+  write_file_atomically(ledger_file_, text_of(saved));
+  return true;
+}
+
+}  // namespace driftway

@@ -1,0 +1,41 @@
+// Bounds the bytes that a listener sends in any 31 days, across restarts and crashes. For one thread.
+//
+// The bytes come at an even rate, and a day's worth can be saved up. So the bound holds whichever day a provider bills
+// from, and capped mirrors do not all fall silent together at the end of a month.
+#pragma once
+
+#include <functional>
+
+#include "base/clock.h"
+
+namespace driftway {
+
+class MonthlyCap {
+ public:
+  // All that has been sent is paid for once the clock reaches some time. `save` must put that time on the disk, and
+  // return whether it did. It is told of bytes before they are sent, about once for each hour's worth.
+  using Save = std::function<bool(WallTime paid_at)>;
+  MonthlyCap(std::uint64_t bytes_a_month, const Clock& clock, WallTime saved, Save save);
+
+  // Whether an answer may begin. Some bytes are kept for refusals, and for answers that have begun.
+  bool admits(std::size_t bytes);
+
+  // Each counts the packets' headers too. The first returns false, and counts nothing, if the bytes may not be sent.
+  bool spend(std::size_t bytes);
+  void count_connection();
+
+ private:
+  using Duration = std::chrono::nanoseconds;
+
+  Duration cost_of(std::size_t bytes) const;
+  Duration debt();
+
+  std::uint64_t bytes_a_month_;
+  const Clock& clock_;
+  Save save_;
+  WallTime read_at_;
+  Duration debt_;  // As of then.
+  WallTime saved_;
+};
+
+}  // namespace driftway
