@@ -24,6 +24,9 @@ class Surroundings {
   const Scenario& scenario() const { return layout_.scenario(Epoch{epoch_}); }
   Milliseconds clock_error(WallTime time) const { return lab::clock_error(layout_, node_, time); }
   Evasion evasion(std::uint32_t relay) const { return evasion_of(layout_, relay); }
+  bool files_reports(std::uint32_t relay) const {
+    return reports(evasion(relay)) && !(layout_.plan().faults.mute && layout_.machine(node_).colludes);
+  }
 
   // The least round trip in this epoch. Empty if no answer gets through.
   std::optional<Microseconds> injected(std::uint32_t prober, std::uint32_t target) const {
@@ -173,7 +176,7 @@ class LabProtocol final : public Protocol {
   void go_over(ProbeResults& results) {
     if (results.epoch != epoch_) return;
     std::erase_if(results.relays,
-                  [&](const RelayResults& own) { return !reports(surroundings_.evasion(own.relay.value)); });
+                  [&](const RelayResults& own) { return !surroundings_.files_reports(own.relay.value); });
     Histogram error_us;
     for (auto& [relay, round_trips] : results.relays) {
       for (std::size_t place = 0; place < round_trips.size(); ++place) {

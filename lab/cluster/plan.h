@@ -20,6 +20,7 @@ struct FaultPlan {
   double down_seconds = 10;
   std::uint32_t from_epoch = 0;  // Before it, nobody is killed or stalls.
   bool stall = false;            // Colluders report, but their seats do nothing.
+  bool mute = false;             // Colluders file no reports.
   bool two_reports = false;      // Colluders sign two, so that no node can judge before the block is decided.
   bool evade = false;            // Colluders attack the probes themselves (evasion.h).
   bool stalling_third = false;   // Nodes with f seats of the first committee stall.
