@@ -319,7 +319,13 @@ void Checker::check_final_block(Epoch epoch) {
   };
   demand(slots_of(body[Section::kReports]) == named(&List::reports),
          "Inclusion: the reports in the block of epoch {} are not those that f+1 of its lists name", epoch.value);
-  demand(slots_of(body[Section::kNonces]) == named(&List::nonces),
+  Bitmap due = named(&List::nonces);
+  for (const Part& part : body[Section::kNonces]) {
+    if (!record.context->has_tickets()) break;
+    if (const auto ticket = body_of<Ticket>(part.bytes); ticket == with_rank(ticket, TicketRank::kReclaim))
+      due.add(part.slot);
+  }
+  demand(slots_of(body[Section::kNonces]) == due,
          "Inclusion: the nonces in the block of epoch {} are not those that f+1 of its lists name", epoch.value);
   for (const Part& dealing : body[Section::kDealings]) {
     demand(dealing_is_valid(*record.context, dealing), "Beacon: the block of epoch {} holds a false dealing",
@@ -333,7 +339,7 @@ void Checker::check_final_block(Epoch epoch) {
 void Checker::check_sent_nonce(const Machine& honest, const Items& items, const Part& part) {
   const Context& context = *reference_[items.epoch].context;
   if (context.has_tickets()) {
-    demand(!honest.hosts(key_in_slot(context.state, part.slot)) || every_ticket_.contains(body_of<Ticket>(part.bytes)),
+    demand(!honest.hosts(signer_of_ticket(context, part.slot)) || every_ticket_.contains(body_of<Ticket>(part.bytes)),
            "Sync: node {} sent a ticket in epoch {} before it was on its disk", honest.host, items.epoch.value);
   } else if (items.topic == Census::kAnswers && body_of<Bitmap>(part.bytes).has(part.slot)) {
     epochs_[items.epoch].in_quarantine.insert(context.keys.at(part.slot));  // A seat without a slot declares so.

@@ -60,10 +60,7 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
   if (!are_too_many_in_quarantine(seats, context)) return false;
   for (const Machine* machine : honest) {
     if (!machine->is_running() || machine->view().seats.empty()) continue;
-    // With tickets, only a node that lacks one knows why the log waits.
-    const NodeView view = machine->view();
-    const bool knows = !context.has_tickets() || !view.voting;
-    demand(!knows || (context.has_tickets() ? view.abstains_because : view.waits_because).contains("relaunch"),
+    demand(machine->view().waits_because.contains("relaunch"),
            "Pause: node {} does not say that only a relaunch can go on", machine->host);
   }
   throw Paused();

@@ -2,6 +2,7 @@
 
 #include "log/inclusion.h"
 #include "log/piece_range.h"
+#include "log/tickets.h"
 
 namespace driftway {
 namespace {
@@ -97,7 +98,9 @@ void check_matched_block(const Context& context, const Block& block, const BySec
   const Inclusion inclusion = inclusion_of(context, body[Section::kLists]);
   require(slots_of(body[Section::kReports]) == inclusion.reports,
           "the block's reports are not those that f+1 lists name");
-  require(slots_of(body[Section::kNonces]) == inclusion.nonces, "the block's nonces are not those that f+1 lists name");
+  const Bitmap tickets = slots_of(body[Section::kNonces]);
+  require(tickets - reclaims_among(context, tickets - inclusion.nonces) == inclusion.nonces,
+          "the block's nonces are not those that f+1 lists name");
   for (const Part& change : body[Section::kChanges]) {
     require(inclusion.permits(context, change), "the block has a change that f+1 directories do not list");
   }

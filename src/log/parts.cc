@@ -63,11 +63,11 @@ void check_nonce(const Context& context, const Part& part) {
 }  // namespace
 
 std::size_t nonce_slots(const Context& context) {
-  return context.has_tickets() ? ticket_slots(context.state) : context.state.roster.size();
+  return context.has_tickets() ? slots_of_every_rank(context) : context.state.roster.size();
 }
 
 const PublicKey& signer_of_nonce(const Context& context, std::uint32_t slot) {
-  return context.has_tickets() ? key_in_slot(context.state, slot) : context.state.roster.at(slot).entry.key;
+  return context.has_tickets() ? signer_of_ticket(context, slot) : context.state.roster.at(slot).entry.key;
 }
 
 Digest part_hash(ByteView bytes) { return hash_bytes("part", bytes); }

@@ -1,17 +1,40 @@
 #include "log/tickets.h"
 
 namespace driftway {
+namespace {
+
+std::size_t slots_of_a_higher_rank(const Context& context) { return context.keys.size() + context.next_keys.size(); }
+
+}  // namespace
 
 const PublicKey& key_in_slot(const State& state, std::uint32_t slot) {
   const std::size_t seats = state.committee.size();
   return slot < seats ? state.committee[slot].key : state.roster.at(slot - seats).entry.key;
 }
 
-std::optional<std::uint32_t> ticket_slot_of(const Context& context, const PublicKey& key) {
+std::size_t slots_of_every_rank(const Context& context) {
+  return ticket_slots(context.state) + 2 * slots_of_a_higher_rank(context);
+}
+
+const PublicKey& signer_of_ticket(const Context& context, std::uint32_t slot) {
+  if (slot < ticket_slots(context.state)) return key_in_slot(context.state, slot);
+  const std::size_t seat = (slot - ticket_slots(context.state)) % slots_of_a_higher_rank(context);
+  return seat < context.keys.size() ? context.keys[seat] : context.next_keys[seat - context.keys.size()];
+}
+
+std::optional<std::uint32_t> ticket_slot_of(const Context& context, const PublicKey& key, TicketRank rank) {
+  std::size_t first = rank == TicketRank::kUsual ? 0 : ticket_slots(context.state);
+  if (rank == TicketRank::kReclaim) first += slots_of_a_higher_rank(context);
   const auto seat = std::ranges::find(context.keys, key);
-  if (seat != context.keys.end()) return static_cast<std::uint32_t>(seat - context.keys.begin());
-  const std::optional<RelayIndex> relay = context.relay_with(key);
-  return relay ? std::optional(static_cast<std::uint32_t>(context.keys.size()) + relay->value) : std::nullopt;
+  if (seat != context.keys.end()) return static_cast<std::uint32_t>(first + (seat - context.keys.begin()));
+  first += context.keys.size();
+  if (rank == TicketRank::kUsual) {
+    return context.relay_with(key).transform(
+        [&](RelayIndex relay) { return static_cast<std::uint32_t>(first + relay.value); });
+  }
+  const auto next_seat = std::ranges::find(context.next_keys, key);
+  if (next_seat == context.next_keys.end()) return std::nullopt;
+  return static_cast<std::uint32_t>(first + (next_seat - context.next_keys.begin()));
 }
 
 std::map<PublicKey, Ticket> named_tickets(const State& state, const std::set<PublicKey>& keys) {
@@ -27,12 +50,21 @@ Ticket ticket_of(const Enrolment& enrolment) {
   return Reader(hash_of("ticket", enrolment.possession).bytes).get<Ticket>();
 }
 
+Bitmap reclaims_among(const Context& context, const Bitmap& slots) {
+  Bitmap reclaims;
+  for (const std::uint32_t slot : slots.members()) {
+    if (slot + slots_of_a_higher_rank(context) >= slots_of_every_rank(context)) reclaims.add(slot);
+  }
+  return reclaims;
+}
+
 void check_ticket(const Context& context, const Part& part) {
-  require(part.slot < ticket_slots(context.state), "the ticket is in no key's slot");
-  const PublicKey& key = key_in_slot(context.state, part.slot);
-  require(ticket_slot_of(context, key) == part.slot, "the ticket of a seat is in the slot of its relay");
+  require(part.slot < slots_of_every_rank(context), "the ticket is in no key's slot");
+  const PublicKey& key = signer_of_ticket(context, part.slot);
   const auto ticket = decode<Signed<Ticket>>(part.bytes);
-  require(ticket.body != kBlankTicket, "the ticket is blank");
+  const std::uint64_t rank = ticket.body.value % 4;
+  require(rank != 0 && ticket_slot_of(context, key, static_cast<TicketRank>(rank)) == part.slot,
+          "the ticket is not in its key's slot for its rank");
   require(ticket.is_by(key, context.scope(Purpose::kNonce)), "the ticket's signature is not its key's");
 }
 
@@ -40,7 +72,11 @@ std::vector<Ticket> tickets_after(const Context& context, const Body& body, cons
   const State& state = context.state;
   std::vector<Ticket> latest = state.tickets;
   latest.resize(ticket_slots(state), kBlankTicket);
-  for (const Part& part : body[Section::kNonces]) latest[part.slot] = body_of<Ticket>(part.bytes);
+  for (const Part& part : body[Section::kNonces]) {  // By slot, and so by rank.
+    const bool is_usual = part.slot < latest.size();
+    latest[is_usual ? part.slot : ticket_slot_of(context, signer_of_ticket(context, part.slot)).value()] =
+        body_of<Ticket>(part.bytes);
+  }
 
   std::map<PublicKey, Ticket> of_seats;
   for (std::size_t seat = 0; seat < context.keys.size(); ++seat) of_seats.emplace(context.keys[seat], latest[seat]);

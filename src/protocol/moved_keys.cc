@@ -37,9 +37,13 @@ class Signers {
     for (const auto& signed_in : slots_) {
       const Topic topic = signed_in.first;
       for (const std::uint32_t slot : signed_in.second.members()) {
-        // As slots of tickets, the seats come first, and then the roster.
-        const bool is_ticket = has_tickets && topic.kind == Kind::kNonce;
-        const std::size_t place = slot + (is_by_relays(topic) && !is_ticket ? state.committee.size() : 0);
+        // As slots of tickets, the seats come first, then the roster, and then the seats' replacements.
+        std::size_t place = slot;
+        if (has_tickets && topic.kind == Kind::kNonce) {
+          if (slot < ticket_slots(state) + state.committee.size()) place %= ticket_slots(state);
+        } else if (is_by_relays(topic)) {
+          place += state.committee.size();
+        }
         if (place >= (is_by_relays(topic) ? ticket_slots(state) : state.committee.size())) continue;
         const PublicKey& key = key_in_slot(state, static_cast<std::uint32_t>(place));
         survivors.note_signature(key, state.epoch, [&](const Survivor& survivor) {

@@ -1,4 +1,5 @@
 // The stories of quarantine_test.cc that still apply under tickets, and that tickets_test.cc does not tell.
+#include "protocol/epoch/journal.h"
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
@@ -6,18 +7,113 @@ namespace {
 
 void empty_disk(Scene& scene, Host host) { scene.faults.lose_disk(scene.node(host), Loss::kEmptied, {}); }
 
-// They are lost before incoming seats draw, 15 s from the close. After that a key's slot is taken for this epoch.
-TEST(LostTickets, OfAWholeCommitteeShortlyBeforeTheHandoverStopNothing) {
+// Incoming seats draw 15 s before the close.
+TEST(LostTickets, OfAWholeCommitteeJustBeforeTheHandoverStopNothing) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3, .most_changes = 1}, {}, seed);
-    scene.run_epochs(2);
-    scene.run_to_close(Seconds{-16});
-    for (Host host = 0; host < 10; ++host) {
-      if (scene.node(host).view().seats.empty()) empty_disk(scene, host);
+    for (const int seconds : {16, 15, 10, 5}) {
+      SCOPED_TRACE(fmt::format("seed {}, {} s before the close", seed, seconds));
+      Scene scene({.honest_nodes = 10, .honest_relays = 10, .seats = 4, .term_epochs = 3, .most_changes = 1}, {}, seed);
+      scene.run_epochs(2);
+      scene.run_to_close(Seconds{-seconds});
+      for (Host host = 0; host < 10; ++host) {
+        if (scene.node(host).view().seats.empty()) empty_disk(scene, host);
+      }
+      scene.run_epochs(3);
+      EXPECT_TRUE(scene.last_sealed().statement->complete);
     }
-    scene.run_epochs(3);
-    EXPECT_TRUE(scene.last_sealed().statement->complete) << "seed " << seed;
   }
+}
+
+TEST(LostTickets, CostASeatThatHasJustDrawnOnlyThatEpoch) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-20});
+  ASSERT_EQ(scene.node(0).disk.load<HeldTickets>(Table::kTickets).value().size(), 2);
+  empty_disk(scene, 0);
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});
+  EXPECT_TRUE(scene.node(0).view().voting);
+}
+
+// The new disks have drawn meanwhile, and are gone.
+TEST(LostTickets, ThatComeBackWithTheirDisksEndThePauseForGood) {
+  for (const int seconds : {-100, -10}) {
+    Scene scene(seven_nodes());
+    scene.run_epochs(1);
+    scene.run_to_close(Seconds{seconds});
+    const std::array old{scene.node(0).disk, scene.node(1).disk, scene.node(2).disk};
+    for (Host host = 0; host < old.size(); ++host) empty_disk(scene, host);
+    EXPECT_THROW(scene.run_epochs(1), Paused);
+    for (Host host = 0; host < old.size(); ++host)
+      scene.faults.lose_disk(scene.node(host), Loss::kRolledBack, old[host]);
+    EXPECT_NO_THROW(scene.run_epochs(3)) << seconds;
+  }
+}
+
+// Before the seats have drawn, after that, and after they have listed. Epoch 2 ends a term.
+TEST(LostTickets, OfMoreThanFSeatsAreNamedByEveryNodeWheneverTheyWereLost) {
+  for (const std::uint32_t epoch : {0, 1, 2}) {
+    for (const int seconds : {-60, -10, 30}) {
+      SCOPED_TRACE(fmt::format("epoch {}, {} s from the close", epoch, seconds));
+      Scene scene({.honest_nodes = 10, .honest_relays = 10, .followers = 1, .seats = 4, .term_epochs = 3});
+      scene.run_epochs(epoch);
+      scene.simulation.run_for(Seconds{2});
+      std::vector<Machine*> members;
+      for (Machine& each : scene.simulation.machines) {
+        if (!each.view().seats.empty()) members.push_back(&each);
+      }
+      for (const int late : {2, 3}) members.at(late)->kill();
+      scene.run_to_close(Seconds{seconds});
+      for (const int lost : {0, 1}) empty_disk(scene, members[lost]->host);
+      for (const int late : {2, 3}) members[late]->start();
+      EXPECT_THROW(scene.run_epochs(1), Paused);
+      for (const Machine& each : scene.simulation.machines) {
+        EXPECT_THAT(each.view().waits_because, testing::ContainsRegex("2 of the 4 seats lack their tickets.*relaunch"));
+      }
+    }
+  }
+}
+
+TEST(LostTickets, AreNamedThoughTheirListsOutliveThem) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (const Host host : {4, 5, 6}) scene.node(host).kill();
+  scene.run_to_close(Seconds{30});
+  for (const Host host : {0, 1, 2}) empty_disk(scene, host);
+  for (const Host host : {4, 5, 6}) scene.node(host).start();
+  EXPECT_THROW(scene.run_epochs(1), Paused);
+  for (const Machine& each : scene.simulation.machines) {
+    EXPECT_THAT(each.view().waits_because, testing::HasSubstr("3 of the 7 seats lack their tickets"));
+  }
+}
+
+TEST(LostTickets, AreNamedBesideSeatsThatAreDownAndNoLongerOnceTheyAreRevived) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (const Host host : {0, 1, 2}) scene.node(host).kill();
+  scene.faults.lose_disk(scene.node(3), Loss::kDoubted, scene.node(3).disk);
+  scene.run_to_close(Seconds{60});
+  EXPECT_THAT(scene.node(6).view().waits_because, testing::ContainsRegex("from 3 of the 7 .* 1 more lack.*--moved"));
+  scene.faults.start_as_moved(scene.node(3));
+  scene.simulation.run_for(Seconds{60});
+  EXPECT_EQ(scene.node(6).view().waits_because, "this node has heard from 4 of the 7 seats, and it takes 5");
+}
+
+// Of six seats two may be lost, and their lists are enough to demand the report.
+TEST(LostTickets, WhoseListsOutliveTheOnlyCopyOfAReportHoldUpNothing) {
+  Scene scene({.honest_nodes = 5, .honest_relays = 6, .seats = 6});
+  scene.run_epochs(3);
+  std::vector<Bytes> reports;
+  scene.withhold_reports(0, reports);
+  scene.run_to_close(Time{-1});
+  for (Host host = 1; host < 5; ++host) scene.faults.pause(scene.node(host), Seconds{1});
+  scene.node(0).submit(reports.at(0));  // It is announced at once, so the next must wait.
+  scene.node(0).submit(reports.at(1));
+  scene.simulation.run_for(Time{200});
+  ASSERT_EQ(read_journal(scene.node(0).disk, scene.open_epoch()).items.held({Kind::kList}).count(), 2);
+  empty_disk(scene, 0);
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.last_sealed().block->header.reports, 4);
 }
 
 TEST(LostTickets, AreReplacedDespiteAFullQueueAndAColludingLeader) {
@@ -30,6 +126,7 @@ TEST(LostTickets, AreReplacedDespiteAFullQueueAndAColludingLeader) {
     scene.run_to_close(Seconds{-1});
     ASSERT_FALSE(scene.node(0).view().voting) << "seed " << seed;
     scene.run_epochs(1);
+    EXPECT_FALSE(scene.node(0).has_quarantine()) << "seed " << seed;
     scene.run_to_close(Seconds{-1});
     EXPECT_TRUE(scene.node(0).view().voting) << "seed " << seed;
   }
@@ -37,6 +134,7 @@ TEST(LostTickets, AreReplacedDespiteAFullQueueAndAColludingLeader) {
 
 // The epoch may wait, but must not fork, which the scene checks throughout.
 TEST(LostTickets, OfFSeatsGiveFColludersNoFork) {
+  int decided = 0;
   for (std::uint64_t seed = 1; seed <= 24; ++seed) {
     Scene scene(five_and_two_colluders(), {{Trick::kFalseNonces, Trick::kEchoVotes, Trick::kEquivocate}}, seed);
     scene.run_epochs(1);
@@ -46,7 +144,9 @@ TEST(LostTickets, OfFSeatsGiveFColludersNoFork) {
     empty_disk(scene, 0);
     if (seed <= 16) empty_disk(scene, seed % 2 == 0 ? 1 : 3);
     EXPECT_NO_THROW(scene.simulation.run_for(Seconds{60})) << "seed " << seed;
+    decided += scene.record({1}).decided ? 1 : 0;
   }
+  EXPECT_GT(decided, 0);
 }
 
 TEST(LostTickets, AreNotRevivedInADoubtedFolderOnceAnotherDiskHasRun) {

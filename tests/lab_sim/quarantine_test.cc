@@ -123,15 +123,7 @@ TEST(Quarantine, AListThatOutlivesTheOnlyCopyOfAReportHoldsUpNothing) {
   scene.faults.take_in(scene.node(1), 0, scene.node(0), {});
   scene.run_epochs(3);
   std::vector<Bytes> reports;
-  scene.simulation.on_results = [&](Machine& node, ProbeResults& results) {
-    if (node.host != 0) return;
-    const Context& context = *scene.simulation.reference.open().context;
-    for (const auto& [relay, round_trips] : std::exchange(results.relays, {})) {
-      const SecretKey& key = scene.simulation.population.secret_of(context.state.roster[relay.value].entry.key);
-      const Report report{context.epoch(), relay, {1}, round_trips};
-      reports.push_back(encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report)));
-    }
-  };
+  scene.withhold_reports(0, reports);
   scene.run_to_close(Seconds{-10});
   scene.node(0).submit(reports.at(0));
   scene.run_to_close(Time{-1});

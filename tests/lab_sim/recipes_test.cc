@@ -62,6 +62,35 @@ TEST(TakeIn, OnVersion2ItEndsAStallAtAnyMomentOfTheVoting) {
   }
 }
 
+// The dead node's two seats may have voted unseen, so their keys are not enough. Its folder is.
+TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVotingOnceTheFolderFollows) {
+  int stalls = 0;
+  for (Time offset{-50}; offset < Time{700}; offset += Time{75}) {
+    SCOPED_TRACE(offset.count());
+    Scene scene({.honest_nodes = 4, .honest_relays = 5, .followers = 1, .seats = 5});
+    Machine& taker = scene.node(4);
+    scene.run_epochs(1);
+    scene.run_to_close(offset);
+    scene.node(0).kill();
+    const Disk folder = scene.node(0).disk;
+    scene.simulation.run_for(Seconds{20});
+    while (!relays_of(scene.node(0)).empty()) scene.faults.take_in(scene.node(0), 0, taker, kUntilHealed);
+    try {
+      scene.run_epochs(2);
+    } catch (const Paused&) {
+      ++stalls;
+    }
+    EXPECT_THAT(scene.node(1).view().waits_because, testing::HasSubstr("2 of the 5 seats lack their tickets"));
+    taker.kill();
+    taker.disk = folder;
+    scene.simulation.checker.on_clone(scene.node(0), taker);
+    scene.faults.lose_disk(taker, Loss::kDoubted, taker.disk);
+    scene.faults.start_as_moved(taker);
+    EXPECT_NO_THROW(scene.run_epochs(3));
+  }
+  EXPECT_EQ(stalls, 10);
+}
+
 // Its first node is started again with the store that it had, and replays or skips. No block has a list of the key yet.
 TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
   for (const std::uint32_t recent_epochs : {48, 2}) {
@@ -245,6 +274,21 @@ TEST(AddARelay, ItIsNotCountedAsInQuarantineThoughItSkippedTheBlockOfItsEnrolmen
   scene.simulation.run_for(Seconds{20});
   for (const Host host : {1, 2}) scene.faults.lose_disk(scene.node(host), Loss::kEmptied, {});
   scene.run_epochs(2);
+}
+
+// With tickets one of four seats may be lost, so the log needs the joiner's.
+TEST(AddARelay, ItMakesUpForALostDiskThoughItSkippedTheBlockOfItsEnrolment) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 3, .seats = 4, .term_epochs = 8, .recent_epochs = 2});
+  scene.run_epochs(1);
+  scene.list(scene.start_newcomer());
+  scene.simulation.run_for(Seconds{20});
+  scene.node(3).kill();
+  scene.run_epochs(7);
+  ASSERT_EQ(scene.state().committee.size(), 4);
+  scene.node(3).start();
+  scene.simulation.run_for(Seconds{20});
+  scene.faults.lose_disk(scene.node(1), Loss::kEmptied, {});
+  EXPECT_NO_THROW(scene.run_epochs(2));
 }
 
 // Its seats are over f, so it would copy votes, but for the dead seat. Its slow jobs let the first view time out.

@@ -79,6 +79,19 @@ struct Scene {
     return relay;
   }
 
+  // The node files none from now on. They go to `reports`, for the test to submit.
+  void withhold_reports(Host host, std::vector<Bytes>& reports) {
+    simulation.on_results = [this, host, &reports](Machine& node, ProbeResults& results) {
+      if (node.host != host) return;
+      const Context& context = *simulation.reference.open().context;
+      for (const auto& [relay, round_trips] : std::exchange(results.relays, {})) {
+        const SecretKey& key = simulation.population.secret_of(context.state.roster[relay.value].entry.key);
+        const Report report{context.epoch(), relay, {1}, round_trips};
+        reports.push_back(encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report)));
+      }
+    };
+  }
+
   Simulation simulation;
   Adversary adversary;
   Senders senders{simulation};

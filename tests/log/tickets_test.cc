@@ -18,8 +18,10 @@ class TicketsTest : public ::testing::Test {
     return Chain(genesis, rules);
   }
 
-  Part ticket(std::uint32_t number, Ticket value) const {
-    const std::uint32_t slot = ticket_slot_of(*chain.context, key_of(number).public_key()).value();
+  static Ticket usual(std::uint32_t number) { return with_rank({100 + 4 * number}, TicketRank::kUsual); }
+
+  Part ticket(std::uint32_t number, Ticket value, TicketRank rank = TicketRank::kUsual) const {
+    const std::uint32_t slot = ticket_slot_of(*chain.context, key_of(number).public_key(), rank).value();
     return chain.sign(key_of(number), Purpose::kNonce, slot, value);
   }
 
@@ -30,9 +32,18 @@ class TicketsTest : public ::testing::Test {
     return body;
   }
 
+  bool is_valid(const Body& body) const {
+    try {
+      check_block(*chain.context, make_block(*chain.context, body));
+      return true;
+    } catch (const Invalid&) {
+      return false;
+    }
+  }
+
   void log_a_ticket_for_each() {
     std::vector<Part> tickets(8);
-    for (std::uint32_t number = 0; number < 8; ++number) tickets[number] = ticket(number, {100 + number});
+    for (std::uint32_t number = 0; number < 8; ++number) tickets[number] = ticket(number, usual(number));
     chain.close(body_with(tickets));
   }
 
@@ -56,7 +67,38 @@ TEST_F(TicketsTest, FollowTheirKeysFromSlotToSlot) {
   EXPECT_EQ(named(3), kBlankTicket);
   log_a_ticket_for_each();
   for (int epoch = 0; epoch < 5; ++epoch, chain.close()) {
-    for (std::uint32_t number = 0; number < 8; ++number) EXPECT_EQ(named(number), Ticket{100 + number});
+    for (std::uint32_t number = 0; number < 8; ++number) EXPECT_EQ(named(number), usual(number));
+  }
+}
+
+TEST_F(TicketsTest, OfTheHighestRankAreNamedForSittingAndIncomingSeats) {
+  for (const TicketRank highest : {TicketRank::kReplacement, TicketRank::kReclaim}) {
+    chain.close();
+    std::vector<Part> tickets;
+    std::vector<Ticket> expected(8);
+    for (std::uint32_t number = 0; number < 8; ++number) {
+      for (const TicketRank rank : {TicketRank::kUsual, TicketRank::kReplacement, TicketRank::kReclaim}) {
+        if (rank > highest || !ticket_slot_of(*chain.context, key_of(number).public_key(), rank)) continue;
+        expected[number] = with_rank(usual(number), rank);
+        tickets.push_back(ticket(number, expected[number], rank));
+      }
+    }
+    ASSERT_GT(std::ranges::count_if(expected, [&](Ticket each) { return each == with_rank(each, highest); }), 4);
+    chain.close(body_with(tickets));
+    for (std::uint32_t number = 0; number < 8; ++number) EXPECT_EQ(named(number), expected[number]);
+  }
+}
+
+TEST_F(TicketsTest, ThatNoListNamesMayBeAddedOnlyIfTheyAreReclaimsAndNoneMayBeLeftOut) {
+  const std::uint32_t seated = first_relay_that([&](const PublicKey& key) { return is_seated(key); });
+  for (const TicketRank rank : {TicketRank::kUsual, TicketRank::kReplacement, TicketRank::kReclaim}) {
+    const std::vector<Part> tickets{ticket(seated, with_rank(usual(7), rank), rank)};
+    Body added = body_with({});
+    added[Section::kNonces] = tickets;
+    EXPECT_EQ(is_valid(added), rank == TicketRank::kReclaim);
+    Body left_out = body_with(tickets);
+    left_out[Section::kNonces].clear();
+    EXPECT_FALSE(is_valid(left_out));
   }
 }
 
@@ -67,7 +109,7 @@ TEST_F(TicketsTest, StayWithARelayThatLeavesAsItIsSeated) {
   const Body body = chain.body_with({chain.change(key_of(leaver), {Departure{description_of(leaver).id}})});
   chain.close(body);
   ASSERT_FALSE(chain.context->relay_with(key_of(leaver).public_key()));
-  EXPECT_EQ(named(leaver), Ticket{100 + leaver});
+  EXPECT_EQ(named(leaver), usual(leaver));
   for (int epoch = 0; epoch < 2; ++epoch) chain.close();
   EXPECT_EQ(named(leaver), std::nullopt);
 }
@@ -75,25 +117,32 @@ TEST_F(TicketsTest, StayWithARelayThatLeavesAsItIsSeated) {
 TEST_F(TicketsTest, ComeFromAnEnrolmentOnlyForAKeyWithoutASlot) {
   log_a_ticket_for_each();
   const Change join{Enrolment::of(key_of(9), description_of(9), Digest{{1}})};
-  const Change again{Enrolment::of(key_of(2), description_of(2), Digest{{1}})};
-  chain.close(chain.body_with({chain.change(key_of(9), join), chain.change(key_of(2), again)}));
+  chain.close(chain.body_with({chain.change(key_of(9), join)}));
   EXPECT_EQ(named(9), ticket_of(std::get<Enrolment>(join.request)));
   EXPECT_NE(named(9), ticket_of(Enrolment::of(key_of(9), description_of(9), Digest{{2}})));
-  EXPECT_EQ(named(2), Ticket{102});
+  for (const bool has_seat : {false, true}) {
+    const std::uint32_t number = first_relay_that([&](const PublicKey& key) { return is_seated(key) == has_seat; });
+    const Change again{Enrolment::of(key_of(number), description_of(number), Digest{{1}})};
+    chain.close(chain.body_with({chain.change(key_of(number), again)}));
+    EXPECT_EQ(named(number), usual(number)) << has_seat;
+  }
 }
 
-TEST_F(TicketsTest, AreValidOnlyInTheirKeysOneSlotAndEpoch) {
-  const std::uint32_t seated = first_relay_that([&](const PublicKey& key) { return is_seated(key); });
+TEST_F(TicketsTest, AreValidOnlyInTheirKeysOneSlotForTheirRankAndEpoch) {
   const auto check = [&](const Part& part) { check_part(*chain.context, Section::kNonces, part); };
-  const Part good = ticket(seated, {7});
-  EXPECT_NO_THROW(check(good));
-  EXPECT_THROW(check(ticket(seated, kBlankTicket)), Invalid);
-  for (std::uint32_t slot = 0; slot <= 12; ++slot) {
-    if (slot == good.slot) continue;
-    EXPECT_THROW(check({slot, good.bytes}), Invalid) << slot;
+  for (const TicketRank rank : {TicketRank::kUsual, TicketRank::kReplacement, TicketRank::kReclaim}) {
+    const std::uint32_t seated = first_relay_that([&](const PublicKey& key) { return is_seated(key); });
+    const Part good = ticket(seated, with_rank(usual(7), rank), rank);
+    EXPECT_NO_THROW(check(good));
+    EXPECT_THROW(check(ticket(seated, kBlankTicket, rank)), Invalid);
+    for (std::uint32_t slot = 0; slot <= slots_of_every_rank(*chain.context); ++slot) {
+      if (slot == good.slot) continue;
+      EXPECT_THROW(check({slot, good.bytes}), Invalid) << slot;
+    }
+    chain.close();
+    EXPECT_THROW(check(good), Invalid);
+    chain.close();
   }
-  chain.close();
-  EXPECT_THROW(check({ticket(seated, {7}).slot, good.bytes}), Invalid);
 }
 
 TEST_F(TicketsTest, AreInAStatesBytesForEachSlot) {

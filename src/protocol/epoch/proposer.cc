@@ -1,6 +1,7 @@
 #include "protocol/epoch/proposer.h"
 
 #include "log/inclusion.h"
+#include "log/tickets.h"
 #include "protocol/epoch/topics.h"
 
 namespace driftway {
@@ -83,7 +84,9 @@ std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed, const
   // The first lists to come are the colluders', and those of members whose clocks are fast.
   if (!is_pressed && 100 * inclusion.reports.count() < kLeastPercentSaved * held.count()) return std::nullopt;
   body[Section::kReports] = pool_.copy({Kind::kReport}, inclusion.reports);
-  body[Section::kNonces] = pool_.copy({Kind::kNonce}, inclusion.nonces);
+  Bitmap tickets = reclaims_among(context_, pool_.held({Kind::kNonce}));
+  tickets |= inclusion.nonces;
+  body[Section::kNonces] = pool_.copy({Kind::kNonce}, tickets);
   body[Section::kDealings] = pool_.copy({Kind::kDealing}, valid_dealings_.lowest(context_.sharing.threshold));
   body[Section::kChanges] = std::move(*changes);
   return make_block(context_, std::move(body));

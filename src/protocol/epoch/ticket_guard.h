@@ -14,8 +14,9 @@ namespace driftway {
 // An image that starts beside its original holds the same ticket. So a node that has just caught up calls for twins
 // before it votes, and again in the next epoch, for which the image may hold a ticket too. The caller gives way.
 //
-// A seat that lacks its ticket calls too, and takes none from a twin, or stopping either node would cost the seat an
-// epoch. It signs the named ticket again instead, which changes nothing but tells the twin.
+// A seat that lacks its ticket draws a replacement, which overrides what a lost store drew. If the store with the
+// ticket still runs, or comes back, it overrides that in turn. Otherwise stopping either of the two would cost the seat
+// an epoch.
 class TicketGuard final : public VoteGuard {
  public:
   TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Pool& pool,
@@ -35,7 +36,8 @@ class TicketGuard final : public VoteGuard {
   std::string why_seats_are_held_back() const override;
   void look_for_twins();
   void give_way(const Bitmap& seats);
-  void draw(bool for_seats);
+  void draw();
+  Bitmap seats_without_tickets() const;
 
   const Pool& pool_;
   const Cutoff& cutoff_;
@@ -43,7 +45,7 @@ class TicketGuard final : public VoteGuard {
   RollCall& roll_call_;
   std::optional<SteadyTime> calling_since_;
   int calls_ = 0;
-  Bitmap twins_;
+  std::vector<std::uint32_t> reclaim_if_filled_;
   bool awaits_twins_ = false;
   bool has_drawn_for_the_needy_ = false;
   bool has_drawn_for_seats_ = false;
