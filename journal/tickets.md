@@ -14,7 +14,7 @@ Tickets turn the question round. The log names the one store that may vote for e
 
 1. A *ticket* is a random number that a store draws for one key and one epoch. The store syncs it beside its votes, and then signs it for that epoch alone.
    It comes fresh from the kernel, since a cloned process would repeat its own generator.
-2. Each key has one *slot*: its seat if it has one, and otherwise its place in the roster. So a seat whose relay has left keeps a slot.
+2. Each key has one *slot*: its seat if it has one, and otherwise its place in the roster. So a seat whose relay has left keeps a slot. Seats have two more, [of higher rank](#ranks).
 3. Members list tickets as they list reports, and a block holds exactly those that f + 1 lists name. A key without a slot gets its first ticket from its enrolment.
 4. The state *names* one ticket for each slot: the key's ticket in the last block, or else the one that was named before. A ticket follows its key from slot to slot.
 5. A store lists, proposes and votes for a seat only if it holds the named ticket. Dealings, openings and seal signatures need none, since repeating them harms nothing.
@@ -39,7 +39,7 @@ A node raises an alarm when it sees a ticket for its key that it did not draw, u
 That is most of an hour before the other draws, so the other sees it, and both have raised the alarm within two epochs.
 
 At first that was always a new ticket, so the two took turns. But then stopping either cost the seat an epoch: one held this epoch's ticket, and the other the next one's.
-With over f seats on the node, that paused the log whatever its operator did. So a seat whose twin answers now signs the named ticket again, which changes nothing.
+With over f seats on the node, that paused the log whatever its operator did. So a seat whose twin answered a call signed the named ticket again. [Reclaims](#ranks) have since replaced that.
 
 Two clones of a relay without a seat hold the same ticket, and draw none. So a store also draws at once if its key has lately signed a report elsewhere.
 
@@ -51,7 +51,34 @@ A node that has just caught up also [calls for twins](bugs/clone-votes-beside-it
   A stall or an absence lengthens this. A false `--moved` or `--new` counts likewise. [No design can do without this](bugs/cloned-node-votes-until-noticed.md).
 - A second node with the same key can take its ticket. If that node then vanishes, the seat misses an epoch.
 - If more than f seats lose their tickets at once, the log pauses until a store returns or the network is relaunched. With 256 seats and 567 relays or more, that is today's limit too.
-  **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. With tickets they pause. One bit of a new ticket says that its store lacks the named one, so that every node can say why.
+  **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. With tickets they pause. Every node sees their replacements, and can say why.
+
+## Ranks
+
+At first a key had one slot. That had three faults, and each has a scenario that failed.
+
+| Fault | Scenario in `LostTickets` |
+|---|---|
+| Incoming seats draw 150 s before a handover. If more than f lost their disks after that, the block named tickets that nobody held, and the log needed a relaunch. Version 2 bore this. | `OfAWholeCommitteeJustBeforeTheHandoverStopNothing` |
+| Seats that were lost after they had drawn, or listed, could not tell the others why the log waited. | `OfMoreThanFSeatsAreNamedByEveryNodeWheneverTheyWereLost` |
+| [Old disks ended a pause for one epoch only.](bugs/returning-disks-lose-their-tickets.md) | `ThatComeBackWithTheirDisksEndThePauseForGood` |
+
+Which of an epoch's tickets the state names never bears on safety: each is fresh, and one store drew it. So the choice is free to serve progress.
+
+| Option | Outcome |
+|---|---|
+| Incoming seats do not draw | An image of any age could then vote in a term's first epoch. That is `INCOMING_SEATS_DO_NOT_DRAW`, and forks. |
+| Draw just before the close | It narrows the gap, but a ticket that misses f + 1 lists lets a leader keep an image alive. |
+| A second slot, for replacements | Built first. It mended the first two faults. The third was found by the next scenario that was written. |
+| The same, signed like the first slot | A signature does not cover its slot, so anyone could have filled the second with the ticket from the first. Hence the rank is in the ticket. |
+| A third slot, for reclaims, held if f + 1 lists name it | It passed with two seats of five, and failed with three of seven. The sound seats had listed before the old disks came back. |
+| **The same, and a leader may add any reclaim** | Kept. It also replaced the calls by which a seat without its ticket looked for a twin, and their wait of 4 s. |
+| A block must hold a reclaim that one list names | Not built. It would bind a colluding leader, but any colluder could then name one that does not exist. |
+
+An ordinary block has no ticket of a higher rank, and the state is no larger. Colluders can add two parts of 77 bytes for each of their seats.
+The model has the ranks, and its largest run in CI grew from 0.8 to 1.8 million states.
+
+A new disk must still be heard before the members list, as under version 2. A later loss is, to every node, a loss just after the handover.
 
 ## The sealed bytes
 
@@ -61,11 +88,11 @@ State       ..., list<u64> tickets    By slot. It is there if the top bit of `ru
 ```
 
 With n seats, a seat's slot is its number, and that of any other relay is n plus its place in the roster. The roster slot of a seated key is unused: no part may have it, and the state has 0 there.
-The block's fifth section holds `Signed<Ticket>` parts by slot. A ticket part of 0 is invalid.
+The block's fifth section holds `Signed<Ticket>` parts by slot. [formats.md](../docs/formats.md#the-log) has the slots of the higher ranks.
 
 The next state's ticket for a key is the first of these that exists:
 
-1. The block's ticket in the key's slot of this epoch.
+1. The block's ticket of the highest rank for the key.
 2. This state's ticket in that slot. The lookup is in this epoch's committee and roster, since a block can remove a relay that the same epoch has drawn for a seat.
 3. The first eight bytes of `H("ticket", possession)` of the key's enrolment. The store salts that proof afresh, so `Change` keeps its bytes.
 

@@ -326,7 +326,7 @@ TEST(Tickets, LostByMoreThanFSeatsPauseTheLogUntilARelaunch) {
   EXPECT_NO_THROW(relaunched(large.installation.network->genesis, found, {}, kBeginning));
 }
 
-// The state hides the reports of an unlisted relay, and the blocks in between are gone.
+// The state has no reports of a relay that has left, and the blocks in between are gone.
 TEST(Tickets, KeepAFolderFromSpeakingForAKeyThatAnotherStoreHasTaken) {
   Scene scene({.term_epochs = 20});
   relays_on(scene.node(0)).front().leaving = true;  // Or its last report in the roster would tell.
