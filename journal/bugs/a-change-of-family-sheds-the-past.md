@@ -1,7 +1,5 @@
 # An hour with another address family sheds a past
 
-Status: open
-Known issue: Liars who moved away are verified again after two epochs | For one epoch they list only an address family that their witnesses lack | Memory.IsNotShedByAnHourWithAnotherAddressFamily
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound.
 - **Cause.** A kept pair that cannot be scheduled is forgotten, at both ends. A seat with no pair to compare then counts as steady, though it had moved.

@@ -1,7 +1,5 @@
 # Hostile rosters take quadratic memory
 
-Status: open
-Known issue: Judging takes several times the usual memory, and more in larger networks | Thousands of witnesses without seats form tiny cohorts in one town, or each claims a town of its own | OddNetworks.WithVeryManyCohortsTakeMemoryInProportion
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound. With 30,000 relays, a process that draws and judges one epoch peaks at 111 MB. With 15% in cohorts of two it takes 512 MB, and with 15% in towns of their own 333 MB.
 - **Cause.** Each side lists every neighbour that it has not met. And each town has an urn of all other towns, which the test does not cover.

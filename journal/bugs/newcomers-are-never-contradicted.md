@@ -1,7 +1,5 @@
 # A newcomer is never contradicted
 
-Status: open
-Known issue: A claim that beats light is `unverified`, and not `rejected` | The relay is no witness | Rejected.IsSaidOfNewcomersWhoBeatLightTowardEverybody
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound. Of 100 newcomers in Frankfurt that claimed Sydney, none was rejected.
 - **Cause.** A rejection takes eight strangers. A relay picks five, and only witnesses are picked by others. A misplaced newcomer never becomes one.

@@ -1,8 +1,6 @@
 # The switch admits movers whom version 2 refused
 
-Status: open
-Known issue: Liars who moved away, and were refused, are verified again | The network switches from version 2 to version 3 | Arena.KeepsRefusedMoversOutAtTheSwitch
-
+Status: fixed
 - **Known from** [the switch's own record](../switch.md). On 40 seeds from 3900000, with 2,000 relays, it admitted 25 of 8,584 refused movers, and 24 of 4,624 escorted ones.
   In those cases one more epoch of version 2 admits as many, but version 3 from the start admits two.
 - **Cause.** A refused witness is carried over without a seat or a past, and so is judged like a founder. It stands with its cohort, where its refusal is averaged away, and is spared the checks on those who arrive.

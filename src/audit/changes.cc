@@ -11,11 +11,13 @@ namespace {
 Changes::Noise noise_of(const Evidence& evidence) {
   std::array<std::vector<Ticks>, Changes::Noise{}.size()> added;
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    std::array<bool, added.size()> sampled{};
+    std::array<std::vector<Ticks>, added.size()> own;
     for (const Timing& timing : evidence.timings_of(relay)) {
-      if (!timing.has_past() || timing.said == kSilence || timing.abroad) continue;
-      const std::size_t band = Changes::band_of(timing);
-      if (!std::exchange(sampled[band], true)) added[band].push_back(timing.said - timing.best);
+      if (timing.has_past() && timing.said != kSilence && !timing.abroad)
+        own[Changes::band_of(timing)].push_back(timing.said - timing.best);
+    }
+    for (std::size_t band = 0; band < own.size(); ++band) {
+      if (const auto middle = scoring::quantile(std::move(own[band]), 2)) added[band].push_back(*middle);
     }
   }
   Changes::Noise noise{};
@@ -23,6 +25,18 @@ Changes::Noise noise_of(const Evidence& evidence) {
     return std::max<Ticks>(2 * scoring::quantile(band, 2).value_or(0), 0);
   });
   return noise;
+}
+
+// What this epoch adds to all of its kept pairs, and so to its own line or load.
+Ticks queue_of(const Evidence& evidence, std::uint32_t relay) {
+  Ticks least = kSilence;
+  std::int32_t far = 0;  // Its neighbours could all be stalling it.
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (!timing.has_past() || timing.told == kSilence) continue;
+    least = std::min(least, timing.told - timing.best);
+    far += timing.km >= kFalseKm ? 1 : 0;
+  }
+  return far < kChance ? 0 : std::max(least, 0);
 }
 
 // Lateness is judged by the network itself, so a model that is too quick raises no alarm.
@@ -52,41 +66,47 @@ struct Census {
     unheard += other.unheard;
   }
 
-  // Beyond the whole network's rate by one and three standard deviations.
   bool lacks_many(const Census& network) const {
-    return std::ranges::any_of(std::array{&Census::offline, &Census::unheard}, [&](auto missing) {
-      const Share usual = share_of(network.*missing * all, network.all);
-      return kWhole * (this->*missing - 1) > usual + 3 * static_cast<Share>(square_root(kWhole * usual));
-    });
+    return is_unusual(offline, share_of(network.offline * all, network.all)) ||
+           is_unusual(unheard, share_of(network.unheard * all, network.all));
   }
 };
 
 }  // namespace
 
-// Each round hardly hears those whom the last suspects, so a relay is not blamed for its partners' moves.
+// Each round hardly hears those whom the last suspects more, so a relay is not blamed for its partners' moves.
 Changes::Changes(const Evidence& evidence)
     : kinds(evidence.size()),
       in_fault(evidence.size()),
       evidence_(evidence),
       is_across_(evidence.size()),
+      shifted_(evidence.size()),
+      queues_(map_indices(evidence.size(), [&](std::uint32_t relay) { return queue_of(evidence, relay); })),
       noise_(noise_of(evidence)),
       pace_(pace_of(evidence)) {
   const auto weigh = [&] {
     auto shifts = map_indices(evidence.size(), [&](std::uint32_t relay) { return shift_of(relay); });
     for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
       if (evidence.standing(relay).seated) kinds[relay] = shifts[relay].moved ? Kind::kMoved : Kind::kSteady;
+      shifted_[relay] = shifts[relay].shifted;
     }
     return shifts;
   };
   weigh();
   find_faults(weigh());
   if (std::ranges::count(in_fault, true) > 0) weigh();
+  std::vector<Share> rates;
+  for (const std::vector<std::uint32_t>& town : evidence.towns.relays) {
+    const auto moved = std::ranges::count_if(town, [&](std::uint32_t relay) { return kinds[relay] == Kind::kMoved; });
+    rates.insert(rates.end(), std::min<std::size_t>(town.size(), kLargeTown), share_of(moved, std::ssize(town)));
+  }
+  usual_moves = std::max(scoring::quantile(rates, 2).value_or(0), kLeastRate);
   delays_ =
       map_indices(evidence.size(), [&](std::uint32_t relay) { return in_fault[relay] ? delay_abroad(relay) : 0; });
 }
 
 // It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
-// rival. It is back only at half of that.
+// rival. It is back only when half as many are, and not for lack of such pairs.
 Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const Standing& standing = evidence_.standing(relay);
   if (!standing.seated) return borders_of(relay);
@@ -97,7 +117,7 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   for (const Timing& timing : evidence_.timings_of(relay)) {
     if (!timing.heard || !timing.has_past() || timing.km < kNextKm || is_set_aside(relay, timing)) continue;
     if (!evidence_.standing(timing.partner).seated) continue;
-    const std::int32_t voice = kinds[timing.partner] == Kind::kMoved ? kVoice / kFew : kVoice;
+    const std::int32_t voice = is_likelier_mover(timing.partner, relay) ? kVoice / kFew : kVoice;
     const bool slower = is_slower(timing.said, timing);
     outside.add(slower ? kWhole : 0, voice);
     if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
@@ -115,9 +135,13 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   }
   Shift shift = abroad.voices == 0
                     ? borders_of(relay)
-                    : Shift{.slow_abroad = 2 * abroad.sum > kWhole * abroad.voices,
+                    : Shift{.slow_abroad = abroad.sum > (kWhole - kShifted) * abroad.voices,
                             .same_abroad = abroad.voices >= 2 * kVoice && 2 * abroad.sum < kShifted * abroad.voices};
-  shift.moved = shifted > (standing.moved ? kShifted / 2 : kShifted);
+  shift.shifted = outside.share();
+  const auto is_kept = [](const Timing& timing) { return timing.has_past() && timing.km >= kNextKm; };
+  const bool is_untested =
+      standing.moved && standing.misses > 0 && std::ranges::none_of(evidence_.timings_of(relay), is_kept);
+  shift.moved = is_untested || shifted > kShifted || (standing.moved && 2 * outside.share() > kShifted);
   return shift;
 }
 
@@ -149,7 +173,7 @@ void Changes::find_faults(std::span<const Shift> shifts) {
   for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
     const Standing& standing = evidence_.standing(relay);
     if (!standing.witness || standing.absences >= kMemory) continue;
-    const bool is_native = evidence_.country(relay) == evidence_.country(towns.relays[towns.town_of[relay]].front());
+    const bool is_native = evidence_.country(relay) == towns.countries[towns.town_of[relay]];
     const Census own{1, is_native && shifts[relay].slow_abroad ? 1 : 0,
                      is_native && shifts[relay].same_abroad && standing.misses == 0 ? 1 : 0,
                      evidence_.relays[relay].up ? 0 : 1, evidence_.relays[relay].filed ? 0 : 1};
@@ -161,11 +185,11 @@ void Changes::find_faults(std::span<const Shift> shifts) {
     const Census& own = by_town[town];
     in_outage.push_back(own.lacks_many(network));
     if (own.slow_abroad == 0) continue;
-    const Country country = evidence_.country(towns.relays[town].front());
+    const Country country = towns.countries[town];
     Census region;
     for (std::uint32_t other = 0; other < towns.size(); ++other) {
       const bool is_near = chord_squared(towns.centres[town], towns.centres[other]) < reach;
-      if (is_near && evidence_.country(towns.relays[other].front()) == country) region.add(by_town[other]);
+      if (is_near && towns.countries[other] == country) region.add(by_town[other]);
     }
     if (2 * region.slow_abroad <= region.all - region.offline) continue;
     if (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network)) continue;

@@ -21,6 +21,7 @@ class Changes {
   std::vector<Kind> kinds;      // By relay.
   std::vector<bool> in_fault;   // By relay: its whole region is slow abroad, so those pairs show no move.
   std::vector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
+  Share usual_moves = 0;        // Of the seats of the middle town.
 
   bool is_slower(Ticks time, const Timing& timing) const {
     return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_[band_of(timing)];
@@ -32,7 +33,7 @@ class Changes {
     if (is_across_[seat]) return 0;
     const Ticks usual =
         evidence_.standing(seat).usual_ms * kMs + evidence_.fastest(timing.km) + evidence_.relays[neighbour].line / 2;
-    return time - std::min<Ticks>(timing.best, usual);
+    return time - std::min<Ticks>(timing.best, usual) - queues_[seat];
   }
   bool is_set_aside(std::uint32_t relay, const Timing& timing) const {
     return timing.abroad && (in_fault[relay] || in_fault[timing.partner]);
@@ -43,10 +44,14 @@ class Changes {
 
  private:
   struct Shift {
+    Share shifted = 0;  // Of its kept pairs with other towns.
     bool moved = false;
     bool slow_abroad = false;
     bool same_abroad = false;
   };
+  bool is_likelier_mover(std::uint32_t relay, std::uint32_t other) const {
+    return kinds[relay] == Kind::kMoved && shifted_[relay] > times(shifted_[other], kSlack);
+  }
   Shift shift_of(std::uint32_t relay) const;
   Shift borders_of(std::uint32_t relay) const;
   Ticks delay_abroad(std::uint32_t relay) const;
@@ -54,6 +59,8 @@ class Changes {
 
   const Evidence& evidence_;
   std::vector<bool> is_across_;  // By relay: a fault spares it, and it may well be just across the border.
+  std::vector<Share> shifted_;   // By relay, in the last round.
+  std::vector<Ticks> queues_;    // By relay.
   std::vector<Ticks> delays_;    // By relay: what its fault adds, at most.
   Noise noise_;                  // What this epoch's congestion adds to most pairs.
   Share pace_ = kWhole;          // The middle pair of strangers in one region, over a typical one.

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
+#include <ranges>
 
 #include "audit/other_towns.h"
 #include "audit/quantile.h"
@@ -55,13 +56,16 @@ class Court {
  private:
   std::int64_t size_of(std::uint32_t cohort) const { return std::ssize(cohorts_.members[cohort]); }
   bool is_anchor(std::uint32_t cohort) const { return cohorts_.is_anchor(cohort); }
+  Point place_of(const Side& side) const {
+    return evidence_.towns.centres[evidence_.towns.town_of[side.relays.front()]];
+  }
   Share share_in(std::uint32_t cohort, Kind kind) const {
     const auto is_of_kind = [&](std::uint32_t relay) { return changes_.kinds[relay] == kind; };
     return share_of(std::ranges::count_if(cohorts_.members[cohort], is_of_kind), size_of(cohort));
   }
 
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
-  // seats, and from steady ones only if the rift is new.
+  // seats, and from steady ones only if the rift is new. A seat that has lapsed for a day has neither shield.
   void find_dissent(std::uint32_t witness) {
     const std::uint32_t own = cohorts_.cohort_of[witness];
     const auto is_other = [&](const Timing& timing) {
@@ -82,10 +86,12 @@ class Court {
       if (!is_other(timing) || good.contains(cohorts_.cohort_of[timing.partner]) ||
           changes_.is_set_aside(witness, timing))
         continue;
-      const bool is_seat = changes_.kinds[timing.partner] != Kind::kNew;
+      const bool is_seat =
+          changes_.kinds[timing.partner] != Kind::kNew && evidence_.standing(timing.partner).lapse < kMemory;
       if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
-      const bool news = is_seat && changes_.news(witness, timing) > kSlowestLine;
-      if (changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
+      const bool news =
+          is_seat && changes_.news(witness, timing) + evidence_.relays[timing.partner].line / 2 > kSlowestLine;
+      if (is_seat && changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
       const Share voice = times(own == Cohorts::kNone ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
       strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
@@ -120,7 +126,7 @@ class Court {
     std::vector<std::uint32_t> unmet;
     std::vector<std::uint32_t> quiet;
     for (std::uint32_t town = 0; town < towns.size(); ++town) {
-      if (chord_squared(towns.claimed[relays.front()], towns.centres[town]) >= reach) continue;
+      if (chord_squared(place_of(cohorts_.sides[side]), towns.centres[town]) >= reach) continue;
       for (const std::uint32_t witness : towns.relays[town]) {
         if (!met.contains(cohorts_.cohort_of[witness]))
           unmet.push_back(witness);
@@ -131,7 +137,7 @@ class Court {
     const auto was_up = [&](std::uint32_t relay) { return evidence_.standing(relay).absences == 0; };
     if (std::ssize(quiet) >= std::ranges::count_if(cohorts_.members[cohort], was_up))
       unmet.insert(unmet.end(), quiet.begin(), quiet.end());
-    for (const std::uint32_t witness : unmet) {
+    for (const std::uint32_t witness : unmet | std::views::take(relays.size() + kFew)) {  // More would add nothing.
       dissenters_[side].push_back({.voice = kWhole, .witness = witness, .unmet = true});
       result_.unmet[side].push_back({witness});
     }
@@ -207,13 +213,16 @@ class Court {
       const auto& [cohort, relays] = cohorts_.sides[side];
       Share blame = 0;
       for (const Dissenter& dissenter : dissenters_[side]) blame += dissenter.voice * blame_by(dissenter, cohort);
+      blame -= times(blame, ramp(allowance.background(heads[side]), against[side]));
       blame /= std::max(against[side], std::min(allowance.of(heads[side]), heads[side] / 2));
       is_disputed_[side] = against[side] >= allowance.of(heads[side]) + kChance * kWhole;
       Share remembered = 0;
       for (const std::uint32_t relay : relays) remembered += evidence_.standing(relay).dispute;
       if (remembered > 0) {
-        const auto quiet = std::ranges::count_if(evidence_.towns.relays[evidence_.towns.town_of[relays.front()]],
-                                                 [&](std::uint32_t witness) { return is_quiet(witness); });
+        const auto quiet = std::ranges::count_if(
+            evidence_.towns.relays[evidence_.towns.town_of[relays.front()]], [&](std::uint32_t witness) {
+              return is_quiet(witness) && cohorts_.cohort_of[witness] != cohorts_.sides[side].cohort;
+            });
         remembered =
             times(remembered, ramp(kWhole * quiet + (changes_.kinds[relays.front()] == Kind::kNew ? against[side] : 0),
                                    least_allowance(heads[side])));
@@ -254,8 +263,8 @@ class Court {
   void seek_proof() {
     leads_.clear();
     for (std::size_t side = 0; side < cohorts_.sides.size(); ++side) {
-      const std::vector<std::uint32_t>& relays = cohorts_.sides[side].relays;
-      leads_[evidence_.country(relays.front())] += (result_.dissent[side] >= kWhole ? 1 : -1) * std::ssize(relays);
+      for (const std::uint32_t relay : cohorts_.sides[side].relays)
+        leads_[evidence_.country(relay)] += result_.dissent[side] >= kWhole ? 1 : -1;
     }
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       Charge& charge = result_.of_cohort[cohort];
@@ -276,7 +285,6 @@ class Court {
   // where more of it lie within reach than can collude.
   void try_sides() {
     const std::int64_t reach = chord_squared(Kilometres{kReachKm});
-    const auto place_of = [&](const Side& side) { return evidence_.towns.claimed[side.relays.front()]; };
     const auto is_many = [&](std::int64_t relays) { return relays > times(evidence_.size(), kColluders); };
     std::vector<bool> is_core;
     for (const Side& side : cohorts_.sides) {
@@ -345,6 +353,11 @@ Allowance::Allowance(std::span<const Share> against, std::span<const Share> head
                  share_of(against[group], heads[group]));
   }
   usual_rate_ = scoring::quantile(rates, 2).value_or(0);
+}
+
+// More than the colluders' share is a fault of the network, which must excuse nobody.
+Share Allowance::background(Share heads) const {
+  return usual_rate_ < kBar ? times(std::min(heads, kLargeTown * kWhole), usual_rate_) / 2 : 0;
 }
 
 Share Allowance::of(Share heads) const {

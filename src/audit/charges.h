@@ -42,6 +42,7 @@ class Allowance {
 
   Share usual_rate() const { return usual_rate_; }
   Share of(Share heads) const;
+  Share background(Share heads) const;  // So much is not counted at all.
 
  private:
   Share usual_rate_ = 0;

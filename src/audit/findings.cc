@@ -75,9 +75,9 @@ Share vote_over(const Hearing& hearing, std::uint32_t relay, Families family) {
   return tally.proof();
 }
 
-// The least circle beyond which the vote rules out every place.
-std::uint16_t within_km(const scoring::Tally& tally, bool passed_by_vote) {
-  if (tally.proof() < kBar && !passed_by_vote) return kFarthest.value;
+// The least circle beyond which the vote rules out every place. A verified newcomer has won a stricter vote.
+std::uint16_t within_km(const scoring::Tally& tally, bool is_newcomer) {
+  if (tally.proof() < kBar && !is_newcomer) return kFarthest.value;
   std::size_t circle = scoring::kFalseCircle;
   while (circle > 0 && tally.least_share(circle - 1) >= 2 * kBar) --circle;
   return scoring::kCirclesKm[circle];
@@ -100,7 +100,7 @@ void reconcile(const Claim& claim, Finding& finding) {
   while (finding.within_km < apart)
     finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
   const std::int32_t widest = apart + finding.within_km;
-  if (estimate.radius_km > widest) {
+  if (finding.within_km <= kFalseKm && apart + estimate.radius_km > finding.within_km && finding.countries.size() > 1) {
     const Kilometres within{finding.within_km};
     const Land& land = Land::for_search(within);
     std::vector<Country> near{claim.country};
@@ -115,7 +115,7 @@ void reconcile(const Claim& claim, Finding& finding) {
 }
 
 void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::Tally& tally, Finding& finding) {
-  finding.within_km = within_km(tally, hearing.votes[relay] < kWhole);
+  finding.within_km = within_km(tally, !hearing.evidence.standing(relay).witness);
   if (finding.estimate) reconcile(hearing.evidence.subjects[relay].claim, finding);
   if (finding.within_km > kFalseKm) return;  // It only stands with its cohort.
   finding.basis = hearing.proof_elsewhere(relay) == kWhole ? Basis::kOtherPlaces : Basis::kOwnTown;

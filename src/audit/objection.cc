@@ -38,7 +38,8 @@ struct RiftCount {
 struct Group {
   std::vector<std::uint32_t> relays;  // That pass.
   std::int64_t arrivals = 0;          // Among those.
-  std::int64_t witnesses = 0;         // That timed some of them.
+  std::int64_t narrow = 0;
+  std::int64_t witnesses = 0;  // That timed some of them.
   RiftCount count;
   std::vector<std::uint32_t> objectors;
   std::vector<Ticks> rifts;            // The middle one of each objector.
@@ -62,6 +63,7 @@ class Objection {
         groups_(evidence_.towns.size() * kKinds),
         barred_(evidence_.size()) {
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
+      groups_[group_of(relay)].narrow += is_narrow(relay) ? 1 : 0;
       if (!hearing.passes[relay]) continue;
       groups_[group_of(relay)].relays.push_back(relay);
       groups_[group_of(relay)].arrivals += has_arrived(relay) ? 1 : 0;
@@ -87,23 +89,22 @@ class Objection {
     bar_doubted();
   }
 
-  // Colluders in the towns around can forge proof. So it saves no mover from an objection, and no newcomer from most of
-  // its town. Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a
+  // Colluders in the towns around can forge proof. So it saves no arrival from an objection.
+  // Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a
   // rush of movers or of barely passing newcomers.
   bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay]) return false;
     const Group& group = groups_[group_of(relay)];
     const auto is_unproven = [&] { return hearing_.proof_elsewhere(relay, barred_) < kWhole; };
-    if (!has_arrived(relay)) return group.doubted && is_unproven();
-    if (group.doubted && (kinds_[relay] == Kind::kMoved || 2 * group.count.deeper.front() > group.count.pairs)) {
-      return true;
-    }
+    if (!has_arrived(relay)) return has_left_with_movers(relay) || (group.doubted && is_unproven());
+    if (group.doubted && (group.has_case() || kinds_[relay] == Kind::kMoved)) return true;
     const Share slow = slow_share_of(relay);
-    const bool is_rushed =
-        rush_with(relay) == kWhole && (kinds_[relay] == Kind::kMoved || hearing_.votes[relay] < kWhole / 2);
+    const bool is_rushed = kinds_[relay] == Kind::kMoved
+                               ? rush_with(relay) == kWhole
+                               : is_narrow(relay) && group.narrow > kChance + steady_beside(relay) / (2 * kGrowth);
     const auto town = std::span(groups_).subspan(group_of(relay, Kind::kNew), kKinds);
-    const bool is_doubted =
-        std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow > kFaint || is_rushed;
+    const bool is_doubted = std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow > kFaint ||
+                            is_rushed || is_often_slow(group);
     return slow >= 2 * kFaint || (is_doubted && is_unproven());
   }
 
@@ -117,8 +118,14 @@ class Objection {
   }
 
  private:
-  bool has_arrived(std::uint32_t relay) const {
-    return kinds_[relay] == Kind::kMoved || !evidence_.standing(relay).witness;
+  bool has_arrived(std::uint32_t relay) const { return hearing_.has_arrived(relay); }
+  bool is_backed_newcomer(std::uint32_t relay) const {
+    return !evidence_.standing(relay).witness && hearing_.votes[relay] >= kColluders;
+  }
+  // A newcomer that nearly passes, or only just does. One that is offline may be hiding from an unlucky panel.
+  bool is_narrow(std::uint32_t relay) const {
+    if (!evidence_.relays[relay].up) return !evidence_.standing(relay).witness;
+    return is_backed_newcomer(relay) && hearing_.votes[relay] < 3 * kBar;
   }
   bool is_in_outage(std::uint32_t relay) const { return hearing_.changes.in_outage[evidence_.towns.town_of[relay]]; }
   std::size_t group_of(std::uint32_t relay, Kind kind) const {
@@ -141,13 +148,33 @@ class Objection {
       };
       const std::int64_t moved = groups_[group_of(group.relays.front(), Kind::kMoved)].arrivals;
       return 2 * std::ranges::count_if(group.relays, was_refused) > std::ssize(group.relays) ||
-             moved > kChance + times(std::ssize(group.relays), 2 * kLeastRate);
+             (moved > kChance && is_unusual(moved, std::ssize(group.relays) * 2 * hearing_.changes.usual_moves));
     }
     std::int64_t lead = 0;
     for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[group.relays.front()]]) {
       if (evidence_.standing(relay).witness) lead += evidence_.relays[relay].filed ? 1 : -1;
     }
     return lead < 0;
+  }
+
+  // Escorts can be so many that no honest witness meets enough arrivals to object. Together they still find too many
+  // slow.
+  bool is_often_slow(const Group& group) const {
+    if (group.arrivals <= kChance) return false;
+    for (std::size_t depth = 0; depth < kDepths.size(); ++depth) {
+      if (is_unusual(group.count.deeper[depth], usual_rates_[depth] * group.count.pairs)) return true;
+    }
+    return false;
+  }
+
+  // Witnesses who have exposed their town's movers are believed about each of the rest.
+  bool has_left_with_movers(std::uint32_t relay) const {
+    const Group& movers = groups_[group_of(relay, Kind::kMoved)];
+    if (!movers.doubted || !movers.has_case() || std::ssize(movers.accused) <= kChance) return false;
+    return std::ranges::any_of(evidence_.timings_of(relay), [&](const Timing& timing) {
+      return timing.heard && timing.km < kNextKm && std::ranges::binary_search(movers.objectors, timing.partner) &&
+             rift_of(timing.partner, relay, timing.said, timing) > kSlowestLine;
+    });
   }
 
   // How far those who have arrived as this one has are more than a town's usual few.
@@ -187,6 +214,11 @@ class Objection {
     return rift_of(witness, relay, timing.told, timing) - (is_own ? 0 : kRift - kSlowestLine);
   }
 
+  // The liars who pass are those who met the fewest honest witnesses. So their less lucky fellows are evidence too.
+  bool is_tried(std::uint32_t relay) const {
+    return hearing_.passes[relay] || (is_backed_newcomer(relay) && !groups_[group_of(relay)].relays.empty());
+  }
+
   // Calls visit(timing, rift). A refused witness is heard too if it has shown itself near, or liars could silence the
   // honest by getting them refused. But it needs a seat against seats, and is not heard while liars trouble most towns.
   void for_neighbours(std::uint32_t witness, const auto& visit) const {
@@ -196,7 +228,7 @@ class Objection {
     if (is_refused && (hearing_.charges.usual_dissent > kLeastRate || std::ranges::none_of(timings, shows_near)))
       return;
     for (const Timing& timing : timings) {
-      if (!timing.asked || !hearing_.passes[timing.partner] || hearing_.changes.is_set_aside(witness, timing)) continue;
+      if (!timing.asked || !is_tried(timing.partner) || hearing_.changes.is_set_aside(witness, timing)) continue;
       if (is_refused && kinds_[witness] == Kind::kNew && kinds_[timing.partner] == Kind::kSteady) continue;
       if (const std::optional<Ticks> rift = rift_seen_by(witness, timing)) visit(timing, *rift);
     }
@@ -263,19 +295,27 @@ class Objection {
            2 * later - proof;
   }
 
-  // Where most of a country is in doubt, its other towns may only lack the honest witnesses to object. But if far more
-  // are in doubt than can collude, most of them are honest, and barring them would let slander refuse a continent.
+  // A large group in doubt bars its whole town, which may hold its escorts. Where most of a country is in doubt, its
+  // other towns may only lack the honest witnesses to object. But if far more are in doubt than can collude, most of
+  // them are honest, and barring them would let slander refuse a continent.
   void bar_doubted() {
     boost::container::flat_map<Country, std::int64_t> leads;
     std::int64_t doubted = 0;
+    const auto in_doubt = [&](const Group& group) {
+      if (group.doubted || group.relays.empty()) return group.doubted;
+      std::int64_t others = 0;
+      for (const Group& other : std::span(groups_).subspan(group_of(group.relays.front(), Kind::kNew), kKinds))
+        others += other.doubted ? std::ssize(other.relays) : 0;
+      return others > kChance + std::ssize(group.relays) / kGrowth;
+    };
     for (const Group& group : groups_) {
       doubted += group.doubted ? std::ssize(group.relays) : 0;
-      for (const std::uint32_t relay : group.relays) leads[evidence_.country(relay)] += group.doubted ? 1 : -1;
+      for (const std::uint32_t relay : group.relays) leads[evidence_.country(relay)] += in_doubt(group) ? 1 : -1;
     }
     const bool may_collude = doubted < times(evidence_.size(), 2 * kColluders);
     for (const Group& group : groups_) {
       for (const std::uint32_t relay : group.relays) {
-        barred_[relay] = may_collude && (group.doubted || leads[evidence_.country(relay)] > 0);
+        barred_[relay] = may_collude && (in_doubt(group) || leads[evidence_.country(relay)] > 0);
       }
     }
   }

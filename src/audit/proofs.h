@@ -22,11 +22,12 @@ class Proofs {
  private:
   const Evidence& evidence_;
   std::int64_t jurors_needed_;
-  std::int64_t strangers_needed_;
+  std::array<std::int64_t, 2> strangers_needed_{};  // Against a newcomer, whom nobody picks, and against a witness.
 };
 
 // The least number of colluders that a relay meets only once in `odds` epochs, if each relay picks so many partners
 // evenly from a pool of at least this size.
-std::int64_t unlikely_count(std::int64_t colluders, std::int64_t picks, std::int64_t pool, std::int64_t odds);
+std::int64_t unlikely_count(std::int64_t colluders, std::int64_t picks, std::int64_t pool, std::int64_t odds,
+                            bool is_in_pool = true);
 
 }  // namespace driftway::rule3

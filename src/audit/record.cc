@@ -1,6 +1,8 @@
 #include "audit/record.h"
 
+#include <boost/container/flat_set.hpp>
 #include <map>
+#include <ranges>
 
 #include "audit/quantile.h"
 #include "base/parallel.h"
@@ -45,20 +47,31 @@ std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
   return std::clamp(-scoring::quantile(leads, 2 * kFew).value_or(0) / kMs, 0, UINT8_MAX);
 }
 
-Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
+// Those who are missing, if they are more than can collude, may be the ones who would dissent. They can do so only from
+// founders who have no seats yet.
+bool is_thin(const Evidence& evidence) {
+  Mean missing;
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    if (evidence.standing(relay).witness) missing.add(evidence.relays[relay].filed ? 0 : kWhole, kVoice);
+  }
+  return missing.share() > kBar;
+}
+
+Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, bool is_thin, Epoch epoch) {
   Standing standing = hearing.evidence.standing(relay);
   standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
   standing.absences = hearing.evidence.relays[relay].up ? 0 : one_more(standing.absences);
+  standing.lapse = verified ? 0 : one_more(standing.lapse);
   if (standing.absences > 0) return standing;  // An epoch without evidence costs nothing else.
 
-  const bool moved =
-      standing.seated && (hearing.changes.kinds[relay] == Kind::kMoved || hearing.changes.in_fault[relay]);
+  const bool moved = hearing.changes.kinds[relay] == Kind::kMoved ||
+                     (standing.seated && hearing.changes.in_fault[relay]) || (standing.moved && !verified);
   if (!verified || standing.moved != moved) standing.streak = 0;
   standing.moved = moved;
   if (verified) {
     standing.streak = one_more(standing.streak);
     standing.misses = standing.dispute = standing.mean_vote = 0;
-    standing.seated = standing.witness;
+    standing.seated |= standing.witness && (!is_thin || standing.streak >= kMemory);
   } else {
     standing.mean_vote = standing.mean_vote_with(hearing.votes[relay]);
     standing.misses = one_more(standing.misses);
@@ -66,16 +79,31 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
     const Share dissent = side == Cohorts::kNone ? standing.dispute : hearing.charges.dissent[side];
     standing.dispute = std::max<Share>(dissent - 2 * kWhole / kMemory, 0);
   }
-  if (standing.misses >= kMemory) standing.seated = standing.moved = false;
   return standing;
 }
 
-// A witness that has long been refused is a newcomer again, unless its town has nobody else who could verify it.
+// To the towns within reach, by more than a new route explains.
+bool is_late(const Hearing& hearing, std::uint32_t relay) {
+  Mean lateness;
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (timing.km >= kNextKm && timing.km < kReachKm && hearing.may_vote(relay, timing))
+      lateness.add(hearing.changes.lateness(relay, timing), kVoice);
+  }
+  return lateness.share() > 2 * kLag;
+}
+
+// A witness that has long been refused is a newcomer again, if another seat has held its town meanwhile. Otherwise
+// nobody could verify it, so it is tried as a founder. But it keeps its past for as long as other towns find it late.
 void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
   for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
-    const auto holds_it = [&](std::uint32_t relay) { return standings[relay].seated && standings[relay].misses == 0; };
-    if (std::ranges::none_of(town, holds_it)) continue;
-    for (const std::uint32_t relay : town) standings[relay].witness &= standings[relay].misses < kMemory;
+    const bool is_held = std::ranges::any_of(
+        town, [&](std::uint32_t relay) { return standings[relay].seated && standings[relay].streak >= kProbation; });
+    for (const std::uint32_t relay : town) {
+      Standing& standing = standings[relay];
+      if (!standing.witness || standing.misses < kMemory || (!is_held && is_late(hearing, relay))) continue;
+      standing.seated = standing.moved = false;
+      standing.witness = !is_held;
+    }
   }
 }
 
@@ -95,19 +123,30 @@ bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
   return true;
 }
 
-// The longest verified first, and only so fast that a crowd of newcomers cannot soon outvote a town. A town's first
-// witness must be surrounded, or newcomers on one machine could vouch for each other from town to town.
+// The longest verified first, and only so fast that a crowd of newcomers cannot soon outvote a town. One that is not
+// surrounded must be near the root of a seat of its town, or newcomers on one machine could hand seats on across the
+// map.
 void admit_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
+  const auto claimed = [&](std::uint32_t relay) { return hearing.evidence.subjects[relay].claim.position; };
   for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
-    const auto seats = std::ranges::count_if(town, [&](std::uint32_t relay) { return standings[relay].seated; });
+    std::int64_t seats = 0;
+    boost::container::flat_set<Position> roots;
     std::multimap<int, std::uint32_t, std::greater<>> waiting;  // By streak.
     for (const std::uint32_t relay : town) {
       const Standing& standing = standings[relay];
-      if (standing.witness || !standing.verified_since || standing.streak < kProbation) continue;
-      if (seats > 0 || is_surrounded(hearing, relay)) waiting.emplace(standing.streak, relay);
+      seats += standing.seated ? 1 : 0;
+      if (standing.seated) roots.insert(standing.root.value_or(claimed(relay)));
+      if (!standing.witness && standing.verified_since && standing.streak >= kProbation)
+        waiting.emplace(standing.streak, relay);
     }
-    for (std::int64_t room = 1 + seats / kGrowth; const auto& [streak, relay] : waiting) {
-      if (room-- > 0) standings[relay].witness = standings[relay].seated = true;
+    for (std::int64_t room = 1 + seats / kGrowth; const std::uint32_t relay : std::views::values(waiting)) {
+      const auto root =
+          std::ranges::find_if(roots, [&](Position each) { return distance(each, claimed(relay)).value < kNextKm; });
+      const bool surrounded = is_surrounded(hearing, relay);
+      if (!surrounded && root == roots.end()) continue;
+      standings[relay].root = surrounded ? std::optional<Position>() : *root;
+      standings[relay].witness = standings[relay].seated = true;
+      if (--room == 0) break;
     }
   }
 }
@@ -116,12 +155,16 @@ void admit_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
 // doubt, its times are no standard. Once a relay has stayed verified for long after a move, its new times are.
 void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& measurements, std::uint32_t relay,
                 std::span<const std::uint32_t> tags, std::span<const std::uint8_t> in_doubt, Standing& standing) {
+  if (!standing.seated && !standing.verified_since && standing.absences == 0) {
+    standing.panel = {};  // It will get a new one.
+    return;
+  }
   const bool settles = standing.moved && standing.streak >= kMemory;
   for (std::size_t place = 0; place < kSlots; ++place) {
     const std::uint32_t witness = draw.panels[relay][place];
     Slot& slot = standing.panel[place];
     if (witness == Draw::kNobody) {
-      slot = {};
+      if (settles || !standing.moved) slot = {};  // A mover must not lose its past by a change of address family.
       continue;
     }
     const bool is_kept = !settles && slot.tag() != 0 && slot.tag() == hearing.evidence.standing(witness).tag;
@@ -148,8 +191,9 @@ std::int64_t Standing::mean_vote_with(std::int64_t vote) const {
 
 std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Measurements& measurements,
                              std::span<const Finding> findings, Epoch epoch) {
+  const bool thin = is_thin(hearing.evidence);
   std::vector<Standing> standings = map_indices(findings.size(), [&](std::uint32_t relay) {
-    return after(hearing, relay, findings[relay].status == Status::kVerified, epoch);
+    return after(hearing, relay, findings[relay].status == Status::kVerified, thin, epoch);
   });
   dismiss_witnesses(hearing, standings);
   admit_witnesses(hearing, standings);

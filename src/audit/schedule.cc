@@ -2,6 +2,7 @@
 // lie, and only a pair with a past can show a move. Strangers and jurors are drawn anew and evenly, so that no choice
 // of claims, keys or conduct can stack them.
 #include <algorithm>
+#include <bitset>
 #include <numeric>
 #include <unordered_map>
 
@@ -31,8 +32,9 @@ class Urn {
     towns_.push_back(town);
   }
   std::uint64_t total() const { return sums_.empty() ? 0 : sums_.back(); }
-  std::uint32_t draw(Random& random) const {
-    const std::uint64_t drawn = random.below(total());
+  std::uint64_t start_of(std::size_t entry) const { return entry == 0 ? 0 : sums_[entry - 1]; }
+  std::uint32_t draw(Random& random) const { return at(random.below(total())); }
+  std::uint32_t at(std::uint64_t drawn) const {
     return towns_[count_leading(sums_, [drawn](std::uint64_t sum) { return sum <= drawn; })];
   }
 
@@ -42,8 +44,10 @@ class Urn {
 };
 
 struct Surroundings {
-  std::array<Urn, kRings> rings;
-  Urn jury;  // Empty unless the town is central: a whole jury's pool is near enough to tell.
+  std::array<Urn, kRingEndsKm.size()> rings;
+  std::vector<std::uint32_t> ringed;  // The towns in those, ascending.
+  std::uint64_t beyond = 0;           // The witnesses of all other towns.
+  Urn jury;                           // Empty unless the town is central: a whole jury's pool is near enough to tell.
 };
 
 class Drawing {
@@ -52,13 +56,15 @@ class Drawing {
       : subjects_(subjects),
         towns_(subjects),
         random_(beacon, "schedule 3"),
+        taken_(subjects.size()),
         picks_(subjects.size()),
         picked_(subjects.size()) {
     survey();
     result_.panels.resize(subjects.size());
-    std::array<std::vector<std::uint32_t>, 2> order;  // Witnesses, and then newcomers.
+    std::array<std::vector<std::uint32_t>, 3> order;  // Witnesses, newcomers, and newcomers who were offline.
     for (const std::uint32_t relay : random_.permutation(subjects.size())) {
-      order[subjects[relay].standing.witness ? 0 : 1].push_back(relay);
+      const Standing& standing = subjects[relay].standing;
+      order[standing.witness ? 0 : standing.absences == 0 ? 1 : 2].push_back(relay);
     }
     for (const std::vector<std::uint32_t>& relays : order) {
       for (const std::uint32_t relay : relays) keep_panel(relay);
@@ -92,6 +98,7 @@ class Drawing {
     std::ranges::transform(kRingEndsKm, ends.begin(), [](std::int32_t km) { return chord_squared(Kilometres{km}); });
     std::vector<std::uint64_t> odds(towns_.size());
     for (std::uint32_t town = 0; town < towns_.size(); ++town) {
+      world_.add(town, witnesses_[town].size());
       std::uint64_t crowd = 0;
       for (std::uint32_t other = 0; other < towns_.size(); ++other) {
         if (apart(town, other) < ends.front()) crowd += witnesses_[other].size();
@@ -106,7 +113,12 @@ class Drawing {
         if (witnesses_[other].empty()) continue;
         const std::int64_t away = apart(town, other);
         const std::size_t ring = std::ranges::count_if(ends, [away](std::int64_t end) { return end <= away; });
-        around_[town].rings[ring].add(other, ring == ends.size() ? witnesses_[other].size() : odds[other]);
+        if (ring == ends.size()) {
+          around_[town].beyond += witnesses_[other].size();
+          continue;
+        }
+        around_[town].rings[ring].add(other, odds[other]);
+        around_[town].ringed.push_back(other);
         if (away < jury_reach) nearest.emplace_back(away, other);
       }
       std::ranges::sort(nearest);
@@ -124,9 +136,13 @@ class Drawing {
   const Surroundings& around(std::uint32_t relay) const { return around_[towns_.town_of[relay]]; }
   bool is_central(std::uint32_t relay) const { return around(relay).jury.total() > 0; }
 
-  std::uint32_t draw_from(const Urn& urn) {
-    const std::vector<std::uint32_t>& town = witnesses_[urn.draw(random_)];
-    return town[random_.below(town.size())];
+  std::uint32_t draw_from(std::uint32_t town) { return witnesses_[town][random_.below(witnesses_[town].size())]; }
+
+  // From the whole world but the rings. An urn for each town would grow with the square of the towns.
+  std::uint32_t draw_beyond(const Surroundings& own) {
+    std::uint64_t drawn = random_.below(own.beyond);
+    for (const std::uint32_t town : own.ringed) drawn += world_.start_of(town) <= drawn ? witnesses_[town].size() : 0;
+    return draw_from(world_.at(drawn));
   }
 
   bool pair(std::uint32_t relay, std::uint32_t witness) {
@@ -139,16 +155,18 @@ class Drawing {
   }
 
   // The beacon redraws a part of a verified relay's panel. A seat that was not verified keeps all of its past, so it
-  // cannot shed that by waiting. Anybody else gets new witnesses, and is judged by the mean of its votes.
+  // cannot shed that by waiting, and a relay that was offline cannot wait for a lucky draw. Anybody else gets new
+  // witnesses, and is judged by the mean of its votes. A mover's slot stays vacant while its witness cannot time it.
   void keep_panel(std::uint32_t relay) {
     const Standing& standing = subjects_[relay].standing;
-    const bool verified = standing.verified_since.has_value();
-    const bool frozen = standing.seated && (standing.moved || !verified);
+    const bool frozen = standing.moved || !standing.verified_since;
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
       const auto holder = by_tag_.find(standing.panel[slot].tag());
-      const bool kept = holder != by_tag_.end() && holder->second != Draw::kNobody &&
-                        (frozen || (verified && random_.below(kRotation) != 0)) && pair(relay, holder->second);
-      result_.panels[relay][slot] = kept ? holder->second : Draw::kNobody;
+      const bool kept =
+          holder != by_tag_.end() && holder->second != Draw::kNobody && (frozen || random_.below(kRotation) != 0);
+      const bool paired = kept && pair(relay, holder->second);
+      result_.panels[relay][slot] = paired ? holder->second : Draw::kNobody;
+      taken_[relay][slot] = paired || (kept && standing.moved);
     }
   }
 
@@ -159,15 +177,18 @@ class Drawing {
       const std::uint32_t stranger = everyone_[random_.below(everyone_.size())];
       if (pair(relay, stranger)) result_.strangers.push_back(pairs_.back());
     }
-    if (round + kJurors >= kSlots && is_central(relay) && pair(relay, draw_from(around(relay).jury)))
+    if (round + kJurors >= kSlots && is_central(relay) && pair(relay, draw_from(around(relay).jury.draw(random_))))
       result_.jurors.push_back(pairs_.back());
   }
 
   // What a thin ring cannot supply comes from the next.
   std::uint32_t pick(std::uint32_t relay, std::size_t first_ring) {
-    for (const Urn& ring : std::span(around(relay).rings).subspan(first_ring)) {
-      for (std::size_t tries = 0; tries < kTriesPerRing && ring.total() > 0; ++tries) {
-        const std::uint32_t witness = draw_from(ring);
+    const Surroundings& own = around(relay);
+    for (std::size_t ring = first_ring; ring < kRings; ++ring) {
+      const bool is_last = ring == own.rings.size();
+      for (std::size_t tries = 0; tries < kTriesPerRing && (is_last ? own.beyond : own.rings[ring].total()) > 0;
+           ++tries) {
+        const std::uint32_t witness = is_last ? draw_beyond(own) : draw_from(own.rings[ring].draw(random_));
         if (std::ranges::count(result_.panels[relay], witness) == 0 && pair(relay, witness)) return witness;
       }
     }
@@ -181,7 +202,7 @@ class Drawing {
       const bool is_spanned = ring < kRingEndsKm.size() && kRingEndsKm[ring] > kNearKm;
       for (const std::uint32_t relay : relays) {
         std::uint32_t& witness = result_.panels[relay][slot];
-        if (witness == Draw::kNobody && !(is_spanned && is_central(relay))) witness = pick(relay, ring);
+        if (!taken_[relay][slot] && !(is_spanned && is_central(relay))) witness = pick(relay, ring);
         pick_evenly(relay, slot);
       }
       ++slot;
@@ -203,10 +224,12 @@ class Drawing {
   std::span<const Subject> subjects_;
   Towns towns_;
   Random random_;
+  Urn world_;                                          // Every town, by its witnesses.
   std::vector<std::vector<std::uint32_t>> witnesses_;  // By town.
   std::vector<std::uint32_t> everyone_;                // All witnesses.
   std::unordered_map<std::uint32_t, std::uint32_t> by_tag_;
   std::vector<Surroundings> around_;                                // By town.
+  std::vector<std::bitset<kSlots>> taken_;                          // By relay: the slots that are not drawn anew.
   std::vector<std::size_t> picks_;                                  // By relay: how many it has picked.
   std::vector<std::size_t> picked_;                                 // By relay: how often others have picked it.
   std::size_t most_picked_ = (kMostPartners - kMostPicks) * 3 / 4;  // At first. The rest is for newcomers.

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/numbers.h"
+#include "geo/claim.h"
 
 namespace driftway::rule3 {
 
@@ -32,13 +33,15 @@ struct Standing {
   bool seated = false;   // It is a witness that has been verified, so it is judged against its own past.
   bool moved = false;    // Its times have left that past, which is kept as it was until they return.
   std::optional<Epoch> verified_since;
-  std::uint8_t streak = 0;      // Epochs verified in a row. While it has moved, only those since.
-  std::uint8_t misses = 0;      // Epochs in a row in which it was up and not verified.
-  std::uint8_t absences = 0;    // Epochs in a row in which it was offline.
-  std::uint8_t usual_ms = 0;    // How slow its neighbours could be when it got its seat.
-  std::uint16_t dispute = 0;    // The dissent that got it refused, which fades. In thousandths, as is the next.
-  std::uint16_t mean_vote = 0;  // Of its last misses.
-  std::uint32_t tag = 0;        // Names it in others' panels, wherever it is in the roster. Zero until it is judged.
+  std::uint8_t streak = 0;       // Epochs verified in a row. While it has moved, only those since.
+  std::uint8_t misses = 0;       // Epochs in a row in which it was up and not verified.
+  std::uint8_t absences = 0;     // Epochs in a row in which it was offline.
+  std::uint8_t lapse = 0;        // Epochs in a row in which it was either.
+  std::uint8_t usual_ms = 0;     // How slow its neighbours could be when it got its seat.
+  std::uint16_t dispute = 0;     // The dissent that got it refused, which fades. In thousandths, as is the next.
+  std::uint16_t mean_vote = 0;   // Of its last misses.
+  std::uint32_t tag = 0;         // Names it in others' panels, wherever it is in the roster. Zero until it is judged.
+  std::optional<Position> root;  // If its seat rests on its town alone, where that chain of seats began.
   std::array<Slot, kSlots> panel{};
 
   static Standing of_founder() { return {.witness = true}; }

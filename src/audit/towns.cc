@@ -36,6 +36,12 @@ Towns::Towns(std::span<const Subject> subjects) : town_of(subjects.size()), clai
   }
   relays.resize(size());
   for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) relays[town_of[relay]].push_back(relay);
+  for (const std::vector<std::uint32_t>& town : relays) {
+    std::map<Country, std::int64_t> witnesses;
+    for (const std::uint32_t relay : town)
+      witnesses[subjects[relay].claim.country] += subjects[relay].standing.witness ? 1 : 0;
+    countries.push_back(std::ranges::max_element(witnesses, {}, &decltype(witnesses)::value_type::second)->first);
+  }
 }
 
 }  // namespace driftway::rule3

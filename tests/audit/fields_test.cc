@@ -182,7 +182,6 @@ TEST(Radius, CoversAnUnverifiedHostWhoseCableBeatsTheModel) {
 }
 
 TEST(Rejected, IsSaidOfNewcomersWhoBeatLightTowardEverybody) {
-  UNDER_KNOWN_BUG("newcomers-are-never-contradicted");
   Network network;
   const Relays misplaced = network.add(20, kSydney);
   for (const std::uint32_t relay : misplaced) network.machines[relay].site = kFrankfurt.position;
@@ -191,7 +190,6 @@ TEST(Rejected, IsSaidOfNewcomersWhoBeatLightTowardEverybody) {
 }
 
 TEST(Rejected, IsNotSaidOnTheWordOfOneMisplacedRelayInATinyNetwork) {
-  UNDER_KNOWN_BUG("one-accuser-rejects-a-tiny-network");
   Network network(0);
   const Relays honest = network.founders(5, kFrankfurt);
   network.founders(1, kSydney);

@@ -56,7 +56,6 @@ Relays scatter_liars(Network& network) {
 }
 
 TEST(Flood, ThatIsScatteredOverEveryTownCostsNothing) {
-  UNDER_KNOWN_BUG("scattered-liars-get-more-honest-refused");
   Network network(50, Network::kScattered);
   ASSERT_EQ(network.most_verified(scatter_liars(network)), 0);
   for (const Claim& city : kCities) EXPECT_GE(network.verified(network.in(city)), 49);

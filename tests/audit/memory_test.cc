@@ -23,7 +23,6 @@ TEST(Memory, ExposesMoversWhoAreAsManyAsTheirWitnesses) {
 }
 
 TEST(Memory, IsNotShedByWaitingForADay) {
-  UNDER_KNOWN_BUG("refused-movers-start-afresh");
   Network network;
   const Relays movers = leave_seville(network, 10);
   ASSERT_EQ(network.most_verified(movers), 0);
@@ -31,7 +30,6 @@ TEST(Memory, IsNotShedByWaitingForADay) {
 }
 
 TEST(Memory, IsNotShedByAnHourWithAnotherAddressFamily) {
-  UNDER_KNOWN_BUG("a-change-of-family-sheds-the-past");
   Network network;
   const Relays movers = leave_seville(network, 10);
   ASSERT_EQ(network.most_verified(movers), 0);
@@ -44,7 +42,6 @@ TEST(Memory, IsNotShedByAnHourWithAnotherAddressFamily) {
 
 // The roster is in the order of the ids, which their owners choose.
 TEST(Memory, IsNotDrownedByAFewWhoComeFirstInTheRoster) {
-  UNDER_KNOWN_BUG("the-first-ids-speak-for-all");
   const auto verified_movers = [](bool come_first) {
     Network network(come_first ? 0 : 50);
     for (const Claim& city : {kFrankfurt, kBerlin, kNewYork, kCities[15]}) network.escorts(20, city);

@@ -3,7 +3,6 @@
 
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -109,7 +108,6 @@ TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
 
 // Two relays on a machine in Cologne get seats. Two more then claim a point 40 km on, and the first two leave.
 TEST(Newcomers, OnOneMachineCannotCarryTheirTownAway) {
-  UNDER_KNOWN_BUG("newcomers-carry-a-town-away");
   constexpr Claim kCologne{{'D', 'E'}, {509, 70}};
   Network network(10, Network::kTypical);
   Claim claim = kCologne;
@@ -131,7 +129,6 @@ TEST(Newcomers, OnOneMachineCannotCarryTheirTownAway) {
 
 // They are 1,020 km away, by a route of 20 ms, where the fastest curve has 16.7.
 TEST(Newcomers, GainNothingByALineThatALoneWitnessDoesNotHave) {
-  UNDER_KNOWN_BUG("a-lone-witness-is-lent-a-line");
   Network network(20, Network::kTypical);
   const Relays witness = network.founders(1, kJohannesburg);
   network.run(2);
@@ -142,7 +139,6 @@ TEST(Newcomers, GainNothingByALineThatALoneWitnessDoesNotHave) {
 // A quarter of the town are escorts. Each liar reads the schedule, and is offline unless they are two fifths of its
 // partners there.
 TEST(Newcomers, CannotWaitOfflineForALuckyPanel) {
-  UNDER_KNOWN_BUG("newcomers-wait-offline-for-luck");
   Network network(20, Network::kTypical);
   const Relays honest = network.founders(90, kJohannesburg);
   const Relays escorts = network.escorts(30, kJohannesburg);
@@ -164,7 +160,6 @@ TEST(Newcomers, CannotWaitOfflineForALuckyPanel) {
 }
 
 TEST(Newcomers, AreNotKeptOutByACrowdThatIsOffline) {
-  UNDER_KNOWN_BUG("idle-claims-use-up-a-towns-witnesses");
   Network network(170, Network::kTypical);
   network.founders(2, kJohannesburg);
   const Relays crowd = network.add(600, kJohannesburg);

@@ -4,7 +4,6 @@
 
 #include "audit/hearing.h"
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -112,7 +111,6 @@ TEST(OddNetworks, CannotBeStoppedByTheirOnlyWitness) {
 
 // The colluders claim one town, and each is quick with just one other, so that every two are a cohort.
 TEST(OddNetworks, WithVeryManyCohortsTakeMemoryInProportion) {
-  UNDER_KNOWN_BUG("hostile-rosters-take-quadratic-memory");
   const auto dissenters_listed = [](std::uint32_t each) {
     Network network(each);
     const Relays colluders = network.escorts(each * 7 / 2, kFrankfurt);

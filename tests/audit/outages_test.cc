@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -150,7 +149,6 @@ TEST(Renumbering, OfTheLastWitnessKeepsItsCountryAndAdmitsItsSuccessorButNoLiar)
 }
 
 TEST(Fault, IsNotHiddenByOneFalseClaimThatComesFirstInTheRoster) {
-  UNDER_KNOWN_BUG("the-first-ids-speak-for-all");
   Network network(0);
   network.add(1, {kFrankfurt.country, kAmsterdam.position});
   for (const Claim& city : kCities) network.founders(50, city);

@@ -41,7 +41,6 @@ TEST_F(Patient, AFewFarNewcomersCannotHideAmongRealOnes) {
 }
 
 TEST_F(Patient, AThirdOfATownCannotCarryNewcomersIn) {
-  UNDER_KNOWN_BUG("escorts-carry-newcomers-in");
   network.escorts(10, kJohannesburg);
   network.run(3);
   const Relays liars = network.hide(network.add(60, kJohannesburg), kMariental);
@@ -76,7 +75,6 @@ TEST(Ring, OfRealMachinesAroundAHubDoesNotProveFarFounders) {
 
 // Their new host is 19 ms from the town, where the fastest curve has 16.7, so no witness rules it out.
 TEST_F(Patient, MoversWhoPassForSlowLinesAreNotSaidToBeNear) {
-  UNDER_KNOWN_BUG("slack-passes-for-proof");
   const Relays movers = network.escorts(40, kJohannesburg);
   network.run(3);
   network.hide(movers, kMariental);

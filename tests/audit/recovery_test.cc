@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -17,7 +16,7 @@ TEST(Dead, AreOfflineThoughColludersReportAnswersFromThem) {
     network.run(1, reports(all_but(colluders), dead, unanswered) + reports(dead, anybody(), unasked));
     offline_epochs += network.finding(dead).reason == Reason::kOffline ? 1 : 0;
   }
-  KNOWN_BUG("colluders-call-the-dead-alive", offline_epochs == 20);
+  EXPECT_EQ(offline_epochs, 20);
 }
 
 // The colluder is its only partner that is near enough to rule out some rivals.
@@ -33,7 +32,7 @@ TEST(SlowHour, IsForgivenThoughOneColluderGoesOnReportingIt) {
   ASSERT_EQ(without_slander.least_verified(remote), 2);
   network.run(1, slow_lines(remote, 40));
   network.run(4, slander);
-  KNOWN_BUG("one-slow-pair-keeps-a-relay-moved", network.verified(remote) == 2);
+  EXPECT_EQ(network.verified(remote), 2);
 }
 
 }  // namespace

@@ -40,7 +40,6 @@ TEST(SlowLines, OfOneMachineWithSeveralRelaysDoNotRefuseItsTown) {
 }
 
 TEST(SlowLines, OfANeighbourDoNotUnseatALoneWitness) {
-  UNDER_KNOWN_BUG("a-few-bad-pairs-cost-a-small-town");
   Network network(50, Network::kTypical, kReykjavik);
   const Relays witness = network.founders(1, kReykjavik);
   const Relays home = network.add(1, kReykjavik);

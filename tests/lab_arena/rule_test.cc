@@ -35,7 +35,7 @@ constexpr Played kPlayed[] = {
     {.family = "late"},
     {.family = "late-movers"},
     {.family = "late-escorted"},
-    {.family = "late-denial", .refuses = true},
+    {.family = "late-denial"},
     {.family = "dodging"},
     {.family = "late-abroad"},
     {.family = "late-empty", .accepts = Leak::kEmptyTowns},
@@ -104,7 +104,7 @@ TEST(Arena, ListsNoCountryBeyondWithinKm) {
         beyond += reaches(round.scenario.claim(relay), {finding.within_km}, country) ? 0 : 1;
     }
   });
-  KNOWN_BUG("countries-reach-beyond-within-km", beyond == 0);
+  EXPECT_EQ(beyond, 0);
 }
 
 TEST(Arena, PlaysEveryUsualFamily) {

@@ -5,7 +5,6 @@
 #include "log/report.h"
 #include "past/rule2/carry_over.h"
 #include "past/rule2/record.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::arena {
 namespace {
@@ -53,7 +52,6 @@ INSTANTIATE_TEST_SUITE_P(Arena, Switch,
 
 // Each is the worst of 40 seeds.
 TEST(Arena, KeepsRefusedMoversOutAtTheSwitch) {
-  UNDER_KNOWN_BUG("the-switch-admits-refused-movers");
   for (const auto& [family, seed, epochs] :
        {std::tuple("late-movers", 3'900'001U, 2), {"late-escorted", 3'900'035, 3}}) {
     Crossing crossing;

@@ -12,7 +12,7 @@ Standing carried_over(const driftway::Standing& version2) {
   const bool refused = !version2.verified_since && (rule2::has_debt(version2) || is_losing_credit);
   return {.witness = version2.witness,
           .seated = version2.witness && !refused && version2.streak > 0,
-          .moved = version2.witness && version2.moved,
+          .moved = version2.witness && (version2.moved || refused),
           .verified_since = version2.verified_since,
           .streak = version2.streak,
           .misses = refused ? std::uint8_t{1} : std::uint8_t{0},
