@@ -6,6 +6,8 @@ set_tests_properties(
   Epochs.AStateAndABlockThatAreLargerThanAMessageArriveInPages
   Epochs.InALargeNetworkAnArchiveFindsBlocksThatFewNodesHave
   Epochs.WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs
+  Joins.HaveThePreviewedStatusInWildWorlds
+  Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
   RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports
   RemoteArchiveTest.OutwaitsARationThatOtherExportsUseUpForOverAMinute
   SharedLine.ALongExportTakesMinutesBesideTwoHundredNewAddresses

@@ -190,6 +190,7 @@ paths:
         - {name: lat, in: query, required: true, schema: {type: number, minimum: -90, maximum: 90}}
         - {name: lon, in: query, required: true, schema: {type: number, minimum: -180, maximum: 180}}
         - {name: country, in: query, description: "By default, the one at that point.", schema: {type: string}}
+        - {name: ping, in: query, description: "Real round trips to listed witnesses, as `ADDRESS=MS,...`.", schema: {type: string}}
         - name: line
           in: query
           description: The milliseconds that its access line adds to a round trip.

@@ -37,10 +37,29 @@ Of 640 usual joins on drawn routes, from seed 1, 556 were verified and 584 had t
 
 Both ran together, and each changed answer was traced to one of them. A third of the misses are joiners whose provider has a distant carrier.
 
+## Pings, and more trials
+
+These are % of 320 usual joins with the previewed status, in wild worlds of 1,000 relays from seed 1. Each row after the second adds one change to that one. Differences under a point are noise.
+
+| | Drawn routes | Measured routes | |
+|---|---|---|---|
+| Always say `verified` | 87.8 | 87.2 | |
+| Three trials, or nine in a close case, three at a time | 89.7 | 91.9 | What the extra trials gain alone was not measured. |
+| Routes with no like pair are 0.95, 1.25 or 1.55 times as far over light | 89.7 | 92.8 | Kept, since it makes trials differ where little is known. It is also in the two rows on pings. |
+| `inconclusive` relays lend routes too | 89.7 | 92.8 | Dropped: it lost two joins that could be anywhere. |
+| 0.7 ms more on every guess | 89.4 | 92.8 | Dropped |
+| The median of ten pings corrects the line ([patch](preview/median-ping.patch)) | 89.7 | | Dropped. It foresaw 24 of 39 refusals for 16, but made up as many. |
+| **Each of ten pings stands for its witness, and corrects its neighbours** | 93.4 | 94.4 | |
+| The same machine really joins an epoch earlier | 94.0 | 96.2 | |
+
+So no better guess helped, and what is missing is the joiner's own routes.
+
 ## Cost
 
-By a profile at 30,000 relays, skipping the other relays' findings and standing would save about a third. So the whole epoch is judged, and the work is rationed.
-Two options were not built. Judging only a region changes the shares of the roster that the rule reads. Judging many questions at once lets one asker change another's answer.
+Judging the whole epoch for each question took 2.8 to 4.4 s at 30,000 relays. A survey takes 0.4 to 1.2 s, with two to four judgings.
+
+A smaller design failed ([patch](preview/guessed-miniature.patch)). It judged only the trials' partners, and guessed the times between them too. That lost the towns' real disputes:
+it had 89.1% and 90.9% right where the whole epoch had 91.6% and 92.5%, on an earlier form of the lab. Judging many questions at once was not built, since one asker could change another's answer.
 
 ## Trust
 

@@ -1,7 +1,7 @@
-# A preview is wrong for over one join in ten in wild worlds
+# Without pings, a preview is wrong for over one join in ten in some wild worlds
 
 Status: open
 
-- **Found by** `Joins.HaveThePreviewedStatusInWildWorlds`: 213 of 240 joins had the previewed status, and 177 the basis. A model sorted the 27 misses.
-- **Cause.** In six, the joiner's provider has a distant carrier, which no question says. Seven more are over 100 km from any witness, where borrowed routes are too quick. Most others are close votes.
-- **Tried.** [Two changes](../preview.md#the-misses-in-wild-worlds), of which neither helped. Only pings from the machine itself could show its carrier.
+- **Found by** `Joins.HaveThePreviewedStatusInWildWorlds`: 212 of 240 joins had the previewed status, and 174 the basis. Always saying `verified` gets 204. Other seeds give 91 to 92%.
+- **Cause.** A model sorted the misses. The joiner's provider has a distant carrier, or its town has few witnesses, or a dispute there begins or ends within the hour.
+- **Tried.** [Five other guesses](../preview.md#the-misses-in-wild-worlds), of which none gained more than a point. With `--ping`, 93 to 94% are right.

@@ -47,7 +47,8 @@ struct JoinedEpoch {
     if (!judgement.complete) throw Error("epoch {} is incomplete", epoch.value);
     standings = std::move(judgement.standings);
     verdict = {.epoch = epoch, .complete = true, .findings = std::move(judgement.findings)};
-    for (const Claim& claim : roster.claims) verdict.relays.push_back({.claim = claim});
+    for (std::size_t row = 0; row < roster.ids.size(); ++row)
+      verdict.relays.push_back({.id = roster.ids[row], .claim = roster.claims[row]});
   }
 
   AuditParameters parameters = AuditParameters::built_in();
@@ -60,6 +61,17 @@ struct JoinedEpoch {
   std::vector<KeptStanding> standings;
   Verdict verdict;
 };
+
+Pings pings_from(const Placement& machine, const Preview& preview, const Survey& survey, const JoinedEpoch& played) {
+  const std::vector<std::uint32_t> listed = played.scenario.listed();
+  Pings pings;
+  for (const Preview::Witness& witness : preview.nearest) {
+    const auto found = std::ranges::find(played.roster.ids, survey.verdict.relays[witness.relay.value].id);
+    const Placement& other = played.scenario.cast[listed[found - played.roster.ids.begin()]].body;
+    pings[witness.relay.value] = time_of_ms(played.scenario.world->rtt_ms(machine, other, played.verdict.epoch));
+  }
+  return pings;
+}
 
 void count_join(const Preview& preview, const Finding& tried, const Verdict& verdict, std::size_t row,
                 JoinCounts& counts) {
@@ -95,7 +107,7 @@ void JoinCounts::add(const JoinCounts& other) {
 }
 
 // Joiners stay for one epoch. One whose machine is down in it has not joined.
-JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins, std::size_t sample) {
+JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins, Asking asking) {
   Plot plot(which);
   StandingsById<Auditee> state;
   Dice dice{which.key(), 'J'};
@@ -120,10 +132,13 @@ JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins, 
       tried.erase(tried.begin(), tried.end() - std::ssize(machines));
       previews.clear();
       const Survey survey(
-          {played.rules, played.parameters, played.subjects, played.draw, played.measurements, played.verdict}, sample);
+          {played.rules, played.parameters, played.subjects, played.draw, played.measurements, played.verdict},
+          asking.sample);
       for (const Placement& machine : machines) {
         const Claim claim{scenario.world->place(machine.site).country, machine.position};
-        previews.push_back(preview_of(survey, {claim, time_of_ms(machine.line_ms)}));
+        const Prospect prospect{claim, time_of_ms(machine.line_ms)};
+        Preview& preview = previews.emplace_back(preview_of(survey, prospect));
+        if (asking.pings) preview = preview_of(survey, prospect, pings_from(machine, preview, survey, played));
       }
     }
     state.record(played.roster, played.standings);

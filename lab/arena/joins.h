@@ -12,6 +12,12 @@ enum class Joiners : std::uint8_t {
   kAnywhere  // At any site, with any line of up to 20 ms.
 };
 
+// How they ask.
+struct Asking {
+  std::size_t sample = Survey::kUsualSample;
+  bool pings = false;  // The witnesses that a first preview names, and then asks again.
+};
+
 struct JoinCounts {
   std::size_t joins = 0;
   std::size_t verified = 0;  // In the epoch in which they joined, as is the next.
@@ -31,7 +37,6 @@ struct JoinCounts {
 };
 
 // Plays the case's world until it has settled. Then some relays join in each epoch, until `joins` have.
-JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins,
-                         std::size_t sample = Survey::kUsualSample);
+JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins, Asking asking = {});
 
 }  // namespace driftway::arena

@@ -14,7 +14,8 @@ struct JoinOptions {
   MeshFiles mesh;
   std::uint32_t seeds = 10;
   std::size_t joins = 40;
-  std::size_t sample = Survey::kUsualSample;
+  bool only_usual = false;
+  Asking asking;
   std::uint32_t jobs = std::thread::hardware_concurrency();
 };
 
@@ -25,9 +26,10 @@ void print_joins(const JoinOptions& options) {
       "joiners   joins verified offered  status   basis   offer     all  refusals foreseen  verified with 6 ms spare  "
       "as a real try\n");
   for (const Joiners joiners : {Joiners::kUsual, Joiners::kAnywhere}) {
+    if (options.only_usual && joiners != Joiners::kUsual) continue;
     std::vector<JoinCounts> by_case(cases.size());
     in_parallel(cases.size(), options.jobs, [&](std::size_t number) {
-      by_case[number] = compare_joins(cases[number], joiners, options.joins, options.sample);
+      by_case[number] = compare_joins(cases[number], joiners, options.joins, options.asking);
     });
     JoinCounts all;
     for (const JoinCounts& counts : by_case) all.add(counts);
@@ -54,7 +56,10 @@ void driftway::add_joins_command(CLI::App& program) {
   command.add_option("--first-seed", options->first.seed);
   command.add_option("--seeds", options->seeds)->check(CLI::Range(1, 100'000));
   command.add_option("--joins", options->joins, "Of each kind, in each world")->check(CLI::Range(1, 100'000));
-  command.add_option("--sample", options->sample, "The relays that a preview judges, besides those of quiet places");
+  command.add_option("--sample", options->asking.sample,
+                     "The relays that a preview judges, besides those of quiet places");
+  command.add_flag("--only-usual", options->only_usual, "Leave out the joiners that may be anywhere");
+  command.add_flag("--ping", options->asking.pings, "Joiners ping the witnesses that a preview names, and ask again");
   command.add_option("--jobs", options->jobs, "Threads")->check(CLI::Range(1, 1024));
   command.callback([options] {
     options->first.mesh = options->mesh.read();

@@ -4,10 +4,12 @@
 #include <sys/resource.h>
 
 #include <charconv>
+#include <ranges>
 
 #include "api/accounts.h"
 #include "api/route.h"
 #include "api/verdict_text.h"
+#include "base/large_chore.h"
 #include "base/quoted_text.h"
 #include "geo/zone_map.h"
 #include "http/client/url_text.h"
@@ -19,8 +21,7 @@ namespace {
 
 constexpr int kPreviewNiceness = 10;
 
-double decimal_in(const Call& call, const char* name) {
-  const std::string text = url_unescaped(call.text(name));
+double decimal_of(std::string_view text, const char* name) {
   double value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc{} || end != text.data() + text.size()) {
@@ -28,6 +29,8 @@ double decimal_in(const Call& call, const char* name) {
   }
   return value;
 }
+
+double decimal_in(const Call& call, const char* name) { return decimal_of(url_unescaped(call.text(name)), name); }
 
 Prospect prospect_in(const Call& call) {
   const char* field = "place";
@@ -43,6 +46,45 @@ Prospect prospect_in(const Call& call) {
   }
 }
 
+using PingsByAddress = std::map<std::string, Microseconds>;
+
+PingsByAddress pings_in(const Call& call) {
+  constexpr std::size_t kMostPings = 30;
+  constexpr double kSlowestPingMs = 1000;
+  PingsByAddress pings;
+  const std::string list = call.parameters.contains("ping") ? url_unescaped(call.text("ping")) : "";
+  for (const auto letters : std::views::split(list, ',')) {
+    const std::string_view item(letters.begin(), letters.end());
+    const double ms = item.contains('=') ? decimal_of(item.substr(item.find('=') + 1), "ping") : 0;
+    if (std::isnan(ms) || ms <= 0 || ms > kSlowestPingMs) {
+      throw HttpError(HttpStatus::kBadRequest, "ping", "{} is not an address and up to {} ms, such as 192.0.2.1=3.5",
+                      quoted_text(item), kSlowestPingMs);
+    }
+    pings.emplace(item.substr(0, item.find('=')), Microseconds{std::llround(1000 * ms)});
+  }
+  if (pings.size() > kMostPings) throw HttpError(HttpStatus::kBadRequest, "ping", "give at most {}", kMostPings);
+  return pings;
+}
+
+// A trial has IPv4.
+std::string address_to_ping(const Audited& relay) {
+  return to_string((relay.addresses.families() & kIpv4) != 0 ? relay.addresses.only(kIpv4) : relay.addresses);
+}
+
+Pings pings_to(const Survey& survey, const PingsByAddress& by_address) {
+  Pings pings;
+  PingsByAddress unknown = by_address;
+  for (std::uint32_t relay = 0; relay < survey.verdict.relays.size() && !by_address.empty(); ++relay) {
+    const auto found = by_address.find(address_to_ping(survey.verdict.relays[relay]));
+    if (found == by_address.end()) continue;
+    pings[relay] = found->second;
+    unknown.erase(found->first);
+  }
+  if (unknown.empty()) return pings;
+  throw Error("a preview of epoch {} lists no witness at {}: ask about the epoch that listed it",
+              survey.verdict.epoch.value, quoted_text(unknown.begin()->first));
+}
+
 double in_tenths_of_ms(Microseconds time) { return std::round(static_cast<double>(time.count()) / 100) / 10; }
 
 Json preview_json(const Prospect& prospect, const Preview& preview, const Verdict& verdict) {
@@ -50,7 +92,7 @@ Json preview_json(const Prospect& prospect, const Preview& preview, const Verdic
   for (const auto& [km, count] : preview.witnesses_within) counts.push_back({{"km", km}, {"witnesses", count}});
   Json witnesses = Json::array();
   for (const Preview::Witness& witness : preview.nearest) {
-    const Audited& relay = witness.relay;
+    const Audited& relay = verdict.relays[witness.relay.value];
     witnesses.push_back({{"id", relay.id},
                          {"address", to_string(relay.addresses)},
                          {"country", relay.claim.country.text()},
@@ -112,6 +154,7 @@ std::function<SharedSurvey()> survey_work(const Call& call, Epoch epoch) {
   }
   require_room_to_judge(call, epoch);
   return [network = call.sources.network, &archive = call.sources.archive, epoch] {
+    const std::scoped_lock alone(large_chore);
     SharedSurvey survey = survey_of(network, archive, epoch);
     malloc_trim(0);
     return survey;
@@ -119,13 +162,15 @@ std::function<SharedSurvey()> survey_work(const Call& call, Epoch epoch) {
 }
 
 // A failure costs as much as an answer, so it is charged and kept as one.
-PreviewSlot::Made timed_preview(const std::function<SharedSurvey()>& survey, const Prospect& prospect) {
+PreviewSlot::Made timed_preview(const std::function<SharedSurvey()>& survey, const Prospect& prospect,
+                                const PingsByAddress& pings) {
   setpriority(PRIO_PROCESS, 0, kPreviewNiceness);  // On Linux, of this thread alone.
   const auto begun_at = std::chrono::steady_clock::now();
   PreviewSlot::Made made;
   try {
     made.survey = survey();
-    made.response = json_response(preview_json(prospect, preview_of(*made.survey, prospect), made.survey->verdict));
+    const Preview preview = preview_of(*made.survey, prospect, pings_to(*made.survey, pings));
+    made.response = json_response(preview_json(prospect, preview, made.survey->verdict));
   } catch (const Error& error) {
     made.response = response_of(HttpError(HttpStatus::kNotFound, "epoch", "{}", error.what()));
   }
@@ -144,14 +189,16 @@ void keep_finished_preview(const Call& call) {
 
 HttpResponse preview_route(const Call& call) {
   const Prospect prospect = prospect_in(call);
+  const PingsByAddress pings = pings_in(call);
   const Epoch epoch = call.epoch();
-  const std::string name = fmt::format("preview {}", to_hex(encode(epoch, prospect.claim, prospect.line.count())));
+  const std::string name = fmt::format("preview {} {}", to_hex(encode(epoch, prospect.claim, prospect.line.count())),
+                                       pings.empty() ? "" : to_hex(hash_of("pings", std::string(call.text("ping")))));
   keep_finished_preview(call);
   PreviewSlot& slot = call.caches.preview;
   if (slot.name == name) throw NotReady();
   return call.brief(call.cached(name, false, [&]() -> HttpResponse {
     if (!slot.made.valid()) {
-      slot = {name, std::async(std::launch::async, timed_preview, survey_work(call, epoch), prospect)};
+      slot = {name, std::async(std::launch::async, timed_preview, survey_work(call, epoch), prospect, pings)};
     } else if (call.audience != Audience::kLocal) {
       throw HttpError(HttpStatus::kTooManyRequests, "place", "this node is busy with another preview");
     }
@@ -162,8 +209,11 @@ HttpResponse preview_route(const Call& call) {
 }  // namespace
 
 void add_preview_routes(Routes& routes) {
-  routes.push_back(
-      {"GET", "/v1/epochs/{epoch}/preview", Audience::kPublic, preview_route, {"lat", "lon", "country", "line"}});
+  routes.push_back({"GET",
+                    "/v1/epochs/{epoch}/preview",
+                    Audience::kPublic,
+                    preview_route,
+                    {"lat", "lon", "country", "line", "ping"}});
 }
 
 }  // namespace driftway

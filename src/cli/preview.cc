@@ -7,6 +7,7 @@
 #include "files/whole_file.h"
 #include "geo/zone_map.h"
 #include "http/client/client.h"
+#include "http/client/url_text.h"
 #include "preview/prospect.h"
 
 namespace driftway {
@@ -19,6 +20,7 @@ struct PreviewOptions {
   double longitude = 0;
   std::string country;
   double line_ms = Prospect::kDataCentreLineMs;
+  std::vector<std::string> pings;
   AskedNodes asked;
   std::string epoch = "latest";
   std::string format = "text";
@@ -46,6 +48,8 @@ std::string preview_text(const Json& answer, Country country) {
                         witness.at("likely_ms").dump(), plain_value(witness.at("country")),
                         plain_value(witness.at("id")), plain_value(witness.at("address")));
   }
+  text += fmt::format("\nFor a surer answer, ping these from there, and add --epoch {} --ping ADDRESS=MS,...\n",
+                      answer.at("epoch").dump());
   return without_controls(std::move(text));
 }
 
@@ -70,10 +74,11 @@ std::string preview_csv(const Json& answer) {
 
 void run_preview(const PreviewOptions& options) {
   const Claim claim = prospective_claim(options.country, options.latitude, options.longitude);
-  const std::string file =
+  std::string file =
       fmt::format("preview?lat={}&lon={}&country={}&line={}", decimal_text(claim.position.latitude_tenths, 1),
                   decimal_text(claim.position.longitude_tenths, 1), claim.country.text(),
                   decimal_text(prospective_line(options.line_ms).count(), 3));
+  if (!options.pings.empty()) file += "&ping=" + url_escaped(fmt::to_string(fmt::join(options.pings, ",")));
   std::string text;
   options.asked.ask_in_turn([&](const Url& url, WhenBusy when_busy) {
     HttpClient node(url, kPreviewPatience, when_busy);
@@ -99,6 +104,8 @@ void add_preview_command(CLI::App& program) {
   command.add_option("--lat", options->latitude, "North is positive")->type_name("DEGREES")->required();
   command.add_option("--lon", options->longitude, "East is positive")->type_name("DEGREES")->required();
   command.add_option("--country", options->country, "By default, the one at that point")->type_name("CODE");
+  command.add_option("--ping", options->pings, "Your least round trips from there to the witnesses that it lists")
+      ->option_text("ADDRESS=MS,...");
   options->asked.add_options(command);
   command.option_defaults()->always_capture_default();
   command

@@ -8,6 +8,7 @@ namespace {
 constexpr std::int32_t kLendersKm = 50;
 constexpr std::int32_t kKmPerMsOfLine = 3;     // In choosing lenders.
 constexpr std::int32_t kOtherProviderKm = 20;  // Pairs that are this much alike take turns, by chance.
+constexpr std::int32_t kSurprisesReachKm = 700;
 constexpr std::int32_t kAlikeKm = 40;
 // By trial: what a route adds to light, if no pair is that much alike. Places without relays are seldom well connected.
 constexpr std::array kUnknownRoutePercent{95, 125, 155};
@@ -15,17 +16,28 @@ constexpr std::array kUnknownRoutePercent{95, 125, 155};
 }  // namespace
 
 // The relays of the town, with those first that are nearest and have the most similar line.
-LikelyTimes::LikelyTimes(const Survey& survey, Position place, Microseconds line)
-    : survey_(survey), place_(point_at(place)), line_(line) {
+LikelyTimes::LikelyTimes(const Survey& survey, Position place, Microseconds line, const Pings& pings)
+    : survey_(survey), place_(point_at(place)), line_(line), pings_(pings) {
   const std::int64_t reach = chord_squared(Kilometres{kLendersKm});
   for (std::uint32_t relay = 0; relay < survey.subjects.size(); ++relay) {
     if (survey.is_verified(relay) && chord_squared(survey.points[relay], place_) < reach) lenders_.push_back(relay);
   }
   Random(Digest{}, "lenders").shuffle(lenders_);  // Neighbouring ids are often one operator's.
-  std::ranges::stable_sort(lenders_, {}, [&](std::uint32_t relay) {
-    return distance(survey.points[relay], place_).value +
-           kKmPerMsOfLine * abs(survey.lines[relay] - line) / Milliseconds{1};
-  });
+  std::multimap<std::int64_t, std::uint32_t> likest;
+  for (const std::uint32_t relay : std::exchange(lenders_, {})) {
+    likest.emplace(distance(survey.points[relay], place_).value +
+                       kKmPerMsOfLine * abs(survey.lines[relay] - line) / Milliseconds{1},
+                   relay);
+  }
+  for (const auto& [unlikeness, relay] : likest) lenders_.push_back(relay);
+
+  Random random(Digest{}, "pings");
+  for (const auto& [relay, time] : pings) {
+    std::array<Microseconds, 3> guesses{};
+    for (std::size_t trial = 0; Microseconds & guess : guesses) guess = guessed(relay, trial++, random);
+    std::ranges::sort(guesses);
+    surprises_[relay] = time - guesses[1];
+  }
 }
 
 std::optional<Microseconds> LikelyTimes::measured(std::uint32_t relay, std::uint32_t entry) const {
@@ -35,6 +47,17 @@ std::optional<Microseconds> LikelyTimes::measured(std::uint32_t relay, std::uint
 }
 
 Microseconds LikelyTimes::to(std::uint32_t partner, std::size_t trial, Random& random) const {
+  if (pings_.contains(partner)) return pings_.at(partner);
+  std::pair<std::uint64_t, Microseconds> nearest{kSurprisesReachKm, {}};
+  for (const auto& [relay, surprise] : surprises_) {
+    const Kilometres apart = distance(survey_.points[relay], survey_.points[partner]);
+    nearest = std::min(nearest, {apart.value + random.below(kOtherProviderKm), surprise});
+  }
+  const Microseconds fastest = survey_.parameters.model.at(distance(place_, survey_.points[partner])).fastest;
+  return std::max(guessed(partner, trial, random) + nearest.second, fastest + survey_.lines[partner]);
+}
+
+Microseconds LikelyTimes::guessed(std::uint32_t partner, std::size_t trial, Random& random) const {
   const Schedule& schedule = survey_.draw.schedule;
   const Kilometres apart = distance(place_, survey_.points[partner]);
   const LatencyModel::Knot usual = survey_.parameters.model.at(apart);

@@ -111,7 +111,7 @@ void add_witnesses(const Survey& survey, Position place, const LikelyTimes& like
     std::vector<Microseconds> times(kTrials);
     for (std::size_t trial = 0; trial < kTrials; ++trial) times[trial] = likely.to(relay, trial, random);
     std::ranges::sort(times);
-    preview.nearest.push_back({survey.verdict.relays[relay], away, times[kTrials / 2]});
+    preview.nearest.push_back({{relay}, away, times[kTrials / 2]});
   }
 }
 
@@ -127,10 +127,10 @@ bool would_be_offered(const Verdict& verdict, const Claim& claim, const Finding&
   return std::ranges::count(client::Choice(compatriots, {.claimed = {claim.country}}).rows(), 0) > 0;
 }
 
-Preview preview_of(const Survey& survey, const Prospect& prospect) {
+Preview preview_of(const Survey& survey, const Prospect& prospect, const Pings& pings) {
   std::vector<Auditee> subjects(survey.subjects.begin(), survey.subjects.end());
   subjects.resize(subjects.size() + kTrialsAtOnce, {.claim = prospect.claim});
-  const LikelyTimes likely(survey, prospect.claim.position, prospect.line);
+  const LikelyTimes likely(survey, prospect.claim.position, prospect.line, pings);
   Preview preview;
   for (std::uint32_t first = 0; first < kTrials; first += kTrialsAtOnce) {
     for (const Finding& finding : findings_of_trials(survey, subjects, likely, first, {})) {

@@ -5,8 +5,8 @@
 // round trips are guessed: see likely_times.h.
 #pragma once
 
+#include "preview/likely_times.h"
 #include "preview/prospect.h"
-#include "preview/survey.h"
 
 namespace driftway {
 
@@ -16,7 +16,7 @@ struct Preview {
     bool offered = false;  // To a client that asks for its country, with no other option.
   };
   struct Witness {
-    Audited relay;
+    RelayIndex relay;  // In the survey.
     Kilometres distance;
     Microseconds likely_time{};
   };
@@ -35,7 +35,7 @@ struct Preview {
 };
 
 // The same question always has the same answer.
-Preview preview_of(const Survey& survey, const Prospect& prospect);
+Preview preview_of(const Survey& survey, const Prospect& prospect, const Pings& pings = {});
 
 // Whether a client that asks for the claim's country would get this relay, were it added to the verdict.
 bool would_be_offered(const Verdict& verdict, const Claim& claim, const Finding& finding);

@@ -44,10 +44,10 @@ std::vector<std::string> summary_of(const Prospect& prospect, const Preview& pre
     summary.back() += " Other relays there have stronger evidence, so only clients that give `--any-evidence` get it.";
   }
   if (verified) {
-    summary.push_back(fmt::format(
-        "It has {} to spare. A provider with a roundabout carrier can add more, so ping the "
-        "witnesses from there if you can, and compare with their likely times.",
-        preview.spare > Milliseconds{} ? fmt::format("{} ms or more", preview.spare.count()) : "next to nothing"));
+    const std::string spare =
+        preview.spare > Milliseconds{} ? fmt::format("{} ms or more", preview.spare.count()) : "almost no time";
+    summary.push_back(
+        fmt::format("It has {} to spare on each round trip, for a provider that routes worse than expected.", spare));
   }
   return summary;
 }

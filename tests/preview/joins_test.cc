@@ -7,13 +7,12 @@
 namespace driftway::arena {
 namespace {
 
-JoinCounts joins_in(const std::string& world, Joiners joiners, std::uint64_t seeds,
-                    std::size_t sample = Survey::kUsualSample) {
+JoinCounts joins_in(const std::string& world, Joiners joiners, std::uint64_t seeds, Asking asking = {}) {
   JoinCounts counts;
   for (std::uint64_t seed = 700; seed < 700 + seeds; ++seed) {
     const Case which{
         .family = "calm", .seed = seed, .relays = 1000, .settings = {{"world", world}, {"routes", "drawn"}}};
-    counts.add(compare_joins(which, joiners, 40, sample));
+    counts.add(compare_joins(which, joiners, 40, asking));
   }
   return counts;
 }
@@ -30,8 +29,13 @@ TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
   expect_nine_in_ten(joins_in("wild", Joiners::kUsual, 6));
 }
 
+TEST(Joins, HaveThePreviewedStatusInWildWorldsAfterAPing) {
+  const JoinCounts counts = joins_in("wild", Joiners::kUsual, 6, {.pings = true});
+  EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
+}
+
 TEST(Joins, HaveThePreviewedStatusWhenBusyPlacesAreSampled) {
-  const JoinCounts counts = joins_in("kind", Joiners::kUsual, 3, 200);
+  const JoinCounts counts = joins_in("kind", Joiners::kUsual, 3, {.sample = 200});
   EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
   EXPECT_GT(counts.same_status, counts.verified);
   EXPECT_GT(2 * counts.safe, counts.joins);

@@ -57,6 +57,11 @@ TEST_F(PreviewRoute, TheAnswerFollowsThePlaceAndTheLine) {
   EXPECT_EQ(slow["reason"], "inconclusive");
   EXPECT_EQ(slow["offered"], false);
   EXPECT_NEAR(slow["witnesses"][0]["likely_ms"].get<double>(), 41, 1);
+  const std::string address = hosted["witnesses"][0]["address"];
+  const Json pinged = ask("lat=50.1&lon=8.7&ping=" + address + "%3D41");
+  EXPECT_EQ(pinged["reason"], "inconclusive");
+  EXPECT_EQ(pinged["witnesses"][0]["likely_ms"], 41);
+  EXPECT_TRUE(ask("lat=50.1&lon=8.7&ping=nowhere%3D41").contains("error"));
 
   const Json remote = ask("lat=64.1&lon=-21.9");
   EXPECT_EQ(remote["claimed_country"], "IS");
@@ -64,8 +69,9 @@ TEST_F(PreviewRoute, TheAnswerFollowsThePlaceAndTheLine) {
 }
 
 TEST_F(PreviewRoute, RefusesWhatIsNoPlaceOrLine) {
-  for (const char* query : {"lat=50", "lat=50,1&lon=8", "lat=nan&lon=8", "lat=120&lon=8", "lat=30&lon=-40",
-                            "lat=50&lon=8&country=IS", "lat=50&lon=8&line=-1", "lat=50&lon=8&line=nan"}) {
+  for (const char* query :
+       {"lat=50", "lat=50,1&lon=8", "lat=nan&lon=8", "lat=120&lon=8", "lat=30&lon=-40", "lat=50&lon=8&country=IS",
+        "lat=50&lon=8&line=-1", "lat=50&lon=8&line=nan", "lat=50&lon=8&ping=-1"}) {
     EXPECT_EQ(api.answer(request(query)).status, kBadRequest) << query;
   }
   EXPECT_EQ(api.answer({.target = "/v1/epochs/0/preview?lat=50&lon=8"}).status, kNotFound);

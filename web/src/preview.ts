@@ -1,5 +1,5 @@
 // What the audit would make of a new relay, at a place that is typed or clicked on the map. The question is kept in the
-// page's address, as `preview=LAT_LON_LINE_COUNTRY`.
+// page's address, as `preview=LAT_LON_LINE_COUNTRY_PING`.
 import { BadLink, type Basis, get, type Place, type Status, type VerdictId } from "./api";
 import { statusBadge } from "./basis";
 import { type Child, html } from "./dom";
@@ -76,6 +76,7 @@ export class Preview {
     lon: numberInput(-180, 180),
     line: numberInput(0, 1000, "0.3"),
     country: html("input", { pattern: "[A-Za-z]{2}", placeholder: "optional", spellcheck: false }),
+    ping: html("input", { placeholder: "ADDRESS=MS, …", spellcheck: false }),
   };
   private readonly status = html("p", { class: "quiet", "aria-live": "polite" });
   private readonly answer = html("div");
@@ -91,6 +92,7 @@ export class Preview {
       html("label", {}, "Longitude", this.inputs.lon),
       html("label", {}, "Line, in ms", this.inputs.line),
       html("label", {}, "Country code", this.inputs.country),
+      html("label", {}, "Pings, if any", this.inputs.ping),
       html("button", { class: "button" }, "Preview"),
     );
     form.addEventListener("submit", (event) => {
@@ -99,7 +101,8 @@ export class Preview {
     });
     const help =
       "Click an empty spot on the map, or type a place. The line is what the relay's connection adds to a round " +
-      "trip: about 0.3 ms in a data centre, 3 on fibre at home, and 11 on cable or DSL.";
+      "trip: about 0.3 ms in a data centre, 3 on fibre at home, and 11 on cable or DSL. If you can ping the listed " +
+      "witnesses from there, give those times too.";
     this.element = html(
       "details",
       { class: "card preview" },
@@ -125,7 +128,7 @@ export class Preview {
   suggest({ lat, lon }: Place): void {
     this.inputs.lat.value = lat.toFixed(1);
     this.inputs.lon.value = lon.toFixed(1);
-    this.inputs.country.value = "";
+    this.inputs.country.value = this.inputs.ping.value = "";
   }
 
   askAt(place: Place): void {
@@ -136,8 +139,9 @@ export class Preview {
   }
 
   private submit(): void {
+    this.inputs.ping.value = this.inputs.ping.value.trim().replace(/[\s,]+/g, ",");
     const values = Object.values(this.inputs).map((input) => input.value);
-    const preview = values.join("_").replace(/_$/, "");
+    const preview = values.join("_").replace(/_+$/, "");
     amendAddress({ preview });
     void this.ask(preview);
   }
@@ -153,7 +157,11 @@ export class Preview {
 
     this.element.open = true;
     this.status.textContent = "Judging the epoch again, with a relay there…";
-    const query = new URLSearchParams(Object.entries(this.inputs).map(([name, input]) => [name, input.value]));
+    const query = new URLSearchParams(
+      Object.entries(this.inputs).flatMap(([name, { value, required }]) =>
+        value !== "" || required ? [[name, value]] : [],
+      ),
+    );
     try {
       const answer = await get<Answer>(`v1/epochs/${this.verdict.epoch}/preview?${query.toString()}`, {
         patienceMs: PATIENCE_MS,
