@@ -87,10 +87,11 @@ bool is_withheld_by_staller(const Send& send) {
   if (const auto* items = std::get_if<Items>(&message)) return items->topic.kind != Kind::kReport;
   return std::holds_alternative<Outline>(message) || std::holds_alternative<Parts>(message) ||
          std::holds_alternative<Pieces>(message) || std::holds_alternative<Decision>(message) ||
-         std::holds_alternative<Sealed>(message);
+         std::holds_alternative<Sealed>(message) || std::holds_alternative<ShortOutline>(message) ||
+         std::holds_alternative<ShortLists>(message);
 }
 
-// A report that differs by one unit of time, signed afresh for each relay of this machine.
+// A report that differs by the least time that its encoding can show, signed afresh for each relay of this machine.
 void swap_in_second_reports(const Layout& layout, NodeIndex node, const NetworkId& network, Send& send) {
   auto message = decode<Message>(*send.message);
   auto* items = std::get_if<Items>(&message);
@@ -100,7 +101,10 @@ void swap_in_second_reports(const Layout& layout, NodeIndex node, const NetworkI
     auto report = body_of<Report>(part.bytes);
     const auto answered = std::ranges::find_if(report.round_trips, &RoundTrip::answered);
     if (answered == report.round_trips.end()) continue;
-    *answered = RoundTrip::of(answered->time() + RoundTrip::kUnit);
+    const RoundTrip first = in_one_byte(*answered);
+    const Microseconds step = first.time() < Seconds{1} ? RoundTrip::kUnit : -RoundTrip::kUnit;
+    for (Microseconds time = answered->time(); in_one_byte(*answered) == first;)
+      *answered = RoundTrip::of(time += step);
     const Scope scope{network, Purpose::kReport, items->epoch};
     part.bytes = encode(Signed<Report>::by(lab_key(layout.plan(), part.slot), scope, report));
   }

@@ -5,6 +5,13 @@
 namespace driftway {
 namespace {
 
+// Without reading its round trips.
+RuleVersion newest_rules_in(const Part& report) {
+  Report head;
+  Reader(report.bytes).get_all(head.epoch, head.relay, head.newest_rules);
+  return head.newest_rules;
+}
+
 // `next` holds the epoch's own roster and former relays.
 void advance_roster(State& next, const Context& context, const Body& body, const Assessment& judgement,
                     const Bitmap& unlisted) {
@@ -16,7 +23,7 @@ void advance_roster(State& next, const Context& context, const Body& body, const
   for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
     std::optional<SavedReport> saved;
     if (const Part* report = find_part(body[Section::kReports], relay)) {
-      saved = {context.epoch(), body_of<Report>(report->bytes).newest_rules};
+      saved = {context.epoch(), newest_rules_in(*report)};
     }
     context.rules->changes.listing.note_close(roster[relay], !unlisted.has(relay), saved);
   }
@@ -41,7 +48,7 @@ Signals signals_of(const Context& context, const Body& body, const Committee& ne
   for (const Part& report : body[Section::kReports]) {
     if (!has_a_say(context.state.roster[report.slot])) continue;
     ++reports;
-    if (body_of<Report>(report.bytes).newest_rules > context.state.rules) {
+    if (newest_rules_in(report) > context.state.rules) {
       ready.insert(context.state.roster[report.slot].entry.key);
     }
   }

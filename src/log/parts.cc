@@ -14,7 +14,8 @@ void check_report(const Context& context, const Part& part) {
   require(relay.value == part.slot && relay.value < context.state.roster.size(), "the report's relay is wrong");
   require(report.body.round_trips.size() == context.schedule.partners_of(relay).size(),
           "the report does not have one entry for each scheduled partner");
-  require(report.is_by(context.state.roster[relay.value].entry.key, context.scope(Purpose::kReport)),
+  const ByteView body = ByteView(part.bytes).first(part.bytes.size() - sizeof(Signature));  // Slow to encode again.
+  require(verify(context.state.roster[relay.value].entry.key, context.scope(Purpose::kReport), body, report.signature),
           "the report's signature is not its relay's");
 }
 

@@ -24,7 +24,7 @@ class Signers {
     for (const auto& [topic, items] : journal.items.topics()) {
       if (is_by_relays(topic) || topic.kind == Kind::kList || topic.holds_votes()) slots_[topic] |= items.held;
       if (topic.kind != Kind::kNotarization && topic.kind != Kind::kNullification) continue;
-      for (const auto& [view, item] : items.parts) {
+      for (const Part& item : journal.items.copy(topic, items.held)) {
         const auto certified = decode<CertifiedVote>(item.bytes);
         add(certified.vote, certified.certificate);
       }

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "protocol/common/open_context.h"
 #include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/quarantine.h"
 #include "protocol/sync/catch_up.h"
@@ -25,7 +26,7 @@ std::shared_ptr<const Context> load_context(std::shared_ptr<const Network> netwo
                                             Epoch epoch) {
   std::optional<State> state = archive.load<State>(Table::kState, epoch);
   if (!state) throw Error("the store is damaged: it lacks the state of epoch {}", epoch.value);
-  return std::make_shared<const Context>(std::move(network), std::move(*state));
+  return open_context(std::move(network), std::move(*state));
 }
 
 // Routes events to the open epoch and to the parts that outlive it, and moves from one epoch to the next.
@@ -101,6 +102,7 @@ void Node::handle(const DirectoryChanged& changed) {
 void Node::handle(const Received& received) {
   const LinkId link = received.link;
   outbox_.count("peer_received_bytes", received.message.size());
+  outbox_.line.on_received(outbox_.now.steady, received.message.size());
   if (!peers_.all().contains(link)) return;
   const std::optional<std::string> objection = objection_to([&] {
     const auto message = decode<Message>(received.message);

@@ -104,6 +104,7 @@ std::vector<std::pair<Moment, Message>> sample_messages() {
         const Digest block = outline->header.hash();
         sample.emplace_back(moment, GetParts{outline->header.epoch, block, outline->slots});
         sample.emplace_back(moment, HavePieces{block, pieces_of(*outline)});
+        sample.emplace_back(moment, ShortOutline{*outline});
       }
       if (items != nullptr && items->topic.kind == Kind::kList) {
         sample.emplace_back(moment, shortened(items->epoch, items->parts));

@@ -1,7 +1,6 @@
 // That nothing gives up on bytes that are on their way, however thin the line. Times are virtual.
 #include "protocol/common/timeouts.h"
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -60,8 +59,7 @@ TEST(ThinLines, BringTheDealingsLittleMoreThanOnce) {
     EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({0}); }, Seconds{600}));
     return scene.node(0).view().counters["peer_received_bytes"];
   };
-  KNOWN_BUG("slowest-lines-carry-dealings-again",
-            bytes_taken_in(kBytesPerMsInAMbit / 32) < 2 * bytes_taken_in(10 * kBytesPerMsInAMbit));
+  EXPECT_LT(bytes_taken_in(kBytesPerMsInAMbit / 32), 2 * bytes_taken_in(10 * kBytesPerMsInAMbit));
 }
 
 // Runs a new node on a thin line until `is_done`, and returns the bytes that it took in.

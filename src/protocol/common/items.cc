@@ -49,6 +49,14 @@ std::size_t slots_on(const Context& context, Topic topic) {
   }
 }
 
+Bitmap first_dealings(const Context& context, const Bitmap& dealings) {
+  Bitmap first;
+  for (std::size_t taken = 0; const std::uint32_t seat : context.leader_order) {
+    if (dealings.has(seat) && taken++ < context.sharing.threshold) first.add(seat);
+  }
+  return first;
+}
+
 void check_item(const Context& context, Topic topic, const Part& item) {
   const Seat seat{item.slot};
   switch (topic.kind) {

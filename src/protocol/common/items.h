@@ -13,6 +13,9 @@ bool takes_topic(const Progress& progress, Topic topic);
 
 std::size_t slots_on(const Context& context, Topic topic);
 
+// The f + 1 of these whose seats' turns to deal come first. A leader takes those, so a later dealing changes nothing.
+Bitmap first_dealings(const Context& context, const Bitmap& dealings);
+
 // Throws Invalid unless the item belongs in its slot and is signed by that slot's owner, or by a quorum.
 void check_item(const Context& context, Topic topic, const Part& item);
 

@@ -84,8 +84,8 @@ struct Progress {
   bool member = false;
   bool overlay = false;         // The sender wants reports, dealings and changes to flow over this link.
   View view;                    // Between members only.
-  std::vector<Digest> blocks;   // Likewise: the latest proposed blocks that it can serve.
-  bool needs_dealings = false;  // Likewise: invalid dealings have taken slots that others may count as valid.
+  std::vector<Digest> blocks;   // From a member: the latest proposed blocks that it can serve.
+  bool needs_dealings = false;  // Between members: invalid dealings have taken slots that others may count as valid.
   // To others, since older releases take no new field: go-betweens are needed.
   bool close_is_out_of_reach = false;  // Likewise: by the sender's clock, no epoch lasts until the logged close.
   bool catching_up = false;            // The sender has no reason to think that its epoch is the network's.
@@ -170,8 +170,8 @@ struct GetDecision {
   Epoch epoch;
 };
 
-// Asks to be sent the epoch's Decision and its Sealed, each as soon as there is one. The block's Outline comes first,
-// and its lists as Parts if they are small.
+// Asks to be sent the epoch's Decision and its Sealed, each as soon as there is one. A block's Outline comes
+// once it is proposed, and its lists as Parts if they are small.
 struct Subscribe {
   Epoch epoch;
 
@@ -195,6 +195,12 @@ struct Outline {
     for (const Section section : kSections) outline.slots[section] = slots_of(block.body[section]);
     return outline;
   }
+};
+// A leader's, to the members. Its set of reports grows with each missing one, so only the difference from the
+// leader's own list is sent.
+struct ShortOutline {
+  Outline outline;
+  Seat leader;
 };
 struct GetParts {
   Epoch epoch;
@@ -226,20 +232,22 @@ struct GetPieces {
   Digest block;
   std::uint64_t salt = 0;
   std::vector<WantedPiece> pieces;
+  bool only_if_small = false;  // It is not the asker's turn, so it wants only what fits kSmallBytes.
 
+  static constexpr std::size_t kSmallBytes = 1400;
   static constexpr std::size_t kMostPieces = 128;
 };
 struct Piece {
   std::uint32_t number = 0;
   Bitmap as_held;            // The parts that the asker has, counted from the piece's first slot,
   std::vector<Part> parts;   // and the others.
-  std::vector<Digest> path;  // For reports: up to the header's root.
+  std::vector<Digest> path;  // Up to the header's root. Empty if the sender has none.
 };
 struct Pieces {  // As many as the sender has, and as fit a page.
   Digest block;
   std::vector<Piece> pieces;
 };
-struct HavePieces {  // From a member that has some of a proposed block.
+struct HavePieces {  // From a node that is fetching the block.
   Digest block;
   Bitmap pieces;
 };
@@ -324,7 +332,7 @@ using Message =
     std::variant<Hello, Identify, Progress, Have, Want, Items, GetDecision, Decision, GetOutline, Outline, GetParts,
                  Parts, GetSeal, Sealed, GetHandovers, Handovers, GetState, StatePage, Unavailable, GetHoldings,
                  Holdings, Subscribe, ProveKeys, CallSeats, SeatAnswer, Listening, EarlierHoldings, Format1Handovers,
-                 GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists>;
+                 GetPieceTags, PieceTags, GetPieces, Pieces, HavePieces, ShortLists, ShortOutline>;
 
 // Salted with the block's hash, so that nobody can prepare two parts with one tag.
 inline std::uint64_t part_tag(const Digest& block, const Part& part) {

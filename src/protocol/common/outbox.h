@@ -4,6 +4,7 @@
 #include <span>
 
 #include "protocol/common/messages.h"
+#include "protocol/common/shown_rate.h"
 #include "protocol/common/step_times.h"
 #include "protocol/common/timeouts.h"
 
@@ -54,6 +55,7 @@ class Outbox {
   Now now;
   Effects effects;
   std::map<std::string, std::uint64_t> counters;
+  ShownRate line;
   StepTimes step_times;  // Of the open epoch.
 };
 

@@ -1,13 +1,22 @@
 #include "protocol/common/pool.h"
 
 namespace driftway {
+namespace {
+
+constexpr std::uint32_t kSlotsInAPage = 64;
+
+}  // namespace
 
 void Pool::add(Topic topic, Part part) {
   Slots& slots = topics_[topic];
   const std::uint32_t slot = part.slot;
   if (slots.held.has(slot)) return;
   slots.held.add(slot);
-  slots.parts.emplace(slot, std::move(part));
+  bytes_added_ += part.bytes.size();
+  if (slots.pages.size() <= slot / kSlotsInAPage) slots.pages.resize(slot / kSlotsInAPage + 1);
+  std::vector<Part>& page = slots.pages[slot / kSlotsInAPage];
+  page.resize(kSlotsInAPage);
+  page[slot % kSlotsInAPage] = std::move(part);
   arrivals_.push_back({topic, slot});
   ++additions_;
 }
@@ -23,7 +32,9 @@ const Bitmap& Pool::held(Topic topic) const {
 }
 
 const Part* Pool::find(Topic topic, std::uint32_t slot) const {
-  return held(topic).has(slot) ? &topics_.at(topic).parts.at(slot) : nullptr;
+  const auto slots = topics_.find(topic);
+  if (slots == topics_.end() || !slots->second.held.has(slot)) return nullptr;
+  return &slots->second.pages[slot / kSlotsInAPage][slot % kSlotsInAPage];
 }
 
 std::vector<Part> Pool::copy(Topic topic, const Bitmap& slots) const {

@@ -14,7 +14,7 @@ class Pool {
  public:
   struct Slots {
     Bitmap held;
-    std::map<std::uint32_t, Part> parts;
+    std::vector<std::vector<Part>> pages;  // By slot. Each is empty until it has a part.
   };
 
   void add(Topic topic, Part part);
@@ -28,11 +28,13 @@ class Pool {
 
   std::vector<PoolArrival> take_arrivals() { return std::exchange(arrivals_, {}); }
   std::uint64_t additions() const { return additions_; }
+  std::size_t bytes_added() const { return bytes_added_; }
 
  private:
   std::map<Topic, Slots> topics_;
   std::vector<PoolArrival> arrivals_;
   std::uint64_t additions_ = 0;
+  std::size_t bytes_added_ = 0;
 };
 
 }  // namespace driftway

@@ -43,6 +43,8 @@ struct Timeouts {
 
   // What a peer is granted for so many bytes: their time on a line of 0.5 Mbit/s.
   static Milliseconds earned_by(std::size_t bytes) { return Milliseconds(bytes / 64); }
+  // Their time at 10 Mbit/s, before which no answer is called late.
+  static Milliseconds usual_for(std::size_t bytes) { return Milliseconds(bytes / 1250); }
 
   // Before a view begins. It doubles with every 1,024 views, so that an epoch never reaches kMostViews, and it stays
   // under 0.2% of the time that the epoch has been undecided.

@@ -1,5 +1,7 @@
 #include "protocol/epoch/candidates.h"
 
+#include "protocol/peers/subscriptions.h"
+
 namespace driftway {
 
 void Candidates::restore(Block block) { remember(std::make_shared<const Block>(std::move(block))); }
@@ -28,6 +30,7 @@ void Candidates::remember(std::shared_ptr<const Block> block) {
 }
 
 void Candidates::pursue(const std::vector<Digest>& wanted, Seat leader) {
+  ahead_.clear();
   std::erase_if(fetches_, [&](const auto& fetch) { return std::ranges::count(wanted, fetch.first) == 0; });
   for (const Digest& hash : wanted) {
     if (!is_lacking(hash) || invalid_.contains(hash)) continue;
@@ -39,7 +42,18 @@ void Candidates::pursue(const std::vector<Digest>& wanted, Seat leader) {
 void Candidates::pursue_final(const Digest& hash) {
   pursuing_final_ = true;
   std::erase_if(fetches_, [&](const auto& fetch) { return fetch.first != hash; });
+  if (auto whole = std::exchange(ahead_, {})[hash]) remember(std::move(whole));
   if (is_lacking(hash)) fetch(hash, {});
+}
+
+void Candidates::pursue_pushed() {
+  std::set<Digest> newest;
+  for (const auto& [link, pushed] : pushed_) newest.insert(pushed.outline.header.hash());
+  std::erase_if(fetches_, [&](const auto& fetch) { return !newest.contains(fetch.first); });
+  for (const Digest& hash : newest) {
+    const bool is_new = ahead_.size() < 2 * Subscriptions::kMostBlocksAhead && ahead_.try_emplace(hash).second;
+    if (is_new || fetches_.contains(hash)) fetch(hash, {});
+  }
 }
 
 void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
@@ -49,7 +63,7 @@ void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
     if (!is_new || pushed.outline.header.hash() != hash) continue;
     if (std::optional<Block> block = fetch.begin_with(link, pushed)) return on_fetched(std::move(*block));
   }
-  fetch.advance(pursuing_final_, proposer);
+  fetch.advance(pursuing_final_ || ahead_.contains(hash), proposer);
 }
 
 void Candidates::on_pushed(LinkId link, const Message& message) {
@@ -71,7 +85,12 @@ void Candidates::on_message(LinkId link, const Message& message) {
 
 void Candidates::on_fetched(Block block) {
   outbox_.note_step("block");
-  fetches_.erase(block.header.hash());
+  const Digest hash = block.header.hash();
+  fetches_.erase(hash);
+  if (ahead_.contains(hash)) {
+    ahead_[hash] = std::make_shared<const Block>(std::move(block));
+    return;
+  }
   pursuing_final_ ? restore(std::move(block)) : check(std::move(block));
 }
 
@@ -81,6 +100,7 @@ std::shared_ptr<const Block> Candidates::find(const Digest& hash) const {
 }
 
 std::shared_ptr<const Block> Candidates::find_to_serve(const Digest& hash) const {
+  if (ahead_.contains(hash)) return ahead_.at(hash);
   return checking_.contains(hash) ? checking_.at(hash) : find(hash);
 }
 

@@ -24,6 +24,8 @@ class Candidates {
   // Each gives up on any other block. A final one was checked by a quorum, and is not checked again.
   void pursue(const std::vector<Digest>& wanted, Seat leader);
   void pursue_final(const Digest& hash);
+  // For a node without a seat, which cannot tell a real proposal. It holds such a block only once it is final.
+  void pursue_pushed();
   void on_message(LinkId link, const Message& message);
 
   // From a leader or a subscription, ahead of the proposal or decision that names the block.
@@ -56,6 +58,7 @@ class Candidates {
   std::map<LinkId, PushedBlock> pushed_;
   std::pair<Digest, SteadyTime> last_gained_;  // It outlasts its fetch.
   std::map<Digest, std::shared_ptr<const Block>> checking_;
+  std::map<Digest, std::shared_ptr<const Block>> ahead_;  // By pursue_pushed. Null until it is whole.
   std::set<Digest> invalid_;
   std::map<Digest, std::shared_ptr<const Block>> held_;
   std::vector<Digest> order_;

@@ -26,7 +26,9 @@ Dealer::Dealer(std::shared_ptr<const Context> context, const Roles& roles, const
 }
 
 void Dealer::on_dealing(Seat seat) {
-  if (roles_.is_member() && !valid_.has(seat.value)) unverified_.insert(seat);
+  const std::vector<std::uint32_t>& order = context_->leader_order;
+  if (roles_.is_member() && !valid_.has(seat.value))
+    unverified_.insert(std::ranges::find(order, seat.value) - order.begin());
 }
 
 void Dealer::verify(Seat seat) {
@@ -44,13 +46,13 @@ void Dealer::verify(Seat seat) {
 }
 
 // A turn that was passed over stays in the queue, in case a dealing that was counted on turns out to be invalid.
-void Dealer::advance(bool closed) {
-  // Lowest seats first, as a leader takes them. After the close any spare ones would only hold up the block's check.
+void Dealer::advance(bool closed, std::size_t on_their_way) {
+  // In turn, as a leader takes them. After the close any spare ones would only hold up the block's check.
   while (!unverified_.empty() && verifying_ < kMostVerifiedAtOnce &&
          (!closed || valid_.count() < context_->sharing.threshold)) {
-    verify(unverified_.extract(unverified_.begin()).value());
+    verify({context_->leader_order[unverified_.extract(unverified_.begin()).value()]});
   }
-  while (!turns_.empty() && local_.caught_up_at && (is_short() || member_in_need_) &&
+  while (!turns_.empty() && local_.caught_up_at && (is_short(on_their_way) || member_in_need_) &&
          (closed || outbox_.due(turns_.begin()->first))) {
     const Seat seat = turns_.extract(turns_.begin()).mapped();
     if (!pool_.held(kDealings).has(seat.value)) deal_for(seat);

@@ -16,14 +16,14 @@ class Dealer {
 
   void on_dealing(Seat seat);
   void on_member_in_need() { member_in_need_ = true; }
-  void advance(bool closed);
+  void advance(bool closed, std::size_t on_their_way);
   bool is_in_need() const;
 
   const Bitmap& valid() const { return valid_; }  // Of the pool's dealings.
 
  private:
-  bool is_short() const {
-    return valid_.count() + unverified_.size() + verifying_ + dealing_ < context_->sharing.threshold;
+  bool is_short(std::size_t on_their_way = 0) const {
+    return on_their_way + valid_.count() + unverified_.size() + verifying_ + dealing_ < context_->sharing.threshold;
   }
   void verify(Seat seat);
   void deal_for(Seat seat);
@@ -37,7 +37,7 @@ class Dealer {
   std::multimap<SteadyTime, Seat> turns_;
   Bitmap valid_;
   bool member_in_need_ = false;
-  std::set<Seat> unverified_;
+  std::set<std::size_t> unverified_;  // By their turns.
   std::size_t verifying_ = 0;
   std::size_t dealing_ = 0;
   Lifetime lifetime_;

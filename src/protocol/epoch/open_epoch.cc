@@ -125,6 +125,9 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     if (lists->epoch != context.epoch()) return;
     if (!lists->block) return on_expanded(expander_.on_short_lists(link, *lists));
     if (may_push_blocks(link)) candidates_.on_pushed(link, expanded(*lists));
+  } else if (const auto* pushed = std::get_if<ShortOutline>(&message)) {
+    const Part* list = pool_.find({Kind::kList}, pushed->leader.value);
+    if (list != nullptr && may_push_blocks(link)) candidates_.on_pushed(link, toggled_by(*list, pushed->outline));
   } else if (const auto* decision = std::get_if<Decision>(&message)) {
     if (finalization_ || decision->header.epoch != context.epoch()) return;
     decision->check(context.network->id, context.keys);
@@ -172,6 +175,7 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
     gossip_.on_new_item(link, item);
     if (topic.kind == Kind::kList) offer_listed_reports(link, item);
   }
+  gossip_.on_items(link, items);
 }
 
 // A false one may have waited for another peer's list, and must not close that peer's link.
@@ -252,7 +256,7 @@ void OpenEpoch::advance_until_decided() {
   if (stage_ == Stage::kClosed && !roles_.is_member()) subscriptions_.subscribe();
   reporter_.advance();
   if (reporter_.has_planned()) local_.last_measured = epoch;
-  dealer_.advance(stage_ == Stage::kClosed);
+  dealer_.advance(stage_ == Stage::kClosed, gossip_.dealings_on_their_way());
   const Bitmap unlisted = guard_->acting_seats() - pool_.held({Kind::kList});
   if (stage_ == Stage::kClosed && !unlisted.empty() && cutoff_.is_confirmed() &&
       outbox_.due(std::max(cutoff_.opened_at(), *local_.caught_up_at) + outbox_.timeouts.settle)) {
@@ -263,7 +267,12 @@ void OpenEpoch::advance_until_decided() {
   if (follows_votes() && !guard_->votes()) {  // Others may be able to get the block only through this node.
     candidates_.pursue(voter_.consensus().wanted_blocks(), context_->leader(voter_.view()));
   }
-  if (!candidates_.held().empty()) speculation_.on_valid_proposal(candidates_.find(candidates_.held().back()));
+  if (!follows_votes()) candidates_.pursue_pushed();
+  if (!candidates_.held().empty()) {
+    const std::shared_ptr<const Block> newest = candidates_.find(candidates_.held().back());
+    subscriptions_.publish_ahead(*newest, candidates_.held().back());
+    speculation_.on_valid_proposal(newest);
+  }
   speculation_.advance();
 }
 

@@ -2,6 +2,7 @@
 
 #include "log/inclusion.h"
 #include "log/tickets.h"
+#include "protocol/common/items.h"
 #include "protocol/epoch/topics.h"
 
 namespace driftway {
@@ -38,7 +39,7 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began, const 
     return;
   }
   // Ahead of the proposal, so that nobody has to ask for it.
-  outbox_.send(gossip_.members(), Outline::of(*candidates_.find(*block)));
+  gossip_.push_to_members(Outline::of(*candidates_.find(*block)), leader->first);
   publisher_.publish(kProposals,
                      {publisher_.sign(*leader->second, Purpose::kProposal, view.value, Proposal{view, *block})});
 }
@@ -47,7 +48,8 @@ void Proposer::propose(const Consensus& consensus, SteadyTime view_began, const 
 // a few such seats could demand a report that nobody has.
 std::vector<Part> Proposer::fullest_quorum_of_lists(View view, const Bitmap& forgetful) const {
   std::multimap<std::tuple<bool, std::size_t, std::size_t>, Part, std::greater<>> by_reports;
-  for (auto [seat, part] : pool_.topics().at({Kind::kList}).parts) {
+  for (Part& part : pool_.copy({Kind::kList}, pool_.held({Kind::kList}))) {
+    const std::uint32_t seat = part.slot;
     auto list = body_of<List>(part.bytes);
     bool is_usable = view < kGivesUpOnMissingFrom || !lacks_any_of(pool_, list);
     if (!is_usable && forgetful.has(seat)) {
@@ -87,7 +89,7 @@ std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed, const
   Bitmap tickets = reclaims_among(context_, pool_.held({Kind::kNonce}));
   tickets |= inclusion.nonces;
   body[Section::kNonces] = pool_.copy({Kind::kNonce}, tickets);
-  body[Section::kDealings] = pool_.copy({Kind::kDealing}, valid_dealings_.lowest(context_.sharing.threshold));
+  body[Section::kDealings] = pool_.copy({Kind::kDealing}, first_dealings(context_, valid_dealings_));
   body[Section::kChanges] = std::move(*changes);
   return make_block(context_, std::move(body));
 }

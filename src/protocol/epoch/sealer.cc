@@ -1,5 +1,7 @@
 #include "protocol/epoch/sealer.h"
 
+#include "protocol/common/open_context.h"
+
 namespace driftway {
 
 void Sealer::begin(std::shared_ptr<const Block> final_block, const Precomputed& precomputed, const Bitmap& unverified) {
@@ -121,8 +123,8 @@ void Sealer::endorse() {
 void Sealer::prepare_next_epoch() {
   outbox_.run(
       lifetime_,
-      [network = context_->network, next = outcome_->next]() mutable {
-        return std::make_shared<const Context>(network, std::move(next));
+      [network = context_->network, next = std::move(outcome_->next)]() mutable {
+        return open_context(network, std::move(next));
       },
       [this](std::shared_ptr<const Context> context) { next_context_ = std::move(context); });
 }

@@ -1,5 +1,6 @@
 #include "protocol/epoch/speculation.h"
 
+#include "protocol/common/items.h"
 #include "protocol/epoch/topics.h"
 
 namespace driftway {
@@ -18,8 +19,8 @@ auto when_asked(Work work) {
 
 }  // namespace
 
-// One attempt comes when nobody is probing, at a random time so that nodes which share a machine take turns. If that is
-// overtaken by a late report, another runs beside the voting.
+// One attempt comes soon after the last reports were due, at a random time so that nodes which share a machine take
+// turns. If that is overtaken by a late report, another runs beside the voting.
 Speculation::Speculation(std::shared_ptr<const Context> context, const Roles& roles, const LocalState& local,
                          Outbox& outbox, const Pool& pool, Journal& journal, const Cutoff& cutoff,
                          const Bitmap& valid_dealings)
@@ -33,7 +34,7 @@ Speculation::Speculation(std::shared_ptr<const Context> context, const Roles& ro
       valid_dealings_(valid_dealings),
       last_report_at_(cutoff_.opened_at()) {
   const Milliseconds slack = outbox_.timeouts.report_slack;
-  leads_ = {Milliseconds{}, slack / 4 + Milliseconds(outbox_.random.below(slack.count() / 2 + 1))};
+  leads_ = {Milliseconds{}, 3 * slack / 4 + Milliseconds(outbox_.random.below(slack.count() / 6 + 1))};
 }
 
 void Speculation::advance() {
@@ -41,7 +42,7 @@ void Speculation::advance() {
   if (std::exchange(reports_seen_, reports) != reports) last_report_at_ = outbox_.now.steady;
   if (leads_.empty() || block_ || !local_.caught_up_at) return;
   const SteadyTime close = cutoff_.expected_close();
-  if (!outbox_.due(std::max(close - leads_.back(), last_report_at_ + outbox_.timeouts.request))) return;
+  if (!outbox_.due(std::max(close - leads_.back(), last_report_at_ + 2 * outbox_.timeouts.announce))) return;
   leads_.pop_back();
   sum_the_pool();
   judge_the_pool();
@@ -61,7 +62,7 @@ void Speculation::judge_the_pool() {
 // A node without a seat has not verified them. If one is malformed the sum fails, and no final block can ask for it.
 void Speculation::sum_the_pool() {
   const Bitmap& dealings = roles_.is_member() ? valid_dealings_ : pool_.held(kDealings);
-  const Bitmap chosen = dealings.lowest(context_->sharing.threshold);
+  const Bitmap chosen = first_dealings(*context_, dealings);
   if (chosen.count() < context_->sharing.threshold || std::exchange(dealings_, chosen) == chosen) return;
   from_pool_.summed_dealings = when_asked([body = begin_body(Section::kDealings, dealings_)]() mutable {
     return summed_dealings(std::exchange(body, {}));

@@ -19,12 +19,9 @@ bool ViewTimer::has_run_out(View view) {
   for (const auto& [seat, key] : roles_.seats) {
     if (listed_at_ || !lists.has(seat.value)) continue;
     listed_at_ = now;
-    own_list_bytes_ = pool_.find(kLists, seat.value)->bytes.size();
+    pooled_when_listed_ = pool_.bytes_added();
   }
-  if (!quorum_at_ && lists.count() >= context_.thresholds.quorum()) {
-    quorum_at_ = now;
-    outbox_.note_step("lists");
-  }
+  if (!quorum_at_ && lists.count() >= context_.thresholds.quorum()) note_quorum();
   if (view == View{0} && !quorum_at_) return false;
   if (!view_began_) view_began_ = now + Timeouts::pause_before(view);
   if (!outbox_.due(*view_began_)) return false;
@@ -35,21 +32,25 @@ bool ViewTimer::has_run_out(View view) {
 }
 
 // Slow disks or lines held up the lists by this much, and will hold up the leader too. Wrong clocks also spread the
-// lists, so no more is believed than their size could explain.
-Milliseconds ViewTimer::list_lag() const {
-  if (!quorum_at_ || !listed_at_) return {};
-  return std::clamp<Milliseconds>(*quorum_at_ - *listed_at_, {},
-                                  kLongestListLag + Timeouts::earned_by(own_list_bytes_ * context_.keys.size()));
+// lists, so no more is believed than the items that came meanwhile could explain.
+void ViewTimer::note_quorum() {
+  quorum_at_ = outbox_.now.steady;
+  outbox_.note_step("lists");
+  if (!listed_at_) return;
+  list_lag_ = std::min<Milliseconds>(
+      *quorum_at_ - *listed_at_, kLongestListLag + outbox_.line.earned_by(pool_.bytes_added() - pooled_when_listed_));
 }
 
 // A view goes on while its block keeps coming. So that a leader cannot trickle for ever, that lasts as long as a thin
-// line takes over the reports that colluders can have signed twice, and longer in each later view.
+// line takes over the dealings and the reports that colluders can have signed twice, and longer in each later view.
 SteadyTime ViewTimer::block_deadline(View view, SteadyTime gained_at) const {
   const Timeouts& timeouts = outbox_.timeouts;
-  const SteadyTime usual = *view_began_ + timeouts.view_timeout(view) + list_lag();
+  const SteadyTime usual = *view_began_ + timeouts.view_timeout(view) + list_lag_;
   const std::size_t spoiled_bytes = context_.state.roster.size() * kUsualReportBytes * kSpoiledPercent / 100;
-  return std::clamp(gained_at + timeouts.request + list_lag(), usual,
-                    usual + Timeouts::earned_by(spoiled_bytes) * std::min(view.value + 1, kMostLengthenedViews));
+  const std::size_t dealing_bytes = context_.sharing.threshold * context_.keys.size() * sizeof(Digest);
+  return std::clamp(
+      gained_at + timeouts.request + list_lag_, usual,
+      usual + outbox_.line.earned_by(spoiled_bytes + dealing_bytes) * std::min(view.value + 1, kMostLengthenedViews));
 }
 
 // A leader whose list is long overdue is passed over as soon as its view begins. That cannot go on for ever: a quorum
@@ -59,13 +60,12 @@ SteadyTime ViewTimer::proposal_deadline(View view) const {
   const Seat leader = context_.leader(view);
   const Milliseconds whole_view = timeouts.view_timeout(view);
   if (!quorum_at_) return *view_began_ + whole_view / 4;
-  const Milliseconds lag = list_lag();
-  if (!pool_.held(kLists).has(leader.value) && !roles_.seats.contains(leader)) {
-    return *quorum_at_ + timeouts.hedge + lag;
-  }
+  const SteadyTime usual = *view_began_ + std::min(whole_view, whole_view / 2 + timeouts.hedge) + list_lag_;
+  if (roles_.seats.contains(leader)) return usual;
+  const SteadyTime by_list = pool_.held(kLists).has(leader.value) ? usual : *quorum_at_ + timeouts.hedge + list_lag_;
   // One that never had a link to this node may be well, and its proposal takes longer to come by way of others.
-  if (!roles_.seats.contains(leader) && peers_.has_lost(leader)) return *view_began_ + whole_view / 8;
-  return *view_began_ + std::min(whole_view, whole_view / 2 + timeouts.hedge) + lag;
+  if (!peers_.has_lost(leader)) return by_list;
+  return std::min(by_list, *view_began_ + std::min<Milliseconds>(whole_view / 8, timeouts.hedge * view.value));
 }
 
 }  // namespace driftway

@@ -18,7 +18,7 @@ class ViewTimer {
   }
 
  private:
-  Milliseconds list_lag() const;
+  void note_quorum();
   SteadyTime proposal_deadline(View view) const;
   SteadyTime block_deadline(View view, SteadyTime gained_at) const;
 
@@ -31,7 +31,8 @@ class ViewTimer {
   std::optional<SteadyTime> view_began_;
   std::optional<SteadyTime> listed_at_;  // When this node's list came into the pool,
   std::optional<SteadyTime> quorum_at_;  // and when a quorum's had.
-  std::size_t own_list_bytes_ = 0;
+  std::size_t pooled_when_listed_ = 0;   // In bytes.
+  Milliseconds list_lag_{};
 };
 
 }  // namespace driftway

@@ -8,6 +8,9 @@ namespace {
 
 constexpr std::size_t kMostRequests = 4096;
 constexpr std::size_t kMostAskedTwice = 64;
+// Members send each other their own items, so announcements between them only make up for what was lost. Each then goes
+// to so many in turn, besides the neighbours. To all at once, they would be most of the messages after the close.
+constexpr std::size_t kOthersToldAtOnce = 16;
 // Small, so that each link shows its progress even on a thin line that many share.
 constexpr std::size_t kItemsPageBytes = 8000;
 
@@ -41,6 +44,14 @@ void Gossip::on_want(LinkId link, const Want& want) {
   if (topic.kind == Kind::kChange) exchange.served = exchange.served - want.wanted.slots;
   exchange.owed |= (want.wanted.slots & pool_.held(topic)) - exchange.served;
   serve(link, topic, exchange);
+}
+
+void Gossip::on_items(LinkId link, const Items& items) {
+  if (items.topic.kind != Kind::kReport) return;
+  Exchange& exchange = exchange_with(link, items.topic);
+  exchange.brought |= slots_of(items.parts);
+  exchange.told = exchange.told - exchange.brought;
+  announced_ = 0;
 }
 
 void Gossip::on_new_item(LinkId link, const Part& item) {
@@ -90,6 +101,19 @@ void Gossip::postpone(LinkId link, Topic topic, std::uint32_t slot) {
   await({.is_relied_on = true, .topic = topic, .slots = std::move(slots), .link = link});
 }
 
+// A seat sends its votes to every member that it has a link to, and another's word of them may overtake that.
+Bitmap Gossip::postpone_pushed(LinkId link, Topic topic, const Bitmap& seats) {
+  Bitmap linked;
+  for (const auto& [other, peer] : peers_.all()) {
+    if (other != link) linked |= peer.seats;
+  }
+  const Bitmap pushed = (seats & linked) - asked_once_[topic];
+  asked_once_[topic] |= pushed;
+  awaited_[{true, topic}] |= pushed;
+  if (!pushed.empty()) await({.is_relied_on = true, .topic = topic, .slots = pushed, .link = link});
+  return pushed;
+}
+
 void Gossip::await(Request request) {
   request.expires = outbox_.now.steady + outbox_.timeouts.request;
   request.gained_by_all = gained_;
@@ -98,7 +122,14 @@ void Gossip::await(Request request) {
 }
 
 // While the line is busy with new items, and this peer sends its part of them, asking another would only add copies.
+//
+// A dealing is a page by itself, and those of many links arrive together. So for them only the whole line counts.
 bool Gossip::is_being_answered(const Request& request) {
+  if (request.topic.kind == Kind::kDealing) {
+    const std::size_t at_once = std::clamp<std::size_t>(dealings_on_their_way(), 1, peers_.all().size() + 1);
+    const std::size_t bytes = at_once * peers_.overlay().context().keys.size() * sizeof(Digest);
+    return outbox_.now.steady < request.made_at + outbox_.line.time_for(bytes + gained_ - request.gained_when_made);
+  }
   return Timeouts::earned_by(gained_ - request.gained_by_all) >= outbox_.timeouts.request &&
          gained_by_[request.link] >= request.gained_by_link + kItemsPageBytes;
 }
@@ -114,23 +145,39 @@ void Gossip::expire_requests() {
       continue;
     }
     if (request.topic.kind == Kind::kReport || request.topic.kind == Kind::kList) peers_.on_let_down(request.asked_of);
+    if (request.topic.kind == Kind::kDealing) dealings_.on_overdue(request.slots);
     lapsed_.push_back(request);
     round_is_needed_ = true;
   }
+}
+
+std::size_t Gossip::dealings_on_their_way() const {
+  const auto awaited = awaited_.find({true, {Kind::kDealing}});
+  return awaited == awaited_.end() ? 0 : (awaited->second - pool_.held({Kind::kDealing}) - dealings_.overdue()).count();
 }
 
 std::vector<LinkId> Gossip::members() const {
   return peers_.where([&](const Progress& theirs) { return theirs.epoch == epoch_ && theirs.member; });
 }
 
-void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
+std::vector<LinkId> Gossip::push_short_form(const Message& message) const {
   std::vector<LinkId> links = members();
-  if (topic.kind == Kind::kList && is_worth_shortening(parts)) {
-    const auto newer =
-        std::ranges::partition(links, [this](LinkId link) { return !takes_pieces(peers_.all().at(link)); });
-    outbox_.send(std::vector(newer.begin(), newer.end()), shortened(epoch_, parts));
-    links.erase(newer.begin(), newer.end());
-  }
+  const auto newer =
+      std::ranges::partition(links, [this](LinkId link) { return !takes_pieces(peers_.all().at(link)); });
+  outbox_.send(std::vector(newer.begin(), newer.end()), message);
+  links.erase(newer.begin(), newer.end());
+  return links;
+}
+
+void Gossip::push_to_members(const Outline& outline, Seat leader) const {
+  const Part* list = pool_.find({Kind::kList}, leader.value);
+  const bool is_long = list != nullptr && is_worth_shortening({*list});
+  outbox_.send(is_long ? push_short_form(ShortOutline{toggled_by(*list, outline), leader}) : members(), outline);
+}
+
+void Gossip::push_to_members(Topic topic, std::vector<Part> parts) {
+  const bool are_long = topic.kind == Kind::kList && is_worth_shortening(parts);
+  const std::vector<LinkId> links = are_long ? push_short_form(shortened(epoch_, parts)) : members();
   for (std::span rest(parts); !rest.empty();) outbox_.send(links, Items{epoch_, topic, take_page(rest)});
 }
 
@@ -150,21 +197,38 @@ void Gossip::announce(const Progress& own) {
   announced_ = pool_.additions();
   announce_at_ = outbox_.now.steady +
                  (own.stage == Stage::kOpen ? outbox_.timeouts.announce : outbox_.timeouts.announce_after_close);
-  for (const auto& [link, peer] : peers_.all()) {
-    if (!peer.progress || peer.progress->epoch != epoch_) continue;
-    Have have{epoch_};
-    for (const auto& [topic, slots] : pool_.topics()) {
-      if (!takes_topic(*peer.progress, topic) || (topic.is_for_everyone() && !carries_reports(peer))) continue;
-      Exchange& exchange = exchange_with(link, topic);
-      if (peer.overlay && originated_.contains(topic)) {
-        exchange.owed |= originated_.at(topic) - exchange.offered - exchange.served;
-        serve(link, topic, exchange);
-      }
-      Bitmap& told = exchange.told;
-      if (told != slots.held) have.topics.push_back({topic, slots.held - std::exchange(told, slots.held)});
+  std::vector<LinkId> order = peers_.where([this](const Progress& theirs) { return theirs.epoch == epoch_; });
+  if (order.size() > kOthersToldAtOnce) outbox_.random.shuffle(order);
+  for (std::size_t others = 0; const LinkId link : order) {
+    const Peer& peer = peers_.all().at(link);
+    if (peer.overlay || peer.progress->overlay) {
+      announce_to(link, peer);
+    } else if (others == kOthersToldAtOnce) {
+      announced_ = 0;
+      outbox_.due(announce_at_);
+    } else if (announce_to(link, peer)) {
+      ++others;
     }
-    if (!have.topics.empty()) outbox_.send(link, have);
   }
+}
+
+bool Gossip::announce_to(LinkId link, const Peer& peer) {
+  Have have{epoch_};
+  for (const auto& [topic, slots] : pool_.topics()) {
+    if (!takes_topic(*peer.progress, topic) || (topic.is_for_everyone() && !carries_reports(peer))) continue;
+    Exchange& exchange = exchange_with(link, topic);
+    if (peer.overlay && originated_.contains(topic)) {
+      exchange.owed |= originated_.at(topic) - exchange.offered - exchange.served;
+      serve(link, topic, exchange);
+    }
+    if (exchange.told == slots.held) continue;
+    // A peer that has sent an item waits to hear that it has spread.
+    Bitmap news = slots.held - std::exchange(exchange.told, slots.held) -
+                  (exchange.offered - std::exchange(exchange.brought, {}));
+    if (!news.empty()) have.topics.push_back({topic, std::move(news)});
+  }
+  if (!have.topics.empty()) outbox_.send(link, have);
+  return !have.topics.empty();
 }
 
 void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& own) {
@@ -177,6 +241,11 @@ void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& o
     current.add(std::min(own.view.value, kMostViews - 1));
     slots = slots & current;
   }
+  if (topic.holds_votes() && !slots.empty()) slots = slots - postpone_pushed(link, topic, slots);
+  if (topic.kind == Kind::kDealing && !slots.empty() && !own.needs_dealings && !peers_.uses_go_betweens()) {
+    const Bitmap worth = dealings_.worth_asking(slots, pool_.held(topic), awaited_[{true, topic}], own.stage);
+    round_is_needed_ |= std::exchange(slots, worth) != worth;
+  }
   if (slots.empty()) return;
   exchange.asked |= slots;
   outbox_.send(link, Want{epoch_, {topic, slots}});
@@ -185,8 +254,13 @@ void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& o
   const bool asks_two = own.stage == Stage::kClosed && topic.is_for_everyone() && slots.count() <= kMostAskedTwice;
   awaited_[{is_relied_on, topic}] |= asks_two ? slots & asked_once_[topic] : slots;
   if (asks_two) asked_once_[topic] |= slots;
-  await(
-      {.asked_of = peer.name(), .is_relied_on = is_relied_on, .topic = topic, .slots = std::move(slots), .link = link});
+  await({.asked_of = peer.name(),
+         .is_relied_on = is_relied_on,
+         .topic = topic,
+         .slots = std::move(slots),
+         .link = link,
+         .made_at = outbox_.now.steady,
+         .gained_when_made = gained_});
 }
 
 // Neighbours first, and in random order, so that peers who offer and never deliver cannot line up ahead of an honest

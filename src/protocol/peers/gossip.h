@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "protocol/common/pool.h"
+#include "protocol/peers/dealing_choice.h"
 #include "protocol/peers/peers.h"
 
 namespace driftway {
@@ -16,6 +17,7 @@ class Gossip {
 
   void on_have(LinkId link, const Have& have, const Progress& own);
   void on_want(LinkId link, const Want& want);
+  void on_items(LinkId link, const Items& items);
   void on_new_item(LinkId link, const Part& item);  // It was checked, and the pool lacked it.
   void on_peer_progress() { announced_ = 0; }
   void advance(const Progress& own);
@@ -27,10 +29,12 @@ class Gossip {
   // The item is likely to come another way, so it is asked for only when a request for it would have run out.
   void postpone(LinkId link, Topic topic, std::uint32_t slot);
 
-  std::vector<LinkId> members() const;  // That are in this epoch.
+  std::size_t dealings_on_their_way() const;  // Asked for, and never overdue.
+  std::vector<LinkId> members() const;        // That are in this epoch.
 
   // Sends items straight to every member, ahead of any announcement.
   void push_to_members(Topic topic, std::vector<Part> parts);
+  void push_to_members(const Outline& outline, Seat leader) const;
 
   // Whether at least half of the neighbours have announced all of these slots.
   bool has_spread(Topic topic, const Bitmap& slots) const;
@@ -42,6 +46,7 @@ class Gossip {
     Bitmap served;
     Bitmap offered;
     Bitmap asked;
+    Bitmap brought;  // Since the last announcement.
   };
   struct Request {
     std::optional<PeerName> asked_of;
@@ -50,6 +55,8 @@ class Gossip {
     Bitmap slots;
     SteadyTime expires;
     LinkId link;
+    SteadyTime made_at;
+    std::size_t gained_when_made = 0;
     std::size_t gained_by_all = 0;  // In bytes, when its time last began.
     std::size_t gained_by_link = 0;
   };
@@ -58,8 +65,11 @@ class Gossip {
   bool carries_reports(const Peer& peer) const;
   bool may_serve(LinkId link) const;
   void serve(LinkId link, Topic topic, Exchange& exchange);
+  std::vector<LinkId> push_short_form(const Message& message) const;  // Returns the members whose release lacks it.
   void announce(const Progress& own);
+  bool announce_to(LinkId link, const Peer& peer);  // Whether there was news for it.
   void ask(LinkId link, Topic topic, Exchange& exchange, const Progress& own);
+  Bitmap postpone_pushed(LinkId link, Topic topic, const Bitmap& seats);  // Returns those that it postponed.
   void await(Request request);
   bool is_being_answered(const Request& request);
   void expire_requests();
@@ -80,6 +90,7 @@ class Gossip {
   Allowance while_probing_{100'000, Seconds{40}};
   std::map<LinkId, std::size_t> gained_by_;  // Bytes of new items.
   std::size_t gained_ = 0;
+  DealingChoice dealings_{outbox_, peers_.overlay().context()};
   View asked_in_;
   bool round_is_needed_ = false;
   SteadyTime round_at_;

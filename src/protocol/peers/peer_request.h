@@ -21,8 +21,7 @@ class PeerRequest {
   template <typename Request>
   void ask(const Request& request, std::size_t answer_bytes = 0) {
     asked_about_ = request.epoch;
-    overdue_at_ =
-        outbox_.now.steady + outbox_.timeouts.hedge + Milliseconds(answer_bytes / kSlowLineBytesPerMillisecond);
+    overdue_at_ = outbox_.now.steady + outbox_.timeouts.hedge + Timeouts::usual_for(answer_bytes);
     outbox_.due(overdue_at_);
     outbox_.send(link_.value(), request);
   }
@@ -42,8 +41,6 @@ class PeerRequest {
   int attempts() const { return attempts_; }
 
  private:
-  static constexpr std::size_t kSlowLineBytesPerMillisecond = 1250;
-
   int tries_of(const Peer& peer) const;
   int rank(LinkId link, std::optional<LinkId> favourite) const;  // Lower is better.
 

@@ -168,9 +168,9 @@ void Peers::tell(LinkId link, Peer& peer) {
   if (!peer.session) return;
   Progress progress{own_.epoch, own_.stage, own_.member, peer.overlay};
   progress.catching_up = own_.catching_up;
+  if (own_.member) progress.blocks = own_.blocks;
   if (own_.member && peer.progress && peer.progress->member) {
     progress.view = own_.view;
-    progress.blocks = own_.blocks;
     progress.needs_dealings = own_.needs_dealings;
     progress.close_is_out_of_reach = own_.close_is_out_of_reach;
   } else {

@@ -3,6 +3,7 @@
 #include "protocol/peers/pace.h"
 #include "protocol/peers/peers.h"
 #include "protocol/peers/piece_puzzle.h"
+#include "protocol/peers/piece_turns.h"
 
 namespace driftway {
 
@@ -11,9 +12,9 @@ bool takes_pieces(const Peer& peer);
 
 // Fetches the pieces that a puzzle lacks from all peers that have them.
 //
-// A request that is overdue is put to another peer as well, and the first answer counts. A proposed block starts with
-// its leader and few others, whose lines could never serve every member. So a member asks those only for pieces that
-// nobody else offers, beginning at a place of its own, and offers what it gets to all others.
+// A request that is overdue is put to another peer as well, and the first answer counts. While a proposed block has
+// few holders, they are *spared*: a member asks them only in its turn, and for pieces that nobody else offers. Each
+// node offers what it has to a few others, so that no line carries many copies of a piece.
 //
 // Sources are ranked, and the better hold back the worse. But an offer or a trickle costs a liar nothing, so about
 // once a second comes an *open round*, in which every rank is asked as if there were no other. The proposer then has
@@ -37,9 +38,11 @@ class PieceFetch {
     Bitmap pieces;
     std::size_t expected_bytes = 0;
     SteadyTime made_at;
+    Milliseconds queued{};  // The least that this and the earlier ones take on the node's own line.
+    bool only_if_small = false;
   };
   struct Source {
-    Bitmap offered;  // By a member that does not have the whole block.
+    Bitmap offered;  // For a spared one, in this node's turn.
     Bitmap asked;    // And not yet answered.
     std::optional<Request> request;
     bool is_spared = false;  // As one of few holders that many members need.
@@ -50,7 +53,11 @@ class PieceFetch {
   using Offers = std::vector<std::pair<LinkId, Bitmap>>;
 
   bool on_pieces(Source& source, const Pieces& reply);
-  void offer_news();
+  bool is_overdue(const Request& request, bool is_ending) const;
+  void note_holders(const std::vector<LinkId>& holders, bool are_few, const Bitmap& lacking);
+  void ask_proposer(LinkId proposer, const Bitmap& lacking);
+  void offer_news(bool is_final);
+  void send(LinkId link, const std::vector<std::uint32_t>& numbers, std::size_t queued_bytes, bool only_if_small);
   void on_failure(Source& source);
   std::size_t members() const;  // That are linked.
   int rank(LinkId link) const;  // Lower is better.
@@ -64,12 +71,23 @@ class PieceFetch {
   Digest hash_;
   Pace pace_;
   std::map<LinkId, Source> sources_;
-  bool has_news_ = false;  // Pieces that it has not offered to all.
+  std::optional<PieceTurns> turns_;
+  std::optional<LinkId> proposer_;  // Also once the block is final.
+  int guides_ = 0;
+  bool has_asked_proposer_ = false;
+  bool has_news_ = false;  // Pieces that it has not offered.
+  std::size_t gained_pieces_ = 0;
+  std::size_t gained_bytes_ = 0;
+  std::uint64_t lot_ = outbox_.random.next();  // Orders the peers that may be offered to.
+  SteadyTime began_at_;
+  SteadyTime lots_drawn_at_;
+  SteadyTime stalled_since_;
+  SteadyTime look_at_;
   SteadyTime offer_at_;
   Bitmap ever_asked_;
   SteadyTime gained_at_;
   SteadyTime silent_since_;
-  SteadyTime next_guide_at_;  // However much comes meanwhile: false pieces fit a false guide.
+  SteadyTime next_guide_at_;  // Only a proven piece puts it off: false pieces fit a false guide.
   std::optional<SteadyTime> open_round_at_;
 };
 

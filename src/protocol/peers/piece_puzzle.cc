@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::size_t kMostGuides = 4;
 constexpr std::size_t kLargestPieceBytes = kLargestMessageBytes - 4096;  // With room for a path.
-constexpr std::size_t kOneDiffersIn = 8;  // Of the parts that are held, in a piece that does not fit.
+constexpr std::size_t kOneDiffersIn = 8;                                 // Of all the parts that are held.
 
 std::size_t usual_part_bytes(Section section, const Genesis& genesis, std::size_t relays) {
   constexpr std::size_t kRelaysInAListByte = 16;
@@ -69,13 +69,17 @@ void PiecePuzzle::add_guide(Outline outline, const PieceTags& tags) {
     for (const Guide& other : guides_) {
       if (other.fetched.contains(number)) guide.take(number, other.fetched.at(number));
     }
-
+  }
+  // The fewer pieces the colluders' reports are in, the more of each may differ.
+  const std::size_t one_differs_in =
+      std::max<std::size_t>(1, kOneDiffersIn * guide.lacking.count() * kReportsInAPiece / (header_->relays + 1));
+  for (const std::uint32_t number : guide.lacking.members()) {
     const PieceRange range = PieceRange::of(number);
     const std::size_t usual = usual_part_bytes(range.section, network_->genesis, header_->relays);
     std::size_t& expected = expected_bytes_[number] = kUsualReportBytes;
     for (std::uint32_t slot = range.first; slot < range.end; ++slot) {
       if (!guide.outline.slots[range.section].has(slot)) continue;
-      expected += held(range.section, slot) == nullptr ? usual : usual / kOneDiffersIn;
+      expected += held(range.section, slot) == nullptr ? usual : usual / std::min(one_differs_in, kOneDiffersIn);
     }
   }
   if (guides_.size() == kMostGuides) guides_.pop_front();
@@ -102,7 +106,7 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
   const auto solved = std::make_shared<Solved>(Solved{.digest = piece_digest(*header_, number, parts)});
   for (const Part* part : parts) solved->parts.push_back(*part);
   if (encode(solved->parts).size() > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
-  const bool is_checked = has_path(*header_, number);
+  const bool is_checked = has_path(*header_, number) && !piece.path.empty();
   if (is_checked) {
     // Not always a lie: once in 65,535 times two reports have one tag.
     if (!is_in_block(*header_, number, solved->digest, piece.path)) return Fit::kWrong;
@@ -115,20 +119,22 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
     return (is_checked && guide.lacking.has(number)) ||
            guide.bytes > largest_block_bytes(network_->genesis, header_->relays);
   });
-  return fits ? Fit::kNew : Fit::kDisputed;
+  if (fits) return Fit::kNew;
+  return has_path(*header_, number) ? Fit::kWrong : Fit::kDisputed;
+}
+
+void PiecePuzzle::append_piece(const Guide& guide, std::uint32_t number, std::vector<Part>& to) const {
+  if (const auto found = guide.fetched.find(number); found != guide.fetched.end()) {
+    to.insert(to.end(), found->second->parts.begin(), found->second->parts.end());
+    return;
+  }
+  const std::vector<const Part*> parts = held_parts(guide.outline, number).value();
+  for (const Part* part : parts) to.push_back(*part);
 }
 
 Block PiecePuzzle::assemble(const Guide& guide) const {
   Block block{guide.outline.header};
-  for (const auto& [number, tag] : guide.tags) {
-    std::vector<Part>& section = block.body[PieceRange::of(number).section];
-    if (const auto found = guide.fetched.find(number); found != guide.fetched.end()) {
-      section.insert(section.end(), found->second->parts.begin(), found->second->parts.end());
-    } else {
-      const std::vector<const Part*> parts = held_parts(guide.outline, number).value();
-      for (const Part* part : parts) section.push_back(*part);
-    }
-  }
+  for (const auto& [number, tag] : guide.tags) append_piece(guide, number, block.body[PieceRange::of(number).section]);
   return block;
 }
 
@@ -151,13 +157,13 @@ std::size_t PiecePuzzle::guides_that_lack(std::uint32_t number) const {
   return std::ranges::count_if(guides_, [&](const Guide& guide) { return guide.lacking.has(number); });
 }
 
-Bitmap PiecePuzzle::fetched() const {
+Bitmap PiecePuzzle::solved() const {
   Bitmap numbers;
-  for (const Guide& guide : guides_) {
-    for (const auto& [number, piece] : guide.fetched) numbers.add(number);
-  }
-  return numbers;
+  for (const auto& [number, tag] : guides_.back().tags) numbers.add(number);
+  return numbers - guides_.back().lacking;
 }
+
+Bitmap PiecePuzzle::listers() const { return guides_.back().outline.slots[Section::kLists]; }
 
 WantedPiece PiecePuzzle::request(std::uint32_t number, std::uint64_t salt) const {
   const PieceRange range = PieceRange::of(number);
@@ -173,12 +179,15 @@ WantedPiece PiecePuzzle::request(std::uint32_t number, std::uint64_t salt) const
 
 std::size_t PiecePuzzle::expected_bytes(std::uint32_t number) const { return expected_bytes_.at(number); }
 
-const PiecePuzzle::Solved* PiecePuzzle::find(std::uint32_t number) const {
-  if (checked_.contains(number)) return checked_.at(number).get();
-  for (const Guide& guide : guides_) {
-    if (guide.fetched.contains(number)) return guide.fetched.at(number).get();
-  }
-  return nullptr;
+std::optional<Piece> PiecePuzzle::piece(const WantedPiece& wanted, std::uint64_t salt) const {
+  const std::uint32_t number = wanted.number;
+  if (const auto found = checked_.find(number); found != checked_.end())
+    return piece_for(wanted, salt, found->second->parts, found->second->path);
+  if (guides_.empty() || !guides_.back().tags.contains(number) || guides_.back().lacking.has(number))
+    return std::nullopt;
+  std::vector<Part> parts;
+  append_piece(guides_.back(), number, parts);
+  return piece_for(wanted, salt, parts, {});
 }
 
 }  // namespace driftway

@@ -14,6 +14,7 @@ using PartsBySlot = BySection<std::map<std::uint32_t, Part>>;
 // A peer's *guide*, which is its outline and a tag of each piece, says which pieces the pool does not make. A guide may
 // be false, so a few are followed side by side, and the first that leads to the header's hashes wins. A piece with
 // a path is checked against the header, and stays whatever becomes of the guides. Any other must fit some guide's tag.
+// A node has no path for a piece that its own pool makes, and passes that on without one.
 class PiecePuzzle {
  public:
   struct Solved {
@@ -33,10 +34,12 @@ class PiecePuzzle {
   bool has_guide() const { return !guides_.empty(); }
   Bitmap lacking() const;
   std::size_t guides_that_lack(std::uint32_t number) const;
-  Bitmap fetched() const;
+  Bitmap solved() const;   // By the newest guide, whether fetched or made of the pool's parts.
+  Bitmap listers() const;  // Likewise: the seats whose lists the block has.
+  bool has_paths() const { return header_ && header_->has_parts_tree; }
   WantedPiece request(std::uint32_t number, std::uint64_t salt) const;
-  std::size_t expected_bytes(std::uint32_t number) const;  // Of a piece that is lacking.
-  const Solved* find(std::uint32_t number) const;          // Among those that were fetched.
+  std::size_t expected_bytes(std::uint32_t number) const;                           // Of a piece that is lacking.
+  std::optional<Piece> piece(const WantedPiece& wanted, std::uint64_t salt) const;  // If it is solved.
 
  private:
   struct Guide {
@@ -52,6 +55,7 @@ class PiecePuzzle {
 
   const Part* held(Section section, std::uint32_t slot) const;
   std::optional<std::vector<const Part*>> held_parts(const Outline& outline, std::uint32_t number) const;
+  void append_piece(const Guide& guide, std::uint32_t number, std::vector<Part>& to) const;
   Block assemble(const Guide& guide) const;
 
   const Pool& pool_;

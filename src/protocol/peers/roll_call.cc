@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kLinksCalled = 3;
 constexpr std::uint8_t kMostSteps = 3;
 constexpr int kRequestsToExpiry = 8;
+constexpr int kMostCallsPutOff = 3;
 // In the time of one request. However many call, this bounds what a node signs, sends and remembers for them.
 constexpr int kCallsServed = 16;
 
@@ -59,14 +60,17 @@ void RollCall::call() {
   if (call_at_ && !is_due) return;
   call_at_ = now + outbox_.timeouts.request;
   outbox_.due(*call_at_);
-  if (!is_due) return;
 
   const Context& context = peers_.overlay().context();
   Bitmap wanted;
   for (std::uint32_t seat = 0; seat < context.keys.size(); ++seat) {
     if (!peers_.overlay().roles().seats.contains({seat}) && !peers_.link_to({seat})) wanted.add(seat);
   }
-  if (wanted.empty()) return;
+  // On a thin line, more calls would only hold up the links and the answers that are on their way.
+  const bool is_gaining =
+      std::exchange(unlinked_, wanted.count()) > wanted.count() || now < answered_at_ + outbox_.timeouts.request / 2;
+  if (!is_due || wanted.empty() || (is_gaining && ++calls_put_off_ <= kMostCallsPutOff)) return;
+  calls_put_off_ = 0;
   const std::vector<LinkId> links = onward_links();
   for (const LinkId link : links | std::views::take(kLinksCalled)) {
     send_call(link, outbox_.random.digest(), wanted);
@@ -110,6 +114,7 @@ void RollCall::on_answer(const SeatAnswer& answer) {
   route.awaited.remove(answer.seat.value);
   if (route.back) return outbox_.send(*route.back, answer);
   if (is_for_twins(presence.nonce)) return twins_.add(answer.seat.value);
+  answered_at_ = outbox_.now.steady;
   heard_[answer.seat] = {
       {.epoch = answer.epoch, .stage = presence.stage, .close_is_out_of_reach = presence.close_is_out_of_reach},
       route.made_at};

@@ -60,6 +60,9 @@ class RollCall {
   Bitmap twins_;
   bool is_needed_ = false;  // In this step.
   std::optional<SteadyTime> call_at_;
+  std::size_t unlinked_ = 0;  // Seats, when a call was last due.
+  SteadyTime answered_at_;
+  int calls_put_off_ = 0;
   SteadyTime serve_at_;
 };
 

@@ -55,6 +55,15 @@ Parts expanded(const ShortLists& of_a_block) {
   return parts;
 }
 
+Outline toggled_by(const Part& list, Outline outline) {
+  const Bitmap listed = body_of<List>(list.bytes).reports;
+  Bitmap& reports = outline.slots[Section::kReports];
+  const Bitmap only_listed = listed - reports;
+  reports = reports - listed;
+  reports |= only_listed;
+  return outline;
+}
+
 std::vector<Part> ListExpander::on_short_lists(LinkId link, const ShortLists& message) {
   std::vector<Part> whole;
   Bitmap wanted;

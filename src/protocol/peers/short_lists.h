@@ -14,6 +14,9 @@ bool is_worth_shortening(const std::vector<Part>& lists);
 ShortLists shortened(Epoch epoch, const std::vector<Part>& lists, const std::optional<Digest>& block = {});
 Parts expanded(const ShortLists& of_a_block);  // Throws Invalid.
 
+// Turns an outline into that of a ShortOutline, and back.
+Outline toggled_by(const Part& list, Outline outline);
+
 // Short lists that wait for their holdings.
 class ListExpander {
  public:

@@ -27,10 +27,23 @@ void Subscriptions::subscribe() {
 
 void Subscriptions::add_subscriber(LinkId link) {
   std::erase_if(subscribers_, [this](LinkId other) { return !peers_.all().contains(other); });
-  subscribers_.insert(link);
+  has_late_subscriber_ |= subscribers_.insert(link).second;
+}
+
+void Subscriptions::publish_ahead(const Block& proposed, const Digest& hash) {
+  if (published_ahead_.size() == kMostBlocksAhead || std::ranges::count(published_ahead_, hash) != 0) return;
+  published_ahead_.push_back(hash);
+  has_late_subscriber_ = false;
+  publish_outline(proposed);
 }
 
 void Subscriptions::publish(const Decision& decision, const Block& block) {
+  if (has_late_subscriber_ || published_ahead_.empty() || published_ahead_.back() != block.header.hash())
+    publish_outline(block);
+  publish(decision);
+}
+
+void Subscriptions::publish_outline(const Block& block) {
   if (subscribers_.empty()) return;
   publish(Outline::of(block));
   Parts lists{block.header.hash()};
@@ -42,7 +55,6 @@ void Subscriptions::publish(const Decision& decision, const Block& block) {
     const Message message = shortened(epoch_, block.body[Section::kLists], lists.block);
     if (encode(message).size() <= Subscribe::kMostListBytes) publish(message);
   }
-  publish(decision);
 }
 
 void Subscriptions::publish(const Message& message) {

@@ -8,6 +8,8 @@ namespace driftway {
 // for each. It is only a short cut: the node still asks whoever else claims to have them.
 class Subscriptions {
  public:
+  static constexpr std::size_t kMostBlocksAhead = 2;
+
   Subscriptions(Outbox& outbox, Peers& peers, Epoch epoch) : outbox_(outbox), peers_(peers), epoch_(epoch) {}
 
   void subscribe();  // Replaces the sources whose links have closed.
@@ -15,16 +17,21 @@ class Subscriptions {
   bool takes_seal_from(LinkId link) { return is_source(link) && sent_seal_.insert(link).second; }  // Once each.
 
   void add_subscriber(LinkId link);
-  void publish(const Message& message);  // To the subscribers, within their allowances.
+  void publish(const Message& message);                           // To the subscribers, within their allowances.
+  void publish_ahead(const Block& proposed, const Digest& hash);  // So that they can fetch it while the votes travel.
   void publish(const Decision& decision, const Block& block);
 
  private:
+  void publish_outline(const Block& block);
+
   Outbox& outbox_;
   Peers& peers_;
   Epoch epoch_;
   std::set<LinkId> sources_;
   std::set<LinkId> sent_seal_;
   std::set<LinkId> subscribers_;
+  std::vector<Digest> published_ahead_;
+  bool has_late_subscriber_ = false;  // Since the last of those.
 };
 
 }  // namespace driftway

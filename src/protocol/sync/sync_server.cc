@@ -92,24 +92,19 @@ std::optional<Message> SyncServer::answer(const GetPieces& request, const OpenEp
   if (request.pieces.size() > GetPieces::kMostPieces) return std::nullopt;
   const PiecePuzzle* puzzle = open.find_in_pieces(request.block);
   const PiecedBlock* block = puzzle == nullptr ? find_pieced(request.epoch, request.block, open) : nullptr;
-  // All members may ask at once, and share the line. Short answers reach them sooner, and can then be passed on.
-  constexpr std::size_t kBytesForAllMembers = 64'000;
-  const bool is_proposed = request.epoch == open.context().epoch() && open.progress().stage < Stage::kDecided;
-  const auto is_member = [](const Progress& theirs) { return theirs.member; };
-  const std::size_t most_bytes = is_proposed ? kBytesForAllMembers / (peers_.where(is_member).size() + 1) : kPageBytes;
+  const std::size_t most_bytes = request.only_if_small ? GetPieces::kSmallBytes : kPageBytes;
   Pieces reply{request.block};
   std::size_t bytes = 0;
   for (const WantedPiece& wanted : request.pieces) {
-    const PiecePuzzle::Solved* solved = puzzle == nullptr ? nullptr : puzzle->find(wanted.number);
-    if (solved == nullptr && (block == nullptr || !PieceRange::exists(wanted.number))) continue;
-    Piece piece = solved == nullptr ? block->piece(wanted, request.salt)
-                                    : piece_for(wanted, request.salt, solved->parts, solved->path);
-    work_bytes_ += piece.as_held.count() * kUsualReportBytes;
-    bytes += encode(piece).size();
-    if (bytes > most_bytes && !reply.pieces.empty()) break;
-    reply.pieces.push_back(std::move(piece));
+    std::optional<Piece> piece = puzzle == nullptr ? std::nullopt : puzzle->piece(wanted, request.salt);
+    if (block != nullptr && PieceRange::exists(wanted.number)) piece = block->piece(wanted, request.salt);
+    if (!piece) continue;
+    work_bytes_ += piece->as_held.count() * kUsualReportBytes;
+    bytes += encode(*piece).size();
+    if (bytes > most_bytes && (request.only_if_small || !reply.pieces.empty())) break;
+    reply.pieces.push_back(std::move(*piece));
   }
-  if (reply.pieces.empty()) return std::nullopt;
+  if (bytes == 0) return std::nullopt;
   return reply;
 }
 
