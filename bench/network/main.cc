@@ -67,10 +67,15 @@ void equip(sim::Simulation& simulation, std::optional<double> line_mbit) {
   }
 }
 
+Meter::Reading& reading_of(const Machine& machine) {
+  return meter().readings.at(machine.installation.settings.relays.front().key.public_key());
+}
+
 // They lose power, so nobody is told.
 void take_down_leader_and_others(sim::Simulation& simulation) {
   const Context& context = *simulation.reference[kMeasured].context;
   for (Machine& machine : simulation.machines) {
+    reading_of(machine).stalls = !machine.is_honest();
     const bool leads = machine.hosts(context.keys[context.leader({}).value]);
     if (leads || simulation.timeline.dice.chance(kDownShare)) machine.lose_power();
   }
@@ -94,13 +99,11 @@ void set_clocks_wrong(sim::Simulation& simulation, double share) {
   }
 }
 
-std::map<sim::Host, double> traffic_so_far_mb(sim::Simulation& simulation) {
+std::map<sim::Host, double> traffic_so_far_mb(sim::Simulation& simulation, const std::string& counter) {
   std::map<sim::Host, double> traffic;
   for (const Machine* machine : simulation.honest_machines()) {
     if (!machine->is_up()) continue;
-    auto counters = machine->view().counters;
-    traffic[machine->host] =
-        static_cast<double>(counters["peer_sent_bytes"] + counters["peer_received_bytes"]) / kMegabyte;
+    traffic[machine->host] = static_cast<double>(machine->view().counters[counter]) / kMegabyte;
   }
   return traffic;
 }
@@ -123,14 +126,17 @@ void measure(const Options& options) {
   if (options.two_reports) mix.tricks.push_back(sim::Trick::kTwoReports);
   const sim::Adversary adversary(simulation, mix);
   equip(simulation, options.line_mbit);
+  meter().skips_forecasts = options.two_reports;
   meter().missing_share = options.missing;
   simulation.run_epochs(1);
 
   set_clocks_wrong(simulation, options.wrong_clocks);
-  const auto at_start = traffic_so_far_mb(simulation);
+  const auto in_at_start = traffic_so_far_mb(simulation, "peer_received_bytes");
+  const auto out_at_start = traffic_so_far_mb(simulation, "peer_sent_bytes");
+  meter().counts_bytes = true;
   const Time close = simulation.reference[kMeasured].closes_at();
   simulation.run_for(close - kDownBeforeClose - simulation.timeline.now());
-  const auto at_close = traffic_so_far_mb(simulation);
+  const auto in_at_close = traffic_so_far_mb(simulation, "peer_received_bytes");
   if (options.faults) take_down_leader_and_others(simulation);
   if (options.third_gone) take_down_a_third(simulation);
   meter().is_on = true;
@@ -142,14 +148,19 @@ void measure(const Options& options) {
   std::vector<double> waits_seconds;
   std::map<std::string, std::vector<double>> samples;
   View view;
-  for (const auto& [host, at_end] : traffic_so_far_mb(simulation)) {
+  const auto out_at_end = traffic_so_far_mb(simulation, "peer_sent_bytes");
+  for (const auto& [host, in_at_end] : traffic_so_far_mb(simulation, "peer_received_bytes")) {
     const Machine& machine = simulation.machines[host];
-    const Meter::Reading& reading = meter().readings.at(machine.installation.settings.relays.front().key.public_key());
+    const Meter::Reading& reading = reading_of(machine);
     waits_seconds.push_back(seconds(reading.sealed_at.value() - machine.clock_error - sim::kBeginning - close));
     view = machine.disk.load<Decision>(Table::kDecision, kMeasured).value().view;
     const std::string kind = machine.view().seats.empty() ? "no seat" : "seated";
-    samples[kind + ": MB in all"].push_back(at_end - at_start.at(host));
-    samples[kind + ": MB after the close"].push_back(at_end - at_close.at(host));
+    samples[kind + ": MB in"].push_back(in_at_end - in_at_start.at(host));
+    samples[kind + ": MB in after the close"].push_back(in_at_end - in_at_close.at(host));
+    samples[kind + ": MB out"].push_back(out_at_end.at(host) - out_at_start.at(host));
+    for (const auto& [taken, bytes] : reading.early_bytes) {
+      samples["KB in before the close: " + taken].push_back(static_cast<double>(bytes) / kKilobyte);
+    }
     for (const auto& [sent, bytes] : reading.sent_bytes) {
       samples[fmt::format("{}: KB of {}", kind, sent)].push_back(static_cast<double>(bytes) / kKilobyte);
     }
@@ -166,6 +177,8 @@ void measure(const Options& options) {
   print("seconds from close to seal", waits_seconds);
   for (const auto& [label, sample] : samples) print(label, sample);
   for (const auto& [kind, nodes] : steps) fmt::print("{}", lab::profile_text(kind + ": ms to each step", nodes));
+  std::fflush(stdout);
+  std::quick_exit(0);  // Freeing every node would take minutes.
 }
 
 }  // namespace

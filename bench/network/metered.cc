@@ -2,6 +2,7 @@
 
 #include <boost/core/demangle.hpp>
 #include <deque>
+#include <set>
 
 #include "bench/network/shared_work.h"
 #include "lab/world/dice.h"
@@ -21,13 +22,22 @@ bool files_no_report(const RelayResults& results) {
 std::string kind_of(const Bytes& encoded) {
   constexpr std::array kItems{"reports", "dealings", "lists",        "changes",      "nonces",   "proposals",   "votes",
                               "votes",   "votes",    "certificates", "certificates", "openings", "endorsements"};
-  const auto name = [&]<typename Sent>(const Sent& sent) -> std::string {
-    if constexpr (std::same_as<Sent, ShortLists>) return "lists";
-    if constexpr (std::same_as<Sent, Items>) return kItems.at(std::to_underlying(sent.topic.kind));
+  if (encoded.front() == Message(Items{}).index()) return kItems.at(encoded.at(1 + sizeof(Epoch)));
+  if (encoded.front() == Message(ShortLists{}).index()) return "lists";
+  const auto name = []<typename Sent>(const Sent& /*sent*/) {
     const std::string qualified = boost::core::demangle(typeid(Sent).name());
     return qualified.substr(qualified.rfind(':') + 1);
   };
-  return std::visit(name, decode<Message>(encoded));
+  static std::map<std::uint8_t, std::string> names;
+  std::string& known = names[encoded.front()];
+  if (known.empty()) known = std::visit(name, decode<Message>(encoded));
+  return known;
+}
+
+bool is_withheld(const Send& send) {
+  static const std::set<std::string> kKinds{"Outline", "ShortOutline", "lists", "Parts",
+                                            "Pieces",  "Decision",     "Sealed"};
+  return kKinds.contains(kind_of(*send.message));
 }
 
 class Metered final : public Protocol {
@@ -37,8 +47,13 @@ class Metered final : public Protocol {
   Effects step(Now now, Event event) override {
     if (auto* results = std::get_if<ProbeResults>(&event)) std::erase_if(results->relays, files_no_report);
     if (!meter().is_on) {
+      const auto* received = std::get_if<Received>(&event);
+      if (received != nullptr && meter().counts_bytes)
+        reading_.early_bytes[kind_of(received->message)] += received->message.size();
       Effects effects = inner_->step(now, std::move(event));
       wake_at_ = effects.wake_at;
+      // Each node's would have to be computed. One that turns out to be right is made, and paid for, after the close.
+      if (meter().skips_forecasts && !effects.jobs.empty() && has_begun_a_forecast()) effects.jobs.pop_back();
       return effects;
     }
     if (!std::holds_alternative<Tick>(event)) inbox_.push_back(std::move(event));
@@ -60,6 +75,11 @@ class Metered final : public Protocol {
 
  private:
   bool is_free(Now now) const { return free_at_ < now.steady + Milliseconds{1}; }
+
+  bool has_begun_a_forecast() {
+    const std::uint64_t made = inner_->view().counters["forecasts_made"];
+    return std::exchange(forecasts_, made) != made;
+  }
 
   void start_job(Now now) {
     const Microseconds before = work_so_far();
@@ -93,6 +113,7 @@ class Metered final : public Protocol {
     Effects effects = *std::exchange(held_, {});
     effects.writes = std::move(writes);
     std::ranges::move(std::exchange(effects.jobs, {}), std::back_inserter(jobs_));
+    if (reading_.stalls) std::erase_if(effects.sends, is_withheld);
     if (reading_.sealed_at) return effects;
     const Bytes* named = nullptr;
     for (std::string kind; const Send& send : effects.sends) {
@@ -109,6 +130,7 @@ class Metered final : public Protocol {
   std::deque<Event> inbox_;
   std::optional<Effects> held_;
   bool seals_ = false;
+  std::uint64_t forecasts_ = 0;
   FineTime free_at_;
   SteadyTime wake_at_;
   std::deque<Job> jobs_;

@@ -10,14 +10,18 @@ namespace driftway::bench {
 
 struct Meter {
   struct Reading {
+    bool stalls = false;  // As in the lab: it offers blocks and seals, and then never sends them.
     std::string log;
     std::optional<WallTime> sealed_at;
     Microseconds in_steps{};
     Microseconds in_jobs{};
-    std::size_t messages = 0;                       // Received.
-    std::map<std::string, std::size_t> sent_bytes;  // By kind of message.
+    std::size_t messages = 0;                        // Received.
+    std::map<std::string, std::size_t> sent_bytes;   // By kind of message.
+    std::map<std::string, std::size_t> early_bytes;  // Received before the meter was on.
   };
 
+  bool counts_bytes = false;
+  bool skips_forecasts = false;
   bool is_on = false;
   bool takes_time = true;
   double missing_share = 0;               // Of the relays, which file no report.

@@ -4,6 +4,7 @@
 
 #include "lab/sim/signature_memo.h"
 #include "log/outcome.h"
+#include "protocol/common/open_context.h"
 
 namespace driftway::bench {
 namespace {
@@ -54,6 +55,13 @@ decltype(summed_dealings) real_sum asm("__real_" SUM_SYMBOL);
 decltype(summed_dealings) remembered_sum asm("__wrap_" SUM_SYMBOL);
 decltype(verify_opening) real_opening asm("__real_" OPENING_SYMBOL);
 decltype(verify_opening) remembered_opening asm("__wrap_" OPENING_SYMBOL);
+decltype(open_context) real_context asm("__real_" CONTEXT_SYMBOL);
+decltype(open_context) remembered_context asm("__wrap_" CONTEXT_SYMBOL);
+
+// The simulator checks each node's state as it is stored.
+std::shared_ptr<const Context> remembered_context(std::shared_ptr<const Network> network, State state) {
+  return remembered(state.beacon, [&] { return real_context(std::move(network), std::move(state)); });
+}
 
 bool remembered_opening(const Sharing& sharing, const EncryptedShares& sum, Seat seat, const Opening& opening) {
   return remembered(hash_of("opening", sum.dealer_key, seat, opening),

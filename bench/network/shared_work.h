@@ -1,5 +1,5 @@
 // Hundreds of simulated nodes call the same costly pure functions on the same inputs. This program computes each result
-// once: the check of a dealing or an opening, the sum of a block's dealings, the schedule and the verdict.
+// once: the check of a dealing or an opening, the sum of a block's dealings, an epoch's context and the verdict.
 #pragma once
 
 #include "log/rules.h"

@@ -19,7 +19,7 @@ class Disk final : public Store {
   void commit(std::span<const Write> writes) override {
     for (const Write& write : writes) {
       if (write.value) {
-        values_[write.key] = std::make_shared<const Bytes>(*write.value);
+        values_[write.key] = shared(write);
       } else {
         values_.erase(write.key);
       }
@@ -27,6 +27,15 @@ class Disk final : public Store {
   }
 
  private:
+  // Every node stores the same blocks and states, and a large network would not fit in memory with a copy for each.
+  static std::shared_ptr<const Bytes> shared(const Write& write) {
+    thread_local std::map<Table, std::weak_ptr<const Bytes>> last_written;
+    std::shared_ptr<const Bytes> value = last_written[write.key.table].lock();
+    if (!value || *value != *write.value) value = std::make_shared<const Bytes>(*write.value);
+    last_written[write.key.table] = value;
+    return value;
+  }
+
   std::map<Key, std::shared_ptr<const Bytes>> values_;
 };
 

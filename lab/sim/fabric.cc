@@ -12,6 +12,9 @@ constexpr std::size_t kBurstBytes = 14'480;  // Ten segments.
 void Fabric::attach(Host host, std::vector<Addresses> addresses, const Line& line, bool accepts_links) {
   Port& port = ports_[host];
   addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+  for (const Addresses& each : addresses) {
+    for (const IpAddress& ip : each.all()) ever_at_[ip].insert(host);
+  }
   port.addresses = std::move(addresses);
   port.accepts_links = accepts_links;
   set_line(host, line);
@@ -41,8 +44,9 @@ std::optional<Host> Fabric::reach(Host from, const IpAddress& ip) const {
   const std::vector<Addresses>& own = ports_.at(from).addresses;
   if (own.empty() || (own.front().families() & family) == 0) return std::nullopt;
   const auto is_it = [&](const Addresses& addresses) { return addresses.reachable_from(family) == ip; };
-  for (const auto& [host, port] : ports_) {
-    if (std::ranges::any_of(port.addresses, is_it) && passes(from, host) && passes(host, from)) return host;
+  if (!ever_at_.contains(ip)) return std::nullopt;
+  for (const Host host : ever_at_.at(ip)) {
+    if (std::ranges::any_of(ports_.at(host).addresses, is_it) && passes(from, host) && passes(host, from)) return host;
   }
   return std::nullopt;
 }

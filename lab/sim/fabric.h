@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "lab/sim/timeline.h"
 #include "lab/wire/stream_queue.h"
@@ -87,6 +88,7 @@ class Fabric {
   Timeline& timeline_;
   Deliver deliver_;
   std::map<Host, Port> ports_;
+  std::map<IpAddress, std::set<Host>> ever_at_;
   std::deque<End> ends_;
   Cut cut_;
 };

@@ -211,6 +211,8 @@ bool KeyAttacker::on_outgoing(LinkId link, Message& message) {
     for (const auto& [which, hash] : proposals_) {
       if (progress->blocks.size() < kMostBlocksNamed) progress->blocks.push_back(hash);
     }
+  } else if (const auto* lists = std::get_if<ShortLists>(&message); lists != nullptr && !lists->block) {
+    return !withholds({lists->epoch, {Kind::kList}}, {lists->lists.front().seat.value});
   } else if (auto* items = std::get_if<Items>(&message)) {
     knowledge(*items);
     std::erase_if(items->parts, [&](const Part& part) { return withholds(*items, part); });
