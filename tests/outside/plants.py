@@ -1,6 +1,7 @@
 """plants.py FOLDER: alters a real record in many ways, and fails unless the checker notices each."""
 
 import json
+import multiprocessing
 import sys
 from collections.abc import Callable
 from dataclasses import replace
@@ -124,15 +125,18 @@ PLANTS = {
 }
 
 
+def violations_with_plant(folder: Path, promise: str) -> int:
+    record = Record.load(folder)
+    PLANTS[promise](record)
+    return len(check(record).violations[promise])
+
+
 def missed(folder: Path) -> list[str]:
     """The promises whose planted violation the checker did not see."""
-    before, unseen = check(Record.load(folder)).violations, []
-    for promise, plant in PLANTS.items():
-        record = Record.load(folder)
-        plant(record)
-        if len(check(record).violations[promise]) <= len(before[promise]):
-            unseen.append(promise)
-    return unseen
+    before = check(Record.load(folder)).violations
+    with multiprocessing.Pool(4) as pool:
+        after = pool.starmap(violations_with_plant, [(folder, promise) for promise in PLANTS])
+    return [promise for promise, count in zip(PLANTS, after, strict=True) if count <= len(before[promise])]
 
 
 if __name__ == "__main__":
