@@ -170,6 +170,8 @@ def tickets(log: Sealed) -> None:
             has_listed = any(start.start < at < end for at in times)
             expect("Tickets: a new store lists nothing in the open epoch", not has_listed, f"{start}, epoch {epoch}")
 
+    for note in record.noted("paused"):
+        expect("Tickets: every node names a pause", "paused until" in note.details["says"], str(note))
     voters: dict[tuple[int, int], set[int]] = defaultdict(set)
     for exchange in log.answers["status"]:
         status = parsed(exchange.body)

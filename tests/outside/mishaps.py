@@ -202,23 +202,46 @@ def restore_backup(net: Nodes, dice: Random) -> None:
                 node.start(*(dice.choice([[], ["--recover"]]) if node.program == PROGRAM else ["--recover"]))
 
 
+@contextlib.contextmanager
+def on_spare_disks(net: Nodes, nodes: list[Node]) -> Iterator[None]:
+    """Afterwards each runs on its old disk again, untouched and with no flag."""
+    old_stores = {node: node.store for node in nodes}
+
+    def take_out(node: Node) -> None:
+        node.data.rename(node.data.with_name("aside"))
+        node.replace_store()
+        node.start("--recover")
+
+    def put_back(node: Node) -> None:
+        node.replace_store()
+        node.data.with_name("aside").rename(node.data)
+        run("sync", "-f", node.data)
+        node.store = old_stores[node]
+        node.start()
+
+    with net.fault("returned disk", nodes):
+        net.on_each(nodes, Node.stop)
+        net.on_each(nodes, take_out)
+        yield
+        net.on_each(nodes, Node.stop)
+        net.on_each(nodes, put_back)
+
+
 def return_old_disk(net: Nodes, dice: Random) -> None:
-    """The node runs on a spare disk for a while, and then on its old one, untouched and with no flag."""
-    with losing_tickets(net, dice) as nodes:
-        for node in nodes:
-            with net.fault("returned disk", nodes):
-                node.stop()
-                old_store, aside = node.store, node.data.rename(node.data.with_name("aside"))
-                node.replace_store()
-                node.start("--recover")
-                linger(net, dice)
-                aim(net, dice)
-                node.stop()
-                node.replace_store()
-                aside.rename(node.data)
-                run("sync", "-f", node.data)
-                node.store = old_store
-                node.start()
+    with losing_tickets(net, dice) as nodes, on_spare_disks(net, nodes):
+        if nodes:
+            linger(net, dice)
+            aim(net, dice)
+
+
+def pause_the_log(net: Nodes, dice: Random) -> None:
+    """More than f seats lose their disks, around the time when they draw their tickets. The disks then return."""
+    by_size = sorted(net.hosts, key=lambda node: -len(node.seen.get("seats", [])))
+    time.sleep(net.next_close() - time.time() + net.shape.epoch_s + dice.uniform(-1.5, 0.2))
+    with on_spare_disks(net, by_size[:5]):
+        time.sleep(4 * net.shape.epoch_s)
+        for node in net.nodes:
+            net.record.note("paused", node.name, says=node.tool("status").stdout)
 
 
 def move_folder(net: Nodes, dice: Random) -> None:

@@ -37,10 +37,11 @@ def everything(net: Nodes) -> Steps:
 def disks(net: Nodes) -> Steps:
     m.second_machine(net, net.dice, epochs=5)
     yield
-    m.tempt_a_fork(net, net.dice)
-    yield
+    for mishap in (m.tempt_a_fork, m.pause_the_log, m.pause_the_log):
+        mishap(net, net.dice)
+        yield
     for mishaps in (DISKS, 3 * DISKS + OUTAGES):
-        storm(net, mishaps, epochs=24, each_epoch=3)
+        storm(net, mishaps, epochs=16, each_epoch=3)
         yield
 
 
