@@ -181,12 +181,19 @@ TEST(Radius, CoversAnUnverifiedHostWhoseCableBeatsTheModel) {
   EXPECT_TRUE(radius_covers_a_host_on_a_straight_cable({}, Status::kUnverified));
 }
 
-TEST(Rejected, IsSaidOfNewcomersWhoBeatLightTowardEverybody) {
+std::ptrdiff_t rejected_of_misplaced_newcomers(std::uint32_t count) {
   Network network;
-  const Relays misplaced = network.add(20, kSydney);
+  const Relays misplaced = network.add(count, kSydney);
   for (const std::uint32_t relay : misplaced) network.machines[relay].site = kFrankfurt.position;
   network.run(3);
-  EXPECT_GT(network.count(misplaced, Status::kRejected), 0);
+  return network.count(misplaced, Status::kRejected);
+}
+
+TEST(Rejected, IsSaidOfNewcomersWhoBeatLightTowardEverybody) { EXPECT_GT(rejected_of_misplaced_newcomers(20), 0); }
+
+TEST(Rejected, IsSaidOfThemThoughATenthOfTheRosterAreNewcomers) {
+  UNDER_KNOWN_BUG("newcomers-are-never-contradicted");
+  EXPECT_GT(rejected_of_misplaced_newcomers(100), 0);
 }
 
 TEST(Rejected, IsNotSaidOnTheWordOfOneMisplacedRelayInATinyNetwork) {

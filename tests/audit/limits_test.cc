@@ -213,6 +213,34 @@ TEST_F(TwoWorlds, ASlanderedNewcomerOrAFarOneWithEscortsAllAround) {
   }
 }
 
+TEST_F(TwoWorlds, FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness) {
+  const Relays eight = network.founders(8, kJohannesburg);
+  const Relays four = network.founders(4, kJohannesburg);
+  network.run();
+  run({.trouble_ms = kCutOffMs}, {last_of(four, 3), kFrankfurt, eight}, inside(four, unanswered));
+  EXPECT_EQ(network.verified(network.after(abroad)), 0);
+}
+
+TEST_F(TwoWorlds, BadPeeringThatGetsWorseOrMoversWhoRehearsed) {
+  const Relays others = network.founders(20, kJohannesburg);
+  const Relays suspects = network.founders(40, kJohannesburg);
+  network.run(2 * kOverADay, between(others, suspects, exactly(Milliseconds{14})));
+  run({.trouble_ms = 9}, {suspects, kMariental}, between(others, suspects, exactly(Milliseconds{20})));
+  EXPECT_EQ(network.verified(suspects), 40);
+}
+
+TEST_F(TwoWorlds, LateSquattersOrATownWhoseCableStaysSlow) {
+  const Relays late = network.founders(60, kReykjavik);
+  network.founders(1, kReykjavik);
+  network.add(6, kReykjavik);
+  const Relays punctual = network.after(late);
+  for (int epoch = 0; epoch < kOverADay + 9; ++epoch) {
+    run({late, kNewYork}, {.liars = punctual, .host = kLondon, .trouble_ms = 130},
+        out_of(late, later_by(130)) + out_of(punctual, later_by(5)));
+  }
+  EXPECT_EQ(network.verified(punctual), 0);
+}
+
 TEST_F(TwoWorlds, ABadlyPeeredProviderOrEscortedLiars) {
   const Relays honest = network.founders(40, kJohannesburg);
   const Relays escorts = network.founders(60, kJohannesburg);

@@ -58,5 +58,26 @@ TEST(Memory, IsNotDrownedByAFewWhoComeFirstInTheRoster) {
   EXPECT_EQ(verified_movers(true), 0);
 }
 
+TEST(Memory, IsNotShedByAnHourOfflineAfterADayOfRefusal) {
+  UNDER_KNOWN_BUG("refused-movers-start-afresh");
+  Network network;
+  const Relays movers = leave_seville(network, 10);
+  network.run(kOverADay);
+  network.run(1, offline(movers));
+  EXPECT_EQ(network.most_verified(movers, 2), 0);
+}
+
+TEST(Memory, IsNotShedByAMoveToAnotherAddressFamily) {
+  UNDER_KNOWN_BUG("a-change-of-family-sheds-the-past");
+  Network network;
+  const Relays movers = leave_seville(network, 10);
+  for (const Families family : {kIpv6, kIpv4}) {
+    network.give(movers, family);
+    network.renumber(movers);
+    network.run();
+  }
+  EXPECT_EQ(network.verified(movers), 0);
+}
+
 }  // namespace
 }  // namespace driftway::rule3

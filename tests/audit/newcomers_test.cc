@@ -3,6 +3,7 @@
 
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -106,25 +107,50 @@ TEST(Newcomers, AreVerifiedThoughTheyAreFiftyTimesTheWitnesses) {
   EXPECT_GE(network.least_verified(joiners), 190);
 }
 
-// Two relays on a machine in Cologne get seats. Two more then claim a point 40 km on, and the first two leave.
-TEST(Newcomers, OnOneMachineCannotCarryTheirTownAway) {
-  constexpr Claim kCologne{{'D', 'E'}, {509, 70}};
-  Network network(10, Network::kTypical);
-  Claim claim = kCologne;
-  network.hide(network.add(2, claim), kCologne);
-  network.run(4);
-  while (distance(claim.position, kCologne.position).value < 1100) {
-    claim.position.latitude_tenths -= 3;
-    claim.position.longitude_tenths -= 3;
-    for (const Country country : {Country{'B', 'E'}, {'L', 'U'}, {'F', 'R'}, {'E', 'S'}}) {
+// Relays on one machine in Cologne earn seats, and hand them on to claims that lie ever farther toward Spain.
+struct Walk : testing::Test {
+  static constexpr Claim kCologne{{'D', 'E'}, {509, 70}};
+  Network network{10, Network::kTypical};
+  Relays honest = network.all();
+  Claim reached = kCologne;
+
+  Claim beyond(int north_tenths, int east_tenths) const {
+    Claim claim{reached.country,
+                {static_cast<std::int16_t>(reached.position.latitude_tenths + north_tenths),
+                 static_cast<std::int16_t>(reached.position.longitude_tenths + east_tenths)}};
+    for (const Country country : {Country{'D', 'E'}, {'B', 'E'}, {'L', 'U'}, {'F', 'R'}, {'E', 'S'}}) {
       if (in_country({country, claim.position})) claim.country = country;
     }
-    network.hide(network.add(2, claim), kCologne);
-    network.run(4);
-    network.subjects.erase(network.subjects.end() - 4, network.subjects.end() - 2);
+    return claim;
+  }
+  void join(std::uint32_t count, const Claim& claim, int epochs) {
+    network.hide(network.add(count, claim), kCologne);
+    network.run(epochs);
+  }
+  void keep_last(std::uint32_t count) {
+    network.subjects.erase(network.subjects.begin() + honest.size(), network.subjects.end() - count);
     network.machines.resize(network.size());
   }
-  EXPECT_EQ(network.most_verified(network.hide(network.add(30, claim), kSingapore)), 0);
+  bool is_far() const { return distance(reached.position, kCologne.position).value > 1050; }
+  std::ptrdiff_t liars_verified() { return network.most_verified(network.hide(network.add(30, reached), kSingapore)); }
+};
+
+TEST_F(Walk, CannotCarryATownAway) {
+  for (join(2, reached, 4); !is_far(); keep_last(2)) {
+    reached = beyond(-3, -3);
+    join(2, reached, 4);
+  }
+  EXPECT_EQ(liars_verified(), 0);
+}
+
+TEST_F(Walk, GainsNothingBySurroundingItsOwnNewcomers) {
+  UNDER_KNOWN_BUG("newcomers-carry-a-town-away");
+  for (join(1, reached, 4); !is_far(); keep_last(1)) {
+    reached = beyond(-2, -2);
+    for (const Claim& corner : {beyond(1, 0), beyond(-1, 1), beyond(-1, -1)}) join(1, corner, 1);
+    join(1, reached, 4);
+  }
+  EXPECT_EQ(network.most_verified(network.after(honest)), 0);
 }
 
 // They are 1,020 km away, by a route of 20 ms, where the fastest curve has 16.7.
@@ -166,6 +192,36 @@ TEST(Newcomers, AreNotKeptOutByACrowdThatIsOffline) {
   const Relays honest = network.add(10, kJohannesburg);
   network.run(6, offline(crowd));
   EXPECT_EQ(network.verified(honest), 10);
+}
+
+TEST(Newcomers, AreNotKeptOutByACrowdThatIsRefused) {
+  UNDER_KNOWN_BUG("idle-claims-use-up-a-towns-witnesses");
+  Network network(170, Network::kTypical);
+  network.founders(2, kJohannesburg);
+  network.hide(network.add(600, kJohannesburg), kFrankfurt);
+  network.run(3);
+  const Relays honest = network.add(10, kJohannesburg);
+  network.run(3);
+  EXPECT_EQ(network.verified(honest), 10);
+}
+
+// A colluder in Durban, 500 km off, answers the witness late.
+TEST(Newcomers, GainNothingByALineThatAFriendFeignsForALoneWitness) {
+  UNDER_KNOWN_BUG("a-lone-witness-is-lent-a-line");
+  Network network(20, Network::kTypical);
+  const Relays witness = network.founders(1, kJohannesburg);
+  const Tamper feint = between(witness, network.escorts(1, {kJohannesburg.country, {-299, 310}}), later_by(20));
+  const Relays liars = network.hide(network.add(60, kJohannesburg), kMariental);
+  EXPECT_LE(network.most_verified(liars, 1, feint + between(witness, liars, exactly(Milliseconds{20}))), 4);
+}
+
+TEST(Newcomers, ThatAllEuropePlacesAreNotKeptOutByTwoSlanderers) {
+  UNDER_KNOWN_BUG("two-objectors-shut-a-hub");
+  Network network;
+  const Relays slanderers = network.escorts(2, kFrankfurt);
+  network.run(3);
+  const Relays honest = network.add(20, kFrankfurt);
+  EXPECT_GE(network.least_verified(honest, 2, reports(slanderers, honest, unanswered)), 19);
 }
 
 }  // namespace

@@ -13,15 +13,6 @@ struct Patient : testing::Test {
   Relays honest = network.founders(20, kJohannesburg);
 };
 
-// For two days they answer the town 14 ms late, which is still quick. Their new host is 20 ms from it.
-TEST_F(Patient, MoversGainNothingByRehearsingTheirNewTimes) {
-  UNDER_KNOWN_BUG("rehearsed-moves-are-no-news");
-  const Relays movers = network.escorts(40, kJohannesburg);
-  network.run(2 * kOverADay, between(honest, movers, exactly(Milliseconds{14})));
-  network.hide(movers, kMariental);
-  EXPECT_EQ(network.most_verified(movers, 2, between(honest, movers, exactly(Milliseconds{20}))), 0);
-}
-
 TEST_F(Patient, AFewMoversCannotHideAmongManyEscorts) {
   UNDER_KNOWN_BUG("a-few-movers-hide-among-escorts");
   const Relays movers = last_of(network.escorts(70, kJohannesburg), 5);

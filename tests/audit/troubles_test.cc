@@ -53,14 +53,6 @@ TEST(BadRoutes, BetweenTwoProvidersCostNeither) {
   EXPECT_EQ(network.least_verified(either(network.in(kWarsaw), providers), 1, peering), 50 + 90);
 }
 
-TEST(BadRoutes, AmongFourWhoReachAllButEachOtherCostNothing) {
-  UNDER_KNOWN_BUG("a-few-bad-pairs-cost-a-small-town");
-  Network network(10, Network::kTypical);
-  const Relays town = network.founders(12, kJohannesburg);
-  network.run();
-  EXPECT_EQ(network.least_verified(town, 1, inside(last_of(town, 4), unanswered)), 12);
-}
-
 TEST(BadRoutes, OfManyTownsDoNotCostARemoteOneThatNobodyDisputes) {
   Network network(50, Network::kTypical);
   Tamper routes;
@@ -159,6 +151,18 @@ TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
     EXPECT_GE(network.least_verified(anybody(), 1, out_of(every(2, network.all()), unanswered)), 520) << calm_epochs;
     EXPECT_GE(network.least_verified(anybody()), 990) << calm_epochs;
   }
+}
+
+// They answer everybody 6 ms late, and report that their whole town is slow.
+TEST(IllWishers, WhoFeignAMoveCannotRefuseAHub) {
+  UNDER_KNOWN_BUG("feigned-movers-refuse-a-hub");
+  Network network;
+  const Relays colluders = network.escorts(8, kFrankfurt);
+  const Relays town = network.in(kFrankfurt);
+  network.run(3);
+  const Tamper slander = reports(colluders, either(town, colluders), later_by(100));
+  ASSERT_GE(Network(network).least_verified(town, 1, slander), 48);
+  EXPECT_GE(network.least_verified(town, 2, slander + out_of(colluders, later_by(6))), 48);
 }
 
 }  // namespace
