@@ -45,6 +45,7 @@ struct Options {
   std::uint32_t minutes = 0;
   std::uint64_t seed = 1;
   bool has_old_mirrors = false;
+  bool has_teasers = false;
 };
 
 double seconds_of(Duration time) { return std::chrono::duration<double>(time).count(); }
@@ -67,6 +68,7 @@ class Crowd {
       const double mbit = options.mbit * (3 + each % 3) / 4;
       mirrors_.emplace_back(time_, mbit * kBytesPerMegabit).is_silent =
           (each + 1) * kSilentPercent % 100 < kSilentPercent;
+      mirrors_.back().teases = options.has_teasers && mirrors_.back().is_silent;
     }
     // Every fourth mirror shares its block with the one before, and so both get half as many clients.
     for (std::uint32_t name = 0; name < kLeastNames || name % options.mirrors != 0; ++name) {
@@ -113,10 +115,12 @@ class Crowd {
 
   client::Client client_after(const Gap& gap) const {
     const Epoch last_came = kLastBeforeStall + 1 - (gap.epochs == 0 ? kLastBeforeStall.value : gap.epochs);
-    client::Client client(client::Checkpoint::of(*chain_.network));
+    client::Checkpoint first = client::Checkpoint::of(*chain_.network);
+    first.mirrors = names_;  // The log names none, so these stay.
+    client::Client client(first);
     client.refresh(testing::Mirror(chain_, last_came), statement_of(last_came).closed_at);
     if (gap.epochs == 0) client = client::Client(client.checkpoint());
-    if (is_stall_) client.set_next_approach(client::Approach::kStatementFirst);  // As its earlier tries have left it.
+    if (is_stall_) client.note_refresh(wall_begins_at_);  // As its earlier tries have left it.
     return client;
   }
 
@@ -141,7 +145,7 @@ class Crowd {
       mirrors_[name % options_.mirrors].answer(download, file_at(path));
     };
     const auto work = [=, this](Connections& connections) {
-      client::refresh(*client, client::draw_mirrors(names_, random_), connections, wall_time());
+      client::refresh(*client, random_, connections, wall_time());
       if (const Statement* held = client->statement(); held == nullptr || held->epoch < first_wanted_) {
         const Duration pause = client::next_refresh(*client, wall_time(), random_) - wall_time();
         return time_.at(time_.now() + pause, [=, this] { refresh(client, number, wanted_at); });
@@ -187,6 +191,7 @@ class Crowd {
         "useful, or {:.1f}% with the packets' headers. With those, the most from one in 10 s was {:.1f} Mbit/s.\n",
         name, total(&Mirror::requests) / answering / seconds, 100 * sent / capacity, 100 * useful / sent,
         100 * useful / (sent + headers), most_mbit);
+    std::fflush(stdout);
     time_.run_until(end);
   }
 
@@ -239,6 +244,7 @@ int main(int count, char** arguments) try {
   program.add_option("--minutes", options.minutes, "10 of the peak, 180 after the stall")->check(CLI::Range(1, 300));
   program.add_option("--seed", options.seed);
   program.add_flag("--old-mirrors", options.has_old_mirrors, "They have no refresh files");
+  program.add_flag("--teasers", options.has_teasers, "The 15% send junk that seems about to end");
   CLI11_PARSE(program, count, arguments);
   if (options.mirrors == 0) options.mirrors = options.scenario == "peak" ? 20 : 7;
   if (options.minutes == 0) options.minutes = options.scenario == "peak" ? 10 : 180;

@@ -7,8 +7,7 @@
 #include <bit>
 
 #include "bench/client/fiber.h"
-#include "client/transport.h"
-#include "http/client/client.h"
+#include "client/http_transport.h"
 #include "http/server/response_writer.h"
 #include "http/server/shared_line.h"
 
@@ -57,6 +56,7 @@ class Mirror {
   Mirror(Timeline& time, std::uint64_t rate) : bytes_per_second(rate), time_(time), line_(rate) {}
 
   void answer(const std::shared_ptr<Download>& download, const File& file) {
+    if (teases) return tease(download);
     if (is_silent) return;
     ++requests;
     header_bytes += kBarePacketsARequest * kPacketHeaderBytes;
@@ -73,6 +73,7 @@ class Mirror {
 
   const std::uint64_t bytes_per_second;
   bool is_silent = false;
+  bool teases = false;  // It sends junk that always seems about to end, just fast enough to be waited for.
   std::uint64_t requests = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t header_bytes = 0;
@@ -84,6 +85,13 @@ class Mirror {
   static constexpr std::size_t kFirstWindowBytes = 10 * kPacketPayloadBytes;
 
   SharedLine::Instant instant() const { return SharedLine::Instant(time_.now()); }
+
+  void tease(const std::shared_ptr<Download>& download) {
+    if (!download->on_end) return;
+    download->received += 4000;
+    download->bytes = download->received + 1;
+    time_.at(time_.now() + Milliseconds{250}, [=, this] { tease(download); });
+  }
 
   void queue(const std::shared_ptr<Download>& download) {
     line_.queue(download->place, ++last_sender_, download->bytes - download->sent);
@@ -177,7 +185,7 @@ class Connections final : public client::Transport, public std::enable_shared_fr
   }
 
   SteadyTime now() const override { return SteadyTime(std::chrono::floor<Milliseconds>(time_.now())); }
-  Milliseconds usual_wait() const override { return Milliseconds{400}; }
+  Milliseconds usual_wait() const override { return kUsualDirectWait; }
 
   std::size_t bytes_from_last_source = 0;
 

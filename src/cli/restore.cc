@@ -9,7 +9,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kSeedsOfRestoredNode = 8;
-constexpr int kWaitsForGenesis = 10;  // It has every founder, so it may be megabytes long.
+constexpr int kWaitsForGenesis = 5;  // It has every founder, so it may be megabytes long.
 
 using KeyFiles = std::map<PublicKey, std::filesystem::path>;
 

@@ -39,9 +39,9 @@ class Client {
       const Source& source, WallTime now, Approach approach = Approach::kDirect,
       const std::function<void(Epoch)>& proven = [](Epoch) {});
 
-  // How the next refresh had best begin, as the last one found. It is not saved.
-  Approach next_approach() const { return next_approach_; }
-  void set_next_approach(Approach approach) { next_approach_ = approach; }
+  // Whether its last round of the sources left it without the current verdict. That is not saved.
+  bool is_retrying() const { return is_retrying_; }
+  void note_refresh(WallTime ended_at) { is_retrying_ = !is_current(ended_at); }
 
   WallTime successor_due() const;  // Of the verdict held, which there must be.
   // Whether it holds a valid verdict whose successor is not due, so that no source can have a later one.
@@ -77,7 +77,7 @@ class Client {
 
   Memory memory_;
   Past past_;
-  Approach next_approach_ = Approach::kDirect;
+  bool is_retrying_ = false;
 };
 
 // Asks `source` for handovers until `checkpoint` is the committee of `epoch`, and returns as Checkpoint::follow does.

@@ -5,7 +5,7 @@
 namespace driftway::client {
 namespace {
 
-constexpr int kWaitsForFullVerdict = 10;
+constexpr int kWaitsForFullVerdict = 5;
 
 }  // namespace
 

@@ -22,6 +22,10 @@ constexpr int kBusyRepliesBeforePausing = 2;
 constexpr Milliseconds kFirstPause{500};
 constexpr Milliseconds kLongestPause{8000};
 constexpr Seconds kLeastWaitForLast{30};
+constexpr std::size_t kLeastBytesASecondOnCourse = 8000;
+constexpr int kMostWaitsOnCourse =
+    3;  // For a small file. A large one gets more, since it has a smaller share of the line.
+constexpr Seconds kLongestOnCourse{30};
 
 // Not an Error, so that it passes through the errand.
 struct FileNeeded : std::exception {
@@ -51,6 +55,8 @@ class Hedging {
         ++hedges_;
         thin_out();
         postpone_hedge(hedge_wait());
+      } else if (is_on_course()) {
+        postpone_hedge(usual_wait_);
       } else if (!excuse_sources(transport_.now() - until)) {
         start_next();
       }
@@ -108,6 +114,20 @@ class Hedging {
     return attempts_.at(source).bytes + transport_.bytes_received(source);
   }
 
+  // Whether a download is about to end, so that a second copy would only take another client's turn. A liar can use
+  // this too, but it must keep sending, and only for a bounded time.
+  bool is_on_course() const {
+    const Milliseconds allowed =
+        std::min<Milliseconds>(usual_wait_ * kMostWaitsOnCourse * errand_.waits, kLongestOnCourse);
+    return std::ranges::any_of(attempts_, [&](const auto& each) {
+      const Milliseconds taken = transport_.now() - each.second.started_at;
+      const std::size_t received = transport_.bytes_received(each.first);
+      const std::size_t bytes_a_second = received * std::milli::den / (taken.count() + 1);
+      return taken < allowed && bytes_a_second >= kLeastBytesASecondOnCourse &&
+             transport_.bytes_left(each.first) <= bytes_a_second * (allowed - taken).count() / std::milli::den;
+    });
+  }
+
   // If two downloads move and neither ends, the client's own line is the likely cause, so the one that is farthest from
   // its end makes way for a while. What is left may be junk: the other gets another turn, and turns grow longer until
   // one is long enough. A source that trickles cannot hold the lead by saying that little is left.
@@ -149,6 +169,7 @@ class Hedging {
       return pass_over(source, reply.failure, *reply.retry_after * std::ssize(sources_));
     }
     if (reply.retry_after) {
+      ++busy_replies_;
       pass_over(source, reply.failure, reply.retry_after);
       return back_off();
     }
@@ -174,7 +195,6 @@ class Hedging {
 
   // When all are busy, refusals fill every line unless each client's pauses grow exponentially.
   void back_off() {
-    ++busy_replies_;
     if (!attempts_.empty()) postpone_hedge(hedge_wait());
     if (busy_replies_ <= kBusyRepliesBeforePausing) return;
     back_off_ = std::clamp(2 * back_off_, kFirstPause, kLongestPause);
@@ -228,6 +248,7 @@ class Hedging {
     const SteadyTime now = transport_.now();
     hedge_at_ = now;
     if (retry_after && now + *retry_after <= began_at_ + kLastRetry) queue_.emplace(now + *retry_after, source);
+    if (errand_.has_asked_enough(busy_replies_)) queue_.clear();
   }
 
   std::span<const std::string> sources_;

@@ -20,6 +20,8 @@ struct Errand {
   int waits = 1;  // How many of the transport's usual waits its first file may take.
   // Whether there is now an outcome to fall back on, so that the last slow sources are not worth a long wait.
   std::function<bool()> has_fallback = [] { return false; };
+  // Whether to leave the other sources alone, when so many have said that they are busy.
+  std::function<bool(int)> has_asked_enough = [](int /*busy_replies*/) { return false; };
 };
 
 // Asks the sources in order until the errand is done with one. The next is asked as soon as one fails, and beside it if

@@ -11,7 +11,6 @@
 namespace driftway {
 namespace {
 
-constexpr Milliseconds kUsualDirectWait{400};  // Two round trips to another continent.
 constexpr Milliseconds kUsualProxyWait{2000};
 constexpr Milliseconds kLongestPoll{1000};
 

@@ -5,61 +5,93 @@
 namespace driftway::client {
 namespace {
 
-constexpr int kWaitsForWholeBundle = 4;
-constexpr int kMostUselessFiles = 2;  // One may be from a liar, or from a mirror that lags.
+constexpr int kWaitsForADaysChanges = 2;
+constexpr int kWaitsForLargeFile = 4;
+constexpr int kMostEpochsOfADay = 26;
+constexpr int kMostUselessAnswers = 2;  // One may be from a liar, or from a mirror that lags.
 constexpr int kPausesAnEpoch = 60;
 constexpr int kPausesAfterLag = 5;
+
+// One refresh, and what its sources have shown so far.
+class Search {
+ public:
+  Search(Client& client, Transport& transport, WallTime now) : client_(client), transport_(transport), began_(now) {}
+
+  // A brief one ends once a few sources were busy or had nothing.
+  std::vector<Problem> run(std::span<const std::string> sources, bool is_brief) {
+    client_.checkpoint().check_age(began_);  // No source is to blame for that.
+    const Errand errand{
+        .run =
+            [this, approach = std::optional<Approach>()](const Source& source) mutable {
+              if (!approach) approach = next_approach();
+              ask(source, *approach);
+            },
+        .waits = waits_for_file(),
+        .has_fallback = [this] { return has_answer_ && client_.statement()->epoch >= latest_proven_; },
+        .has_asked_enough =
+            [&](int busy_replies) { return is_brief && busy_replies + useless_answers_ >= kMostUselessAnswers; }};
+    std::vector<Problem> problems = ask_in_turn(sources, transport_, errand);
+    if (!client_.is_current(now())) ask_for_held(problems, transport_, errand);
+    client_.note_refresh(now());
+    return problems;
+  }
+
+ private:
+  WallTime now() const { return began_ + (transport_.now() - began_at_); }
+
+  // By the client's own clock, so that no source can buy itself time.
+  int waits_for_file() const {
+    const auto is_behind_by_over = [&](int epochs) {
+      return client_.statement() == nullptr ||
+             began_ - epochs * client_.checkpoint().epoch_length > client_.successor_due();
+    };
+    return is_behind_by_over(kMostEpochsOfADay) ? kWaitsForLargeFile : is_behind_by_over(1) ? kWaitsForADaysChanges : 1;
+  }
+
+  Approach next_approach() const {
+    return client_.is_retrying() || useless_answers_ >= kMostUselessAnswers ? Approach::kStatementFirst
+                                                                            : Approach::kDirect;
+  }
+
+  void ask(const Source& source, Approach approach) {
+    bool has_answered = false;
+    const auto noting_answers = [&](const std::string& path) {
+      Bytes file = source(path);
+      has_answered = true;
+      return file;
+    };
+    try {
+      const WallTime asked_at = now();
+      client_.refresh(noting_answers, asked_at, approach,
+                      [&](Epoch epoch) { latest_proven_ = std::max(latest_proven_, epoch); });
+      has_answer_ = true;
+      if (client_.is_current(asked_at) && client_.statement()->epoch >= latest_proven_) return;
+      throw Error("it has nothing newer than epoch {}", client_.statement()->epoch.value);
+    } catch (const Error&) {
+      useless_answers_ += has_answered ? 1 : 0;
+      throw;
+    }
+  }
+
+  Client& client_;
+  Transport& transport_;
+  WallTime began_;
+  SteadyTime began_at_ = transport_.now();
+  bool has_answer_ = false;  // One that left the client with a valid verdict.
+  int useless_answers_ = 0;
+  Epoch latest_proven_;
+};
 
 }  // namespace
 
 std::vector<Problem> refresh(Client& client, std::span<const std::string> sources, Transport& transport, WallTime now) {
-  client.checkpoint().check_age(now);  // No source is to blame for that.
-  const SteadyTime began_at = transport.now();
-  bool has_answer = false;
-  Epoch latest_proven;
-  int useless_files = client.next_approach() == Approach::kStatementFirst ? kMostUselessFiles : 0;
-  const auto approach = [&] {
-    return useless_files < kMostUselessFiles ? Approach::kDirect : Approach::kStatementFirst;
-  };
-  const auto visit = [&](const Source& source, Approach chosen) {
-    const WallTime later = now + (transport.now() - began_at);
-    client.refresh(source, later, chosen, [&](Epoch epoch) { latest_proven = std::max(latest_proven, epoch); });
-    has_answer = true;
-    if (client.is_current(later) && client.statement()->epoch >= latest_proven) return;
-    throw Error("it has nothing newer than epoch {}", client.statement()->epoch.value);
-  };
-  const auto take_verdict = [&, chosen = std::optional<Approach>()](const Source& source) mutable {
-    if (!chosen) chosen = approach();
-    bool has_file = false;
-    const auto noting = [&](const std::string& path) {
-      Bytes file = source(path);
-      has_file = true;
-      return file;
-    };
-    try {
-      visit(noting, *chosen);
-    } catch (const Error&) {
-      useless_files += has_file ? 1 : 0;
-      throw;
-    }
-  };
-  // By the client's own clock, so that no source can buy itself time.
-  const bool needs_bundle =
-      client.statement() == nullptr || now > client.successor_due() + client.checkpoint().epoch_length;
-  const Errand errand{.run = take_verdict, .waits = needs_bundle ? kWaitsForWholeBundle : 1, .has_fallback = [&] {
-                        return has_answer && client.statement()->epoch >= latest_proven;
-                      }};
-  std::vector<Problem> problems = ask_in_turn(sources, transport, errand);
-  const auto is_current = [&] { return client.is_current(now + (transport.now() - began_at)); };
-  if (!is_current()) ask_for_held(problems, transport, errand);
-  client.set_next_approach(is_current() ? Approach::kDirect : approach());
-  return problems;
+  return Search(client, transport, now).run(sources, false);
 }
 
 std::vector<Problem> refresh(Client& client, Random& random, Transport& transport, WallTime now) {
   const std::vector<std::string> drawn = draw_mirrors(client.checkpoint().mirrors, random, client.former_mirrors());
   if (drawn.empty()) throw Failure(Cause::kBadArgument, "the checkpoint names no mirror, so a source must be given");
-  return refresh(client, drawn, transport, now);
+  return Search(client, transport, now).run(drawn, client.is_retrying());
 }
 
 bool leads_to(const Checkpoint& start, const Checkpoint& later, std::span<const std::string> sources,
@@ -71,7 +103,7 @@ bool leads_to(const Checkpoint& start, const Checkpoint& later, std::span<const 
     require(followed.committee_id() == later.committee_id(), "its handovers lead to another committee");
     is_shown = true;
   };
-  ask_in_turn(sources, transport, {.run = follow, .waits = kWaitsForWholeBundle});
+  ask_in_turn(sources, transport, {.run = follow, .waits = kWaitsForLargeFile});
   return is_shown;
 }
 

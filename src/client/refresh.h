@@ -13,6 +13,9 @@ namespace driftway::client {
 std::vector<Problem> refresh(Client& client, std::span<const std::string> sources, Transport& transport, WallTime now);
 
 // The same, from mirrors drawn among those that the client knows. Throws Error if it knows none.
+// A client that is retrying stops after two that were busy or had nothing: in a stall, or the rush after it, all
+// clients are retrying, and whole rounds would fill the mirrors' lines. It draws others each time, so none can hide a
+// verdict for long.
 std::vector<Problem> refresh(Client& client, Random& random, Transport& transport, WallTime now);
 
 // Whether some source has handovers that lead from the one committee to the other, however old the first.

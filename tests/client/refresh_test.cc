@@ -90,17 +90,19 @@ class SharedLine : public client::Transport {
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     const std::size_t size = path.ends_with("/refresh/new") ? kBundleBytes : 1;
+    ++started;
     running_[id] = {.size = source == "junk" ? SIZE_MAX : size, .file = mirror_(path)};
   }
   void cancel(std::size_t id) override { running_.erase(id); }
   std::size_t bytes_received(std::size_t id) const override { return running_.at(id).received; }
   std::size_t bytes_left(std::size_t id) const override {
+    if (junk_seems_to_end && running_.at(id).size == SIZE_MAX) return 1;
     return tells_sizes ? running_.at(id).size - bytes_received(id) : SIZE_MAX;
   }
   std::optional<client::Reply> wait(SteadyTime until) override {
     for (; now_ < std::min(until, SteadyTime{1h}); now_ += kStep) {
       for (auto& [id, download] : running_) {
-        download.received += kBytesAStep / running_.size();
+        download.received += bytes_a_step / running_.size();
         if (download.received >= download.size) return client::Reply{id, running_.extract(id).mapped().file};
       }
     }
@@ -110,6 +112,9 @@ class SharedLine : public client::Transport {
   Milliseconds usual_wait() const override { return 400ms; }
 
   bool tells_sizes = false;
+  bool junk_seems_to_end = false;
+  std::size_t bytes_a_step = kBytesAStep;
+  int started = 0;
 
  private:
   struct Download {
@@ -260,6 +265,43 @@ TEST_F(RefreshTest, OnASlowLineJunkWithAHeadStartLosesTheLeadToASourceThatTellsI
   client::refresh(client, sources, line, now);
   EXPECT_EQ(held(), 7U);
   EXPECT_LE(line.now(), SteadyTime{2 * SharedLine::kBundleBytes / SharedLine::kBytesAStep * SharedLine::kStep});
+}
+
+TEST_F(RefreshTest, AsksForNoSecondCopyOfAFileThatIsOnCourseButLeavesJunkThatSeemsToBe) {
+  for (const auto& [first, sources_asked] : {std::pair("honest", 1), {"junk", 2}}) {
+    client = Client::open(encode(chain.network->genesis));
+    SharedLine line(at(7));
+    line.tells_sizes = line.junk_seems_to_end = true;
+    line.bytes_a_step = 4000;
+    client::refresh(client, std::vector<std::string>{first, "honest", "honest"}, line, now);
+    EXPECT_EQ(held(), 7U);
+    EXPECT_EQ(line.started, sources_asked);
+    EXPECT_LT(line.now(), SteadyTime{40s});
+  }
+}
+
+TEST_F(RefreshTest, AfterOneWholeRoundOfAStallItAsksTwoMirrorsForTheirStatements) {
+  client::Checkpoint start = client::Checkpoint::of(*chain.network);
+  for (int block = 0; block < 48; ++block)
+    start.mirrors.push_back({parse_addresses(fmt::format("10.0.{}.1", block)), 80});
+  client = Client(start);
+  client.refresh(at(6), now - 1h);
+  Random random({}, "test");
+  const auto requests_to = [&](const Server& each) {
+    transport = {};
+    for (int block = 0; block < 48; ++block) transport.servers[fmt::format("10.0.{}.1:80", block)] = each;
+    client::refresh(client, random, transport, now);
+    return transport.asked.size();
+  };
+  const Mirror stalled = at(6);
+  EXPECT_EQ(requests_to({stalled}), 48U);
+  EXPECT_EQ(requests_to({stalled}), 2U);
+  EXPECT_EQ(std::ranges::count(*stalled.asked, "/v1/epochs/latest/statement"), 48);
+  EXPECT_EQ(requests_to({.busy_until = 1h}), 2U);
+  EXPECT_EQ(requests_to({}), 48U);  // Those that it cannot reach cost no mirror anything.
+  EXPECT_EQ(requests_to({at(7)}), 2U);
+  EXPECT_EQ(held(), 7U);
+  EXPECT_FALSE(client.is_retrying());
 }
 
 TEST_F(RefreshTest, AStaleAnswerThatTookLongLeavesTheOthersAsLongAgain) {
