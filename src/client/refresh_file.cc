@@ -1,6 +1,6 @@
 #include "client/refresh_file.h"
 
-#include "client/table_delta.h"
+#include "client/span_delta.h"
 #include "roster/committee.h"
 
 namespace driftway::client {

@@ -31,7 +31,7 @@ struct RefreshFile {
   std::uint8_t format = kFormatVersion;
   AggregateSeal seal;
   std::optional<Epoch> oldest_base;  // `packed` needs the table of this epoch, or of any later one.
-  Bytes packed;                      // One zstd frame of a span delta (table_delta.h).
+  Bytes packed;                      // One zstd frame of a span delta (span_delta.h).
   std::vector<AggregateHandover> handovers;
 
   Bytes unpack(ByteView base_table) const;  // As Bundle's.

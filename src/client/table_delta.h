@@ -1,5 +1,4 @@
-// A table as its difference from earlier ones (docs/formats.md). A plain delta is from one table. A span delta applies
-// to any of several, so one file serves clients that last came at different times. Either may be from an empty table.
+// A table as its difference from an earlier one, or from an empty one (docs/formats.md).
 #pragma once
 
 #include "log/verdict.h"
@@ -18,12 +17,8 @@ RowChanges changes_between(const Finding& before, const Finding& after);
 using Sections = std::vector<Bytes>;
 Sections delta_between(const Verdict& base, const Verdict& table);
 
-// `changes` has, by row, all that differs in any of the bases. `gone` has their ids that the table lacks, sorted.
-Sections span_delta(Verdict table, std::vector<RowChanges> changes, std::span<const std::string_view> gone);
-
-// Each throws Invalid if the delta is malformed. Nothing vouches for the result until its hash is checked.
+// Throws Invalid if the delta is malformed. Nothing vouches for the result until its hash is checked.
 Verdict apply_delta(const Verdict& base, ByteView delta);
-Verdict apply_span_delta(Verdict base, ByteView delta);
 Bytes bytes_with_hash(const Verdict& table, const Digest& signed_hash);  // Throws Invalid if they have another.
 
 Bytes packed(const Sections& delta);  // As one zstd frame.

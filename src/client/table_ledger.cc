@@ -1,7 +1,7 @@
 #include "client/table_ledger.h"
 
 #include "client/bundle.h"
-#include "client/table_delta.h"
+#include "client/span_delta.h"
 
 namespace driftway::client {
 namespace {

@@ -1,7 +1,7 @@
 // A client and mirrors that serve refresh files.
 #include <gmock/gmock.h>
 
-#include "client/table_delta.h"
+#include "client/span_delta.h"
 #include "tests/client/mirror.h"
 
 namespace driftway::testing {

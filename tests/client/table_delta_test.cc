@@ -4,6 +4,7 @@
 
 #include "base/bitmap.h"
 #include "base/random.h"
+#include "client/span_delta.h"
 
 namespace driftway::client {
 namespace {
@@ -74,6 +75,47 @@ TEST(TableDelta, RefusesLongIdsAndRowsThatTogetherNameTooManyCountries) {
   };
   EXPECT_EQ(apply_delta({}, delta_of(10)).findings.back().countries.size(), 500U);
   EXPECT_THROW(apply_delta({}, delta_of(kRows)), Invalid);
+}
+
+Bytes span_delta_of_all(const Verdict& table) {
+  return joined(span_delta(table, Bytes(table.relays.size(), kOtherRelay), {}));
+}
+
+TEST(SpanDelta, KeepsItsBytesSinceMirrorsAndClientsOfDifferentBuildsMustAgree) {
+  Random random(Digest{}, "tables");
+  Verdict table = drawn_table(random);
+  table.relays.back().claim = {{'A', 'R'}, {-346, -584}};
+  Bytes changes(table.relays.size());
+  for (RowChanges& each : changes) each = random.below(4) * random.below(86);
+  EXPECT_EQ(to_hex(hash_bytes("test", joined(span_delta(table, changes, std::array<std::string_view, 1>{"aa"}))))
+                .substr(0, 16),
+            "77c424d355559d60");
+}
+
+TEST(SpanDelta, RefusesOneThatIsCutShortAndSurvivesAnyWrongByte) {
+  Random random(Digest{}, "tables");
+  const Verdict table = drawn_table(random);
+  const Bytes delta = span_delta_of_all(table);
+  ASSERT_EQ(encode(apply_span_delta({}, delta)), encode(table));
+  for (std::size_t place = 0; place < delta.size(); ++place) {
+    EXPECT_THROW(apply_span_delta({}, ByteView(delta).first(place)), Invalid) << place;
+    if (delta.size() - place <= sizeof(std::uint32_t)) continue;  // The coder's last bytes have some play.
+    Bytes damaged = delta;
+    damaged[place] ^= 0x43;
+    EXPECT_THROW(bytes_with_hash(apply_span_delta({}, damaged), verdict_hash(encode(table))), Invalid) << place;
+  }
+}
+
+TEST(SpanDelta, RefusesLongIdsLargeValuesAndTooManyCountries) {
+  const auto there_and_back = [](const std::string& id, std::size_t rows, std::size_t countries) {
+    const Finding finding{.countries = std::vector<Country>(countries)};
+    return apply_span_delta(
+        {}, span_delta_of_all({.relays = std::vector(rows, Audited{id}), .findings = std::vector(rows, finding)}));
+  };
+  EXPECT_EQ(there_and_back(std::string(64, 'a'), 10, 500).findings.back().countries.size(), 500U);
+  EXPECT_THROW(there_and_back(std::string(65, 'a'), 1, 1), Invalid);
+  EXPECT_THROW(there_and_back("a", 1, 1000), Invalid);
+  EXPECT_THROW(there_and_back("a", 13'000, 500), Invalid);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 #include "api/verdict_text.h"
 #include "client/filter.h"
 #include "client/refresh.h"
-#include "client/table_delta.h"
+#include "client/span_delta.h"
 #include "client/table_ledger.h"
 #include "log/receipt.h"
 #include "node/epoch_export.h"
