@@ -3,11 +3,13 @@
 The node follows a copy of a log in a network namespace of its own. Clients come at random times over a veth pair, each
 from another address on a new connection. The node's CPU includes the kernel's work on the packets that it sends, up to
 the client's socket, less what it uses when idle. That varies, so the server's thread is also given alone.
+The useful share is that of whole answers in all that the node sent: first of HTTP's bytes, then of the packets'.
 """
 
 import argparse
 import asyncio
 import itertools
+import json
 import os
 import random
 import shutil
@@ -17,6 +19,7 @@ import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+from typing import NamedTuple
 
 NODE, PORT = "10.0.0.1", 7401
 CLIENTS = (f"10.1.{number // 250 % 250}.{number % 250 + 1}" for number in itertools.count())
@@ -35,7 +38,7 @@ def start_node(options: argparse.Namespace, folder: Path) -> int:
     time.sleep(1)
     ip(f"link add clients up type veth peer name line netns {pid}\n")
     ip("link set lo up\naddress add 10.0.0.2/24 dev clients\nroute add local 10.1.0.0/16 dev lo\n")
-    line = f"link set line up\naddress add {NODE}/24 dev line\nroute add default via 10.0.0.2\n"
+    line = f"link set line up gso_max_segs 1\naddress add {NODE}/24 dev line\nroute add default via 10.0.0.2\n"
     ip(line, "nsenter", "--net", "--target", str(pid))
     return pid
 
@@ -46,41 +49,55 @@ def cpu_microseconds(pid: int) -> Counter[str]:
     return Counter({path.parent.name: int(path.read_text().split()[0]) // 1000 for path in files})
 
 
-async def refresh(address: str, epoch: int, delay: float = 0) -> tuple[bytes | None, float]:
-    """The body, unless the node was busy, and the wait in seconds."""
+def packets_bytes() -> int:
+    """That the node has sent."""
+    (link,) = json.loads(subprocess.check_output(["ip", "-json", "-stats", "link", "show", "clients"]))
+    return int(link["stats64"]["rx"]["bytes"])
+
+
+class Answer(NamedTuple):
+    body: bytes | None  # Unless the node was busy.
+    size: int
+    wait_s: float
+
+
+async def refresh(address: str, path: str, delay: float = 0) -> Answer:
     await asyncio.sleep(delay)
     started = time.monotonic()
     reader, writer = await asyncio.open_connection(NODE, PORT, local_addr=(address, 0))
-    writer.write(f"GET /v1/epochs/{epoch}/update HTTP/1.1\r\nHost: {NODE}\r\n\r\n".encode())
+    writer.write(f"GET {path} HTTP/1.1\r\nHost: {NODE}\r\n\r\n".encode())
     head = await reader.readuntil(b"\r\n\r\n")
-    assert head.split()[1] in (b"200", b"503"), head
-    body = None
-    if head.split()[1] == b"200":
-        body = await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
+    assert head.split()[1] in (b"200", b"429", b"503"), head
+    length = head.partition(b"Content-Length: ")[2].split()
+    body = await (reader.readexactly(int(length[0])) if length else reader.read())
     writer.close()
-    return body, time.monotonic() - started
+    return Answer(body if head.split()[1] == b"200" else None, len(head + body), time.monotonic() - started)
 
 
 async def measure(options: argparse.Namespace, pid: int) -> None:
     await asyncio.sleep(options.settle)
-    expected, _ = await refresh(next(CLIENTS), options.epoch)
+    path = f"/v1/epochs/{options.epoch}/{options.file}"
+    expected = (await refresh(next(CLIENTS), path)).body
     assert expected
     for rate in options.rates:
         before = cpu_microseconds(pid)
         await asyncio.sleep(options.seconds)
         idle = cpu_microseconds(pid) - before
         delays = sorted(random.uniform(0, options.seconds) for _ in range(rate * options.seconds))
-        before, started = cpu_microseconds(pid), time.monotonic()
-        clients = (refresh(next(CLIENTS), options.epoch, delay) for delay in delays)
+        before, started, bytes_before = cpu_microseconds(pid), time.monotonic(), packets_bytes()
+        clients = (refresh(next(CLIENTS), path, delay) for delay in delays)
         answers = await asyncio.gather(*clients)
         seconds = time.monotonic() - started
         used = cpu_microseconds(pid) - before
         cpu = used.total() - idle.total() * seconds / options.seconds
-        assert all(body in (None, expected) for body, _ in answers)
-        waits = sorted(wait for body, wait in answers if body)
+        assert all(body in (None, expected) for body, _, _ in answers)
+        waits = sorted(wait for body, _, wait in answers if body)
+        useful = sum(answer.size for answer in answers if answer.body)
         print(
             f"{len(expected)} bytes, {rate} offered a second: {len(waits) / seconds:.1f} served,",
             f"{1 - len(waits) / len(answers):.1%} refused, wait at 99% {1000 * waits[len(waits) * 99 // 100]:.0f} ms,",
+            f"useful {useful / sum(answer.size for answer in answers):.1%}",
+            f"and {useful / (packets_bytes() - bytes_before):.1%},",
             f"{cpu / len(waits):.0f} us of CPU for each served,",
             f"{max((used - idle).values()) / len(waits):.0f} on the server's thread",
             flush=True,
@@ -92,6 +109,7 @@ def main() -> None:
     parser.add_argument("log", type=Path, help="a folder that bench/month_log wrote")
     parser.add_argument("--program", default="build/driftway-audit")
     parser.add_argument("--epoch", type=int, default=720)
+    parser.add_argument("--file", default="refresh/1", help="release 0.3.0 has only update")
     parser.add_argument("--rates", type=int, nargs="+", default=[7, 30, 148])
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--settle", type=int, default=5, help="seconds for the node to start")

@@ -35,9 +35,13 @@ HttpResponse refresh_file(const Call& call) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "only the last complete epoch has refresh files");
   }
   return call.sealed_resource(fmt::format("refresh/{}", step->name), [&](Epoch epoch) {
-    const std::optional<client::RefreshFile> file = call.sources.refresh_files->make(call.sources, epoch, *step);
-    if (!file) throw NotReady();
-    return refused_tersely(binary_response(encode(*file)));
+    try {
+      const std::optional<client::RefreshFile> file = call.sources.refresh_files->make(call.sources, epoch, *step);
+      if (!file) throw NotReady();
+      return refused_tersely(binary_response(encode(*file)));
+    } catch (const client::TableNotKept&) {
+      call.missing(epoch, "verdict");
+    }
   });
 }
 

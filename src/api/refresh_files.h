@@ -15,7 +15,7 @@ class RefreshFiles {
   RefreshFiles() = default;
   explicit RefreshFiles(std::filesystem::path ledger_file) : ledger_file_(std::move(ledger_file)) {}
 
-  // Empty while the caller must wait, and ask again. Throws Error if the archive lacks the epoch's table.
+  // Empty while the caller must wait, and ask again. Throws TableNotKept if the archive lacks the epoch's table.
   std::optional<client::RefreshFile> make(const ApiSources& sources, Epoch last_complete, const client::Step& step);
 
   // Reads one table, and returns whether more are left. Without it, the ledger would lapse while no client asks.

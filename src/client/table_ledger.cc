@@ -87,7 +87,7 @@ void TableLedger::advance(const Archive& archive, Epoch latest) {
     table_.shrink_to_fit();
     return;
   }
-  throw Error("this node does not keep the verdict of epoch {}", latest.value);
+  throw TableNotKept("this node does not keep the verdict of epoch {}", latest.value);
 }
 
 void TableLedger::compare_with_last(const Verdict& table) {

@@ -9,6 +9,10 @@
 
 namespace driftway::client {
 
+struct TableNotKept : Error {
+  using Error::Error;
+};
+
 class TableLedger {
  public:
   // From `saved()`. It is blank if that is damaged, or not of a table in this archive.
@@ -17,7 +21,7 @@ class TableLedger {
 
   bool is_at(Epoch epoch) const { return !table_.empty() && record_.last == epoch; }
 
-  // Reads one more table on the way to that of `latest`. Throws Error if the archive lacks that one.
+  // Reads one more table on the way to that of `latest`. Throws TableNotKept if the archive lacks that one.
   void advance(const Archive& archive, Epoch latest);
 
   // For the epoch that it is at. Its `oldest_base` is later than the step's if the ledger began later.

@@ -47,6 +47,8 @@ void keep_refresh_files(const std::stop_token& stop, const ApiSources& sources) 
       while (!stop.stop_requested() && sources.refresh_files->catch_up(sources)) std::this_thread::yield();
       if (sources.clock.now().steady < save_at) continue;
       if (sources.refresh_files->save()) save_at = sources.clock.now().steady + kBetweenLedgerSaves;
+    } catch (const client::TableNotKept&) {
+      continue;  // The node has skipped that epoch, and is fetching it.
     } catch (const std::exception& cause) {
       spdlog::warn("cannot keep the ledger of tables, so clients may download more: {}", cause.what());
       rest(kBetweenLedgerSaves);

@@ -82,7 +82,8 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            historian.index(),
                            std::make_shared<AccountsShelf>(),
                            open_refresh_files(config)};
-  const std::jthread ledger_keeper(keep_refresh_files, std::cref(sources));
+  const auto ledger_keeper =
+      config.public_http.empty() ? std::jthread() : std::jthread(keep_refresh_files, std::cref(sources));
   const std::jthread sweeper(sweep_memory, std::cref(sources));
 
   HttpLimits limits{.bytes_per_second = config.http_mbit * kBytesPerMegabit};

@@ -115,6 +115,9 @@ TEST_F(RefreshFilesTest, NoneReachesPastATableThatIsMissingOrDamaged) {
   log.archive.values[{Table::kVerdict, {6}}].pop_back();
   restart();
   EXPECT_EQ(reach_of("26"), 2U);
+  seal_changes();
+  forget_tables_before(log.view.epoch);
+  EXPECT_EQ(api.value().answer({.target = "/v1/epochs/latest/refresh/1"}).status, HttpStatus::kNotFound);
 }
 
 TEST_F(RefreshFilesTest, AFloodOfIdsThatLeaveShortensTheLedgerAndDoesNotFillIt) {

@@ -88,6 +88,20 @@ class BadMirrorsTest(MirrorsTest):
         seal = gzip.compress(bytes(1 + 245 + 1) + count(20_000_000) + bytes(20 << 20), 1)
         self.fails_in_little_memory(self.serve(lambda exchange: exchange.reply(seal, "Content-Encoding: gzip")))
 
+    def test_a_refresh_file_with_a_false_count_claims_no_memory(self):
+        true = self.file(f"/v1/epochs/{self.last}/refresh/new")
+        self.assertTrue(true)
+        unsigned = true[1 : 1 + 245] + bytes(1 + 1 + 32)  # A statement, no seats, no commitments, and their sum.
+        start = true[:1] + unsigned + bytes(2)  # No base, and nothing packed.
+        for handovers in (
+            count(200_000) + unsigned + bytes(55 << 20),
+            count(1) + unsigned + count(50_000_000) + bytes(55 << 20),
+        ):
+            bomb = gzip.compress(start + handovers, 1)
+            self.fails_in_little_memory(
+                self.serve(lambda asked, bomb=bomb: asked.reply(bomb, "Content-Encoding: gzip"))
+            )
+
     def test_export_does_not_follow_a_log_that_a_node_makes_up(self):
         far, asked = 4_000_000_000, []
         seal = self.file(f"/v1/epochs/{self.last}/seal")

@@ -19,6 +19,9 @@ Descriptor listening_socket(const Endpoint& endpoint) {
   // The kernel keeps a connection until its first bytes come, or for about this long. That saves a wake-up.
   constexpr int kSeconds = 1;
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kSeconds, sizeof kSeconds);
+  // The answer acknowledges the request. A packet of its own for that would be a quarter of a refusal.
+  constexpr int kOff = 0;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &kOff, sizeof kOff);
   return Descriptor(socket.release());
 }
 
