@@ -218,7 +218,7 @@ TEST_F(TwoWorlds, FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness)
   const Relays four = network.founders(4, kJohannesburg);
   network.run();
   run({.trouble_ms = kCutOffMs}, {last_of(four, 3), kFrankfurt, eight}, inside(four, unanswered));
-  EXPECT_EQ(network.verified(network.after(abroad)), 0);
+  EXPECT_EQ(network.verified(four), 0);
 }
 
 TEST_F(TwoWorlds, BadPeeringThatGetsWorseOrMoversWhoRehearsed) {

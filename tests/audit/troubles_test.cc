@@ -53,6 +53,15 @@ TEST(BadRoutes, BetweenTwoProvidersCostNeither) {
   EXPECT_EQ(network.least_verified(either(network.in(kWarsaw), providers), 1, peering), 50 + 90);
 }
 
+TEST(BadRoutes, AmongFourWhoReachAllButEachOtherCostTheRestNothing) {
+  UNDER_KNOWN_BUG("a-few-bad-pairs-cost-a-small-town");
+  Network network(10, Network::kTypical);
+  const Relays rest = network.founders(8, kJohannesburg);
+  const Relays four = network.founders(4, kJohannesburg);
+  network.run();
+  EXPECT_EQ(network.least_verified(rest, 1, inside(four, unanswered)), 8);
+}
+
 TEST(BadRoutes, OfManyTownsDoNotCostARemoteOneThatNobodyDisputes) {
   Network network(50, Network::kTypical);
   Tamper routes;
