@@ -102,11 +102,11 @@ class Court {
     }
   }
 
-  // It has been heard within a day, and is not now.
+  // It has been heard within a day, and is not now. In a thin epoch, founders who never were count too.
   bool is_quiet(std::uint32_t witness) const {
     const Standing& standing = evidence_.standing(witness);
-    return !evidence_.relays[witness].filed && standing.witness && (standing.seated || standing.misses > 0) &&
-           standing.absences < kMemory;
+    return !evidence_.relays[witness].filed && standing.witness &&
+           (standing.seated || standing.misses > 0 || evidence_.is_thin()) && standing.absences < kMemory;
   }
 
   // Relays without seats must not get in by avoiding their neighbours: by dodging, by an address family, or by sleeping

@@ -272,6 +272,7 @@ class Objection {
   Share presumption(const Group& group, Share changed) const {
     const std::uint32_t first = group.relays.front();
     if (kinds_[first] == Kind::kMoved) return 2 * kDoubt;
+    if (kinds_[first] == Kind::kSteady) return times(2 * kDoubt, changed - kWhole);
     if (2 * group.arrivals <= std::ssize(group.relays)) return times(kFaint, changed) - kDoubt;
     return steady_beside(first) > kChance ? times(2 * kDoubt, rush_with(first)) : 0;
   }

@@ -47,17 +47,8 @@ std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
   return std::clamp(-scoring::quantile(leads, 2 * kFew).value_or(0) / kMs, 0, UINT8_MAX);
 }
 
-// Those who are missing, if they are more than can collude, may be the ones who would dissent. They can do so only from
-// founders who have no seats yet.
-bool is_thin(const Evidence& evidence) {
-  Mean missing;
-  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    if (evidence.standing(relay).witness) missing.add(evidence.relays[relay].filed ? 0 : kWhole, kVoice);
-  }
-  return missing.share() > kBar;
-}
-
-Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, bool is_thin, Epoch epoch) {
+// A thin epoch gives no seats, since those who are missing could not dissent from them on their return.
+Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
   Standing standing = hearing.evidence.standing(relay);
   standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
   standing.absences = hearing.evidence.relays[relay].up ? 0 : one_more(standing.absences);
@@ -71,7 +62,7 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, bool 
   if (verified) {
     standing.streak = one_more(standing.streak);
     standing.misses = standing.dispute = standing.mean_vote = 0;
-    standing.seated |= standing.witness && (!is_thin || standing.streak >= kMemory);
+    standing.seated |= standing.witness && (!hearing.evidence.is_thin() || standing.streak >= kMemory);
   } else {
     standing.mean_vote = standing.mean_vote_with(hearing.votes[relay]);
     standing.misses = one_more(standing.misses);
@@ -191,9 +182,8 @@ std::int64_t Standing::mean_vote_with(std::int64_t vote) const {
 
 std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Measurements& measurements,
                              std::span<const Finding> findings, Epoch epoch) {
-  const bool thin = is_thin(hearing.evidence);
   std::vector<Standing> standings = map_indices(findings.size(), [&](std::uint32_t relay) {
-    return after(hearing, relay, findings[relay].status == Status::kVerified, thin, epoch);
+    return after(hearing, relay, findings[relay].status == Status::kVerified, epoch);
   });
   dismiss_witnesses(hearing, standings);
   admit_witnesses(hearing, standings);
