@@ -1,5 +1,7 @@
 #include "audit/changes.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "audit/quantile.h"
 #include "base/parallel.h"
 
@@ -11,7 +13,7 @@ namespace {
 Changes::Noise noise_of(const Evidence& evidence) {
   std::array<std::vector<Ticks>, Changes::Noise{}.size()> added;
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
-    std::array<std::vector<Ticks>, added.size()> own;
+    std::array<boost::container::small_vector<Ticks, kSlots>, added.size()> own;
     for (const Timing& timing : evidence.timings_of(relay)) {
       if (timing.has_past() && timing.said != kSilence && !timing.abroad)
         own[Changes::band_of(timing)].push_back(timing.said - timing.best);
@@ -84,17 +86,20 @@ Changes::Changes(const Evidence& evidence)
       queues_(map_indices(evidence.size(), [&](std::uint32_t relay) { return queue_of(evidence, relay); })),
       noise_(noise_of(evidence)),
       pace_(pace_of(evidence)) {
-  const auto weigh = [&] {
-    auto shifts = map_indices(evidence.size(), [&](std::uint32_t relay) { return shift_of(relay); });
+  std::vector<Shift> shifts(evidence.size());
+  const auto weigh = [&](Share least_shifted) {
+    for_each_index(evidence.size(), [&](std::uint32_t relay) {
+      if (shifted_[relay] >= least_shifted) shifts[relay] = shift_of(relay);
+    });
     for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
       if (evidence.standing(relay).seated) kinds[relay] = shifts[relay].moved ? Kind::kMoved : Kind::kSteady;
       shifted_[relay] = shifts[relay].shifted;
     }
-    return shifts;
   };
-  weigh();
-  find_faults(weigh());
-  if (std::ranges::count(in_fault, true) > 0) weigh();
+  weigh(0);
+  weigh(kShifted / kFew);
+  find_faults(shifts);
+  if (std::ranges::count(in_fault, true) > 0) weigh(kShifted / kFew);
   std::vector<Share> rates;
   for (const std::vector<std::uint32_t>& town : evidence.towns.relays) {
     const auto moved = std::ranges::count_if(town, [&](std::uint32_t relay) { return kinds[relay] == Kind::kMoved; });
@@ -112,37 +117,41 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   if (!standing.seated) return borders_of(relay);
   Mean outside;
   Mean abroad;
-  std::array<std::int32_t, scoring::kDirections> told{};
-  std::array<std::int32_t, scoring::kDirections> told_and_slower{};
-  for (const Timing& timing : evidence_.timings_of(relay)) {
-    if (!timing.heard || !timing.has_past() || timing.km < kNextKm || is_set_aside(relay, timing)) continue;
-    if (!evidence_.standing(timing.partner).seated) continue;
-    const std::int32_t voice = is_likelier_mover(timing.partner, relay) ? kVoice / kFew : kVoice;
-    const bool slower = is_slower(timing.said, timing);
+  for_kept_pairs(relay, [&](const Timing& timing, bool slower, std::int32_t voice) {
     outside.add(slower ? kWhole : 0, voice);
     if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
-    if (timing.km >= kRegionKm) continue;
-    const std::int16_t* floors = evidence_.rivals.from(timing.offset, scoring::kFalseCircle).floors;
-    const auto past = static_cast<Ticks>(share_of(timing.best - evidence_.relays[timing.partner].sure_line, kSlack));
-    for (std::size_t way = 0; way < told.size(); ++way) {
-      told[way] += past < floors[way] ? voice : 0;
-      told_and_slower[way] += past < floors[way] && slower ? voice : 0;
-    }
-  }
-  Share shifted = outside.share();
-  for (std::size_t way = 0; way < told.size(); ++way) {
-    shifted = std::max(shifted, Mean{kWhole * told_and_slower[way], told[way]}.share() / 2);
-  }
+  });
   Shift shift = abroad.voices == 0
                     ? borders_of(relay)
                     : Shift{.slow_abroad = abroad.sum > (kWhole - kShifted) * abroad.voices,
                             .same_abroad = abroad.voices >= 2 * kVoice && 2 * abroad.sum < kShifted * abroad.voices};
-  shift.shifted = outside.share();
   const auto is_kept = [](const Timing& timing) { return timing.has_past() && timing.km >= kNextKm; };
-  const bool is_untested =
-      standing.moved && standing.misses > 0 && std::ranges::none_of(evidence_.timings_of(relay), is_kept);
-  shift.moved = is_untested || shifted > kShifted || (standing.moved && 2 * outside.share() > kShifted);
+  const bool is_untested = standing.misses > 0 && std::ranges::none_of(evidence_.timings_of(relay), is_kept);
+  shift.shifted = outside.share();
+  shift.moved = shift.shifted > kShifted || (standing.moved && (is_untested || 2 * shift.shifted > kShifted)) ||
+                (outside.sum > 2 * kWhole * kVoice && shift_toward_a_rival(relay) > 2 * kShifted);
   return shift;
+}
+
+// Calls visit(timing, whether it is slower than it was, voice) for those with seats of other towns.
+void Changes::for_kept_pairs(std::uint32_t relay, const auto& visit) const {
+  for (const Timing& timing : evidence_.timings_of(relay)) {
+    if (!timing.heard || !timing.has_past() || timing.km < kNextKm || is_set_aside(relay, timing)) continue;
+    if (!evidence_.relays[timing.partner].seated) continue;
+    visit(timing, is_slower(timing.said, timing), is_likelier_mover(timing.partner, relay) ? kVoice / kFew : kVoice);
+  }
+}
+
+// Of the pairs that used to tell against one rival, the share that are slower.
+Share Changes::shift_toward_a_rival(std::uint32_t relay) const {
+  std::array<Mean, scoring::kDirections> ways{};
+  for_kept_pairs(relay, [&](const Timing& timing, bool slower, std::int32_t voice) {
+    if (timing.km >= kRegionKm) return;
+    const std::int16_t* floors = evidence_.rivals.from(timing.offset, scoring::kFalseCircle).floors;
+    const auto past = static_cast<Ticks>(share_of(timing.best - evidence_.relays[timing.partner].sure_line, kSlack));
+    for (std::size_t way = 0; way < ways.size(); ++way) ways[way].add(slower ? kWhole : 0, past < floors[way] ? voice : 0);
+  });
+  return std::ranges::max(ways, {}, [](const Mean& way) { return way.share(); }).share();
 }
 
 // By how much all but a few of its pairs abroad are slower than the fastest curve and its line. Those few may be with

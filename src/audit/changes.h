@@ -53,6 +53,8 @@ class Changes {
     return kinds[relay] == Kind::kMoved && shifted_[relay] > times(shifted_[other], kSlack);
   }
   Shift shift_of(std::uint32_t relay) const;
+  void for_kept_pairs(std::uint32_t relay, const auto& visit) const;
+  Share shift_toward_a_rival(std::uint32_t relay) const;
   Shift borders_of(std::uint32_t relay) const;
   Ticks delay_abroad(std::uint32_t relay) const;
   void find_faults(std::span<const Shift> shifts);

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <map>
 
 #include "audit/locate_land.h"
 #include "audit/locate_position.h"
 #include "audit/locate_region.h"
 #include "base/parallel.h"
+#include "geo/country_set.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -92,6 +94,29 @@ std::uint16_t margin_of(const Hearing& hearing, std::uint32_t relay) {
   return static_cast<std::uint16_t>(std::max(backers * kBar / kWhole, std::min<std::int64_t>(backers, 1)));
 }
 
+CountrySet countries_around(Position position, Kilometres radius) {
+  const Land& land = Land::for_search(radius);
+  CountrySet found;
+  for (const Land::Patch& patch : land.touching(point_at(position), radius)) {
+    for (const Country country : patch.countries) found.add(country);
+  }
+  for (const Land::Patch* patch : land.outskirts_touching(point_at(position), radius)) found.add(patch->countries.front());
+  return found;
+}
+
+// No row lists a country beyond its `within_km`. Many relays make the same claim, so each is looked up once.
+void cut_countries(const Evidence& evidence, std::vector<Finding>& findings) {
+  std::map<std::pair<Position, Kilometres>, CountrySet> known;
+  for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
+    const Claim& claim = evidence.subjects[relay].claim;
+    const Kilometres within{findings[relay].within_km};
+    if (findings[relay].basis == Basis::kNone) continue;
+    const auto [near, is_new] = known.try_emplace({claim.position, within});
+    if (is_new) near->second = countries_around(claim.position, within);
+    std::erase_if(findings[relay].countries, [&](Country each) { return !near->second.has(each) && each != claim.country; });
+  }
+}
+
 // The estimate and `within_km` come from the same times by different routes, and a row must not contradict itself. So
 // the distance is widened until it holds the estimate, and then the region is cut to that distance from the claim.
 void reconcile(const Claim& claim, Finding& finding) {
@@ -100,16 +125,6 @@ void reconcile(const Claim& claim, Finding& finding) {
   while (finding.within_km < apart)
     finding.within_km = finding.within_km < kFalseKm ? 2 * finding.within_km : kFarthest.value;
   const std::int32_t widest = apart + finding.within_km;
-  if (finding.within_km <= kFalseKm && apart + estimate.radius_km > finding.within_km && finding.countries.size() > 1) {
-    const Kilometres within{finding.within_km};
-    const Land& land = Land::for_search(within);
-    std::vector<Country> near{claim.country};
-    for (const Land::Patch& patch : land.touching(point_at(claim.position), within))
-      near.insert(near.end(), patch.countries.begin(), patch.countries.end());
-    for (const Land::Patch* patch : land.outskirts_touching(point_at(claim.position), within))
-      near.push_back(patch->countries.front());
-    std::erase_if(finding.countries, [&](Country country) { return std::ranges::count(near, country) == 0; });
-  }
   estimate.radius_km =
       std::min(std::clamp<std::int32_t>(estimate.radius_km, apart + kRoundingKm, widest), kFarthest.value);
 }
@@ -170,6 +185,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
       if (finding.status == Status::kVerified) state_support(hearing, relay, tally, finding);
     }
   });
+  cut_countries(hearing.evidence, findings);
   return findings;
 }
 

@@ -144,7 +144,7 @@ void admit_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
 
 // Each pair keeps the least time that either end reports, so neither can make its past look slow. While an end is in
 // doubt, its times are no standard. Once a relay has stayed verified for long after a move, its new times are.
-void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& measurements, std::uint32_t relay,
+void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& least, std::uint32_t relay,
                 std::span<const std::uint32_t> tags, std::span<const std::uint8_t> in_doubt, Standing& standing) {
   if (!standing.seated && !standing.verified_since && standing.absences == 0) {
     standing.panel = {};  // It will get a new one.
@@ -158,15 +158,13 @@ void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& me
       if (settles || !standing.moved) slot = {};  // A mover must not lose its past by a change of address family.
       continue;
     }
-    const bool is_kept = !settles && slot.tag() != 0 && slot.tag() == hearing.evidence.standing(witness).tag;
+    const bool is_kept = !settles && hearing.evidence.holds(slot, witness);
     std::uint32_t steps = is_kept ? slot.steps() : Slot::kUntimed;
-    const bool is_set_aside = hearing.evidence.country(relay) != hearing.evidence.country(witness) &&
+    const bool is_set_aside = hearing.evidence.is_abroad(relay, witness) &&
                               (hearing.changes.in_fault[relay] || hearing.changes.in_fault[witness]);
     if (in_doubt[relay] == 0 && in_doubt[witness] == 0 && !is_set_aside) {
-      for (const auto [from, to] : {Pair{relay, witness}, Pair{witness, relay}}) {
-        const RoundTrip trip = measurements[entry_of(draw.schedule, {from}, {to}).value()];
-        steps = std::min<std::uint32_t>(steps, trip.unmarked().units / Slot::kStep);
-      }
+      const RoundTrip trip = least[entry_of(draw.schedule, {relay}, {witness}).value()];
+      steps = std::min<std::uint32_t>(steps, trip.units / Slot::kStep);
     }
     slot = Slot::of(tags[witness], steps);
   }
@@ -197,8 +195,12 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
     tags.push_back(standing.tag);
     in_doubt.push_back(standing.moved || (standing.seated && standing.misses > 0) ? 1 : 0);
   }
+  Measurements least = incoming(draw.schedule, measurements);
+  std::ranges::transform(least, measurements, least.begin(), [](RoundTrip said, RoundTrip told) {
+    return RoundTrip{std::min(said.unmarked().units, told.unmarked().units)};
+  });
   for_each_index(draw.panels.size(), [&](std::uint32_t relay) {
-    keep_times(hearing, draw, measurements, relay, tags, in_doubt, standings[relay]);
+    keep_times(hearing, draw, least, relay, tags, in_doubt, standings[relay]);
   });
   return standings;
 }

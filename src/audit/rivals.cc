@@ -58,6 +58,8 @@ Rivals::Rivals(const LatencyModel& model, Subject subject) {
         const Ticks floor = std::min(ticks_of(model.at(apart).fastest), kLongestFloor);
         circle.floors[turn] = static_cast<std::int16_t>(floor);
         circle.weights[turn] = kFullWeight * std::clamp(floor - no_lead, 0, full_lead) / full_lead;
+        if (circle.weights[turn] > 0 && (circle.least_floor < 0 || floor < circle.least_floor))
+          circle.least_floor = circle.floors[turn];
       }
     }
   }
@@ -67,16 +69,23 @@ void Tally::add(Offset witness, Ticks time, std::uint16_t voice) {
   const auto narrow = static_cast<std::int16_t>(std::clamp(time, 0, kLongestFloor));
   for (std::size_t circle = first_circle_; circle < kCircles; ++circle) {
     const Rivals::View view = rivals_->from(witness, circle);
-    for (std::size_t direction = 0; direction < kDirections; ++direction) {
-      const auto cast = static_cast<std::uint16_t>(view.weights[direction] * voice);
-      weight_[circle][direction] += cast;
-      support_[circle][direction] += narrow < view.floors[direction] ? cast : std::uint16_t{0};
-    }
+    if (view.least_floor < 0) continue;
+    std::array<std::uint16_t, kDirections> cast{};
+#pragma GCC unroll 2
+    for (std::size_t way = 0; way < kDirections; ++way) cast[way] = view.weights[way] * voice;
+#pragma GCC unroll 2
+    for (std::size_t way = 0; way < kDirections; ++way) weight_[circle][way] += cast[way];
+    if (narrow < view.least_floor) continue;
+#pragma GCC unroll 2
+    for (std::size_t way = 0; way < kDirections; ++way) cast[way] = narrow < view.floors[way] ? 0 : cast[way];
+#pragma GCC unroll 2
+    for (std::size_t way = 0; way < kDirections; ++way) against_[circle][way] += cast[way];
   }
 }
 
 std::int64_t Tally::share(Rival rival) const {
-  return kWhole * support_[rival.circle][rival.direction] / (std::int64_t{weight(rival)} + kOneWitness / 2);
+  return kWhole * (weight(rival) - against_[rival.circle][rival.direction]) /
+         (std::int64_t{weight(rival)} + kOneWitness / 2);
 }
 
 std::int64_t Tally::least_share(std::size_t circle) const {

@@ -49,10 +49,12 @@ class Rivals {
   struct View {
     const std::int16_t* floors;  // The fastest credible answer from each.
     const std::uint16_t* weights;
+    std::int16_t least_floor;  // Of those with any weight. Negative if none has any.
   };
   View from(Offset witness, std::size_t circle) const {
     const Circle& seen = circles_[witness.step * kCircles + circle];
-    return {&seen.floors[kDirections - witness.direction], &seen.weights[kDirections - witness.direction]};
+    return {&seen.floors[kDirections - witness.direction], &seen.weights[kDirections - witness.direction],
+            seen.least_floor};
   }
 
  private:
@@ -60,6 +62,7 @@ class Rivals {
   struct Circle {
     std::array<std::int16_t, 2 * kDirections> floors;
     std::array<std::uint16_t, 2 * kDirections> weights;
+    std::int16_t least_floor = -1;
   };
   std::vector<Circle> circles_;
 };
@@ -87,7 +90,7 @@ class Tally {
   const Rivals* rivals_;
   std::size_t first_circle_;
   std::array<std::array<std::uint32_t, kDirections>, kCircles> weight_{};
-  std::array<std::array<std::uint32_t, kDirections>, kCircles> support_{};
+  std::array<std::array<std::uint32_t, kDirections>, kCircles> against_{};
 };
 
 // The rivals that decide a verdict.
