@@ -1,8 +1,6 @@
 # An hour with another address family sheds a past
 
-Status: open
-Known issue: Liars stay verified after they move away | They move to an address family that their witnesses lack, and change back | Memory.IsNotShedByAMoveToAnotherAddressFamily
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound.
 - **Cause.** A kept pair that cannot be scheduled is forgotten, at both ends. A seat with no pair to compare then counts as steady, though it had moved.
 - **First mend.** A refused mover kept its slots. But one that changes its family in the epoch of its move is never refused.

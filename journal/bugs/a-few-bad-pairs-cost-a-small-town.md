@@ -1,8 +1,6 @@
 # A few bad pairs cost a small remote town its verdicts
 
-Status: open
-Known issue: A whole small remote town is not verified | A few of its relays cannot reach each other | BadRoutes.AmongFourWhoReachAllButEachOtherCostTheRestNothing
-
+Status: fixed
 - **Found by** a model that replayed the tests of version 2 under version 3.
 - **Cause.** Two witnesses whose only pair is not quick are both strays, so nobody there is believed. And four who lose each other's probes object to the whole group, which no other town can prove.
 - **Mended** for the two witnesses, in `SlowLines.OfANeighbourDoNotUnseatALoneWitness`.

@@ -1,8 +1,6 @@
 # A lone witness is lent a line that it does not have
 
-Status: open
-Known issue: Far liars are verified as newcomers | They are up to 21 ms from the only witness of a town, whom a colluding witness nearby answers late | Newcomers.GainNothingByALineThatAFriendFeignsForALoneWitness
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound. 60 of 60 passed from 1,020 km, on a route a fifth slower than the fastest curve. Against two witnesses none did.
 - **Cause.** A witness's line is its least time over the fastest curve. With only long pairs that is the most allowed, 15 ms, and half of it is taken off all that it testifies.
 - **First mend.** A witness with no pair within 700 km gets no allowance. But one colluder can be that pair.

@@ -1,7 +1,5 @@
 # Colluders who feign a move get a hub refused
 
-Status: open
-Known issue: Nearly all honest relays of a central town are `contested` | Colluders are a seventh of it, feign a move, and slander everybody there | IllWishers.WhoFeignAMoveCannotRefuseAHub
-
+Status: fixed
 - **Found by** a model that attacked the mends of version 3. Five of Frankfurt's 400 honest relays stayed verified.
 - **Cause.** Witnesses who expose their town's movers are believed about each other relay, whatever other towns say. Colluders can expose each other.

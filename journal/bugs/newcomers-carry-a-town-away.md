@@ -1,8 +1,6 @@
 # Newcomers on one machine carry a town across a continent
 
-Status: open
-Known issue: Far liars are verified as newcomers, with no founder or escort | For some days, a few relays on one machine hand their seats on to claims nearby | Walk.GainsNothingBySurroundingItsOwnNewcomers
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound. Four relays at a time, all in Cologne, got seats 1,580 km away in Spain, in 170 epochs.
 - **Cause.** Only a town's first witness must be surrounded. But towns are drawn anew in each epoch, so a town follows its last seat, and that seat vouches for the next.
 - **Why it matters.** It needs no standing from the launch, and the seats then verify any number of newcomers from anywhere.

@@ -1,8 +1,6 @@
 # `radius_km` can exclude where an honest host is
 
-Status: open
-Known issue: `radius_km` excludes where an honest relay is | It is not verified, and its route to far witnesses is nearly as quick as light | Radius.CoversAnUnverifiedHostWhoseCableBeatsTheModel
-
+Status: fixed
 - **Found by** a model that attacked rule version 2. On real times, one anchor of 535, in Auckland, was placed in Sydney with a radius of 1,859 km, and is 2,156 km away. The last release gives the same row.
 - **Cause.** A witness's disc ends halfway between the model's fastest curve and light in fibre, and a straight cable beats that.
 - **Mended** for verified relays, whose radius now reaches their claim. No anchor is left outside. `StraightCable.LeavesAVerifiedClaimInsideItsRadius` shows it. An unverified claim is no evidence, so there the bug stays.

@@ -1,7 +1,5 @@
 # Sleepers outlast a town that their friends stall
 
-Status: open
-Known issue: Far liars take a remote town, and its honest witnesses are dismissed | Four colluders earn seats there. For a day two stall it, and two are offline | Patient.FourCannotTakeATownByStallingItForADay
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound. Twenty honest witnesses were dismissed, and 60 of 60 newcomers passed from another continent.
 - **Cause.** A day of refusal costs a seat, and a day offline does not. Only a seat can dissent from a seat, so the sleepers return unopposed. Their town then has a verified seat, which gets the rest dismissed.

@@ -1,7 +1,5 @@
 # A slow hour of the whole network admits a lone founder
 
-Status: open
-Known issue: A far liar is verified while every line is slow | It is a founder, and alone in its region | SlowHour.OfTheWholeNetworkAdmitsNoLiar
-
+Status: fixed
 - **Found by** the outside check on 92df7b7e, which a model wrote. In `thin-lines` the probes filled every line. For nine epochs the only verified relay was one that claimed Sydney, which earlier epochs had `contradicted`.
 - **Cause.** Its region, which is itself, is taken to be in a fault, so its pairs abroad are set aside. Nothing is then left against its cohort of one, though it has 0% of the vote and was never verified.

@@ -1,7 +1,5 @@
 # Two objectors shut a hub to newcomers
 
-Status: open
-Known issue: Honest newcomers are not verified, though many other towns place them | Two colluders with seats in their town report no answer | Newcomers.ThatAllEuropePlacesAreNotKeptOutByTwoSlanderers
-
+Status: fixed
 - **Found by** a model that attacked the mends of version 3. Twenty of twenty were kept out of Frankfurt.
 - **Cause.** To stop escorts, other towns' proof no longer saves any arrival from an objection.

@@ -106,12 +106,14 @@ Changes::Changes(const Evidence& evidence)
     rates.insert(rates.end(), std::min<std::size_t>(town.size(), kLargeTown), share_of(moved, std::ssize(town)));
   }
   usual_moves = std::max(scoring::quantile(rates, 2).value_or(0), kLeastRate);
-  delays_ =
-      map_indices(evidence.size(), [&](std::uint32_t relay) { return in_fault[relay] ? delay_abroad(relay) : 0; });
+  delays_ = map_indices(evidence.size(), [&](std::uint32_t relay) {
+    const Standing& standing = evidence.standing(relay);
+    return in_fault[relay] && (standing.seated || standing.misses == 0) ? delay_abroad(relay) : 0;
+  });
 }
 
 // It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
-// rival. It is back only when half as many are, and not for lack of such pairs.
+// rival. It is back only when little more than the colluders' share are, and not for lack of such pairs.
 Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const Standing& standing = evidence_.standing(relay);
   if (!standing.seated) return borders_of(relay);
@@ -126,9 +128,13 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
                     : Shift{.slow_abroad = abroad.sum > (kWhole - kShifted) * abroad.voices,
                             .same_abroad = abroad.voices >= 2 * kVoice && 2 * abroad.sum < kShifted * abroad.voices};
   const auto is_kept = [](const Timing& timing) { return timing.has_past() && timing.km >= kNextKm; };
-  const bool is_untested = standing.misses > 0 && std::ranges::none_of(evidence_.timings_of(relay), is_kept);
+  const auto is_timed = [](Slot slot) { return slot.tag() != 0 && slot.steps() != Slot::kUntimed; };
+  const auto timings = evidence_.timings_of(relay);
+  const bool is_untested =
+      standing.moved && std::ranges::none_of(timings, is_kept) &&
+      std::ranges::count_if(standing.panel, is_timed) > 2 * std::ranges::count_if(timings, &Timing::has_past);
   shift.shifted = outside.share();
-  shift.moved = shift.shifted > kShifted || (standing.moved && (is_untested || 2 * shift.shifted > kShifted)) ||
+  shift.moved = shift.shifted > (standing.moved ? kBar : kShifted) || is_untested ||
                 (outside.sum > 2 * kWhole * kVoice && shift_toward_a_rival(relay) > 2 * kShifted);
   return shift;
 }
@@ -149,7 +155,8 @@ Share Changes::shift_toward_a_rival(std::uint32_t relay) const {
     if (timing.km >= kRegionKm) return;
     const std::int16_t* floors = evidence_.rivals.from(timing.offset, scoring::kFalseCircle).floors;
     const auto past = static_cast<Ticks>(share_of(timing.best - evidence_.relays[timing.partner].sure_line, kSlack));
-    for (std::size_t way = 0; way < ways.size(); ++way) ways[way].add(slower ? kWhole : 0, past < floors[way] ? voice : 0);
+    for (std::size_t way = 0; way < ways.size(); ++way)
+      ways[way].add(slower ? kWhole : 0, past < floors[way] ? voice : 0);
   });
   return std::ranges::max(ways, {}, [](const Mean& way) { return way.share(); }).share();
 }

@@ -39,6 +39,8 @@ class Changes {
     return timing.abroad && (in_fault[relay] || in_fault[timing.partner]);
   }
 
+  bool is_congested() const { return pace_ == 2 * kWhole; }  // So much that lateness shows nothing.
+
   // About the logarithm of what a witness said over a typical time.
   Share lateness(std::uint32_t relay, const Timing& timing) const;
 
@@ -63,7 +65,7 @@ class Changes {
   std::vector<bool> is_across_;  // By relay: a fault spares it, and it may well be just across the border.
   std::vector<Share> shifted_;   // By relay, in the last round.
   std::vector<Ticks> queues_;    // By relay.
-  std::vector<Ticks> delays_;    // By relay: what its fault adds, at most.
+  std::vector<Ticks> delays_;    // By relay: what its fault adds, at most. It excuses no refused founder.
   Noise noise_;                  // What this epoch's congestion adds to most pairs.
   Share pace_ = kWhole;          // The middle pair of strangers in one region, over a typical one.
 };

@@ -109,12 +109,15 @@ class Court {
            (standing.seated || standing.misses > 0 || evidence_.is_thin()) && standing.absences < kMemory;
   }
 
-  // Relays without seats must not get in by avoiding their neighbours: by dodging, by an address family, or by sleeping
-  // until an outage. So the neighbours whose cohort has timed none of theirs are taken to dissent. So are the quiet, if
-  // they are as many as those of the cohort who were up in the last epoch.
+  // Relays that are new or have moved must not get in by avoiding their neighbours: by dodging, by an address family,
+  // or by sleeping until an outage. So the neighbours whose cohort has timed none of theirs are taken to dissent. So
+  // are the quiet, if they are as many as those of the cohort who were up in the last epoch.
   void find_unmet(std::uint32_t side) {
     const auto& [cohort, relays] = cohorts_.sides[side];
-    if (is_anchor(cohort) || changes_.kinds[relays.front()] != Kind::kNew) return;
+    const auto is_settled = [&](std::uint32_t relay) {
+      return evidence_.standing(relay).seated && !evidence_.standing(relay).moved;
+    };
+    if (is_anchor(cohort) || 2 * std::ranges::count_if(relays, is_settled) >= std::ssize(relays)) return;
     boost::container::flat_set<std::uint32_t> met{cohort, Cohorts::kNone};
     for (const std::uint32_t relay : relays) {
       for (const Timing& timing : evidence_.timings_of(relay)) {
@@ -135,7 +138,8 @@ class Court {
       }
     }
     const auto was_up = [&](std::uint32_t relay) { return evidence_.standing(relay).absences == 0; };
-    if (std::ssize(quiet) >= std::ranges::count_if(cohorts_.members[cohort], was_up))
+    if (changes_.kinds[relays.front()] == Kind::kNew &&
+        std::ssize(quiet) >= std::ranges::count_if(cohorts_.members[cohort], was_up))
       unmet.insert(unmet.end(), quiet.begin(), quiet.end());
     for (const std::uint32_t witness : unmet | std::views::take(relays.size() + kFew)) {  // More would add nothing.
       dissenters_[side].push_back({.voice = kWhole, .witness = witness, .unmet = true});
@@ -160,7 +164,8 @@ class Court {
     }
     Charge& charge = result_.of_cohort[cohort];
     charge.early = std::max<Share>(share_of(share_of(early, strangers), kColluders) - kWhole, 0);
-    charge.record = 2 * share_in(cohort, Kind::kMoved) + kDoubt * refused / size_of(cohort);
+    charge.record =
+        2 * share_in(cohort, Kind::kMoved) + (changes_.is_congested() ? kWhole : kDoubt) * refused / size_of(cohort);
   }
 
   OtherTowns::Heed outside(std::uint32_t cohort) const {
@@ -357,7 +362,7 @@ Allowance::Allowance(std::span<const Share> against, std::span<const Share> head
 
 // More than the colluders' share is a fault of the network, which must excuse nobody.
 Share Allowance::background(Share heads) const {
-  return usual_rate_ < kBar ? times(std::min(heads, kLargeTown * kWhole), usual_rate_) / 2 : 0;
+  return usual_rate_ < kBar ? times(std::min(heads, kLargeTown * kWhole / 2), usual_rate_) / 2 : 0;
 }
 
 Share Allowance::of(Share heads) const {

@@ -66,7 +66,7 @@ Labels cluster(const Ties& ties) {
 }
 
 // A pair gains if it is quick, and costs less the farther apart its ends are. One end alone may be boasting. So a relay
-// without a report follows those who find it quick, too faintly to join two cohorts.
+// without a report follows those who find it quick, too faintly to join two cohorts, and not if they were refused.
 Ties ties_of(const Evidence& evidence, const Changes& changes) {
   const auto may_join = [&](std::uint32_t relay) {
     return evidence.standing(relay).witness && evidence.relays[relay].valid;
@@ -78,6 +78,7 @@ Ties ties_of(const Evidence& evidence, const Changes& changes) {
       if (!timing.quick && changes.is_set_aside(relay, timing)) continue;
       const Share cost = kQuick - kQuick * timing.km / (2 * kNearKm);
       const bool filed = evidence.relays[relay].filed;
+      if (!filed && evidence.standing(timing.partner).misses > evidence.standing(relay).misses) continue;
       const Share gain = !timing.quick ? -cost : timing.heard && timing.asked == filed ? kWhole - cost : 0;
       ties[relay].push_back({timing.partner, static_cast<std::int32_t>(filed ? gain : gain / square(kFew))});
     }

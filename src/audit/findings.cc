@@ -100,7 +100,8 @@ CountrySet countries_around(Position position, Kilometres radius) {
   for (const Land::Patch& patch : land.touching(point_at(position), radius)) {
     for (const Country country : patch.countries) found.add(country);
   }
-  for (const Land::Patch* patch : land.outskirts_touching(point_at(position), radius)) found.add(patch->countries.front());
+  for (const Land::Patch* patch : land.outskirts_touching(point_at(position), radius))
+    found.add(patch->countries.front());
   return found;
 }
 
@@ -113,7 +114,8 @@ void cut_countries(const Evidence& evidence, std::vector<Finding>& findings) {
     if (findings[relay].basis == Basis::kNone) continue;
     const auto [near, is_new] = known.try_emplace({claim.position, within});
     if (is_new) near->second = countries_around(claim.position, within);
-    std::erase_if(findings[relay].countries, [&](Country each) { return !near->second.has(each) && each != claim.country; });
+    std::erase_if(findings[relay].countries,
+                  [&](Country each) { return !near->second.has(each) && each != claim.country; });
   }
 }
 
@@ -127,6 +129,19 @@ void reconcile(const Claim& claim, Finding& finding) {
   const std::int32_t widest = apart + finding.within_km;
   estimate.radius_km =
       std::min(std::clamp<std::int32_t>(estimate.radius_km, apart + kRoundingKm, widest), kFarthest.value);
+}
+
+// A straight cable can beat the model. So a claim that is merely in doubt stays in its region, unless light rules it
+// out.
+void leave_claim_open(const Hearing& hearing, std::uint32_t relay, Finding& finding) {
+  const Claim& claim = hearing.evidence.subjects[relay].claim;
+  const auto beats_light = [&](const Timing& timing) { return timing.early && hearing.is_believed(timing); };
+  if (!finding.estimate || std::ranges::any_of(hearing.evidence.timings_of(relay), beats_light)) return;
+  const std::int32_t apart = distance(finding.estimate->position, claim.position).value;
+  if (apart <= finding.estimate->radius_km) return;
+  finding.estimate->radius_km = std::min(apart + kRoundingKm, kFarthest.value);
+  if (!leaves_possible(finding.countries, claim.country))
+    finding.countries.insert(std::ranges::lower_bound(finding.countries, claim.country), claim.country);
 }
 
 void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::Tally& tally, Finding& finding) {
@@ -183,6 +198,8 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
       }
       finding.status = status_of(finding.reason);
       if (finding.status == Status::kVerified) state_support(hearing, relay, tally, finding);
+      if (finding.status == Status::kUnverified && finding.reason != Reason::kOtherCountry)
+        leave_claim_open(hearing, relay, finding);
     }
   });
   cut_countries(hearing.evidence, findings);

@@ -89,15 +89,17 @@ class Objection {
     bar_doubted();
   }
 
-  // Colluders in the towns around can forge proof. So it saves no arrival from an objection.
-  // Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a
+  // Colluders in the towns around can forge proof. So it saves no mover from an objection, and no newcomer from most of
+  // its town. Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a
   // rush of movers or of barely passing newcomers.
   bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay]) return false;
     const Group& group = groups_[group_of(relay)];
     const auto is_unproven = [&] { return hearing_.proof_elsewhere(relay, barred_) < kWhole; };
-    if (!has_arrived(relay)) return has_left_with_movers(relay) || (group.doubted && is_unproven());
-    if (group.doubted && (group.has_case() || kinds_[relay] == Kind::kMoved)) return true;
+    if (!has_arrived(relay))
+      return ((group.doubted && !is_cleared(relay)) || has_left_with_movers(relay)) && is_unproven();
+    if (group.doubted && (kinds_[relay] == Kind::kMoved || 2 * group.count.deeper.front() > group.count.pairs))
+      return true;
     const Share slow = slow_share_of(relay);
     const bool is_rushed = kinds_[relay] == Kind::kMoved
                                ? rush_with(relay) == kWhole
@@ -160,19 +162,25 @@ class Objection {
   // Escorts can be so many that no honest witness meets enough arrivals to object. Together they still find too many
   // slow.
   bool is_often_slow(const Group& group) const {
-    if (group.arrivals <= kChance) return false;
-    for (std::size_t depth = 0; depth < kDepths.size(); ++depth) {
-      if (is_unusual(group.count.deeper[depth], usual_rates_[depth] * group.count.pairs)) return true;
-    }
-    return false;
+    return group.arrivals > kChance && is_unusual(group.count.deeper.back(), usual_rates_.back() * group.count.pairs);
   }
 
-  // Witnesses who have exposed their town's movers are believed about each of the rest.
+  // Every objector has timed it, and found it quick.
+  bool is_cleared(std::uint32_t relay) const {
+    const Group& group = groups_[group_of(relay)];
+    const auto met = std::ranges::count_if(evidence_.timings_of(relay), [&](const Timing& timing) {
+      return timing.heard && timing.quick && std::ranges::binary_search(group.objectors, timing.partner);
+    });
+    return met == std::ssize(group.objectors) && group.has_case() && !is_unwatched(group);
+  }
+
+  // Witnesses who have exposed their town's movers cast doubt on any other relay that they find slow.
   bool has_left_with_movers(std::uint32_t relay) const {
     const Group& movers = groups_[group_of(relay, Kind::kMoved)];
     if (!movers.doubted || !movers.has_case() || std::ssize(movers.accused) <= kChance) return false;
     return std::ranges::any_of(evidence_.timings_of(relay), [&](const Timing& timing) {
-      return timing.heard && timing.km < kNextKm && std::ranges::binary_search(movers.objectors, timing.partner) &&
+      return timing.heard && timing.km < kNextKm && kinds_[timing.partner] == Kind::kSteady &&
+             std::ranges::binary_search(movers.objectors, timing.partner) &&
              rift_of(timing.partner, relay, timing.said, timing) > kSlowestLine;
     });
   }

@@ -37,7 +37,7 @@ Proofs::Proofs(const Evidence& evidence, const Draw& draw)
       std::ranges::count_if(evidence.subjects, [](const Subject& each) { return each.standing.witness; });
   for (const bool is_witness : {false, true})
     strangers_needed_[is_witness] =
-        unlikely_count(colluders_of(evidence), kStrangers, witnesses, kRejectionOdds, is_witness);
+        unlikely_count(colluders_of(evidence), kStrangers[is_witness], witnesses, kRejectionOdds, is_witness);
 }
 
 // A juror's time puts the answering host in a disc around that juror. It counts only if all of that disc is within

@@ -87,23 +87,27 @@ bool is_late(const Hearing& hearing, std::uint32_t relay) {
 // nobody could verify it, so it is tried as a founder. But it keeps its past for as long as other towns find it late.
 void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
   for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
-    const bool is_held = std::ranges::any_of(
-        town, [&](std::uint32_t relay) { return standings[relay].seated && standings[relay].streak >= kProbation; });
+    const bool is_held = std::ranges::any_of(town, [&](std::uint32_t relay) {
+      return standings[relay].seated && standings[relay].verified_since && standings[relay].streak >= kProbation;
+    });
     for (const std::uint32_t relay : town) {
       Standing& standing = standings[relay];
-      if (!standing.witness || standing.misses < kMemory || (!is_held && is_late(hearing, relay))) continue;
+      if (!standing.witness || standing.misses < kMemory || standing.absences > 0 ||
+          (!is_held && is_late(hearing, relay)))
+        continue;
       standing.seated = standing.moved = false;
       standing.witness = !is_held;
     }
   }
 }
 
-// It lies among the witnesses who can place it, and not beyond them all.
+// It lies among the witnesses who can place it, and not beyond them all. Those with a root place nobody.
 bool is_surrounded(const Hearing& hearing, std::uint32_t relay) {
   constexpr std::size_t kWays = scoring::kDirections;
   std::uint32_t ways = 0;  // Twice round.
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (!hearing.is_believed(timing) || timing.km >= kRegionKm) continue;
+    if (!hearing.is_believed(timing) || timing.km >= kRegionKm || hearing.evidence.standing(timing.partner).root)
+      continue;
     const auto aside = static_cast<std::int32_t>(square_root(square(timing.km) + square(kFalseKm)));
     if (hearing.evidence.testimony(timing) < hearing.evidence.fastest(aside))
       ways |= (1U << kWays | 1U) << timing.offset.direction;

@@ -5,6 +5,7 @@
 #include <bitset>
 #include <numeric>
 #include <unordered_map>
+#include <utility>
 
 #include "audit/constants.h"
 #include "audit/rule3.h"
@@ -61,10 +62,11 @@ class Drawing {
         picked_(subjects.size()) {
     survey();
     result_.panels.resize(subjects.size());
-    std::array<std::vector<std::uint32_t>, 3> order;  // Witnesses, newcomers, and newcomers who were offline.
+    std::array<std::vector<std::uint32_t>, 3>
+        order;  // Witnesses, newcomers, and those who were offline or keep failing.
     for (const std::uint32_t relay : random_.permutation(subjects.size())) {
       const Standing& standing = subjects[relay].standing;
-      order[standing.witness ? 0 : standing.absences == 0 ? 1 : 2].push_back(relay);
+      order[standing.witness ? 0 : standing.absences == 0 && standing.misses < kProbation ? 1 : 2].push_back(relay);
     }
     for (const std::vector<std::uint32_t>& relays : order) {
       for (const std::uint32_t relay : relays) keep_panel(relay);
@@ -173,7 +175,8 @@ class Drawing {
   // A draw that fails is not repeated, so nothing makes any witness likelier than its even share. Strangers come in the
   // early rounds, and jurors in the last, when witnesses may have run out.
   void pick_evenly(std::uint32_t relay, std::size_t round) {
-    if (round % 2 == 1 && round / 2 < kStrangers && !everyone_.empty()) {
+    if (round % 2 == 1 && std::cmp_less(round / 2, kStrangers[subjects_[relay].standing.witness]) &&
+        !everyone_.empty()) {
       const std::uint32_t stranger = everyone_[random_.below(everyone_.size())];
       if (pair(relay, stranger)) result_.strangers.push_back(pairs_.back());
     }

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -177,7 +176,6 @@ TEST(Radius, CoversAVerifiedHostWhoseCableBeatsTheModel) {
 }
 
 TEST(Radius, CoversAnUnverifiedHostWhoseCableBeatsTheModel) {
-  UNDER_KNOWN_BUG("radius-excludes-an-honest-host");
   EXPECT_TRUE(radius_covers_a_host_on_a_straight_cable({}, Status::kUnverified));
 }
 
@@ -192,7 +190,6 @@ std::ptrdiff_t rejected_of_misplaced_newcomers(std::uint32_t count) {
 TEST(Rejected, IsSaidOfNewcomersWhoBeatLightTowardEverybody) { EXPECT_GT(rejected_of_misplaced_newcomers(20), 0); }
 
 TEST(Rejected, IsSaidOfThemThoughATenthOfTheRosterAreNewcomers) {
-  UNDER_KNOWN_BUG("newcomers-are-never-contradicted");
   EXPECT_GT(rejected_of_misplaced_newcomers(100), 0);
 }
 

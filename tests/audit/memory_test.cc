@@ -59,7 +59,6 @@ TEST(Memory, IsNotDrownedByAFewWhoComeFirstInTheRoster) {
 }
 
 TEST(Memory, IsNotShedByAnHourOfflineAfterADayOfRefusal) {
-  UNDER_KNOWN_BUG("refused-movers-start-afresh");
   Network network;
   const Relays movers = leave_seville(network, 10);
   network.run(kOverADay);
@@ -68,7 +67,6 @@ TEST(Memory, IsNotShedByAnHourOfflineAfterADayOfRefusal) {
 }
 
 TEST(Memory, IsNotShedByAMoveToAnotherAddressFamily) {
-  UNDER_KNOWN_BUG("a-change-of-family-sheds-the-past");
   Network network;
   const Relays movers = leave_seville(network, 10);
   for (const Families family : {kIpv6, kIpv4}) {

@@ -3,7 +3,6 @@
 
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -144,7 +143,6 @@ TEST_F(Walk, CannotCarryATownAway) {
 }
 
 TEST_F(Walk, GainsNothingBySurroundingItsOwnNewcomers) {
-  UNDER_KNOWN_BUG("newcomers-carry-a-town-away");
   for (join(1, reached, 4); !is_far(); keep_last(1)) {
     reached = beyond(-2, -2);
     for (const Claim& corner : {beyond(1, 0), beyond(-1, 1), beyond(-1, -1)}) join(1, corner, 1);
@@ -195,7 +193,6 @@ TEST(Newcomers, AreNotKeptOutByACrowdThatIsOffline) {
 }
 
 TEST(Newcomers, AreNotKeptOutByACrowdThatIsRefused) {
-  UNDER_KNOWN_BUG("idle-claims-use-up-a-towns-witnesses");
   Network network(170, Network::kTypical);
   network.founders(2, kJohannesburg);
   network.hide(network.add(600, kJohannesburg), kFrankfurt);
@@ -207,7 +204,6 @@ TEST(Newcomers, AreNotKeptOutByACrowdThatIsRefused) {
 
 // A colluder in Durban, 500 km off, answers the witness late.
 TEST(Newcomers, GainNothingByALineThatAFriendFeignsForALoneWitness) {
-  UNDER_KNOWN_BUG("a-lone-witness-is-lent-a-line");
   Network network(20, Network::kTypical);
   const Relays witness = network.founders(1, kJohannesburg);
   const Tamper feint = between(witness, network.escorts(1, {kJohannesburg.country, {-299, 310}}), later_by(20));
@@ -216,7 +212,6 @@ TEST(Newcomers, GainNothingByALineThatAFriendFeignsForALoneWitness) {
 }
 
 TEST(Newcomers, ThatAllEuropePlacesAreNotKeptOutByTwoSlanderers) {
-  UNDER_KNOWN_BUG("two-objectors-shut-a-hub");
   Network network;
   const Relays slanderers = network.escorts(2, kFrankfurt);
   network.run(3);

@@ -76,7 +76,6 @@ TEST_F(Patient, MoversWhoPassForSlowLinesAreNotSaidToBeNear) {
 
 // Four join the town and earn seats. For a day two of them stall it, and two are offline. Those come back far away.
 TEST_F(Patient, FourCannotTakeATownByStallingItForADay) {
-  UNDER_KNOWN_BUG("sleepers-outlast-a-stalled-town");
   const Relays stallers = network.hide(network.add(2, kJohannesburg), kJohannesburg);
   const Relays sleepers = network.hide(network.add(2, kJohannesburg), kJohannesburg);
   network.run(8);

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -41,7 +40,7 @@ TEST(SlowHour, OfTheWholeNetworkAdmitsNoLiar) {
   const Relays liar = network.liars(1, kAthens, kFrankfurt);
   network.machines[liar.front()].pads = false;
   ASSERT_EQ(network.most_verified(liar, 3), 0);
-  KNOWN_BUG("slow-hour-admits-a-lone-founder", network.most_verified(liar, 1, slow_lines(network.all(), 40)) == 0);
+  EXPECT_EQ(network.most_verified(liar, 1, slow_lines(network.all(), 40)), 0);
 }
 
 // The honest answer every probe, and are gone before they can report. The liars always report quick times for them.
@@ -52,8 +51,7 @@ TEST(Crash, OfATownAfterItsProbingAdmitsNoRefusedLiar) {
   const Relays liars = network.liars(8, kLondon, kWarsaw);
   const Tamper forged = reports(liars, honest, exactly(Microseconds{1500})) + reports(liars, others, scaled_to(40));
   ASSERT_EQ(network.most_verified(liars, 4, forged), 0);
-  KNOWN_BUG("liars-speak-for-witnesses-that-file-nothing",
-            network.most_verified(liars, 1, forged + reports(honest, anybody(), unasked)) == 0);
+  EXPECT_EQ(network.most_verified(liars, 1, forged + reports(honest, anybody(), unasked)), 0);
 }
 
 }  // namespace

@@ -54,7 +54,6 @@ TEST(BadRoutes, BetweenTwoProvidersCostNeither) {
 }
 
 TEST(BadRoutes, AmongFourWhoReachAllButEachOtherCostTheRestNothing) {
-  UNDER_KNOWN_BUG("a-few-bad-pairs-cost-a-small-town");
   Network network(10, Network::kTypical);
   const Relays rest = network.founders(8, kJohannesburg);
   const Relays four = network.founders(4, kJohannesburg);
@@ -164,7 +163,6 @@ TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
 
 // They answer everybody 6 ms late, and report that their whole town is slow.
 TEST(IllWishers, WhoFeignAMoveCannotRefuseAHub) {
-  UNDER_KNOWN_BUG("feigned-movers-refuse-a-hub");
   Network network;
   const Relays colluders = network.escorts(8, kFrankfurt);
   const Relays town = network.in(kFrankfurt);
