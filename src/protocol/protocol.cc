@@ -195,7 +195,11 @@ void Node::advance() {
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
-  own.catching_up = !local_.caught_up_at && outbox_.now.wall >= context_->state.closes_at;
+  const auto lacks_ticket = [this](const auto& seat) {
+    return context_->has_tickets() && is_in_quarantine(local_, seat.second->public_key());
+  };
+  own.catching_up = outbox_.now.wall >= context_->state.closes_at &&
+                    (!local_.caught_up_at || std::ranges::any_of(peers_.overlay().roles().seats, lacks_ticket));
   peers_.advance(own);
   sync_server_.advance(*open_);
   if (open_->successor()) outbox_.effects.wake_at = outbox_.now.steady;

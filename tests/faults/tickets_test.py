@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from network import PROGRAM, NetworkTest, attempt, need, until, utc
 
 
@@ -173,7 +173,6 @@ class TicketsTest(NetworkTest):
 
         self.check_two_machines(take_image)
 
-    @known_bug("second-machine-vouches-for-an-old-latest")
     def test_a_second_machine_keeps_no_cut_off_node_level(self):
         first, cut_off, *others = self.found((1, 1, 1, 1))
         second = self.second_machine_for(first)

@@ -50,7 +50,7 @@ void CatchUp::on_message(LinkId link, const Message& message) {
 void CatchUp::confirm(const OpenEpoch& open) {
   const Context& context = open.context();
   level_.advance(open);
-  if (local_.caught_up_at || !level_.holds() || !has_passed_checkpoint(local_)) return;
+  if (local_.caught_up_at || !level_.allows_taking_part() || !has_passed_checkpoint(local_)) return;
   local_.caught_up_at = outbox_.now.steady;
   local_.caught_up_in = context.epoch();
   outbox_.notice(fmt::format("caught up with the network at epoch {}", context.epoch().value));

@@ -16,7 +16,7 @@ void Level::on_wake() {
 }
 
 void Level::on_stall() {
-  heard_until_ = {};
+  heard_until_ = takes_part_until_ = {};
   stall_ended_ = outbox_.now.steady;
 }
 
@@ -28,7 +28,7 @@ void Level::on_new_epoch() {
 
 void Level::withdraw() {
   has_heard_of_epoch_ = false;
-  heard_until_ = open_until_ = {};
+  heard_until_ = open_until_ = takes_part_until_ = {};
 }
 
 Peers::Claim Level::no_further() const {
@@ -37,7 +37,7 @@ Peers::Claim Level::no_further() const {
   };
 }
 
-// A seat's word matters since the seal needs it. Any other node must have a reason to think that it is level.
+// The peer has a reason to think that it is level, and holds its seats' tickets.
 Peers::Claim Level::vouches() const {
   return [is_level = no_further()](const Progress& theirs) { return is_level(theirs) && !theirs.catching_up; };
 }
@@ -57,21 +57,21 @@ bool Level::heeds_draws() const {
 // The first to answer may be liars, or seats of a past committee that have lost their disks since. So unless the word
 // is a quorum's and undisputed, those who are further get time to show it, and no more: f of them cannot hold a node
 // back.
-bool Level::seats_agree(const Lately& lately) const {
+bool Level::seats_agree(const Lately& lately, const Peers::Claim& counts) const {
   const Context& context = peers_.overlay().context();
-  const std::size_t level = peers_.seats_that_say(no_further(), lately).count() + remembering_seats();
+  const std::size_t level = peers_.seats_that_say(counts, lately).count() + remembering_seats();
   if (2 * level < context.keys.size()) return false;
   if (level >= context.thresholds.quorum() && peers_.newest_heard() <= context.epoch()) return true;
   return peers_.seats_that_say(std::not_fn(no_further()), {lately.since}).count() <= context.thresholds.most_faulty() &&
          outbox_.due(std::max(awake_since_, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request);
 }
 
-bool Level::peers_agree(Lately lately) const {
+bool Level::peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat) const {
   lately.since = std::max(lately.since, outbox_.now.steady - usual_age());
   const auto agrees = [&, claim = vouches()](const Peer& peer) {
     return peer.has_spoken(lately) && claim(*peer.progress);
   };
-  return seats_agree(lately) || (heeds_draws() && peers_.neighbours().sample_says(agrees));
+  return seats_agree(lately, counts_for_a_seat) || (heeds_draws() && peers_.neighbours().sample_says(agrees));
 }
 
 void Level::advance(const OpenEpoch& open) {
@@ -88,7 +88,9 @@ void Level::advance(const OpenEpoch& open) {
   if (may_look && (outbox_.due(look_at_) || is_urgent)) {
     look_at_ = now + lease() / kLooksInALease;
     outbox_.due(look_at_);
-    if (peers_agree({std::max(awake_since_, stalled_at), backlog_ends})) {
+    const Lately lately{std::max(awake_since_, stalled_at), backlog_ends};
+    if (!local_.caught_up_at && peers_agree(lately, no_further())) takes_part_until_ = now + lease();
+    if (peers_agree(lately, vouches())) {
       has_heard_of_epoch_ = true;
       heard_until_ = now + lease();
     } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {

@@ -6,6 +6,9 @@
 // Why half: the other half is no quorum, even with colluders in a sixth of the seats. So a node on the small side of a
 // partition is not level, while all nodes are in a stall that half of the seats sit out together.
 //
+// A store that lacks a seat's ticket cannot speak for it, since the seat may be sealing epochs on another machine. Its
+// word still lets a node take part in the epoch, or a log that has lost most tickets could not say why it waits.
+//
 // A node without a seat has no links to the committee. It also takes the word of its draws, for half of the roster.
 #pragma once
 
@@ -26,15 +29,16 @@ class Level {
   void advance(const OpenEpoch& open);
 
   bool holds() const { return outbox_.now.steady < std::max(heard_until_, open_until_); }
-  bool peers_agree() const { return peers_agree({awake_since_}); }  // By what they say now.
+  bool allows_taking_part() const { return outbox_.now.steady < takes_part_until_ || holds(); }
+  bool peers_agree() const { return peers_agree({awake_since_}, no_further()); }  // By what they say now.
 
  private:
   Peers::Claim no_further() const;
   Peers::Claim vouches() const;
   std::size_t remembering_seats() const;
   bool heeds_draws() const;
-  bool seats_agree(const Lately& lately) const;
-  bool peers_agree(Lately lately) const;
+  bool seats_agree(const Lately& lately, const Peers::Claim& counts) const;
+  bool peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat) const;
   Milliseconds usual_age() const { return 3 * outbox_.timeouts.heartbeat / 2; }  // Of a peer's last word, at most.
   Milliseconds lease() const { return outbox_.timeouts.silence - usual_age(); }
 
@@ -47,6 +51,7 @@ class Level {
   bool has_heard_of_epoch_ = false;
   SteadyTime heard_until_;
   SteadyTime open_until_;
+  SteadyTime takes_part_until_;
   bool has_news_ = false;
   SteadyTime look_at_;
 };
