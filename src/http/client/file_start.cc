@@ -8,9 +8,14 @@ namespace driftway {
 
 std::string download_start(const Url& url, std::size_t enough_bytes, std::uint32_t mbit, const std::stop_token& stop) {
   constexpr int kBetweenLooksMs = 100;
+  constexpr long kPartialContent = 206;
   HttpTransfer transfer(kDefaultSourcePatience);
   CURL* handle = transfer.prepare(url, "", HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload);
   curl_easy_setopt(handle, CURLOPT_MAX_RECV_SPEED_LARGE, curl_off_t{mbit} * 1'000'000 / 8);
+  if (enough_bytes != kWholeFile) {  // A server that takes ranges then sends no more. Part of a gzip would not decode.
+    curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("0-{}", enough_bytes - 1).c_str());
+    curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "identity");
+  }
   const auto hang_up = [handle](CURLM* running) {
     curl_multi_remove_handle(running, handle);
     curl_multi_cleanup(running);
@@ -20,7 +25,8 @@ std::string download_start(const Url& url, std::size_t enough_bytes, std::uint32
 
   for (int count = 0; !stop.stop_requested() && curl_multi_perform(multi.get(), &count) == CURLM_OK;) {
     if (const CURLMsg* ended = curl_multi_info_read(multi.get(), &count)) {
-      if (transfer.status(ended->data.result) == std::to_underlying(HttpStatus::kOk)) return std::move(transfer.body());
+      const long status = transfer.status(ended->data.result);
+      if (status == std::to_underlying(HttpStatus::kOk) || status == kPartialContent) return std::move(transfer.body());
       throw Error("{}", transfer.cause());
     }
     if (transfer.body().size() >= enough_bytes) return std::move(transfer.body());
