@@ -52,7 +52,7 @@ def show(name: str, value: float, unit: str) -> None:
 
 def start_crowd(given: argparse.Namespace) -> None:
     """Leaves this process in a namespace of its own, with one line to the crowd's."""
-    seconds = given.epoch_seconds or 8 + given.relays // 2_500
+    seconds = given.epoch_seconds or 8 + given.relays // 1_500
     crowd = [given.crowd, "--folder", ".", "--relays", str(given.relays), "--seed", given.seed]
     timing = f"--epoch-seconds {seconds} --warm-up-seconds {seconds}"
     subprocess.run([*crowd, "found", "--rules", given.rules, *timing.split()], check=True)

@@ -37,7 +37,7 @@ void deal_out(std::span<const std::uint32_t> relays, std::span<Machine> machines
   }
 }
 
-std::string id_of(std::uint32_t relay) { return fmt::format("relay-{:05}", relay); }
+std::string id_of(std::uint32_t relay) { return fmt::format("relay-{}{:05}", relay < 100'000 ? "" : "x", relay); }
 
 // Takes the relays that get a node each out of `honest`. The first draw depends on places in the roster, not on keys.
 std::vector<std::uint32_t> take_lone_relays(const Plan& plan, std::vector<std::uint32_t>& honest) {

@@ -1,6 +1,7 @@
 #include "lab/cluster/supervisor.h"
 
 #include <csignal>
+#include <fstream>
 
 #include "files/whole_file.h"
 #include "lab/cluster/download.h"
@@ -28,6 +29,15 @@ NodeRecord record_so_far(const Network& network, NodeIndex node, const NodePaths
   record.finished = false;
   ++record.restarts;
   return record;
+}
+
+// As the history check reads it. Without `down_seconds` the node never returns.
+void note_kill(const NodePaths& paths, NodeIndex node, WallTime at, std::optional<double> down_seconds) {
+  const double start = std::chrono::duration<double>(at.time_since_epoch()).count();
+  std::ofstream(std::filesystem::path(paths.record).replace_extension("faults"), std::ios::app)
+      << fmt::format(R"({{"kind": "down", "nodes": [{}], "start": {:.3f}{}}})", node, start,
+                     down_seconds ? fmt::format(R"(, "end": {:.3f})", start + *down_seconds) : "")
+      << '\n';
 }
 
 void add_steps(NodeRecord& record, const Layout& layout, const NodePaths& paths) {
@@ -140,6 +150,7 @@ void Supervisor::strike() {
     if (seen_.status->leads || std::ranges::count(layout_.victims(seen_.status->epoch, moment), node_) > 0) {
       ++seen_.record.kills;
       if (seen_.status->leads) ++seen_.record.leader_kills;
+      note_kill(paths_, node_, now(), faults.down_seconds);
       went_down(time_of(faults.down_seconds));
     }
   }
@@ -149,6 +160,8 @@ void Supervisor::suffer_the_loss() {
   const Plan& plan = layout_.plan();
   if (!layout_.machine(node_).is_lost || now() < plan.loss_time() || std::exchange(was_lost_, true)) return;
   ++seen_.record.kills;
+  const std::uint32_t away = plan.loss.back_after_seconds;
+  note_kill(paths_, node_, now(), away > 0 ? std::optional<double>(away) : std::nullopt);
   went_down(Seconds{plan.loss.back_after_seconds});
   if (plan.loss.back_after_seconds > 0) return;
   starts_at_ = WallTime::max();

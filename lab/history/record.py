@@ -79,11 +79,12 @@ class Record:
 
 
 class Clients:
-    def __init__(self, home: Path, node: int, programs: Path, record: Record) -> None:
+    def __init__(self, home: Path, node: int, programs: Path, record: Record, recorders: int = 0) -> None:
         self.home, self.node, self.programs, self.record = home, node, programs, record
         for name in ("plan.json", "cast.json"):
             record.add(name, time.time(), 200, (home / name).read_bytes())
         self.plan = json.loads((home / "plan.json").read_text())
+        self.recorders = recorders or len(self.plan["addresses"])
         self.address = json.loads((home / "cast.json").read_text())["nodes"][node]["http"]
         self.reports: dict[int, list[bytes]] = {}  # Those of all clients, by epoch.
         self.unread = 0  # The first epoch that has not been read whole.
@@ -144,7 +145,7 @@ class Clients:
             return
         self.reports[epoch] = []
         for client, twins in enumerate(json.loads(output)):
-            submissions = script(epoch, client, len(self.plan["addresses"]), self.plan["epoch_seconds"])
+            submissions = script(epoch, client, self.recorders, self.plan["epoch_seconds"])
             self.reports[epoch] += {bytes.fromhex(twins[each.twin]) for each in submissions}
             for each in submissions:
                 if each.node == self.node:
@@ -222,9 +223,12 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True, help="the record, which is appended to: NAME.history")
     parser.add_argument("--until", type=float, required=True, help="Unix seconds; it also ends after the last epoch")
     parser.add_argument("--digests-only", action="store_true", help="of bodies over 64 KiB, which another must keep")
+    parser.add_argument("--recorders", type=int, default=0, help="if only the first so many nodes have one")
     options = parser.parse_args()
     record = Record(options.out, options.index, options.digests_only)
-    clients = Clients(options.data / f"node-{options.index}", options.index, options.programs.resolve(), record)
+    clients = Clients(
+        options.data / f"node-{options.index}", options.index, options.programs.resolve(), record, options.recorders
+    )
     signal.signal(signal.SIGTERM, lambda *_: clients.stopped.set())
     clients.record_until(options.until)
 

@@ -98,7 +98,7 @@ Installation Population::empty_node(Families families) {
 HostedRelay Population::new_relay(const Addresses& addresses) {
   const auto actor = static_cast<std::uint32_t>(actors_.size());
   if (actor == truth_.cast.size()) throw Error("a simulation has room for {} new relays", shape_.most_newcomers);
-  const std::string id = fmt::format("relay-{:05}", actor);
+  const std::string id = fmt::format("relay-{}{:05}", actor < 100'000 ? "" : "x", actor);
   actors_[id] = actor;
   return {new_key(id), {id, addresses, kPort, kPort, truth_.claim(actor)}};
 }

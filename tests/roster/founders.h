@@ -9,7 +9,11 @@ inline SecretKey key_of(std::uint32_t number) { return SecretKey(KeySeed{hash_of
 inline Description description_of(std::uint32_t number) {
   const Addresses addresses{
       Ipv4{{127, 0, static_cast<std::uint8_t>(number / 250), static_cast<std::uint8_t>(1 + number % 250)}}};
-  return {fmt::format("relay-{:05}", number), addresses, 7001, 7000, {{{'D', 'E'}}, {501, 87}}};
+  return {fmt::format("relay-{}{:05}", number < 100'000 ? "" : "x", number),
+          addresses,
+          7001,
+          7000,
+          {{{'D', 'E'}}, {501, 87}}};
 }
 
 inline Roster founders(std::uint32_t count) {

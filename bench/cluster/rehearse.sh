@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Usage: rehearse.sh PROGRAMS OUT MACHINES PLAN_OPTIONS...
+# A run on separate machines, with a private network namespace for each of at most 250.
+set -euo pipefail
+[[ ${IN_NAMESPACE:-} ]] || IN_NAMESPACE=1 exec unshare --map-root-user --net --pid --mount-proc --kill-child "$0" "$@"
+programs=$(realpath "$1") out=$2 machines=$3 scripts=$(dirname "$(realpath "$0")")
+shift 3
+mkdir "$out"
+cd "$out"
+
+ip link add switch up type bridge
+seq -f '10.0.0.%g' "$machines" >addresses.txt
+LD_LIBRARY_PATH=$programs "$programs/driftway-lab" plan --addresses addresses.txt --out plan.json \
+  --first-close $(($(date +%s) + ${LEAD_SECONDS:-45})) "$@"
+for ((index = 0; index < machines; ++index)); do
+  unshare --net sh -ec "ip link set lo up
+    ip link add line up type veth peer name port$index netns 1
+    ip address add 10.0.0.$((index + 1))/24 dev line
+    exec \"\$@\"" - "$scripts/machine.sh" "$programs" plan.json "$index" data records >"machine-$index.txt" 2>&1 &
+  until ip link set "port$index" up master switch 2>/dev/null; do sleep 0.05; done
+done
+wait
+"$scripts/conclude.sh" "$programs" plan.json records
