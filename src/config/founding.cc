@@ -148,24 +148,36 @@ std::vector<EndorsedRequest> read_endorsed_requests(std::string_view network_nam
 }
 
 Roster read_founders(std::string_view network_name, std::span<const std::filesystem::path> request_files) {
-  Roster founders;
-  std::map<std::string, std::string> where_id;
-  std::map<PublicKey, std::string> where_key;
+  std::vector<RequestRow> rows;
   for (const std::filesystem::path& file : request_files) {
-    const std::size_t before = founders.size();
-    read_csv(file, {.required = {"id", "key", "address", "request"}}, [&](CsvRow& row) {
-      const Enrolment enrolment = signed_request(network_name, RequestRow(row)).body;
+    const std::size_t before = rows.size();
+    read_csv(file, {.required = {"id", "key", "address", "request"}}, [&](CsvRow& row) { rows.emplace_back(row); });
+    if (rows.size() == before) throw Error("{} holds no request", file.string());
+  }
+  if (rows.size() > kMostRelays) {
+    throw Error("there are {} requests, and a network can have at most {} relays", rows.size(), kMostRelays);
+  }
+  Roster founders(rows.size());
+  const std::vector<std::string> faults = map_indices(rows.size(), [&](std::uint32_t index) -> std::string {
+    try {
+      const Enrolment enrolment = signed_request(network_name, rows[index]).body;
       enrolment.check();
-      const Entry& entry = enrolment.entry;
-      if (const auto [first, fresh] = where_id.emplace(entry.description.id, row.where()); !fresh) {
-        throw Invalid("id {} is also in {}", quoted_text(entry.description.id), first->second);
-      }
-      if (const auto [first, fresh] = where_key.emplace(entry.key, row.where()); !fresh) {
-        throw Invalid("the same key is in {}", first->second);
-      }
-      founders.push_back({entry});
-    });
-    if (founders.size() == before) throw Error("{} holds no request", file.string());
+      founders[index].entry = enrolment.entry;
+      return {};
+    } catch (const Invalid& cause) {
+      return cause.what();
+    }
+  });
+  std::map<std::string_view, std::string_view> where_id;
+  std::map<PublicKey, std::string_view> where_key;
+  for (std::size_t index = 0; const RequestRow& row : rows) {
+    if (const std::string& fault = faults[index++]; !fault.empty()) throw Error("{}: {}", row.where, fault);
+    if (const auto [first, fresh] = where_id.emplace(row.id, row.where); !fresh) {
+      throw Error("{}: id {} is also in {}", row.where, quoted_text(row.id), first->second);
+    }
+    if (const auto [first, fresh] = where_key.emplace(row.listing.key, row.where); !fresh) {
+      throw Error("{}: the same key is in {}", row.where, first->second);
+    }
   }
   std::ranges::sort(founders, {}, &Relay::id);
   return founders;

@@ -13,6 +13,7 @@
 #include "files/csv_writer.h"
 #include "files/finding_csv.h"
 #include "files/whole_file.h"
+#include "roster/entry.h"
 #include "study/atlas.h"
 #include "study/json_records.h"
 
@@ -25,7 +26,9 @@ struct RosterRow {
 };
 using RosterRows = std::map<std::string, RosterRow>;
 
-StudyRoster roster_of_rows(const RosterRows& rows) {
+StudyRoster roster_of_rows(const RosterRows& rows, std::string_view name) {
+  if (rows.size() > kMostRelays)
+    throw Error("{} has {} relays, and a roster can have at most {}", name, rows.size(), kMostRelays);
   StudyRoster roster;
   for (const auto& [id, row] : rows) {
     roster.ids.push_back(id);
@@ -57,7 +60,7 @@ StudyRoster roster_of_csv(std::string_view text, std::string_view name, const No
     }
   });
   if (rows.empty()) throw Error("{}: there are no rows below the header", name);
-  StudyRoster roster = roster_of_rows(rows);
+  StudyRoster roster = roster_of_rows(rows, name);
   for (const std::string& id : roster.ids) {
     if (const auto address = usual_spelling(id)) roster.ids_by_alias.emplace(*address, id);
   }
@@ -74,7 +77,7 @@ StudyRoster roster_of_atlas(std::string_view text, std::string_view name, const 
     }
     for (const std::string& alias : probe.aliases) holders[usual_spelling(alias).value_or(alias)].insert(probe.id);
   }
-  StudyRoster roster = roster_of_rows(rows);
+  StudyRoster roster = roster_of_rows(rows, name);
   for (const auto& [alias, ids] : holders) {
     if (ids.size() == 1) roster.ids_by_alias.emplace(alias, *ids.begin());
   }

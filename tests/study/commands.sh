@@ -129,3 +129,6 @@ rm -r third
 epoch crowded.csv
 (($(grep -c '^DE-.*,proven$' verdict.csv) >= 600))
 [[ $(grep -c '^IS-.*,proven$' verdict.csv) == 0 ]]
+
+{ echo id,country,lat,lon && seq -f 'r%g,DE,50.1,8.7' 250001; } >huge.csv
+("$audit" schedule --roster huge.csv --beacon "$beacon" --state huge 2>&1 || true) | grep -q 'can have at most 250000'

@@ -18,7 +18,7 @@ class HttpTransfer {
  public:
   using Clock = std::chrono::steady_clock;
   static constexpr std::chrono::minutes kLongestDownload{15};
-  static constexpr std::size_t kLargestDownloadBytes = 64 << 20;
+  static constexpr std::size_t kLargestDownloadBytes = 128 << 20;  // A state of the largest roster has 85 MB.
 
   // `patience` bounds a stall. So that a server which drips cannot hold the caller, a download also fails once it is
   // that much behind a very slow line. Everything goes through `proxy`. If that is empty, the environment's proxy
