@@ -34,6 +34,7 @@ struct ApiSources {
   std::shared_ptr<const history::Index> history = std::make_shared<const history::Index>();  // Lags behind the view.
   std::shared_ptr<AccountsShelf> accounts = std::make_shared<AccountsShelf>();
   std::shared_ptr<RefreshFiles> refresh_files = std::make_shared<RefreshFiles>();
+  std::filesystem::path data_folder;
 };
 
 struct Survey;
@@ -66,7 +67,7 @@ struct ApiCaches {
 class Api {
  public:
   Api(ApiSources sources, Audience audience)
-      : sources_(std::move(sources)), audience_(audience), caches_{RenderCache(sources_.clock)} {}
+      : sources_(std::move(sources)), audience_(audience), caches_{RenderCache(sources_.clock, sources_.data_folder)} {}
 
   // Neither throws. The first is empty while the answer waits for another thread, and is then to be asked again.
   std::optional<HttpResponse> try_answer(const HttpRequest& request);

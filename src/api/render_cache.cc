@@ -13,14 +13,16 @@ constexpr Milliseconds kMostRestOwed{2'000};
 constexpr std::size_t kEntryBytes = 1024;  // For the name and the headers.
 constexpr std::size_t kTagBytes = 16;
 constexpr std::size_t kSmallestFileBytes = 64 << 10;  // Below this, copying is cheaper than a second system call.
+constexpr std::size_t kLargestInMemoryBytes = 2 << 20;
 
 std::size_t cost(const HttpResponse& response) { return response.body->size() + kEntryBytes; }
 
-HttpResponse prepared(HttpResponse response) {
+HttpResponse prepared(HttpResponse response, const std::filesystem::path& folder) {
   const Digest tag = hash_bytes("entity tag", bytes_of(*response.body));
   response.headers.set("ETag", fmt::format("\"{}\"", to_hex(ByteView(tag.bytes).first(kTagBytes))));
   if (response.body->size() >= kSmallestFileBytes) {
-    const auto file = std::make_shared<const MemoryFile>(*response.body);
+    const auto file =
+        std::make_shared<const MemoryFile>(*response.body, response.body->size() > kLargestInMemoryBytes ? folder : "");
     response.body = {file, &file->content()};
     response.body_file = file->descriptor();
   }
@@ -32,7 +34,7 @@ HttpResponse prepared(HttpResponse response) {
 HttpResponse RenderCache::current(std::optional<Epoch> last_complete, const std::string& name, const Render& render) {
   if (std::exchange(last_complete_, last_complete) != last_complete) current_.clear();
   const auto found = current_.find(name);
-  return found != current_.end() ? found->second : current_.emplace(name, prepared(render())).first->second;
+  return found != current_.end() ? found->second : current_.emplace(name, prepared(render(), folder_)).first->second;
 }
 
 HttpResponse RenderCache::old(const std::string& name, bool rationed, const Render& render) {
@@ -52,7 +54,7 @@ HttpResponse RenderCache::old(const std::string& name, bool rationed, const Rend
   };
   HttpResponse response;
   try {
-    response = prepared(render());
+    response = prepared(render(), folder_);
   } catch (const HttpError&) {  // Finding that a part of an epoch is not kept can take as long as answering.
     charge_work();
     throw;

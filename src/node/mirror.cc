@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "base/large_chore.h"
 #include "files/whole_file.h"
 
 namespace driftway {
@@ -42,9 +43,13 @@ void keep_refresh_files(const std::stop_token& stop, const ApiSources& sources) 
   const auto rest = [&](Seconds time) {
     return !sleeper.wait_for(lock, stop, time, [&] { return stop.stop_requested(); });
   };
+  const auto catch_up = [&] {
+    const std::scoped_lock turn(large_chore);
+    return sources.refresh_files->catch_up(sources);
+  };
   for (SteadyTime save_at; rest(kBetweenLedgerLooks);) {
     try {
-      while (!stop.stop_requested() && sources.refresh_files->catch_up(sources)) std::this_thread::yield();
+      while (!stop.stop_requested() && catch_up()) std::this_thread::yield();
       if (sources.clock.now().steady < save_at) continue;
       if (sources.refresh_files->save()) save_at = sources.clock.now().steady + kBetweenLedgerSaves;
     } catch (const client::TableNotKept&) {

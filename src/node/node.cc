@@ -81,7 +81,8 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            config.file_digest,
                            historian.index(),
                            std::make_shared<AccountsShelf>(),
-                           open_refresh_files(config)};
+                           open_refresh_files(config),
+                           config.data};
   const auto ledger_keeper =
       config.public_http.empty() ? std::jthread() : std::jthread(keep_refresh_files, std::cref(sources));
   const std::jthread sweeper(sweep_memory, std::cref(sources));

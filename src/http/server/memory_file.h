@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string_view>
 
 namespace driftway {
@@ -7,7 +8,8 @@ namespace driftway {
 // Unchanging bytes in a file that exists only in memory. The kernel can send them without copying them.
 class MemoryFile {
  public:
-  explicit MemoryFile(std::string_view content);  // Not empty. Throws Error.
+  // Not empty. Given a `folder`, it is a nameless file there, so the system can take its memory back. Throws Error.
+  explicit MemoryFile(std::string_view content, const std::filesystem::path& folder = {});
   MemoryFile(const MemoryFile&) = delete;
   ~MemoryFile();
 
