@@ -126,8 +126,7 @@ class WithoutProbes final : public Protocol {
 void run(const Options& options) {
   const NodeConfig config{.data = options.folder / fmt::format("crowd-{}", options.node),
                           .directory = options.folder / "directory.csv",
-                          .peer_listen = {{Ipv4{}, static_cast<std::uint16_t>(kFirstPeerPort + options.node)}},
-                          .worker_threads = 1};
+                          .peer_listen = {{Ipv4{}, static_cast<std::uint16_t>(kFirstPeerPort + options.node)}}};
   auto genesis = decode<Genesis>(bytes_of(read_file(options.folder / "genesis")));
   RuleBook rules = RuleBook::released();
   rules.versions.resize(genesis.first_rules().value);  // So that it never switches.

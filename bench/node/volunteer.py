@@ -39,6 +39,8 @@ def options() -> argparse.Namespace:
     parser.add_argument("--seed", default="1", help="of the world")
     parser.add_argument("--epochs", type=int, default=3, help="before routes are used. The disk settles after 24")
     parser.add_argument("--epoch-seconds", type=int, help="by default, enough for a crowd on two cores")
+    parser.add_argument("--starts", type=int, default=1, help="how often to time a restart and a new node")
+    parser.add_argument("--commands", action="store_true", help="time the commands too")
     return parser.parse_args()
 
 
@@ -52,7 +54,7 @@ def show(name: str, value: float, unit: str) -> None:
 
 def start_crowd(given: argparse.Namespace) -> None:
     """Leaves this process in a namespace of its own, with one line to the crowd's."""
-    seconds = given.epoch_seconds or 8 + given.relays // 1_500
+    seconds = given.epoch_seconds or max(12, given.relays // 1_400)
     crowd = [given.crowd, "--folder", ".", "--relays", str(given.relays), "--seed", given.seed]
     timing = f"--epoch-seconds {seconds} --warm-up-seconds {seconds}"
     subprocess.run([*crowd, "found", "--rules", given.rules, *timing.split()], check=True)
@@ -131,13 +133,18 @@ class Node:
 
 def urls_of(relay: str) -> list[str]:
     epoch = ["", "/verdict", "/verdict.csv", "/verdict.json", "/verdict.geojson", "/verdict.csv?country=DE"]
-    epoch += ["/bundle", "/update", "/seal", "/decision", "/block", "/openings", "/state"]
-    epoch += [f"/explanation?relay={relay}", "/groups.csv?country=FI", "/preview?lat=50.1&lon=8.7"]
+    epoch += ["/bundle", "/update", "/statement", "/seal", "/decision", "/block", "/openings", "/state"]
+    epoch += [f"/explanation?relay={relay}", "/groups.csv?country=FI"]
     public = [f"/v1/epochs/held{route}" for route in epoch]
-    public += ["/v1/epochs/1/alarms.csv", "/v1/epochs/1/verdict.json", f"/v1/epochs/1/explanation?relay={relay}"]
-    public += [f"/v1/history/{sheet}" for sheet in (f"relay.csv?relay={relay}", "epochs.csv", "alarms.csv")]
-    public += ["/v1/history/changes.json", "/v1/genesis", "/v1/handovers?from=0"]
+    public += ["/v1/genesis", "/v1/handovers?from=0"]
     local = ["/", "/v1/progress", "/v1/epochs/held/overview", "/v1/status", "/v1/relays", "/metrics"]
+    # The public address would ration these.
+    local += [f"/v1/epochs/held/{route}" for route in ("preview?lat=50.1&lon=8.7", "round-trips.csv?page=1")]
+    local += [
+        f"/v1/history/{sheet}" for sheet in (f"relay.csv?relay={relay}", "epochs.csv", "alarms.csv", "changes.json")
+    ]
+    local += [f"/v1/epochs/1/{route}" for route in ("verdict.json", f"explanation?relay={relay}")]
+    local += [f"/v1/epochs/held/{route}" for route in (f"partners?relay={relay}", f"reports/0?hash={0:064}")]
     return [PUBLIC + route for route in public] + [LOCAL + route for route in local]
 
 
@@ -161,6 +168,30 @@ def measure_routes(node: Node) -> None:
     node.await_seal(last)
     node.seconds_until(lambda: is_served(f"{LOCAL}/v1/epochs/{last}/alarms.csv", while_=(404,)))
     show("peak memory, every route used", max(*peaks, node.take_peak_megabytes()), "MB")
+
+
+def measure_commands(program: Path) -> None:
+    relay = Path("directory.csv").read_text().splitlines()[1].split(",")[0]
+    client = f"--checkpoint genesis --from {PUBLIC}"
+    for command in (
+        "status --config node.toml",
+        "doctor --config node.toml",  # It fails, since the crowd answers no probe.
+        f"explain --config node.toml {relay}",
+        f"history relay --config node.toml {relay}",
+        "history changes --config node.toml",
+        "history round-trips --config node.toml",
+        f"fetch --no-state {client}",
+        f"watch --once --state watched {client} --fleet directory.csv",
+        f"checkpoint --genesis genesis --node {PUBLIC} --out checkpoint",
+        "export --genesis genesis --data data --out exported",
+        "recompute --genesis genesis --file exported",
+    ):
+        began = time.monotonic()
+        with open("commands.log", "a") as log:
+            process = subprocess.Popen([program, *command.split()], stdout=subprocess.DEVNULL, stderr=log)
+        _, status, usage = os.wait4(process.pid, 0)
+        cost = f"{time.monotonic() - began:6.2f} s {usage.ru_maxrss * 1024 / 1e6:5.0f} MB"
+        print(f"  {command.split(' --')[0]:44} {cost}", "(failed)" if status else "", flush=True)
 
 
 def measure_disk(epochs: int) -> None:
@@ -200,12 +231,16 @@ def main() -> None:
     node = Node(given.program, "--new")
     measure_epochs(node, given.epochs)
     measure_routes(node)
+    if given.commands:
+        measure_commands(given.program)
     node.check_and_stop(given.relays)
-    measure_start("restart", Node(given.program), given.relays)
+    for _ in range(given.starts):
+        measure_start("restart", Node(given.program), given.relays)
     measure_disk(given.epochs)
-    shutil.move("data", "first-data")
     shell("nsenter --net=crowd tc qdisc add dev line root tbf rate 10mbit burst 30000 latency 100ms")
-    measure_start("new node at 10 Mbit/s", Node(given.program, "--recover"), given.relays)
+    for _ in range(given.starts):
+        shutil.rmtree("data")
+        measure_start("new node at 10 Mbit/s", Node(given.program, "--recover"), given.relays)
 
 
 if __name__ == "__main__":
