@@ -155,7 +155,6 @@ std::function<SharedSurvey()> survey_work(const Call& call, Epoch epoch) {
   require_room_to_judge(call, epoch);
   return [network = call.sources.network, &archive = call.sources.archive, epoch] {
     const std::scoped_lock alone(large_chore);
-    const std::scoped_lock turn(large_chore);
     SharedSurvey survey = survey_of(network, archive, epoch);
     malloc_trim(0);
     return survey;
