@@ -14,8 +14,8 @@ bool holds(const Roster& roster, const RelayHealth& relay) {
          entry.description.claim == relay.description.claim;
 }
 
-void read_findings(std::span<RelayHealth> relays, const Archive& archive, Epoch epoch) {
-  const std::optional<State> state = archive.load<State>(Table::kState, epoch);
+void read_findings(std::span<RelayHealth> relays, const Archive& archive, Epoch epoch,
+                   const std::shared_ptr<const State>& state) {
   const std::optional<Verdict> verdict = archive.load<Verdict>(Table::kVerdict, epoch);
   if (!state || !verdict) return;
   for (RelayHealth& relay : relays) {
@@ -86,9 +86,20 @@ Digest settings_hash(const RelayHealth& relay) {
 }
 
 void assess(std::span<RelayHealth> relays, const Archive& archive, Epoch open, std::optional<Epoch> last_complete,
-            std::uint32_t most_changes) {
-  read_enrolment(relays, archive.load_required<State>(Table::kState, open, "state").roster);
-  if (last_complete) read_findings(relays, archive, *last_complete);
+            std::uint32_t most_changes, std::span<const std::shared_ptr<const Context>> at_hand) {
+  const auto state_of = [&](Epoch epoch) -> std::shared_ptr<const State> {
+    for (const std::shared_ptr<const Context>& context : at_hand) {
+      if (context && context->epoch() == epoch) return {context, &context->state};
+    }
+    std::optional<State> stored = archive.load<State>(Table::kState, epoch);
+    return stored ? std::make_shared<const State>(std::move(*stored)) : nullptr;
+  };
+  if (const std::shared_ptr<const State> state = state_of(open)) {
+    read_enrolment(relays, state->roster);
+  } else {
+    throw Error("this copy of the log does not hold the state of epoch {}", open.value);
+  }
+  if (last_complete) read_findings(relays, archive, *last_complete, state_of(*last_complete));
   count_times_passed_over(relays, archive, open, most_changes);
 }
 

@@ -66,34 +66,35 @@ std::vector<Epoch> window_epochs(std::span<const EpochNote> notes) {
 
 // Null unless the archive holds the epoch's block and state, and this program knows its rules.
 std::shared_ptr<const Timings> load_timings(const std::shared_ptr<const Network>& network, const Archive& archive,
-                                            Epoch epoch) {
+                                            Epoch epoch, std::shared_ptr<const Context> context) {
   const std::optional<Block> block = archive.load<Block>(Table::kBlock, epoch);
-  std::optional<State> state = block ? archive.load<State>(Table::kState, epoch) : std::nullopt;
-  if (!block || !state) return nullptr;
-  const Context context(network, std::move(*state));
-  return context.rules == nullptr ? nullptr : std::make_shared<const Timings>(timings_of(context, block->body));
+  if (!block) return nullptr;
+  if (!context || context->epoch() != epoch) {
+    std::optional<State> state = archive.load<State>(Table::kState, epoch);
+    if (!state) return nullptr;
+    context = std::make_shared<const Context>(network, std::move(*state));
+  }
+  return context->rules == nullptr ? nullptr : std::make_shared<const Timings>(timings_of(*context, block->body));
 }
 
 // Goes from later epochs to earlier ones, and keeps what the next window shares with the last.
 class Examiner {
  public:
-  Examiner(const Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, LastTimings* last)
-      : index_(index),
-        network_(network),
-        archive_(archive),
-        last_(last),
-        timings_(last == nullptr ? LastTimings{} : *last) {}
+  Examiner(const Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, AtHand& at_hand)
+      : index_(index), network_(network), archive_(archive), at_hand_(at_hand), timings_(at_hand.newest_timings) {}
 
   std::optional<std::vector<Alarm>> alarms_in(std::span<const Epoch> epochs) {
     rolls_.erase(rolls_.upper_bound(epochs.front()), rolls_.end());
     timings_.erase(timings_.upper_bound(epochs.front()), timings_.end());
     AlarmWindow window;
     for (const Epoch epoch : epochs.first(std::min<std::size_t>(epochs.size(), 2))) {
-      if (!timings_.contains(epoch)) timings_[epoch] = load_timings(network_, archive_, epoch);
+      if (!timings_.contains(epoch))
+        timings_[epoch] = load_timings(network_, archive_, epoch, std::exchange(at_hand_.context, {}));
       const std::shared_ptr<const Timings>& timings = timings_[epoch];
       if (!timings) return std::nullopt;
       window.timings.push_back(timings.get());
-      if (last_ != nullptr && last_->lower_bound(epoch) == last_->end()) *last_ = {{epoch, timings}};
+      auto& newest = at_hand_.newest_timings;
+      if (newest.lower_bound(epoch) == newest.end()) newest = {{epoch, timings}};
     }
     for (const Epoch epoch : epochs) {
       if (!rolls_.contains(epoch)) rolls_[epoch] = index_.roll(epoch);
@@ -111,8 +112,8 @@ class Examiner {
   const std::shared_ptr<const Network>& network_;
   const Archive& archive_;
   std::map<Epoch, Roll> rolls_;
-  LastTimings* last_;
-  LastTimings timings_;
+  AtHand& at_hand_;
+  std::map<Epoch, std::shared_ptr<const Timings>> timings_;
 };
 
 }  // namespace
@@ -126,10 +127,11 @@ Timings timings_of(const Context& context, const Body& body) {
 }
 
 bool update_index(Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
-                  const std::function<bool()>& may_go_on, LastTimings* last) {
+                  const std::function<bool()>& may_go_on, AtHand* at_hand) {
   const ForgivingArchive log(archive);
   if (!add_verdicts(index, log, end, may_go_on)) return false;
-  Examiner examiner(index, network, log, last);
+  AtHand nothing;
+  Examiner examiner(index, network, log, at_hand == nullptr ? nothing : *at_hand);
   for (std::vector<EpochNote> notes = index.notes({{}, end}); !notes.empty(); notes.pop_back()) {
     if (notes.back().alarms) continue;
     const std::vector<Epoch> epochs = window_epochs(notes);

@@ -8,14 +8,18 @@ namespace driftway::history {
 
 Timings timings_of(const Context& context, const Body& body);  // As measurements_of, which says what it needs.
 
-// Alarms compare two epochs' timings, each of which takes a schedule to be drawn. So a caller may keep the newest.
-using LastTimings = std::map<Epoch, std::shared_ptr<const Timings>>;
+// Alarms compare two epochs' timings, each of which takes a schedule to be drawn. A caller can keep these to spare
+// both.
+struct AtHand {
+  std::map<Epoch, std::shared_ptr<const Timings>> newest_timings;
+  std::shared_ptr<const Context> context;  // Of any epoch. It is let go once it has served.
+};
 
 // Covers the epochs before `end`: first their verdicts and then their alarms, each from the newest back. It asks
 // `may_go_on` after each epoch's work. If told to stop it keeps what it has done, and returns false.
 // If a part of the archive cannot be read, it does all the rest and then throws that Error.
 bool update_index(
     Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
-    const std::function<bool()>& may_go_on = [] { return true; }, LastTimings* last = nullptr);
+    const std::function<bool()>& may_go_on = [] { return true; }, AtHand* at_hand = nullptr);
 
 }  // namespace driftway::history

@@ -4,7 +4,6 @@
 
 #include <condition_variable>
 
-#include "base/large_chore.h"
 #include "config/node_files.h"
 
 namespace driftway {
@@ -55,6 +54,7 @@ void HealthMonitor::run(const std::stop_token& stop) {
       assessed = position;
     } else {
       assessed.reset();
+      if (assessed_context_ && assessed_context_->epoch() != view->epoch) assessed_context_.reset();
       mark_unassessed();
     }
     sleep.wait_for(sleep_lock, stop, kPollInterval, [] { return false; });
@@ -70,8 +70,8 @@ bool HealthMonitor::update(const NodeView& view) {
   const std::vector<RelayHealth> before = relays();
   std::vector<RelayHealth> after = before;
   try {
-    const std::scoped_lock turn(large_chore);
-    assess(after, archive_, view.epoch, view.last_complete, most_changes_);
+    const std::array at_hand{std::exchange(assessed_context_, view.context.lock()), view.context.lock()};
+    assess(after, archive_, view.epoch, view.last_complete, most_changes_, at_hand);
   } catch (const std::exception& cause) {
     if (std::exchange(failure_, cause.what()) != cause.what()) {
       spdlog::warn("cannot tell whether this node's relays are verified: {}", failure_);

@@ -28,7 +28,8 @@ class HealthMonitor {
   std::uint32_t most_changes_;
   const Archive& archive_;
   ViewSource view_;
-  std::string failure_;  // The last that was logged.
+  std::shared_ptr<const Context> assessed_context_;  // Its roster is that of the next verdict.
+  std::string failure_;                              // The last that was logged.
   mutable std::mutex mutex_;
   std::vector<RelayHealth> relays_;
   std::jthread thread_;

@@ -46,7 +46,7 @@ void Historian::run(const std::stop_token& stop) {
 
   Epoch end;
   auto resumed_at = steady_clock::now();
-  history::LastTimings last_timings;
+  history::AtHand at_hand;
   std::unique_lock turn(large_chore, std::defer_lock);
   const auto may_go_on = [&] {
     turn.unlock();
@@ -56,12 +56,16 @@ void Historian::run(const std::stop_token& stop) {
     return is_running && end_of_log() == end;  // A new epoch comes before old ones.
   };
   while (rest(kBetweenLooks)) {
+    if (end_of_log() == end) {
+      const std::shared_ptr<const NodeView> view = view_();
+      at_hand.context = view->epoch == end ? view->context.lock() : nullptr;
+    }
     if (end_of_log() == end && steady_clock::now() < resumed_at + kBetweenSweeps) continue;
     turn.lock();
     end = end_of_log();
     resumed_at = steady_clock::now();
     try {
-      update_index(*index_, network_, archive_, end, may_go_on, &last_timings);
+      update_index(*index_, network_, archive_, end, may_go_on, &at_hand);
     } catch (const std::exception& cause) {
       spdlog::warn("cannot bring the history up to date: {}", cause.what());
     }

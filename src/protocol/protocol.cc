@@ -237,7 +237,8 @@ NodeView Node::view() const {
                 .roster_size = state.roster.size(),
                 .peers = peers_.all().size(),
                 .waiting_changes = local_.waiting_changes.size(),
-                .counters = outbox_.counters};
+                .counters = outbox_.counters,
+                .context = context_};
   if (open_) open_->describe(view);
   if (const std::size_t epochs = retention_.to_hand_over().size() + inheritance_.epochs_to_hand_over(); epochs != 0) {
     for (auto& [key, reason] : view.leaving) {

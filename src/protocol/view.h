@@ -44,6 +44,7 @@ struct NodeView {
   std::optional<DirectoryDates> directory_dates;  // Likewise. Only a signed directory has any.
   std::optional<Seconds> disk_hangs_for;          // Likewise.
   std::map<std::string, std::uint64_t> counters;  // Since the start, named as metrics are.
+  std::weak_ptr<const Context> context;  // Of `epoch`, until the node moves on. It spares a chore reading it again.
 };
 
 }  // namespace driftway
