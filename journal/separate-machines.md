@@ -320,3 +320,40 @@ Our first guess was the calibration, which took slightly too much off the probes
 So we drew 60 more beacons for this world, in process ([beacons.patch](separate-machines/beacons.patch), which takes `FROM` and `COUNT` from the environment). They accepted 61 to 150 false claims: 0.60% at the median,
 and 0.66% on average. Over 50 of the claims to Spain passed under 11 of them, and **4 of the 60 went over 1%**. The rule of 79ed0cc gives the same counts.
 This is one world and a first epoch. We have not tried other seeds or later epochs, nor changed the rule.
+
+## The run that version 3 still needs
+
+**The question.** With a core, a line and a real TCP stack for each node, does version 3 seal 30,000 relays within 12 s at the slowest 1% when spoiled, and go on when a quarter of the machines are lost? Is every verdict the same, and does the clients' record hold?
+
+It takes two plans, one after the other on the same machines. Silent colluders and a lost quarter together are 40% of the seats, and the log must then wait.
+
+```sh
+make bundle && export LD_LIBRARY_PATH=out/bundle
+both="--addresses addresses.txt --relays 30000 --epochs 3 --epoch-seconds 150 --deadline-seconds 60 --family spread
+  --line-mbit 10 --worker-threads 1 --two-reports --warm-up-seconds 60 --calibration-seconds 30"
+
+# Spoiled. Its 3% of missing reports are those of machines that die early.
+out/bundle/driftway-lab plan $both --first-close $(($(date +%s) + 240)) --out plan.json \
+  --stall --kill-at 1 --kill-share 0.05 --down-seconds 10 --lose 0.03 --lose-at 0.5
+# A quarter lost in the middle of epoch 2, with a committee drawn before that.
+out/bundle/driftway-lab plan $both --first-close $(($(date +%s) + 240)) --out plan.json --lose 0.25 --lose-at 1.5
+
+bench/cluster/machine.sh out/bundle plan.json I DATA RECORDS     # On machine I, with new folders for each plan
+bench/cluster/conclude.sh out/bundle plan.json ALL_RECORDS       # On one machine
+```
+
+- **Time.** A plan takes about 14 minutes, with the recomputing at its end. On 1,000 machines that is 230 core-hours, and starting them has taken as much again. Try the commands on 20 machines with `--relays 1200` first.
+- **Start** each `machine.sh` at least two minutes before the first close. It derives all keys twice, which takes some seconds, and must then be in time to measure the paths.
+- **Records.** Most machines leave 35 KB. Machines 0 to 11 also leave a clients' record, and those of 0 to 2 hold every block and table, so expect tens of megabytes from each of the three. Collect those singly, and first. One of the three is enough if its node was not lost.
+- **The wait** is `close to served` at 99% in the output of `conclude.sh`. Nodes that were down are listed apart.
+- **Accuracy** is checked too, at 95% and 1%. A run that fails only that still answers the question.
+- **If epochs are incomplete,** look for "so short of CPU" in the logs, and lengthen the epochs. Tunnels share the one core.
+
+`bench/cluster/rehearse.sh out/bundle OUT MACHINES PLAN_OPTIONS` does all of it in network namespaces. These ran once each on three cores, with 24 machines and
+`--relays 1200 --seats 64 --epoch-seconds 40 --calibration-seconds 10 --least-verified 0.5 --most-accepted 0.3`, and the default warm-up.
+
+| Plan | Slowest wait | Verified, accepted | One verdict | The clients' record |
+|---|---|---|---|---|
+| Spoiled, with `--down-seconds 8` | 2.5 to 3.0 s | 95.7 to 96.1%, 0% | Yes | No violation |
+
+The check has not been run on a record of 30,000 relays or 1,000 nodes under version 3.
