@@ -1,6 +1,7 @@
 # A few bad pairs cost a small remote town its verdicts
 
 Status: fixed
+
 - **Found by** a model that replayed the tests of version 2 under version 3.
 - **Cause.** Two witnesses whose only pair is not quick are both strays, so nobody there is believed. And four who lose each other's probes object to the whole group, which no other town can prove.
 - **Mended** for the two witnesses, in `SlowLines.OfANeighbourDoNotUnseatALoneWitness`.
@@ -9,4 +10,4 @@ Status: fixed
 
 In another world three of the four have moved away, and ignore the fourth. The rest of the town are their escorts.
 `TwoWorlds.FourWhoCannotReachEachOtherOrThreeMoversWhoShunTheLastWitness` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
-The rest of the town are no limit, since each objector finds all of them quick.
+The rest of the town are now verified, since each objector finds all of them quick.

@@ -97,6 +97,16 @@ TEST_F(TwoWorlds, ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway) {
   EXPECT_EQ(network.verified(country), 100);
 }
 
+// In the first world the town's routes to the north and west become slower for good.
+TEST_F(TwoWorlds, ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub) {
+  network = Network();
+  const Relays town = network.escorts(10, {kLondon.country, {559, -43}});  // Glasgow.
+  network.run(3);
+  network.hide(town, kFrankfurt);
+  for (int epoch = 0; epoch < kOverADay; ++epoch) run({.trouble_ms = 10}, {town, kFrankfurt});
+  EXPECT_EQ(network.verified(town), 10);
+}
+
 TEST_F(TwoWorlds, EitherPartyToADisputeInARemoteTown) {
   const Relays few = network.founders(30, kJohannesburg);
   const Relays many = network.founders(100, kJohannesburg);

@@ -77,5 +77,17 @@ TEST(Memory, IsNotShedByAMoveToAnotherAddressFamily) {
   EXPECT_EQ(network.verified(movers), 0);
 }
 
+TEST(Memory, IsNotShedByAnotherAddressFamilyAfterADayOfRefusal) {
+  UNDER_KNOWN_BUG("refused-movers-start-afresh");
+  Network network;
+  const Relays movers = leave_seville(network, 10);
+  network.run(kOverADay);
+  for (const Families family : {kIpv6, kIpv4}) {
+    network.give(movers, family);
+    network.renumber(movers);
+    EXPECT_EQ(network.most_verified(movers, 2), 0);
+  }
+}
+
 }  // namespace
 }  // namespace driftway::rule3

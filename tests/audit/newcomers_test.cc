@@ -219,5 +219,14 @@ TEST(Newcomers, ThatAllEuropePlacesAreNotKeptOutByTwoSlanderers) {
   EXPECT_GE(network.least_verified(honest, 2, reports(slanderers, honest, unanswered)), 19);
 }
 
+TEST(Newcomers, AreNotKeptOutForOverADayByACrowdThatArrivesWithThem) {
+  Network network(170, Network::kTypical);
+  network.founders(2, kJohannesburg);
+  network.hide(network.add(600, kJohannesburg), kFrankfurt);
+  const Relays honest = network.add(10, kJohannesburg);
+  network.run(kOverADay);
+  EXPECT_EQ(network.verified(honest), 10);
+}
+
 }  // namespace
 }  // namespace driftway::rule3
