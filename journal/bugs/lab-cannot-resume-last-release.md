@@ -7,3 +7,4 @@ Status: fixed
 - **Fix.** A plan without it has no more addresses.
 - **Cost.** None.
 - **Tests.** `PlanFiles.OneOfTheLastReleaseHasOneAddressANode` fails without the fix.
+- **Again** with `faults.mute`, which stopped both scenarios of two releases at their first upgrade. The history check found that, and `PlanFiles.OneOfTheLastReleaseHasNoMuteColluders` covers it.

@@ -45,6 +45,10 @@ TEST_F(PlanFiles, OneOfTheLastReleaseHasOneAddressANode) {
   EXPECT_TRUE(edited(R"({"more_addresses": null})").more_addresses.empty());
 }
 
+TEST_F(PlanFiles, OneOfTheLastReleaseHasNoMuteColluders) {
+  EXPECT_FALSE(edited(R"({"faults": {"mute": null}})").faults.mute);
+}
+
 TEST_F(PlanFiles, AnEditIsTakenAsItStandsOrNamed) {
   const Plan plan = edited(R"({"relays": 60.0, "lines": {"mbit": 5}, "faults": {"kill_at": [1, 0.5]}})");
   EXPECT_EQ(plan.relays, 60);
