@@ -1,8 +1,6 @@
 # Movers who are refused for a day start afresh
 
-Status: open
-Known issue: Liars who moved away are verified again after a day | Their town has no honest witness, and they then use an address family that nobody nearby has | Memory.IsNotShedByAnotherAddressFamilyAfterADayOfRefusal
-
+Status: fixed
 - **Found by** a model that tried to break each sentence of the rule's bound. Movers from Seville were verified in the 25th epoch, and movers from Glasgow from then on.
 - **Cause.** After 24 misses a relay loses its seat and its past. If its town has no other seat it stays a witness, and so is judged like a trusted founder.
 - **First mend.** It kept its past while other towns found it late. But an offline relay is not late, and nor were the movers from Glasgow.

@@ -181,7 +181,8 @@ Changes::Shift Changes::borders_of(std::uint32_t relay) const {
 }
 
 // A fault is a delay abroad that a country's whole region shows at once, with nobody missing. A few witnesses who do
-// not show it are enough to refute it, however many feign it. Silence is no delay, nor is a time that beats light.
+// not show it are enough to refute it, unless it is shown by more than can collude. Silence is no delay, nor is a time
+// that beats light.
 void Changes::find_faults(std::span<const Shift> shifts) {
   const Towns& towns = evidence_.towns;
   std::vector<Census> by_town(towns.size());
@@ -208,7 +209,8 @@ void Changes::find_faults(std::span<const Shift> shifts) {
       if (is_near && towns.countries[other] == country) region.add(by_town[other]);
     }
     if (2 * region.slow_abroad <= region.all - region.offline) continue;
-    if (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network)) continue;
+    const bool may_be_feigned = region.slow_abroad <= times(evidence_.size(), times(kColluders, kSlack));
+    if (may_be_feigned && (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network))) continue;
     for (const std::uint32_t relay : towns.relays[town]) {
       const auto crosses = [](const Timing& timing) { return timing.abroad && timing.km < kNearKm; };
       in_fault[relay] = evidence_.country(relay) == country;

@@ -73,14 +73,16 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   return standing;
 }
 
-// To the towns within reach, by more than a new route explains.
+// To the towns within reach, by more than a new route explains. So is a mover that no other town can time.
 bool is_late(const Hearing& hearing, std::uint32_t relay) {
   Mean lateness;
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
     if (timing.km >= kNextKm && timing.km < kReachKm && hearing.may_vote(relay, timing))
       lateness.add(hearing.changes.lateness(relay, timing), kVoice);
   }
-  return lateness.share() > 2 * kLag;
+  const auto is_afar = [](const Timing& timing) { return timing.heard && timing.km >= kNextKm; };
+  return lateness.share() > 2 * kLag ||
+         (hearing.evidence.standing(relay).moved && std::ranges::none_of(hearing.evidence.timings_of(relay), is_afar));
 }
 
 // A witness that has long been refused is a newcomer again, if another seat has held its town meanwhile. Otherwise

@@ -78,7 +78,6 @@ TEST(Memory, IsNotShedByAMoveToAnotherAddressFamily) {
 }
 
 TEST(Memory, IsNotShedByAnotherAddressFamilyAfterADayOfRefusal) {
-  UNDER_KNOWN_BUG("refused-movers-start-afresh");
   Network network;
   const Relays movers = leave_seville(network, 10);
   network.run(kOverADay);

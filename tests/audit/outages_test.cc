@@ -157,5 +157,15 @@ TEST(Fault, IsNotHiddenByOneFalseClaimThatComesFirstInTheRoster) {
   EXPECT_EQ(network.least_verified(town, 1, out_of(town, later_by(90))), 50);
 }
 
+TEST(Fault, OfMoreThanCanColludeCostsNoVerdictsThoughSomeAreDown) {
+  Network network(30, Network::kScattered);
+  const Relays town = network.founders(500, kFrankfurt);
+  const Relays down = network.founders(20, kFrankfurt);
+  network.run(3);
+  const Some germany([&](std::uint32_t relay) { return network.subjects[relay].claim.country == kFrankfurt.country; });
+  EXPECT_GE(network.least_verified(town, 1, out_of(germany, later_by(40)) + offline(either(down, first_of(town, 20)))),
+            470);
+}
+
 }  // namespace
 }  // namespace driftway::rule3
