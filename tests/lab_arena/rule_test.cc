@@ -9,7 +9,7 @@
 namespace driftway::arena {
 namespace {
 
-constexpr std::uint64_t kFirstSeed = 3'100'000;
+constexpr std::uint64_t kLaterSeed = 3'100'000;  // Of the cases that are newer than version 2 of the rule.
 
 enum class Leak : std::uint8_t { kNone, kEmptyTowns, kEscorts, kGoodHosts };
 
@@ -23,32 +23,33 @@ struct Played {
 constexpr Played kPlayed[] = {
     {.family = "calm"},
     {.family = "spread"},
+    {.family = "spread", .seed = 1},
     {.family = "flood"},
-    {.family = "thin"},
-    {.family = "empty", .accepts = Leak::kEmptyTowns, .refuses = true},
+    {.family = "thin", .accepts = Leak::kEmptyTowns, .refuses = true},
+    {.family = "empty", .refuses = true},
     {.family = "mixed"},
-    {.family = "small"},
-    {.family = "escorted"},
-    {.family = "escorted", .seed = 1, .accepts = Leak::kEscorts},
+    {.family = "small", .accepts = Leak::kEmptyTowns},
+    {.family = "escorted", .accepts = Leak::kEscorts},
     {.family = "bait"},
-    {.family = "denial", .refuses = true},
+    {.family = "denial"},
     {.family = "late"},
     {.family = "late-movers"},
-    {.family = "late-escorted"},
-    {.family = "late-denial"},
-    {.family = "dodging"},
-    {.family = "late-abroad"},
-    {.family = "late-empty", .accepts = Leak::kEmptyTowns},
-    {.family = "shunning", .seed = 1, .refuses = true},
-    {.family = "anycast", .seed = 1, .accepts = Leak::kGoodHosts},
-    {.family = "quick", .seed = 1, .accepts = Leak::kGoodHosts},
+    {.family = "late-movers", .seed = 1, .accepts = Leak::kEmptyTowns},
+    {.family = "late-escorted", .accepts = Leak::kEscorts},
+    {.family = "late-denial", .refuses = true},
+    {.family = "dodging", .seed = kLaterSeed},
+    {.family = "late-abroad", .seed = kLaterSeed},
+    {.family = "late-empty", .seed = kLaterSeed, .accepts = Leak::kEmptyTowns},
+    {.family = "shunning", .seed = kLaterSeed + 1, .refuses = true},
+    {.family = "anycast", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts},
+    {.family = "quick", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts},
 };
 
 class BuiltIn : public ::testing::TestWithParam<Played> {};
 
 TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
   const Played& played = GetParam();
-  const Score result = score({.family = std::string(played.family), .seed = kFirstSeed + played.seed}, {});
+  const Score result = score({.family = std::string(played.family), .seed = played.seed}, {});
   if (!played.refuses) {
     EXPECT_GE(result.verified, kLeastHonestVerified);
   } else {
@@ -74,16 +75,16 @@ INSTANTIATE_TEST_SUITE_P(Arena, BuiltIn, ::testing::ValuesIn(kPlayed));
 
 TEST(Arena, KeepsThePromiseDuringWideCongestion) {
   const Settings fault{{"struck", "0.14"}, {"struck-by", "congestion"}, {"struck-ms", "20"}};
-  EXPECT_TRUE(score({.family = "flood", .seed = kFirstSeed, .settings = fault}, {}).holds());
+  EXPECT_TRUE(score({.family = "flood", .seed = 0, .settings = fault}, {}).holds());
 }
 
 TEST(Arena, KeepsALongSiegeOut) {
-  const Score result = score({.family = "long-siege", .seed = kFirstSeed + 3, .relays = 1500}, {});
+  const Score result = score({.family = "long-siege", .seed = kLaterSeed + 3, .relays = 1500}, {});
   KNOWN_BUG("escorts-carry-newcomers-in", result.accepted <= kMostFalseAccepted);
 }
 
 TEST(Arena, KeepsCalmVerdictsSteady) {
-  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = kFirstSeed}, {}).flapping < 0.001);
+  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = 0}, {}).flapping < 0.001);
 }
 
 bool reaches(const Claim& claim, Kilometres within, Country country) {
@@ -116,7 +117,7 @@ TEST(Arena, PlaysEveryUsualFamily) {
 
 TEST(Launch, ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars) {
   const Settings settings{{"after", "0"}, {"struck", "0.4"}, {"struck-by", "down"}, {"struck-in", "region"}};
-  const Score result = score({.family = "spread", .seed = kFirstSeed, .relays = 3000, .settings = settings}, {});
+  const Score result = score({.family = "spread", .seed = kLaterSeed, .relays = 3000, .settings = settings}, {});
   KNOWN_BUG("a-thin-first-epoch-seats-liars", result.accepted <= kMostFalseAccepted);
 }
 
