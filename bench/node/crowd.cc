@@ -10,14 +10,12 @@
 #include "node/data_folder.h"
 #include "node/driver.h"
 #include "node/logging.h"
-#include "protocol/common/messages.h"
 #include "tests/roster/founders.h"
 
 namespace driftway {
 namespace {
 
 constexpr std::uint32_t kVolunteer = 0;  // A place in the roster.
-constexpr std::uint32_t kNodes = 3;
 constexpr std::uint16_t kFirstPeerPort = 7100;
 
 bool is_trusting = false;  // Not while the program tests libsodium.
@@ -29,11 +27,12 @@ struct Options {
   RuleVersion rules = kNewestRules;
   std::uint32_t epoch_seconds = 0;
   std::uint32_t warm_up_seconds = 0;
+  std::uint32_t nodes = 1;
   std::uint32_t node = 0;
 };
 
 // Ids are 40 hex digits and addresses are scattered, so that they compress no better than real ones.
-Roster founders_of(const Scenario& world) {
+Roster founders_of(const Scenario& world, std::uint32_t nodes) {
   Roster founders = testing::founders(world.cast.size());
   std::vector<std::string> ids(founders.size());
   for (std::uint32_t relay = 0; relay < ids.size(); ++relay) ids[relay] = to_hex(hash_of("id", relay)).substr(0, 40);
@@ -46,18 +45,19 @@ Roster founders_of(const Scenario& world) {
       address = fmt::format("10.{}.{}.{}", random.below(256), random.below(256), 1 + random.below(254));
     }
     founders[relay].entry.description = {ids[relay], parse_addresses(address), 7001,
-                                         static_cast<std::uint16_t>(kFirstPeerPort + relay % kNodes),
+                                         static_cast<std::uint16_t>(kFirstPeerPort + relay % nodes),
                                          world.claim(relay)};
   }
   return founders;
 }
 
 void found(const Options& options) {
-  Genesis genesis{.format = genesis_format(options.rules),
-                  .name = "crowd",
-                  .epoch_length = Seconds{options.epoch_seconds},
-                  .valid_epochs = 1000,
-                  .founders = founders_of(first_scenario({.seed = options.seed, .relays = options.relays}))};
+  Genesis genesis{
+      .format = genesis_format(options.rules),
+      .name = "crowd",
+      .epoch_length = Seconds{options.epoch_seconds},
+      .valid_epochs = 1000,
+      .founders = founders_of(first_scenario({.seed = options.seed, .relays = options.relays}), options.nodes)};
   genesis.first_close = std::chrono::ceil<Seconds>(SystemClock().now().wall) + Seconds{options.warm_up_seconds};
   Directory directory;
   for (const Relay& each : genesis.founders) {
@@ -78,12 +78,6 @@ void found(const Options& options) {
   write_file_atomically(options.folder / "node.toml", config_text(config));
 }
 
-bool is_gossip(const Send& send) {
-  const auto message = decode<Message>(*send.message);
-  return std::holds_alternative<Items>(message) || std::holds_alternative<Have>(message) ||
-         std::holds_alternative<ShortLists>(message);
-}
-
 class WithoutProbes final : public Protocol {
  public:
   WithoutProbes(std::unique_ptr<Protocol> product, Scenario world)
@@ -96,7 +90,7 @@ class WithoutProbes final : public Protocol {
       is_paused_ = std::filesystem::exists(fmt::format("pause-in-{}", plan->epoch.value));
       if (!is_paused_) results_ = results_of(*plan);
     }
-    if (is_paused_) std::erase_if(effects.sends, is_gossip);
+    if (is_paused_) effects.jobs.clear();  // So nobody deals.
     if (results_) effects.wake_at = now.steady;
     return effects;
   }
@@ -134,7 +128,7 @@ void run(const Options& options) {
   std::vector<HostedRelay> hosted;
   std::set<PublicKey> keys;
   const Roster& founders = network->genesis.founders;
-  for (std::uint32_t relay = options.node; relay < founders.size(); relay += kNodes) {
+  for (std::uint32_t relay = options.node; relay < founders.size(); relay += options.nodes) {
     if (relay == kVolunteer) continue;
     hosted.push_back({testing::key_of(relay), founders[relay].entry.description});
     keys.insert(founders[relay].entry.key);
@@ -172,13 +166,14 @@ int main(int count, char** arguments) try {
   CLI::App program("The rest of a large network");
   program.add_option("--folder", options.folder)->required();
   program.add_option("--relays", options.relays)->required()->check(CLI::Range(300UL, driftway::kMostRelays));
+  program.add_option("--nodes", options.nodes)->check(CLI::Range(1, 100));
   program.add_option("--seed", options.seed, "Of the world");
   CLI::App* found = program.add_subcommand("found", "Write the genesis, the directory and the volunteer's files");
   found->add_option("--rules", options.rules.value);
   found->add_option("--epoch-seconds", options.epoch_seconds)->required();
   found->add_option("--warm-up-seconds", options.warm_up_seconds)->required();
   CLI::App* run = program.add_subcommand("run", "Run one of the crowd's nodes");
-  run->add_option("node", options.node)->required()->check(CLI::Range(0U, driftway::kNodes - 1));
+  run->add_option("node", options.node)->required();
   program.require_subcommand(1);
   CLI11_PARSE(program, count, arguments);
   found->parsed() ? driftway::found(options) : driftway::run(options);

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures what a large network costs a volunteer's node, which has one relay and one core.
 
-The node is PROGRAM itself, of any release. The other relays are on the three nodes of `crowd`, which get the cores that
+The node is PROGRAM itself, of any release. The other relays are on the nodes of `crowd`, which get the cores that
 are left. All run in private network namespaces. Every verdict that the node serves is checked against the seals.
 """
 
@@ -35,10 +35,11 @@ def options() -> argparse.Namespace:
     parser.add_argument("folder", type=path, help="a new one, for the stores and the logs")
     parser.add_argument("--crowd", type=path, default="build/bench/crowd")
     parser.add_argument("--relays", type=int, default=30_000)
+    parser.add_argument("--nodes", type=int, default=3, help="of the crowd. Allow a core for each")
     parser.add_argument("--rules", default="3", help="2 for release 0.3.0")
     parser.add_argument("--seed", default="1", help="of the world")
     parser.add_argument("--epochs", type=int, default=3, help="before routes are used. The disk settles after 24")
-    parser.add_argument("--epoch-seconds", type=int, help="by default, enough for a crowd on two cores")
+    parser.add_argument("--epoch-seconds", type=int, help="by default, enough for an idle machine")
     parser.add_argument("--starts", type=int, default=1, help="how often to time a restart and a new node")
     parser.add_argument("--commands", action="store_true", help="time the commands too")
     return parser.parse_args()
@@ -55,11 +56,21 @@ def show(name: str, value: float, unit: str) -> None:
 def start_crowd(given: argparse.Namespace) -> None:
     """Leaves this process in a namespace of its own, with one line to the crowd's."""
     seconds = given.epoch_seconds or max(12, given.relays // 1_400)
-    crowd = [given.crowd, "--folder", ".", "--relays", str(given.relays), "--seed", given.seed]
+    crowd = [
+        given.crowd,
+        "--folder",
+        ".",
+        "--relays",
+        str(given.relays),
+        "--seed",
+        given.seed,
+        "--nodes",
+        str(given.nodes),
+    ]
     timing = f"--epoch-seconds {seconds} --warm-up-seconds {seconds}"
     subprocess.run([*crowd, "found", "--rules", given.rules, *timing.split()], check=True)
     shell("ip link set lo up; ip route add local 10.0.0.0/8 dev lo")
-    for index in "012":
+    for index in map(str, range(given.nodes)):
         with open(f"crowd-{index}.log", "w") as log:
             pid = subprocess.Popen([*crowd, "run", index], stderr=log).pid
     Path("crowd").symlink_to(f"/proc/{pid}/ns/net")
@@ -152,6 +163,8 @@ def measure_epochs(node: Node, epochs: int) -> None:
     node.await_seal(1)  # Epoch 0 has no reports, and epoch 1 no past.
     cpu, line = node.cpu_seconds(), line_megabytes()
     node.await_seal(epochs)
+    if Path("node.log").read_text().count("close, incomplete") > 1:
+        sys.exit("an epoch was incomplete: the crowd needs more cores, or longer epochs")
     show("CPU an epoch", (node.cpu_seconds() - cpu) / (epochs - 1), "s")
     show("in an epoch", (line_megabytes() - line) / (epochs - 1), "MB")
     show("peak memory, no route used", node.take_peak_megabytes(), "MB")
