@@ -49,6 +49,11 @@ std::size_t require_room_to_judge(const Call& call, Epoch epoch) {
   return relays;
 }
 
+void drop_large_accounts(const Call& call) {
+  if (call.view.roster_size <= AccountsShelf::kMostRelaysInTwoEpochs) return;
+  call.sources.accounts->drop_idle(call.sources.clock.now().steady, {});
+}
+
 AccountsShelf::Accounts accounts_of(const Call& call, Epoch epoch) {
   AccountsShelf::Accounts accounts = call.sources.accounts->take(
       epoch, [&] { return order_accounts(call, epoch); },

@@ -11,6 +11,8 @@ std::size_t require_room_to_judge(const Call& call, Epoch epoch);
 // Whether the node is about to judge an epoch so large that no accounts should be held meanwhile.
 bool needs_room_to_judge(const ApiSources& sources, const NodeView& view);
 
+void drop_large_accounts(const Call& call);  // Before a route reads a whole epoch for another purpose.
+
 AccountsShelf::Accounts accounts_of(const Call& call, Epoch epoch);  // Throws NotReady while they are made.
 
 }  // namespace driftway

@@ -59,7 +59,6 @@ struct ApiCaches {
   RenderCache responses;
   PreviewSlot preview;
   std::map<Epoch, ReceiptBook> receipt_books;
-  std::shared_ptr<const Context> scheduled;
   std::pair<std::optional<Epoch>, std::string> country_metrics;
 };
 

@@ -1,5 +1,5 @@
 // Whom a relay is to time, for a sender that makes its reports outside the node.
-#include "api/route.h"
+#include "api/accounts.h"
 #include "base/quoted_text.h"
 #include "http/client/url_text.h"
 #include "http/json.h"
@@ -7,11 +7,12 @@
 namespace driftway {
 namespace {
 
-// Drawing a schedule takes a tenth of a second, so the last is kept.
-const Context& context_of(const Call& call, Epoch epoch) {
-  std::shared_ptr<const Context>& kept = call.caches.scheduled;
+// Senders ask for the open epoch, whose schedule the node has drawn already.
+std::shared_ptr<const Context> context_of(const Call& call, Epoch epoch) {
+  std::shared_ptr<const Context> kept = call.view.context.lock();
   if (!kept || kept->epoch() != epoch) {
     if (epoch > call.view.epoch) call.missing(epoch, "state");
+    drop_large_accounts(call);
     kept = std::make_shared<const Context>(call.sources.network,
                                            decode<State>(call.stored(Table::kState, epoch, "state")));
   }
@@ -19,12 +20,13 @@ const Context& context_of(const Call& call, Epoch epoch) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "this program does not know version {} of the rules",
                     kept->state.rules.value);
   }
-  return *kept;
+  return kept;
 }
 
 HttpResponse partners(const Call& call) {
   const std::string id = url_unescaped(call.text("relay"));
-  const Context& context = context_of(call, call.epoch());
+  const std::shared_ptr<const Context> held = context_of(call, call.epoch());
+  const Context& context = *held;
   const Roster& roster = context.state.roster;
   const std::optional<RelayIndex> relay = find_relay(roster, id);
   if (!relay) {

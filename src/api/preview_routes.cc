@@ -153,6 +153,7 @@ std::function<SharedSurvey()> survey_work(const Call& call, Epoch epoch) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is incomplete", epoch.value);
   }
   require_room_to_judge(call, epoch);
+  drop_large_accounts(call);
   return [network = call.sources.network, &archive = call.sources.archive, epoch] {
     const std::scoped_lock alone(large_chore);
     SharedSurvey survey = survey_of(network, archive, epoch);

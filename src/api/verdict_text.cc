@@ -54,6 +54,8 @@ std::string document(Json head, std::string_view rows_name, const Verdict& verdi
                {"directory_size", verdict.directory_size}});
   std::string text = json_text(head);
   text.pop_back();
+  constexpr std::size_t kAmpleRowBytes = 600;  // Growing would copy it. What is not written takes no memory.
+  text.reserve(verdict.relays.size() * kAmpleRowBytes);
   text += fmt::format(",\"{}\":[", rows_name);
   for (std::size_t index = 0; index < verdict.relays.size(); ++index) {
     text += index == 0 ? "\n" : ",\n";

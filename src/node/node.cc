@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <malloc.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include "api/api.h"
@@ -24,6 +25,10 @@ constexpr std::uint64_t kBytesPerMegabit = 125'000;
 void give_large_buffers_back() {
   constexpr int kLargeBufferBytes = 256 << 10;
   mallopt(M_MMAP_THRESHOLD, kLargeBufferBytes);  // NOLINT(concurrency-mt-unsafe): no other thread is at work yet.
+  // With one heap, what one thread has freed serves the next. On one core they cannot contend for it.
+  if (cpu_set_t cores; sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) == 1) {
+    mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
+  }
 }
 
 bool hosts_a_founder(const NodeConfig& config, const Genesis& genesis) {

@@ -70,6 +70,7 @@ void RosterChanges::publish_requests() {
     if (!pool_.held(kChanges).has(slot)) by_slot.emplace(slot, publisher_.sign(key, Purpose::kChange, slot, change));
   };
 
+  const bool any_leaves = std::ranges::any_of(local_.settings.relays, &HostedRelay::leaving);
   for (const HostedRelay& relay : local_.settings.relays) {
     const std::optional<RelayIndex> index = context_.relay_with(relay.key.public_key());
     if (relay.leaving) continue;
@@ -79,7 +80,7 @@ void RosterChanges::publish_requests() {
                       "unless they list it again",
                       relay.description.id, epochs_until_eviction(context_.state.roster[index->value])));
     }
-    const SecretKey* old_key = predecessor_of(relay.description);
+    const SecretKey* old_key = any_leaves ? predecessor_of(relay.description) : nullptr;
     if (index && context_.state.roster[index->value].entry.description == relay.description && old_key == nullptr) {
       continue;
     }
