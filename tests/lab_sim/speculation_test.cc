@@ -43,6 +43,13 @@ TEST(Speculation, InACalmEpochEveryNodeJudgesOnceAndBeforeTheClose) {
   }
 }
 
+TEST(Speculation, LeavesMostOfTheTimeAfterTheLastReportForJudging) {
+  Scene scene(with_a_follower());
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-22});  // Reports are due 30 s before it.
+  for (const Machine& node : scene.simulation.machines) EXPECT_EQ(node.view().counters["forecasts_made"], 1);
+}
+
 TEST(Speculation, ALateReportIsTakenInByASecondOne) {
   LateSender late;
   late.scene.run_to_close(Seconds{-6});

@@ -62,6 +62,28 @@ TEST(Wait, ANodeWithoutASeatSitsOutNoRequestToAPeerThatNeverDelivers) {
   }
 }
 
+TEST(Wait, ANodeWithoutASeatFetchesNoPieceOfACalmBlock) {
+  Shape shape = seven_nodes();
+  shape.followers = 4;
+  Scene scene(shape);
+  scene.run_epochs(3);
+  for (Host host = 7; host < 11; ++host) EXPECT_EQ(scene.node(host).view().counters["pieces_fetched"], 0);
+}
+
+TEST(Wait, ALeaderWhoseLinksHaveClosedIsPassedOverAtOnce) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-1});
+  const Context& context = *scene.record({1}).context;
+  for (Machine& node : scene.simulation.machines) {
+    if (node.hosts(context.keys[context.leader({}).value])) node.kill();
+  }
+  scene.run_to_close(Timeouts(Seconds{240}).hedge);
+  for (const Machine& node : scene.simulation.machines) {
+    EXPECT_TRUE(!node.is_up() || node.view().counters["views_timed_out"] == 1 || node.view().view > View{0});
+  }
+}
+
 TEST(Wait, ABareQuorumDoesNotWaitForItsSlowClocks) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);

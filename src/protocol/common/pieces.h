@@ -11,6 +11,8 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kLargestPieceBytes = kLargestMessageBytes - 4096;  // With room for a path.
+
 // The pieces that a block with these slots has. That is all of its report tree, and of other sections those with a
 // part.
 Bitmap pieces_of(const Outline& outline);

@@ -46,9 +46,17 @@ void Candidates::pursue_final(const Digest& hash) {
   if (is_lacking(hash)) fetch(hash, {});
 }
 
+// Its sender may have made it up, so one that is larger than usual waits until it is final.
 void Candidates::pursue_pushed() {
+  const std::size_t relays = context_->state.roster.size();
+  const std::size_t most_bytes = 2 * relays * kUsualReportBytes + kLargestMessageBytes;
   std::set<Digest> newest;
-  for (const auto& [link, pushed] : pushed_) newest.insert(pushed.outline.header.hash());
+  for (const auto& [link, pushed] : pushed_) {
+    const Digest hash = pushed.outline.header.hash();
+    const bool is_usual = pushed.outline.header.relays == relays &&
+                          (!fetches_.contains(hash) || fetches_.at(hash).puzzle().bytes_added() <= most_bytes);
+    if (is_usual && pushed.lists.block == hash) newest.insert(hash);  // The lists come last.
+  }
   std::erase_if(fetches_, [&](const auto& fetch) { return !newest.contains(fetch.first); });
   for (const Digest& hash : newest) {
     const bool is_new = ahead_.size() < 2 * Subscriptions::kMostBlocksAhead && ahead_.try_emplace(hash).second;

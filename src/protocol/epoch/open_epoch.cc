@@ -136,6 +136,7 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
     if (subscribe->epoch == context.epoch()) subscriptions_.add_subscriber(link);
   } else {
     if (may_push_blocks(link)) candidates_.on_pushed(link, message);
+    if (std::holds_alternative<Outline>(message)) subscriptions_.on_outline(link);
     decision_requests_.on_message(link, message);
     candidates_.on_message(link, message);
     sealer_.on_message(link, message);
@@ -273,7 +274,7 @@ void OpenEpoch::advance_until_decided() {
     subscriptions_.publish_ahead(*newest, candidates_.held().back());
     speculation_.on_valid_proposal(newest);
   }
-  speculation_.advance();
+  speculation_.advance(gossip_);
 }
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {

@@ -33,16 +33,21 @@ Speculation::Speculation(std::shared_ptr<const Context> context, const Roles& ro
       cutoff_(cutoff),
       valid_dealings_(valid_dealings),
       last_report_at_(cutoff_.opened_at()) {
+  const auto last = local.archive.load<Decision>(Table::kDecision, context_->epoch() - 1);
+  usual_reports_ = last && last->header.reports != 0 ? last->header.reports : context_->state.roster.size();
   const Milliseconds slack = outbox_.timeouts.report_slack;
   leads_ = {Milliseconds{}, 3 * slack / 4 + Milliseconds(outbox_.random.below(slack.count() / 6 + 1))};
 }
 
-void Speculation::advance() {
+void Speculation::advance(const Gossip& gossip) {
   const std::size_t reports = pool_.held(kReports).count();
   if (std::exchange(reports_seen_, reports) != reports) last_report_at_ = outbox_.now.steady;
   if (leads_.empty() || block_ || !local_.caught_up_at) return;
   const SteadyTime close = cutoff_.expected_close();
   if (!outbox_.due(std::max(close - leads_.back(), last_report_at_ + 2 * outbox_.timeouts.announce))) return;
+  // A lull may only mean that this node or its peers are busy.
+  const bool expects_more = reports < usual_reports_ || gossip.awaits_reports();
+  if (expects_more && !outbox_.due(last_report_at_ + outbox_.timeouts.request)) return;
   leads_.pop_back();
   sum_the_pool();
   judge_the_pool();

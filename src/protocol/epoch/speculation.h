@@ -9,6 +9,7 @@
 #include "protocol/common/local_state.h"
 #include "protocol/epoch/cutoff.h"
 #include "protocol/epoch/journal.h"
+#include "protocol/peers/gossip.h"
 
 namespace driftway {
 
@@ -24,7 +25,7 @@ class Speculation {
   Speculation(std::shared_ptr<const Context> context, const Roles& roles, const LocalState& local, Outbox& outbox,
               const Pool& pool, Journal& journal, const Cutoff& cutoff, const Bitmap& valid_dealings);
 
-  void advance();
+  void advance(const Gossip& gossip);
   void on_valid_proposal(const std::shared_ptr<const Block>& block);
 
   // `pooled` are the slots in which the block has the pool's part.
@@ -47,6 +48,7 @@ class Speculation {
   const Cutoff& cutoff_;
   const Bitmap& valid_dealings_;
   std::vector<Milliseconds> leads_;  // How long before the close the remaining attempts are due, last first.
+  std::size_t usual_reports_ = 0;
   std::size_t reports_seen_ = 0;
   SteadyTime last_report_at_;
   Bitmap reports_;  // What `from_pool_` rests on.

@@ -156,6 +156,12 @@ std::size_t Gossip::dealings_on_their_way() const {
   return awaited == awaited_.end() ? 0 : (awaited->second - pool_.held({Kind::kDealing}) - dealings_.overdue()).count();
 }
 
+bool Gossip::awaits_reports() const {
+  return std::ranges::any_of(awaited_, [this](const auto& awaited) {
+    return awaited.first.second.kind == Kind::kReport && !(awaited.second - pool_.held({Kind::kReport})).empty();
+  });
+}
+
 std::vector<LinkId> Gossip::members() const {
   return peers_.where([&](const Progress& theirs) { return theirs.epoch == epoch_ && theirs.member; });
 }

@@ -4,8 +4,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostGuides = 4;
-constexpr std::size_t kLargestPieceBytes = kLargestMessageBytes - 4096;  // With room for a path.
-constexpr std::size_t kOneDiffersIn = 8;                                 // Of all the parts that are held.
+constexpr std::size_t kOneDiffersIn = 8;  // Of all the parts that are held.
 
 std::size_t usual_part_bytes(Section section, const Genesis& genesis, std::size_t relays) {
   constexpr std::size_t kRelaysInAListByte = 16;
@@ -105,7 +104,9 @@ PiecePuzzle::Fit PiecePuzzle::add(const Piece& piece) {
 
   const auto solved = std::make_shared<Solved>(Solved{.digest = piece_digest(*header_, number, parts)});
   for (const Part* part : parts) solved->parts.push_back(*part);
-  if (encode(solved->parts).size() > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
+  const std::size_t bytes = encode(solved->parts).size();
+  bytes_added_ += bytes;
+  if (bytes > kLargestPieceBytes) return Fit::kWrong;  // It could not be passed on.
   const bool is_checked = has_path(*header_, number) && !piece.path.empty();
   if (is_checked) {
     // Not always a lie: once in 65,535 times two reports have one tag.

@@ -32,6 +32,7 @@ class PiecePuzzle {
   std::optional<Block> take_block();                       // Drops any guide that turns out to be false.
 
   bool has_guide() const { return !guides_.empty(); }
+  std::size_t bytes_added() const { return bytes_added_; }
   Bitmap lacking() const;
   std::size_t guides_that_lack(std::uint32_t number) const;
   Bitmap solved() const;   // By the newest guide, whether fetched or made of the pool's parts.
@@ -63,6 +64,7 @@ class PiecePuzzle {
   PartsBySlot added_;
   std::optional<Header> header_;
   std::deque<Guide> guides_;
+  std::size_t bytes_added_ = 0;
   std::map<std::uint32_t, std::shared_ptr<const Solved>> checked_;
   std::map<std::uint32_t, std::size_t> expected_bytes_;
 };

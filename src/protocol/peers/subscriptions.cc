@@ -6,6 +6,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kSources = 2;
+constexpr std::size_t kMostSources = 4;
 
 }  // namespace
 
@@ -13,7 +14,7 @@ constexpr std::size_t kSources = 2;
 void Subscriptions::subscribe() {
   if (!sent_seal_.empty()) return;
   std::erase_if(sources_, [this](LinkId link) { return !peers_.all().contains(link); });
-  if (sources_.size() == kSources) return;
+  if (sources_.size() >= kSources) return replace_silent_sources();
   std::vector<LinkId> links =
       peers_.where([this](const Progress& theirs) { return theirs.epoch == epoch_ && theirs.stage < Stage::kSealed; });
   outbox_.random.shuffle(links);
@@ -25,41 +26,56 @@ void Subscriptions::subscribe() {
   }
 }
 
+// Both are faulty for one node in twenty-five. That shows when other members have a block, and neither has sent it.
+void Subscriptions::replace_silent_sources() {
+  if (has_had_an_outline_ || sources_.size() == kMostSources) return;
+  std::vector<LinkId> holders = peers_.where(
+      [this](const Progress& theirs) { return theirs.member && theirs.epoch == epoch_ && !theirs.blocks.empty(); });
+  std::erase_if(holders, [this](LinkId link) { return is_source(link); });
+  if (holders.empty()) return;
+  if (!replace_at_) replace_at_ = outbox_.now.steady + outbox_.timeouts.hedge / 2;
+  if (!outbox_.due(*replace_at_)) return;
+  const LinkId link = holders[outbox_.random.below(holders.size())];
+  sources_.insert(link);
+  outbox_.send(link, Subscribe{epoch_});
+  outbox_.due(replace_at_.emplace(outbox_.now.steady + outbox_.timeouts.hedge));
+}
+
 void Subscriptions::add_subscriber(LinkId link) {
   std::erase_if(subscribers_, [this](LinkId other) { return !peers_.all().contains(other); });
-  has_late_subscriber_ |= subscribers_.insert(link).second;
+  if (subscribers_.insert(link).second) lacking_outline_.insert(link);
+  std::erase_if(lacking_outline_, [this](LinkId other) { return !subscribers_.contains(other); });
 }
 
 void Subscriptions::publish_ahead(const Block& proposed, const Digest& hash) {
-  if (published_ahead_.size() == kMostBlocksAhead || std::ranges::count(published_ahead_, hash) != 0) return;
-  published_ahead_.push_back(hash);
-  has_late_subscriber_ = false;
-  publish_outline(proposed);
+  if (hash == outlined_ || blocks_outlined_ < kMostBlocksAhead) publish_outline(proposed, hash);
 }
 
 void Subscriptions::publish(const Decision& decision, const Block& block) {
-  if (has_late_subscriber_ || published_ahead_.empty() || published_ahead_.back() != block.header.hash())
-    publish_outline(block);
+  publish_outline(block, block.header.hash());
   publish(decision);
 }
 
-void Subscriptions::publish_outline(const Block& block) {
-  if (subscribers_.empty()) return;
-  publish(Outline::of(block));
-  Parts lists{block.header.hash()};
+void Subscriptions::publish_outline(const Block& block, const Digest& hash) {
+  if (std::exchange(outlined_, hash) != hash) {
+    ++blocks_outlined_;
+    lacking_outline_ = subscribers_;
+  }
+  if (lacking_outline_.empty()) return;
+  const std::set<LinkId> to = std::exchange(lacking_outline_, {});
+  send(to, Outline::of(block));
+  Parts lists{hash};
   lists.page[Section::kLists] = block.body[Section::kLists];
   const std::size_t bytes = encode(lists).size();
-  if (bytes <= Subscribe::kMostListBytes) {
-    publish(std::move(lists));
-  } else if (bytes <= ShortLists::kMostExpandedBytes) {
-    const Message message = shortened(epoch_, block.body[Section::kLists], lists.block);
-    if (encode(message).size() <= Subscribe::kMostListBytes) publish(message);
-  }
+  if (bytes <= Subscribe::kMostListBytes) return send(to, std::move(lists));
+  const Message message = shortened(epoch_, block.body[Section::kLists], hash);
+  const bool fits = bytes <= ShortLists::kMostExpandedBytes && encode(message).size() <= Subscribe::kMostListBytes;
+  send(to, fits ? message : Parts{hash});
 }
 
-void Subscriptions::publish(const Message& message) {
+void Subscriptions::send(const std::set<LinkId>& to, const Message& message) {
   std::vector<LinkId> links;
-  std::ranges::copy_if(subscribers_, std::back_inserter(links),
+  std::ranges::copy_if(to, std::back_inserter(links),
                        [this](LinkId link) { return peers_.all().contains(link) && peers_.may_serve(link); });
   if (std::holds_alternative<ShortLists>(message)) {
     std::erase_if(links, [this](LinkId link) { return !takes_pieces(peers_.all().at(link)); });

@@ -13,16 +13,19 @@ class Subscriptions {
   Subscriptions(Outbox& outbox, Peers& peers, Epoch epoch) : outbox_(outbox), peers_(peers), epoch_(epoch) {}
 
   void subscribe();  // Replaces the sources whose links have closed.
+  void on_outline(LinkId link) { has_had_an_outline_ |= is_source(link); }
   bool is_source(LinkId link) const { return sources_.contains(link); }
   bool takes_seal_from(LinkId link) { return is_source(link) && sent_seal_.insert(link).second; }  // Once each.
 
   void add_subscriber(LinkId link);
-  void publish(const Message& message);                           // To the subscribers, within their allowances.
+  void publish(const Message& message) { send(subscribers_, message); }
   void publish_ahead(const Block& proposed, const Digest& hash);  // So that they can fetch it while the votes travel.
   void publish(const Decision& decision, const Block& block);
 
  private:
-  void publish_outline(const Block& block);
+  void replace_silent_sources();
+  void publish_outline(const Block& block, const Digest& hash);
+  void send(const std::set<LinkId>& to, const Message& message);  // Within their allowances.
 
   Outbox& outbox_;
   Peers& peers_;
@@ -30,8 +33,11 @@ class Subscriptions {
   std::set<LinkId> sources_;
   std::set<LinkId> sent_seal_;
   std::set<LinkId> subscribers_;
-  std::vector<Digest> published_ahead_;
-  bool has_late_subscriber_ = false;  // Since the last of those.
+  std::set<LinkId> lacking_outline_;
+  Digest outlined_;
+  std::size_t blocks_outlined_ = 0;
+  bool has_had_an_outline_ = false;
+  std::optional<SteadyTime> replace_at_;
 };
 
 }  // namespace driftway

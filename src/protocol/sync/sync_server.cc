@@ -78,7 +78,7 @@ std::optional<Message> SyncServer::answer(const GetParts& request, const OpenEpo
       bytes += part.bytes.size();
     }
   }
-  if (bytes == 0) return std::nullopt;
+  if (bytes == 0 || encode(parts).size() > kLargestPieceBytes) return std::nullopt;
   return parts;
 }
 
@@ -100,7 +100,9 @@ std::optional<Message> SyncServer::answer(const GetPieces& request, const OpenEp
     if (block != nullptr && PieceRange::exists(wanted.number)) piece = block->piece(wanted, request.salt);
     if (!piece) continue;
     work_bytes_ += piece->as_held.count() * kUsualReportBytes;
-    bytes += encode(*piece).size();
+    const std::size_t its_bytes = encode(*piece).size();
+    if (its_bytes > kLargestPieceBytes) continue;  // Of a block that nobody has checked.
+    bytes += its_bytes;
     if (bytes > most_bytes && (request.only_if_small || !reply.pieces.empty())) break;
     reply.pieces.push_back(std::move(*piece));
   }

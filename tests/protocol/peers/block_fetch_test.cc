@@ -283,6 +283,39 @@ TEST_F(BlockFetchTest, TakesNoPieceThatIsLargerThanAMessage) {
   EXPECT_EQ(puzzle.add(piece), PiecePuzzle::Fit::kWrong);
 }
 
+TEST_F(BlockFetchTest, PassesOnAPieceThatItsOwnPoolMakes) {
+  hold_block(3000);
+  const PiecedBlock pieced(std::make_shared<const Block>(block));
+  const Pool empty;
+  PiecePuzzle giver(pool, chain.network);
+  PiecePuzzle taker(empty, chain.network);
+  giver.add_guide(Outline::of(block), {.salt = 1, .tags = pieced.tags(1)});
+  taker.add_guide(Outline::of(block), {.salt = 2, .tags = pieced.tags(2)});
+  for (const std::uint32_t number : giver.solved().members()) {
+    EXPECT_EQ(taker.add(giver.piece(taker.request(number, 3), 3).value()), PiecePuzzle::Fit::kNew);
+  }
+  EXPECT_EQ(taker.lacking().count(), 1);
+}
+
+TEST_F(BlockFetchTest, AllMembersTogetherAskAHolderForEachPieceOnce) {
+  Bitmap listers;
+  Bitmap lacking;
+  for (std::uint32_t seat = 0; seat < 171; ++seat) listers.add(seat * 3 / 2);
+  for (std::uint32_t number = 2000; number < 2100; ++number) lacking.add(number);
+  const auto requests = [&](const Bitmap& pieces, std::size_t stalls) {
+    std::size_t all = 0;
+    for (std::uint32_t seat = 0; seat < 256; ++seat) {
+      Roles roles(*chain.context, settings);
+      roles.seats[{seat}] = nullptr;
+      all += PieceTurns(roles, listers, lacking.count()).at({}, pieces, stalls).count();
+    }
+    return all;
+  };
+  EXPECT_EQ(requests(lacking, 0), 100);
+  EXPECT_EQ(requests(lacking.lowest(20), 0), 100);
+  EXPECT_EQ(requests(lacking, 10), 100 * 256);
+}
+
 TEST_F(BlockFetchTest, GetsASpoiledBlockFromAPeerOfTheLastRelease) {
   hold_block(7);
   add_peer(serving_without_pieces(), Milliseconds{100}, false);

@@ -1,0 +1,56 @@
+// That no message has its edge below the largest roster, whichever relays colluders leave out.
+#include <gtest/gtest.h>
+
+#include "protocol/peers/short_lists.h"
+
+namespace driftway {
+namespace {
+
+Bitmap every_other_of(std::size_t slots) {
+  Bitmap set;
+  for (std::uint32_t slot = 1; slot < slots; slot += 2) set.add(slot);
+  return set;
+}
+
+const Bitmap kRelays = every_other_of(kMostRelays);
+const Bitmap kTickets = every_other_of(kMostRelays + 3 * kMostSeats);
+const Bitmap kChanges = every_other_of(kMostRelays + kChangeSlots);
+
+Part longest_list(std::uint32_t seat) {
+  const std::vector<ChangeName> changes(kMostRelays / 32 + kMostRelays / 16);
+  return {seat,
+          encode(List{.reports = kRelays, .changes = changes, .listed = kRelays, .nonces = kTickets}, Signature{})};
+}
+
+void expect_to_pass(const Message& message) {
+  const Bytes bytes = encode(message);
+  EXPECT_LE(bytes.size(), kLargestMessageBytes) << message.index();
+  EXPECT_TRUE(encode(decode<Message>(bytes)) == bytes) << message.index();
+}
+
+TEST(TheLargestRoster, FitsEveryMessage) {
+  Outline outline{{.relays = kMostRelays}};
+  outline.slots[Section::kReports] = kRelays;
+  outline.slots[Section::kChanges] = kChanges;
+  outline.slots[Section::kNonces] = kTickets;
+  expect_to_pass(outline);
+  expect_to_pass(ShortOutline{outline});
+  expect_to_pass(PieceTags{.tags = std::vector<std::uint32_t>(pieces_of(outline).count())});
+  expect_to_pass(Have{{}, {{{Kind::kReport}, kRelays}, {{Kind::kChange}, kChanges}, {{Kind::kNonce}, kTickets}}});
+  expect_to_pass(Want{{}, {{Kind::kChange}, kChanges}});
+  expect_to_pass(Items{{}, {Kind::kList}, {longest_list(0)}});
+  expect_to_pass(Pieces{.pieces = {{.parts = {longest_list(0), longest_list(1)}, .path = std::vector<Digest>(16)}}});
+}
+
+TEST(ShortOutline, HoldsOnlyTheDifferenceFromTheLeadersList) {
+  Outline outline;
+  Bitmap& reports = outline.slots[Section::kReports] = kRelays;
+  reports.remove(1);
+  reports.add(2);
+  const Outline sent = toggled_by(longest_list(0), outline);
+  EXPECT_EQ(sent.slots[Section::kReports].members(), (std::vector<std::uint32_t>{1, 2}));
+  EXPECT_EQ(toggled_by(longest_list(0), sent).slots[Section::kReports], reports);
+}
+
+}  // namespace
+}  // namespace driftway
