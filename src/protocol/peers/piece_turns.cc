@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::size_t kLeastRequests = 8;
 constexpr std::size_t kListersPerRequest = 8;
-constexpr std::size_t kMostDoublings = 10;
+constexpr std::size_t kMostStalls = 10;
 constexpr std::uint32_t kGoldenStep = 0x9e3779b9;  // Spreads any run of numbers evenly round a circle of 2^32.
 
 }  // namespace
@@ -30,7 +30,7 @@ Bitmap PieceTurns::at(const Peer& holder, const Bitmap& lacking, std::size_t sta
   for (const std::uint32_t number : numbers) {
     const std::uint32_t angle = (number + holder.seats.bound() * kMostSeats) * kGoldenStep;
     const std::size_t away = turns_away_[std::uint64_t{angle} * turns_away_.size() >> 32];
-    if (away * numbers.size() + numbers.size() / 2 < requests_ << std::min(stalls, kMostDoublings)) due.add(number);
+    if (away * numbers.size() + numbers.size() / 2 < requests_ << std::min(stalls, kMostStalls)) due.add(number);
   }
   return due;
 }
