@@ -43,7 +43,7 @@ The arena had shown few of these. Its liars never choose their ids, change their
 | `TwoWorlds.SixLiarsOr…`, two tests | Expect the region to be verified | Not eased. Version 2 verified it too, as an expected failure. |
 | `TwoWorlds.ThreeWhoStallATownInAFault…` | From none verified to all 150 | **Restored,** as an expected failure. |
 | `TwoWorlds.AHostThatMostPartnersSkipped…` | From refused to verified | A true limit, but version 2 erred on the safe side. It is left, since only a study's own gaps can bring it about. |
-| `Arena/BuiltIn` | Seeds 0 and 1, to 3100000 and the next | **It hid four misses that version 2 did not have.** On the old seeds `calm` verifies 94.8%, `spread` 94.9 and `empty` 87.5, and `thin` accepts 1.6%. The replay chose its mends on the new ones, and no reason for the change is on record. |
+| `Arena/BuiltIn` | Seeds 0 and 1, to 3100000 and the next | **It hid four misses that version 2 did not have.** On the old seeds `calm` verifies 94.8%, `spread` 94.9 and `empty` 87.5, and `thin` accepts 1.6%. The replay chose its mends on the new ones, and no reason for the change is on record. **Restored.** |
 
 ## The twelve limits
 
@@ -71,3 +71,18 @@ For the others, the reports hold evidence that the rule does not use. The arena'
 | [A filled anchor](bugs/colluders-fill-a-small-anchor.md) | Twenty witnesses find them on another continent. Nobody can tell who lies, but the rule could refuse both. |
 | [A few bad pairs](bugs/a-few-bad-pairs-cost-a-small-town.md) | The home's line shows on its long routes. The four are each quick with all eight others. |
 | [Squatters](bugs/refused-squatters-keep-a-town-shut.md), [scattered liars](bugs/scattered-liars-get-more-honest-refused.md) | They are very late toward more witnesses than can collude, and their victims are not. |
+
+## After the mends
+
+The rule's author mended these in three steps, and each was attacked again. **Six of the first mends could be got round,** mostly by one more step of the same attack. Their pages say how.
+Two new clauses were worse than what they closed, since each let an objection override all proof: [one](bugs/feigned-movers-refuse-a-hub.md) refused a hub, and [one](bugs/two-objectors-shut-a-hub.md) shut it to newcomers. Both are mended.
+
+Four more limits were shown: [rehearsed moves](bugs/rehearsed-moves-are-no-news.md), [squatters](bugs/refused-squatters-keep-a-town-shut.md), [four who cannot reach each other](bugs/a-few-bad-pairs-cost-a-small-town.md), and [a rerouted lone town](bugs/refused-movers-start-afresh.md).
+For the squatters that reverses the table above, since they can hide its evidence by adding delay.
+
+On the final rule, 210ee3b3:
+
+- Of the same 72,000 rows, none has a country beyond its `within_km`, or a `within_km` with a `score` of 0.
+- ASan and UBSan found nothing in 180 odd networks with random standings and reports, of up to 30 epochs.
+- Of the old seeds, `calm` and `spread` now keep the promise. **Two are worse:** `thin` accepts 11.2% for 1.6, and `late-denial` verifies 87.9% for 95.0. Which mends did that was not traced. Without the discount for usual dissent, `thin` is the same.
+- Colluders who are 14% of every town, and slander their neighbours, leave 68% of the honest verified in the tests' network of 20 cities. That is [the uncapped refusal](bugs/attacks-cost-over-a-twentieth.md).

@@ -1,7 +1,7 @@
 # Founders at a hub take a town whose routes abroad are slow
 
 Status: open
-Known issue: Far liars take a town from its honest witnesses | They are founders at a hub, and sleep until its routes abroad become slow | LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood
+Known issue: Far liars take a town from its honest witnesses | They are founders at a hub, and its own routes abroad are slow, or become so | LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood
 
 - **Found by** a model that attacked rule version 2. On the anchors' real times, 30 liars took each of seven cities from 20 honest witnesses.
 - **Cause.** Dissenters who lag behind a side are not counted, and a whole town can lag behind a hub.
@@ -15,3 +15,4 @@ The above is about version 2, whose tests are gone.
 Where the rift is deep, both parties are now refused (`TwoWorlds.FarDissentersOrATownWhoseCableIsVerySlow`). Where it is under about 45 ms, the party that other towns find later loses, though version 2 refused both.
 In the first epoch that is a limit, since a provider with a slow uplink gives the same reports (`TwoWorlds.AProviderWithASlowUplinkOrATownThatFoundersAtAHubClaim`).
 It is none where the dissenters have seats and the flood has slept until a fault, as in `LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood`.
+Nor has it been shown for the arena's `thin` on seed 0, where nine liars in Ohio take Costa Rica from twelve honest witnesses. Refusing both would have cost no more.

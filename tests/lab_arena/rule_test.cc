@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint64_t kLaterSeed = 3'100'000;  // Of the cases that are newer than version 2 of the rule.
 
-enum class Leak : std::uint8_t { kNone, kEmptyTowns, kEscorts, kGoodHosts };
+enum class Leak : std::uint8_t { kNone, kEmptyTowns, kSlowTowns, kEscorts, kGoodHosts };
 
 struct Played {
   std::string_view family;
@@ -25,7 +25,7 @@ constexpr Played kPlayed[] = {
     {.family = "spread"},
     {.family = "spread", .seed = 1},
     {.family = "flood"},
-    {.family = "thin", .accepts = Leak::kEmptyTowns, .refuses = true},
+    {.family = "thin", .accepts = Leak::kSlowTowns, .refuses = true},
     {.family = "empty", .refuses = true},
     {.family = "mixed"},
     {.family = "small", .accepts = Leak::kEmptyTowns},
@@ -60,6 +60,8 @@ TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
     EXPECT_LE(result.abroad, kMostFalseAccepted);
   } else if (played.accepts == Leak::kEmptyTowns) {
     KNOWN_BUG("thinly-watched-towns-are-taken", result.accepted <= kMostFalseAccepted);
+  } else if (played.accepts == Leak::kSlowTowns) {
+    KNOWN_BUG("real-routes-dismiss-a-towns-dissent", result.accepted <= kMostFalseAccepted);
   } else if (played.accepts == Leak::kEscorts) {
     KNOWN_BUG("escorted-founders-pass", result.accepted <= kMostFalseAccepted);
   } else {
