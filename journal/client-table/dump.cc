@@ -5,7 +5,10 @@
 #include "lab/world/play.h"
 #include "log/table.h"
 using namespace driftway;
-struct Truth { bool abroad, hosted, counted; Country truly; };
+struct Truth {
+  bool abroad, hosted, counted;
+  Country truly;
+};
 int main(int, char** arguments) {
   Case which;
   which.family = arguments[1];

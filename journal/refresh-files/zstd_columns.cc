@@ -1,4 +1,5 @@
-// The span delta as it was first built, with numbered columns that zstd compresses. It stood in place of src/client/table_delta.cc.
+// The span delta as it was first built, with numbered columns that zstd compresses. It stood in place of
+// src/client/table_delta.cc.
 #include "client/table_delta.h"
 
 #include <zstd.h>

@@ -189,9 +189,7 @@ std::ptrdiff_t rejected_of_misplaced_newcomers(std::uint32_t count) {
 
 TEST(Rejected, IsSaidOfNewcomersWhoBeatLightTowardEverybody) { EXPECT_GT(rejected_of_misplaced_newcomers(20), 0); }
 
-TEST(Rejected, IsSaidOfThemThoughATenthOfTheRosterAreNewcomers) {
-  EXPECT_GT(rejected_of_misplaced_newcomers(100), 0);
-}
+TEST(Rejected, IsSaidOfThemThoughATenthOfTheRosterAreNewcomers) { EXPECT_GT(rejected_of_misplaced_newcomers(100), 0); }
 
 TEST(Rejected, IsNotSaidOnTheWordOfOneMisplacedRelayInATinyNetwork) {
   Network network(0);
