@@ -57,6 +57,9 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 - [client-table](client-table.md): A small table, and an update to it each hour.
 - [repeated-doubts](repeated-doubts.md): The table keeps a doubt only if it comes back.
+- [refresh-files](refresh-files.md): One file for a client's whole gap.
+- [crowds](crowds.md): What twenty million clients wasted, at the peak and in a stall.
+- [monthly-cap](monthly-cap.md): A month's bytes come at an even rate.
 - [mirrors](mirrors.md): How clients find mirrors, and share them.
 - [way-in](way-in.md): How a new or returning client gets a committee that it can trust.
 - [which-country](which-country.md): A country offers its relays with the strongest evidence.

@@ -86,7 +86,6 @@ Not tried:
   then give clients any table in secret, where now it takes 171.
 - **BLS** would make the seal 0.4 KB, with a second key for each relay and a pairing library in every client.
 
-## Left
+## Since then
 
-- Once a term a client also downloads a handover of 19 KB, of which 11 KB is a seal that it checked an hour before.
-- A client that misses an hour downloads the whole table, 310 KB, of which 180 are ids.
+[repeated-doubts.md](repeated-doubts.md) replaced the steadying, and [refresh-files.md](refresh-files.md) serves clients that miss an hour.

@@ -53,6 +53,4 @@ Its clients now each have an address of their own. The line carries about 49 upd
 
 `bench/client/peak_in_namespaces.sh` with seven mirrors, whose real clients share 32 addresses, served all 2,784 with both. The wait at 99% was 2.1 s before, and 1.9 s after, in one run each.
 
-## A cap for a month
-
-It is not built. `SharedLine::admit` sees the size of every response before its first byte, and `take_turn` counts every byte, so a budget belongs in those two.
+[crowds.md](crowds.md) has the shorter refusal that followed, and [monthly-cap.md](monthly-cap.md) the cap.

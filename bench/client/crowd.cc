@@ -31,10 +31,11 @@ constexpr std::uint64_t kBytesPerMegabit = 125'000;
 
 // Means from bench/http/refresh_size at 30,000 relays, with their handovers and HTTP's headers, by the path's last
 // part.
+// It does not ask for `72`, which is interpolated, and `new` is `all` less its handovers.
 const std::map<std::string, std::size_t> kFileBytes{
-    {"1", 22'000},        {"3", 36'000},          {"7", 57'000},        {"26", 115'000},    {"72", 230'000},
-    {"180", 440'000},     {"new", 860'000},       {"all", 1'280'000},   {"statement", 700}, {"update", 21'000},
-    {"handover", 20'000}, {"handovers", 620'000}, {"bundle", 1'000'000}};
+    {"1", 18'400},        {"3", 30'300},          {"7", 47'200},        {"26", 100'500},    {"72", 200'000},
+    {"180", 406'000},     {"new", 810'000},       {"all", 1'235'000},   {"statement", 700}, {"update", 24'000},
+    {"handover", 20'000}, {"handovers", 624'000}, {"bundle", 1'027'000}};
 constexpr std::size_t kNotFoundBytes = 350;
 
 struct Options {
@@ -56,7 +57,7 @@ testing::Chain chain_for(const Options& options) {
   testing::Chain chain(genesis);
   while (chain.context->epoch() <= kLastBeforeStall) chain.close();
   if (options.scenario == "stall") chain.close(chain.body([](std::uint32_t /*seat*/, List& list) { list.time += 6h; }));
-  for (std::uint32_t hour = 0; hour <= options.minutes / 60 + 1; ++hour) chain.close();
+  for (std::uint32_t hour = 0; hour <= options.minutes / 60 + 2; ++hour) chain.close();
   return chain;
 }
 
@@ -100,7 +101,7 @@ class Crowd {
       time_.at(length / 3, [this] { std::ranges::max_element(mirrors_, {}, &Mirror::sent_bytes)->is_silent = true; });
     }
     report_lines(is_stall_ ? "In the rush" : "At the peak", begins_at_ + length);
-    if (!is_stall_) time_.run_until(length + 30min);
+    if (!is_stall_) time_.run_until(length + 90min);  // One whose verdict is valid may retry an hour later.
     report_waits();
   }
 
