@@ -32,8 +32,9 @@ KB for `spread` 1, the seed that all choices were made on. Each row adds to the 
 
 | | The mix, 9,000 | 30,000 |
 |---|---|---|
-| 0.3.0 | 243.3 | 684, on another seed |
+| 0.3.0 | 243.3 | 679, 684, on other seeds |
 | Span deltas, with aggregated handovers in the same file | 37.7 | 76.4 |
+| The arithmetic code below, on other seeds | 36.2 | 68.8, 70.1 |
 
 The rest were measured on single deltas at 9,000, without seal or handovers:
 
