@@ -44,7 +44,7 @@ On real sockets, with hourly files of 10 to 11 KB:
 
 | | Of HTTP's bytes | Of the packets' bytes |
 |---|---|---|
-| 0.3.0, twice. In two more runs its node was not listening in time, on a starved machine. | 79.4% | 63.2% |
+| 0.3.0, twice. In two more runs its node was not listening, probably because the machine was starved. | 79.4% | 63.2% |
 | The bare 429, in one packet with the end of the connection | 98.7% | 76.6% |
 | **And no packet that only acknowledges the request** | 98.7% | 79.7% |
 

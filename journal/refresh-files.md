@@ -7,8 +7,8 @@ Real clients do miss hours. We took this mix of gaps: 40% an hour, 35% two to si
 It cost 243 KB and 2.26 requests at 9,000 relays, and 684 KB at 30,000. We had calculated 190 and 600.
 
 **The floor.** With no findings at all, a client still needs one seal (5.7 KB), 13.9 KB for each handover, and 24 random bytes for each relay that is new to it.
-That is 22.8 KB at 9,000 and 40.4 at 30,000. So the aims of 20 and 40 KB are out of reach of any encoding. At 9,000, 17 KB of the floor are signatures and committees' keys.
-Only shorter seals would move that, which means BLS, or fewer signers and so less safety. At 30,000, 23 KB are ids and addresses, which a client needs whole in order to hide which relays it wants.
+That is 22.8 KB at 9,000 and 40.4 at 30,000. So the aims of 20 and 40 KB are out of reach of any encoding. At either size, 15 KB of the floor are signatures and committees' keys.
+Only shorter seals would move that, which means BLS, or fewer signers and so less safety. At 30,000, 25 KB are ids and addresses, which a client needs whole in order to hide which relays it wants.
 
 ## Which deltas
 
