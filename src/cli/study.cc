@@ -62,10 +62,33 @@ StudyEpoch study_epoch_of(const StudyOptions& options) {
           note};
 }
 
+std::string pairs_json(const StudyEpoch& epoch) {
+  const std::vector<std::string>& ids = epoch.roster().ids;
+  std::string rows;
+  for (RelayIndex relay; relay.value < ids.size(); ++relay.value) {
+    for (const RelayIndex partner : epoch.schedule().partners_of(relay)) {
+      if (partner < relay) continue;
+      rows += (rows.empty() ? "\n" : ",\n") + json_text({{"a", ids[relay.value]}, {"b", ids[partner.value]}});
+    }
+  }
+  return fmt::format("{{\"epoch\":{},\"rows\":[{}]}}\n", epoch.number().value, rows);
+}
+
+std::string study_verdict_json(const StudyEpoch& epoch, std::span<const Finding> findings) {
+  Json rows = Json::array();
+  for (const std::string& id : epoch.judged_ids()) {
+    const auto [finding, reason] = study_finding(findings, epoch.have_claims(), rows.size());
+    Json& row = rows.emplace_back(row_of({.id = id, .claim = epoch.roster().claims[rows.size()]}, finding));
+    for (const char* of_a_node : {"address", "claimed_country", "claimed_lat", "claimed_lon"}) row.erase(of_a_node);
+    row["reason"] = reason;
+  }
+  return json_text({{"epoch", epoch.number()}, {"complete", !findings.empty()}, {"relays", std::move(rows)}}) + "\n";
+}
+
 void run_schedule(const StudyOptions& options) {
   StudyEpoch epoch = study_epoch_of(options);
   epoch.open(state_of(options).after, options.rules);
-  write_output(epoch.pairs_csv());
+  write_output(options.format == "json" ? pairs_json(epoch) : pairs_csv(epoch.roster(), epoch.schedule()));
 }
 
 void run_judge(const StudyOptions& options) {
@@ -79,8 +102,10 @@ void run_judge(const StudyOptions& options) {
         state.after.next_epoch().value, options.rules.value));
   }
   epoch.open(state.after, options.rules);
+  const std::vector<Finding> findings = epoch.judge(state);
   // The verdict goes first: if it cannot be written, the same command can be run again.
-  write_output(epoch.judge(state));
+  write_output(options.format == "json" ? study_verdict_json(epoch, findings)
+                                        : verdict_csv(epoch.judged_ids(), findings, epoch.have_claims()));
   if (!options.state.empty()) state.save(options.state);
 }
 
@@ -175,11 +200,14 @@ void add_study_commands(CLI::App& program) {
     });
   };
 
-  add_epoch_options(*add_command("schedule", "Print the pairs that time each other, as CSV", run_schedule), *options,
-                    true);
+  CLI::App* scheduling = add_command("schedule", "Print the pairs that time each other", run_schedule);
+  add_epoch_options(*scheduling, *options, true);
 
-  CLI::App* judging = add_command("judge", "Print an epoch's verdict as CSV, and record it in --state", run_judge);
+  CLI::App* judging = add_command("judge", "Print an epoch's verdict, and record it in --state", run_judge);
   add_judging_options(*judging, *options)->required();
+  for (CLI::App* listing : {scheduling, judging}) {
+    listing->add_option("--format", options->format)->check(CLI::IsMember({"csv", "json"}))->option_text("csv|json");
+  }
 
   CLI::App* fitting = add_command("fit", "Print a latency model fitted to hosts at known places", run_fit);
   fitting->add_option("--hosts", options->roster, kHostsHelp)->type_name("FILE")->required();

@@ -18,6 +18,7 @@ struct StudyOptions {
   std::vector<std::string> rtts;
   bool any_pairs = false;
   RuleVersion rules = kNewestRules;
+  std::string format = "csv";
 };
 
 Json explanation_in_study(const StudyOptions& options, const std::string& id);  // It records nothing.

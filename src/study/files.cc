@@ -223,23 +223,22 @@ std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule) {
   return text;
 }
 
+StudyFinding study_finding(std::span<const Finding> findings, const std::vector<bool>& has_claim, std::size_t row) {
+  if (findings.empty()) return {{}, "incomplete"};
+  const Finding& found = findings[row];
+  if (has_claim.empty() || has_claim[row]) return {found, to_string(found.reason)};
+  return {{.estimate = found.estimate, .countries = found.countries}, "no-claim"};
+}
+
 std::string verdict_csv(std::span<const std::string> ids, std::span<const Finding> findings,
                         const std::vector<bool>& has_claim) {
-  const auto unjudged = [](const Finding& located, std::string_view reason) {
-    auto cells = finding_cells({.estimate = located.estimate, .countries = located.countries});
-    cells[std::ranges::find(kFindingColumns, "reason") - kFindingColumns.begin()] = reason;
-    return cells;
-  };
   CsvWriter writer;
   writer.cell("id").row(kFindingColumns);
-  for (std::size_t relay = 0; relay < ids.size(); ++relay) {
-    writer.cell(ids[relay]);
-    if (findings.empty()) {
-      writer.row(unjudged({}, "incomplete"));
-    } else {
-      writer.row(has_claim.empty() || has_claim[relay] ? finding_cells(findings[relay])
-                                                       : unjudged(findings[relay], "no-claim"));
-    }
+  for (std::size_t row = 0; row < ids.size(); ++row) {
+    const auto [finding, reason] = study_finding(findings, has_claim, row);
+    auto cells = finding_cells(finding);
+    cells[std::ranges::find(kFindingColumns, "reason") - kFindingColumns.begin()] = reason;
+    writer.cell(ids[row]).row(cells);
   }
   return writer.take();
 }

@@ -54,6 +54,12 @@ Schedule schedule_sampled(std::size_t relays, std::span<const LatencySample> sam
 std::string pairs_csv(const StudyRoster& roster, const Schedule& schedule);
 
 // With no findings, every relay is unverified for the reason "incomplete". One without a claim has only its estimate.
+struct StudyFinding {
+  Finding finding;
+  std::string_view reason;  // In place of the finding's own.
+};
+StudyFinding study_finding(std::span<const Finding> findings, const std::vector<bool>& has_claim, std::size_t row);
+
 std::string verdict_csv(std::span<const std::string> ids, std::span<const Finding> findings,
                         const std::vector<bool>& has_claim = {});
 

@@ -52,15 +52,24 @@ void StudyEpoch::open(const StandingsById<Auditee>& standings, RuleVersion versi
 // The rule places a host by a time that beats light only if both ends report it. So the rejected are made to.
 void StudyEpoch::find_contradicted() {
   std::vector<Pair> pairs = pairs_beating_light(roster_, draw_.schedule, measurements_);
-  std::erase_if(pairs, [&](Pair pair) { return pair.b >= has_claim_.size() || !has_claim_[pair.b]; });
+  std::erase_if(pairs,
+                [&](Pair pair) { return is_made_up(pair.a) || pair.b >= has_claim_.size() || !has_claim_[pair.b]; });
   if (pairs.empty()) return;
   const Assessment assessment = rules_.judge(parameters_, subjects_, draw_, measurements_, number_);
   if (!assessment.complete) return;
   for (const auto [witness, host] : contradictions_among(std::move(pairs), assessment.findings, has_claim_.size())) {
     contradicted_.insert(host);
-    RoundTrip& reply = measurements_[entry_of(draw_.schedule, {host}, {witness}).value()];
-    if (!reply.asked()) reply = measurements_[entry_of(draw_.schedule, {witness}, {host}).value()];
+    for (const std::uint32_t accuser : {witness, is_made_up(witness + 1) ? witness + 1 : witness}) {
+      const auto reply = entry_of(draw_.schedule, {host}, {accuser});
+      if (!reply || measurements_[*reply].asked()) continue;
+      measurements_[*reply] = measurements_[entry_of(draw_.schedule, {accuser}, {host}).value()];
+      made_up_replies_.push_back(*reply);
+    }
   }
+}
+
+bool StudyEpoch::is_made_up(std::uint32_t row) const {
+  return row > has_claim_.size() && (row - has_claim_.size()) % 2 == 1;
 }
 
 // It uses the samples up.
@@ -94,10 +103,8 @@ void StudyEpoch::tell_of_untimed() const {
                   untimed, timers));
 }
 
-std::string StudyEpoch::pairs_csv() const { return driftway::pairs_csv(roster_, draw_.schedule); }
-
 // With no pair there is nothing to fall short of, and a wrong roster would make the study forget every witness.
-std::string StudyEpoch::judge(StudyState& state) const {
+std::vector<Finding> StudyEpoch::judge(StudyState& state) const {
   Assessment assessment;
   if (measurements_.empty()) {
     notice_(fmt::format("epoch {} is incomplete: no two relays of {} are paired. No relay loses its standing",
@@ -113,11 +120,11 @@ std::string StudyEpoch::judge(StudyState& state) const {
   }
   state.record(name(), version_, roster_, assessment);
   if (!assessment.complete) assessment.findings.clear();
-  return verdict_csv(std::span(roster_.ids).first(has_claim_.size()), assessment.findings, has_claim_);
+  return std::move(assessment.findings);
 }
 
 std::uint32_t StudyEpoch::row_of(const std::string& id) const {
-  const auto judged = std::span(roster_.ids).first(has_claim_.size());
+  const auto judged = judged_ids();
   auto found = std::ranges::find(judged, id);
   if (const auto alias = roster_.ids_by_alias.find(id); found == judged.end() && alias != roster_.ids_by_alias.end()) {
     found = std::ranges::find(judged, alias->second);
@@ -129,16 +136,28 @@ std::uint32_t StudyEpoch::row_of(const std::string& id) const {
 Account StudyEpoch::account_of(const std::string& id) const {
   const RelayIndex relay{row_of(id)};
   if (measurements_.empty()) throw Error("epoch {} is incomplete: no two relays are paired", number_.value);
+  Measurements measured = measurements_;
+  for (const std::size_t entry : made_up_replies_) measured[entry] = {RoundTrip::kNotAsked};
   std::vector<Audited> hosts;
   Bitmap reported;
   for (std::uint32_t row = 0; row < subjects_.size(); ++row) {
     hosts.push_back({.id = roster_.ids[row], .claim = roster_.claims[row]});
-    if (std::ranges::any_of(draw_.schedule.part_of(measurements_, {row}), &RoundTrip::asked)) reported.add(row);
+    if (std::ranges::any_of(draw_.schedule.part_of(measured, {row}), &RoundTrip::asked)) reported.add(row);
   }
   const Explainer explainer = rules_.explain(parameters_, subjects_, draw_, measurements_, number_);
   Explanation seen = explainer(relay);
   if (contradicted_.contains(relay.value)) seen.finding = as_contradicted(seen.finding);
-  return account_in({version_, parameters_.model, hosts, draw_.schedule, measurements_, reported}, relay, seen);
+  Account account = account_in({version_, parameters_.model, hosts, draw_.schedule, measured, reported}, relay, seen);
+  std::map<std::string, std::size_t> places;  // A made-up neighbour has its witness's id, and is shown as one with it.
+  for (const Testimony& each : std::exchange(account.testimonies, {})) {
+    const auto [place, is_new] = places.try_emplace(each.partner.id, account.testimonies.size());
+    if (is_new) {
+      account.testimonies.push_back(each);
+    } else {
+      account.testimonies[place->second].weight += each.weight;
+    }
+  }
+  return account;
 }
 
 }  // namespace driftway

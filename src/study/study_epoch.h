@@ -28,8 +28,10 @@ class StudyEpoch {
   // Gives the relays their standing, and pairs them.
   void open(const StandingsById<Auditee>& standings, RuleVersion version);
 
-  std::string pairs_csv() const;
-  std::string judge(StudyState& state) const;  // Records the epoch, and returns its verdict as CSV.
+  const Schedule& schedule() const { return draw_.schedule; }
+  std::span<const std::string> judged_ids() const { return std::span(roster_.ids).first(has_claim_.size()); }
+  const std::vector<bool>& have_claims() const { return has_claim_; }
+  std::vector<Finding> judge(StudyState& state) const;  // Records the epoch. An incomplete one has no findings.
 
   // Throws Error if no such relay is judged, or the epoch is incomplete.
   Account account_of(const std::string& id) const;
@@ -39,6 +41,7 @@ class StudyEpoch {
 
  private:
   std::uint32_t row_of(const std::string& id) const;
+  bool is_made_up(std::uint32_t row) const;  // See trusted.h.
   void check_physics();
   void find_contradicted();
   void tell_of_untimed() const;
@@ -55,7 +58,8 @@ class StudyEpoch {
   std::vector<Auditee> subjects_;
   Draw draw_;
   Measurements measurements_;
-  std::set<std::uint32_t> contradicted_;  // Only without a beacon: see contradictions.h.
+  std::set<std::uint32_t> contradicted_;      // Only without a beacon: see contradictions.h.
+  std::vector<std::size_t> made_up_replies_;  // Theirs, as entries of the measurements.
 };
 
 }  // namespace driftway

@@ -1,6 +1,8 @@
 #include "study/trusted.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "geo/sphere.h"
 #include "geo/zone_map.h"
@@ -10,6 +12,7 @@ namespace driftway {
 namespace {
 
 constexpr Kilometres kMustHaveMetWithin{200};
+constexpr Kilometres kRemoteBeyond{600};
 
 struct StudyHost {
   std::string id;
@@ -65,6 +68,43 @@ void introduce_neighbours(std::span<const StudyHost> hosts, const LatencyModel& 
   }
 }
 
+// A probe whose own line is down would otherwise be taken to object to every target in its town.
+void drop_pings_of_the_cut_off(std::vector<LatencySample>& pings, const Notice& notice) {
+  std::set<std::uint32_t> answered;
+  std::map<std::uint32_t, std::uint32_t> first_target;
+  std::set<std::uint32_t> cut_off;
+  for (const LatencySample& ping : pings) {
+    if (ping.from == ping.to) continue;
+    if (!got_no_reply(ping)) {
+      answered.insert(ping.from);
+    } else if (first_target.try_emplace(ping.from, ping.to).first->second != ping.to) {
+      cut_off.insert(ping.from);
+    }
+  }
+  for (const std::uint32_t host : answered) cut_off.erase(host);
+  if (cut_off.empty()) return;
+  std::erase_if(pings, [&](const LatencySample& ping) { return cut_off.contains(ping.from); });
+  notice(fmt::format("hosts ignored that pinged several others and got no reply at all: {}", cut_off.size()));
+}
+
+// Its quickest witness is near it, no other is near that one, and no other ping shows that one to be misplaced.
+std::vector<bool> find_hosts_with_a_lone_witness(std::span<const StudyHost> hosts,
+                                                 std::span<const LatencySample> pings) {
+  std::vector<bool> has_one;
+  for (const StudyHost& host : hosts) {
+    has_one.push_back(host.is_judged && host.quickest && host.quickest->time < fibre_time(kRemoteBeyond));
+  }
+  for (const LatencySample& ping : pings) {
+    const std::optional<Claim>& place = hosts[ping.from].trusted_place;
+    if (!has_one[ping.to] || !place || ping.from == ping.to || got_no_reply(ping)) continue;
+    const LatencySample& quickest = hosts[ping.to].quickest.value();
+    if (ping.from == quickest.from) continue;
+    const Kilometres apart = distance(place->position, hosts[quickest.from].trusted_place.value().position);
+    has_one[ping.to] = apart > kRemoteBeyond && ping.time + quickest.time >= fibre_time(apart);
+  }
+  return has_one;
+}
+
 }  // namespace
 
 TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& targets,
@@ -72,8 +112,8 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
                                 const Notice& notice) {
   const StudyRoster both = names_of_both(trusted, targets);
   std::vector<std::string> others;
-  const std::vector<LatencySample> pings =
-      read_pings(round_trips, both, notice, targets.ids.empty() ? &others : nullptr);
+  std::vector<LatencySample> pings = read_pings(round_trips, both, notice, targets.ids.empty() ? &others : nullptr);
+  drop_pings_of_the_cut_off(pings, notice);
 
   std::vector<StudyHost> hosts;
   for (const std::string& id : both.ids) {
@@ -113,10 +153,14 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
     add_made_up_pair(row, neighbour, model.at({}).fastest, study);
     return host.witness_row.emplace(row);
   };
+  const std::vector<bool> has_lone_witness = find_hosts_with_a_lone_witness(hosts, pings);
   for (const auto& [from, to, time] : pings) {
     if (from == to || !hosts[from].trusted_place || !hosts[to].is_judged) continue;
     const std::uint32_t witness = witness_row(hosts[from]);
     study.samples.push_back({witness, hosts[to].row, time});
+    if (has_lone_witness[to] && from == hosts[to].quickest.value().from) {
+      study.samples.push_back({witness + 1, hosts[to].row, time});
+    }
   }
   introduce_neighbours(hosts, model, study);
   return study;

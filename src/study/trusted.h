@@ -3,6 +3,9 @@
 // The rule trusts nobody, so it is shown a roster in which it has no cause to doubt them. Their times with each other
 // are left out. Instead each finds a made-up neighbour quick, and some of those near it. The hosts to be judged are
 // newcomers. A host that is both appears twice, and so is judged by all the others.
+//
+// Nor does the rule let one witness place a host against many far ones, whom a straight cable can all mislead. So where
+// a host has only one witness near it, the made-up neighbour repeats that one's time.
 #pragma once
 
 #include "study/files.h"
@@ -10,7 +13,7 @@
 namespace driftway {
 
 struct TrustedStudy {
-  StudyRoster roster;           // Those to be judged, sorted by id, and then the witnesses.
+  StudyRoster roster;           // Those to be judged, sorted by id, and then each witness and its neighbour.
   std::vector<bool> has_claim;  // For each to be judged. One without is put where its quickest witness is.
   std::vector<LatencySample> samples;
 };

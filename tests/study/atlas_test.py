@@ -66,6 +66,53 @@ class Atlas(unittest.TestCase):
             self.assertEqual((row["id"], row["status"], row["reason"]), (TARGET, "unverified", "no-claim"))
             self.assertIn(town[0], row["countries"])
 
+    def test_one_remote_probe_places_a_target_unless_the_others_show_it_to_be_misplaced(self):
+        reykjavik = ("IS", 64.1, -21.9)
+        towns = [*TOWNS, ("SE", 59.3, 18.1), ("AT", 48.2, 16.4), ("DE", 52.5, 13.4)]
+        trusted = [
+            {"id": n, "country_code": c, "latitude": y, "longitude": x}
+            for n, (c, y, x) in enumerate([reykjavik, *towns])
+        ]
+        for truth in (reykjavik, TOWNS[0]):  # Of both the first probe and the target, which has a straight cable.
+            pings = [
+                {"type": "ping", "prb_id": n, "dst_addr": TARGET, "result": [{"rtt": 0.6 + km(town, truth) / 70}]}
+                for n, town in enumerate([truth, *towns])
+            ]
+            (row,) = self.judge(trusted=trusted, rtts=pings)
+            self.assertLess(km(truth, (row["lat"], row["lon"])), 100)
+            for claim in (reykjavik, TOWNS[0]):
+                roster = "id,country,lat,lon\n{},{},{},{}\n".format(TARGET, *claim).encode()
+                files = {"trusted": trusted, "rtts": pings, "roster": roster}
+                (row,) = self.judge(**files)
+                self.assertLess(km(truth, (row["lat"], row["lon"])), 100)
+                self.assertEqual(row["status"], "verified" if claim == truth else "rejected")
+                witnesses = json.loads(self.attempt("explain", TARGET, "--json", **files).stdout)["witnesses"]
+                self.assertEqual(sorted(int(each["id"]) for each in witnesses), list(range(len(trusted))))
+
+    def test_an_explanation_has_no_time_that_nobody_measured(self):
+        files = {"trusted": PROBES, "roster": b"id,country,lat,lon\na.example,DE,50.1,8.7\n"}
+        done = self.attempt("explain", "a.example", "--json", **files, rtts=pings_to(TOWNS[4]))
+        self.assertEqual({each["own_rtt_ms"] for each in json.loads(done.stdout)["witnesses"]}, {None})
+
+    def test_json_has_the_rows_of_the_csv(self):
+        roster = b'id,country,lat,lon\na.example,DE,50.1,8.7\n"=1,2",FR,48.9,2.3\n'
+        pings = {"trusted": PROBES, "rtts": pings_to(TOWNS[0])}
+        state = self.enterContext(tempfile.TemporaryDirectory())
+        for words, files, name in [
+            (["judge"], pings, "relays"),
+            (["judge"], {**pings, "roster": roster}, "relays"),
+            (["judge", "--any-pairs"], {"roster": PROBES[:3], "rtts": pings["rtts"]}, "relays"),
+            (["schedule", "--beacon", "ab" * 32, "--state", state], {"roster": roster}, "rows"),
+        ]:
+            rows = list(csv.DictReader(self.attempt(*words, **files).stdout.splitlines()))
+            objects = json.loads(self.attempt(*words, "--format", "json", **files).stdout)[name]
+            self.assertTrue(rows)
+            for row, same in zip(rows, objects, strict=True):
+                self.assertEqual(list(row), list(same))
+                for cell, value in zip(row.values(), same.values(), strict=True):
+                    parse = {list: str.split, str: lambda text: text.removeprefix("'")}.get(type(value), json.loads)
+                    self.assertEqual(None if (cell, value) == ("", None) else parse(cell), value)
+
     def test_a_claim_is_judged_and_explained(self):
         files = {"trusted": PROBES, "roster": b"id,country,lat,lon\na.example,DE,50.1,8.7\n"}
         self.assertEqual(self.judge(**files, rtts=pings_to(TOWNS[0]))[0]["status"], "verified")
