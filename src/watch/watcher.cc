@@ -46,11 +46,12 @@ Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::mov
 std::string Watcher::saved() const { return nlohmann::json(memory_).dump() + "\n"; }
 
 // A relay is expected to be verified, so one that is new to the watch and is not makes a change, which is due at once.
-// So are the changes of a machine whose relays now all stand alike.
+// So are the changes of a machine whose relays now all stand alike, unless it has just lost them for several reasons.
 std::vector<Change> Watcher::note_changes(const Verdict& verdict, std::set<std::string>& due_machines) {
   const std::string closed_at = utc_text(verdict.closed_at);
   std::vector<Change> changes;
   std::map<std::string, std::set<std::string>> events_by_machine;
+  std::map<std::string, std::set<std::string>> reasons_by_machine;
   for (const auto& [id, machine] : settings_.relays) {
     const Condition present = condition_in(verdict, id);
     const std::string event = event_towards(present);
@@ -58,10 +59,12 @@ std::vector<Change> Watcher::note_changes(const Verdict& verdict, std::set<std::
     const auto [known, is_new] = memory_.relays.try_emplace(id, Condition{.status = "verified"});
     if (event_towards(std::exchange(known->second, present)) == event) continue;
     changes.push_back({id, machine, event, present.status, present.reason, verdict.epoch.value, closed_at});
+    if (event == kLost) reasons_by_machine[machine].insert(present.reason);
     if (is_new) due_machines.insert(machine);
   }
   for (const auto& [machine, events] : events_by_machine) {
-    if (events.size() == 1 || settings_.tells_at_once) due_machines.insert(machine);
+    const bool are_alike = events.size() == 1 && reasons_by_machine[machine].size() <= 1;
+    if (are_alike || settings_.tells_at_once) due_machines.insert(machine);
   }
   return changes;
 }

@@ -66,6 +66,13 @@ TEST_F(WatcherTest, AMachineThatGoesAndReturnsWithinEpochsMakesOneMessageEachWay
   EXPECT_THAT(told(), ElementsAre("2 relays of a lost verification (offline)", "2 relays of a regained verification"));
 }
 
+TEST_F(WatcherTest, AMachineThatDiesMidwayIsToldAsOfflineThoughAllItsRelaysFailAtOnce) {
+  see(1, well);
+  see(2, {kInconclusive, kOffline, kSupported, kSupported});
+  see(3, {kOffline, kOffline, kSupported, kSupported});
+  EXPECT_THAT(told(), ElementsAre("2 relays of a lost verification (offline)"));
+}
+
 TEST_F(WatcherTest, OneRelayWaitsOneVerdictAndEvenABriefLossIsTold) {
   see(1, well);
   see(2, {kContradicted, kSupported, kContested, kSupported});
