@@ -357,6 +357,8 @@ paths:
       parameters: &groupsQuery
         - {name: relay, in: query, description: Only the groups that it is in or disputes., schema: {type: string}}
         - *claimedCountries
+        - {name: page, in: query, description: A list of more than `per_page` rows needs it., schema: {type: integer, minimum: 1}}
+        - {name: per_page, in: query, schema: {type: integer, minimum: 1, maximum: 40000, default: 40000}}
       responses:
         "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Groups"}}}}
         default: *error
@@ -602,6 +604,7 @@ components:
       properties:
         network: *hash
         epoch: *whole
+        pages: *whole
         rows:
           type: array
           items:

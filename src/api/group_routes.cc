@@ -19,8 +19,18 @@ Json charges_against(RelayIndex member, const EpochAccounts& accounts) {
   return names.empty() ? Json() : Json(fmt::to_string(fmt::join(names, " ")));
 }
 
+// Only the rows of one page are made. The others are counted.
+struct PageOfGroups {
+  std::size_t number = 1;
+  std::size_t rows_a_page = 0;
+  std::size_t rows_seen = 0;
+
+  bool has_next_row() { return rows_seen++ / rows_a_page + 1 == number; }
+  std::size_t pages() const { return rows_seen == 0 ? 1 : (rows_seen - 1) / rows_a_page + 1; }
+};
+
 void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Country>& countries,
-                 const EpochAccounts& accounts, Sheet& sheet) {
+                 const EpochAccounts& accounts, PageOfGroups& page, Sheet& sheet) {
   const Verdict& verdict = accounts.verdict();
   const auto is_asked = [&](RelayIndex relay) {
     return is_among(countries, verdict.relays[relay.value].claim.country);
@@ -39,6 +49,7 @@ void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Cou
   const char* outcome = group.anchor ? "anchor" : group.refused ? "refused" : "stands";
   const auto add = [&](const char* role, const std::set<RelayIndex>& relays) {
     for (const RelayIndex relay : relays) {
+      if (!page.has_next_row()) continue;
       const Audited& audited = verdict.relays[relay.value];
       const Finding& finding = verdict.findings[relay.value];
       sheet.rows.push_back({number, group.size, outcome, charges, role, audited.id});
@@ -53,7 +64,7 @@ void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Cou
 Sheet groups_sheet(const Call& call) {
   const std::set<Country> countries = countries_asked(call);
   const Epoch epoch = call.epoch();
-  Sheet sheet{{{"epoch", epoch}},
+  Sheet sheet{{{"epoch", epoch}, {"pages", 1}},
               {"group", "size", "outcome", "charges", "role", "id", "claimed_country", "claimed_lat", "claimed_lon",
                "status", "reason", "basis"}};
   if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) return sheet;
@@ -67,19 +78,34 @@ Sheet groups_sheet(const Call& call) {
       return std::ranges::find_first_of(*relays, asked) != relays->end();
     });
   };
+  const bool is_paged = call.parameters.contains("page");
+  PageOfGroups page{is_paged ? call.number("page") : 1,
+                    call.parameters.contains("per_page") ? call.number("per_page") : kMostPublicRows};
+  if (page.rows_a_page == 0 || page.rows_a_page > kMostPublicRows) {
+    throw HttpError(HttpStatus::kBadRequest, "per_page", "it must be from 1 to {}", kMostPublicRows);
+  }
+  if (!is_paged && call.audience == Audience::kLocal) page.rows_a_page = SIZE_MAX;
   for (std::size_t number = 1; const WholeGroup& group : *groups) {
     if (asked.empty() || std::ranges::any_of(group.sides, has_one_asked)) {
-      add_rows_of(group, number, countries, accounts, sheet);
+      add_rows_of(group, number, countries, accounts, page, sheet);
     }
     ++number;
   }
+  if (page.number == 0 || page.number > page.pages()) {
+    throw HttpError(HttpStatus::kNotFound, "page", "the pages are 1 to {}", page.pages());
+  }
+  if (!is_paged && page.pages() > 1) {
+    throw HttpError(HttpStatus::kBadRequest, "page", "the list has over {} rows: ask for each `page` from 1 to {}",
+                    page.rows_a_page, page.pages());
+  }
+  sheet.about["pages"] = page.pages();
   return sheet;
 }
 
 }  // namespace
 
 void add_group_routes(Routes& routes) {
-  add_sheet_routes(routes, "/v1/epochs/{epoch}/groups", groups_sheet, {"relay", "country"});
+  add_sheet_routes(routes, "/v1/epochs/{epoch}/groups", groups_sheet, {"relay", "country", "page", "per_page"});
 }
 
 }  // namespace driftway

@@ -84,6 +84,12 @@ EpochNote Period::verdict_at(const Bound& bound, const char* name) const {
 
 std::array<EpochNote, 2> Period::ends() const {
   const EpochNote last = to_ ? verdict_at(*to_, "to") : last_complete_before(notes_.back().epoch + 1, "to");
+  // A period that begins before the network did begins with its first verdict, if this node has seen that.
+  const auto oldest = std::ranges::find_if(notes_, &EpochNote::complete);
+  const auto* start = from_ ? std::get_if<WallTime>(&*from_) : nullptr;
+  const auto known_before =
+      std::ranges::count_if(notes_.begin(), oldest, [](const EpochNote& note) { return note.epoch != Epoch{0}; });
+  if (start != nullptr && *start < oldest->closed_at && oldest->epoch.value == known_before + 1) return {*oldest, last};
   const EpochNote first = from_ ? verdict_at(*from_, "from") : last_complete_before(last.epoch, "from");
   if (first.epoch > last.epoch) throw HttpError(HttpStatus::kBadRequest, "from", "`from` is later than `to`");
   return {first, last};

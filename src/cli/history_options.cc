@@ -55,6 +55,10 @@ class HistorySubcommand {
   HistorySubcommand& epoch(const char* help = "A number; by default the last complete epoch") {
     return text("--epoch", options_->epoch, "N", help);
   }
+  HistorySubcommand& in_pages() {
+    options_->query["page"] = "1";
+    return *this;
+  }
   HistorySubcommand& genesis() {
     app_->add_option_function<std::string>(
             "--genesis", [held = options_](const std::string& file) { held->genesis = file; },
@@ -105,7 +109,8 @@ void add_history_command(CLI::App& program) {
                     sheet_at("/v1/epochs/held", "groups"))
       .relay("--relay")
       .country()
-      .epoch();
+      .epoch()
+      .in_pages();
   HistorySubcommand(history, "round-trips", "What each relay reported about each partner", print_round_trips,
                     {"csv", "json"})
       .relay("--relay")

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "cli/history.h"
 #include "cli/terminal_text.h"
 #include "files/whole_file.h"
@@ -6,6 +8,8 @@
 
 namespace driftway {
 namespace {
+
+constexpr std::uint64_t kMostPages = 50;  // So that no node can keep the command downloading.
 
 struct NodesSheet {
   Url node;
@@ -51,6 +55,22 @@ NodesSheet fullest_sheet(const std::vector<Url>& nodes, const std::string& targe
   return std::move(*best);
 }
 
+// The targets of all the list's pages. They name its epoch by number, since a newer may be sealed meanwhile.
+std::vector<std::string> pages_of(const NodesSheet& first, HistoryOptions options, const std::string& path) {
+  const Json pages = first.sheet.value("pages", Json(1U));
+  if (pages == 1) return {path + query_text(options)};
+  const Json epoch = first.sheet.value("epoch", Json());
+  if (!epoch.is_number_unsigned() || !pages.is_number_unsigned() || pages == 0 || pages > kMostPages) {
+    throw Error("{} did not answer as a Driftway Audit node does", first.node);
+  }
+  std::vector<std::string> targets;
+  while (targets.size() < pages.get<std::size_t>()) {
+    options.query["page"] = std::to_string(targets.size() + 1);
+    targets.push_back("/v1/epochs/" + epoch.dump() + path.substr(path.rfind('/')) + query_text(options));
+  }
+  return targets;
+}
+
 std::string aligned_text(const Json& rows) {
   std::vector<std::vector<std::string>> lines(1);
   for (const auto& field : rows.front().items()) lines.front().push_back(field.key());
@@ -92,13 +112,25 @@ std::string scope_of(const NodesSheet& found) {
 }  // namespace
 
 void print_sheet(const HistoryOptions& options, const std::string& path) {
-  const std::string query = query_text(options);
-  const NodesSheet found = fullest_sheet(options.asked.urls(), path + ".json" + query);
+  NodesSheet found = fullest_sheet(options.asked.urls(), path + ".json" + query_text(options));
+  for (const std::string& target : pages_of(found, options, path + ".json") | std::views::drop(1)) {
+    Json& rows = found.sheet["rows"];
+    for (NodesSheet page = sheet_from(found.node, target); Json & row : page.sheet["rows"]) {
+      rows.push_back(std::move(row));
+      if (rows.back().size() != rows.front().size()) throw Error("the pages from {} do not fit together", found.node);
+    }
+  }
   if (options.format == "json") {
+    found.sheet.erase("pages");
     write_output(found.sheet.dump(2, ' ', true) + "\n");
   } else if (options.format == "csv") {
     HttpClient node(found.node, kDefaultSourcePatience, WhenBusy::kWait);
-    write_output(without_controls(node.get(path + ".csv" + query).required()));
+    std::string text;
+    for (const std::string& target : pages_of(found, options, path + ".csv")) {
+      const std::string page = node.get(target).required();
+      text += text.empty() ? page : page.substr(page.find('\n') + 1);
+    }
+    write_output(without_controls(std::move(text)));
   } else if (const Json& rows = found.sheet["rows"]; !rows.empty()) {
     write_output(without_controls(aligned_text(rows)));
   }

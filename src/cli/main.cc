@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -51,6 +52,16 @@ void check_options(CLI::App& parent, const CLI::Validator& validator) {
   }
 }
 
+// CLI11 says only that a subcommand is required.
+std::string parse_failure(const CLI::App* command, const CLI::Error& error) {
+  const CLI::App* last = command;
+  while (!last->get_subcommands().empty()) last = last->get_subcommands().front();
+  std::vector<std::string> names;
+  for (const CLI::App* each : last->get_subcommands({})) names.push_back(each->get_name());
+  const std::string message = CLI::FailureMessage::simple(command, error);
+  return names.empty() ? message : fmt::format("{}The subcommands are {}.\n", message, fmt::join(names, ", "));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -80,7 +91,7 @@ int main(int argc, char** argv) {
 
   const std::span words(argv, argc);
   program.failure_message([&](const CLI::App* command, const CLI::Error& error) {
-    return without_secrets(CLI::FailureMessage::simple(command, error), words);
+    return without_secrets(parse_failure(command, error), words);
   });
 
   driftway::loop_threads = usable_cores();

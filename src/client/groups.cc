@@ -48,7 +48,7 @@ std::vector<Country> Groups::countries_in(std::string_view list) const {
   require(!list.empty(), "the list of countries is empty");
   std::vector<Country> countries;
   for (const auto part : std::views::split(list, ',')) {
-    const std::string_view item(part.begin(), part.end());
+    const std::string item = boost::trim_copy(std::string(part.begin(), part.end()), std::locale::classic());
     const auto group = members_.find(group_name(item));
     if (!item.starts_with('@')) {
       try {

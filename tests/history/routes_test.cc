@@ -124,6 +124,9 @@ TEST_F(HistoryRoutes, ChangesAreBetweenTheLastTwoVerdictsUnlessOthersAreNamed) {
       HasSubstr("\nlost,'=cmd(),DE,50.1,8.7,verified,supported,other-places,DE,50.1,8.7,unverified,offline,\n"));
   EXPECT_THAT(column("history/changes.json?country=IS", "id"), ElementsAre("d"));
   EXPECT_THAT(column("history/changes.json?to=2027-03-01T03:30:00Z", "id"), ElementsAre("b", "e", "f"));
+  EXPECT_EQ(text("history/changes.csv?from=2027-02-01"), text("history/changes.csv?from=1"));
+  EXPECT_THAT(refusal("history/changes.json?from=2027-02-01&to=2027-02-28"), HasSubstr("no verdict that early"));
+  EXPECT_THAT(column("history/changes.json?country=NO,%20IS", "id"), ElementsAre("d"));
   EXPECT_THAT(refusal("history/changes.json?from=3"), HasSubstr("epoch 3 was incomplete"));
   EXPECT_THAT(refusal("history/changes.json?to=1"), HasSubstr("no verdict that early"));
   EXPECT_THAT(refusal("history/changes.json?to=5"), StartsWith("404 to"));

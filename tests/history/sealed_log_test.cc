@@ -100,5 +100,21 @@ TEST_F(SealedLog, TheMoversAreOneRefusedGroupWhichThoseWhoStayedDispute) {
   EXPECT_EQ(by_role["dissenter"], ids(kMovers, kIslanders));
 }
 
+TEST_F(SealedLog, GroupsThatAreTooManyForOneAnswerComeInPages) {
+  const std::string route = "/v1/epochs/4/groups.json";
+  const Json all = answer(route).at("rows");
+  const std::string halves = fmt::format("{}?per_page={}", route, all.size() / 2 + 1);
+  EXPECT_EQ(answer(halves).at("error").at("field"), "page");
+  Json joined = Json::array();
+  for (const char* query : {"&page=1", "&page=2"}) {
+    const Json page = answer(halves + query);
+    EXPECT_EQ(page.at("pages"), 2);
+    joined.insert(joined.end(), page.at("rows").begin(), page.at("rows").end());
+  }
+  EXPECT_EQ(joined, all);
+  EXPECT_EQ(answer(fmt::format("{}?page=2&per_page={}", route, all.size())).at("error").at("cause"),
+            "the pages are 1 to 1");
+}
+
 }  // namespace
 }  // namespace driftway::test

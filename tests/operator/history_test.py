@@ -79,6 +79,26 @@ class History(OperatorTest):
         self.assertIn("no relay", failure("history", "relay", "nobody", *own))
         self.assertIn("no relay", failure("history", "round-trips", "--relay", "nobody", *own))
 
+    def test_pages_of_groups_are_joined_and_are_all_of_one_epoch(self) -> None:
+        class Node(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                answer = {
+                    "held/groups.json?page=1": json.dumps({"epoch": 7, "pages": 2, "rows": [{"id": "a"}]}),
+                    "7/groups.json?page=2": json.dumps({"epoch": 7, "pages": 2, "rows": [{"id": "b"}]}),
+                    "7/groups.csv?page=1": "id\na\n",
+                    "7/groups.csv?page=2": "id\nb\n",
+                }.get(self.path.removeprefix("/v1/epochs/"))
+                self.wfile.write(f"HTTP/1.0 {200 if answer else 404} -\r\n\r\n{answer}".encode())
+
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Node))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.assertEqual(listed("groups", f"--node=127.0.0.1:{server.server_port}"), [{"id": "a"}, {"id": "b"}])
+
+    def test_a_missing_or_mistyped_list_is_answered_with_their_names(self) -> None:
+        for words in ([], ["myrelay"]):
+            self.assertIn(b"relay, epochs, changes, alarms, groups, round-trips", attempt("history", *words).stderr)
+
     def test_of_several_nodes_the_fullest_answers_and_none_can_write_to_the_terminal(self) -> None:
         answers = {
             "young": {"epochs_missing": 9, "rows": [{"id": "young"}]},

@@ -6,7 +6,7 @@ import { claimText, folded, markCell, withFiles } from "./history-parts";
 import { relayLink } from "./links";
 import { Table } from "./table";
 
-type Groups = Sheet<GroupRow> & { epoch: number };
+type Groups = Sheet<GroupRow> & { epoch: number; pages: number };
 
 const OUTCOMES = { refused: "Refused", stands: "It stands", anchor: "Too large to be colluders" };
 const CHARGES = new Map([
@@ -50,7 +50,11 @@ function groupCard(rows: GroupRow[], sheet: Groups, isOpen: boolean): HTMLElemen
 
 export async function groupsView({ epoch, ...query }: Record<string, string>): Promise<Child[]> {
   const request: Request = [`epochs/${encodeURIComponent(epoch || "held")}/groups`, query];
-  const sheet = await getSheet<Groups>(request);
+  const sheet = await getSheet<Groups>([request[0], { ...query, page: "1" }]);
+  for (let page = 2; page <= sheet.pages; page++) {
+    const { rows } = await getSheet<Groups>([`epochs/${sheet.epoch}/groups`, { ...query, page: String(page) }]);
+    sheet.rows = sheet.rows.concat(rows);
+  }
   const byNumber = new Map<number, GroupRow[]>(sheet.rows.map(({ group }) => [group, []]));
   for (const row of sheet.rows) byNumber.get(row.group)!.push(row);
   const trouble = (rows: GroupRow[]): number =>
