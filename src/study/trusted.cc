@@ -13,6 +13,7 @@ namespace {
 
 constexpr Kilometres kMustHaveMetWithin{200};
 constexpr Kilometres kRemoteBeyond{600};
+constexpr int kUsualConflicts = 2;  // Other probes may be misplaced too.
 
 struct StudyHost {
   std::string id;
@@ -87,6 +88,20 @@ void drop_pings_of_the_cut_off(std::vector<LatencySample>& pings, const Notice& 
   notice(fmt::format("hosts ignored that pinged several others and got no reply at all: {}", cut_off.size()));
 }
 
+// Of pings to one host. The quickest is passed over if light rules it out beside several more than it does the next.
+LatencySample quickest_credible(std::vector<LatencySample> pings, std::span<const StudyHost> hosts) {
+  std::ranges::sort(pings, {}, [](const LatencySample& ping) { return std::pair(ping.time, ping.from); });
+  const auto place_of = [&](const LatencySample& ping) { return hosts[ping.from].trusted_place.value().position; };
+  const auto conflicts = [&](const LatencySample& one) {
+    return std::ranges::count_if(pings, [&](const LatencySample& other) {
+      return !got_no_reply(other) && one.time + other.time < fibre_time(distance(place_of(one), place_of(other)));
+    });
+  };
+  const auto next = std::ranges::find_if(pings, [&](const LatencySample& ping) { return ping.from != pings[0].from; });
+  if (next == pings.end() || got_no_reply(*next)) return pings.front();
+  return conflicts(pings.front()) > conflicts(*next) + kUsualConflicts ? *next : pings.front();
+}
+
 // Its quickest witness is near it, no other is near that one, and no other ping shows that one to be misplaced.
 std::vector<bool> find_hosts_with_a_lone_witness(std::span<const StudyHost> hosts,
                                                  std::span<const LatencySample> pings) {
@@ -122,14 +137,14 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
     hosts.push_back({id, place && in_country(*place) ? place : std::nullopt, claim ? claim : place, claim.has_value()});
   }
   for (const std::string& id : others) hosts.push_back({id});
+  std::map<std::uint32_t, std::vector<LatencySample>> by_target;
   for (const LatencySample& ping : pings) {
     StudyHost& target = hosts[ping.to];
     if (ping.from == ping.to || !hosts[ping.from].trusted_place) continue;
     target.is_judged |= targets.ids.empty();
-    if (!target.quickest || std::tie(ping.time, ping.from) < std::tie(target.quickest->time, target.quickest->from)) {
-      target.quickest = ping;
-    }
+    by_target[ping.to].push_back(ping);
   }
+  for (auto& [target, heard] : by_target) hosts[target].quickest = quickest_credible(std::move(heard), hosts);
 
   std::vector<StudyHost*> judged;
   for (StudyHost& host : hosts) {

@@ -12,7 +12,7 @@ from operators import LOCAL_PORT, PUBLIC_PORT, OperatorTest
 
 DESCRIPTION = yaml.safe_load((Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
 QUERY_VALUES = {"page": 1, "from": "1", "to": "2100-01-01", "relay": "ada", "hash": "0" * 64}
-QUERY_VALUES |= {"lat": "50.1", "lon": "8.7", "line": "3", "ping": ""}
+QUERY_VALUES |= {"lat": "50.1", "lon": "8.7", "line": "3", "ping": "", "per_page": "100"}
 QUERY_VALUES |= {"country": "DE,IS", "status": "verified", "basis": "own-town,other-places"}
 
 
