@@ -26,6 +26,10 @@ def is_alarmed(node):
     return "another node runs the key" in node.tool("status").stderr
 
 
+def advises_old_disks(done):
+    return done.returncode != 0 and "unless their old disks return" in done.stdout + done.stderr
+
+
 def next_epoch(node):
     """Waits until the node has just entered it."""
     left = node.epoch()
@@ -182,6 +186,37 @@ class TicketsTest(NetworkTest):
         second.start("--recover")
         need(lambda: second.epoch() == cut_off.epoch(), "the second machine to catch up with it")
         promise(not until(lambda: cut_off.latest() >= 0, 15), "it calls an old verdict the latest")
+
+    def test_an_old_disk_that_returns_ends_the_pause_for_good(self):
+        large, *others = nodes = self.found((3, 2, 2))
+        large.stop()
+        unmounted = large.data.rename(large.folder / "unmounted")
+        large.start("--recover")
+        for command in ("status", "doctor"):
+            said = until(lambda command=command: all(advises_old_disks(node.tool(command)) for node in nodes), 60)
+            promise(said, f"{command} does not say on every node what to do")
+        large.stop()
+        shutil.rmtree(large.data)
+        unmounted.rename(large.data)
+        large.start()
+        promise(goes_on(others, 3), "the log paused again")
+
+    def test_incoming_seats_may_all_lose_their_disks_after_they_have_drawn(self):
+        nodes = [self.machine() for _ in range(10)]
+        self.make_genesis("--seats", 4, "--term-epochs", 2, epoch_seconds=15)
+        for node in nodes:
+            node.start("--new")
+        lost = []
+        while sum(bool(node.status().get("seats")) for node in lost) < 2:  # Sitting seats may be drawn again.
+            need(lambda: all(node.epoch() in range(1, 99, 2) for node in nodes), "the last epoch of a term")
+            lost = [node for node in nodes if not node.status()["seats"]]
+            time.sleep(max(nodes[0].status()["closes_at_ms"] / 1000 - 4.5 - time.time(), 0))  # Seats draw at 5 s.
+            for node in lost:
+                node.stop(signal.SIGKILL)
+                shutil.rmtree(node.data)
+                node.start("--recover")
+            promise(goes_on(nodes, 1), "the log paused")
+        promise(goes_on(nodes, 1), "the new committee sealed nothing")
 
     def test_one_large_lost_disk_pauses_the_log_without_a_fork_until_a_relaunch(self):
         large, *others = nodes = self.found((3, 2, 2))
