@@ -1,13 +1,13 @@
 // Why one relay got its finding, as the rule saw it.
 #pragma once
 
+#include "audit/explanation.h"
 #include "audit/schedule.h"
 #include "base/bitmap.h"
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "history/spell.h"
 #include "log/verdict.h"
-#include "past/rule2/explanation.h"
 #include "roster/upgrade.h"
 
 namespace driftway {

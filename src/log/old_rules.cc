@@ -9,21 +9,21 @@
 namespace driftway {
 namespace {
 
-Standing as_it_was(const KeptStanding& kept) {
+rule2::Standing as_it_was(const KeptStanding& kept) {
   const format2::Counts counts = format2::Counts::in(kept.memory).value();
   return {kept.witness, kept.verified_since, counts.streak, counts.refusals, counts.contradictions, kept.moved};
 }
 
-std::vector<Subject> as_they_were(std::span<const Auditee> auditees) {
-  std::vector<Subject> subjects;
+std::vector<rule2::Subject> as_they_were(std::span<const Auditee> auditees) {
+  std::vector<rule2::Subject> subjects;
   subjects.reserve(auditees.size());
   for (const Auditee& each : auditees) subjects.push_back({each.claim, each.families, as_it_was(each.standing)});
   return subjects;
 }
 
-Assessment assessment_of(Judgement judgement) {
+Assessment assessment_of(rule2::Judgement judgement) {
   Assessment assessment{judgement.complete, std::move(judgement.findings), {}, std::move(judgement.vouched)};
-  for (const Standing& each : judgement.standings) {
+  for (const rule2::Standing& each : judgement.standings) {
     const format2::Counts counts{each.streak, each.refusals, each.contradictions};
     assessment.standings.push_back({each.witness, each.verified_since, each.moved, counts.as_memory()});
   }
@@ -33,7 +33,7 @@ Assessment assessment_of(Judgement judgement) {
 Rules with_old_rule(auto old_judge, auto old_explain) {
   return {.draw_schedule =
               [](const AuditParameters& parameters, std::span<const Auditee> auditees, const Digest& beacon) {
-                return Draw{draw_schedule(parameters, as_they_were(auditees), beacon)};
+                return Draw{rule2::draw_schedule(parameters, as_they_were(auditees), beacon)};
               },
           .judge =
               [=](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
@@ -43,7 +43,7 @@ Rules with_old_rule(auto old_judge, auto old_explain) {
           .explain =
               [=](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
                   const Measurements& measurements, Epoch epoch) {
-                const auto subjects = std::make_shared<const std::vector<Subject>>(as_they_were(auditees));
+                const auto subjects = std::make_shared<const std::vector<rule2::Subject>>(as_they_were(auditees));
                 const auto explainer = old_explain(parameters, *subjects, draw.schedule, measurements, epoch);
                 return [subjects, explainer](RelayIndex relay) { return explainer(relay); };
               },
@@ -68,7 +68,7 @@ std::vector<Rules> old_rules() {
   first.changes.listing.note_new_listing = [](Relay& relay, bool /*has_joined*/) { relay.unlisted_epochs = 0; };
   first.expire_stated = rule1::expire_stated;
   first.upgrade_after = rule1::upgrade_after;
-  return {first, with_old_rule(judge, explain)};
+  return {first, with_old_rule(rule2::judge, rule2::explain)};
 }
 
 std::optional<rule3::Standing> carried_over(const KeptStanding& kept) {

@@ -27,9 +27,7 @@ struct OldSubject {
     KeptStanding kept;
 
     static Upgraded read(Reader& reader) {
-      const Standing old = IsFormat1 ? format1::read_standing(reader) : reader.get<Standing>();
-      const format2::Counts counts{old.streak, old.refusals, old.contradictions};
-      return {{old.witness, old.verified_since, old.moved, counts.as_memory()}};
+      return {IsFormat1 ? format1::read_standing(reader) : reader.get<format2::Standing>().kept()};
     }
   } standing;
 };

@@ -129,11 +129,11 @@ TEST(Gate3, AThinEpochIsIncompleteAndCostsNoStanding) {
 
 TEST(Switch3, CostsTheHonestNothingAndAdmitsNoRefusedLiar) {
   test::Network before = test::Network::with(kReykjavik, 50);
-  const std::uint32_t first = before.add_many(20, kMadrid, kFrankfurt.position, driftway::Standing::of_founder());
+  const std::uint32_t first = before.add_many(20, kMadrid, kFrankfurt.position, rule2::Standing::of_founder());
   for (int epoch = 0; epoch < 3; ++epoch) ASSERT_EQ(before.liars_verified(before.run_with_imitation()), 0);
 
   Network network(0);
-  for (const driftway::Subject& subject : before.subjects) {
+  for (const rule2::Subject& subject : before.subjects) {
     network.add(1, subject.claim, carried_over(subject.standing));
   }
   const Relays liars = network.hide({first, first + 20}, kFrankfurt);

@@ -87,7 +87,7 @@ TEST_F(Format1Relaunch, RefusesStandingThatWasNotSealed) {
 
 TEST(Format1Standing, ARejectedWitnessKeepsItsRecord) {
   EXPECT_EQ(upgraded(Standing{.witness = true, .streak = 9, .contradictions = 18}),
-            (driftway::Standing{.witness = true, .refusals = 18, .contradictions = 18}));
+            (format2::Standing{.witness = true, .counts = {.refusals = 18, .contradictions = 18}}.kept()));
 }
 
 TEST(Format1Study, TheStateKeepsItsEpochAndStanding) {

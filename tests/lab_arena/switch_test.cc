@@ -71,7 +71,7 @@ TEST(Arena, RoundsTimesAsNodesDoFromTheSwitchOn) {
 }
 
 TEST(CarriedStanding, HasNoSeatForAWitnessThatWasJustRefused) {
-  Standing standing = Standing::of_founder();
+  auto standing = rule2::Standing::of_founder();
   for (Epoch epoch{1}; epoch < Epoch{10}; epoch = epoch + 1) rule2::record({}, Reason::kSupported, epoch, standing);
   rule2::record({}, Reason::kOffline, Epoch{10}, standing);
   EXPECT_TRUE(rule3::carried_over(standing).seated);

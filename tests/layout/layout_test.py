@@ -14,7 +14,7 @@ BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 DOORS_TO_THE_PAST = {
     "past/rule1": {"log/old_rules"},
     "past/format2": {"log/genesis", "log/old_rules", "log/state", "study/state"},
-    "past/rule2": {"explain/account", "log/old_rules", "log/table"},
+    "past/rule2": {"log/old_rules", "log/table"},
     "past/format1": {
         *("config/node_files", "store/block_columns", "store/entries", "study/state"),  # Old files.
         *("node/inherit", "protocol/common/messages", "protocol/sync/predecessor"),  # Inherited logs.

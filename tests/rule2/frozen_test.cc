@@ -25,13 +25,13 @@ class Oddities {
       }
       const Position site = chance(lying_percent) ? kCities[random_.below(kCities.size())].position : claim.position;
       if (chance(1)) claim.position = one_of<Position>({{900, 0}, {-900, 1800}, {0, -1800}});
-      network.add(claim, site, chance(founders_percent) ? Standing::of_founder() : any_standing());
+      network.add(claim, site, chance(founders_percent) ? rule2::Standing::of_founder() : any_standing());
     }
     return network;
   }
 
   // Liars are quick with each other, so that they make sides. Some other reports take one extreme value.
-  Judgement run(Network& network) {
+  rule2::Judgement run(Network& network) {
     const std::uint64_t extreme_percent = one_of({0U, 0U, 0U, 10U, 60U, 100U});
     const auto extreme =
         one_of<RoundTrip>({{0}, {RoundTrip::kSlowest}, {RoundTrip::kNoAnswer}, {RoundTrip::kNotAsked}});
@@ -53,7 +53,7 @@ class Oddities {
   bool chance(std::uint64_t percent) { return random_.below(100) < percent; }
   std::uint8_t byte(std::uint64_t most = 255) { return static_cast<std::uint8_t>(random_.below(most + 1)); }
 
-  Standing any_standing() {
+  rule2::Standing any_standing() {
     return {.witness = chance(50), .streak = byte(), .refusals = byte(20), .moved = chance(10)};
   }
 
@@ -71,7 +71,7 @@ class Oddities {
   Random random_;
 };
 
-void fold(Digest& digest, const Judgement& judgement) {
+void fold(Digest& digest, const rule2::Judgement& judgement) {
   digest = hash_of("frozen", digest, judgement.findings, judgement.vouched, judgement.standings);
 }
 
@@ -97,7 +97,7 @@ TEST(Version2, JudgesLongFaultsAsItsReleaseDid) {
     network.parameters.epochs_to_dismissal = 3;
     std::vector<std::size_t> group_of(network.sites.size(), kSizes.size());
     for (std::size_t group = 0; group < kSizes.size(); ++group) {
-      network.add_many(kSizes[group], kReykjavik, kReykjavik.position, Standing::of_founder());
+      network.add_many(kSizes[group], kReykjavik, kReykjavik.position, rule2::Standing::of_founder());
       group_of.resize(network.sites.size(), group);
     }
     std::vector<std::uint64_t> troubles(kSizes.size() + 1, kNone);
@@ -105,7 +105,7 @@ TEST(Version2, JudgesLongFaultsAsItsReleaseDid) {
       const std::uint64_t changed = random.below(2 * kSizes.size());
       if (changed < kSizes.size()) troubles[changed] = random.below(std::uint64_t{2} * kNone);
       for (std::size_t relay = 0; relay < group_of.size(); ++relay) {
-        Subject& subject = network.subjects[relay];
+        rule2::Subject& subject = network.subjects[relay];
         network.sites[relay] = (troubles[group_of[relay]] == kAway ? kLondon : subject.claim).position;
         if (troubles[group_of[relay]] == kRenumbered) subject.standing = subject.standing.at_new_address();
       }

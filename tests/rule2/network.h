@@ -12,7 +12,7 @@ namespace driftway::test {
 
 struct Network {
   AuditParameters parameters = AuditParameters::built_in();
-  std::vector<Subject> subjects;
+  std::vector<rule2::Subject> subjects;
   std::vector<Position> sites;  // Where each relay really is.
   Epoch epoch{1};
 
@@ -20,18 +20,18 @@ struct Network {
   explicit Network(std::size_t relays) {
     for (std::size_t relay = 0; relay < relays; ++relay) {
       const Claim& city = kCities[relay % kCities.size()];
-      add(city, city.position, Standing::of_founder());
+      add(city, city.position, rule2::Standing::of_founder());
     }
   }
 
-  std::uint32_t add(const Claim& claim, Position site, const Standing& standing = {}) {
+  std::uint32_t add(const Claim& claim, Position site, const rule2::Standing& standing = {}) {
     subjects.push_back({.claim = claim, .standing = standing});
     sites.push_back(site);
     return static_cast<std::uint32_t>(sites.size() - 1);
   }
 
   // Adds `count` alike, and returns the first.
-  std::uint32_t add_many(int count, const Claim& claim, Position site, const Standing& standing) {
+  std::uint32_t add_many(int count, const Claim& claim, Position site, const rule2::Standing& standing) {
     for (int added = 0; added < count; ++added) add(claim, site, standing);
     return static_cast<std::uint32_t>(sites.size() - count);
   }
@@ -65,7 +65,7 @@ struct Network {
 
   // Runs an epoch. `tamper(from, to, round_trip)` may change each report.
   template <typename Tamper>
-  Judgement run(Tamper tamper) {
+  rule2::Judgement run(Tamper tamper) {
     const Schedule pairs = schedule();
     Measurements measurements = measure(pairs);
     for (std::uint32_t relay = 0; relay < sites.size(); ++relay) {
@@ -73,13 +73,13 @@ struct Network {
         tamper(relay, pairs.partners[entry].value, measurements[entry]);
       }
     }
-    Judgement judgement = judge(parameters, subjects, pairs, measurements, epoch);
+    rule2::Judgement judgement = judge(parameters, subjects, pairs, measurements, epoch);
     for (std::size_t relay = 0; relay < sites.size(); ++relay) subjects[relay].standing = judgement.standings[relay];
     epoch = epoch + 1;
     return judgement;
   }
 
-  Judgement run_with_imitation() {
+  rule2::Judgement run_with_imitation() {
     return run([this](std::uint32_t from, std::uint32_t to, RoundTrip& time) { imitate(from, to, time); });
   }
 
@@ -92,7 +92,7 @@ struct Network {
   }
 
   // An epoch of those times, but for what `tamper` changes.
-  Judgement run_at_medians(auto tamper) {
+  rule2::Judgement run_at_medians(auto tamper) {
     return run([&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
       time = median(from, to);
       tamper(from, to, time);
@@ -103,12 +103,12 @@ struct Network {
   static Network with(const Claim& town, int there, int each = 50) {
     Network network(0);
     for (const Claim& city : kCities)
-      network.add_many(city == town ? 0 : each, city, city.position, Standing::of_founder());
-    network.add_many(there, town, town.position, Standing::of_founder());
+      network.add_many(city == town ? 0 : each, city, city.position, rule2::Standing::of_founder());
+    network.add_many(there, town, town.position, rule2::Standing::of_founder());
     return network;
   }
 
-  int liars_verified(const Judgement& judgement) const {
+  int liars_verified(const rule2::Judgement& judgement) const {
     int count = 0;
     for (std::uint32_t relay = 0; relay < subjects.size(); ++relay) {
       const bool is_far = distance(sites[relay], subjects[relay].claim.position).value > 1000;

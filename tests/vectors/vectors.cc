@@ -41,9 +41,9 @@ constexpr std::uint32_t kEpochOfMoves = 7;
 constexpr std::size_t kMostPrintedWhole = 12;
 
 // Versions 1 and 2 share a schedule.
-template <decltype(&judge) kJudge>
+template <decltype(&rule2::judge) kJudge>
 struct PastRule {
-  using Subject = driftway::Subject;
+  using Subject = rule2::Subject;
   static constexpr std::uint32_t kEpochs = 6;
   struct Draw {
     Schedule schedule;
@@ -52,11 +52,11 @@ struct PastRule {
   static Draw draw(const AuditParameters& parameters, std::span<const Subject> subjects, const Digest& beacon) {
     return {draw_schedule(parameters, subjects, beacon)};
   }
-  static Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Draw& drawn,
-                         const Measurements& measurements, Epoch epoch) {
+  static rule2::Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Draw& drawn,
+                                const Measurements& measurements, Epoch epoch) {
     return kJudge(parameters, subjects, drawn.schedule, measurements, epoch);
   }
-  static Digest digest_of(const Judgement& judgement) {
+  static Digest digest_of(const rule2::Judgement& judgement) {
     return hash_of("vector", judgement.findings, judgement.vouched);
   }
 };
@@ -188,7 +188,8 @@ std::string all_vectors() {
   return text;
 }
 
-constexpr std::array kVersions{all_vectors<PastRule<rule1::judge>>, all_vectors<PastRule<judge>>, all_vectors<Rule3>};
+constexpr std::array kVersions{all_vectors<PastRule<rule1::judge>>, all_vectors<PastRule<rule2::judge>>,
+                               all_vectors<Rule3>};
 
 }  // namespace
 }  // namespace driftway

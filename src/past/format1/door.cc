@@ -66,6 +66,6 @@ std::function<Bytes(std::vector<Part>)> read_block_without_reports(Reader& reade
   };
 }
 
-driftway::Standing read_standing(Reader& reader) { return upgraded(reader.get<Standing>()); }
+KeptStanding read_standing(Reader& reader) { return upgraded(reader.get<Standing>()); }
 
 }  // namespace driftway::format1

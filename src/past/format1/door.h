@@ -3,7 +3,6 @@
 #pragma once
 
 #include "log/term.h"
-#include "past/rule2/standing.h"
 
 namespace driftway::format1 {
 
@@ -49,6 +48,6 @@ std::optional<Digest> decided_block(const Archive& archive, Epoch epoch);
 // Reads a block that has no reports, and returns what encodes it with them.
 std::function<Bytes(std::vector<Part>)> read_block_without_reports(Reader& reader);
 
-driftway::Standing read_standing(Reader& reader);
+KeptStanding read_standing(Reader& reader);
 
 }  // namespace driftway::format1

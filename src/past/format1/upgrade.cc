@@ -6,13 +6,11 @@
 
 namespace driftway::format1 {
 
-driftway::Standing upgraded(const Standing& old) {
+KeptStanding upgraded(const Standing& old) {
   // Format 1 counted no other refusals, and let a streak outlast them.
-  return {.witness = old.witness,
-          .verified_since = old.verified_since,
-          .streak = old.contradictions == 0 ? old.streak : std::uint8_t{0},
-          .refusals = old.contradictions,
-          .contradictions = old.contradictions};
+  const format2::Counts counts{old.contradictions == 0 ? old.streak : std::uint8_t{0}, old.contradictions,
+                               old.contradictions};
+  return format2::Standing{old.witness, old.verified_since, counts}.kept();
 }
 
 driftway::Roster upgraded(const Roster& old) {
@@ -24,10 +22,8 @@ driftway::Roster upgraded(const Roster& old) {
                                   .probe_port = entry.probe_port,
                                   .peer_port = entry.peer_port,
                                   .claim = entry.claim};
-    const auto standing = upgraded(relay.standing);
-    const format2::Counts counts{standing.streak, standing.refusals, standing.contradictions};
     roster.push_back({.entry = {.description = description, .key = entry.key, .sharing_key = entry.sharing_key},
-                      .standing = {standing.witness, standing.verified_since, false, counts.as_memory()}});
+                      .standing = upgraded(relay.standing)});
   }
   return roster;
 }

@@ -2,11 +2,10 @@
 #pragma once
 
 #include "past/format1/structures.h"
-#include "past/rule2/standing.h"
 
 namespace driftway::format1 {
 
-driftway::Standing upgraded(const Standing& old);
+KeptStanding upgraded(const Standing& old);
 driftway::Roster upgraded(const Roster& old);
 
 // Format 1 named no mirrors. This names each node's first relay, at the port that 0.1.0 set up unless told otherwise.

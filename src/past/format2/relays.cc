@@ -3,20 +3,6 @@
 namespace driftway::format2 {
 namespace {
 
-struct Standing {
-  bool witness = false;
-  std::optional<Epoch> verified_since;
-  Counts counts;
-  bool moved = false;
-
-  static Standing of(const KeptStanding& kept) {
-    const std::optional<Counts> its_counts = Counts::in(kept.memory);
-    require(its_counts.has_value(), "the standing is that of later rules");
-    return {kept.witness, kept.verified_since, *its_counts, kept.moved};
-  }
-  KeptStanding kept() const { return {witness, verified_since, moved, counts.as_memory()}; }
-};
-
 struct Relay {
   Entry entry;
   Standing standing;
@@ -36,6 +22,12 @@ struct FormerRelay {
 };
 
 }  // namespace
+
+Standing Standing::of(const KeptStanding& kept) {
+  const std::optional<Counts> its_counts = Counts::in(kept.memory);
+  require(its_counts.has_value(), "the standing is that of later rules");
+  return {kept.witness, kept.verified_since, *its_counts, kept.moved};
+}
 
 std::optional<Counts> Counts::in(const Bytes& memory) {
   if (memory.empty()) return Counts{};

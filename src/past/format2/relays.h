@@ -17,6 +17,16 @@ struct Counts {
   Bytes as_memory() const;
 };
 
+struct Standing {
+  bool witness = false;
+  std::optional<Epoch> verified_since;
+  Counts counts;
+  bool moved = false;
+
+  static Standing of(const KeptStanding& kept);  // Throws Invalid if a later version wrote it.
+  KeptStanding kept() const { return {witness, verified_since, moved, counts.as_memory()}; }
+};
+
 void write_relays(Writer& writer, const Roster& roster, const FormerRelays& former);
 void read_relays(Reader& reader, Roster& roster, FormerRelays& former);
 

@@ -1,4 +1,4 @@
-// The numbers of version 1. They hide those of the same names in audit/constants.h.
+// The numbers of version 1. They hide those of the same names in past/rule2/constants.h.
 #pragma once
 
 #include <array>

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "past/rule2/quantile.h"
+#include "audit/quantile.h"
 
 namespace driftway::rule1 {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "audit/pairs.h"
+#include "audit/quantile.h"
 #include "base/parallel.h"
 #include "geo/zone_map.h"
-#include "past/rule1/cut_off.h"
-#include "past/rule2/pairs.h"
-#include "past/rule2/quantile.h"
+#include "past/rule2/cut_off.h"
 
 namespace driftway::rule1 {
 namespace {
@@ -49,7 +49,7 @@ Evidence::Evidence(const LatencyModel& model, std::span<const Subject> roster, c
     const LatencyModel::Knot knot = model.at(km);
     curves_.push_back({ticks_of(fibre_time(km) - kRounding), ticks_of(knot.fastest), ticks_of(knot.typical)});
   }
-  const Measurements heard = rule2::incoming(schedule, measurements);
+  const Measurements heard = incoming(schedule, measurements);
   const std::vector<bool> cut_off = find_cut_off(subjects, towns, schedule, measurements, heard);
   for (RelayIndex index; const Subject& subject : subjects) {
     Relay relay{

@@ -4,9 +4,9 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <map>
 
+#include "audit/locate_position.h"
+#include "audit/locate_region.h"
 #include "base/parallel.h"
-#include "past/rule2/locate_position.h"
-#include "past/rule2/locate_region.h"
 
 namespace driftway::rule1 {
 namespace {

@@ -3,6 +3,7 @@
 // tests/vectors/version1.txt and tests/released pin the whole.
 #pragma once
 
+#include "past/rule1/constants.h"
 #include "past/rule2/explanation.h"
 #include "roster/committee.h"
 #include "roster/former.h"

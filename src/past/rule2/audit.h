@@ -1,5 +1,6 @@
 // Version 2 of the schedule and the verdict. Released epochs must recompute, so nothing in this folder may change a
-// result, not even a wrong one. It shares only plain types and the map with today's rule.
+// result, not even a wrong one. With today's rule it shares plain types, the map, and audit/'s locate_*, pairs, bisect
+// and quantile. tests/rule2 and tests/vectors pin those: copy one here before it changes a result.
 #pragma once
 
 #include <span>
@@ -7,12 +8,15 @@
 
 #include "audit/finding.h"
 #include "audit/parameters.h"
+#include "audit/quantile.h"
 #include "audit/schedule.h"
 #include "base/address.h"
 #include "base/hash.h"
 #include "past/rule2/standing.h"
 
-namespace driftway {
+namespace driftway::rule2 {
+
+using scoring::quantile;
 
 // All that the audit knows of a relay.
 struct Subject {
@@ -33,4 +37,4 @@ Schedule draw_schedule(const AuditParameters& parameters, std::span<const Subjec
 Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
                 const Measurements& measurements, Epoch epoch);
 
-}  // namespace driftway
+}  // namespace driftway::rule2

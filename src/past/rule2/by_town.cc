@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "past/rule2/pairs.h"
+#include "audit/pairs.h"
 #include "past/rule2/towns.h"
 
 namespace driftway::rule2 {
@@ -40,7 +40,7 @@ ByTown::ByTown(std::span<const Subject> roster, const Schedule& pairs, const Mea
       heard[mirror] = reports[entry];
     }
   }
-  measurements = rule2::incoming(schedule, heard);
+  measurements = incoming(schedule, heard);
 }
 
 Judgement ByTown::in_roster_order(Judgement judgement) const {

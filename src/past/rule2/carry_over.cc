@@ -6,7 +6,7 @@
 
 namespace driftway::rule3 {
 
-Standing carried_over(const driftway::Standing& version2) {
+Standing carried_over(const rule2::Standing& version2) {
   // Its first refusals only wear down its credit, and are not counted.
   const bool is_losing_credit = rule2::has_credit(version2) && version2.streak < rule2::kDeepestRecord;
   const bool refused = !version2.verified_since && (rule2::has_debt(version2) || is_losing_credit);

@@ -8,6 +8,6 @@ namespace driftway::rule3 {
 
 // A witness that version 2 refuses starts as one that a dispute has refused, and any other that it has verified is
 // seated.
-Standing carried_over(const driftway::Standing& version2);
+Standing carried_over(const rule2::Standing& version2);
 
 }  // namespace driftway::rule3

@@ -1,8 +1,8 @@
 #include "past/rule2/cut_off.h"
 
+#include "audit/quantile.h"
 #include "base/parallel.h"
 #include "past/rule2/constants.h"
-#include "past/rule2/quantile.h"
 
 namespace driftway::rule2 {
 namespace {

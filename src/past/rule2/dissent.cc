@@ -5,8 +5,8 @@
 #include <ranges>
 #include <set>
 
+#include "audit/quantile.h"
 #include "base/parallel.h"
-#include "past/rule2/quantile.h"
 #include "past/rule2/record.h"
 
 namespace driftway::rule2 {

@@ -6,8 +6,7 @@
 #include "past/rule2/by_town.h"
 #include "past/rule2/judge.h"
 
-namespace driftway {
-namespace rule2 {
+namespace driftway::rule2 {
 namespace {
 
 std::uint8_t percent_of(std::int64_t share) { return static_cast<std::uint8_t>(100 * share / kWhole); }
@@ -91,13 +90,12 @@ class Record {
 };
 
 }  // namespace
-}  // namespace rule2
 
 Explainer explain(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
                   const Measurements& measurements, Epoch epoch) {
-  require(rule2::has_enough(parameters, schedule, measurements), "the epoch has too few measurements for a verdict");
-  return [record = std::make_shared<const rule2::Record>(parameters, subjects, schedule, measurements, epoch)](
+  require(has_enough(parameters, schedule, measurements), "the epoch has too few measurements for a verdict");
+  return [record = std::make_shared<const Record>(parameters, subjects, schedule, measurements, epoch)](
              RelayIndex relay) { return record->explain(relay); };
 }
 
-}  // namespace driftway
+}  // namespace driftway::rule2

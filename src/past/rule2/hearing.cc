@@ -56,11 +56,6 @@ std::uint16_t within_km(const Vote& vote) {
 
 }  // namespace
 
-bool leaves_possible(std::span<const Country> countries, Country claimed) {
-  return countries.empty() ||
-         std::ranges::any_of(countries, [claimed](Country place) { return counts_under(place, claimed); });
-}
-
 Hearing::Hearing(const LatencyModel& model, std::span<const Subject> subjects, const Schedule& schedule,
                  const Measurements& measurements)
     : evidence(model, subjects, schedule, measurements),

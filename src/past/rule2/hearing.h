@@ -6,8 +6,6 @@
 
 namespace driftway::rule2 {
 
-bool leaves_possible(std::span<const Country> countries, Country claimed);  // An empty list rules out none.
-
 // The vote on one relay. Bad routes to far places can drown the voice of a few neighbours, so that also counts alone.
 struct Vote {
   Tally all;

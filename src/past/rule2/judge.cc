@@ -9,8 +9,7 @@
 #include "past/rule2/by_town.h"
 #include "past/rule2/record.h"
 
-namespace driftway {
-namespace rule2 {
+namespace driftway::rule2 {
 namespace {
 
 // Each relay counts alike, however many partners it has. Otherwise whoever holds the busiest witnesses could veto an
@@ -149,18 +148,16 @@ Judgement judgement_of(const AuditParameters& parameters, const Hearing& hearing
   return judgement;
 }
 
-}  // namespace rule2
-
 Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects, const Schedule& schedule,
                 const Measurements& measurements, Epoch epoch) {
-  if (!rule2::has_enough(parameters, schedule, measurements)) {
+  if (!has_enough(parameters, schedule, measurements)) {
     Judgement unchanged;
     for (const Subject& subject : subjects) unchanged.standings.push_back(subject.standing);
     return unchanged;
   }
-  const rule2::ByTown sorted(subjects, schedule, measurements);
-  const rule2::Hearing hearing(parameters.model, sorted.subjects, sorted.schedule, sorted.measurements);
-  return sorted.in_roster_order(rule2::judgement_of(parameters, hearing, epoch));
+  const ByTown sorted(subjects, schedule, measurements);
+  const Hearing hearing(parameters.model, sorted.subjects, sorted.schedule, sorted.measurements);
+  return sorted.in_roster_order(judgement_of(parameters, hearing, epoch));
 }
 
-}  // namespace driftway
+}  // namespace driftway::rule2

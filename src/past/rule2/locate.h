@@ -5,14 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "audit/locate_region.h"
 #include "past/rule2/evidence.h"
 
 namespace driftway::rule2 {
-
-struct Location {
-  std::optional<Estimate> estimate;  // Empty if no believed witness got an answer.
-  std::vector<Country> countries;    // As in Finding.
-};
 
 // By relay. `believed` says by relay whose reports to use.
 std::vector<Location> locate(const LatencyModel& model, const rule2::Evidence& evidence,

@@ -5,20 +5,15 @@
 #include <numeric>
 #include <utility>
 
+#include "audit/bisect.h"
+#include "audit/pairs.h"
 #include "base/random.h"
 #include "past/rule2/audit.h"
-#include "past/rule2/bisect.h"
 #include "past/rule2/constants.h"
-#include "past/rule2/pairs.h"
 #include "past/rule2/towns.h"
 
-namespace driftway {
+namespace driftway::rule2 {
 namespace {
-
-using rule2::kNewcomerPicks;
-using rule2::kRingEndsKm;
-using rule2::kWitnessPicks;
-using rule2::Towns;
 
 constexpr std::size_t kRings = kWitnessPicks.size();  // The last is the whole roster.
 using PicksByRing = std::array<std::size_t, kRings>;
@@ -86,8 +81,7 @@ struct Ring {
     }
     for (std::size_t tries = 0; tries < wanted * kDrawsPerPick && picks.size() < end; ++tries) {
       const std::uint64_t drawn = random.below(odds_so_far.back());
-      const Group& group =
-          *groups[rule2::count_leading(odds_so_far, [drawn](std::uint64_t odds) { return odds <= drawn; })];
+      const Group& group = *groups[count_leading(odds_so_far, [drawn](std::uint64_t odds) { return odds <= drawn; })];
       pick(group.witnesses[random.below(group.witnesses.size())]);
     }
   }
@@ -210,7 +204,7 @@ class Pairing {
     }
   }
 
-  Schedule schedule() const { return rule2::schedule_of(load_.size(), pairs_); }
+  Schedule schedule() const { return schedule_of(load_.size(), pairs_); }
 
  private:
   void add(std::uint32_t relay, std::uint32_t witness, std::size_t most) {
@@ -244,4 +238,4 @@ Schedule draw_schedule(const AuditParameters& /*parameters*/, std::span<const Su
   return pair_all(subjects, beacon).schedule();
 }
 
-}  // namespace driftway
+}  // namespace driftway::rule2

@@ -5,7 +5,7 @@
 
 #include "base/numbers.h"
 
-namespace driftway {
+namespace driftway::rule2 {
 
 // What the audit remembers of a relay from one epoch to the next. The default is a newcomer's.
 struct Standing {
@@ -31,4 +31,4 @@ struct Standing {
   bool operator==(const Standing&) const = default;
 };
 
-}  // namespace driftway
+}  // namespace driftway::rule2
