@@ -1,12 +1,21 @@
 # Directories that are cut short for two closes cost relays their verification
 
-Status: open
-Known issue: The dropped relays are not verified and do not witness, so their neighbours can suffer | Over a third of the committee have a plain, unsigned directory that is cut short at two closes | `Unlisted.DirectoriesThatAreCutShortForTwoClosesCostNoVerification`
+Status: limit
 
-- **Known from** the project's own records. No standing is lost.
-- **Why no fix is possible.** The directory has no end mark, so a file that is cut short after a row is, byte for byte, the one that Driftway would publish to ban the relays in the missing rows.
-  Nodes read the same files in both histories, and the manual promises that a banned relay is not offered from its second epoch, and is no witness from its third. Whatever mends the one breaks that promise in the other, where it is the worse error.
-- **Also no help.** The size of the drop: the largest bans are those that matter most. That the missing rows are the last: so are the newest relays, or those whose operator chose their ids for it.
-  That some members still list them: so do members whose directories are behind, and colluders.
-- **What would mend it** is an end mark or a signature in Driftway's own format.
-- **Narrowed.** A [signed edition](../../docs/directory.md) now holds the hash of its rows, and a node refuses one that is cut. A plain CSV is still accepted, so the bug stays for that.
+- **Known from** the project's own records. The dropped relays are not verified and do not witness until they are listed again. No standing is lost.
+- **What could be mended.** A [signed edition](../../docs/directory.md) holds the hash of its rows, so every cut of one is refused. A plain file that was cut within its last address, or just before a line end, still parsed.
+  A node now refuses that too, if its earlier copies ended their last line. So of the cuts in a row of about 120 bytes, one passes where about four did.
+- **Why the rest is a limit.** Take a plain file F, and the file G that has its first rows. In one world the maintainers publish G, to ban the others. In the other they publish F, and the copies are cut to G.
+  Every node reads the same bytes at the same times, and the dropped relays run on in both, as banned ones would. So the log and the verdicts are the same. In the first world a banned relay must not be offered from its second close.
+- **Options that only choose the other error.**
+
+  | Option | Why not |
+  |---|---|
+  | Refuse a large drop, or one of the last rows | A flood of new relays is appended, and then banned. That is just such a drop, and the ban that matters most. |
+  | A plain file never removes a relay | An operator who is listed under new ids in turn would pass 15%, which costs safety. |
+  | Keep a relay while some members list it | Colluders would list their own banned relays. |
+  | Wait for more closes | The cut can last as long, and bans come later. |
+  | Refuse plain files | Every network of 0.3.0 has one, and its nodes would not start. |
+
+- **Tests.** `Following.APlainFilePassesForABanOnlyIfItIsCutJustAfterALineEnd` tries every cut, and shows that those which pass are bans, byte for byte.
+  `Unlisted.DirectoriesThatAreCutShortForTwoClosesCostWhatABanMust` shows the cost, and that it ends.

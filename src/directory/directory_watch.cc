@@ -16,6 +16,15 @@ std::string through_signed_line(std::string_view text) {
   return std::string(text.substr(0, mark + first_line_size(text.substr(mark))));
 }
 
+bool ends_its_line(std::string_view text) { return text.ends_with('\n') || text.ends_with('\r'); }
+
+bool has_every_row_of(const Directory& old, const Directory& fresh) {
+  return std::ranges::all_of(old.by_id, [&](const auto& row) {
+    const auto found = fresh.by_id.find(row.first);
+    return found != fresh.by_id.end() && *found == row;
+  });
+}
+
 }  // namespace
 
 DirectoryWatch::DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop)
@@ -46,6 +55,7 @@ void DirectoryWatch::take_spare() {
     DirectoryCopy copy = parse_directory(text, feed_.spare.string(), feed_.trust);
     directory_ = std::make_shared<const Directory>(std::move(copy.directory));
     edition_ = copy.edition;
+    ended_its_line_ = ends_its_line(text);
     kept_text_ = hash_bytes("directory text", bytes_of(text));
     if (edition_) kept_start_ = through_signed_line(text);
   } catch (const Error&) {
@@ -64,6 +74,12 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
                   utc_text(fresh.edition->published_at), utc_text(edition_->published_at));
     }
   }
+  if (!fresh.edition && ended_its_line_ && !ends_its_line(text) && !has_every_row_of(*directory_, fresh.directory)) {
+    throw Error(
+        "{} looks cut short: it drops or changes relays, and no longer ends with a line end. If it is whole, add one",
+        name);
+  }
+  ended_its_line_ |= ends_its_line(text);
   if (!directory_ || fresh.directory.by_id != directory_->by_id) {
     directory_ = std::make_shared<const Directory>(std::move(fresh.directory));
   }

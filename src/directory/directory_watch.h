@@ -55,8 +55,9 @@ class DirectoryWatch {
   Stamp seen_;
   std::optional<SteadyTime> download_due_;
   int excused_failures_ = 0;
-  std::string kept_start_;  // The signed line of the copy in use, once that is in the spare too.
-  Digest kept_text_;        // Likewise, the hash of all of it.
+  bool ended_its_line_ = false;  // Some good copy did, so its writer does.
+  std::string kept_start_;       // The signed line of the copy in use, once that is in the spare too.
+  Digest kept_text_;             // Likewise, the hash of all of it.
   std::shared_ptr<const Directory> directory_;
   std::optional<Edition> edition_;
   std::string problem_;

@@ -42,6 +42,27 @@ struct Following : testing::Test {
                      .spare = scratch / "spare.csv"};
 };
 
+// Such a cut is the very file that bans the last relays, so no reader can refuse it.
+TEST_F(Following, APlainFilePassesForABanOnlyIfItIsCutJustAfterALineEnd) {
+  feed.trust.signer.reset();
+  const std::string whole = plain_text(4);
+  for (std::size_t size = 0; size < whole.size(); ++size) {
+    DirectoryWatch watch = start_on(whole);
+    const std::string cut = whole.substr(0, size);
+    const bool is_a_ban = cut == plain_text(1) || cut == plain_text(2) || cut == plain_text(3);
+    relays_after(watch, cut);
+    ASSERT_EQ(directory_text(*watch.directory()), is_a_ban ? cut : whole) << size;
+  }
+  EXPECT_TRUE(whole.starts_with(plain_text(2)));
+}
+
+TEST_F(Following, AWriterThatNeverEndsItsLastLineCanBan) {
+  feed.trust.signer.reset();
+  const auto unended = [](int relays) { return plain_text(relays).substr(0, plain_text(relays).size() - 1); };
+  DirectoryWatch watch = start_on(unended(4));
+  EXPECT_EQ(relays_after(watch, unended(2)), 2);
+}
+
 TEST_F(Following, NoCutOfAnEditionIsAShorterDirectoryEvenWithoutAKey) {
   feed.trust.signer.reset();
   DirectoryWatch watch = start_on(edition_text(3, kNoon));

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/log/chain.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -70,13 +69,18 @@ TEST(Unlisted, DirectoriesThatAreCutShortForOneCloseCostNoWitnessThoughOthersHav
 }
 
 // The lists are those of a network that has banned these relays, which must then lose their verification.
-TEST(Unlisted, DirectoriesThatAreCutShortForTwoClosesCostNoVerification) {
+TEST(Unlisted, DirectoriesThatAreCutShortForTwoClosesCostWhatABanMust) {
   Chain chain(small_genesis(20, 4));
   chain.close();
   for (int epoch = 0; epoch < 2; ++epoch) close_without(chain, [](std::uint32_t relay) { return relay >= 10; });
   const auto verdict = chain.archive.load_required<Verdict>(Table::kVerdict, {2}, "verdict");
   ASSERT_EQ(verdict.findings.at(0).status, Status::kVerified);
-  KNOWN_BUG("short-directory-unverifies", verdict.findings.at(19).status == Status::kVerified);
+  EXPECT_EQ(verdict.findings.at(19).reason, Reason::kUnlisted);
+  chain.close();
+  EXPECT_EQ(witnesses_among_first(chain, 20), 20);
+  chain.close();
+  EXPECT_EQ(chain.archive.load_required<Verdict>(Table::kVerdict, {4}, "verdict").findings.at(19).status,
+            Status::kVerified);
 }
 
 }  // namespace
