@@ -48,7 +48,8 @@ driftway_folders(
   src/base src/net src/http
   src/geo src/beacon src/audit src/roster src/past/format2 src/past/rule2 src/past/rule1 src/probe src/log
   src/files src/client src/capi
-  src/past/format1 src/protocol src/past/format1_tools src/store
+  src/past/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync
+  src/past/quarantine src/protocol src/past/format1_tools src/store
   src/directory src/config src/history src/explain src/study src/preview web src/api
   src/watch src/node src/cli
   lab packaging)

@@ -111,7 +111,7 @@ Tickets begin at the epoch S at which version 3 starts.
 
 So each key has one authority in each epoch. Today's gaps last until a key's first ticket, which is in the block of S if its node is up.
 
-The old guard stays for one release, for the epochs before S. The next refuses a network that has not switched. It deletes `quarantine`, `quarantine_guard`, `census` and `missed_release`,
+The old guard stays for one release, for the epochs before S. The next refuses a network that has not switched. It deletes `src/past/quarantine`,
 vote copying, `census.pml` and `quarantine.pml`. That is about 700 lines of C++.
 
 ## Costs

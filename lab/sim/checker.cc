@@ -1,6 +1,6 @@
 #include "lab/sim/checker.h"
 
-#include "protocol/epoch/census.h"
+#include "past/quarantine/census.h"
 #include "protocol/epoch/journal.h"
 
 namespace driftway::sim {

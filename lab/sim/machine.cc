@@ -1,6 +1,6 @@
 #include "lab/sim/machine.h"
 
-#include "protocol/epoch/quarantine.h"
+#include "past/quarantine/door.h"
 
 namespace driftway::sim {
 namespace {

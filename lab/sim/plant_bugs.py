@@ -74,26 +74,26 @@ BUGS = [
     ),
     Bug(
         "quarantine-ends-without-nonce",
-        "protocol/epoch/quarantine.cc",
+        "past/quarantine/quarantine.cc",
         "return nonce != nullptr && is_own_nonce(*nonce);",
         "return true;",
     ),
     Bug(
         "quarantine-follows-any-seat",
-        "protocol/epoch/quarantine_guard.cc",
+        "past/quarantine/quarantine_guard.cc",
         "if (sources.count() + in_quarantine_.count() != context_.keys.size())",
         "if (sources.empty())",
     ),
     Bug(
         "unknown-key-is-trusted",
-        "protocol/epoch/quarantine.cc",
+        "past/quarantine/quarantine.cc",
         "head.hosted ? !is_in_quarantine(local, key) :",
         "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
         removed="\n  if (keys.empty()) return;\n"
         "  std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));\n"
         "  begin_quarantine(local, outbox, keys);",
     ),
-    Bug("colluders-not-counted", "protocol/epoch/quarantine_guard.cc", " + most_colluding_ <", " <"),
+    Bug("colluders-not-counted", "past/quarantine/quarantine_guard.cc", " + most_colluding_ <", " <"),
     Bug(
         "leaver-goes-too-soon",
         "protocol/epoch/roster_changes.cc",
@@ -141,10 +141,10 @@ BUGS_OF_TICKETS = [
     Bug("no-ticket-needed", "protocol/epoch/vote_guard.cc", "? free_ : held_back_", "|| true ? free_ : held_back_"),
     Bug(
         "any-new-store-is-a-founder",
-        HELD,
-        "  forget_quarantine(local, outbox);",
-        "for (const auto& relay : local.settings.relays) tickets.push_back({relay.key.public_key()});"
-        "forget_quarantine(local, outbox);",
+        "past/quarantine/door.cc",
+        "  forget_quarantine(local_, outbox_);",
+        "for (const auto& relay : local_.settings.relays) tickets.push_back({relay.key.public_key()});"
+        "forget_quarantine(local_, outbox_);",
     ),
     Bug("draws-repeat", GUARD, "local_.fresh_entropy().", 'hash_of("repeated", key, context_.epoch()).'),
     Bug("no-stamp", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = false;"),

@@ -44,7 +44,7 @@ struct Quarantine {
   Digest nonce;
 };
 
-// See protocol/epoch/quarantine.h.
+// See past/quarantine/quarantine.h.
 struct QuarantinedKeys {
   Digest nonce;                 // Drawn after the last of them came in.
   std::vector<PublicKey> keys;  // Sorted.

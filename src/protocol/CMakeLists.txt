@@ -1,3 +1,2 @@
-# Each folder uses only those before it, and the headers events.h, settings.h and view.h.
-driftway_folders(common peers epoch sync)
-driftway_library(protocol driftway_protocol_sync)
+# Its subfolders use only the headers events.h, settings.h and view.h from here.
+driftway_library(protocol driftway_quarantine)

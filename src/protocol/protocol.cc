@@ -2,9 +2,9 @@
 
 #include <bit>
 
+#include "past/quarantine/door.h"
 #include "protocol/common/open_context.h"
 #include "protocol/epoch/held_tickets.h"
-#include "protocol/epoch/quarantine.h"
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/checkpoint.h"
 #include "protocol/sync/sync_server.h"
@@ -43,7 +43,8 @@ class Node final : public Protocol {
         retention_(local_, outbox_, peers_, {0, network->id}),
         inheritance_(local_, outbox_, peers_),
         sync_server_(local_, outbox_, peers_, retention_.holdings(), inheritance_),
-        catch_up_(local_, outbox_, peers_, retention_) {
+        catch_up_(local_, outbox_, peers_, retention_),
+        old_guard_(local_, outbox_, peers_) {
     peers_.set_directory(local_.directory);
   }
 
@@ -88,6 +89,7 @@ class Node final : public Protocol {
   Inheritance inheritance_;
   SyncServer sync_server_;
   CatchUp catch_up_;
+  OldGuard old_guard_;
   std::optional<OpenEpoch> open_;
   std::optional<SteadyTime> closed_at_;  // Of the open epoch, by this node.
   SteadyTime asked_at_;                  // When it last began to ask its neighbours what they hold.
@@ -112,6 +114,7 @@ void Node::handle(const Received& received) {
     sync_server_.on_message(link, message, *open_);
     open_->on_message(link, message);
     catch_up_.on_message(link, message);
+    old_guard_.on_message(link, message);
     retention_.on_message(link, message);
   });
   if (!objection) return;
@@ -143,15 +146,13 @@ void Node::handle(const Submitted& submitted) {
 }
 
 void Node::start() {
-  if (!local_.tickets) {
-    quarantine_new_keys(local_, outbox_, *context_);
-  } else if (local_.head.quarantine) {
-    erase_tickets(local_, outbox_);
-  } else if (!local_.head.hosted) {
+  old_guard_.on_start(*context_);
+  if (local_.tickets && local_.head.quarantine) erase_tickets(local_, outbox_);
+  if (!local_.head.hosted) {
     throw Error("the store is damaged: it holds tickets, and its head names no keys");
   }
   for (const HostedRelay& relay : local_.settings.relays) {
-    if (is_in_quarantine(local_, relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
+    if (!local_.may_vote_for(relay.key.public_key())) local_.key_watch.excuse(relay.key.public_key());
   }
   enter(context_);
 }
@@ -161,13 +162,12 @@ void Node::enter(std::shared_ptr<const Context> context, bool has_skipped) {
   local_.key_watch.on_new_epoch(context_->epoch(), *context, Roles(*context, local_.settings));
   context_ = std::move(context);
   hold_to_checkpoint(local_, *context_, outbox_);
-  if (!local_.tickets) quarantine_keys_that_reported_elsewhere(local_, outbox_, *context_);
-  if (!local_.tickets && context_->has_tickets()) exchange_quarantine_for_tickets(local_, outbox_, has_skipped);
+  old_guard_.on_new_epoch(*context_, has_skipped);
   if (local_.tickets) keep_named_tickets(local_, outbox_, context_->state);
   peers_.enter(context_);
   retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
   inheritance_.enter(*context_);
-  open_.emplace(local_, outbox_, peers_, context_);
+  open_.emplace(local_, outbox_, peers_, context_, OldGuard::for_an_epoch);
   catch_up_.on_new_epoch();
   closed_at_.reset();
   asked_at_ = outbox_.now.steady;
@@ -186,8 +186,9 @@ void Node::enter(std::shared_ptr<const Context> context, bool has_skipped) {
 void Node::advance() {
   catch_up_.confirm(*open_);
   if (open_->successor() && outbox_.effects.writes.empty()) enter(open_->successor());
+  old_guard_.advance(*open_, retention_.keepers());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
-    if (!local_.tickets) quarantine_keys_that_a_skip_hides(local_, outbox_, *context_, *destination);
+    old_guard_.on_skip(*context_, *destination);
     enter(std::move(destination), true);
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
@@ -196,7 +197,7 @@ void Node::advance() {
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
   const auto lacks_ticket = [this](const auto& seat) {
-    return context_->has_tickets() && is_in_quarantine(local_, seat.second->public_key());
+    return context_->has_tickets() && !local_.may_vote_for(seat.second->public_key());
   };
   own.catching_up = outbox_.now.wall >= context_->state.closes_at &&
                     (!local_.caught_up_at || std::ranges::any_of(peers_.overlay().roles().seats, lacks_ticket));

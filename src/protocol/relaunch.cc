@@ -1,9 +1,9 @@
 #include "protocol/relaunch.h"
 
 #include "log/term.h"
+#include "past/quarantine/door.h"
 #include "protocol/common/items.h"
 #include "protocol/epoch/journal.h"
-#include "protocol/epoch/quarantine.h"
 #include "protocol/moved_keys.h"
 
 namespace driftway {

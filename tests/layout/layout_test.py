@@ -19,6 +19,7 @@ DOORS_TO_THE_PAST = {
         *("config/node_files", "store/block_columns", "store/entries", "study/state"),  # Old files.
         *("node/inherit", "protocol/common/messages", "protocol/sync/predecessor"),  # Inherited logs.
     },
+    "past/quarantine": {"protocol/protocol", "protocol/relaunch"},
     "past/format1_tools": {"cli/recompute", "cli/relaunch", "node/inherit"},
 }
 

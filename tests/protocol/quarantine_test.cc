@@ -1,4 +1,4 @@
-#include "protocol/epoch/quarantine.h"
+#include "past/quarantine/quarantine.h"
 
 #include <gtest/gtest.h>
 

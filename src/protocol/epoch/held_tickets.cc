@@ -1,7 +1,5 @@
 #include "protocol/epoch/held_tickets.h"
 
-#include "protocol/epoch/quarantine.h"
-
 namespace driftway {
 namespace {
 
@@ -24,12 +22,12 @@ std::vector<PublicKey> keys_that_may_vote(const HeldTickets& tickets, const std:
   return {keys.begin(), keys.end()};
 }
 
+}  // namespace
+
 void store_tickets(const LocalState& local, Outbox& outbox) {
   outbox.store(write_of(Table::kTickets, {}, local.tickets.value()));
   outbox.store(write_of(Table::kHead, {}, local.head));
 }
-
-}  // namespace
 
 Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspended) {
   auto tickets = archive.load<HeldTickets>(Table::kTickets).value();
@@ -37,14 +35,6 @@ Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspende
   const auto state = archive.load_required<State>(Table::kState, head.epoch, "state");
   head.hosted = keys_that_may_vote(tickets, named_for(tickets, state));
   return write_of(Table::kTickets, {}, tickets);
-}
-
-void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox, bool has_skipped) {
-  HeldTickets& tickets = local.tickets.emplace();
-  for (const PublicKey& key : local.head.hosted.value()) tickets.push_back({key, kBlankTicket, {}, has_skipped});
-  for (const PublicKey& key : local.suspended_keys) tickets.push_back({key, kBlankTicket, {}, true});
-  forget_quarantine(local, outbox);
-  store_tickets(local, outbox);
 }
 
 void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state) {

@@ -19,9 +19,7 @@ namespace driftway {
 // Before a start, on a store that has tickets. Only the operator's word that the folder is no copy ends a suspension.
 Write set_tickets_suspended(const Archive& archive, Head& head, bool is_suspended);
 
-// As the store enters its first epoch with tickets, once the quarantine has judged it. Its free keys get the blank one.
-// A skip may have hidden another store that got it too, so it is then suspended.
-void exchange_quarantine_for_tickets(LocalState& local, Outbox& outbox, bool has_skipped);
+void store_tickets(const LocalState& local, Outbox& outbox);  // With the head.
 
 // In the commit that moves the head to `state`, and at each start. Forgets the tickets that no state can name any more.
 void keep_named_tickets(LocalState& local, Outbox& outbox, const State& state);

@@ -1,9 +1,7 @@
 #include "protocol/epoch/open_epoch.h"
 
 #include "protocol/common/items.h"
-#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/list.h"
-#include "protocol/epoch/quarantine_guard.h"
 #include "protocol/epoch/ticket_guard.h"
 
 namespace driftway {
@@ -33,7 +31,8 @@ std::string shortfall_of(const Context& context, const Body& body) {
 
 }  // namespace
 
-OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context)
+OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context,
+                     MakeVoteGuard& old_guard)
     : local_(local),
       outbox_(outbox),
       peers_(peers),
@@ -45,7 +44,7 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       subscriptions_(outbox, peers, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
-      guard_(make_guard()),
+      guard_(make_guard(old_guard)),
       changes_(*context_, local, outbox, pool_, publisher_),
       change_supply_(*context_, outbox, peers, pool_, gossip_),
       reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
@@ -67,11 +66,11 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
   }
 }
 
-std::unique_ptr<VoteGuard> OpenEpoch::make_guard() {
+std::unique_ptr<VoteGuard> OpenEpoch::make_guard(MakeVoteGuard& old_guard) {
   if (local_.tickets)
     return std::make_unique<TicketGuard>(*context_, roles_, local_, outbox_, pool_, cutoff_, publisher_,
                                          peers_.roll_call());
-  return std::make_unique<QuarantineGuard>(*context_, roles_, local_, outbox_, pool_, gossip_, publisher_);
+  return old_guard(*context_, roles_, local_, outbox_, pool_, gossip_, publisher_);
 }
 
 Progress OpenEpoch::progress() const {
@@ -101,9 +100,9 @@ void OpenEpoch::describe(NodeView& view) const {
 
 std::string OpenEpoch::reason_to_wait() const {
   if (stage_ != Stage::kClosed || !local_.caught_up_at) return {};
-  std::string quarantines = guard_->reason_to_pause();
+  std::string pause = guard_->reason_to_pause();
   const std::size_t listed = pool_.held({Kind::kList}).count();
-  if (!quarantines.empty() || !roles_.is_member() || listed >= context_->thresholds.quorum()) return quarantines;
+  if (!pause.empty() || !roles_.is_member() || listed >= context_->thresholds.quorum()) return pause;
   return fmt::format("this node has heard from {} of the {} seats, and it takes {}", listed, context_->keys.size(),
                      context_->thresholds.quorum());
 }
@@ -158,7 +157,7 @@ void OpenEpoch::offer_listed_reports(LinkId link, const Part& list) {
 
 void OpenEpoch::on_items(LinkId link, const Items& items) {
   const Topic topic = items.topic;
-  if (topic == Census::kAnswers && follows_votes()) return guard_->on_answers(items.parts);
+  if (follows_votes() && guard_->takes(items)) return;
   if (!takes_topic(progress(), topic)) return;
   for (const Part& item : items.parts) {
     if (topic.kind == Kind::kChange) change_supply_.offer(item);
@@ -321,11 +320,7 @@ void OpenEpoch::commit_seal() {
   const Epoch epoch = statement.epoch;
   head.epoch = epoch + 1;
   if (statement.complete) head.last_complete = epoch;
-  if (local_.tickets) {
-    keep_named_tickets(local_, outbox_, outcome.next);
-  } else {
-    end_quarantine_if_served(local_, outbox_, context_->state, *final_block_, context_->state);
-  }
+  guard_->on_sealed(*final_block_, outcome.next);
 
   outbox_.store(write_of(Table::kSeal, epoch, sealer_.seal()));
   outbox_.store(write_of(Table::kOpenings, epoch, sealer_.openings()));

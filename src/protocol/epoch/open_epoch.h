@@ -12,7 +12,8 @@ namespace driftway {
 // and merely finds that its peers already have every answer.
 class OpenEpoch {
  public:
-  OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context);
+  OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context,
+            MakeVoteGuard& old_guard);
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_results(const ProbeResults& results) { reporter_.on_results(results); }
@@ -38,7 +39,7 @@ class OpenEpoch {
 
  private:
   bool follows_votes() const { return roles_.is_member() || peers_.uses_go_betweens(); }
-  std::unique_ptr<VoteGuard> make_guard();
+  std::unique_ptr<VoteGuard> make_guard(MakeVoteGuard& old_guard);
   void note_unknown_part(Section section, std::uint32_t slot);
   void on_items(LinkId link, const Items& items);
   void on_expanded(const std::vector<Part>& lists);

@@ -1,7 +1,6 @@
 #include "protocol/epoch/roster_changes.h"
 
 #include "protocol/epoch/held_tickets.h"
-#include "protocol/epoch/quarantine.h"
 
 namespace driftway {
 namespace {
@@ -91,7 +90,7 @@ void RosterChanges::publish_requests() {
                       relay.description.id, roster.size()));
       continue;
     }
-    const Enrolment enrolment = salted_enrolment(local_, relay);
+    const Enrolment enrolment = Enrolment::of(relay.key, relay.description, local_.enrolment_salt());
     if (local_.directory->lists(enrolment.entry)) {
       const Scope scope = context_.scope(Purpose::kSuccession);
       request(relay.key, enrolment,

@@ -1,7 +1,5 @@
 #include "protocol/epoch/ticket_guard.h"
 
-#include "protocol/epoch/held_tickets.h"
-
 namespace driftway {
 namespace {
 
@@ -69,7 +67,7 @@ void TicketGuard::draw() {
     if (!usual) continue;
     const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
     const bool is_seat = replacement.has_value();
-    const bool lacks_it = !std::ranges::binary_search(local_.head.hosted.value(), key);
+    const bool lacks_it = !local_.may_vote_for(key);
     const bool is_blank = context_.state.tickets.empty() || context_.state.tickets[*usual] == kBlankTicket;
     // Not for an older sign: a twin signs only into an empty slot, and the alarm would lapse.
     const auto sign = signed_elsewhere.find(relay.description.id);

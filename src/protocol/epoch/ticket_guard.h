@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch/cutoff.h"
+#include "protocol/epoch/held_tickets.h"
 #include "protocol/epoch/vote_guard.h"
 #include "protocol/peers/roll_call.h"
 
@@ -30,6 +31,7 @@ class TicketGuard final : public VoteGuard {
   void advance() override;
   Bitmap acting_seats() const override { return awaits_twins_ ? Bitmap{} : VoteGuard::acting_seats(); }
   std::string reason_to_pause() const override;
+  void on_sealed(const Block& /*block*/, const State& next) override { keep_named_tickets(local_, outbox_, next); }
 
  private:
   void hold_every_key_back() override;

@@ -5,7 +5,7 @@ namespace driftway {
 void VoteGuard::sort_seats() {
   free_ = held_back_ = {};
   for (const auto& [seat, key] : roles_.seats) {
-    (std::ranges::binary_search(local_.head.hosted.value(), key->public_key()) ? free_ : held_back_).add(seat.value);
+    (local_.may_vote_for(key->public_key()) ? free_ : held_back_).add(seat.value);
   }
 }
 

@@ -7,7 +7,7 @@
 namespace driftway {
 
 // Says which of the node's seats may sign in the open epoch, and what. A seat is free if the store has all its votes.
-// How a store comes to know that is up to TicketGuard, or under older rules QuarantineGuard.
+// How a store comes to know that is up to TicketGuard, or under older rules to past/quarantine.
 class VoteGuard {
  public:
   VoteGuard(const VoteGuard&) = delete;
@@ -28,8 +28,10 @@ class VoteGuard {
   virtual void check_final_parts(const Body& body, const BySection<Bitmap>& pooled);
   void check_certificate(const CertifiedVote& certified, const Consensus& own);
 
-  // Only a quarantine has these.
-  virtual void on_answers(std::span<const Part> /*parts*/) {}
+  virtual void on_sealed(const Block& block, const State& next) = 0;  // In the commit that moves the head.
+
+  // Only past/quarantine has these.
+  virtual bool takes(const Items& /*items*/) { return false; }
   virtual void free_keys_by(const State& /*earlier*/, const Block& /*its_block*/) {}
   virtual Bitmap copying_seats() const { return {}; }
   virtual std::optional<Vote> vote_to_copy(Topic /*topic*/) const { return std::nullopt; }
@@ -54,5 +56,8 @@ class VoteGuard {
  private:
   void on_forgotten_signature(std::string_view what);
 };
+
+using MakeVoteGuard = std::unique_ptr<VoteGuard>(const Context&, const Roles&, LocalState&, Outbox&, const Pool&,
+                                                 const Gossip&, Publisher&);
 
 }  // namespace driftway

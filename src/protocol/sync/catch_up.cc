@@ -23,7 +23,7 @@ void reopen_unjudged_latest(Head& head, const Archive& archive) {
 }  // namespace
 
 CatchUp::CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& retention)
-    : local_(local), outbox_(outbox), peers_(peers), retention_(retention), missed_release_(local, outbox, peers) {
+    : local_(local), outbox_(outbox), peers_(peers), retention_(retention) {
   reopen_unjudged_latest(local.head, local.archive);
 }
 
@@ -44,7 +44,6 @@ void CatchUp::on_message(LinkId link, const Message& message) {
   if (std::holds_alternative<Progress>(message) || std::holds_alternative<SeatAnswer>(message)) level_.on_word();
   if (state_sync_) state_sync_->on_message(link, message);
   if (backfill_) backfill_->on_message(link, message);
-  missed_release_.on_message(link, message);
 }
 
 void CatchUp::confirm(const OpenEpoch& open) {
@@ -69,7 +68,6 @@ std::uint32_t CatchUp::epochs_worth_replaying(const Context& context) const {
 
 std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   Head& head = local_.head;
-  missed_release_.advance(open, retention_.keepers());
   if (outbox_.now.steady >= look_ahead_at_) {
     look_ahead_at_ = outbox_.now.steady + outbox_.timeouts.request;
     if (peers_.newest_heard() > head.epoch + 1 && !level_.peers_agree()) fall_behind();
@@ -96,7 +94,6 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   }
 
   outbox_.notice(fmt::format("catching up: skipped from epoch {} to {}", head.epoch.value, destination->epoch().value));
-  missed_release_.before_skip();
   open.abandon();
   backfill_.reset();
   head.skipped = {head.skipped ? head.skipped->first : head.epoch, destination->epoch()};

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/sync/level.h"
-#include "protocol/sync/missed_release.h"
 #include "protocol/sync/retention.h"
 #include "protocol/sync/state_sync.h"
 
@@ -43,7 +42,6 @@ class CatchUp {
   Peers& peers_;
   Retention& retention_;
   Level level_{local_, outbox_, peers_};
-  MissedRelease missed_release_;
   std::optional<StateSync> state_sync_;
   // An archive node does not skip. It only learns where the keepers are now, since those of its own epoch may be gone.
   std::optional<Keepers> keepers_ahead_;

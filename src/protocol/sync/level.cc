@@ -1,7 +1,5 @@
 #include "protocol/sync/level.h"
 
-#include "protocol/epoch/quarantine.h"
-
 namespace driftway {
 namespace {
 
@@ -44,9 +42,8 @@ Peers::Claim Level::vouches() const {
 
 // This node's seats in quarantine cannot say what they have forgotten.
 std::size_t Level::remembering_seats() const {
-  return std::ranges::count_if(peers_.overlay().roles().seats, [this](const auto& seat) {
-    return !is_in_quarantine(local_, seat.second->public_key());
-  });
+  return std::ranges::count_if(peers_.overlay().roles().seats,
+                               [this](const auto& seat) { return local_.may_vote_for(seat.second->public_key()); });
 }
 
 bool Level::heeds_draws() const {

@@ -1,4 +1,4 @@
-#include "protocol/epoch/quarantine.h"
+#include "past/quarantine/quarantine.h"
 
 #include <set>
 
@@ -140,10 +140,6 @@ void revive_suspended_keys(const Archive& archive, Head& head) {
   head.quarantine.reset();
 }
 
-bool is_in_quarantine(const LocalState& local, const PublicKey& key) {
-  return !std::ranges::binary_search(local.head.hosted.value(), key);
-}
-
 void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicKey> keys) {
   const std::set<PublicKey> named(keys.begin(), keys.end());
   const auto is_named = [&](const PublicKey& key) { return named.contains(key); };
@@ -236,7 +232,7 @@ std::vector<PublicKey> keys_enrolled_elsewhere(const LocalState& local, const Co
       const auto change = body_of<Change>(part.bytes);
       const auto* enrolment = std::get_if<Enrolment>(&change.request);
       if (enrolment != nullptr && enrolment->entry.key == key &&
-          enrolment->possession != salted_enrolment(local, relay).possession) {
+          enrolment->possession != Enrolment::of(relay.key, relay.description, local.quarantine.nonce).possession) {
         keys.push_back(key);
       }
     }
@@ -270,10 +266,6 @@ void forget_quarantine(LocalState& local, Outbox& outbox) {
   local.earlier_quarantines.clear();
   local.suspended_keys.clear();
   for (const Key& key : {Key{Table::kQuarantine}, kEarlierQuarantines, kSuspendedKeys}) outbox.store({key});
-}
-
-Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay) {
-  return Enrolment::of(relay.key, relay.description, local.tickets ? local.fresh_entropy() : local.quarantine.nonce);
 }
 
 }  // namespace driftway

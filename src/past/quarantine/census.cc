@@ -1,4 +1,4 @@
-#include "protocol/epoch/census.h"
+#include "past/quarantine/census.h"
 
 namespace driftway {
 

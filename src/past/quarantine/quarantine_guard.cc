@@ -1,4 +1,4 @@
-#include "protocol/epoch/quarantine_guard.h"
+#include "past/quarantine/quarantine_guard.h"
 
 namespace driftway {
 namespace {

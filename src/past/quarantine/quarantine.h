@@ -18,22 +18,13 @@
 // quarantine_guard.h says what a seat may do meanwhile. Under rules with tickets, held_tickets.h replaces both.
 #pragma once
 
-#include "protocol/common/local_state.h"
-#include "protocol/common/outbox.h"
+#include "past/quarantine/door.h"
 
 namespace driftway {
 
 inline constexpr Key kAskedForReleaseIn{Table::kQuarantine, {}, 2};
-inline constexpr Key kSuspendedKeys{Table::kQuarantine, {}, 3};
 
-// Whether all the keys are in quarantine, whatever Head::hosted says.
-bool has_lost_votes(const Head& head);
-
-// Before a start. The first is committed with the mark of lost votes, and the second takes that mark away.
-Write suspend_free_keys(const Archive& archive, const Head& head);
-void revive_suspended_keys(const Archive& archive, Head& head);
-
-bool is_in_quarantine(const LocalState& local, const PublicKey& key);
+inline bool is_in_quarantine(const LocalState& local, const PublicKey& key) { return !local.may_vote_for(key); }
 
 // Does nothing to those that are in it already. Holds back the step's messages until it is on the disk.
 void begin_quarantine(LocalState& local, Outbox& outbox, std::span<const PublicKey> keys);
@@ -64,7 +55,5 @@ void end_quarantine_if_served(LocalState& local, Outbox& outbox, const State& it
                               const State& newest);
 
 void forget_quarantine(LocalState& local, Outbox& outbox);  // Once tickets have taken its place.
-
-Enrolment salted_enrolment(const LocalState& local, const HostedRelay& relay);
 
 }  // namespace driftway

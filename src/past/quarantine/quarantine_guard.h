@@ -12,8 +12,8 @@
 // by the rules, which log/consensus.h forbids. spec/census.pml checks this.
 #pragma once
 
-#include "protocol/epoch/census.h"
-#include "protocol/epoch/quarantine.h"
+#include "past/quarantine/census.h"
+#include "past/quarantine/quarantine.h"
 #include "protocol/epoch/vote_guard.h"
 
 namespace driftway {
@@ -24,7 +24,13 @@ class QuarantineGuard final : public VoteGuard {
                   const Gossip& gossip, Publisher& publisher);
 
   void advance() override;  // Publishes the nonce, and takes part in the census.
-  void on_answers(std::span<const Part> parts) override { census_.on_answers(parts); }
+  bool takes(const Items& items) override {
+    if (items.topic == Census::kAnswers) census_.on_answers(items.parts);
+    return items.topic == Census::kAnswers;
+  }
+  void on_sealed(const Block& block, const State& /*next*/) override {
+    end_quarantine_if_served(local_, outbox_, context_.state, block, context_.state);
+  }
 
   Bitmap acting_seats() const override;
   Bitmap copying_seats() const override;

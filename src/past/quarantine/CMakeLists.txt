@@ -1,0 +1,1 @@
+driftway_library(quarantine driftway_protocol_sync)
