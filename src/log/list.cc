@@ -1,5 +1,7 @@
 #include "log/list.h"
 
+#include "log/old_blocks.h"
+
 namespace driftway {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr std::uint16_t kNewList = 0x0080;
 }  // namespace
 
 void List::write(Writer& writer) const {
-  if (listings) return writer.put_all(time, reports, *listings, listed, directory_size, previous_was_late, nonces);
+  if (listings) return write_old_list(writer, *this);
   writer.put_all(time, kNewList);
   for (const Bitmap* set : {&reports, &listed, &nonces}) set->write_shortest(writer);
   writer.put_all(changes, directory_size, previous_was_late);
@@ -17,11 +19,7 @@ void List::write(Writer& writer) const {
 
 List List::read(Reader& reader) {
   List list{reader.get<WallTime>()};
-  if (Reader(reader).get<std::uint16_t>() != kNewList) {
-    reader.get_all(list.reports, list.listings.emplace(), list.listed, list.directory_size, list.previous_was_late,
-                   list.nonces);
-    return list;
-  }
+  if (Reader(reader).get<std::uint16_t>() != kNewList) return read_old_list(reader, list.time);
   reader.raw(sizeof(kNewList));
   for (Bitmap* set : {&list.reports, &list.listed, &list.nonces}) *set = Bitmap::read_shortest(reader);
   reader.get_all(list.changes, list.directory_size, list.previous_was_late);

@@ -1,5 +1,6 @@
 #include "log/parts.h"
 
+#include "log/old_blocks.h"
 #include "log/tickets.h"
 
 namespace driftway {
@@ -30,11 +31,7 @@ void check_list(const Context& context, const Part& part) {
               list.nonces.bound() <= nonce_slots(context),
           "the list names a relay outside the roster");
   require(list.listings.has_value() == context.has_old_form(), "the list has the form of other rules");
-  if (list.listings) {
-    require(list.listings->size() <= 2 * context.genesis().most_changes, "the list names too many listings");
-    return require(std::ranges::adjacent_find(*list.listings, std::greater_equal{}) == list.listings->end(),
-                   "the list's listings are not ascending");
-  }
+  if (list.listings) return check_old_list(context, list);
   const std::vector<ChangeName>& names = list.changes;
   require(std::ranges::adjacent_find(names, std::greater_equal{}, &ChangeName::slot) == names.end() &&
               (names.empty() || names.back().slot < change_slots(context)),
@@ -52,13 +49,6 @@ void check_change(const Context& context, const Part& part) {
   require(change.is_by(signer_of(change.body, context.state.roster), context.scope(Purpose::kChange)),
           "the change's signature is not its relay's");
   change.body.check_succession(context.scope(Purpose::kSuccession));
-}
-
-void check_nonce(const Context& context, const Part& part) {
-  const Roster& roster = context.state.roster;
-  require(part.slot < roster.size(), "the nonce names no relay of the roster");
-  require(decode<Signed<Digest>>(part.bytes).is_by(roster[part.slot].entry.key, context.scope(Purpose::kNonce)),
-          "the nonce's signature is not its relay's");
 }
 
 }  // namespace
