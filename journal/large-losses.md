@@ -9,8 +9,8 @@ $run --seed 2 --epochs 2 --term-epochs 2 --epoch-seconds 170 --lose 0.25 --lose-
 $run --seed 3 --epochs 3 --term-epochs 3 --epoch-seconds 150 --lose 0.4 --lose-at 0.2 --back-after-seconds 180 --stall --out return
 ```
 
-Each ran once, on six cores of a busy machine, with an early draft of version 3's rule. [guarantees.md](../docs/guarantees.md#when-many-relays-die) has what the log did.
-The verdicts fell short. Each cell has the honest survivors that were verified, and the false claims that were accepted, in %.
+Each ran once, on six cores of a busy machine, with an early draft of version 3's rule.
+The log went on, but the verdicts fell short. Each cell has the honest survivors that were verified, and the false claims that were accepted, in %.
 
 | Run | Epoch 1, of the loss | Epoch 2 | Epoch 3 | The same plot without packets or loss, in epoch 1 |
 |---|---|---|---|---|
@@ -23,7 +23,25 @@ The verdicts fell short. Each cell has the honest survivors that were verified, 
 In `region` and `return` the nodes died in the middle of the probing, so their relays had answered some partners, but filed no report. That was the network's first measured epoch, and the liars were founders with standing.
 In `return` the harm outlasted the loss, and we did not find why. The later draft hears no town that hardly reports, which mended a part of `region` alone.
 
-**This is open, and has no test yet.** Three runs are still owed: these on the finished rule, seed 3 on real nodes without a loss, and a loss after some calm epochs.
+## With silent colluders, and the later rule
+
+[guarantees.md](../docs/guarantees.md#when-many-relays-die) has these runs, in this order. Each ran once, on 24 cores of a busy machine. The second and third ran at `92df7b7e`, and the rest on builds from just before `1acb52bd`.
+
+```
+run="build/driftway-lab run --relays 9000 --warm-up-seconds 25 --family spread --epoch-seconds 120 --out OUT"
+$run --nodes 20 --seed 2  --epochs 4 --term-epochs 2 --lose 0.25  --lose-at 0.98
+$run --nodes 25 --seed 11 --epochs 4 --term-epochs 4 --lose 0.119 --lose-at 1.4 --lose-region --stall --deadline-seconds 120
+$run --nodes 25 --seed 12 --epochs 4 --term-epochs 2 --lose 0.119 --lose-at 0.98 --stall --deadline-seconds 120
+$run --nodes 25 --seed 13 --epochs 4 --term-epochs 4 --lose 0.238 --lose-at 1.4 --lose-region --mute --deadline-seconds 120
+$run --nodes 20 --seed 1  --epochs 3 --term-epochs 3 --lose 0.25  --lose-at 0.4 --lose-region
+$run --nodes 20 --seed 14 --epochs 2 --term-epochs 3 --lose 0.25  --lose-at 0.9 --lose-region --stall --back-after-seconds 70
+$run --nodes 20 --seed 3  --epochs 3 --term-epochs 3 --lose 0.4   --lose-at 0.2 --stall --back-after-seconds 180
+```
+
+- In seed 12 the second committee had 45 colluding seats and 37 dead ones, which is four short of a stall. So 14% is near the edge, as the sums say.
+- In seed 13 only 5,464 relays reported, and the pool's floor is 6,750. It was topped up with the dead, who had reported more lately than the colluders. So the next committee had 45 dead seats and no colluding one.
+- Without packets or a loss, seed 14 verifies 94.8% and accepts 2.9%, and seed 3 verifies 94.7% and accepts 5.3%.
+- Only the losses during the probing of the first measured epoch let more liars in. That is [an open bug](bugs/a-thin-first-epoch-seats-liars.md).
 
 ## More colluders
 

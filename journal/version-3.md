@@ -71,6 +71,8 @@ A name is the slot and a tag of what the directory must vouch for. So a sender c
 - Joins have a quota of their own, so an existing relay never waits behind newcomers.
 - Colluders who change in every epoch go to the back. By calculation, a first wave of 15% delays an honest change by five epochs at most.
 - Tor's largest hour added a third to the roster. In the simulator, 215 joins on 640 relays clear in six epochs or fewer. At 9,000 relays version 2 takes 24.
+  On 26 real nodes, 3,020 joined 9,000 in six blocks, and every epoch was complete. A new address that was asked for meanwhile was in a verdict two epochs later, and no newcomer got a seat.
+  That is one run of `tests/faults/joins_test.py` with `FULL_SIZE=1`, which took nine minutes.
 - Lists can differ, so with colluders' help a block can hold about twice a quota.
 
 The first design let a list name any number of requests, and had the block cut them down. Putting the quota on the list made that second rule needless.
