@@ -78,6 +78,8 @@ Which of an epoch's tickets the state names never bears on safety: each is fresh
 An ordinary block has no ticket of a higher rank, and the state is no larger. Colluders can add two parts of 77 bytes for each of their seats.
 The model has the ranks, and its largest run in CI grew from 0.8 to 1.8 million states.
 
+At first only a node that was level drew. In a stall with under half of the seats it may never be, so a seat without its ticket also draws once the epoch is closed and it has waited a minute.
+
 A new disk must still be heard before the members list, as under version 2. A later loss is, to every node, a loss just after the handover.
 
 ## The sealed bytes

@@ -74,6 +74,19 @@ TEST(LostTickets, OfMoreThanFSeatsAreNamedByEveryNodeWheneverTheyWereLost) {
   }
 }
 
+TEST(LostTickets, AreNamedThoughTooFewSeatsAreLeftForAnyNodeToBeLevel) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  for (const Host host : {0, 1, 2, 3, 4, 5}) scene.node(host).kill();
+  scene.run_to_close(Seconds{120});
+  for (const Host host : {0, 1, 2}) empty_disk(scene, host);
+  scene.simulation.run_for(Seconds{120});
+  for (const Host host : {0, 1, 2, 6}) {
+    ASSERT_FALSE(scene.node(host).view().caught_up);
+    EXPECT_THAT(scene.node(host).view().waits_because, testing::HasSubstr("3 of the 7 seats lack their tickets"));
+  }
+}
+
 TEST(LostTickets, AreNamedThoughTheirListsOutliveThem) {
   Scene scene(seven_nodes());
   scene.run_epochs(1);

@@ -99,10 +99,13 @@ void OpenEpoch::describe(NodeView& view) const {
 }
 
 std::string OpenEpoch::reason_to_wait() const {
-  if (stage_ != Stage::kClosed || !local_.caught_up_at) return {};
+  const bool may_be_behind =
+      !local_.caught_up_at && (peers_.all().empty() || peers_.newest_heard() > context_->epoch());
+  if (stage_ != Stage::kClosed || may_be_behind) return {};
   std::string pause = guard_->reason_to_pause();
   const std::size_t listed = pool_.held({Kind::kList}).count();
-  if (!pause.empty() || !roles_.is_member() || listed >= context_->thresholds.quorum()) return pause;
+  if (!pause.empty() || !local_.caught_up_at || !roles_.is_member() || listed >= context_->thresholds.quorum())
+    return pause;
   return fmt::format("this node has heard from {} of the {} seats, and it takes {}", listed, context_->keys.size(),
                      context_->thresholds.quorum());
 }

@@ -11,7 +11,13 @@ constexpr Topic kTickets{Kind::kNonce};
 
 void TicketGuard::advance() {
   roll_call_.votes_for(free_);
-  if (!local_.caught_up_at) return;
+  if (!local_.caught_up_at) {
+    // In a stall the node may never get level, and the others must still learn why its seats are silent.
+    const bool is_stalled =
+        !held_back_.empty() && cutoff_.has_closed() && outbox_.due(cutoff_.opened_at() + outbox_.timeouts.silence);
+    if (is_stalled && !std::exchange(has_drawn_for_the_needy_, true)) draw();
+    return;
+  }
   look_for_twins();
   const bool seats_are_due =
       !has_drawn_for_seats_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
