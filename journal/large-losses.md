@@ -50,4 +50,7 @@ build/driftway-lab run --relays 800 --nodes 8 --epochs 2 --epoch-seconds 55 --de
     --family spread --colluders SHARE --stall --two-reports --out OUT
 ```
 
-These gave [the table](../docs/guarantees.md#with-more-than-15-colluding) for 20, 25 and 33%, at `e23c00c9`. With one small world for each share, the accuracy shows only the trend.
+At `e23c00c9`, 20, 25 and 33% left 84, 97 and 80% of the honest verified, and got 1.3, 7 and 11% of the false claims accepted. The last stalled with its second committee.
+
+[The table](../docs/guarantees.md#with-more-than-15-colluding) is of full size, on the build of the runs above. They had `--relays 9000 --nodes 20 --epoch-seconds 120 --deadline-seconds 60 --warm-up-seconds 25`, and the seeds 20, 25 and 33.
+The last stalled with its second committee too. Its colluding seats were not counted, but by the sums they are over f in 44% of draws.
