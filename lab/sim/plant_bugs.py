@@ -159,7 +159,7 @@ BUGS_OF_TICKETS = [
     Bug("no-reclaim", GUARD, "rank = TicketRank::kReclaim;", ""),
     Bug("switch-trusts-a-skip", "past/quarantine/door.cc", "{}, has_skipped}", "{}, false}"),
     Bug("twin-is-ignored", GUARD, "suspend_tickets(local_, outbox_, keys);", ""),
-    Bug("any-key-is-a-twin", "protocol/peers/roll_call.cc", "(for_twins && !voting_.has(seat.value))", "false"),
+    Bug("any-key-is-a-twin", "protocol/peers/roll_call.cc", "(for_twins || context", "(!for_twins && context"),
     Bug(
         "ticket-leaves-before-sync",
         "protocol/epoch/journal.cc",
