@@ -99,3 +99,59 @@ The answers shared that line, so the first arrived after three seconds, and the 
 
 The kept option brings the test under its limit, but **these differences are as small as chance, and the weakness is not mended.** By calculation the leader need send only 40 KB.
 The next thing to try is for it to send each piece that it knows to be disputed to a few members unasked, before anyone asks.
+
+## Turns at the leader
+
+The nodes that sent 3 MB were the leader and the first members to finish. The simulator's colluders have neighbouring ids, so about eleven pieces of 20 KB differ, and 170 members each asked a holder for one of them at once.
+The answers shared one line, and so all arrived at the end.
+
+| Option | Outcome |
+|---|---|
+| The leader pushes disputed pieces unasked | Not built. A pool keeps only the first report, so the leader does not know which are disputed. |
+| A fixed tree for each piece, with requests that wait at the parent | Not built. By calculation it saves 0.3 to 0.7 s, but a colluder who lists and then falls silent cuts off its whole subtree. |
+| **Turns at the holders, and offers to a few** | Built. `src/protocol/peers/piece_turns.h` has the rule. |
+
+These are spoiled runs of `network_bench` at 10 Mbit/s, one seed each, on a machine with a load of 100 to 400. Each took ten minutes or more, so **the changes were measured in groups, and not one by one.**
+From the second row on, silent colluders also withhold lists, pieces and seals, as the lab's do. So the first row is of another test.
+
+| 9,000 relays on 300 nodes | Median | At 99% | Proposal to block, at the median member | Most pieces sent by one node | A member's messages |
+|---|---|---|---|---|---|
+| Before | 4.45 s | 5.88 s | 2.1 s | 3.8 MB | 4,290 |
+| Turns, offers to a few, short outlines, and announcements to 16 members at a time | 3.88 | 6.20 | 1.5 | 1.3 | 2,620 |
+| The last pieces are asked for again sooner, and nodes without a seat fetch during the vote. Two leaders were lost. | 3.79 | 4.99 | 1.5 | 1.8 | 2,850 |
+| They first wait for the pushed lists, and replace silent sources. Seed 2. | 3.65 | 4.70 | 1.4 | | 2,470 |
+
+The second row took `ThinLines.CarryABlockWhoseReportsWereSignedTwice` from 14.8 to 8.3 s.
+
+### What stands before 3, 6 and 20 s
+
+| Seconds | 9,000 on 300 nodes | 30,000 on 400 |
+|---|---|---|
+| Lists, giving up on the dead leader, and the next proposal | 1.0 | 1.1 |
+| Tags, the leader's copy, and two or three steps of offer, request and answer, until a quorum has voted | 1.7 | 2.8 |
+| From then until the slowest nodes without a seat have the block | 1.3 | 2.1 |
+| Judging | 0.8 | 2.4 |
+
+Not tried: pushing the tags with the outline, which saves a round trip twice, and smaller pieces where much differs.
+
+**100,000 relays on 64 nodes took 71 s,** and was decided in view 6. The median member had the first block after 7.5 s, and spent 33 s in jobs, since it judged two lost proposals as well as the final block.
+By our reading, members who finish first give up 2 s after their last piece, and so spoil the view for the rest. They now wait three times as long as their own fetch took. That was changed after this run.
+
+A node's 7.3 MB in a calm hour at 30,000 relays are 5.3 of reports, 0.9 of announcements, 0.7 of dealings and 0.4 of all else. Reaching 6.5 MB takes a denser code for announcements, and dropping from the wire the 18 bytes of each report that the receiver can infer.
+4.5 MB is less than the reports' signatures and times. The busiest node sends five times the median, probably because whoever announces first is asked.
+
+### On real sockets
+
+Under version 3 the lab's `--two-reports` had spoiled nothing: its second report differed by 20 µs, which one byte rounds away. Earlier real runs of version 3 with that option were therefore calm ones.
+These use the command in [the bug's page](bugs/two-reports-stall-thin-lines.md), once each, on 25 to 28 cores with a load of 200 to 480. All three decided in the first view, with one verdict on all 300 nodes.
+Figures are seconds from the close for members, at the median and at 99%.
+
+| Lines | Block | Decided | Decided, without a seat | Sealed | Served, all nodes |
+|---|---|---|---|---|---|
+| The lab's usual | 2.1, 2.9 | 5.2, 6.7 | 5.3, 6.4 | 18.7, 23.3 | 26.5, 32.4 |
+| 10 Mbit/s | 2.1, 3.0 | 4.5, 5.6 | 4.7, 6.2 | 17.2, 19.7 | 24.0, 27.3 |
+| 2 Mbit/s | 5.2, 5.8 | 7.5, 8.3 | 9.2, 10.6 | 21.6, 23.1 | 30.8, 39.9 |
+
+At 10 Mbit/s the median member took 1.2 s from proposal to block, against the simulator's 1.4. The 13 s from decided to sealed are 300 judgements on shared cores.
+The 7 to 9 s from sealed to served are shared cores and a shared disk too. In the 12 s after its seal, a node used 0.85 s of CPU and wrote 16 MB, and up to 26 of 30 sampled nodes were waiting for the disk.
+That epoch ends a term, so the work includes a new committee's handshakes, beside the next schedule and the history. None of it was put off.

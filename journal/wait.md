@@ -162,4 +162,8 @@ A colluder that lists and then does not propose still costs 2.3 s, and one that 
 | No faults | 1.23, 1.32, 1.34 | **2.51, 2.83, 2.27** |
 | Two reports, silent seats and kills | 4.08, 4.18, 3.81 | 3.21, 3.31, 3.23 |
 
-With no faults the slowest node waits twice as long, and the median 1.5 s for 1.2. A whole run takes 15% more CPU. The cause was not looked for.
+With no faults the slowest node waits twice as long, and the median 1.5 s for 1.2. A whole run takes 15% more CPU. The second row was [not really spoiled](block-transfer.md#on-real-sockets) under version 3.
+
+A profile showed the cause. Early judging began only once no report had come for 2 s, which in an epoch of 60 s is about 2 s before the close. Rule 3 takes over 0.5 s, so 100 nodes on 32 cores were still judging during the vote.
+Nodes now begin as soon as the reports that they expect are in. That was not timed on a quiet machine here.
+The extra CPU is probably the founders' first tickets: every node checks 9,000 more signatures, once in a network's life.

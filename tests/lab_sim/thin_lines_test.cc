@@ -47,8 +47,16 @@ TEST(FalseOffers, DoNotKeepMembersFromAskingTheLeader) {
                .seats = 80,
                .epoch_length = Seconds{240}},
               {{Trick::kTwoReports, Trick::kFalseOffers}});
-  scene.run_epochs(4);
-  for (const Epoch epoch : {Epoch{1}, Epoch{2}, Epoch{3}}) EXPECT_LT(slowest_seal(scene, epoch), Seconds{3});
+  scene.run_epochs(1);
+  // A colluder who leads hides its block, which costs a view by design. The offers differ in odd and even epochs.
+  std::array<int, 2> honestly_led{};
+  while (honestly_led[0] < 1 || honestly_led[1] < 2) {
+    scene.run_epochs(1);
+    const Context& context = *scene.last_sealed().context;
+    if (scene.simulation.population.colludes(context.keys[context.leader({}).value])) continue;
+    ++honestly_led.at(context.epoch().value % 2);
+    EXPECT_LT(slowest_seal(scene, context.epoch()), Seconds{3});
+  }
 }
 
 TEST(ThinLines, BringTheDealingsLittleMoreThanOnce) {

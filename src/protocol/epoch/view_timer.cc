@@ -28,7 +28,10 @@ bool ViewTimer::has_run_out(View view) {
   const Part* proposal = pool_.find(kProposals, view.value);
   if (proposal == nullptr) return outbox_.due(proposal_deadline(view));
   const Digest block = body_of<Proposal>(proposal->bytes).block;
-  return candidates_.is_invalid(block) || outbox_.due(block_deadline(view, candidates_.gained_at(block)));
+  SteadyTime gained_at = candidates_.gained_at(block);
+  // The first members to have all pieces must wait for the last, who may take a few times as long.
+  if (gained_at > *view_began_ && candidates_.find_to_serve(block)) gained_at += 2 * (gained_at - *view_began_);
+  return candidates_.is_invalid(block) || outbox_.due(block_deadline(view, gained_at));
 }
 
 // Slow disks or lines held up the lists by this much, and will hold up the leader too. Wrong clocks also spread the

@@ -11,6 +11,9 @@ class DealingChoice {
  public:
   DealingChoice(const Outbox& outbox, const Context& context) : outbox_(outbox), context_(context) {}
 
+  void on_answer(Milliseconds took) { quick_less_slow_ += took <= 2 * outbox_.timeouts.hedge ? 1 : -1; }
+  // If most come quickly, the line has room for all, and the missing ones are being withheld.
+  bool is_needed() const { return quick_less_slow_ <= 0; }
   void on_overdue(const Bitmap& seats) { overdue_ |= seats; }
   const Bitmap& overdue() const { return overdue_; }
   Bitmap worth_asking(const Bitmap& offered, const Bitmap& held, const Bitmap& awaited, Stage stage);
@@ -18,6 +21,7 @@ class DealingChoice {
  private:
   const Outbox& outbox_;
   const Context& context_;
+  int quick_less_slow_ = 0;
   Bitmap overdue_;
   std::optional<SteadyTime> first_offered_at_;
   std::optional<std::size_t> held_;

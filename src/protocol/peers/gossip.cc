@@ -47,6 +47,14 @@ void Gossip::on_want(LinkId link, const Want& want) {
 }
 
 void Gossip::on_items(LinkId link, const Items& items) {
+  if (items.topic.kind == Kind::kDealing && !items.parts.empty()) {
+    const auto request = std::ranges::find_if(requests_, [&](const Request& each) {
+      return each.link == link && each.topic == items.topic && each.slots.has(items.parts.front().slot);
+    });
+    if (request == requests_.end()) return;
+    request->slots.remove(items.parts.front().slot);
+    dealings_.on_answer(outbox_.now.steady - request->made_at);
+  }
   if (items.topic.kind != Kind::kReport) return;
   Exchange& exchange = exchange_with(link, items.topic);
   exchange.brought |= slots_of(items.parts);
@@ -125,7 +133,7 @@ void Gossip::await(Request request) {
 //
 // A dealing is a page by itself, and those of many links arrive together. So for them only the whole line counts.
 bool Gossip::is_being_answered(const Request& request) {
-  if (request.topic.kind == Kind::kDealing) {
+  if (request.topic.kind == Kind::kDealing && dealings_.is_needed()) {
     const std::size_t at_once = std::clamp<std::size_t>(dealings_on_their_way(), 1, peers_.all().size() + 1);
     const std::size_t bytes = at_once * peers_.overlay().context().keys.size() * sizeof(Digest);
     return outbox_.now.steady < request.made_at + outbox_.line.time_for(bytes + gained_ - request.gained_when_made);
@@ -152,6 +160,7 @@ void Gossip::expire_requests() {
 }
 
 std::size_t Gossip::dealings_on_their_way() const {
+  if (!dealings_.is_needed()) return 0;
   const auto awaited = awaited_.find({true, {Kind::kDealing}});
   return awaited == awaited_.end() ? 0 : (awaited->second - pool_.held({Kind::kDealing}) - dealings_.overdue()).count();
 }
@@ -248,7 +257,8 @@ void Gossip::ask(LinkId link, Topic topic, Exchange& exchange, const Progress& o
     slots = slots & current;
   }
   if (topic.holds_votes() && !slots.empty()) slots = slots - postpone_pushed(link, topic, slots);
-  if (topic.kind == Kind::kDealing && !slots.empty() && !own.needs_dealings && !peers_.uses_go_betweens()) {
+  if (topic.kind == Kind::kDealing && !slots.empty() && dealings_.is_needed() && !own.needs_dealings &&
+      !peers_.uses_go_betweens()) {
     const Bitmap worth = dealings_.worth_asking(slots, pool_.held(topic), awaited_[{true, topic}], own.stage);
     round_is_needed_ |= std::exchange(slots, worth) != worth;
   }
