@@ -69,7 +69,7 @@ class Listener final : public EventLoop::Waiter {
 
 struct HttpServer::Loop {
   Loop(const std::vector<Endpoint>& listen, Handler handler, HttpLimits limits)
-      : sessions{std::move(handler), limits}, census(limits.connections) {
+      : sessions{std::move(handler), std::move(limits)}, census(sessions.limits.connections) {
     for (const Endpoint& endpoint : listen) listeners.emplace_back(endpoint, sessions, census, refused);
     thread = std::jthread([this] { run(); });
   }
@@ -91,7 +91,7 @@ struct HttpServer::Loop {
 };
 
 HttpServer::HttpServer(const std::vector<Endpoint>& listen, Handler handler, HttpLimits limits)
-    : loop_(std::make_unique<Loop>(listen, std::move(handler), limits)) {}
+    : loop_(std::make_unique<Loop>(listen, std::move(handler), std::move(limits))) {}
 
 HttpServer::~HttpServer() { loop_->sessions.loop.stop(); }
 
