@@ -90,6 +90,7 @@ Each describes the code of its day.
 - [large-losses](large-losses.md): Losing a quarter of the relays or more, and over 15% colluding.
 - [large-rosters](large-rosters.md): A live network of 90,000 relays.
 - [separate-machines](separate-machines.md): Runs on up to 937 machines.
+- [large-node](large-node.md): A node's CPU, memory, disk and start at 30,000 relays and more.
 - [node-cost](node-cost.md): What a volunteer's node costs.
 - [clients](clients.md): What a client's refresh costs.
 - [verdict-speed](verdict-speed.md): The speed of earlier rules.

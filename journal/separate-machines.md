@@ -355,5 +355,6 @@ bench/cluster/conclude.sh out/bundle plan.json ALL_RECORDS       # On one machin
 | Plan | Slowest wait | Verified, accepted | One verdict | The clients' record |
 |---|---|---|---|---|
 | Spoiled, with `--down-seconds 8` | 2.5 to 3.0 s | 95.7 to 96.1%, 0% | Yes | No violation |
+| A quarter lost, on 16 machines with `--relays 480`, beside other work | 1.1 to 2.0 s | 88 to 90%, and **9.6%** in the epoch of the loss, where that world gives 4.1% | Yes | No violation |
 
 The check has not been run on a record of 30,000 relays or 1,000 nodes under version 3.

@@ -156,6 +156,7 @@ def urls_of(relay: str) -> list[str]:
     ]
     local += [f"/v1/epochs/1/{route}" for route in ("verdict.json", f"explanation?relay={relay}")]
     local += [f"/v1/epochs/held/{route}" for route in (f"partners?relay={relay}", f"reports/0?hash={0:064}")]
+    local += [f"/v1/epochs/held/explanation?relay={relay}"]  # Last, so that it is held while the node judges.
     return [PUBLIC + route for route in public] + [LOCAL + route for route in local]
 
 
@@ -214,7 +215,10 @@ def measure_disk(epochs: int) -> None:
         query = "SELECT kind, sum(length(value)) FROM entries WHERE kind >= 0 AND epoch BETWEEN 2 AND ? GROUP BY kind"
         tables = {kind: size / (last - 1) / 1e6 for kind, size in log.execute(query, [last])}
         (sealed,) = log.execute("SELECT max(epoch) - 1 FROM entries").fetchone()
-    history = sum(file.stat().st_size for file in Path("data").glob("history-*.sqlite")) / sealed / 1e6
+    history = 0.0
+    for file in Path("data").glob("history-*.sqlite"):
+        with closing(sqlite3.connect(file)) as index:
+            history += index.execute("SELECT sum(length(value)) FROM entries").fetchone()[0] / sealed / 1e6
     for name, size in ("state", tables[2]), ("block", tables[5]), ("verdict", tables[8]), ("history", history):
         show(f"  {name}", size, "MB")
     show("disk kept an epoch", sum(tables.values()) + history, "MB")
