@@ -76,6 +76,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 - [simulator](simulator.md): The real protocol on a seeded network, clock and disk.
 - [model-check](model-check.md): Exhaustive models, and fuzzers.
+- [outside-check](outside-check.md): Holding the real programs against the manual, and what that found in version 3.
 - [history-check](history-check.md): Checking the promises from outside, with every run.
 - [lab](lab.md): Real processes with injected delay.
 - [arena](arena.md): One model of worlds and plots.

@@ -1,0 +1,47 @@
+# The outside check
+
+The product's tests were written by those who wrote the product. So a model that had written none of it listed the manual's promises, and built [a recorder and a checker](../tests/outside/README.md) for them.
+An earlier one had put all nodes in one namespace, and could not cut power or thin a line. This one reuses the machines of `tests/faults`, and the disks and readers of `lab/history`.
+
+Everything below ran on six cores of a machine whose load was 100 to 290. No run showed a fork, a second verdict or a lost `saved`.
+
+## Its runs
+
+| Commit, seed | Scenarios | Result |
+|---|---|---|
+| 92df7b7e, 1 | All five | **Starved.** A scenario's nodes shared one scheduler's session beside four other clusters, so calm epochs came late or empty. Each node now has its own, and epochs last 8 s in place of 6. `watch` missed verdicts when the newest named no mirror, which is mended. |
+| 92df7b7e, 2 | All five | Four passed. In `thin-lines` [a liar was verified](bugs/slow-hour-admits-a-lone-founder.md). `disks` served a replaced `latest` for 38 s, within the bound, so its partition was lengthened. |
+| 00549882, 3 | `everything`, `switch` | Passed |
+| 99c27706, 4 | `disks`, `switch` | **Both failed.** The first now showed [that old `latest`](bugs/second-machine-vouches-for-an-old-latest.md). In the second one calm seal took 4.7 s, against a deadline of 4. The other network stalled in the same seconds, so that was the machine. |
+| 210ee3b3, 5 | All five | Passed: 311 epochs, 181 faults and 525,823 answers. All 22 planted violations were caught. |
+| d70dbee6, 6 | `switch` | Passed: 62 epochs and 40 faults. |
+
+The checker was corrected where it asked for more than the manual does. It had taken the announced close for the cutoff, and had held an old epoch against a node that was catching up.
+It had not allowed for an alarm after a false `--new`, for verdicts that `watch` says it could not get, or for a first epoch that began late. It had asked nodes of 0.3.0 for routes that they lack.
+The storms of `disks` went from 24 epochs to 16 after a clean run, to make room for two pauses of the log.
+
+## The history check beside it
+
+Eighteen of the campaign's 24 runs were made, two to four at a time, with seed 1.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| 92df7b7e | Ten, and `liars-upgrade` with seed 2, whose [earlier failure](bugs/early-outage-refuses-a-town-under-version-2.md) is now explained | `liars-recovery` and `third-wild_clocks`: [one slow pair kept relays refused](bugs/one-slow-pair-keeps-a-relay-moved.md). `liars-wide_area`: [liars spoke for witnesses](bugs/liars-speak-for-witnesses-that-file-nothing.md). The records also showed that [the dead were not always offline](bugs/colluders-call-the-dead-alive.md). |
+| 99c27706 | `third-power_cuts` | `few-side_by_side`: [the lab could not read the release's plan](bugs/lab-cannot-resume-last-release.md). `liars-lost_disks`, `-partitions`, `-crashes` and `-bad_disks`: up to 19% of the false claims passed in an epoch, and some honest relays were lost. Probes were starved. The two liars that we read had joined an honest cohort, as in `liars-wide_area`. |
+| 921408d8, with those mends | `few-side_by_side`, `liars-lost_disks`, `-partitions` and `-wide_area` | `liars-recovery` and `liars-everything`: one incomplete epoch each, in which half or more of the nodes said that they were short of CPU. `third-wild_clocks`: [silent colluders slowed every seal](bugs/silent-colluders-slow-every-seal.md). |
+
+The last was mended in 74257889. Side by side, that build then sealed in 1.0 to 1.9 s, and 92df7b7e in 1.0 to 2.3. Its test keeps real time, and failed once on busy cores before it passed on quiet ones.
+`third-wild_clocks`, `liars-crashes` and `liars-bad_disks` were not run again.
+
+## The rest
+
+| Part | Commit | Result |
+|---|---|---|
+| The simulator, seeds 300000 to 300499 | 92df7b7e | Passed. 17 ended in a pause for tickets. |
+| Seeds 320000 to 320119 | 210ee3b3 | Passed |
+| `spec/check --deep` | 92df7b7e | Passed. It did not finish on the later model, with ranked tickets. |
+| `spec/check` | 210ee3b3 | Passed |
+| Fourteen scripts that each showed a fault of 0.3.0 | 92df7b7e | Thirteen passed. The one for small files saw a wait of 6.6 s on starved cores, and 0.7 s in a session of its own. |
+| Odd filters, queries and passwords, and directory servers that hang, trickle or never end | 92df7b7e | No leak or crash. `explain` does not know an IPv4-mapped address. A server that trickled kept a node on its old edition for the 75 s that we watched, and `status` said nothing. |
+| [The run on thin lines](bugs/two-reports-stall-thin-lines.md) at a fifth of its size: `--relays 1800 --nodes 60 --line-mbit 2 --epoch-seconds 200` | d70dbee6 | Every node served the verdict within 6.4 s, from view 0. It verified 99.1%, and accepted none of 282. |
+| That run at full size, and `full-everything` | | **Not run.** Each needs 32 idle cores. |
