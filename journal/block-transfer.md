@@ -135,7 +135,10 @@ The second row took `ThinLines.CarryABlockWhoseReportsWereSignedTwice` from 14.8
 Not tried: pushing the tags with the outline, which saves a round trip twice, and smaller pieces where much differs.
 
 **100,000 relays on 64 nodes took 71 s,** and was decided in view 6. The median member had the first block after 7.5 s, and spent 33 s in jobs, since it judged two lost proposals as well as the final block.
-By our reading, members who finish first give up 2 s after their last piece, and so spoil the view for the rest. They now wait three times as long as their own fetch took. That was changed after this run.
+By our reading, members who finish first give up 2 s after their last piece, and so spoil the view for the rest. They now wait three times as long as their own fetch took.
+The same seed then took 29.5 s, and 9,000 relays on 64 nodes at 1 Mbit/s took 23 s for 39. Other nodes were killed in each pair, so part of that gain may be chance.
+**The slowest members still need 20 s for the block where the median needs 6,** and a quorum waits for them. We do not know why, and that is what stands before 20 s.
+All other runs on this page came before that change, and before [quick lines asked for all dealings](bugs/silent-colluders-slow-every-seal.md).
 
 A node's 7.3 MB in a calm hour at 30,000 relays are 5.3 of reports, 0.9 of announcements, 0.7 of dealings and 0.4 of all else. Reaching 6.5 MB takes a denser code for announcements, and dropping from the wire the 18 bytes of each report that the receiver can infer.
 4.5 MB is less than the reports' signatures and times. The busiest node sends five times the median, probably because whoever announces first is asked.

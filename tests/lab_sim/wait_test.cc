@@ -84,6 +84,24 @@ TEST(Wait, ALeaderWhoseLinksHaveClosedIsPassedOverAtOnce) {
   }
 }
 
+// The epoch is too short for a node to sit out several requests before the close.
+TEST(Wait, WithheldDealingsHoldUpNoHonestLeader) {
+  Scene scene({.honest_nodes = 9,
+               .honest_relays = 89,
+               .colluding_nodes = 3,
+               .colluding_relays = 32,
+               .seats = 121,
+               .epoch_length = Seconds{16}},
+              {{Trick::kStall, Trick::kNeverDeliver}});
+  for (int honestly_led = 0; honestly_led < 4;) {
+    scene.run_epochs(1);
+    const Context& context = *scene.last_sealed().context;
+    if (scene.simulation.population.colludes(context.keys[context.leader({}).value])) continue;
+    ++honestly_led;
+    EXPECT_LT(sealed_at(scene.node(1), context.epoch()) - context.state.closes_at, Seconds{2});
+  }
+}
+
 TEST(Wait, ABareQuorumDoesNotWaitForItsSlowClocks) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);
