@@ -19,4 +19,3 @@ set_tests_properties(faults.fleet.one_message_names_a_dead_machines_relays_and_o
 # Its three nodes sign and deal for 72 seats.
 set_tests_properties(faults.addresses.nodes_with_more_addresses_than_one_source_may_have_links PROPERTIES PROCESSORS 3)
 # It times the seals of twelve nodes.
-set_tests_properties(faults.stallers.they_do_not_slow_most_seals PROPERTIES PROCESSORS 4)
