@@ -18,4 +18,3 @@ endforeach()
 set_tests_properties(faults.fleet.one_message_names_a_dead_machines_relays_and_one_its_return PROPERTIES PROCESSORS 8 COST 100)
 # Its three nodes sign and deal for 72 seats.
 set_tests_properties(faults.addresses.nodes_with_more_addresses_than_one_source_may_have_links PROPERTIES PROCESSORS 3)
-# It times the seals of twelve nodes.
