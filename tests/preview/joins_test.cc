@@ -30,7 +30,6 @@ TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
 }
 
 TEST(Joins, HaveThePreviewedStatusInWildWorldsAfterAPing) {
-  UNDER_KNOWN_BUG("previews-miss-in-wild-worlds");
   const JoinCounts counts = joins_in("wild", Joiners::kUsual, 6, {.pings = true});
   EXPECT_GE(10 * counts.same_status, 9 * counts.joins);
 }
