@@ -141,14 +141,15 @@ std::vector<Bytes> http_seeds() {
   const Part report = History::get().log.load<Block>(Table::kBlock, {3}).value().body[Section::kReports].at(0);
   const std::string& id = History::get().network->genesis.founders.at(0).id();
   const std::map<std::string_view, std::string> values{
-      {"from", "1"},        {"to", "3"},     {"relay", id},  {"hash", to_hex(part_hash(report.bytes))},
-      {"country", "DE"},    {"lat", "50.1"}, {"lon", "8.7"}, {"status", "verified"},
-      {"basis", "own-town"}};
+      {"from", "1"},         {"to", "3"},     {"relay", id},  {"hash", to_hex(part_hash(report.bytes))},
+      {"country", "DE"},     {"lat", "50.1"}, {"lon", "8.7"}, {"status", "verified"},
+      {"basis", "own-town"}, {"ping", ""}};
   std::vector<Bytes> seeds;
   for (const Route& route : all_routes()) {
-    for (const char* epoch : {"3", "latest"}) {
+    for (const char* epoch : {std::string_view(route.path).contains("{step}") ? "held" : "3", "latest"}) {
       std::string path = route.path;
-      for (const auto& [name, value] : {std::pair("{epoch}", epoch), {"{relay}", "0"}, {"{file}", "icon.svg"}}) {
+      for (const auto& [name, value] :
+           {std::pair("{epoch}", epoch), {"{relay}", "0"}, {"{file}", "icon.svg"}, {"{step}", "1"}}) {
         boost::replace_all(path, name, value);
       }
       path += '?';

@@ -85,10 +85,10 @@ class WalkThrough(OperatorTest):
         fetch = ["fetch", "--checkpoint", self.genesis, "--no-state", "--all", "--from", mirror]
         self.assertIn(b"\nada,", run(*fetch, "--country", "DE"))
         self.assertIn("--not-in leaves no relay", failure(*fetch, "--not-in", "DE"))
-        bundle = root / "v1/epochs/latest/bundle"
-        altered = bytearray(bundle.read_bytes())
-        altered[100] ^= 1
-        bundle.write_bytes(altered)
+        for file in (root / "v1/epochs/latest/refresh/new", root / "v1/epochs/latest/bundle"):
+            altered = bytearray(file.read_bytes())
+            altered[100] ^= 1
+            file.write_bytes(altered)
         self.assertIn("passed over", failure(*fetch))
         self.assertIn(b"\nada,", run(*fetch, "--from", operator.public_url))
 
