@@ -84,7 +84,7 @@ class Clients:
         for name in ("plan.json", "cast.json"):
             record.add(name, time.time(), 200, (home / name).read_bytes())
         self.plan = json.loads((home / "plan.json").read_text())
-        self.recorders = recorders or len(self.plan["addresses"])
+        self.recorders = recorders
         self.address = json.loads((home / "cast.json").read_text())["nodes"][node]["http"]
         self.reports: dict[int, list[bytes]] = {}  # Those of all clients, by epoch.
         self.unread = 0  # The first epoch that has not been read whole.
@@ -145,7 +145,8 @@ class Clients:
             return
         self.reports[epoch] = []
         for client, twins in enumerate(json.loads(output)):
-            submissions = script(epoch, client, self.recorders, self.plan["epoch_seconds"])
+            recorders = self.recorders or len(self.plan["addresses"])
+            submissions = script(epoch, client, recorders, self.plan["epoch_seconds"])
             self.reports[epoch] += {bytes.fromhex(twins[each.twin]) for each in submissions}
             for each in submissions:
                 if each.node == self.node:
