@@ -39,10 +39,10 @@ class Page(OperatorTest):
     def preview(self, ada: Operator) -> None:
         ask = ["preview", "--node", ada.public_url, "--lat", "50.1", "--lon", "8.7"]
         bases = [relay["basis"] for relay in ada.json("/v1/epochs/latest/verdict.json")["relays"]]
-        self.assertEqual(bases.count("proven"), 4)  # So they hide a compatriot that is not.
+        self.assertEqual(bases.count("own-town"), 4)  # Too few for a proof, so they hide no newcomer.
         self.assertRegex(
             " ".join(run(*ask).decode().split()),
-            r'Germany.*Likely verified.*be own-town.*likely not offer.*--any-evidence.*4 within 100 km.*DE "ben"',
+            r'Germany.*Likely verified.*be own-town.*likely offer.*4 within 100 km.*DE "ben"',
         )
         self.assertEqual(json.loads(run(*ask, "--line", "60", "--format", "json"))["status"], "unverified")
         self.assertRegex(run(*ask, "--format", "csv").decode(), r"(?s)^epoch,.*,DE,50.1,8.7,0.3,verified,.*,ben,DE,0,")

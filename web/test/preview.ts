@@ -51,10 +51,7 @@ export async function testPreview(): Promise<void> {
       }
       await page.keyboard.press("Enter");
       await panel(page).getByText("Likely verified:").waitFor();
-      assert.match(
-        await panel(page).innerText(),
-        /DE would likely not offer it.*--any-evidence.*4 within 100 km.*onerror/s,
-      );
+      assert.match(await panel(page).innerText(), /DE would likely offer it.*4 within 100 km.*onerror/s);
       assert.equal(await page.locator("main img").count(), 0);
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 
