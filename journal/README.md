@@ -13,6 +13,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [rule-3-mended](rule-3-mended.md): What the draft of that rule got wrong, and what shipped.
 - [rule-3-replay](rule-3-replay.md): The old rule's attacks and bugs, played against the new one.
 - [rule-3-review](rule-3-review.md): Attempts on each sentence of its bound, and a review of its eased tests and its limits.
+- [rule-3-attacked](rule-3-attacked.md): The mends that followed, and what each gains.
 - [proven-tier](proven-tier.md): Which claims can be proven whatever 15% do, and why half cannot.
 - [switch](switch.md): What standing carries over when a network changes rules.
 - [schedule](schedule.md): Draw partners from rings around the claim.

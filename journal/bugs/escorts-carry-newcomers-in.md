@@ -1,7 +1,7 @@
 # A minority of a town gets far newcomers verified
 
 Status: open
-Known issue: Far liars are verified as newcomers | Colluders with seats are a third of their town, or more | Patient.AThirdOfATownCannotCarryNewcomersIn
+Known issue: Far liars are verified as newcomers | Colluders with seats are a third of their town, or more | Arena.KeepsALongSiegeOut
 
 - **Found by** a model that attacked version 3 of the rule.
 - **Cause.** A newcomer needs 40% of about 15 witnesses, and a third of the town often is that many.

@@ -105,7 +105,8 @@ class Drawing {
       for (std::uint32_t other = 0; other < towns_.size(); ++other) {
         if (apart(town, other) < ends.front()) crowd += witnesses_[other].size();
       }
-      if (crowd > 0) odds[town] = (witnesses_[town].size() << 16) * square_root(square_root(crowd << 32)) / crowd;
+      if (crowd > 0)
+        odds[town] = (std::uint64_t{witnesses_[town].size()} << 16) * square_root(square_root(crowd << 32)) / crowd;
     }
     const std::int64_t jury_reach = chord_squared(Kilometres{kReachKm});
     around_.resize(towns_.size());
