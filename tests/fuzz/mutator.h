@@ -34,7 +34,7 @@ class Mutator {
       std::visit([this](auto& held) { this->change(held); }, value);
     } else if constexpr (std::ranges::range<T>) {
       change_sequence(value);
-    } else {
+    } else if constexpr (!std::is_empty_v<T>) {
       std::uint64_t before = random_.below(fields::count<T>());
       for_each_field(value, [&](auto& field) {
         if (before-- == 0) this->change(field);
