@@ -8,6 +8,9 @@ set_tests_properties(
   Epochs.WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs
   Joins.HaveThePreviewedStatusInWildWorlds
   Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
+  Joins.HaveThePreviewedStatusInKindWorlds
+  Joins.HaveThePreviewedStatusInWildWorlds
+  Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
   RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports
   RemoteArchiveTest.OutwaitsARationThatOtherExportsUseUpForOverAMinute
   SharedLine.ALongExportTakesMinutesBesideTwoHundredNewAddresses
