@@ -11,6 +11,8 @@ set_tests_properties(
   Joins.HaveThePreviewedStatusInKindWorlds
   Joins.HaveThePreviewedStatusInWildWorlds
   Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
+  Joins.HaveThePreviewedStatusWhenBusyPlacesAreSampled
+  Joins.ThatAreRefusedAreForeseen
   RemoteArchiveTest.OutwaitsAFullQueueOfOtherExports
   RemoteArchiveTest.OutwaitsARationThatOtherExportsUseUpForOverAMinute
   SharedLine.ALongExportTakesMinutesBesideTwoHundredNewAddresses

@@ -62,3 +62,16 @@ Now each test in such a suite asks glibc at its end whether the process ever had
 | `-O2` under TSan | The build takes 20% longer, and two long tests 12 and 17% less. That is about even. |
 | TSan without its record of calls | Only 6% of a simulation's time is there. Most is in the checks of reads and writes. |
 | A quicker linker | All links of the ASan build take 170 s together, or 5 s of the machine. |
+
+## Do the tests of safety fail when they should?
+
+A model that had written none of them removed one check at a time, and ran the unit tests of that part.
+
+| Bugs planted in | Planted | Got through | Since then |
+|---|---|---|---|
+| Tickets, with those of `lab/sim/plant_bugs.py` | 27 | 3 | Each has a test. |
+| Seals and certificates | 10 | 4 | One has a test. Three drop a comparison of the network's id, which the signatures also cover. |
+| A client's checks | 15 | 7 | All are caught by `tests/client/forgery_test.cc`. |
+| A client's choice of relays | 8 | 0 | |
+
+No check was wrong. But two tests had passed for the wrong reason, since a second defence refused the same input.
