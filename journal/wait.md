@@ -167,3 +167,14 @@ With no faults the slowest node waits twice as long, and the median 1.5 s for 1.
 A profile showed the cause. Early judging began only once no report had come for 2 s, which in an epoch of 60 s is about 2 s before the close. Rule 3 takes over 0.5 s, so 100 nodes on 32 cores were still judging during the vote.
 Nodes now begin as soon as the reports that they expect are in. That was not timed on a quiet machine here.
 The extra CPU is probably the founders' first tickets: every node checks 9,000 more signatures, once in a network's life.
+
+## Version 3 against 0.3.0
+
+A model timed 12eaaee and 74257889 in turn, with the manual's two commands, on a machine that ran nothing else. Its host was contended in the first round. Times are of the slowest node that stayed up.
+
+| | 0.3.0 | Version 3 |
+|---|---|---|
+| No faults | 1.37, 1.27, 1.42 s | 2.46, 1.31, 1.38 s |
+| Two reports, silent seats and kills | 9.38, 3.54, 4.09 s | 6.13, 4.82, 5.20 s |
+
+So with faults version 3 is over a second slower. Every node then judges after the close, on shared cores, and its rule costs more. Nobody has checked whether that explains all of it.
