@@ -45,3 +45,8 @@ The last was mended in 74257889. Side by side, that build then sealed in 1.0 to 
 | Odd filters, queries and passwords, and directory servers that hang, trickle or never end | 92df7b7e | No leak or crash. `explain` does not know an IPv4-mapped address. A server that trickled kept a node on its old edition for the 75 s that we watched, and `status` said nothing. |
 | [The run on thin lines](bugs/two-reports-stall-thin-lines.md) at a fifth of its size: `--relays 1800 --nodes 60 --line-mbit 2 --epoch-seconds 200` | d70dbee6 | Every node served the verdict within 6.4 s, from view 0. It verified 99.1%, and accepted none of 282. |
 | That run at full size, and `full-everything` | | **Not run.** Each needs 32 idle cores. |
+
+## Again on 49e10984
+
+Seed 2 ran on four cores of its own, with 321 epochs and 183 faults. One case of 837 [verified a false claim](bugs/a-slow-line-admits-a-lone-founder.md), and nothing else was violated.
+`full-everything` ran beside it on 28 cores. It had not ended after 16 minutes, and was stopped unchecked.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -52,6 +53,16 @@ TEST(Crash, OfATownAfterItsProbingAdmitsNoRefusedLiar) {
   const Tamper forged = reports(liars, honest, exactly(Microseconds{1500})) + reports(liars, others, scaled_to(40));
   ASSERT_EQ(network.most_verified(liars, 4, forged), 0);
   EXPECT_EQ(network.most_verified(liars, 1, forged + reports(honest, anybody(), unasked)), 0);
+}
+
+// It beats light toward everybody, until a queue on its own line hides that.
+TEST(SlowHour, OfItsOwnLineAdmitsNoRefusedLiar) {
+  Network network(0);
+  network.founders(60, kFrankfurt);
+  const Relays liar = network.founders(1, kSydney);
+  network.machines[liar.front()].site = kFrankfurt.position;
+  ASSERT_EQ(network.most_verified(liar, 3), 0);
+  KNOWN_BUG("a-slow-line-admits-a-lone-founder", network.most_verified(liar, 1, slow_lines(liar, 300)) == 0);
 }
 
 }  // namespace
