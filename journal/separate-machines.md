@@ -325,6 +325,14 @@ This is one world and a first epoch. We have not tried other seeds or later epoc
 
 **The question.** With a core, a line and a real TCP stack for each node, does version 3 seal 30,000 relays within 12 s at the slowest 1% when spoiled, and go on when a quarter of the machines are lost? Is every verdict the same, and does the clients' record hold?
 
+**Why one machine cannot answer it.** Judging 30,000 relays takes a core 2.5 s, so 1,000 nodes on 32 cores would queue for over a minute, and they would need 250 GB.
+The simulator has no TCP, and it took 29 GB for 400 nodes.
+
+**Why 1,000 machines of one core, and no fewer.** That is the size for which the bound is stated, and only release 0.1.0 has run on more than 250.
+A smaller run cannot be scaled up. The committee has 256 seats at any size, so what grows is the number of nodes without a seat, which get the block and the seal at second hand over thin lines.
+There are 1.1 of them for each member among 400 nodes, and 3.4 among 1,000. The simulated wait at 99% grew from 6.9 s with 100 nodes to 8.3 s with 400, and we do not know how it goes on.
+First 20 machines try the commands, for a few minutes. The large run is made once, and should cost about 600 core-hours.
+
 It takes two plans, one after the other on the same machines. Silent colluders and a lost quarter together are 40% of the seats, and the log must then wait.
 
 ```sh
