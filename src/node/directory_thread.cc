@@ -1,8 +1,8 @@
 #include "node/directory_thread.h"
 
-#include <condition_variable>
-
 #include "files/whole_file.h"
+
+#include "node/rest.h"
 
 namespace driftway {
 namespace {
@@ -25,14 +25,14 @@ DirectoryThread::DirectoryThread(const DirectoryFeed& feed) : can_hang_(feed.url
           has_read->set_exception(std::current_exception());
           throw;
         }
-        std::condition_variable_any sleep;
         for (bool is_first = true; !stop.stop_requested(); is_first = false) {
           if (!is_first) watch->poll(SystemClock().now(), stop);
           std::unique_lock lock(shared->mutex);
           shared->reading = {watch->directory(), watch->problem(), watch->edition()};
           shared->polled_at = std::chrono::steady_clock::now();
           if (is_first) has_read->set_value();
-          sleep.wait_for(lock, stop, kBetweenPolls, [] { return false; });
+          lock.unlock();
+          rest(stop, kBetweenPolls);
         }
       });
   ended_ = follow.get_future();
