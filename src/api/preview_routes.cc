@@ -3,7 +3,6 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
-#include <charconv>
 #include <ranges>
 
 #include "api/accounts.h"
@@ -16,18 +15,16 @@
 #include "log/judging.h"
 #include "preview/preview_words.h"
 
+#include "base/number_text.h"
+
 namespace driftway {
 namespace {
 
 constexpr int kPreviewNiceness = 10;
 
 double decimal_of(std::string_view text, const char* name) {
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc{} || end != text.data() + text.size()) {
-    throw HttpError(HttpStatus::kBadRequest, name, "{} is not a number such as 12.5", quoted_text(text));
-  }
-  return value;
+  if (const auto value = parse_number<double>(text)) return *value;
+  throw HttpError(HttpStatus::kBadRequest, name, "{} is not a number such as 12.5", quoted_text(text));
 }
 
 double decimal_in(const Call& call, const char* name) { return decimal_of(url_unescaped(call.text(name)), name); }

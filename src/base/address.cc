@@ -3,11 +3,12 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
-#include <charconv>
 #include <ranges>
 #include <sstream>
 
 #include "base/loopback.h"
+
+#include "base/number_text.h"
 
 namespace driftway {
 namespace {
@@ -78,14 +79,12 @@ IpAddress parse_ip(std::string_view text) {
 Endpoint parse_endpoint(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   if (colon == std::string_view::npos) throw Invalid("{:?} is not ADDRESS:PORT", text);
-  std::uint16_t port = 0;
-  const char* end = text.data() + text.size();
-  const auto parsed = std::from_chars(text.data() + colon + 1, end, port);
-  if (parsed.ec != std::errc{} || parsed.ptr != end) throw Invalid("{:?} does not end in a port up to 65535", text);
+  const auto port = parse_number<std::uint16_t>(text.substr(colon + 1));
+  if (!port) throw Invalid("{:?} does not end in a port up to 65535", text);
   const std::string_view host = text.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) return {parse_ip(host.substr(1, host.size() - 2)), port};
+  if (host.starts_with('[') && host.ends_with(']')) return {parse_ip(host.substr(1, host.size() - 2)), *port};
   if (host.contains(':')) throw Invalid("{:?} needs brackets around its IPv6 address", text);
-  return {parse_ip(host), port};
+  return {parse_ip(host), *port};
 }
 
 Addresses parse_addresses(std::string_view text) {
