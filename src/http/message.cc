@@ -6,6 +6,11 @@ namespace driftway {
 
 std::string json_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
+std::string cell_text(const Json& value) {
+  if (value.is_null()) return "";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
 void HttpHeaders::set(std::string_view name, std::string_view value) {
   if (value.find_first_of("\r\n") != std::string_view::npos) throw Error("the header {} has a line break", name);
   if (const std::string_view old = get(name); old.data() != nullptr) {
