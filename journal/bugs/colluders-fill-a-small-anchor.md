@@ -5,7 +5,7 @@ Known issue: Far liars take a town from its honest witnesses, however many | The
 
 - **Found by** a model that tested the mend for [the anchor's edge](anchor-outpost-silences-a-town.md). Release 0.2.0 does the same. On real times, 1,270 liars in Ashburn took Guatemala City from 60 witnesses, through Mexico City's 200.
 - **Cause.** An anchor is too large to be all colluders, but they can be 88% of it. Its middle is then theirs, and their [chain of claims](chain-of-claims-joins-the-anchor.md) is its core.
-- **Mended in part.** The core must itself be over 17% of the roster. Both of the finder's scripts pass, and `Dodging.ByBecomingTheMiddleOfAnAnchorGainsNothing` shows it. Ten seeds of each family of the arena did not change.
+- **Mended in part.** The core must itself be over 17% of the roster. Both of the script that found its pass, and `Dodging.ByBecomingTheMiddleOfAnAnchorGainsNothing` shows it. Ten seeds of each family of the arena did not change.
 - **Left.** A middle within 700 km of both the honest group and the links. We built that variant, and it passes through `study` too.
 - **Tried, and undone.** [No core for an anchor of under 30%](../sides/no-core-under-30.patch). The links still slandered the town's witnesses until they were dismissed, and the liars passed after that. It also let a flood in during congestion, and verified 0.3 points fewer.
 
