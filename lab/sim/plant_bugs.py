@@ -37,7 +37,7 @@ BUGS = [
         "journal_.keep(topic, parts);",
         "if (!topic.holds_votes()) { journal_.keep(topic, parts); }"
         "for (const auto& [old, slots] : pool_.topics()) for (const auto& [seat, key] : roles_.seats)"
-        "  if (old.holds_votes() && slots.held.has(seat.value)) journal_.keep(old, {slots.parts.at(seat.value)});",
+        "  if (old.holds_votes() && slots.held.has(seat.value)) journal_.keep(old, {*pool_.find(old, seat.value)});",
     ),
     Bug("sends-wait-for-no-sync", "protocol/commit_queue.cc", " || held_.front().awaited_step > last_synced_step_", ""),
     Bug(
