@@ -39,7 +39,9 @@ void RosterChanges::note_timely_by(SteadyTime time) {
   if (context_.has_old_form() && !timely_ && outbox_.due(time)) timely_ = pool_.held({Kind::kChange});
 }
 
-bool RosterChanges::is_unfair(const Block& block) const {
+bool RosterChanges::is_unfair(const Block& block, View view) const {
+  constexpr View kTakesAnyBlockFrom{3};
+  if (view >= kTakesAnyBlockFrom || !pool_.held({Kind::kNotarization}).empty()) return false;
   const std::vector<Part>& included = block.body[Section::kChanges];
   const Bitmap left_out = timely_.value_or(Bitmap{}) - slots_of(included);
   if (left_out.empty()) return false;

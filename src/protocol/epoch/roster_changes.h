@@ -27,7 +27,7 @@ class RosterChanges {
   // The changes that the pool has by then are timely: gossip brings them to every leader.
   void note_timely_by(SteadyTime time);
   // Whether the valid block lacks a timely change that its lists permit, though it has room or holds a younger one.
-  bool is_unfair(const Block& block) const;
+  bool is_unfair(const Block& block, View view) const;
 
   std::map<PublicKey, std::string> describe_leaving() const;  // See NodeView::leaving.
 
