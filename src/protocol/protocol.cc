@@ -167,7 +167,7 @@ void Node::enter(std::shared_ptr<const Context> context, bool has_skipped) {
   peers_.enter(context_);
   retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
   inheritance_.enter(*context_);
-  open_.emplace(local_, outbox_, peers_, context_, OldGuard::for_an_epoch);
+  open_.emplace(local_, outbox_, peers_, context_, old_epoch_parts());
   catch_up_.on_new_epoch();
   closed_at_.reset();
   asked_at_ = outbox_.now.steady;
