@@ -18,11 +18,11 @@
 
 | Search | Result |
 |---|---|
-| Linking `driftway-audit` at `-O0` with `--gc-sections` | Seven functions are dropped. Three serve the C library, and one the lab. `Receipt::check` is the reference for a documented format. `Api::answer` and `AccountsShelf::wait` let tests wait for an answer, in 15 lines. All stay. |
+| Linking `driftway-audit` at `-O0` with `--gc-sections` | Seven functions are dropped. Three serve the C library, and one the lab. `Receipt::check` lets tests verify the receipts that a node gives. `Api::answer` and `AccountsShelf::wait` let tests and benchmarks wait for an answer, in 15 lines. All stay. |
 | Names that are declared and never used, and fields that are never read | Only fields of stored or sent formats |
 | Exports of the page that nothing imports | None |
 | Runs of six equal or like lines | 30 pairs. They are frozen copies in `past/`, and lists of constants or members. |
-| Reading all but `audit`, `beacon`, `geo`, `log`, `past`, `probe`, `protocol`, `roster` and parts of `explain` and `history` | The four rows below |
+| Reading all but `audit`, `beacon`, `geo`, `log`, `past`, `probe`, `roster` and parts of `explain`, `history` and `protocol` | The four rows below |
 
 | Written several times | Copies | Lines saved |
 |---|---|---|
@@ -35,7 +35,7 @@
 
 | Code | Why |
 |---|---|
-| The client's bundles, beside refresh files | Mirrors of 0.3.0 and static mirrors serve nothing else. |
+| The client's bundles, beside refresh files | Mirrors of 0.3.0, and static ones set up by its manual, serve nothing else. |
 | Fetching a block without pieces | Nodes of 0.3.0 share the network until the switch. |
 | The trigger that shuts release 0.2.0 out of a store | Without it, that release could vote there uncounted, and a backup would pass for the node's own folder. |
 | The C library's older calls, and `--json` | The manual of 0.3.0 has them. |
