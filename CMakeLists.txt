@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(driftway-audit VERSION 0.3.0 LANGUAGES C CXX)
+project(driftway-audit VERSION 0.4.0 LANGUAGES C CXX)
 
 option(DRIFTWAY_TESTS "Build the tests and benchmarks" ON)
 set(DRIFTWAY_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
