@@ -6,10 +6,10 @@ set_tests_properties(
   Epochs.AStateAndABlockThatAreLargerThanAMessageArriveInPages
   Epochs.InALargeNetworkAnArchiveFindsBlocksThatFewNodesHave
   Epochs.WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs
-  Joins.HaveThePreviewedStatusInWildWorlds
+  Joins.HaveThePreviewedStatusInWildWorldsUnlessTheirProviderDecidesIt
   Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
   Joins.HaveThePreviewedStatusInKindWorlds
-  Joins.HaveThePreviewedStatusInWildWorlds
+  Joins.HaveThePreviewedStatusInWildWorldsUnlessTheirProviderDecidesIt
   Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
   Joins.HaveThePreviewedStatusWhenBusyPlacesAreSampled
   Joins.ThatAreRefusedAreForeseen
