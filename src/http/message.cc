@@ -45,7 +45,7 @@ HttpResponse response_of(const char* content_type, std::string body, HttpStatus 
 HttpResponse response_of(const HttpError& error) {
   HttpResponse response = json_response({{"error", {{"field", error.field}, {"cause", error.what()}}}}, error.status);
   if (error.status == HttpStatus::kUnavailable || error.status == HttpStatus::kTooManyRequests) {
-    response.headers.set("Retry-After", "1");
+    response.headers.set("Retry-After", std::to_string(error.retry_after_s));
   }
   return response;
 }
