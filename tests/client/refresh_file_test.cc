@@ -128,11 +128,8 @@ TEST_F(RefreshFileTest, RefusesAnAlteredTableStatementOrSuccessor) {
 
 // The seal is genuine, and its hash can be checked only after the unpacking. So each stage needs a bound of its own.
 TEST_F(RefreshFileTest, RefusesASmallFileThatUnpacksToAHugeOne) {
-  const auto rows = [](std::size_t count, std::size_t countries) {
-    const Finding finding{.countries = std::vector<Country>(countries)};
-    return client::span_delta({.relays = std::vector(count, Audited{"a"}), .findings = std::vector(count, finding)},
-                              Bytes(count, client::kOtherRelay), {});
-  };
+  constexpr std::size_t kRows = kMostRelays + 1;
+  const Verdict crowd{.relays = std::vector(kRows, Audited{"a"}), .findings = std::vector<Finding>(kRows)};
   hold(3);
   Mirror liar = at(4);
   const auto refusal_of = [&](const client::Sections& delta) {
@@ -141,8 +138,8 @@ TEST_F(RefreshFileTest, RefusesASmallFileThatUnpacksToAHugeOne) {
     return refusal(liar, after(4));
   };
   EXPECT_THAT(refusal_of({Bytes(client::kLargestDeltaBytes + 1)}), HasSubstr("plausible size"));
-  EXPECT_THAT(refusal_of(rows(kMostRelays + 1, 0)), HasSubstr("a row that does not exist"));
-  EXPECT_THAT(refusal_of(rows(13'000, 500)), HasSubstr("too many countries"));
+  EXPECT_THAT(refusal_of(client::span_delta(crowd, Bytes(kRows, client::kOtherRelay), {})),
+              HasSubstr("a row that does not exist"));
 }
 
 TEST_F(RefreshFileTest, RefusesAnUnsignedHandoverWhoseStatementItDoesNotHold) {

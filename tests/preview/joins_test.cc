@@ -26,8 +26,6 @@ TEST(Joins, HaveThePreviewedStatusInKindWorlds) { expect_nine_in_ten(joins_in("k
 // A limit, which docs/guarantees.md states.
 TEST(Joins, HaveThePreviewedStatusInWildWorldsUnlessTheirProviderDecidesIt) {
   const JoinCounts counts = joins_in("wild", Joiners::kUsual, 6);
-  RecordProperty("counts", fmt::format("{} {} {} {}", counts.decided_by_provider, counts.same_status, counts.same_basis,
-                                       counts.same_offer));
   EXPECT_GT(counts.decided_by_provider, 0);
   EXPECT_GE(10 * (counts.same_status + counts.decided_by_provider), 9 * counts.joins);
   EXPECT_GE(3 * counts.same_basis, 2 * counts.joins);
