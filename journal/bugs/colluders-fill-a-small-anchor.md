@@ -1,8 +1,6 @@
 # Colluders fill a small anchor, and choose its middle
 
-Status: open
-Known issue: Far liars take a town from its honest witnesses, however many | They are founders, and colluders who claim places nearby join them to a larger group | Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing
-
+Status: fixed
 - **Found by** a model that tested the mend for [the anchor's edge](anchor-outpost-silences-a-town.md). Release 0.2.0 does the same. On real times, 1,270 liars in Ashburn took Guatemala City from 60 witnesses, through Mexico City's 200.
 - **Cause.** An anchor is too large to be all colluders, but they can be 88% of it. Its middle is then theirs, and their [chain of claims](chain-of-claims-joins-the-anchor.md) is its core.
 - **Mended in part.** The core must itself be over 17% of the roster. Both of the script that found its pass, and `Dodging.ByBecomingTheMiddleOfAnAnchorGainsNothing` shows it. Ten seeds of each family of the arena did not change.

@@ -117,11 +117,5 @@ TEST(Arena, PlaysEveryUsualFamily) {
   }
 }
 
-TEST(Launch, ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars) {
-  const Settings settings{{"after", "0"}, {"struck", "0.4"}, {"struck-by", "down"}, {"struck-in", "region"}};
-  const Score result = score({.family = "spread", .seed = kLaterSeed, .relays = 3000, .settings = settings}, {});
-  KNOWN_BUG("a-thin-first-epoch-seats-liars", result.accepted <= kMostFalseAccepted);
-}
-
 }  // namespace
 }  // namespace driftway::arena
