@@ -148,6 +148,7 @@ BUGS_FOR_SCENARIOS = [
     Bug("leaver-has-no-slot", GUARD, "if (!usual)", "if (!context_.relay_with(key))"),
     Bug("no-replacement", GUARD, "rank = TicketRank::kReplacement;", ""),
     Bug("no-reclaim", GUARD, "rank = TicketRank::kReclaim;", ""),
+    Bug("leader-may-drop-reclaims", GUARD, "demanded_reclaims_ = reclaims;", ";"),
     Bug("switch-trusts-a-skip", "past/quarantine/door.cc", "{}, has_skipped}", "{}, false}"),
     Bug("twin-is-ignored", GUARD, "suspend_tickets(local_, outbox_, keys);", ""),
     Bug("any-key-is-a-twin", "protocol/peers/roll_call.cc", "(for_twins || context", "(!for_twins && context"),
