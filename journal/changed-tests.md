@@ -23,3 +23,17 @@ Two bounds of new tests were eased before their first commit, so the history doe
 | `StaySmallInAKeepersScatteredShare`: a difference against a whole value | 1/23 | 1/5 | 1/15 |
 
 The first two were the close ones, and so are likely the two that were eased. Each still fails if its mechanism does nothing, which would give 100% and no page.
+
+## From 8c80c6f7 to f5abb080
+
+These were read, and not run. Tests that are new were not reviewed.
+
+| Change | As strict? |
+|---|---|
+| The layout test lists fewer doors to the past | Stricter |
+| The simulator gains the trick `drop-reclaims` | Yes, though a fixed seed may now play other tricks than before |
+| The outside check's `minorities` ends where a second machine bridges the cut | Yes. It drops only cases in which the sides were not apart. |
+| `::ffff:a.b.c.d` is read as IPv4 in the tests of options and enrolment | Yes. The log's refusal of such bytes is now tested directly. |
+| Nine of the rule's tests lose their mark as known bugs | Stricter. The lone founder is now held for 12 epochs in place of one. |
+| `Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars` gives way to `ThinLaunch.*` and two `TwoWorlds` tests | **No.** The new ones allow no liar, but in a small hand-made world, and a flood may pass while its town's honest are away. The old world would still fail: its author measured 2.0% accepted with the loss, and 2.9% without. Not restored. |
+| `Joins.HaveThePreviewedStatusInWildWorlds` turns from a known bug into a limit | **No.** It adds the joins that a provider decides to the right ones, even those that were right already. It asks for two thirds of the bases and offers in place of three quarters. [Its record](bugs/previews-miss-in-wild-worlds.md) says that nine in ten is not shown to be impossible. Not restored. |

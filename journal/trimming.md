@@ -41,3 +41,8 @@
 | The C library's older calls, and `--json` | The manual of 0.3.0 has them. |
 | The HTTP server's own event loop | Asio took twice the system calls ([http.md](http.md)). |
 | The log's own writer thread | It waits until a line is written, unless the reader hangs, and the process can end while it is stuck. |
+
+## Splits
+
+`explain/words.cc` had 593 lines and two jobs. The answer and its advice are now in `answer_words.cc`, at a cost of about 50 lines.
+`study/files.cc` still has three: rosters, samples and results.
