@@ -91,6 +91,7 @@ Each describes the code of its day.
 - [large-rosters](large-rosters.md): A live network of 90,000 relays.
 - [separate-machines](separate-machines.md): Runs on up to 937 machines.
 - [large-node](large-node.md): A node's CPU, memory, disk and start at 30,000 relays and more.
+- [route-load](route-load.md): Whether strangers can take more of a node than it allows.
 - [node-cost](node-cost.md): What a volunteer's node costs.
 - [clients](clients.md): What a client's refresh costs.
 - [verdict-speed](verdict-speed.md): The speed of earlier rules.
