@@ -373,12 +373,12 @@ bench/cluster/conclude.sh out/bundle PLAN ALL_RECORDS       # On one machine, in
 | A quarter lost, on 16 machines with `--relays 480`, beside other work | 1.1 to 2.0 s | 88 to 90%, and **9.6%** in the epoch of the loss, where that world gives 4.1% | Yes | No violation |
 
 Twenty real machines then ran both plans, with 600 relays and epochs of 30 s. The five largest records were over the limit for one download, and we released the machines without them. The large run fetched those singly.
-The nodes whose records we have agreed, and waited 1.3 to 2.4 s, but 15.4 s in one spoiled epoch. There 77 seats are known to have been dead or silent, and the leader's machine, whose record we lack, held 8 to 13 more.
+The nodes whose records we have agreed, and waited 1.3 to 2.4 s, but 15.4 s in one spoiled epoch. There 77 seats are known to have been dead or silent, and the killed leader must have been on a machine whose record we lack, each of which held 8 to 13 more.
 So most likely no quorum was left until the killed returned. Both plans missed the promise of accuracy, as networks of that size do.
 
 ### Results
 
-The commit is 0aab33e6, and the seed 1. The machines were in one site, with packets of up to 60,000 bytes, and the lab added the world's delays. One judging took from 4.3 to 8.2 s, with the making of its world, on three machines of the rehearsal.
+The commit is 0aab33e6, and the seed 1. Later mends have not run on separate machines. The machines were in one site, with packets of up to 60,000 bytes, and the lab added the world's delays. One judging took from 4.3 to 8.2 s, with the making of its world, on three machines of the rehearsal.
 
 | Plan, epoch | Nodes with the one verdict | Reports | View | Close to served: median, 99%, worst, s | Over 12 s | Verified, % | Accepted, of 4,556 | Minimum less injected: median, 99%, ms |
 |---|---|---|---|---|---|---|---|---|
@@ -397,7 +397,7 @@ Colluders held 38 seats, and the lost 8 to 12 in the first plan and 54 in the se
 | Spoiled | 18.0, 32.8 | 36.6, 47.4 | 238, 294 |
 | A quarter lost | 16.8, 30.7 | 35.2, 44.0 | 243, 269 |
 
-These include the probes of 60 relays, about half of the traffic, and the lab's world and wire.
+These include the probes of 60 relays, about two thirds of the traffic, and the lab's world and wire.
 
 ### Why the wait is long
 
@@ -413,14 +413,14 @@ These include the probes of 60 relays, about half of the traffic, and the lab's 
 | Sealed | 11.99 | 10.50 | 12.57 | 10.49 | 7.98 |
 | Served | 12.34 | 10.84 | 12.91 | 10.81 | 8.29 |
 
-- **The dead leader costs about a second, and the block under 2.5 s.** The rest comes after members have the block.
+- **The dead leader costs about a second, and the block up to 2.5 s.** The rest comes after members have the block.
 - **From the block to its notarization takes 3.6 to 4.6 s,** but 0.9 s in the last epoch. A tenth of the members who voted took 2.8 to 3.9 s or more to do so. That is about one judging, so the vote may wait behind a judging on the one worker thread. We did not trace it. It is the first thing to look at, since it could be worth 3 s.
-- **A quorum needs nearly all who are left.** About 195 seats could sign, and a seal needs 171. So it waits for the slower machines, and in those four epochs came 2.8 to 3.7 s after the median member had judged.
+- **A quorum needs nearly all who are left.** About 200 seats could sign, and a seal needs 171. So it waits for the slower machines, and in those four epochs came 2.8 to 3.7 s after the median member had judged.
 - **The tail is members that ran out of core.** During a spoiled wait a median member's node used 5.6 to 6.0 s of CPU. The tunnel, kernel and lab used 2.1 to 2.5 s more, and the host took 1 s.
   The six slowest nodes of each epoch were all members, and none was idle for over 0.7 s. In the worst wait, of 41 s, the node had 14 s, the tunnel, kernel and lab 13, and the host 14. That machine also said once that it was short of CPU for its probes.
-  Nodes without a seat were served by 12.0 to 13.7 s at 99%. The slow members logged the seal only after their own judging.
+  In spoiled epochs, nodes without a seat served by 12.0 to 13.7 s at 99%. The slow members logged the seal only after their own judging.
 
-The simulator's 8.3 s has equal cores, no tunnel and no disk. We expected the tunnels' delay for idle peers to matter, but every machine measured all 500 paths, and the lists came within 0.4 s.
+The simulator's 8.3 s has equal cores, no tunnel and no disk. We expected the tunnels' delay for idle peers to matter, but every machine measured all 500 paths, and the median member had the lists within 0.4 s.
 
 ### Why liars were accepted
 
@@ -438,5 +438,7 @@ driftway-lab case --relays 30000 --seed 1 --set after=0 --set start=founders --s
 |---|---|---|---|
 | 30,000 relays, of 4,556 | 31 | 72 | 833 |
 | 9,000 relays, of 1,361 | 4 | 13 | 142 |
+
+At 9,000 relays, 58 or 59 stay accepted while the silence lasts. If it begins only in epoch 2 or 3, 13 to 15 are accepted, or 1.0 to 1.1%. So the first epoch is much the worst, but not the whole of it.
 
 `Launch.WhoseFirstEpochLacksAQuarterOfTheReportsAdmitsNoLiars` plays the smaller case. The spoiled plan lost 3% in the same way, and accepted 64 where the world alone gives 31. We did not separate that loss from its beacon's luck.
