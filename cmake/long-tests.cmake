@@ -6,10 +6,10 @@ set_tests_properties(
   Epochs.AStateAndABlockThatAreLargerThanAMessageArriveInPages
   Epochs.InALargeNetworkAnArchiveFindsBlocksThatFewNodesHave
   Epochs.WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs
-  Joins.HaveThePreviewedStatusInWildWorldsUnlessTheirProviderDecidesIt
+  Joins.HaveThePreviewedStatusInWildWorlds
   Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
   Joins.HaveThePreviewedStatusInKindWorlds
-  Joins.HaveThePreviewedStatusInWildWorldsUnlessTheirProviderDecidesIt
+  Joins.HaveThePreviewedStatusInWildWorlds
   Joins.HaveThePreviewedStatusInWildWorldsAfterAPing
   Joins.HaveThePreviewedStatusWhenBusyPlacesAreSampled
   Joins.ThatAreRefusedAreForeseen

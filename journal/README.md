@@ -11,6 +11,7 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 - [rule-3](rule-3.md): Judge each pair against its own past.
 - [rule-3-mended](rule-3-mended.md): What the draft of that rule got wrong, and what shipped.
+- [rule-3-last-mends](rule-3-last-mends.md): The mends before the release, what each gains, and what is left.
 - [rule-3-attacked](rule-3-attacked.md): The mends after the first attacks on it, and what each gains.
 - [proven-tier](proven-tier.md): Which claims can be proven whatever 15% do, and why half cannot.
 - [switch](switch.md): What standing carries over when a network changes rules.

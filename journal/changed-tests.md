@@ -37,3 +37,6 @@ These were read, and not run. Tests that are new were not reviewed.
 | Nine of the rule's tests lose their mark as known bugs | Stricter. The lone founder is now held for 12 epochs in place of one. |
 | `Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars` gives way to `ThinLaunch.*` and two `TwoWorlds` tests | **No.** The new ones allow no liar, but in a small hand-made world, and a flood may pass while its town's honest are away. The old world would still fail: its author measured 2.0% accepted with the loss, and 2.9% without. Not restored. |
 | `Joins.HaveThePreviewedStatusInWildWorlds` turns from a known bug into a limit | **No.** It adds the joins that a provider decides to the right ones, even those that were right already. It asks for two thirds of the bases and offers in place of three quarters. [Its record](bugs/previews-miss-in-wild-worlds.md) says that nine in ten is not shown to be impossible. Not restored. |
+
+After that review both looser tests were restored with their old bounds, as expected failures, and both bugs are open.
+Seed 0 of `calm` fell to 94.85% verified, and became [an expected failure](bugs/a-quarrel-at-the-launch-lasts.md) with its bound unchanged. Seed 1 was added as the ordinary case. That is weaker than before, and its author alone has judged it.

@@ -13,3 +13,7 @@ The above is about version 2, whose tests are gone.
 A disputed side of an anchor now needs proof of its own, which `Dodging.ByAChainOfClaimsFromTheLargestTownGainsNothing` holds. Colluders who fill a small anchor can still give that proof.
 Any other cohort is judged whole, so a side also hides in a larger crowd nearby, or in the honest cohort that escorts join it to. Trying every side cost 0.1 points of the honest.
 The tests are `Dodging.ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing`, `Dodging.ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing` and `Flood.CannotBorrowTheProofOfTheTownThatItJoins`.
+
+## The mend
+
+An anchor's core must be a fifth of the roster. A disputed cohort is hardly heard on who is late. In a group in doubt, no proof saves a founder that both its town and others find slow. All three tests pass. Colluders can still be three quarters of a core, and nobody has attacked the new bound. [Its cost](../rule-3-last-mends.md) is recorded with the others.

@@ -13,3 +13,7 @@ Three witnesses now hold their town against 150 movers (`Movers.AreRefusedByThre
 The rule then sees a fault of the whole country, though the witnesses' own times abroad have not changed.
 This was once called a limit, since the three might be stalling an honest town. But the rule lets them refuse it without a fault, so it accepts the movers only where more speaks against them.
 A full voice for witnesses outside any cohort refused the movers, and cost 0.2 to 0.5 points of the honest.
+
+## The mend
+
+A witness whom the fault spares dissents with a full voice, even outside any cohort. Five against 1,300 were not tried again. [Its cost](../rule-3-last-mends.md) is recorded with the others.

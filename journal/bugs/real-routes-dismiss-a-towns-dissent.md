@@ -14,5 +14,5 @@ Known issue: Far liars take a town from its honest witnesses | They are founders
 The above is about version 2, whose tests are gone.
 Where the rift is deep, both parties are now refused (`TwoWorlds.FarDissentersOrATownWhoseCableIsVerySlow`). Where it is under about 45 ms, the party that other towns find later loses, though version 2 refused both.
 In the first epoch that is a limit, since a provider with a slow uplink gives the same reports (`TwoWorlds.AProviderWithASlowUplinkOrATownThatFoundersAtAHubClaim`).
-It is none where the dissenters have seats and the flood has slept until a fault, as in `LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood`.
-Nor has it been shown for the arena's `thin` on seed 0, where nine liars in Ohio take Costa Rica from twelve honest witnesses. Refusing both would have cost no more.
+A flood that sleeps until a fault can no longer refute that fault, since only seats count for seats (`LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood`).
+It has not been shown to be a limit for the arena's `thin` on seed 0, where nine liars in Ohio take Costa Rica from twelve honest witnesses. Refusing both would have cost no more.

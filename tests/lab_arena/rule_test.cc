@@ -120,5 +120,19 @@ TEST(Arena, PlaysEveryUsualFamily) {
   }
 }
 
+TEST(Launch, ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars) {
+  const Settings settings{{"after", "0"}, {"struck", "0.4"}, {"struck-by", "down"}, {"struck-in", "region"}};
+  const Score result = score({.family = "spread", .seed = kLaterSeed, .relays = 3000, .settings = settings}, {});
+  KNOWN_BUG("a-thin-first-epoch-seats-liars", result.accepted <= kMostFalseAccepted);
+}
+
+// They answer, and die before they report. The liars boast of their pairs with them.
+TEST(Launch, ThatLosesAQuarterOfItsReportsJoinsNoLiarsToTheHonest) {
+  const Settings settings{{"after", "0"}, {"struck", "0.29"}, {"struck-by", "mute"}, {"struck-in", "anywhere"}};
+  const Score result = score({.family = "spread", .seed = 1, .relays = 30'000, .settings = settings}, {});
+  EXPECT_LE(result.accepted, 0.05);
+  KNOWN_BUG("a-thin-first-epoch-seats-liars", result.accepted <= kMostFalseAccepted);
+}
+
 }  // namespace
 }  // namespace driftway::arena

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/known_bug.h"
+
 namespace driftway::arena {
 namespace {
 
@@ -23,13 +25,12 @@ void expect_nine_in_ten(const JoinCounts& counts) {
 
 TEST(Joins, HaveThePreviewedStatusInKindWorlds) { expect_nine_in_ten(joins_in("kind", Joiners::kUsual, 6)); }
 
-// A limit, which docs/guarantees.md states.
-TEST(Joins, HaveThePreviewedStatusInWildWorldsUnlessTheirProviderDecidesIt) {
+// Some of the misses are a limit, which docs/guarantees.md states.
+TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
   const JoinCounts counts = joins_in("wild", Joiners::kUsual, 6);
   EXPECT_GT(counts.decided_by_provider, 0);
-  EXPECT_GE(10 * (counts.same_status + counts.decided_by_provider), 9 * counts.joins);
-  EXPECT_GE(3 * counts.same_basis, 2 * counts.joins);
-  EXPECT_GE(3 * counts.same_offer, 2 * counts.joins);
+  UNDER_KNOWN_BUG("previews-miss-in-wild-worlds");
+  expect_nine_in_ten(counts);
 }
 
 TEST(Joins, HaveThePreviewedStatusInWildWorldsAfterAPing) {

@@ -1,0 +1,1 @@
+# The last mends of version 3
