@@ -82,7 +82,7 @@ Each part ran once, on cores of its own. Other work ran at idle priority on some
 | `full-everything` | 22 | Passed, after 21 minutes of play and under 3 of checking. Whole epochs verified 98.05 to 98.53%, and complete ones accepted 0.33 to 0.58%. The slowest verdict with a quorum took 8.4 s. |
 | The campaign's 24 runs, `liars-everything`, `liars-upgrade` and `few-side_by_side`, with seed 1 | About 2 each | 24 passed. **`third-partitions`, `third-odd_partitions` and `third-wild_clocks` [failed](bugs/faults-sway-a-small-hostile-network.md).** |
 | `run --relays 9000 --nodes 20 --family spread --seed 2 --epochs 3 --term-epochs 2 --epoch-seconds 120 --lose 0.25 --lose-at 0.98` | 7 | Passed, with 75 seats lost. It verified 96.98 to 97.27%, accepted none of 1,406, and served each verdict within 1.3 s. |
-| The simulator, seeds 400000 to 400439 | 4 | Passed. The sweeps with 4, 64 and 256 seats were not run. |
+| The simulator, seeds 400000 to 400559 | 4 | Passed. The sweeps with 4, 64 and 256 seats were not run. |
 | `spec/check --deep` | | Passed on 8c80c6f7, with the same models. A model that works on the protocol ran it. |
 
-Meanwhile d50b9929 changed the rule, to mend a wrong verdict that [separate machines](separate-machines.md) had shown. Only the outside check's seed 2 was started on that code. No result: it had not ended.
+Meanwhile d50b9929 changed the rule, to mend a wrong verdict that [separate machines](separate-machines.md) had shown. Only the outside check's seed 2 was started on that code, with `liars-lost_disks`, `-bad_disks`, `-slow_disks` and `-wild_clocks`. 4 of 5 scenarios passed. **Failed:** `disks`. 4 of 4 runs passed.
