@@ -85,4 +85,4 @@ Each part ran once, on cores of its own. Other work ran at idle priority on some
 | The simulator, seeds 400000 to 400559 | 4 | Passed. The sweeps with 4, 64 and 256 seats were not run. |
 | `spec/check --deep` | | Passed on 8c80c6f7, with the same models. A model that works on the protocol ran it. |
 
-Meanwhile d50b9929 changed the rule, to mend a wrong verdict that [separate machines](separate-machines.md) had shown. Only the outside check's seed 2 was started on that code, with `liars-lost_disks`, `-bad_disks`, `-slow_disks` and `-wild_clocks`. 4 of 5 scenarios passed. **Failed:** `disks`. 4 of 4 runs passed.
+Meanwhile d50b9929 changed the rule, to mend a wrong verdict that [separate machines](separate-machines.md) had shown. Only the outside check's seed 2 was started on that code, with `liars-lost_disks`, `-bad_disks`, `-slow_disks` and `-wild_clocks`. **Failed:** in `disks`, [one node stayed behind](bugs/a-node-stays-behind-after-a-partition.md) after a partition, which ended that scenario early. The other four scenarios and the four runs passed.
