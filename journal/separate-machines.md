@@ -441,4 +441,7 @@ driftway-lab case --relays 30000 --seed 1 --set after=0 --set start=founders --s
 
 At 9,000 relays, 58 or 59 stay accepted while the silence lasts. If it begins only in epoch 2 or 3, 13 to 15 are accepted, or 1.0 to 1.1%. So the first epoch is much the worst, but not the whole of it.
 
-`Launch.WhoseFirstEpochLacksAQuarterOfTheReportsAdmitsNoLiars` plays the smaller case. The spoiled plan lost 3% in the same way, and accepted 64 where the world alone gives 31. We did not separate that loss from its beacon's luck.
+The spoiled plan lost 3% in the same way, and accepted 64 where the world alone gives 31. We did not separate that loss from its beacon's luck.
+
+All these figures are of 0aab33e6. The rule was then mended in part, in d50b9929, and accepts about 4% in the larger case.
+`Launch.ThatLosesAQuarterOfItsReportsJoinsNoLiarsToTheHonest` plays that case. The machines did not run again.
