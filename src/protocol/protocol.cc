@@ -192,7 +192,8 @@ void Node::advance() {
     enter(std::move(destination), true);
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
-  if (!catch_up_.is_about_to_skip()) open_->advance();
+  // A skip waits until a sealed epoch is left, so that one must go on.
+  if (!catch_up_.is_about_to_skip() || local_.head.epoch != context_->epoch()) open_->advance();
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
