@@ -5,8 +5,6 @@
 namespace driftway {
 namespace {
 
-constexpr int kPauseWhileClosingS = 10;  // So that the attempts of a command that waits outlast the close.
-
 AccountsShelf::Order order_accounts(const Call& call, Epoch epoch) {
   const std::size_t relays = require_room_to_judge(call, epoch);
   auto state = decode<State>(call.stored(Table::kState, epoch, "state"));
@@ -22,7 +20,7 @@ AccountsShelf::Order order_accounts(const Call& call, Epoch epoch) {
     return std::make_shared<const EpochAccounts>(network, std::move(state), std::move(body), std::move(sealed),
                                                  archive);
   };
-  // The latest would use up the ration for everyone.
+  // The latest would use up the ration for everyone. It is made again only after a rationed one, or a long rest.
   return {relays, epoch != call.view.last_complete, std::move(make)};
 }
 
@@ -45,10 +43,8 @@ std::size_t require_room_to_judge(const Call& call, Epoch epoch) {
                     "this node has too little memory to judge {} relays again: ask another", relays);
   }
   if (needs_room_to_judge(call.sources, call.view)) {
-    HttpError closing(HttpStatus::kUnavailable, "epoch",
-                      "this node needs its memory to close an epoch, for up to four minutes");
-    closing.retry_after_s = kPauseWhileClosingS;
-    throw HttpError(closing);
+    throw HttpError(HttpStatus::kUnavailable, "epoch",
+                    "this node needs its memory to close an epoch: ask again in three minutes");
   }
   return relays;
 }

@@ -1,6 +1,6 @@
 #include "log/list.h"
 
-#include "log/past.h"
+#include "log/old_blocks.h"
 
 namespace driftway {
 namespace {

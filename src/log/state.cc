@@ -1,6 +1,6 @@
 #include "log/state.h"
 
-#include "log/past.h"
+#include "past/format2/relays.h"
 
 namespace driftway {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "log/past.h"
+#include "past/rule2/table.h"
 
 namespace driftway {
 namespace {

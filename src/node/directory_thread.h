@@ -27,10 +27,10 @@ class DirectoryThread {
   struct Shared {
     std::mutex mutex;
     Reading reading;
-    SteadyTime late_at;  // Unless another poll has ended by then.
+    std::chrono::steady_clock::time_point polled_at = std::chrono::steady_clock::now();
   };
 
-  std::string when_late_;  // The problem.
+  bool can_hang_;  // A download may take long, but has bounds of its own.
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::shared_future<void> ended_;
   std::jthread thread_;

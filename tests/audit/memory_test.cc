@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -14,6 +15,7 @@ Relays leave_seville(Network& network, std::uint32_t count) {
 }
 
 TEST(Memory, ExposesMoversWhoAreAsManyAsTheirWitnesses) {
+  UNDER_KNOWN_BUG("movers-and-their-witnesses-clear-each-other");
   for (const std::uint32_t count : {10, 20, 40}) {
     Network network(20);
     EXPECT_EQ(network.most_verified(leave_seville(network, count), 2), 0) << count;

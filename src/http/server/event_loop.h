@@ -9,7 +9,7 @@
 #include <map>
 #include <optional>
 
-#include "base/descriptor.h"
+#include "net/descriptor.h"
 
 namespace driftway {
 

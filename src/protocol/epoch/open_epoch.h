@@ -8,18 +8,12 @@
 
 namespace driftway {
 
-// What stands in for today's parts under versions 1 and 2 of the rules.
-struct OldEpochParts {
-  MakeVoteGuard* guard;
-  MakeRosterChanges* changes;
-};
-
 // One epoch's life on one node, from its schedule to its seal. A node that is catching up goes through the same steps,
 // and merely finds that its peers already have every answer.
 class OpenEpoch {
  public:
   OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context,
-            const OldEpochParts& old);
+            MakeVoteGuard& old_guard);
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_results(const ProbeResults& results) { reporter_.on_results(results); }
@@ -73,7 +67,7 @@ class OpenEpoch {
   Publisher publisher_;
   Cutoff cutoff_;
   const std::unique_ptr<VoteGuard> guard_;
-  const std::unique_ptr<RosterChanges> changes_;
+  RosterChanges changes_;
   ChangeSupply change_supply_;
   Reporter reporter_;
   Dealer dealer_;

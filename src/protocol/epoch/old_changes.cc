@@ -1,8 +1,10 @@
-#include "past/quarantine/picked_changes.h"
+// Roster changes under versions 1 and 2 of the rules, where the leader picks them and members judge whether it was
+// fair.
+#include "protocol/epoch/roster_changes.h"
 
 namespace driftway {
 
-std::optional<std::vector<Part>> PickedChanges::leaders_pick(const Inclusion& inclusion) const {
+std::vector<Part> RosterChanges::oldest_permitted(const Inclusion& inclusion) const {
   std::vector<Part> changes;
   for (const Part* change : queued()) {
     if (changes.size() < context_.genesis().most_changes && inclusion.permits(context_, *change)) {
@@ -15,7 +17,7 @@ std::optional<std::vector<Part>> PickedChanges::leaders_pick(const Inclusion& in
 
 // The oldest, and as many again by slot. Colluders can make members disagree on which are oldest, by showing theirs to
 // some members just before the cutoff, but they can only push an honest enrolment down the order of the slots.
-Bitmap PickedChanges::name_in(List& list) const {
+std::vector<Digest> RosterChanges::listings_to_name() const {
   std::set<Digest> named;
   std::vector<const Part*> changes = queued();
   const auto name_first = [&] {
@@ -30,17 +32,14 @@ Bitmap PickedChanges::name_in(List& list) const {
   name_first();
   std::ranges::sort(changes, {}, &Part::slot);
   name_first();
-  list.listings.emplace(named.begin(), named.end());
-  return {};
+  return {named.begin(), named.end()};
 }
 
-void PickedChanges::note_timely_by(SteadyTime time) {
-  if (!timely_ && outbox_.due(time)) timely_ = pool_.held({Kind::kChange});
+void RosterChanges::note_timely_by(SteadyTime time) {
+  if (context_.has_old_form() && !timely_ && outbox_.due(time)) timely_ = pool_.held({Kind::kChange});
 }
 
-bool PickedChanges::is_unfair(const Block& block, View view) const {
-  constexpr View kTakesAnyBlockFrom{3};
-  if (view >= kTakesAnyBlockFrom || !pool_.held({Kind::kNotarization}).empty()) return false;
+bool RosterChanges::is_unfair(const Block& block) const {
   const std::vector<Part>& included = block.body[Section::kChanges];
   const Bitmap left_out = timely_.value_or(Bitmap{}) - slots_of(included);
   if (left_out.empty()) return false;
