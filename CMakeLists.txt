@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(driftway-audit VERSION 0.3.0 LANGUAGES C CXX)
+project(driftway-audit VERSION 0.4.0 LANGUAGES C CXX)
 
 option(DRIFTWAY_TESTS "Build the tests and benchmarks" ON)
 set(DRIFTWAY_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
@@ -47,7 +47,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 driftway_folders(
   src/base src/net src/http
   src/geo src/beacon src/audit src/roster src/past/format2 src/past/rule2 src/past/rule1 src/probe src/log
-  src/files src/client src/capi
+  src/past/log src/files src/client src/capi
   src/past/format1 src/protocol/common src/protocol/peers src/protocol/epoch src/protocol/sync
   src/past/quarantine src/protocol src/past/format1_tools src/store
   src/directory src/config src/history src/explain src/study src/preview web src/api

@@ -11,9 +11,8 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 
 - [rule-3](rule-3.md): Judge each pair against its own past.
 - [rule-3-mended](rule-3-mended.md): What the draft of that rule got wrong, and what shipped.
-- [rule-3-replay](rule-3-replay.md): The old rule's attacks and bugs, played against the new one.
-- [rule-3-review](rule-3-review.md): Attempts on each sentence of its bound, and a review of its eased tests and its limits.
-- [rule-3-attacked](rule-3-attacked.md): The mends that followed, and what each gains.
+- [rule-3-last-mends](rule-3-last-mends.md): The mends before the release, what each gains, and what is left.
+- [rule-3-attacked](rule-3-attacked.md): The mends after the first attacks on it, and what each gains.
 - [proven-tier](proven-tier.md): Which claims can be proven whatever 15% do, and why half cannot.
 - [switch](switch.md): What standing carries over when a network changes rules.
 - [schedule](schedule.md): Draw partners from rings around the claim.
@@ -33,9 +32,9 @@ A page's figures are those of its day. [The manual](../README.md#manual) has the
 - [block-transfer](block-transfer.md): A leader sends an outline, and members fetch what differs.
 - [forecast](forecast.md): Judge before the close.
 - [wait](wait.md): The floor of the wait for a verdict, and each step towards it.
-- [wrong-clocks](wrong-clocks.md): A close is kept, or given up at once.
+- [wrong-clocks](wrong-clocks.md): Keep the close that the log names, unless wrong clocks have put it far away.
 - [latest](latest.md): A verdict is the latest only on the word of half of the seats.
-- [roster-changes](roster-changes.md): A change is asked for again in each epoch.
+- [roster-changes](roster-changes.md): Nodes sign a roster change again in each epoch, until a block has it.
 - [listings](listings.md): A relay can be seated if it was listed at 11 of the last 12 closes.
 - [counting-operators](counting-operators.md): Weigh peers by the beacon's draw, since links are free.
 - [old-epochs](old-epochs.md): Old epochs are kept by share, and copied when keepers leave.
@@ -91,13 +90,19 @@ Each describes the code of its day.
 
 - [large-losses](large-losses.md): Losing a quarter of the relays or more, and over 15% colluding.
 - [large-rosters](large-rosters.md): A live network of 90,000 relays.
-- [separate-machines](separate-machines.md): Runs on up to 937 machines.
+- [separate-machines](separate-machines.md): Runs on up to 937 machines, and version 3 with 30,000 relays on 500.
+- [scale](scale.md): Each target of scale beside its runs, and what stands in its way.
 - [large-node](large-node.md): A node's CPU, memory, disk and start at 30,000 relays and more.
+- [route-load](route-load.md): Whether strangers can take more of a node than it allows.
 - [node-cost](node-cost.md): What a volunteer's node costs.
 - [clients](clients.md): What a client's refresh costs.
 - [verdict-speed](verdict-speed.md): The speed of earlier rules.
 - [paused-machine](paused-machine.md): Why one run accepted half of the false claims.
+- [rule-3-replay](rule-3-replay.md): Version 2's attacks and bugs, played against version 3.
+- [rule-3-review](rule-3-review.md): A model's attempts on version 3's bound, and its review of the tests and limits.
 - [review](review.md): A model's review of the protocol.
+- [changed-tests](changed-tests.md): Whether each changed test is as strict as before.
+- [trimming](trimming.md): A search for code to delete.
 - [faults](faults.md): The faults of release 0.1.0, and their tests.
 - [first-release](first-release.md): The figures of release 0.1.0.
 - [baseline](baseline.md): The first commit that ran whole epochs.

@@ -11,7 +11,7 @@ its plots on real nodes. The code of the two vocabularies, and of the earlier lo
 
 The Python arena's worlds, network and 14 families, written again in C++. Every random choice has a name and dice of its own,
 so `--set` fixes one and leaves the others. That one mechanism gives the wider worlds, the extra families (presets), the attack search
-(a climb over settings), the margin check (a ladder over `count`) and the command that reproduces a find.
+(a climb over settings), the margin check (a ladder over `count`) and the command that reproduces an attack.
 
 | Question | Options | Choice |
 |---|---|---|

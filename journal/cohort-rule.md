@@ -17,7 +17,7 @@ The rule changed between rows, and most rows play only the first attacked epoch 
 
 The Python arena on the built program, 40 seeds a block. Block 30000 was played before the last change (the last row of "Found by attacking it"), which it did not prompt.
 
-| | 0.1.0, 30000 | 30000 | 31000, final | Must |
+| | 0.1.0, 30000 | 30000 | 31000, final | Required |
 |---|---|---|---|---|
 | `calm`: hold, v | 52, 94.4 | 98, 97.4 | 98, 97.2 | 95, 97.0 |
 | `spread`, `denial`, `late`, `late-denial`: safe, hold | 99, 48 | 98, 86 | 98, **86** | 97, 90 |

@@ -31,7 +31,7 @@ Three things differ from the paper, which decides a chain.
 
 ## The seal
 
-The starting design had three separate things after a block: a beacon, a verdict certificate and a certified state hash. Each
+Our first design had three separate things after a block: a beacon, a verdict certificate and a certified state hash. Each
 would have needed its own way to be fetched by a node that missed it, and a node could be in several epochs at once.
 
 They are one statement instead, and an epoch ends when a quorum has signed it. A node has one open epoch, catching up is

@@ -49,7 +49,7 @@ addresses. The others came from reading the code and asking what it passes over,
 | Requests, history, `init --relays` | 45, 103, 59 | | |
 | `node.toml` | 28 | `data = "~/x"` meant a folder named `~`. | Curly or missing quotes, a typeset minus, and a node's setting added at the end, under a `[[relay]]`. |
 | Key | 10 | | A byte-order mark, which is now read, and UTF-16. |
-| Genesis, checkpoint and client state, export | 8 by hand for each of the three readers | | An empty, compressed or HTML file was said to end too early, or to be of another network. |
+| Genesis, checkpoint and client state, export | 8 written out for each of the three readers | | An empty, compressed or HTML file was said to end too early, or to be of another network. |
 | Lab: addresses | 11 | With CR line ends only the first was read. A second on one line was dropped. | A byte-order mark. |
 | Lab: plan | 31 | `-1` or `2.5` for a count was converted, and an unknown key passed over. | A value of the wrong type, without its key. |
 | Lab: hosts, round trips | 64, 61 | Rows with an unknown id were dropped without the notice. | |

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The simulator runs the protocol, but not its sockets, store, threads or HTTP, and it judges with the node's own code.
-The history check was written by someone who had written none of that, to see only what a client sees.
+The history check was written by a model that had written none of that, to see only what a client sees.
 
 ## A client from the formats page alone
 

@@ -13,7 +13,7 @@ its peers what it signed, since colluders can hold its old vote back until it ha
 
 The model in `spec/` forks without the quarantine. The slack later stopped a network: see [quarantine.md](quarantine.md).
 
-The starting design says that a node which sees its own signature on something that it did not sign stops. Ours stops voting and
+Our first design said that a node which sees its own signature on something that it did not sign stops. Ours stops voting and
 enters quarantine, but keeps running. The usual cause is a restored snapshot of a virtual machine, and a process that exits is
 restarted by systemd, finds the same signature, and loops while its relays go unverified. If the cause is a second copy of the
 key, both copies notice again each time they resume, and the seat counts against f either way.

@@ -74,8 +74,8 @@ The rest is signatures, dealings and noise. The two directions of a pair are nea
 old block is kept without.
 
 **Shares of the log.** Hundreds of whole copies and 3 GB a node cannot both hold on 1,000 machines: 200 copies of 22 GB are 4.5 GB each. We
-kept the 3 GB, which leaves 85 honest copies. An erasure code would meet both, and needs new messages and a repair. The starting design
-also drops nothing in a small network, which stopped every node after ten months. Such a network now drops nothing for 3,000 epochs.
+kept the 3 GB, which leaves 85 honest copies. An erasure code would meet both, and needs new messages and a repair. Our first design
+also dropped nothing in a small network, which stopped every node after ten months. Such a network now drops nothing for 3,000 epochs.
 Our first version of that lost blocks, as [the review](review.md) found.
 
 **Catching up.** At `bad3ac4` a new node needed 9 to 12 s for a year's log, and 17 to 19 s at 10 Mbit/s. A node 47 epochs

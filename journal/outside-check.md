@@ -50,3 +50,39 @@ The last was mended in 74257889. Side by side, that build then sealed in 1.0 to 
 
 Seed 2 ran on four cores of its own, with 321 epochs and 183 faults. One case of 837 [verified a false claim](bugs/a-slow-line-admits-a-lone-founder.md), and nothing else was violated.
 `full-everything` ran beside it on 28 cores. It had not ended after 16 minutes, and was stopped unchecked.
+Neither it nor its checker was slow: it plays 20 epochs of a minute. The campaign now prints each calm epoch, so that a long run shows its progress.
+
+## Stricter, on quiet cores
+
+A second model found that epochs of 8 s had eased the deadline from 3 s to 4. They last 6 s again, and the storms of `disks` 24 epochs. So a seed no longer draws quite the run that it drew then.
+The manual was read again for promises that nothing checked. That added the beacons, each relay's partners, the verdict's JSON and filters, groups, alarms, round trips and `status`, and nine planted violations.
+One of those plants showed that printed claims had never been compared with the sealed ones. Both checks now do that.
+
+| Commit | Run | Result |
+|---|---|---|
+| bd056f55 | The outside check, seed 7 | **Failed.** [`watch` misdated findings](bugs/watch-joins-an-epoch-with-anothers-reason.md), and [`status` was late to fail](bugs/status-is-content-a-second-too-long.md). |
+| 0aab33e6 | The same, with both mended | Passed: 351 epochs and 201 faults. |
+| bd056f55 | The five runs of the campaign whose last result was a failure | Passed |
+| bd056f55 | Six more, four at a time on five cores | **Two failed.** `liars-power_cuts` and `third-crashes` each had an incomplete epoch, in which nodes said that they were short of CPU. A cluster needs 1.8 cores, and they had 1.25. `third-crashes` also failed as in the next row, in four epochs. |
+| 0468e73d | Ten more | **`third-slow_disks` failed.** In one epoch it accepted two liars that its twin refused. In `third-crashes` the same pair came and went with or without a fault. |
+| 0aab33e6 | Those two `third` runs, after the rule's mends | Passed |
+| 0468e73d | `full-everything` with 3,000 relays and epochs of 50 s | **Failed.** One verdict [offered a dead address](bugs/friends-vouch-for-a-dead-address-in-an-outage.md). The epoch of a kill accepted 5 false claims of 404, which is over 1%, where calm ones accepted 3 or 4. |
+
+Seed 7 also showed an error of the checker, which said that two nodes without a quorum had sealed an epoch. A second machine was running on neither side of the partition, so they could hear of the majority's seal.
+That check now ends where such a machine starts. A second model reviewed the change.
+
+## The check of b5767b7d
+
+Each part ran once, on cores of its own. Other work ran at idle priority on some of them. **It did not pass.**
+
+| Part | Cores | Result |
+|---|---|---|
+| The outside check, seed 2, which had failed | 4 | Passed: 338 epochs, 191 faults and 358,294 answers. |
+| Seed 8, which was new | 4 | Passed: 333 epochs, 183 faults and 431,209 answers. |
+| `full-everything` | 22 | Passed, after 21 minutes of play and under 3 of checking. Whole epochs verified 98.05 to 98.53%, and complete ones accepted 0.33 to 0.58%. The slowest verdict with a quorum took 8.4 s. |
+| The campaign's 24 runs, `liars-everything`, `liars-upgrade` and `few-side_by_side`, with seed 1 | About 2 each | 24 passed. **`third-partitions`, `third-odd_partitions` and `third-wild_clocks` [failed](bugs/faults-sway-a-small-hostile-network.md).** |
+| `run --relays 9000 --nodes 20 --family spread --seed 2 --epochs 3 --term-epochs 2 --epoch-seconds 120 --lose 0.25 --lose-at 0.98` | 7 | Passed, with 75 seats lost. It verified 96.98 to 97.27%, accepted none of 1,406, and served each verdict within 1.3 s. |
+| The simulator, seeds 400000 to 400559 | 4 | Passed. The sweeps with 4, 64 and 256 seats were not run. |
+| `spec/check --deep` | | Passed on 8c80c6f7, with the same models. A model that works on the protocol ran it. |
+
+Meanwhile d50b9929 changed the rule, to mend a wrong verdict that [separate machines](separate-machines.md) had shown. Only the outside check's seed 2 was started on that code, with `liars-lost_disks`, `-bad_disks`, `-slow_disks` and `-wild_clocks`. **Failed:** in `disks`, [one node stayed behind](bugs/a-node-stays-behind-after-a-partition.md) after a partition, which ended that scenario early. The other four scenarios and the four runs passed.

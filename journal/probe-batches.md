@@ -151,7 +151,7 @@ changes the packet, needs a port that is open behind a NAT, leaves a socket for 
 | Excess at 99% | 0.52, 0.52, 0.52 ms | 0.58, 0.58, 0.58 ms |
 | Peak memory | 73, 74, 72 MB | 84, 83, 84 MB |
 
-The median node meets 30 ms, narrowly, and the worst does not. One run of f081211, just before this round, gave 34.0 ms, and the next, with four of the product's changes and the lab's, 29.6.
+The median node meets 30 ms, narrowly, and the worst does not. One run of f081211, just before these changes, gave 34.0 ms, and the next, with four of the product's changes and the lab's, 29.6.
 At loads of 70 to 2,000 the new commit gave 26.4, 27.8 and 33.2 ms, and the first of those epochs was incomplete, as was one of the release's.
 
 ## Figures with batches

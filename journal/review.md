@@ -258,9 +258,9 @@ every join on new ids is back at the fourth review's 20%, by arithmetic. Nobody 
 
 ## 2. The scoring rule
 
-It was read as it stood on its author's branch, with the veto and the town's own vote. Reading found no overflow or division by zero, up to 100,000 relays or
-on a dense mesh, and no dependence on the order of evaluation. These were reproduced on the tests' made-up network of about 1,000 relays, and passed to
-the author. This review did not see them mended.
+It was read as a draft, with the veto and the town's own vote. Reading found no overflow or division by zero, up to 100,000 relays or
+on a dense mesh, and no dependence on the order of evaluation. These were reproduced on the tests' made-up network of about 1,000 relays.
+This review did not see them mended.
 
 | What the relay controls | What it gained |
 |---|---|
@@ -278,7 +278,7 @@ A feigned line did not help against the veto in the one case tried. An anchor co
 
 # The seventh review
 
-It read the changes for scale that touch consensus, the beacon, the seal or a fault test, by someone who wrote none of them. Unless a test is
+It read the changes for scale that touch consensus, the beacon, the seal or a fault test. The model that read them wrote none of them. Unless a test is
 named, a finding comes from reading. It found no fork, no early promise or opening, and no way to make a client accept what a quorum did not sign.
 
 ## Findings
@@ -286,7 +286,7 @@ named, a finding comes from reading. It found no fork, no early promise or openi
 | What | Outcome |
 |---|---|
 | A member took whoever passed a list on for the holder of its reports. A colluder's list that named a report which nobody had marked each honest peer that passed it on as unreliable for the epoch, and that link was never asked for the report again. | Mended: only the signer's own link counts. `tests/protocol/lists_test.cc` |
-| A batch of probes is fixed for the epoch and shares its time in every round. So a colluder in it learns when all 12 samples of the other pairs leave. A short flood of the asker's line each time spoils those that are further away than the colluder, where it took three quarters of the window. The colluder cannot choose the pairs, and to spoil all batches still takes about the whole window. | Mended by the reviewer: each round's batches are drawn afresh, for 64 bytes a pair. `Batches.TellNoPartnerWhenAllTheQuestionsOfAnotherLeave`. Most batches of 20 still hold some colluder, but to flood after all of those is to flood for most of the window. |
+| A batch of probes is fixed for the epoch and shares its time in every round. So a colluder in it learns when all 12 samples of the other pairs leave. A short flood of the asker's line each time spoils those that are further away than the colluder, where it took three quarters of the window. The colluder cannot choose the pairs, and to spoil all batches still takes about the whole window. | Mended in this review: each round's batches are drawn afresh, for 64 bytes a pair. `Batches.TellNoPartnerWhenAllTheQuestionsOfAnotherLeave`. Most batches of 20 still hold some colluder, but to flood after all of those is to flood for most of the window. |
 | Colluders who hold 61% of the mirrors can do more than delay. A client believes six sources that have nothing newer, so by replaying they keep the previous table on 5% of refreshes, until the next one. It is still valid, and has its true age. | Stated as a limit in the manual. |
 | Steadied `countries` also rank a country's relays. One bad hour can take an honest relay out of the best tier for up to 11 more, while a newcomer has no history. | A trade that [client-table.md](client-table.md) had weighed. The manual now states it. |
 
@@ -312,7 +312,7 @@ named, a finding comes from reading. It found no fork, no early promise or openi
 
 # The eighth review
 
-A language model that wrote none of them read the late changes, two of them the seventh reviewer's own. It only read, and found no defect in the node.
+A language model that wrote none of them read the late changes, two of which came from the seventh review. It only read, and found no defect in the node.
 
 | Change | What held | What remains |
 |---|---|---|

@@ -13,7 +13,7 @@ Seeds 100 to 119, 300 to 315 and 400 to 409 were used for tuning.
 | Cases that hold, and are safe | 61, 82 | 56, 85 |
 | Real anchors, of 535 | 454 | 445 |
 
-So it is safer, and fewer cases hold. The lab's block was played twice, and first gave 94.4 / 3.8. The two changes between came from a tester's script, and from `dodging` on 62000 to 62019.
+So it is safer, and fewer cases hold. The lab's block was played twice, and first gave 94.4 / 3.8. The two changes between came from a model's attack script, and from `dodging` on 62000 to 62019.
 One Python case got much worse: `late-movers` 63005, from 1.5% accepted to 38. [Its cause](bugs/credit-buys-a-voice.md) is half mended, and it now accepts 21%. More honest relays also lose their verdict for an epoch, by a factor of 1.5 to 2.
 
 ## Dissent, lines and anchors
@@ -72,7 +72,7 @@ Each is also how some liar looks, so nearly every relief is a trade. Seeds 100 t
 | Only cohorts charged under 0.7 give proof | -0.49 / 0 | no |
 | Rifts of 18 ms split a side (four families) | -0.40 / -0.25 | no |
 
-## After the testers' second attack
+## After models attacked it again
 
 The mends in [bugs/](bugs/) close shown holes, and gain nothing in the arenas. On seeds that nothing was tuned on:
 

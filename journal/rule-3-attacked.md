@@ -10,7 +10,7 @@ Attacks on a running network got 4% of their liars in. The [harness](rule-3/harn
 - Only the doubted group was barred from giving proof. Its escorts in the next town were not.
 - Only relays that passed were evidence, and those are the ones who met the fewest honest witnesses.
 
-The testers then found some twenty ways round the rule that the arena does not play. Most were in what is remembered: a past could be shed, a seat could walk, and a sleeper could hold a town.
+Models that attacked it then found some twenty ways round the rule that the arena does not play. Most were in what is remembered: a past could be shed, a seat could walk, and a sleeper could hold a town.
 
 ## What each change gains alone
 

@@ -162,7 +162,7 @@ untouched seeds were spent. [hecklers.md](hecklers.md) has what replaced it.
 
 ## What we would try next
 
-- The bars of step 3 are hand-set ramps. A mixture model that fits the spread of liars over places in each epoch would replace most of them.
+- The bars of step 3 are ramps that were chosen, and not fitted. A mixture model that fits the spread of liars over places in each epoch would replace most of them.
 - A crowd of honest founders that happens to be 12-15% of the roster, with no neighbour to prove it, is contested by a handful of hecklers or
   scattered liars. With 100 hecklers that happened in 4 of 20 `shifted` worlds, and with 450 scattered liars in 1 of 20.
 - A claim 900 km off is not false, so it can be verified and earn standing. A voice should need a tighter proof than a verdict.

@@ -321,33 +321,48 @@ So we drew 60 more beacons for this world, in process ([beacons.patch](separate-
 and 0.66% on average. Over 50 of the claims to Spain passed under 11 of them, and **4 of the 60 went over 1%**. The rule of 79ed0cc gives the same counts.
 This is one world and a first epoch. We have not tried other seeds or later epochs, nor changed the rule.
 
-## The run that version 3 still needs
+## Version 3 on 500 machines
 
 **The question.** With a core, a line and a real TCP stack for each node, does version 3 seal 30,000 relays within 12 s at the slowest 1% when spoiled, and go on when a quarter of the machines are lost? Is every verdict the same, and does the clients' record hold?
+
+**Why one machine cannot answer it.** Judging 30,000 relays takes a core 2.5 s, so 1,000 nodes on 32 cores would queue for over a minute, and they would need 250 GB.
+The simulator has no TCP, and it took 29 GB for 400 nodes.
+
+**Why we asked for 1,000 machines of one core.** That is the size for which the bound is stated, and only release 0.1.0 has run on more than 250.
+A smaller run cannot be scaled up. The committee has 256 seats at any size, so what grows is the number of nodes without a seat, which get the block and the seal at second hand over thin lines.
+There are 1.1 of them for each member among 400 nodes, and 3.4 among 1,000. The simulated wait at 99% grew from 6.9 s with 100 nodes to 8.3 s with 400, and we do not know how it goes on.
+First 20 machines try the commands, for a few minutes. The large run is made once, and should cost about 600 core-hours.
+
+**What we got.** The request for 1,000 was refused, since no cluster of over 500 was to be had. So the run has 500 machines with 60 relays each, and 1.5 nodes without a seat for each member.
+**The question stays open for 1,000,** but a wait that misses its bound at 500 is unlikely to meet it there. All 500 started, in under six minutes, and we held them for 25 in all. That cost 210 core-hours, and the rehearsal 5.
+
+### The commands
 
 It takes two plans, one after the other on the same machines. Silent colluders and a lost quarter together are 40% of the seats, and the log must then wait.
 
 ```sh
 make bundle && export LD_LIBRARY_PATH=out/bundle
-both="--addresses addresses.txt --relays 30000 --epochs 3 --epoch-seconds 150 --deadline-seconds 60 --family spread
-  --line-mbit 10 --worker-threads 1 --two-reports --warm-up-seconds 60 --calibration-seconds 30"
+both="--addresses addresses.txt --relays 30000 --epoch-seconds 120 --deadline-seconds 60 --family spread
+  --line-mbit 10 --worker-threads 1 --two-reports --warm-up-seconds 30 --calibration-seconds 30"
+close=$(($(date +%s) + 150))
 
 # Spoiled. Its 3% of missing reports are those of machines that die early.
-out/bundle/driftway-lab plan $both --first-close $(($(date +%s) + 240)) --out plan.json \
+out/bundle/driftway-lab plan $both --epochs 3 --first-close $close --out spoiled.json \
   --stall --kill-at 1 --kill-share 0.05 --down-seconds 10 --lose 0.03 --lose-at 0.5
-# A quarter lost in the middle of epoch 2, with a committee drawn before that.
-out/bundle/driftway-lab plan $both --first-close $(($(date +%s) + 240)) --out plan.json --lose 0.25 --lose-at 1.5
+# A quarter lost in the middle of epoch 1. Their seats stay dead.
+out/bundle/driftway-lab plan $both --epochs 2 --first-close $((close + 560)) --out quarter.json \
+  --term-epochs 24 --lose 0.25 --lose-at 0.5
 
-bench/cluster/machine.sh out/bundle plan.json I DATA RECORDS     # On machine I, with new folders for each plan
-bench/cluster/conclude.sh out/bundle plan.json ALL_RECORDS       # On one machine
+bench/cluster/machine.sh out/bundle PLAN I DATA RECORDS     # On machine I, with new folders for each plan
+bench/cluster/conclude.sh out/bundle PLAN ALL_RECORDS       # On one machine, in under 40 s
 ```
 
-- **Time.** A plan takes about 14 minutes, with the recomputing at its end. On 1,000 machines that is 230 core-hours, and starting them has taken as much again. Try the commands on 20 machines with `--relays 1200` first.
-- **Start** each `machine.sh` at least two minutes before the first close. It derives all keys twice, which takes some seconds, and must then be in time to measure the paths.
-- **Records.** Most machines leave 35 KB. Machines 0 to 11 also leave a clients' record, and those of 0 to 2 hold every block and table, so expect tens of megabytes from each of the three. Collect those singly, and first. One of the three is enough if its node was not lost.
-- **The wait** is `close to served` at 99% in the output of `conclude.sh`. Nodes that were down are listed apart.
-- **Accuracy** is checked too, at 95% and 1%. A run that fails only that still answers the question.
-- **If epochs are incomplete,** look for "so short of CPU" in the logs, and lengthen the epochs. Tunnels share the one core.
+- **A killed process still resets its connections,** which a dead machine does not. So we also cut the lost quarter off from the rest, 1 to 4 s before the plan killed them. `cast.json` in a node's folder says which they are.
+- **Records.** Most machines leave about 10 KB, compressed. Twelve also leave a clients' record, of 1.4 MB, or 30 MB for the three that keep every block and table.
+  For an epoch that misses a bound, every machine leaves 13 MB or more in `failed-epoch-N`. One copy is enough.
+- **The wait** is `close to served` in the output of `conclude.sh`. Nodes that were down are listed apart.
+
+### Rehearsals
 
 `bench/cluster/rehearse.sh out/bundle OUT MACHINES PLAN_OPTIONS` does all of it in network namespaces. These ran once each on three cores, with 24 machines and
 `--relays 1200 --seats 64 --epoch-seconds 40 --calibration-seconds 10 --least-verified 0.5 --most-accepted 0.3`, and the default warm-up.
@@ -357,4 +372,76 @@ bench/cluster/conclude.sh out/bundle plan.json ALL_RECORDS       # On one machin
 | Spoiled, with `--down-seconds 8` | 2.5 to 3.0 s | 95.7 to 96.1%, 0% | Yes | No violation |
 | A quarter lost, on 16 machines with `--relays 480`, beside other work | 1.1 to 2.0 s | 88 to 90%, and **9.6%** in the epoch of the loss, where that world gives 4.1% | Yes | No violation |
 
-The check has not been run on a record of 30,000 relays or 1,000 nodes under version 3.
+Twenty real machines then ran both plans, with 600 relays and epochs of 30 s. The five largest records were over the limit for one download, and we released the machines without them. The large run fetched those singly.
+The nodes whose records we have agreed, and waited 1.3 to 2.4 s, but 15.4 s in one spoiled epoch. There 77 seats are known to have been dead or silent, and the killed leader must have been on a machine whose record we lack, each of which held 8 to 13 more.
+So most likely no quorum was left until the killed returned. Both plans missed the promise of accuracy, as networks of that size do.
+
+### Results
+
+The commit is 0aab33e6, and the seed 1. Later mends have not run on separate machines. The machines were in one site, with packets of up to 60,000 bytes, and the lab added the world's delays. One judging took from 4.3 to 8.2 s, with the making of its world, on three machines of the rehearsal.
+
+| Plan, epoch | Nodes with the one verdict | Reports | View | Close to served: median, 99%, worst, s | Over 12 s | Verified, % | Accepted, of 4,556 | Minimum less injected: median, 99%, ms |
+|---|---|---|---|---|---|---|---|---|
+| Spoiled, 1 | All 485 | 29,096 | 1 | 12.46, **16.01**, 41.07 | All 459 | 96.38 | **64, 1.40%** | 0.30, 2.3 |
+| Spoiled, 2 | All 485 | 29,096 | 1 | 10.95, **15.89**, 26.27 | 22 of 460 | 96.78 | 0 | 0.31, 2.3 |
+| Spoiled, 3 | All 485 | 29,094 | 2 | 13.02, **16.77**, 25.70 | All 460 | 97.22 | 0 | 0.26, 2.2 |
+| A quarter lost, 1 | All 375 | 22,496 | 0 | 10.94, **16.31**, 28.46 | 24 of 375 | 98.26 | **813, 17.84%** | 0.28, 1.7 |
+| A quarter lost, 2 | All 375 | 22,496 | 0 | 8.46, **12.30**, 17.62 | 5 of 375 | 95.18 | **50, 1.10%** | 0.26, 1.5 |
+
+**Both plans failed the lab's check and the clients', on accuracy alone, and every epoch missed the bound of 12 s.**
+The clients' record shows no violation of Saved, Refused, Identical, Timely or No fork, with 52 reports saved and 48 refused. No node crashed, and each survivor recomputed the last verdict from its own disk.
+Colluders held 38 seats, and the lost 8 to 12 in the first plan and 54 in the second. There were 76 kills at a close, three of them of the leader, and the killed served within 34 s.
+
+| Surviving nodes: median, most | CPU an epoch, s | Traffic an epoch, MB | Peak memory, MB |
+|---|---|---|---|
+| Spoiled | 18.0, 32.8 | 36.6, 47.4 | 238, 294 |
+| A quarter lost | 16.8, 30.7 | 35.2, 44.0 | 243, 269 |
+
+These include the probes of 60 relays, about two thirds of the traffic, and the lab's world and wire.
+
+### Why the wait is long
+
+| Seconds after the close, median of nodes with a seat | Spoiled, 1 | 2 | 3 | A quarter lost, 1 | 2 |
+|---|---|---|---|---|---|
+| Has the lists | 0.24 | 0.35 | 0.29 | 0.23 | 0.38 |
+| Has the proposal | 1.24 | 0.98 | 1.49 | 0.48 | 1.19 |
+| Has the block | 3.06 | 2.91 | 3.39 | 2.13 | 3.69 |
+| Voted | 5.60 | 4.21 | 5.45 | 3.97 | 3.99 |
+| Notarized | 7.65 | 6.51 | 7.87 | 6.16 | 4.56 |
+| Decided | 7.88 | 6.82 | 8.22 | 6.43 | 4.86 |
+| Judged | 9.08 | 7.71 | 8.92 | 7.42 | 6.62 |
+| Sealed | 11.99 | 10.50 | 12.57 | 10.49 | 7.98 |
+| Served | 12.34 | 10.84 | 12.91 | 10.81 | 8.29 |
+
+- **The dead leader costs about a second, and the block up to 2.5 s.** The rest comes after members have the block.
+- **From the block to its notarization takes 3.6 to 4.6 s,** but 0.9 s in the last epoch. A tenth of the members who voted took 2.8 to 3.9 s or more to do so. That is about one judging, so the vote may wait behind a judging on the one worker thread. We did not trace it. It is the first thing to look at, since it could be worth 3 s.
+- **A quorum needs nearly all who are left.** About 200 seats could sign, and a seal needs 171. So it waits for the slower machines, and in those four epochs came 2.8 to 3.7 s after the median member had judged.
+- **The tail is members that ran out of core.** During a spoiled wait a median member's node used 5.6 to 6.0 s of CPU. The tunnel, kernel and lab used 2.1 to 2.5 s more, and the host took 1 s.
+  The six slowest nodes of each epoch were all members, and none was idle for over 0.7 s. In the worst wait, of 41 s, the node had 14 s, the tunnel, kernel and lab 13, and the host 14. That machine also said once that it was short of CPU for its probes.
+  In spoiled epochs, nodes without a seat served by 12.0 to 13.7 s at 99%. The slow members logged the seal only after their own judging.
+
+The simulator's 8.3 s has equal cores, no tunnel and no disk. We expected the tunnels' delay for idle peers to matter, but every machine measured all 500 paths, and the median member had the lists within 0.4 s.
+
+### Why liars were accepted
+
+We had moved the loss from epoch 2 to epoch 1 only to shorten the run. That met [the bug of a thin first epoch](bugs/a-thin-first-epoch-seats-liars.md), which we believed mended.
+Machines that die in mid-epoch have answered probes, but file no reports. So they are not `offline`: 7,342 of the 7,497 lost relays were verified in that epoch. Of the 813 liars, 46 were still verified in the next.
+
+The same world shows it with no packets. Here 29% of the honest relays are struck from epoch 1, with another beacon.
+
+```sh
+driftway-lab case --relays 30000 --seed 1 --set after=0 --set start=founders --set churn=0 --set outages=0 \
+    --set struck=0.29 --set struck-by=mute --set struck-in=anywhere --set struck-from=1
+```
+
+| False claims accepted | No fault | They are down | They answer, and file no report |
+|---|---|---|---|
+| 30,000 relays, of 4,556 | 31 | 72 | 833 |
+| 9,000 relays, of 1,361 | 4 | 13 | 142 |
+
+At 9,000 relays, 58 or 59 stay accepted while the silence lasts. If it begins only in epoch 2 or 3, 13 to 15 are accepted, or 1.0 to 1.1%. So the first epoch is much the worst, but not the whole of it.
+
+The spoiled plan lost 3% in the same way, and accepted 64 where the world alone gives 31. We did not separate that loss from its beacon's luck.
+
+All these figures are of 0aab33e6. The rule was then mended in part, in d50b9929, and accepts about 4% in the larger case.
+`Launch.ThatLosesAQuarterOfItsReportsJoinsNoLiarsToTheHonest` plays that case. The machines did not run again.

@@ -94,7 +94,7 @@ nothing once the founders are proven.
 - Where honest routes are as slow as a lie, as in southern Italy or Moldova, the liars can have the better record and the cleaner hands. With lies
   of 1,000-2,000 km the ruling verifies two points more, but accepts 3.5% and not 3.1%.
 - An outpost passes if it is large against the crowd next door, or if too few liars are caught to start a ruling.
-- About 45 constants were set by hand. One likelihood for sides, with real routes' spread in it, might replace the ruling's cases.
+- About 45 constants were chosen, and not fitted. One likelihood for sides, with real routes' spread in it, might replace the ruling's cases.
 
 ## On seeds that nobody had run
 
@@ -127,7 +127,7 @@ A *favour* needs no model: one witness side is quicker with one side of a split 
 | Four sides a town, not two | Relays on a side with both kinds: 2,270 against 5,199. A bad provider had been put with the liars | four |
 | The first rounds hear only far favours | Liars who would be accepted: 385 against 1,208 | yes |
 | Plain logistic regression for the weights | Worse than the next row at the bar that we need | no |
-| The same with a liar weighing 8-16 honest relays, on seeds 11-42 of three worlds, each plain, sparse and with crowds abroad | The constants of `trial.cc`. The record's weight was fitted at -7.13 and set to -6 by hand | yes |
+| The same with a liar weighing 8-16 honest relays, on seeds 11-42 of three worlds, each plain, sparse and with crowds abroad | The constants of `trial.cc`. The record's weight was fitted at -7.13 and then set to -6 | yes |
 | A fixed budget of refusals; records from far witnesses only; weighing a favour by its surprise; the rival's favours as a sign | No gain | no |
 
 On seeds 1-10, plain and with crowds abroad, the two attacks then held in 108 of 120 runs with 0.5% accepted, against 82 and 2.6%. Three things got worse:

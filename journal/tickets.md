@@ -74,6 +74,9 @@ Which of an epoch's tickets the state names never bears on safety: each is fresh
 | A third slot, for reclaims, held if f + 1 lists name it | It passed with two seats of five, and failed with three of seven. The sound seats had listed before the old disks came back. |
 | **The same, and a leader may add any reclaim** | Kept. It also replaced the calls by which a seat without its ticket looked for a twin, and their wait of 4 s. |
 | A block must hold a reclaim that one list names | Not built. It would bind a colluding leader, but any colluder could then name one that does not exist. |
+| Every member objects to a block that drops a reclaim | Not built. Colluders could spoil an honest leader's view in every epoch, by showing a reclaim to all but that leader. |
+| A store objects only for its own seats | Not built. A leader would keep just enough reclaims for a quorum with the colluders, who then fall silent. |
+| **A store that has reclaimed objects to a block that drops any reclaim which it knew then** | Kept, against [a colluding leader](bugs/a-leader-drops-reclaims.md). In an ordinary epoch nobody objects. |
 
 An ordinary block has no ticket of a higher rank, and the state is no larger. Colluders can add two parts of 77 bytes for each of their seats.
 The model has the ranks, and its largest run in CI grew from 0.8 to 1.8 million states. The simulator's seeds 5,001 to 5,080 passed, and six of them paused.

@@ -19,7 +19,7 @@ The top bit of a report's `newest_rules` would not do, since a colluder may set 
 | Report | The top bit of `relay` |
 
 Old relays are converted on reading, in `past/format2`, and keep every bit. Old lists, headers and blocks differ by a few lines each, and are read beside the new ones.
-The plan was to freeze copies of all of them. But this release must still make, sign and vote on old blocks until the switch, so those lines can go only with the next release. Most are in `log/old_blocks` and `protocol/epoch/old_changes.cc`.
+The plan was to freeze copies of all of them. But this release must still make, sign and vote on old blocks until the switch, so those lines can go only with the next release. Most are in `past/log` and `past/quarantine`.
 
 `past/rule2` had copies of 600 lines of geometry that version 3 never changed. They are gone, and the pinned vectors guard the shared files.
 The store's fence against 0.2.0 stays. It keeps that release from voting without counting its commits, after which a backup would pass for the live folder.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: machine.sh PROGRAMS PLAN INDEX DATA RECORDS
-# One machine's whole part in a planned run. The first twelve also record what clients see, and three of those keep the
-# large bodies. A recorder replays each epoch, which would slow the wait if every machine had one.
+# One machine's whole part in a planned run. The first twelve also record what clients see. The first three that the
+# plan does not lose keep the large bodies. A recorder replays each epoch, which would slow the wait if all had one.
 set -euo pipefail
 programs=$1 plan=$2 index=$3 data=$4 records=$5
 export LD_LIBRARY_PATH=$programs
@@ -15,7 +15,11 @@ print(min(12, len(plan["addresses"])), plan["first_close_ms"] // 1000 + length)'
 "$programs/driftway-lab" prepare "${place[@]}"
 if ((index < recorders)); then
   options=(--recorders "$recorders" --until "$until")
-  ((index < 3)) || options+=(--digests-only)
+  keepers_before=$(python3 -c '
+import json, sys
+print(sum(not node["is_lost"] for node in json.load(sys.stdin)["nodes"][: int(sys.argv[1])]))
+' "$index" <"$data/node-$index/cast.json")
+  ((keepers_before < 3)) || options+=(--digests-only)
   python3 "$(dirname "$0")/../../lab/history/record.py" --data "$data" --index "$index" --programs "$programs" \
     --out "$data/node-$index.history" "${options[@]}" >/dev/null &
 fi

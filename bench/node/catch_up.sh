@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: catch_up.sh BUILD LOG MBIT new|behind
-# Times a node from its start until it serves the latest verdict. LOG was written by long_log. Three peers have it, and
+# Times a node from its start until it serves the last verdict. LOG was written by long_log. Three peers have it, and
 # reach the node through one real queue of MBIT Mbit/s, in private network namespaces. The path has no delay.
 set -euo pipefail
 [[ ${IN_NAMESPACE:-} ]] || IN_NAMESPACE=1 exec unshare --map-root-user --net --pid --kill-child "$0" "$@"
@@ -22,7 +22,12 @@ if [[ $4 == behind ]]; then
   cp -r "$log/behind" node
   options=()
 fi
-configure node "local_http = '127.0.0.1:7400'"$'\n'"seeds = ['10.0.0.1:7401', '10.0.0.1:7402', '10.0.0.1:7403']"
+configure node "local_http = '127.0.0.1:7400'
+checkpoint = '$(<"$log/checkpoint")'
+seeds = ['10.0.0.1:7401', '10.0.0.1:7402', '10.0.0.1:7403']"
+# By its number, since no committee runs to say that it is the latest.
+url=http://127.0.0.1:7400/v1/epochs/$(<"$log/last-epoch")/verdict
+export url
 
 time_node() {
   ip link add line up type veth peer name peers netns 1
@@ -31,7 +36,7 @@ time_node() {
   sleep 3
   local began=${EPOCHREALTIME/./}
   "$@" 2>node.log &
-  until curl --silent --fail --location --output verdict http://127.0.0.1:7400/v1/epochs/latest/verdict; do sleep 0.1; done
+  until curl --silent --fail --location --output verdict "$url"; do sleep 0.1; done
   echo "served $(stat -c %s verdict) bytes after $(((${EPOCHREALTIME/./} - began) / 1000)) ms"
 }
 export -f time_node

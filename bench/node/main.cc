@@ -2,6 +2,7 @@
 // new node reads of the distant past, and the last epochs in full, with the lab's world behind their reports.
 #include "bench/node/world_chain.h"
 #include "files/whole_file.h"
+#include "roster/trusted_committee.h"
 #include "store/sqlite_store.h"
 
 namespace driftway {
@@ -26,6 +27,7 @@ void hand_over(testing::Chain& chain, std::uint32_t terms) {
     chain.archive.commit(
         std::array{write_of(Table::kSeal, last, seal), write_of(Table::kCommittee, last + 1, keys_of(next))});
     state.epoch = last + 1;
+    state.closes_at += genesis.term_epochs * genesis.epoch_length;
     state.committee = next;
   }
   chain.archive.commit(std::array{write_of(Table::kState, state.epoch, state),
@@ -42,11 +44,18 @@ void save(const testing::Chain& chain, const std::filesystem::path& folder) {
 
 void write_long_log(const std::filesystem::path& out, std::uint32_t years, std::uint32_t epochs) {
   const Scenario truth = first_scenario({.family = "calm", .relays = kRelays, .fixed_roster = true});
-  testing::Chain chain(genesis_of(truth));
-  hand_over(chain, years * kTermsAYear);
+  Genesis genesis = genesis_of(truth);
+  const std::uint32_t terms = years * kTermsAYear;
+  const Seconds age = (terms * genesis.term_epochs + epochs - 1) * genesis.epoch_length;
+  genesis.first_close = std::chrono::floor<Seconds>(std::chrono::system_clock::now()) - age;
+  testing::Chain chain(genesis);
+  hand_over(chain, terms);
+  const TrustedCommittee checkpoint{chain.context->epoch(), committee_hash(chain.context->keys)};
   save(chain, out / "behind");
   for (std::uint32_t epoch = 0; epoch < epochs; ++epoch) chain.close(measured_body(chain, truth));
   save(chain, out / "current");
+  write_file_atomically(out / "checkpoint", to_string(checkpoint));
+  write_file_atomically(out / "last-epoch", std::to_string(chain.context->epoch().value - 1));
   write_file_atomically(out / "genesis.bin", text_of(encode(chain.network->genesis)));
 }
 

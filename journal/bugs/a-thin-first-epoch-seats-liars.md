@@ -1,9 +1,14 @@
-# Lying founders get seats if the honest are missing from the first epoch
+# A thin first epoch admits lying founders
 
 Status: open
-Known issue: Far liars are verified, and can stay so | They are trusted founders, and a quarter or more of the honest die in the first epoch | Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars
 
 - **Found by** a model, on [real processes](../large-losses.md). With 40% lost, 29% of false claims were accepted and 65% of the honest verified, also after all had returned.
-- **Cause.** One verified epoch gives a founder its seat. The honest who come back have none, and so cannot dissent.
-- **Not tried.** Giving no seat in a town that is in an outage.
-- **Tests.** `Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars`.
+  [On 500 machines](../separate-machines.md), a quarter died halfway through the first epoch, and 17.8% were accepted.
+- **Mended in part,** in three steps.
+  - A thin epoch gives no seats, so the honest can dissent when they return (`ThinLaunch.LeavesAFloodNothingOnceTheMissingAreBack`).
+  - Missing founders dissent from a side if they are twice as many as it. Before, they had to outnumber its whole cohort (`ThinLaunch.DoesNotHandTheTownsOfTheMissingToAFewLiarsEach`).
+  - Relays that answer but file no report never join two cohorts. Liars boasted of quick pairs with them. Each such tie was faint, but thousands together merged liars with the honest.
+    In the machines' world that took 17.8% to about 4% (`Launch.ThatLosesAQuarterOfItsReportsJoinsNoLiarsToTheHonest`).
+- **Left.** Those 4%, where the world gives 0.7% with no loss. A flood in a town whose honest are all missing is a limit (`TwoWorlds.TheSurvivorsOfATownAtALaunchOrAFlood`).
+- **Tried.** Not letting a good time with such a relay excuse its cohort made it worse, at 8.7%.
+- **Tests.** The one above, and `Launch.ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars`. That one's world accepts 2.0% with the loss and 2.9% without, so it does not isolate the fault.

@@ -7,4 +7,4 @@ Status: fixed
 - **Fix.** A skip holds back a key that is in arrears before or after it. Nor does a skipped block free a key that is now in arrears.
 - **Cost.** Such a seat abstains for an epoch, though its node has lost nothing.
 - **What is left**, by reading, is [an old store that reads no sign](returned-disk-finds-no-sign.md): the arrears begin and end within the skip, and no report is saved outside them.
-- **Tests.** `Quarantine.ADiskThatSkipsAbstainsWithARelayInArrears`, and the finder's script.
+- **Tests.** `Quarantine.ADiskThatSkipsAbstainsWithARelayInArrears`, and the script that found it.

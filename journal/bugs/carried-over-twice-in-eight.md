@@ -5,4 +5,4 @@ Status: fixed
 - **Found by** a model that tested the verdict. Epochs 9 and 17 were both forgiven.
 - **Cause.** The forgiven epoch counted as the first of the next eight.
 - **Fix.** It earns no credit.
-- **Tests.** `Record.AForgivenEpochIsNotOneOfTheSteadyOnes`. The finder's script now passes.
+- **Tests.** `Record.AForgivenEpochIsNotOneOfTheSteadyOnes`. The script that found it now passes.

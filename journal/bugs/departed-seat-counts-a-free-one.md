@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** Such a key has no slot for its nonce, so the node's first relay signed it. A nonce in a seat's slot declares that seat's quarantine.
 - **Fix.** Only a relay that has no seat, or is in quarantine itself, lends its slot.
 - **Cost.** On a node with no such relay the seat stays in quarantine until its term ends, as `status` says.
-- **Test.** `Quarantine.ASeatWhoseRelayHasLeftDoesNotTakeAFreeOneWithIt`, and the finder's script.
+- **Test.** `Quarantine.ASeatWhoseRelayHasLeftDoesNotTakeAFreeOneWithIt`, and the script that found it.

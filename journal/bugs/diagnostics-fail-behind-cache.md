@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** It asked for `latest/verdict`, which a cache may hold of another epoch than the table.
 - **Fix.** If that is not the table's verdict, it asks for the table's epoch by number. `latest` comes first, since a static mirror has no other.
 - **Cost.** Two downloads, in that window.
-- **Tests.** `ClientTest.FindsTheDiagnosticsOfItsTableBehindACacheThatHasAnotherLatest`. That fails on b1e7676, and the finder's script now passes.
+- **Tests.** `ClientTest.FindsTheDiagnosticsOfItsTableBehindACacheThatHasAnotherLatest`. That fails on b1e7676, and the script that found it now passes.

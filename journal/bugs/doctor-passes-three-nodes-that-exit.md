@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** Only the running node made those checks.
 - **Fix.** `doctor` and `--prepare-only` read the keys as the node does. `doctor` compares the checkpoint with the stored committee, and demands that it can write `stamp`.
 - **Cost.** None.
-- **Tests.** `faults.health.slips_that_stop_a_node_at_its_start` fails without the fix. The finder's script covers `stamp`.
+- **Tests.** `faults.health.slips_that_stop_a_node_at_its_start` fails without the fix. The script that found it covers `stamp`.

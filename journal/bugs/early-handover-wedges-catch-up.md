@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** The handover moved the node into a term with no sealed epoch, from which nobody could serve it.
 - **Fix.** The node keeps the last two committees, asks from the earlier, and takes a state from either.
 - **Cost.** One more handover in each answer.
-- **Tests.** `StateSyncTest.AHandoverIntoATermThatHasSealedNothingLeavesTheTermBeforeInReach`. The find's script passes.
+- **Tests.** `StateSyncTest.AHandoverIntoATermThatHasSealedNothingLeavesTheTermBeforeInReach`. The script that found it passes.

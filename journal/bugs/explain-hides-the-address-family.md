@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** The rule's explanation did not carry those two obstacles.
 - **Fix.** It does, and the sentences name them.
 - **Cost.** None.
-- **Tests.** `AccountWords.NameAnObstacleThatTheTimesDoNotShow`, and the finder's script on real nodes.
+- **Tests.** `AccountWords.NameAnObstacleThatTheTimesDoNotShow`, and the script that found it on real nodes.

@@ -16,4 +16,4 @@ the log's index, so that every page is copied again.
 
 **Cost.** One more sync in a compaction that a reader holds back.
 
-**Tests.** `FailedSyncTest` in `tests/store`, with the reader gone and with it staying. The finder's script passes.
+**Tests.** `FailedSyncTest` in `tests/store`, with the reader gone and with it staying. The script that found it passes.

@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** Unchecked pages were kept across peers, so honest ones were asked for a page past the end. Backfill shared the code.
 - **Fix.** Each peer's pages are kept apart, within twice the bound for one state.
 - **Cost.** A download that changes peers starts again with the new one.
-- **Tests.** `StateSyncTest.AFalsePageSpoilsOnlyItsSendersState`. The find's script passes.
+- **Tests.** `StateSyncTest.AFalsePageSpoilsOnlyItsSendersState`. The script that found it passes.

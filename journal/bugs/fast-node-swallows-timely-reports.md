@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** It stopped taking reports by its own wall clock alone.
 - **Fix.** It stops only once the close is confirmed, as a member waits to list: by its steady clock, by lists, or by a quorum.
 - **Cost.** A node that opened the epoch late may pass on a late report. Members who have listed ignore it.
-- **Test.** `Cutoff.ANodeWhoseClockIsFastPassesATimelyReportOn`, and the finder's script.
+- **Test.** `Cutoff.ANodeWhoseClockIsFastPassesATimelyReportOn`, and the script that found it.

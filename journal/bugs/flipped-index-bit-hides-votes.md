@@ -15,4 +15,4 @@ in the store, so it covers older stores too.
 
 **Cost.** A start reads the keys of the open epoch's rows once more.
 
-**Tests.** `StoreTest.NoFlippedBitInTheIndexHidesAVote`. The finder's script passes.
+**Tests.** `StoreTest.NoFlippedBitInTheIndexHidesAVote`. The script that found it passes.

@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** It asked the routing table once.
 - **Fix.** It starts with IPv4, and changes family after each 10 s in which no link that it dialled works. On IPv6 it keeps dialling up to eight nodes over IPv4, and goes back once one answers that it has no link to. Otherwise it stays on IPv6 while that works, which the manual at first denied. `doctor` tries IPv6 if IPv4 reaches nobody.
 - **Cost.** With only IPv6, a start takes 10 s longer. While IPv4 is down, a follower takes the word of the nodes that have IPv6, however few.
-- **Test.** `faults.addresses.a_follower_takes_each_family_whose_address_comes_late` fails without the fix, as does the finder's script.
+- **Test.** `faults.addresses.a_follower_takes_each_family_whose_address_comes_late` fails without the fix, as does the script that found it.

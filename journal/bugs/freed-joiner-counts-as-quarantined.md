@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** The joiner signed a nonce as soon as it had caught up, just before the fetched block freed it. A nonce counts for the whole epoch, so three seats seemed to have forgotten.
 - **Fix.** While that block is on its way, a node does not declare, answer the census or copy votes.
 - **Cost.** If the block is slow to come, the nonce waits for up to a minute, after which the seat is counted as before.
-- **Test.** `AddARelay.ItIsNotCountedAsInQuarantineThoughItSkippedTheBlockOfItsEnrolment`, and the finder's script.
+- **Test.** `AddARelay.ItIsNotCountedAsInQuarantineThoughItSkippedTheBlockOfItsEnrolment`, and the script that found it.

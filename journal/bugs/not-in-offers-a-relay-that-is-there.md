@@ -7,4 +7,4 @@ Status: fixed
 - **Fix.** Under version 2 of the rules the search also covers each country's borders where it has no town, and its unmapped islands. A region that holds one country's towns and another's empty land holds some of the border.
 - **Cost.** The map's borders also run down the middle of narrow seas, so some coastal towns list a neighbour more, such as `AX` for Stockholm. In four families of the arena, on eight seeds, no figure moved by more than 0.1. A process takes about 70 ms more for its first verdict.
 - **Limit.** A coast with no town, over 160 km of sea from its neighbour, has no such border.
-- **Test.** `Countries.IncludeOneThatHasNoTownInTheRegion`. The finder's script now passes.
+- **Test.** `Countries.IncludeOneThatHasNoTownInTheRegion`. The script that found it now passes.

@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** A nonce needs a slot in the roster.
 - **Fix.** Such a seat declares itself to the other members by a signed answer to the census (`src/protocol/epoch/census.h`).
 - **Cost.** With no other relay to sign a nonce it still abstains, or only copies, until its term ends. Nodes of b1e7676 do not hear the declaration.
-- **Tests.** `Quarantine.SeatsWhoseRelaysHaveLeftCanDeclareIt` fails without the declaration. The find's script passes.
+- **Tests.** `Quarantine.SeatsWhoseRelaysHaveLeftCanDeclareIt` fails without the declaration. The script that found it passes.

@@ -12,4 +12,4 @@ behind too.
 
 **Fix.** A folder that is behind, and sealed its last epoch earlier by the clock, overrules nothing.
 
-**Tests.** `AQuarantineInAFolderThatWasGivenUpLongAgoTakesNoSeat`. The finder's script passes.
+**Tests.** `AQuarantineInAFolderThatWasGivenUpLongAgoTakesNoSeat`. The script that found it passes.

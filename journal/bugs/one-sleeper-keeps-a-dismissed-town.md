@@ -6,5 +6,5 @@ Status: fixed
 - **Cause.** The dismissed did not dissent, and could not return while their town had any witness.
 - **Fix.** Those who had credit stand in against sides without it, and only a proven witness stops their return. They return once under 15% of their pairs with other towns are late.
 - **Cost.** Liars who really were in a town, and then become late, keep a witness without credit refused there for as long as they stay up.
-- **Left.** Witnesses who had no credit when the fault began are dismissed for good, and liars can then take their town, as part of [slow routes abroad](real-routes-dismiss-a-towns-dissent.md). The finder's script shows that with `--liars 4`. The reports are those of honest witnesses among far squatters.
+- **Left.** Witnesses who had no credit when the fault began are dismissed for good, and liars can then take their town, as part of [slow routes abroad](real-routes-dismiss-a-towns-dissent.md). The script that found it shows that with `--liars 4`. The reports are those of honest witnesses among far squatters.
 - **Test.** `Dismissal.OfATownDoesNotLeaveItToALiarWhoSlept`.

@@ -14,4 +14,4 @@ another's.
 **Cost.** Under a limit of about 3,900 files the node takes fewer connections, and under about 440 it does not start.
 
 **Tests.** `faults.resources.idle_clients_leave_the_node_descriptors_for_its_store`, which fails on the release, and
-`AThreadThatCannotOpenAReaderWaitsForOne`. The finder's script passes.
+`AThreadThatCannotOpenAReaderWaitsForOne`. The script that found it passes.

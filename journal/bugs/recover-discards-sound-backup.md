@@ -12,4 +12,4 @@ epoch 0.
 **Fix.** `--recover` keeps a store whose pages and values are sound. The mark is set again only by the commit that records the
 quarantine.
 
-**Tests.** `DataFolder.ABackupThatIsOnlyBehindItsMarkIsKeptAndQuarantined`. The finder's script passes.
+**Tests.** `DataFolder.ABackupThatIsOnlyBehindItsMarkIsKeptAndQuarantined`. The script that found it passes.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** `--recover` sets a later release's store aside. It deletes nothing.
 
-**Tests.** `DataFolder.RecoversFromDamageToTheHeader`. The finder's script passes.
+**Tests.** `DataFolder.RecoversFromDamageToTheHeader`. The script that found it passes.

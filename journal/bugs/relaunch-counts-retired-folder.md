@@ -16,4 +16,4 @@ directory lists it at another address. [One case cannot be seen.](relaunch-belie
 **Cost.** A relay that was only renumbered during the stall does not count either.
 
 **Tests.** `faults.relaunch.a_folder_does_not_count_for_a_key_that_went_on_without_it`, which fails on the release, and
-`RelaunchTest.AStoreDoesNotSpeakFor*`. The finder's script passes.
+`RelaunchTest.AStoreDoesNotSpeakFor*`. The script that found it passes.

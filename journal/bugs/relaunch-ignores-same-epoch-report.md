@@ -14,4 +14,4 @@ and four sealed epochs were dropped.
 **Cost.** A report that was signed outside the node takes the seat from its folder.
 
 **Tests.** `AStoreDoesNotSpeakForAKeyWhoseReportOfThatEpochItLacks` and
-`Format1Relaunch.AStoreDoesNotSpeakForAKeyWhoseListOfThatEpochItLacks`. The finder's script passes for both formats.
+`Format1Relaunch.AStoreDoesNotSpeakForAKeyWhoseListOfThatEpochItLacks`. The script that found it passes for both formats.

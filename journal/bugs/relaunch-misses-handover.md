@@ -13,4 +13,4 @@ the two epochs that the next committee had sealed.
 
 **Cost.** It needs more folders at a term's end.
 
-**Tests.** `ANotarizedBlockAtATermsEndNeedsTheNextCommitteeToo`. The finder's script passes.
+**Tests.** `ANotarizedBlockAtATermsEndNeedsTheNextCommitteeToo`. The script that found it passes.

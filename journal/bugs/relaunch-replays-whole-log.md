@@ -14,5 +14,5 @@ and speaks for no seat. One that cannot be opened is named, with no advice to st
 
 **Cost.** The standing rests on the committee's seal, and is not judged again.
 
-**Tests.** `RelaunchTest.ReadsNoOldBlock` and `faults.relaunch.many_folders_of_which_the_first_is_damaged`. The finder's script
+**Tests.** `RelaunchTest.ReadsNoOldBlock` and `faults.relaunch.many_folders_of_which_the_first_is_damaged`. The script that found it
 passes.

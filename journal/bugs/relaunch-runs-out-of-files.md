@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** `relaunch` does too.
 
-**Tests.** `faults.relaunch.many_folders_of_which_the_first_is_damaged`. The finder's script passes.
+**Tests.** `faults.relaunch.many_folders_of_which_the_first_is_damaged`. The script that found it passes.

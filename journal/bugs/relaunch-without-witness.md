@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The summary counts them, and no genesis is written with none.
 
-**Tests.** `ThoseThatWereVerifiedStillAreAndSomebodyMustBeAWitness`. The finder's script passes.
+**Tests.** `ThoseThatWereVerifiedStillAreAndSomebodyMustBeAWitness`. The script that found it passes.

@@ -7,4 +7,4 @@ Status: fixed
 - **Fix.** Each of those signs also holds back the node's keys that have no slot. A block does not free them if another node's nonce is in one of the node's slots.
 - **Cost.** Such a seat abstains for an epoch more if the block has an earlier nonce of the lost disk, or of the node that a relay was taken from.
 - **What is left** is [an old store that reads no such sign](returned-disk-finds-no-sign.md).
-- **Tests.** `Quarantine.ADiskThatComesBackAbstainsWithASeatWhoseRelayHasLeft`, `Quarantine.TwoNodesThatShareTheirSlotsDoNotBothFreeASeatWhoseRelayHasLeft`, and the finder's script.
+- **Tests.** `Quarantine.ADiskThatComesBackAbstainsWithASeatWhoseRelayHasLeft`, `Quarantine.TwoNodesThatShareTheirSlotsDoNotBothFreeASeatWhoseRelayHasLeft`, and the script that found it.

@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** An enrolment frees a key without a nonce, but only a nonce or a later report counted as a sign of another node.
 - **Fix.** A final block that enrols a free key from outside the roster, with a salt that is not this node's, holds the key back.
 - **Cost.** A node that draws a new nonce between asking for such an enrolment and its block abstains with that key for an epoch.
-- **Tests.** `Quarantine.ADiskThatComesBackAbstainsWithAKeyThatAnotherHasEnrolledAgain`, and the finder's script.
+- **Tests.** `Quarantine.ADiskThatComesBackAbstainsWithAKeyThatAnotherHasEnrolledAgain`, and the script that found it.

@@ -7,4 +7,4 @@ Status: fixed
 - **Fix.** A skip holds back every key that lacks a slot before or after it, whatever its siblings show.
 - **Cost.** Such a seat abstains though its node has lost nothing: for an epoch if another relay can sign its nonce, and otherwise until its term ends. A log that needs it [waits or pauses](skip-pauses-the-log.md). The simulator's demand that a sound node holds nothing back now excepts a key that had no slot, or arrears, in an epoch that it has just skipped. That is wider than the node's rule, which looks only at the skip's two ends.
 - **What is left** is [an old store that reads no sign](returned-disk-finds-no-sign.md).
-- **Tests.** `Quarantine.ADiskThatSkipsTheDepartureOfItsRelayAbstainsWithItsSeat`, and the finder's script.
+- **Tests.** `Quarantine.ADiskThatSkipsTheDepartureOfItsRelayAbstainsWithItsSeat`, and the script that found it.

@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** Each verdict replaced the whole list.
 - **Fix.** A state keeps up to 2,048 former mirrors, with the checkpoint's. A refresh asks 16 of them last.
 - **Cost.** Former mirrors' addresses get a request when no named one has the current verdict.
-- **Tests.** `Mirrors.ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays`. That fails on b1e7676, and the finder's script now passes.
+- **Tests.** `Mirrors.ComeFromGenesisAndThenFromEachVerdictsVerifiedRelays`. That fails on b1e7676, and the script that found it now passes.

@@ -4,7 +4,7 @@ Status: fixed
 
 - **Found by** a model that compared two builds of rule version 2. With 9% of liars in London, 92.2% of the honest were verified, and 94.6% before.
 - **Cause.** Three mends that each keep liars out: [a cohort must lag more](real-routes-dismiss-a-towns-dissent.md) before its dissent is dropped (1.2 points), [lines count once](home-lines-are-credited-twice.md) (0.8), and [slow lines leave the ceiling free](a-new-flood-passes-in-congestion.md) (0.2). They stay, since a liar accepted is worse.
-- **Tried.** The table has the finder's script, five families of the arena on seeds 100 to 111, and a test on the anchors' real times. There each small city outside Europe in turn gets three more witnesses, and 30 liars at the best host over 1,000 km away. Each option gives liars a city, so none was kept.
+- **Tried.** The table has the script that found it, five families of the arena on seeds 100 to 111, and a test on the anchors' real times. There each small city outside Europe in turn gets three more witnesses, and 30 liars at the best host over 1,000 km away. Each option gives liars a city, so none was kept.
 
 | Option | Script | Arena | Cities taken |
 |---|---|---|---|

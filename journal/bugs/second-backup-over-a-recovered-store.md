@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** A stamp vouches for any store with its id and at least its count of commits. The id was [drawn only as a store was made](backup-over-a-fresh-store-votes-again.md), so all its backups shared it.
 - **Fix.** The commit of `--recover` or `--moved` draws a new one.
 - **Cost.** A recovery that crashes between that commit and its stamp must be run again.
-- **Test.** `StoreTest.TheStampOfARecoveredOrMovedStoreDoesNotVouchForALaterBackup`, and the finder's script.
+- **Test.** `StoreTest.TheStampOfARecoveredOrMovedStoreDoesNotVouchForALaterBackup`, and the script that found it.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** With no block, the old genesis's predecessor is kept, or none.
 
-**Tests.** `ASecondRelaunchKeepsThePredecessorOfANetworkWithNoBlock`. The finder's script passes.
+**Tests.** `ASecondRelaunchKeepsThePredecessorOfANetworkWithNoBlock`. The script that found it passes.

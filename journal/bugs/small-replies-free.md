@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** The allowance counted whole milliseconds, and rounded a reply under 2,000 bytes to none.
 - **Fix.** It counts microseconds, and every reply costs at least 2,000 bytes, a refusal too.
 - **Cost.** A link gets at most 2,000 replies a second.
-- **Tests.** `PeersTest.ShortRepliesAreChargedToo`. The find's script passes.
+- **Tests.** `PeersTest.ShortRepliesAreChargedToo`. The script that found it passes.

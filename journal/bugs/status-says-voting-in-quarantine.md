@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** Seats that copy votes gave no reason to abstain.
 - **Fix.** They now say that they may have lost votes and only copy, so `status` says `not voting` and `doctor` warns until the keys are free.
 - **Cost.** None.
-- **Test.** `Quarantine.ANodeThatCopiesVotesSaysSo`, and the finder's script.
+- **Test.** `Quarantine.ANodeThatCopiesVotesSaysSo`, and the script that found it.

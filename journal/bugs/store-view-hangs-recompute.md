@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Views and triggers are off on every connection.
 
-**Tests.** `StoreTest.RunsNoViewOfAStrangersStore`. The finder's script passes.
+**Tests.** `StoreTest.RunsNoViewOfAStrangersStore`. The script that found it passes.

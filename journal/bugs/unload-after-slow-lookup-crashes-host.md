@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** A lookup that was given up runs on in libcurl's thread, whose code was unmapped.
 - **Fix.** The library is linked with `-z nodelete`.
 - **Cost.** `dlclose` frees nothing.
-- **Tests.** `the_library_stays_mapped_for_a_lookup_that_outlives_it` in `tests/faults/bad_mirrors_test.py`. It fails on b1e7676, and the finder's script now passes.
+- **Tests.** `the_library_stays_mapped_for_a_lookup_that_outlives_it` in `tests/faults/bad_mirrors_test.py`. It fails on b1e7676, and the script that found it now passes.

@@ -6,4 +6,4 @@ Status: fixed
 - **Cause.** A mirror keeps a second address that is not proven, and the draw went by its IPv4 block wherever it had one.
 - **Fix.** A mirror counts in the more crowded of its two blocks.
 - **Cost.** Honest mirrors in several /24s that share a /48 count once.
-- **Test.** `Mirrors.InOneAddressBlockGainNoClientsByScatteredSecondAddresses` fails without the fix, as does the finder's script.
+- **Test.** `Mirrors.InOneAddressBlockGainNoClientsByScatteredSecondAddresses` fails without the fix, as does the script that found it.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It is, as that many refusals too, and such a relay keeps no streak.
 
-**Tests.** `Format1Standing.ARejectedWitnessKeepsItsRecord`. The finder's script passes.
+**Tests.** `Format1Standing.ARejectedWitnessKeepsItsRecord`. The script that found it passes.

@@ -10,5 +10,5 @@ Status: fixed
 
 **Fix.** The recipe and the error name `systemd-tmpfiles --create driftway-audit.conf`.
 
-**Tests.** None. The finder's script types the old recipe, and so still fails. Its control, which makes the folder first, is the
+**Tests.** None. The script that found it types the old recipe, and so still fails. Its control, which makes the folder first, is the
 new recipe. The package was not installed.

@@ -13,4 +13,4 @@ Status: fixed
 **Cost.** A node that serves elsewhere, or not at all, is tried in vain by clients until it has corrected its entry, and by those
 that keep the genesis as their checkpoint.
 
-**Tests.** `AStoppedNetworkKeepsItsRosterStandingAndSettings`. The finder's script passes.
+**Tests.** `AStoppedNetworkKeepsItsRosterStandingAndSettings`. The script that found it passes.

@@ -104,6 +104,7 @@ void JoinCounts::add(const JoinCounts& other) {
   safe_and_verified += other.safe_and_verified;
   tried += other.tried;
   same_as_tried += other.same_as_tried;
+  decided_by_provider += other.decided_by_provider;
 }
 
 // Joiners stay for one epoch. One whose machine is down in it has not joined.
@@ -118,11 +119,15 @@ JoinCounts compare_joins(const Case& which, Joiners joiners, std::size_t joins, 
   for (Epoch epoch{1};; epoch = epoch + 1) {
     const Scenario scenario = plot.advance();
     const JoinedEpoch played(which, scenario, state, machines, epoch);
+    for (Placement& machine : machines) machine.peered = true;
+    const Verdict of_twins =
+        machines.empty() ? Verdict{} : JoinedEpoch(which, scenario, state, machines, epoch).verdict;
     const auto first = static_cast<std::uint32_t>(scenario.cast.size());
     for (std::uint32_t joiner = 0; joiner < previews.size(); ++joiner) {
       if (!played.scenario.is_up(first + joiner, epoch)) continue;
-      count_join(previews[joiner], tried[joiner], played.verdict, played.subjects.size() - previews.size() + joiner,
-                 counts);
+      const std::size_t row = played.subjects.size() - previews.size() + joiner;
+      count_join(previews[joiner], tried[joiner], played.verdict, row, counts);
+      counts.add({.decided_by_provider = of_twins.findings[row].status != played.verdict.findings[row].status});
       if (counts.joins >= joins) return counts;
     }
     if (epoch >= kSettled) {

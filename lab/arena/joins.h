@@ -32,6 +32,9 @@ struct JoinCounts {
   // The same machines are also made to join in the previewed epoch itself, which shows how much of a status is luck.
   std::size_t tried = 0;
   std::size_t same_as_tried = 0;
+  // Those that get another status in a world where only their providers' routes differ. The log so far, the place and
+  // the line are the same, so any preview is wrong in one of the two.
+  std::size_t decided_by_provider = 0;
 
   void add(const JoinCounts& other);
 };

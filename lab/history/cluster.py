@@ -218,6 +218,7 @@ class Cluster:
             max(HEALING_S, QUARANTINE_EPOCHS * self.length),
         )
         time.sleep(1)  # For the recorders to see it too.
+        print(f"{self.folder.name}: calm in epoch {epoch.number}", flush=True)
         return epoch.number
 
     def play(self, steps: Iterator[None]) -> None:

@@ -35,6 +35,7 @@ nlohmann::json cast_of(const Layout& layout, const Network& network, const std::
     std::erase_if(hosted, [&](std::uint32_t relay) { return std::ranges::count(unhosted, relay) > 0; });
     cast["nodes"].push_back({{"relays", hosted},
                              {"colludes", layout.machine(node).colludes},
+                             {"is_lost", layout.machine(node).is_lost},
                              {"http", to_string(layout.local_http(node))}});
   }
   for (std::uint32_t relay = 0; relay < layout.plan().relays; ++relay) {

@@ -6,11 +6,11 @@ namespace driftway::sim {
 namespace {
 
 constexpr std::size_t kEpochsRemembered = 3;
-constexpr std::array kTrickNames{"stall",        "echo-votes",   "false-lists",        "equivocate",     "drop-country",
-                                 "slip-in-late", "hide-block",   "false-dealings",     "false-openings", "two-reports",
-                                 "fill-queue",   "false-nonces", "lie-about-progress", "never-deliver",  "reconnect",
-                                 "garbage",      "replay",       "request-flood",      "guests",         "false-offers",
-                                 "trickle"};
+constexpr std::array kTrickNames{"stall",        "echo-votes", "false-lists",   "equivocate",         "drop-country",
+                                 "slip-in-late", "hide-block", "drop-reclaims", "false-dealings",     "false-openings",
+                                 "two-reports",  "fill-queue", "false-nonces",  "lie-about-progress", "never-deliver",
+                                 "reconnect",    "garbage",    "replay",        "request-flood",      "guests",
+                                 "false-offers", "trickle"};
 static_assert(kTrickNames.size() == static_cast<std::size_t>(Trick::kLast) + 1);
 
 }  // namespace

@@ -107,6 +107,7 @@ std::optional<Body> Forger::valid_body(const Pool& honest_items, std::uint32_t v
   auto list = body_of<List>(honest_items.find(lists, honest_items.held(lists).bound() - 1)->bytes);
   list.time += Milliseconds(variant);
   list.reports |= also_listed;
+  list.nonces = list.nonces - reclaims_among(context_, list.nonces);
   auto quorum =
       topped_up(from_every_seat(lists, Purpose::kList, list).parts, honest_items, lists, context_.thresholds.quorum());
   if (!quorum) return std::nullopt;

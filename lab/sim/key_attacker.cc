@@ -6,8 +6,8 @@
 namespace driftway::sim {
 namespace {
 
-constexpr std::array kLeadersTricks{Trick::kEquivocate, Trick::kDropCountry, Trick::kSlipInLate, Trick::kHideBlock,
-                                    Trick::kFalseDealings};
+constexpr std::array kLeadersTricks{Trick::kEquivocate, Trick::kDropCountry,  Trick::kSlipInLate,
+                                    Trick::kHideBlock,  Trick::kDropReclaims, Trick::kFalseDealings};
 
 class KeyAttacker final : public ByzantineNode {
  public:

@@ -37,7 +37,7 @@ BUGS = [
         "journal_.keep(topic, parts);",
         "if (!topic.holds_votes()) { journal_.keep(topic, parts); }"
         "for (const auto& [old, slots] : pool_.topics()) for (const auto& [seat, key] : roles_.seats)"
-        "  if (old.holds_votes() && slots.held.has(seat.value)) journal_.keep(old, {slots.parts.at(seat.value)});",
+        "  if (old.holds_votes() && slots.held.has(seat.value)) journal_.keep(old, {*pool_.find(old, seat.value)});",
     ),
     Bug("sends-wait-for-no-sync", "protocol/commit_queue.cc", " || held_.front().awaited_step > last_synced_step_", ""),
     Bug(
@@ -84,15 +84,6 @@ BUGS = [
         "if (sources.count() + in_quarantine_.count() != context_.keys.size())",
         "if (sources.empty())",
     ),
-    Bug(
-        "unknown-key-is-trusted",
-        "past/quarantine/quarantine.cc",
-        "head.hosted ? !is_in_quarantine(local, key) :",
-        "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
-        removed="\n  if (keys.empty()) return;\n"
-        "  std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));\n"
-        "  begin_quarantine(local, outbox, keys);",
-    ),
     Bug("colluders-not-counted", "past/quarantine/quarantine_guard.cc", " + most_colluding_ <", " <"),
     Bug(
         "leaver-goes-too-soon",
@@ -136,8 +127,8 @@ BUGS = [
 ]
 
 HELD, GUARD, NODE = "protocol/epoch/held_tickets.cc", "protocol/epoch/ticket_guard.cc", "protocol/protocol.cc"
-# Those of spec/tickets.pml that the code can have. The scenarios in tests/lab_sim/tickets_test.cc must catch them.
-BUGS_OF_TICKETS = [
+# Those of spec/tickets.pml that the code can have, and one that few seeds meet. tests/lab_sim must catch them.
+BUGS_FOR_SCENARIOS = [
     Bug("no-ticket-needed", "protocol/epoch/vote_guard.cc", "? free_ : held_back_", "|| true ? free_ : held_back_"),
     Bug(
         "any-new-store-is-a-founder",
@@ -157,6 +148,7 @@ BUGS_OF_TICKETS = [
     Bug("leaver-has-no-slot", GUARD, "if (!usual)", "if (!context_.relay_with(key))"),
     Bug("no-replacement", GUARD, "rank = TicketRank::kReplacement;", ""),
     Bug("no-reclaim", GUARD, "rank = TicketRank::kReclaim;", ""),
+    Bug("leader-may-drop-reclaims", GUARD, "demanded_reclaims_ = reclaims;", ";"),
     Bug("switch-trusts-a-skip", "past/quarantine/door.cc", "{}, has_skipped}", "{}, false}"),
     Bug("twin-is-ignored", GUARD, "suspend_tickets(local_, outbox_, keys);", ""),
     Bug("any-key-is-a-twin", "protocol/peers/roll_call.cc", "(for_twins || context", "(!for_twins && context"),
@@ -180,6 +172,15 @@ BUGS_OF_TICKETS = [
         "",
     ),
     Bug("relaunch-ignores-tickets", "protocol/moved_keys.cc", "if (has_tickets(rules, newest))", "if (false)"),
+    Bug(
+        "unknown-key-is-trusted",
+        "past/quarantine/quarantine.cc",
+        "head.hosted ? !is_in_quarantine(local, key) :",
+        "head.hosted ? !is_in_quarantine(local, key) || !context.relay_with(key) :",
+        removed="\n  if (keys.empty()) return;\n"
+        "  std::ranges::copy(free_keys_without_slots(local, context), std::back_inserter(keys));\n"
+        "  begin_quarantine(local, outbox, keys);",
+    ),
 ]
 
 
@@ -195,7 +196,7 @@ def build_with(bug: Bug, target: str, work: Path, jobs: int) -> None:
 
 def first_failed_scenario(bug: Bug, work: Path, jobs: int) -> str | None:
     build_with(bug, "lab_sim_test", work, jobs)
-    command = [str(work / "build/tests/lab_sim_test"), "--gtest_filter=*Tickets.*", "--gtest_fail_fast"]
+    command = [str(work / "build/tests/lab_sim_test"), "--gtest_filter=*Tickets.*:*TakeIn*", "--gtest_fail_fast"]
     failed = re.search(r"FAILED  \] (\S+)", subprocess.run(command, capture_output=True, text=True, check=False).stdout)
     return failed[1] if failed else None
 
@@ -211,7 +212,7 @@ def first_violation(bug: Bug, work: Path, seeds: str, jobs: int) -> str | None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work", type=Path, help="a folder outside the source, for the copy and its build")
-    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in BUGS_OF_TICKETS + BUGS], metavar="BUG")
+    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in BUGS_FOR_SCENARIOS + BUGS], metavar="BUG")
     parser.add_argument("--seeds", default="1..1000")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
@@ -230,10 +231,10 @@ def main() -> None:
     ]
     subprocess.run(configure, check=True, stdout=subprocess.DEVNULL)
     missed = []
-    for bug in BUGS_OF_TICKETS + BUGS:
+    for bug in BUGS_FOR_SCENARIOS + BUGS:
         if options.only and bug.name not in options.only:
             continue
-        if bug in BUGS_OF_TICKETS:
+        if bug in BUGS_FOR_SCENARIOS:
             violation = first_failed_scenario(bug, options.work, options.jobs)
         else:
             violation = first_violation(bug, options.work, options.seeds, options.jobs)

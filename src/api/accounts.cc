@@ -5,6 +5,8 @@
 namespace driftway {
 namespace {
 
+constexpr int kPauseWhileClosingS = 10;  // So that the attempts of a command that waits outlast the close.
+
 AccountsShelf::Order order_accounts(const Call& call, Epoch epoch) {
   const std::size_t relays = require_room_to_judge(call, epoch);
   auto state = decode<State>(call.stored(Table::kState, epoch, "state"));
@@ -20,7 +22,7 @@ AccountsShelf::Order order_accounts(const Call& call, Epoch epoch) {
     return std::make_shared<const EpochAccounts>(network, std::move(state), std::move(body), std::move(sealed),
                                                  archive);
   };
-  // The latest would use up the ration for everyone. It is made again only after a rationed one, or a long rest.
+  // The latest would use up the ration for everyone.
   return {relays, epoch != call.view.last_complete, std::move(make)};
 }
 
@@ -43,8 +45,10 @@ std::size_t require_room_to_judge(const Call& call, Epoch epoch) {
                     "this node has too little memory to judge {} relays again: ask another", relays);
   }
   if (needs_room_to_judge(call.sources, call.view)) {
-    throw HttpError(HttpStatus::kUnavailable, "epoch",
-                    "this node needs its memory to close an epoch: ask again in three minutes");
+    HttpError closing(HttpStatus::kUnavailable, "epoch",
+                      "this node needs its memory to close an epoch, for up to four minutes");
+    closing.retry_after_s = kPauseWhileClosingS;
+    throw HttpError(closing);
   }
   return relays;
 }

@@ -46,6 +46,7 @@ AccountsShelf::Accounts AccountsShelf::take(Epoch epoch, const std::function<Ord
   }
   if (was_making) return nullptr;  // Whoever asked for that one has a turn before it is replaced.
   Order next = order();
+  if (!next.is_rationed) next.is_rationed = std::exchange(made_free_, epoch) == epoch;
   make_room(next.relays);
   ordered_ = epoch;
   making_ = std::async(std::launch::async, [next = std::move(next)] {
@@ -71,7 +72,10 @@ bool AccountsShelf::drop_idle(SteadyTime now, Seconds longest_idle) {
   const std::scoped_lock lock(mutex_);
   if (is_made()) unpaid_ += shelve(std::nullopt);  // Whoever asked may have hung up.
   for (auto& [epoch, each] : shelved_) each.idle_since = each.idle_since.value_or(now);
-  return std::erase_if(shelved_, [&](const auto& each) { return now - *each.second.idle_since >= longest_idle; }) != 0;
+  const bool has_freed =
+      std::erase_if(shelved_, [&](const auto& each) { return now - *each.second.idle_since >= longest_idle; }) != 0;
+  if (has_freed && longest_idle == kLongestIdle) made_free_.reset();
+  return has_freed;
 }
 
 }  // namespace driftway

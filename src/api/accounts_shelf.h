@@ -57,6 +57,7 @@ class AccountsShelf {
   std::map<Epoch, Shelved> shelved_;
   Milliseconds unpaid_{};
   Epoch ordered_;
+  std::optional<Epoch> made_free_;  // Strangers can push it out at will, so making it again is rationed.
   std::shared_future<Shelved> making_;
 };
 

@@ -69,7 +69,7 @@ inline constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {"rule_failures", "Times that the scoring rule failed on a block."},
     {"steps", "Events that the protocol has handled."},
     {"store_commits", "Transactions written to the store."},
-    {"unfair_blocks", "Proposed blocks that this node found to pass over a waiting roster change."},
+    {"unfair_blocks", "Proposed blocks that this node found to leave out a ticket or a waiting roster change."},
     {"views_timed_out", "Votes of this node to pass over a leader."},
 });
 

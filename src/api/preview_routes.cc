@@ -3,7 +3,6 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
-#include <charconv>
 #include <ranges>
 
 #include "api/accounts.h"
@@ -16,18 +15,16 @@
 #include "log/judging.h"
 #include "preview/preview_words.h"
 
+#include "base/number_text.h"
+
 namespace driftway {
 namespace {
 
 constexpr int kPreviewNiceness = 10;
 
 double decimal_of(std::string_view text, const char* name) {
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc{} || end != text.data() + text.size()) {
-    throw HttpError(HttpStatus::kBadRequest, name, "{} is not a number such as 12.5", quoted_text(text));
-  }
-  return value;
+  if (const auto value = parse_number<double>(text)) return *value;
+  throw HttpError(HttpStatus::kBadRequest, name, "{} is not a number such as 12.5", quoted_text(text));
 }
 
 double decimal_in(const Call& call, const char* name) { return decimal_of(url_unescaped(call.text(name)), name); }
@@ -46,9 +43,9 @@ Prospect prospect_in(const Call& call) {
   }
 }
 
-using PingsByAddress = std::map<std::string, Microseconds>;
+using PingsByAddress = std::map<IpAddress, Microseconds>;
 
-PingsByAddress pings_in(const Call& call) {
+PingsByAddress pings_in(const Call& call) try {
   constexpr std::size_t kMostPings = 30;
   constexpr double kSlowestPingMs = 1000;
   PingsByAddress pings;
@@ -60,29 +57,29 @@ PingsByAddress pings_in(const Call& call) {
       throw HttpError(HttpStatus::kBadRequest, "ping", "{} is not an address and up to {} ms, such as 192.0.2.1=3.5",
                       quoted_text(item), kSlowestPingMs);
     }
-    pings.emplace(item.substr(0, item.find('=')), Microseconds{std::llround(1000 * ms)});
+    const Microseconds time{std::llround(1000 * ms)};
+    Microseconds& least = pings.emplace(parse_ip(item.substr(0, item.find('='))), time).first->second;
+    least = std::min(least, time);
   }
   if (pings.size() > kMostPings) throw HttpError(HttpStatus::kBadRequest, "ping", "give at most {}", kMostPings);
   return pings;
+} catch (const Invalid& error) {
+  throw HttpError(HttpStatus::kBadRequest, "ping", "{}", error.what());
 }
 
-// A trial has IPv4.
-std::string address_to_ping(const Audited& relay) {
-  return to_string((relay.addresses.families() & kIpv4) != 0 ? relay.addresses.only(kIpv4) : relay.addresses);
-}
-
+// A trial has IPv4, so that ping counts if a witness has two.
 Pings pings_to(const Survey& survey, const PingsByAddress& by_address) {
   Pings pings;
   PingsByAddress unknown = by_address;
   for (std::uint32_t relay = 0; relay < survey.verdict.relays.size() && !by_address.empty(); ++relay) {
-    const auto found = by_address.find(address_to_ping(survey.verdict.relays[relay]));
-    if (found == by_address.end()) continue;
-    pings[relay] = found->second;
-    unknown.erase(found->first);
+    for (const IpAddress& ip : survey.verdict.relays[relay].addresses.all()) {
+      if (by_address.contains(ip)) pings.emplace(relay, by_address.at(ip));
+      unknown.erase(ip);
+    }
   }
   if (unknown.empty()) return pings;
   throw Error("a preview of epoch {} lists no witness at {}: ask about the epoch that listed it",
-              survey.verdict.epoch.value, quoted_text(unknown.begin()->first));
+              survey.verdict.epoch.value, to_string(unknown.begin()->first));
 }
 
 double in_tenths_of_ms(Microseconds time) { return std::round(static_cast<double>(time.count()) / 100) / 10; }

@@ -1,10 +1,10 @@
 #include "api/route.h"
 
-#include <charconv>
-
 #include "base/quoted_text.h"
 #include "client/served_files.h"
 #include "log/earlier_logs.h"
+
+#include "base/number_text.h"
 
 namespace driftway {
 namespace {
@@ -22,13 +22,9 @@ std::string_view Call::text(const char* name) const {
 
 std::uint32_t Call::number(const char* name) const {
   const std::string_view digits = text(name);
-  std::uint32_t value = 0;
-  const auto parsed = std::from_chars(digits.begin(), digits.end(), value);
-  if (parsed.ec != std::errc{} || parsed.ptr != digits.end()) {
-    throw HttpError(HttpStatus::kBadRequest, name, "{} is not a whole number from 0 to {}", quoted_text(digits),
-                    UINT32_MAX);
-  }
-  return value;
+  if (const auto value = parse_number<std::uint32_t>(digits)) return *value;
+  throw HttpError(HttpStatus::kBadRequest, name, "{} is not a whole number from 0 to {}", quoted_text(digits),
+                  UINT32_MAX);
 }
 
 Epoch Call::epoch() const {

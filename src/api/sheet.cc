@@ -10,8 +10,7 @@ HttpResponse sheet_as_csv(const Call& /*call*/, const Sheet& sheet) {
   CsvWriter csv;
   csv.row(sheet.columns);
   for (const std::vector<Json>& row : sheet.rows) {
-    for (const Json& cell : row)
-      csv.cell(cell.is_string() ? cell.get<std::string>() : cell.is_null() ? "" : cell.dump());
+    for (const Json& cell : row) csv.cell(cell_text(cell));
     csv.end_row();
   }
   return response_of("text/csv; charset=utf-8", csv.take());

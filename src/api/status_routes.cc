@@ -66,7 +66,8 @@ std::vector<std::string> troubles(const Call& call) {
                     (view.upgrade ? view.upgrade->starts : view.epoch).value, needed.value));
   }
   const auto overdue = std::chrono::floor<Seconds>(call.sources.clock.now().wall - view.closes_at);
-  if (view.stage != Stage::kSealed && overdue > std::min(genesis.deadline, kMostEpochsOverdue * genesis.epoch_length)) {
+  if (view.stage != Stage::kSealed &&
+      overdue >= std::min(genesis.deadline, kMostEpochsOverdue * genesis.epoch_length)) {
     found.push_back(fmt::format(
         "epoch {} was due {} s ago, and is not sealed here. {}", view.epoch.value, overdue.count(),
         !view.waits_because.empty() && view.peers != 0      ? "It waits because " + view.waits_because

@@ -80,6 +80,7 @@ struct Census {
 Changes::Changes(const Evidence& evidence)
     : kinds(evidence.size()),
       in_fault(evidence.size()),
+      is_spared(evidence.size()),
       evidence_(evidence),
       is_across_(evidence.size()),
       shifted_(evidence.size()),
@@ -98,14 +99,10 @@ Changes::Changes(const Evidence& evidence)
   };
   weigh(0);
   weigh(kShifted / kFew);
-  find_faults(shifts);
+  for (const bool of_seats : {true, false}) find_faults(shifts, of_seats);
   if (std::ranges::count(in_fault, true) > 0) weigh(kShifted / kFew);
-  std::vector<Share> rates;
-  for (const std::vector<std::uint32_t>& town : evidence.towns.relays) {
-    const auto moved = std::ranges::count_if(town, [&](std::uint32_t relay) { return kinds[relay] == Kind::kMoved; });
-    rates.insert(rates.end(), std::min<std::size_t>(town.size(), kLargeTown), share_of(moved, std::ssize(town)));
-  }
-  usual_moves = std::max(scoring::quantile(rates, 2).value_or(0), kLeastRate);
+  const auto moves = [&](std::uint32_t relay) { return std::pair(kinds[relay] == Kind::kMoved ? 1 : 0, 1); };
+  usual_moves = std::max(evidence.towns.usual_rate(moves), kLeastRate);
   delays_ = map_indices(evidence.size(), [&](std::uint32_t relay) {
     const Standing& standing = evidence.standing(relay);
     return in_fault[relay] && (standing.seated || standing.misses == 0) ? delay_abroad(relay) : 0;
@@ -182,14 +179,14 @@ Changes::Shift Changes::borders_of(std::uint32_t relay) const {
 
 // A fault is a delay abroad that a country's whole region shows at once, with nobody missing. A few witnesses who do
 // not show it are enough to refute it, unless it is shown by more than can collude. Silence is no delay, nor is a time
-// that beats light.
-void Changes::find_faults(std::span<const Shift> shifts) {
+// that beats light. For seats only seats are counted, or founders who wake during a fault could refute it.
+void Changes::find_faults(std::span<const Shift> shifts, bool of_seats) {
   const Towns& towns = evidence_.towns;
   std::vector<Census> by_town(towns.size());
   Census network;
   for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
     const Standing& standing = evidence_.standing(relay);
-    if (!standing.witness || standing.absences >= kMemory) continue;
+    if (!(of_seats ? standing.seated : standing.witness) || standing.absences >= kMemory) continue;
     const bool is_native = evidence_.country(relay) == towns.countries[towns.town_of[relay]];
     const Census own{1, is_native && shifts[relay].slow_abroad ? 1 : 0,
                      is_native && shifts[relay].same_abroad && standing.misses == 0 ? 1 : 0,
@@ -200,7 +197,7 @@ void Changes::find_faults(std::span<const Shift> shifts) {
   const std::int64_t reach = chord_squared(Kilometres{kReachKm});
   for (std::uint32_t town = 0; town < towns.size(); ++town) {
     const Census& own = by_town[town];
-    in_outage.push_back(own.lacks_many(network));
+    if (!of_seats) in_outage.push_back(own.lacks_many(network));
     if (own.slow_abroad == 0) continue;
     const Country country = towns.countries[town];
     Census region;
@@ -212,8 +209,10 @@ void Changes::find_faults(std::span<const Shift> shifts) {
     const bool may_be_feigned = region.slow_abroad <= times(evidence_.size(), times(kColluders, kSlack));
     if (may_be_feigned && (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network))) continue;
     for (const std::uint32_t relay : towns.relays[town]) {
+      if (evidence_.relays[relay].seated != of_seats) continue;
       const auto crosses = [](const Timing& timing) { return timing.abroad && timing.km < kNearKm; };
       in_fault[relay] = evidence_.country(relay) == country;
+      is_spared[relay] = in_fault[relay] && shifts[relay].same_abroad;
       is_across_[relay] = shifts[relay].same_abroad && std::ranges::any_of(evidence_.timings_of(relay), crosses);
     }
   }

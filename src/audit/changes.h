@@ -20,6 +20,7 @@ class Changes {
 
   std::vector<Kind> kinds;      // By relay.
   std::vector<bool> in_fault;   // By relay: its whole region is slow abroad, so those pairs show no move.
+  std::vector<bool> is_spared;  // By relay: it is in such a region, and as fast abroad as ever.
   std::vector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
   Share usual_moves = 0;        // Of the seats of the middle town.
 
@@ -59,7 +60,7 @@ class Changes {
   Share shift_toward_a_rival(std::uint32_t relay) const;
   Shift borders_of(std::uint32_t relay) const;
   Ticks delay_abroad(std::uint32_t relay) const;
-  void find_faults(std::span<const Shift> shifts);
+  void find_faults(std::span<const Shift> shifts, bool of_seats);
 
   const Evidence& evidence_;
   std::vector<bool> is_across_;  // By relay: a fault spares it, and it may well be just across the border.

@@ -65,7 +65,8 @@ class Court {
   }
 
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
-  // seats, and from steady ones only if the rift is new. A seat that has lapsed for a day has neither shield.
+  // seats, and from steady ones only if the rift is new. A seat that has lapsed for a day has neither shield. A stray
+  // may only have a bad line, unless it has kept its times abroad where its neighbours have not.
   void find_dissent(std::uint32_t witness) {
     const std::uint32_t own = cohorts_.cohort_of[witness];
     const auto is_other = [&](const Timing& timing) {
@@ -92,7 +93,8 @@ class Court {
       const bool news =
           is_seat && changes_.news(witness, timing) + evidence_.relays[timing.partner].line / 2 > kSlowestLine;
       if (is_seat && changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
-      const Share voice = times(own == Cohorts::kNone ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
+      const bool is_faint = own == Cohorts::kNone && !(news && changes_.is_spared[witness]);
+      const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
       strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
     }
@@ -111,7 +113,8 @@ class Court {
 
   // Relays that are new or have moved must not get in by avoiding their neighbours: by dodging, by an address family,
   // or by sleeping until an outage. So the neighbours whose cohort has timed none of theirs are taken to dissent. So
-  // are the quiet, if they are as many as those of the cohort who were up in the last epoch.
+  // are the quiet, if they are as many as those of the cohort who were up in the last epoch, or in a thin
+  // epoch twice those of the side.
   void find_unmet(std::uint32_t side) {
     const auto& [cohort, relays] = cohorts_.sides[side];
     const auto is_settled = [&](std::uint32_t relay) {
@@ -138,9 +141,9 @@ class Court {
       }
     }
     const auto was_up = [&](std::uint32_t relay) { return evidence_.standing(relay).absences == 0; };
-    if (changes_.kinds[relays.front()] == Kind::kNew &&
-        std::ssize(quiet) >= std::ranges::count_if(cohorts_.members[cohort], was_up))
-      unmet.insert(unmet.end(), quiet.begin(), quiet.end());
+    const bool are_many = std::ssize(quiet) >= std::ranges::count_if(cohorts_.members[cohort], was_up) ||
+                          (evidence_.is_thin() && std::ssize(quiet) >= 2 * std::ranges::count_if(relays, was_up));
+    if (changes_.kinds[relays.front()] == Kind::kNew && are_many) unmet.insert(unmet.end(), quiet.begin(), quiet.end());
     for (const std::uint32_t witness : unmet | std::views::take(relays.size() + kFew)) {  // More would add nothing.
       dissenters_[side].push_back({.voice = kWhole, .witness = witness, .unmet = true});
       result_.unmet[side].push_back({witness});
@@ -148,14 +151,17 @@ class Court {
   }
 
   // Strangers are drawn evenly, so the colluders are only their share of them. Twice that share costs a charge of 1.
+  // A slow answer cannot undo a fast one, so that charge only fades.
   void read_record(std::uint32_t cohort) {
     result_.of_cohort[cohort].anchor = is_anchor(cohort);
     if (is_anchor(cohort)) return;
     std::int64_t refused = 0;
     std::int64_t early = 0;
     std::int64_t strangers = kFew;
+    Share remembered = 0;
     for (const std::uint32_t relay : cohorts_.members[cohort]) {
       refused += evidence_.standing(relay).misses > 0 ? 1 : 0;
+      remembered += evidence_.standing(relay).haste * kFading;
       for (const Timing& timing : evidence_.timings_of(relay)) {
         if (!timing.stranger || !timing.heard || timing.km < kFalseKm) continue;
         ++strangers;
@@ -163,16 +169,24 @@ class Court {
       }
     }
     Charge& charge = result_.of_cohort[cohort];
-    charge.early = std::max<Share>(share_of(share_of(early, strangers), kColluders) - kWhole, 0);
+    charge.early = std::max(share_of(share_of(early, strangers), kColluders) - kWhole, remembered / size_of(cohort));
+    const Share moved = share_in(cohort, Kind::kMoved);
+    const bool has_left =
+        moved > kShifted && times(size_of(cohort), moved) >= kFew;  // The rest are still beside those.
     charge.record =
-        2 * share_in(cohort, Kind::kMoved) + (changes_.is_congested() ? kWhole : kDoubt) * refused / size_of(cohort);
+        2 * (has_left ? kWhole : moved) + (changes_.is_congested() ? kWhole : kDoubt) * refused / size_of(cohort);
   }
 
   OtherTowns::Heed outside(std::uint32_t cohort) const {
     return [this, cohort](const Timing& timing) { return cohorts_.cohort_of[timing.partner] == cohort ? 0 : kWhole; };
   }
+  // A party to a dispute could make its opponents seem late, so it is hardly heard unless other towns prove it.
   Word word_on(std::span<const std::uint32_t> relays) {
-    return other_towns_.word_on(relays, outside(cohorts_.cohort_of[relays.front()]));
+    const OtherTowns::Heed is_outside = outside(cohorts_.cohort_of[relays.front()]);
+    return other_towns_.word_on(relays, [&](const Timing& timing) {
+      const Charge& charge = result_.of_cohort[cohorts_.cohort_of[timing.partner]];
+      return times(is_outside(timing), std::max(kWhole - ramp(charge.dissent - charge.proof, kFaint), kColluders));
+    });
   }
 
   void hear_other_towns() {
@@ -222,7 +236,7 @@ class Court {
       blame /= std::max(against[side], std::min(allowance.of(heads[side]), heads[side] / 2));
       is_disputed_[side] = against[side] >= allowance.of(heads[side]) + kChance * kWhole;
       Share remembered = 0;
-      for (const std::uint32_t relay : relays) remembered += evidence_.standing(relay).dispute;
+      for (const std::uint32_t relay : relays) remembered += evidence_.standing(relay).dispute * kFading;
       if (remembered > 0) {
         const auto quiet = std::ranges::count_if(
             evidence_.towns.relays[evidence_.towns.town_of[relays.front()]], [&](std::uint32_t witness) {
@@ -286,11 +300,9 @@ class Court {
   }
 
   // A disputed side cannot hide in an anchor, which a chain of false claims could have joined it to. It needs proof of
-  // its own. The anchor can give that only from
-  // where more of it lie within reach than can collude.
+  // its own. The anchor can give that only from where well more of it lie within reach than can collude.
   void try_sides() {
     const std::int64_t reach = chord_squared(Kilometres{kReachKm});
-    const auto is_many = [&](std::int64_t relays) { return relays > times(evidence_.size(), kColluders); };
     std::vector<bool> is_core;
     for (const Side& side : cohorts_.sides) {
       std::int64_t near = 0;
@@ -298,11 +310,13 @@ class Court {
         if (other.cohort == side.cohort && chord_squared(place_of(side), place_of(other)) < reach)
           near += std::ssize(other.relays);
       }
-      is_core.push_back(is_many(near));
+      is_core.push_back(near > times(evidence_.size(), kBar));
     }
     for (std::size_t index = 0; index < cohorts_.sides.size(); ++index) {
       const Side& side = cohorts_.sides[index];
-      if (!is_disputed_[index] || !is_anchor(side.cohort) || is_many(std::ssize(side.relays))) continue;
+      if (!is_disputed_[index] || !is_anchor(side.cohort) ||
+          std::ssize(side.relays) > times(evidence_.size(), kColluders))
+        continue;
       if (changes_.kinds[side.relays.front()] == Kind::kSteady) continue;  // Objection deals with those.
       const OtherTowns::Heed heed = [&](const Timing& timing) {
         return is_core[cohorts_.side_of[timing.partner]] || cohorts_.cohort_of[timing.partner] != side.cohort ? kWhole

@@ -12,6 +12,7 @@ constexpr int kMostRounds = 8;  // Labels nearly always settle in fewer.
 struct Tie {
   std::uint32_t other = 0;
   std::int32_t gain = 0;
+  bool merges = true;  // It counts between whole groups too.
 };
 using Ties = std::vector<std::vector<Tie>>;  // By node.
 using Labels = std::vector<std::uint32_t>;   // By node.
@@ -55,7 +56,8 @@ Labels cluster(const Ties& ties) {
     Ties between(std::ranges::max(labels) + 1);
     for (std::size_t node = 0; node < ties.size(); ++node) {
       for (const Tie tie : ties[node]) {
-        if (labels[tie.other] != labels[node]) between[labels[node]].push_back({labels[tie.other], tie.gain});
+        if (tie.merges && labels[tie.other] != labels[node])
+          between[labels[node]].push_back({labels[tie.other], tie.gain});
       }
     }
     const Labels merged = settle(each_alone(between.size()), between);
@@ -66,7 +68,7 @@ Labels cluster(const Ties& ties) {
 }
 
 // A pair gains if it is quick, and costs less the farther apart its ends are. One end alone may be boasting. So a relay
-// without a report follows those who find it quick, too faintly to join two cohorts, and not if they were refused.
+// without a report follows those who find it quick, unless they were refused, and never joins two cohorts.
 Ties ties_of(const Evidence& evidence, const Changes& changes) {
   const auto may_join = [&](std::uint32_t relay) {
     return evidence.standing(relay).witness && evidence.relays[relay].valid;
@@ -80,7 +82,7 @@ Ties ties_of(const Evidence& evidence, const Changes& changes) {
       const bool filed = evidence.relays[relay].filed;
       if (!filed && evidence.standing(timing.partner).misses > evidence.standing(relay).misses) continue;
       const Share gain = !timing.quick ? -cost : timing.heard && timing.asked == filed ? kWhole - cost : 0;
-      ties[relay].push_back({timing.partner, static_cast<std::int32_t>(filed ? gain : gain / square(kFew))});
+      ties[relay].push_back({timing.partner, static_cast<std::int32_t>(gain), filed});
     }
   }
   return ties;

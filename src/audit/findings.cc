@@ -64,6 +64,23 @@ bool has_broken_ipv6(const Evidence& evidence, std::uint32_t witness) {
   return lead > 1;
 }
 
+// Friends can be most of those who are near enough to vote, but not of the witnesses farther off. So a quarter of
+// those, the missing included, must get an answer over IPv6, and more than get none.
+bool answers_ipv6_afar(const Hearing& hearing, std::uint32_t relay) {
+  const Evidence& evidence = hearing.evidence;
+  std::int64_t all = 0;
+  std::int64_t answered = 0;
+  std::int64_t silent = 0;
+  for (const Timing& timing : evidence.timings_of(relay)) {
+    if (!hearing.is_believed(timing) || timing.km < kNearKm || timing.said == kSilence) continue;
+    ++all;
+    if ((evidence.subjects[timing.partner].families & kIpv6) == 0) continue;
+    answered += timing.ipv6_silent ? 0 : 1;
+    silent += timing.ipv6_silent && !has_broken_ipv6(evidence, timing.partner) ? 1 : 0;
+  }
+  return answered >= silent && answered * evidence.turnout >= all * kQuick;
+}
+
 // The vote of those who timed one of its addresses.
 Share vote_over(const Hearing& hearing, std::uint32_t relay, Families family) {
   const Evidence& evidence = hearing.evidence;
@@ -207,7 +224,8 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
 }
 
 // A pair with both families in common was timed on both, and its time is the slower. A family is vouched for if a third
-// of the relay's quickest partners timed it, and its vote is not far below the other's. The better one always is.
+// of the relay's quickest partners timed it, the missing included, and its vote is not far below the other's. The
+// better one always is.
 Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
   const Evidence& evidence = hearing.evidence;
   if (evidence.subjects[relay].families != (kIpv4 | kIpv6)) return evidence.subjects[relay].families;
@@ -224,7 +242,8 @@ Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
     ipv4 += (families & kIpv4) != 0 ? 1 : 0;
     ipv6 += (families & kIpv6) != 0 && !timing.ipv6_silent ? 1 : 0;
   }
-  if (all == 0 || 3 * std::min(ipv4, ipv6) < all) return ipv4 >= ipv6 ? kIpv4 : kIpv6;
+  if (all == 0 || 3 * std::min(ipv4, ipv6) * evidence.turnout < all * kWhole) return ipv4 >= ipv6 ? kIpv4 : kIpv6;
+  if (!answers_ipv6_afar(hearing, relay)) return kIpv4;
   const Share over_ipv4 = vote_over(hearing, relay, kIpv4);
   const Share over_ipv6 = vote_over(hearing, relay, kIpv6);
   if (4 * std::min(over_ipv4, over_ipv6) >= 3 * std::max(over_ipv4, over_ipv6)) return kIpv4 | kIpv6;

@@ -6,6 +6,7 @@
 #include "audit/hearing.h"
 #include "audit/other_towns.h"
 #include "audit/quantile.h"
+#include "base/parallel.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -81,6 +82,7 @@ class Objection {
       }
     }
     find_usual_rates();
+    find_broken();
     for (const auto& [witness, group, count] : complaints) hear(witness, group, count);
     for (Group& group : groups_) group.doubted = group.has_case() || is_unwatched(group);
     bar_doubted();
@@ -89,13 +91,16 @@ class Objection {
     bar_doubted();
   }
 
-  // Colluders in the towns around can forge proof. So it saves no mover from an objection, and no newcomer from most of
-  // its town. Whoever arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a
-  // rush of movers or of barely passing newcomers.
+  // Colluders in the towns around can forge proof. So it saves no mover from an objection, nor a seat whose pairs
+  // broke, nor a founder that both its own town and others find slow, nor a newcomer from most of its town. Whoever
+  // arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a rush of movers or
+  // of barely passing newcomers.
   bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay]) return false;
     const Group& group = groups_[group_of(relay)];
     const auto is_unproven = [&] { return hearing_.proof_elsewhere(relay, barred_) < kWhole; };
+    if (has_broken_[relay] && (group.doubted || is_unproven())) return true;
+    if (group.doubted && hearing_.is_slow_at_home(relay) && hearing_.is_late(relay)) return true;
     if (!has_arrived(relay))
       return ((group.doubted && !is_cleared(relay)) || has_left_with_movers(relay)) && is_unproven();
     if (group.doubted && (kinds_[relay] == Kind::kMoved || 2 * group.count.deeper.front() > group.count.pairs))
@@ -254,6 +259,39 @@ class Objection {
     }
   }
 
+  // Escorts can be so many that no honest witness meets enough movers to object. But a kept pair seldom breaks by
+  // chance, so a seat is also judged alone, by those with steady neighbours. Lost probes are commoner than late
+  // answers, and are counted apart.
+  void find_broken() {
+    using Breaks = std::array<std::int64_t, kDepths.size() + 1>;  // Answers at each depth, and then silence too.
+    const auto counts = map_indices(evidence_.size(), [&](std::uint32_t relay) {
+      std::pair<std::int64_t, Breaks> count{};
+      for (const Timing& timing : evidence_.timings_of(relay)) {
+        if (!timing.heard || !timing.has_past() || timing.km >= kNearKm || kinds_[timing.partner] != Kind::kSteady ||
+            hearing_.changes.is_set_aside(relay, timing))
+          continue;
+        ++count.first;
+        if (timing.said - timing.best <= kDepths.front()) continue;
+        const Ticks rift = std::min(rift_of(timing.partner, relay, timing.said, timing), timing.said - timing.best);
+        for (std::size_t depth = 0; depth < kDepths.size(); ++depth)
+          count.second[depth] += rift > kDepths[depth] && timing.said != kSilence ? 1 : 0;
+        count.second.back() += rift > kDepths.front() ? 1 : 0;
+      }
+      return count;
+    });
+    has_broken_.resize(evidence_.size());
+    for (std::size_t sort = 0; sort < Breaks{}.size(); ++sort) {
+      const Share rate = evidence_.towns.usual_rate(
+          [&](std::uint32_t relay) { return std::pair(counts[relay].second[sort], counts[relay].first); });
+      for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
+        const auto& [pairs, breaks] = counts[relay];
+        const bool is_mild = sort == 0 || sort == kDepths.size();  // One of those shows nothing.
+        if (breaks[sort] > (is_mild ? 1 : 0) && is_unlikely(breaks[sort], pairs, rate, kProofOdds))
+          has_broken_[relay] = 1;
+      }
+    }
+  }
+
   // It objects at the greatest depth at which chance would seldom give anybody of the town so many slow pairs.
   void hear(std::uint32_t witness, std::size_t number, const RiftCount& count) {
     const std::int64_t odds = kObjectionOdds * (kFew + groups_[number].witnesses);
@@ -335,7 +373,8 @@ class Objection {
   OtherTowns other_towns_;
   std::vector<Group> groups_;  // By town, and then by kind.
   std::array<Share, kDepths.size()> usual_rates_{};
-  std::vector<bool> barred_;  // By relay: it proves nobody.
+  std::vector<std::uint8_t> has_broken_;  // By relay.
+  std::vector<bool> barred_;              // By relay: it proves nobody.
 };
 
 }  // namespace

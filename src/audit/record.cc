@@ -61,27 +61,25 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   standing.moved = moved;
   if (verified) {
     standing.streak = one_more(standing.streak);
-    standing.misses = standing.dispute = standing.mean_vote = 0;
+    standing.misses = standing.haste = standing.dispute = standing.mean_vote = 0;
     standing.seated |= standing.witness && (!hearing.evidence.is_thin() || standing.streak >= kMemory);
   } else {
     standing.mean_vote = standing.mean_vote_with(hearing.votes[relay]);
     standing.misses = one_more(standing.misses);
-    const std::uint32_t side = hearing.cohorts.side_of[relay];
-    const Share dissent = side == Cohorts::kNone ? standing.dispute : hearing.charges.dissent[side];
-    standing.dispute = std::max<Share>(dissent - 2 * kWhole / kMemory, 0);
+    const std::uint32_t cohort = hearing.cohorts.cohort_of[relay];
+    if (cohort != Cohorts::kNone) {
+      standing.dispute = hearing.charges.dissent[hearing.cohorts.side_of[relay]] / kFading;
+      standing.haste = std::min<Share>(hearing.charges.of_cohort[cohort].early / kFading, kMemory);
+    }
+    for (std::uint8_t* left : {&standing.dispute, &standing.haste}) *left -= *left > 0 ? 1 : 0;
   }
   return standing;
 }
 
-// To the towns within reach, by more than a new route explains. So is a mover that no other town can time.
+// So is a mover that no other town can time.
 bool is_late(const Hearing& hearing, std::uint32_t relay) {
-  Mean lateness;
-  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (timing.km >= kNextKm && timing.km < kReachKm && hearing.may_vote(relay, timing))
-      lateness.add(hearing.changes.lateness(relay, timing), kVoice);
-  }
   const auto is_afar = [](const Timing& timing) { return timing.heard && timing.km >= kNextKm; };
-  return lateness.share() > 2 * kLag ||
+  return hearing.is_late(relay) ||
          (hearing.evidence.standing(relay).moved && std::ranges::none_of(hearing.evidence.timings_of(relay), is_afar));
 }
 

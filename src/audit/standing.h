@@ -38,8 +38,9 @@ struct Standing {
   std::uint8_t absences = 0;     // Epochs in a row in which it was offline.
   std::uint8_t lapse = 0;        // Epochs in a row in which it was either.
   std::uint8_t usual_ms = 0;     // How slow its neighbours could be when it got its seat.
-  std::uint16_t dispute = 0;     // The dissent that got it refused, which fades. In thousandths, as is the next.
-  std::uint16_t mean_vote = 0;   // Of its last misses.
+  std::uint8_t dispute = 0;      // The dissent that got it refused, as the epochs left until that has faded.
+  std::uint8_t haste = 0;        // The same of its charge for answers that were too fast for its claim.
+  std::uint16_t mean_vote = 0;   // Of its last misses, in thousandths.
   std::uint32_t tag = 0;         // Names it in others' panels, wherever it is in the roster. Zero until it is judged.
   std::optional<Position> root;  // If its seat rests on its town alone, where that chain of seats began.
   std::array<Slot, kSlots> panel{};

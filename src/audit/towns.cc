@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 
-#include "audit/constants.h"
+#include <ranges>
+
+#include "audit/quantile.h"
 
 namespace driftway::rule3 {
 
@@ -42,6 +44,21 @@ Towns::Towns(std::span<const Subject> subjects) : town_of(subjects.size()), clai
       witnesses[subjects[relay].claim.country] += subjects[relay].standing.witness ? 1 : 0;
     countries.push_back(std::ranges::max_element(witnesses, {}, &decltype(witnesses)::value_type::second)->first);
   }
+}
+
+Share Towns::usual_rate(const std::function<std::pair<std::int64_t, std::int64_t>(std::uint32_t)>& count) const {
+  std::vector<Share> rates;
+  for (const std::vector<std::uint32_t>& town : relays) {
+    std::int64_t hits = 0;
+    std::int64_t trials = 0;
+    for (const auto [own_hits, own_trials] : town | std::views::transform(count)) {
+      hits += own_hits;
+      trials += own_trials;
+    }
+    rates.insert(rates.end(), std::min<std::size_t>(town.size(), kLargeTown),
+                 std::max<Share>(share_of(hits, trials), hits > 0 ? 1 : 0));
+  }
+  return scoring::quantile(rates, 2).value_or(0);
 }
 
 }  // namespace driftway::rule3

@@ -1,9 +1,11 @@
 // Groups claims into towns, so that work grows with the map and not with pairs of relays.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
+#include "audit/constants.h"
 #include "audit/rule3.h"
 #include "geo/sphere.h"
 
@@ -18,6 +20,9 @@ struct Towns {
   std::vector<Point> claimed;                      // By relay.
 
   explicit Towns(std::span<const Subject> subjects);
+  // The rate of the middle town, rounded up. count(relay) gives a relay's hits and trials. No town counts for so many
+  // that it can be the middle one alone.
+  Share usual_rate(const std::function<std::pair<std::int64_t, std::int64_t>(std::uint32_t)>& count) const;
   std::uint32_t size() const { return static_cast<std::uint32_t>(centres.size()); }
 };
 

@@ -3,14 +3,22 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
-#include <charconv>
 #include <ranges>
 #include <sstream>
 
 #include "base/loopback.h"
 
+#include "base/number_text.h"
+
 namespace driftway {
 namespace {
+
+IpAddress ip_as_written(std::string_view text) {
+  const std::string terminated(text);
+  if (Ipv4 ip; inet_pton(AF_INET, terminated.c_str(), ip.bytes.data()) == 1) return ip;
+  if (Ipv6 ip; inet_pton(AF_INET6, terminated.c_str(), ip.bytes.data()) == 1) return ip;
+  throw Invalid("{:?} is not an IP address", text);
+}
 
 struct Prefix {
   std::string_view first;
@@ -21,11 +29,13 @@ struct Prefix {
     const auto bit_of = [](const IpAddress& address, std::size_t bit) {
       return std::visit([bit](const auto& held) { return held.bytes[bit / 8] >> (7 - bit % 8) & 1; }, address);
     };
-    const IpAddress start = parse_ip(first);
+    const IpAddress start = ip_as_written(first);
     const auto agrees = [&](std::size_t bit) { return bit_of(ip, bit) == bit_of(start, bit); };
     return family_of(ip) == family_of(start) && std::ranges::all_of(std::views::iota(std::size_t{0}, bits), agrees);
   }
 };
+
+constexpr Prefix kMappedIpv4{"::ffff:0:0", 96, "IPv4 written as IPv6"};
 
 // Part of the log's rules: every node must refuse the same addresses.
 constexpr std::array<Prefix, 8> kNotUnicast{{{"0.0.0.0", 8, "a wildcard"},
@@ -33,7 +43,7 @@ constexpr std::array<Prefix, 8> kNotUnicast{{{"0.0.0.0", 8, "a wildcard"},
                                              {"224.0.0.0", 4, "multicast"},
                                              {"240.0.0.0", 4, "broadcast or reserved"},
                                              {"::", 128, "a wildcard"},
-                                             {"::ffff:0:0", 96, "IPv4 written as IPv6"},
+                                             kMappedIpv4,
                                              {"fe80::", 10, "link-local"},
                                              {"ff00::", 8, "multicast"}}};
 
@@ -68,24 +78,24 @@ bool is_private(const IpAddress& ip) {
   return std::ranges::any_of(kPrivate, [&](const Prefix& prefix) { return prefix.holds(ip); });
 }
 
+// A server that listens on both families logs 192.0.2.1 as ::ffff:192.0.2.1, and people copy that.
 IpAddress parse_ip(std::string_view text) {
-  const std::string terminated(text);
-  if (Ipv4 ip; inet_pton(AF_INET, terminated.c_str(), ip.bytes.data()) == 1) return ip;
-  if (Ipv6 ip; inet_pton(AF_INET6, terminated.c_str(), ip.bytes.data()) == 1) return ip;
-  throw Invalid("{:?} is not an IP address", text);
+  const IpAddress written = ip_as_written(text);
+  if (family_of(written) == kIpv4 || !kMappedIpv4.holds(written)) return written;
+  Ipv4 ip;
+  std::ranges::copy(std::span(std::get<Ipv6>(written).bytes).last(ip.bytes.size()), ip.bytes.begin());
+  return ip;
 }
 
 Endpoint parse_endpoint(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   if (colon == std::string_view::npos) throw Invalid("{:?} is not ADDRESS:PORT", text);
-  std::uint16_t port = 0;
-  const char* end = text.data() + text.size();
-  const auto parsed = std::from_chars(text.data() + colon + 1, end, port);
-  if (parsed.ec != std::errc{} || parsed.ptr != end) throw Invalid("{:?} does not end in a port up to 65535", text);
+  const auto port = parse_number<std::uint16_t>(text.substr(colon + 1));
+  if (!port) throw Invalid("{:?} does not end in a port up to 65535", text);
   const std::string_view host = text.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) return {parse_ip(host.substr(1, host.size() - 2)), port};
+  if (host.starts_with('[') && host.ends_with(']')) return {parse_ip(host.substr(1, host.size() - 2)), *port};
   if (host.contains(':')) throw Invalid("{:?} needs brackets around its IPv6 address", text);
-  return {parse_ip(host), port};
+  return {parse_ip(host), *port};
 }
 
 Addresses parse_addresses(std::string_view text) {

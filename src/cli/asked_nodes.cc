@@ -46,14 +46,23 @@ std::vector<Url> AskedNodes::urls() const {
 }
 
 void AskedNodes::ask_in_turn(const std::function<void(const Url&, WhenBusy)>& ask) const {
-  if (nodes.size() == 1) return ask(nodes.front(), WhenBusy::kWait);
-  for (const Url& url : urls()) {
+  std::vector<Url> turns = urls();
+  const std::size_t all = turns.size();
+  for (std::size_t turn = 0; turn < turns.size(); ++turn) {
+    const Url url = turns[turn];
     try {
-      ask(url, WhenBusy::kFail);
+      if (turn == all) tell("waiting for {}, which can take five minutes", url);
+      ask(url, turn == all ? WhenBusy::kWait : WhenBusy::kFail);
       if (!checkpoint.empty()) tell("this is the word of the node at {}", url);
       return;
     } catch (const Error& cause) {
-      if (nodes.empty() && checkpoint.empty()) throw Error("{}. {}", cause.what(), kHowToAskAnother);
+      if (turns.size() == all && dynamic_cast<const ServerBusy*>(&cause) != nullptr) {
+        turns.push_back(url);  // All nodes close an epoch at once.
+      } else if (nodes.size() == 1) {
+        throw;
+      } else if (nodes.empty() && checkpoint.empty()) {
+        throw Error("{}. {}", cause.what(), kHowToAskAnother);
+      }
       tell("passed over {}: {}", url, cause.what());
     }
   }

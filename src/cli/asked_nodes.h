@@ -24,7 +24,8 @@ struct AskedNodes {
 
   std::vector<Url> urls() const;  // In the order in which to ask them. Throws Error.
 
-  // Calls `ask` with one node after another, until it throws no Error. Throws Error if it always does.
+  // Calls `ask` with one node after another, until it throws no Error. The first that was busy is then waited for.
+  // Throws Error if none answers.
   void ask_in_turn(const std::function<void(const Url&, WhenBusy)>& ask) const;
 };
 

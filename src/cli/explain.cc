@@ -125,10 +125,7 @@ std::string explanation_csv(const Json& explanation) {
   CsvWriter csv;
   for (const char* name : {"epoch", "id", "status", "reason", "witness", "witness_country"}) csv.cell(name);
   csv.row(std::span(kOfWitness).subspan(2));
-  const auto add = [&](const Json& object, const char* field) {
-    const Json value = object.value(field, Json());
-    csv.cell(value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump());
-  };
+  const auto add = [&](const Json& object, const char* field) { csv.cell(cell_text(object.value(field, Json()))); };
   for (const Json& relay : relays) {
     for (const Json& witness : witnesses) {
       add(explanation, "epoch");

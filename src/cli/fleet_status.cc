@@ -1,11 +1,12 @@
 // status --fleet: a row for each of an operator's machines.
-#include <thread>
 
 #include "cli/local_node.h"
 #include "cli/operator_commands.h"
 #include "config/fleet.h"
 #include "explain/relay_health.h"
 #include "files/csv_writer.h"
+
+#include "base/parallel.h"
 
 namespace driftway {
 namespace {
@@ -82,15 +83,8 @@ Json fleet_row(const FleetMachine& machine) {
 // Side by side, since a dead machine answers only by a timeout.
 std::vector<Json> fleet_rows(const std::vector<FleetMachine>& machines) {
   std::vector<Json> rows(machines.size());
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::jthread> askers(std::min(machines.size(), kMostMachinesAskedAtOnce));
-  for (std::jthread& asker : askers) {
-    asker = std::jthread([&] {
-      for (std::size_t place = next++; place < machines.size(); place = next++)
-        rows[place] = fleet_row(machines[place]);
-    });
-  }
-  askers.clear();
+  in_parallel(rows.size(), kMostMachinesAskedAtOnce,
+              [&](std::size_t place) { rows[place] = fleet_row(machines[place]); });
   return rows;
 }
 
@@ -98,8 +92,7 @@ std::string fleet_table(const std::vector<Json>& rows, bool as_csv) {
   std::vector<std::vector<std::string>> lines{{kFleetColumns.begin(), kFleetColumns.end()}};
   for (const Json& row : rows) {
     lines.emplace_back();
-    for (const Json& cell : row)
-      lines.back().push_back(cell.is_string() ? cell.get<std::string>() : cell.is_null() ? "" : cell.dump());
+    for (const Json& cell : row) lines.back().push_back(cell_text(cell));
   }
   CsvWriter csv;
   std::array<std::size_t, kFleetColumns.size()> widths{};

@@ -77,7 +77,7 @@ std::string aligned_text(const Json& rows) {
   for (const Json& row : rows) {
     lines.emplace_back();
     for (const Json& cell : row) {
-      lines.back().push_back(cell.is_string() ? cell.get<std::string>() : cell.is_null() ? "-" : cell.dump());
+      lines.back().push_back(cell.is_null() ? "-" : cell_text(cell));
     }
   }
   std::vector<std::size_t> widths(lines.front().size());

@@ -6,12 +6,16 @@
 #include <boost/asio/local/datagram_protocol.hpp>
 
 #include "cli/bindings.h"
+#include "cli/free_ports.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
 #include "node/descriptors.h"
+#include "node/directory_thread.h"
 #include "node/logging.h"
 #include "node/signals.h"
 #include "protocol/sync/checkpoint.h"
+#include "store/folder.h"
+#include "store/sqlite_store.h"
 
 namespace driftway {
 namespace {
@@ -45,6 +49,14 @@ Environment trusted_environment(const NodeConfig& config, std::optional<Origin> 
   return environment;
 }
 
+// What would otherwise fail only once the store is made. The node then starts on the directory's spare.
+void check_first_start(const NodeConfig& config) {
+  require_free_ports(config);
+  const DirectoryFeed feed = directory_feed(config, *read_genesis_file(config.genesis));
+  store::make_synced_folder(config.data);
+  const DirectoryThread first_read(feed);
+}
+
 }  // namespace
 
 void run_node_command(const NodeOptions& options) {
@@ -69,6 +81,7 @@ void run_node_command(const NodeOptions& options) {
     return spdlog::info("the store in {} is ready", config.data.string());
   }
   run_node_until_signalled(config, [&] {
+    if (origin == Origin::kNew && !store_exists(config.data)) check_first_start(config);
     Environment environment = trusted_environment(config, origin);
     environment.on_ready = tell_systemd_ready;
     return environment;

@@ -26,11 +26,6 @@ struct PreviewOptions {
   std::string format = "text";
 };
 
-std::string plain_value(const Json& value) {
-  if (value.is_null()) return "";
-  return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
 std::string preview_text(const Json& answer, Country country) {
   std::string text =
       fmt::format("A relay in {} at {}, {}, with a line of {} ms\nHad it joined in epoch {}, which closed at {}\n\n",
@@ -44,9 +39,9 @@ std::string preview_text(const Json& answer, Country country) {
   }
   text += fmt::format("\nWitnesses: {}\n      km  likely ms  nearest\n", fmt::join(counts, ", "));
   for (const Json& witness : answer.at("witnesses")) {
-    text += fmt::format("  {:>6}  {:>9}  {} {:?} {}\n", witness.at("distance_km").dump(),
-                        witness.at("likely_ms").dump(), plain_value(witness.at("country")),
-                        plain_value(witness.at("id")), plain_value(witness.at("address")));
+    text +=
+        fmt::format("  {:>6}  {:>9}  {} {:?} {}\n", witness.at("distance_km").dump(), witness.at("likely_ms").dump(),
+                    cell_text(witness.at("country")), cell_text(witness.at("id")), cell_text(witness.at("address")));
   }
   text += fmt::format("\nFor a surer answer, ping these from there, and add --epoch {} --ping ADDRESS=MS,...\n",
                       answer.at("epoch").dump());
@@ -65,8 +60,8 @@ std::string preview_csv(const Json& answer) {
   csv.end_row();
   const Json& witnesses = answer.at("witnesses");
   for (const Json& witness : witnesses.empty() ? Json::array({Json::object()}) : witnesses) {
-    for (const char* column : kOfAnswer) csv.cell(plain_value(answer.at(column)));
-    for (const char* column : kOfWitness) csv.cell(plain_value(witness.value(column, Json())));
+    for (const char* column : kOfAnswer) csv.cell(cell_text(answer.at(column)));
+    for (const char* column : kOfWitness) csv.cell(cell_text(witness.value(column, Json())));
     csv.end_row();
   }
   return without_controls(csv.take());

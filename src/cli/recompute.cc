@@ -1,8 +1,6 @@
 // recompute and export: checking the log without trusting the node that it came from.
 #include <unistd.h>
 
-#include <charconv>
-
 #include "api/remote_archive.h"
 #include "api/verdict_text.h"
 #include "base/quoted_text.h"
@@ -18,6 +16,8 @@
 #include "past/format1_tools/door.h"
 #include "store/sqlite_store.h"
 
+#include "base/number_text.h"
+
 namespace driftway {
 namespace {
 
@@ -25,12 +25,8 @@ namespace {
 std::optional<Epoch> named_epoch(const LogOptions& options) {
   const std::string_view text = options.epoch;
   if (text == "latest") return std::nullopt;
-  Epoch epoch;
-  const auto parsed = std::from_chars(text.begin(), text.end(), epoch.value);
-  if (parsed.ec != std::errc{} || parsed.ptr != text.end()) {
-    throw Error("--epoch: {} is neither an epoch's number nor latest", quoted_text(text));
-  }
-  return epoch;
+  if (const auto number = parse_number<std::uint32_t>(text)) return Epoch{*number};
+  throw Error("--epoch: {} is neither an epoch's number nor latest", quoted_text(text));
 }
 
 struct Source {

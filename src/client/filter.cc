@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <bitset>
-#include <charconv>
 #include <numeric>
 #include <set>
 #include <unordered_map>
@@ -12,6 +11,8 @@
 #include "base/quoted_text.h"
 #include "client/failure.h"
 #include "geo/zone_map.h"
+
+#include "base/number_text.h"
 
 namespace driftway::client {
 namespace {
@@ -96,9 +97,8 @@ Basis basis_named(std::string_view text) {
 }  // namespace
 
 std::uint32_t number_value(std::string_view text, std::uint32_t least, std::uint32_t most) {
-  std::uint32_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error == std::errc{} && end == text.end() && number >= least && number <= most) return number;
+  if (const auto number = parse_number<std::uint32_t>(text); number && *number >= least && *number <= most)
+    return *number;
   throw Invalid("{} is not a whole number from {} to {}", quoted_text(text), least, most);
 }
 

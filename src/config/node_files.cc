@@ -1,6 +1,5 @@
 #include "config/node_files.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +8,8 @@
 #include "files/access.h"
 #include "files/content.h"
 #include "files/whole_file.h"
+
+#include "files/system_call.h"
 
 namespace driftway {
 
@@ -30,23 +31,18 @@ SecretKey read_key_for(const fs::path& file, uid_t reader) {
 
 void create_key_file(const fs::path& file, const SecretKey& key, bool syncs) {
   const std::string text = to_hex(key.seed()) + "\n";
-  const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  const bool written = descriptor >= 0 && write(descriptor, text.data(), text.size()) == std::ssize(text) &&
-                       (!syncs || fsync(descriptor) == 0);
+  const Descriptor descriptor = open_path(file, O_WRONLY | O_CREAT | O_EXCL, "write the key file", S_IRUSR | S_IWUSR);
+  if (write(descriptor, text.data(), text.size()) == std::ssize(text) && (!syncs || fsync(descriptor) == 0)) return;
   const std::string cause = std::generic_category().message(errno);
-  if (descriptor >= 0) close(descriptor);
-  if (descriptor >= 0 && !written) fs::remove(file);
-  if (!written) throw Error("cannot write the key file {}: {}", file.string(), cause);
+  fs::remove(file);
+  throw Error("cannot write the key file {}: {}", file.string(), cause);
 }
 
 void sync_file_system_once(const fs::path& folder, std::set<dev_t>& synced) {
-  const int descriptor = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  const Descriptor descriptor = open_path(folder, O_RDONLY, "sync");
   struct stat status{};
-  const bool is_synced = descriptor >= 0 && fstat(descriptor, &status) == 0 &&
-                         (!synced.insert(status.st_dev).second || syncfs(descriptor) == 0);
-  const std::string cause = std::generic_category().message(errno);
-  if (descriptor >= 0) close(descriptor);
-  if (!is_synced) throw Error("cannot sync {}: {}", folder.string(), cause);
+  expect(fstat(descriptor, &status) == 0 && (!synced.insert(status.st_dev).second || syncfs(descriptor) == 0), "sync",
+         folder);
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ bool has_every_row_of(const Directory& old, const Directory& fresh) {
 }  // namespace
 
 DirectoryWatch::DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop)
-    : feed_(std::move(feed)), seen_(stamp()) {
+    : feed_(std::move(feed)), seen_(stamp()), answered_at_(now.steady) {
   if (feed_.file.empty() && feed_.url.empty()) {
     directory_ = std::make_shared<const Directory>();
     read_ = seen_;
@@ -119,23 +119,20 @@ bool DirectoryWatch::keep_up_cheaply(WallTime now, const std::stop_token& stop) 
   return start.starts_with(kept_start_);
 }
 
-void DirectoryWatch::download(WallTime now, const std::stop_token& stop) {
+void DirectoryWatch::download(Now now, const std::stop_token& stop) {
   bool has_answered = false;
   try {
     // Nothing is probed before there is a directory.
     const std::uint32_t mbit = directory_ ? feed_.download_mbit : 0;
-    const auto text =
-        keep_up_cheaply(now, stop) ? std::nullopt : std::optional(download_start(feed_.url, kWholeFile, mbit, stop));
-    has_answered = true;
-    excused_failures_ = kDownloadsAnEpoch;
-    if (text) take(*text, feed_.url.shown(), now);
+    const auto text = keep_up_cheaply(now.wall, stop)
+                          ? std::nullopt
+                          : std::optional(download_start(feed_.url, kWholeFile, mbit, stop));
+    has_answered = has_ever_answered_ = true;
+    answered_at_ = now.steady;
+    if (text) take(*text, feed_.url.shown(), now.wall);
     problem_.clear();
   } catch (const Error& cause) {
-    if (has_answered || excused_failures_ == 0) {
-      problem_ = cause.what();
-    } else {
-      --excused_failures_;
-    }
+    if (has_answered || !has_ever_answered_ || now.steady >= excused_until()) problem_ = cause.what();
   }
 }
 
@@ -146,7 +143,7 @@ bool DirectoryWatch::poll(Now now, const std::stop_token& stop) {
     if (std::exchange(seen_, present) == present && read_ != present) read(now.wall);
   } else if (now.steady >= download_due_) {
     download_due_ = now.steady + feed_.between_downloads;
-    download(now.wall, stop);
+    download(now, stop);
   }
   return directory_ != before;
 }

@@ -40,6 +40,7 @@ class DirectoryWatch {
 
   // Why the source is not in use, or has no spare. A server that has answered before may be away for an epoch first.
   const std::string& problem() const { return problem_; }
+  SteadyTime excused_until() const { return answered_at_ + kDownloadsAnEpoch * feed_.between_downloads; }
 
  private:
   using Stamp = std::array<std::int64_t, 4>;
@@ -47,14 +48,15 @@ class DirectoryWatch {
   void take_spare();
   void read(WallTime now);
   bool keep_up_cheaply(WallTime now, const std::stop_token& stop);  // False if it takes the whole file.
-  void download(WallTime now, const std::stop_token& stop);
+  void download(Now now, const std::stop_token& stop);
   void take(std::string_view text, const std::string& name, WallTime now);
 
   DirectoryFeed feed_;
   std::optional<Stamp> read_;
   Stamp seen_;
   std::optional<SteadyTime> download_due_;
-  int excused_failures_ = 0;
+  SteadyTime answered_at_;  // Or else the start.
+  bool has_ever_answered_ = false;
   bool ended_its_line_ = false;  // Some good copy did, so its writer does.
   std::string kept_start_;       // The signed line of the copy in use, once that is in the spare too.
   Digest kept_text_;             // Likewise, the hash of all of it.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
 #include <cmath>
 #include <optional>
 
@@ -12,6 +11,8 @@
 #include "files/csv_records.h"
 #include "files/csv_writer.h"
 #include "files/whole_file.h"
+
+#include "base/number_text.h"
 
 namespace driftway {
 namespace {
@@ -146,13 +147,11 @@ class Cursor final : public CsvRow {
       if (digits.starts_with(kTypesetMinus)) respelled_.replace(0, kTypesetMinus.size(), "-");
       digits = respelled_;
     }
-    double value = 0;
-    const char* const end = digits.data() + digits.size();
-    const auto parsed = std::from_chars(digits.data() + (digits.starts_with('+') ? 1 : 0), end, value);
-    if (parsed.ec != std::errc{} || parsed.ptr != end || !std::isfinite(value) || digits.starts_with("+-")) {
+    const auto value = parse_number<double>(digits.substr(digits.starts_with('+') ? 1 : 0));
+    if (!value || !std::isfinite(*value) || digits.starts_with("+-")) {
       throw Invalid("{} is {}, which is not a plain finite number", column, quoted_text(text(column)));
     }
-    return value;
+    return *value;
   }
 
   // After the last row. 1.100 is ambiguous in a column of whole numbers, unless some number shows what the mark means.

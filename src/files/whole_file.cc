@@ -12,8 +12,9 @@
 #include <system_error>
 #include <thread>
 
-#include "base/error.h"
 #include "files/access.h"
+
+#include "files/system_call.h"
 
 namespace driftway {
 namespace {
@@ -28,10 +29,6 @@ struct Close {
   void operator()(std::FILE* file) const { std::fclose(file); }
 };
 using File = std::unique_ptr<std::FILE, Close>;
-
-void expect(bool succeeded, std::string_view action, const std::filesystem::path& path) {
-  if (!succeeded) throw Error("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno));
-}
 
 bool write_all(std::FILE* file, std::string_view content) {
   return std::fwrite(content.data(), 1, content.size(), file) == content.size() && std::fflush(file) == 0;

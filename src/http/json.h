@@ -27,7 +27,8 @@ Json or_null(const std::optional<Value>& value) {
 
 inline std::int64_t unix_ms(WallTime time) { return time.time_since_epoch().count(); }
 
-std::string json_text(const Json& json);  // Bytes that are not UTF-8 are replaced.
+std::string json_text(const Json& json);   // Bytes that are not UTF-8 are replaced.
+std::string cell_text(const Json& value);  // As in a table: without quotes, and empty for null.
 HttpResponse json_response(const Json& json, HttpStatus status = HttpStatus::kOk);
 
 }  // namespace driftway

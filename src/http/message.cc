@@ -6,6 +6,11 @@ namespace driftway {
 
 std::string json_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
+std::string cell_text(const Json& value) {
+  if (value.is_null()) return "";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
 void HttpHeaders::set(std::string_view name, std::string_view value) {
   if (value.find_first_of("\r\n") != std::string_view::npos) throw Error("the header {} has a line break", name);
   if (const std::string_view old = get(name); old.data() != nullptr) {
@@ -40,7 +45,7 @@ HttpResponse response_of(const char* content_type, std::string body, HttpStatus 
 HttpResponse response_of(const HttpError& error) {
   HttpResponse response = json_response({{"error", {{"field", error.field}, {"cause", error.what()}}}}, error.status);
   if (error.status == HttpStatus::kUnavailable || error.status == HttpStatus::kTooManyRequests) {
-    response.headers.set("Retry-After", "1");
+    response.headers.set("Retry-After", std::to_string(error.retry_after_s));
   }
   return response;
 }

@@ -68,6 +68,7 @@ class HttpError : public Error {
 
   HttpStatus status;
   const char* field;
+  int retry_after_s = 1;  // For 429 and 503.
 };
 
 inline constexpr const char* kBinaryType = "application/octet-stream";

@@ -1,6 +1,6 @@
 #include "log/assessment.h"
 
-#include "log/old_rules.h"
+#include "log/past.h"
 
 namespace driftway {
 namespace {

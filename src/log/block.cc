@@ -1,7 +1,7 @@
 #include "log/block.h"
 
 #include "log/inclusion.h"
-#include "log/old_blocks.h"
+#include "log/past.h"
 #include "log/piece_range.h"
 #include "log/tickets.h"
 

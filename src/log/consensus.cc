@@ -20,6 +20,10 @@ void Consensus::remember(const Vote& own_vote) {
   if (own_vote.kind == VoteKind::kNotarize) voted_for_.emplace(own_vote.view, own_vote.block);
 }
 
+bool Consensus::is_notarized(const Digest& block) const {
+  return std::ranges::any_of(notarized_, [&](const auto& in_view) { return in_view.second == block; });
+}
+
 std::vector<Vote> Consensus::cast_votes() {
   std::vector<Vote> votes = permitted_block_votes();
   std::erase_if(votes, [this](const Vote& vote) { return !held_.contains(vote.block); });

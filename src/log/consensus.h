@@ -51,6 +51,7 @@ class Consensus {
   // The view after the highest that has a certificate.
   View view() const { return view_; }
   bool has_cast(VoteKind kind, View view) const { return cast_.contains({kind, view}); }
+  bool is_notarized(const Digest& block) const;
 
   // Votes to cast now. Each is returned once.
   std::vector<Vote> cast_votes();

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "past/format2/relays.h"
+#include "log/past.h"
 
 namespace driftway {
 namespace {

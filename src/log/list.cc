@@ -1,6 +1,6 @@
 #include "log/list.h"
 
-#include "log/old_blocks.h"
+#include "log/past.h"
 
 namespace driftway {
 namespace {

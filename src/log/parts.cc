@@ -1,6 +1,6 @@
 #include "log/parts.h"
 
-#include "log/old_blocks.h"
+#include "log/past.h"
 #include "log/tickets.h"
 
 namespace driftway {

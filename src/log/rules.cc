@@ -1,6 +1,6 @@
 #include "log/rules.h"
 
-#include "log/old_rules.h"
+#include "log/past.h"
 
 namespace driftway {
 

@@ -1,6 +1,6 @@
 #include "log/state.h"
 
-#include "past/format2/relays.h"
+#include "log/past.h"
 
 namespace driftway {
 namespace {

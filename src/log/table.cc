@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "past/rule2/table.h"
+#include "log/past.h"
 
 namespace driftway {
 namespace {

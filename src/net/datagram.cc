@@ -15,8 +15,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/descriptor.h"
 #include "net/datagram_stamps.h"
-#include "net/descriptor.h"
 
 namespace driftway {
 namespace {

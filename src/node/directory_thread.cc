@@ -1,8 +1,8 @@
 #include "node/directory_thread.h"
 
-#include <condition_variable>
-
 #include "files/whole_file.h"
+
+#include "node/rest.h"
 
 namespace driftway {
 namespace {
@@ -13,7 +13,9 @@ constexpr Seconds kHungAfter{10};
 
 }  // namespace
 
-DirectoryThread::DirectoryThread(const DirectoryFeed& feed) : can_hang_(feed.url.empty()) {
+DirectoryThread::DirectoryThread(const DirectoryFeed& feed)
+    : when_late_(feed.url.empty() ? "a read of the file does not return"
+                                  : fmt::format("{} has given no whole answer for an epoch", feed.url)) {
   const auto has_read = std::make_shared<std::promise<void>>();
   std::future<void> first_read = has_read->get_future();
   std::packaged_task<void(const std::stop_token&)> follow(
@@ -25,19 +27,20 @@ DirectoryThread::DirectoryThread(const DirectoryFeed& feed) : can_hang_(feed.url
           has_read->set_exception(std::current_exception());
           throw;
         }
-        std::condition_variable_any sleep;
         for (bool is_first = true; !stop.stop_requested(); is_first = false) {
           if (!is_first) watch->poll(SystemClock().now(), stop);
           std::unique_lock lock(shared->mutex);
           shared->reading = {watch->directory(), watch->problem(), watch->edition()};
-          shared->polled_at = std::chrono::steady_clock::now();
+          shared->late_at = SystemClock().now().steady + kHungAfter;
+          if (!feed.url.empty()) shared->late_at = std::max(shared->late_at, watch->excused_until());
           if (is_first) has_read->set_value();
-          sleep.wait_for(lock, stop, kBetweenPolls, [] { return false; });
+          lock.unlock();
+          rest(stop, kBetweenPolls);
         }
       });
   ended_ = follow.get_future();
   thread_ = std::jthread(std::move(follow));
-  if (!can_hang_ || first_read.wait_for(kHungAfter) == std::future_status::ready) {
+  if (!feed.url.empty() || first_read.wait_for(kHungAfter) == std::future_status::ready) {
     first_read.get();
     return;
   }
@@ -60,8 +63,8 @@ DirectoryThread::~DirectoryThread() {
 DirectoryThread::Reading DirectoryThread::latest() const {
   if (ended_.wait_for(Seconds{}) == std::future_status::ready) ended_.get();  // Throws what ended it.
   const std::scoped_lock lock(shared_->mutex);
-  if (!can_hang_ || std::chrono::steady_clock::now() < shared_->polled_at + kHungAfter) return shared_->reading;
-  return {shared_->reading.directory, "a read of the file does not return", shared_->reading.edition};
+  if (SystemClock().now().steady < shared_->late_at) return shared_->reading;
+  return {shared_->reading.directory, when_late_, shared_->reading.edition};
 }
 
 }  // namespace driftway

@@ -27,10 +27,10 @@ class DirectoryThread {
   struct Shared {
     std::mutex mutex;
     Reading reading;
-    std::chrono::steady_clock::time_point polled_at = std::chrono::steady_clock::now();
+    SteadyTime late_at;  // Unless another poll has ended by then.
   };
 
-  bool can_hang_;  // A download may take long, but has bounds of its own.
+  std::string when_late_;  // The problem.
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::shared_future<void> ended_;
   std::jthread thread_;

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
-
 #include "config/node_files.h"
+
+#include "node/rest.h"
 
 namespace driftway {
 namespace {
@@ -44,9 +44,6 @@ std::vector<RelayHealth> HealthMonitor::relays() const {
 
 void HealthMonitor::run(const std::stop_token& stop) {
   std::optional<std::pair<Epoch, std::optional<Epoch>>> assessed;
-  std::mutex sleep_mutex;
-  std::unique_lock sleep_lock(sleep_mutex);
-  std::condition_variable_any sleep;
   while (!stop.stop_requested()) {
     const std::shared_ptr<const NodeView> view = view_();
     const std::pair position(view->epoch, view->last_complete);
@@ -57,7 +54,7 @@ void HealthMonitor::run(const std::stop_token& stop) {
       if (assessed_context_ && assessed_context_->epoch() != view->epoch) assessed_context_.reset();
       mark_unassessed();
     }
-    sleep.wait_for(sleep_lock, stop, kPollInterval, [] { return false; });
+    rest(stop, kPollInterval);
   }
 }
 

@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
-
 #include "base/large_chore.h"
 #include "history/indexing.h"
 #include "store/index_file.h"
+
+#include "node/rest.h"
 
 namespace driftway {
 namespace {
@@ -32,13 +32,6 @@ Historian::Historian(const std::filesystem::path& data_folder, std::shared_ptr<c
 
 void Historian::run(const std::stop_token& stop) {
   using std::chrono::steady_clock;
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any sleeper;
-  const auto rest = [&](steady_clock::duration time) {
-    sleeper.wait_for(lock, stop, time, [] { return false; });
-    return !stop.stop_requested();
-  };
   const auto end_of_log = [this] {
     const std::shared_ptr<const NodeView> view = view_();
     return view->stage == Stage::kSealed ? view->epoch + 1 : view->epoch;
@@ -50,12 +43,12 @@ void Historian::run(const std::stop_token& stop) {
   std::unique_lock turn(large_chore, std::defer_lock);
   const auto may_go_on = [&] {
     turn.unlock();
-    const bool is_running = rest(kRestPerWork * (steady_clock::now() - resumed_at));
+    const bool is_running = rest(stop, kRestPerWork * (steady_clock::now() - resumed_at));
     turn.lock();
     resumed_at = steady_clock::now();
     return is_running && end_of_log() == end;  // A new epoch comes before old ones.
   };
-  while (rest(kBetweenLooks)) {
+  while (rest(stop, kBetweenLooks)) {
     if (end_of_log() == end) {
       const std::shared_ptr<const NodeView> view = view_();
       at_hand.context = view->epoch == end ? view->context.lock() : nullptr;

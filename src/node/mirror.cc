@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
-
 #include "base/large_chore.h"
 #include "files/whole_file.h"
+
+#include "node/rest.h"
 
 namespace driftway {
 namespace {
@@ -37,17 +37,11 @@ std::shared_ptr<RefreshFiles> open_refresh_files(const NodeConfig& config) {
 }
 
 void keep_refresh_files(const std::stop_token& stop, const ApiSources& sources) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any sleeper;
-  const auto rest = [&](Seconds time) {
-    return !sleeper.wait_for(lock, stop, time, [&] { return stop.stop_requested(); });
-  };
   const auto catch_up = [&] {
     const std::scoped_lock turn(large_chore);
     return sources.refresh_files->catch_up(sources);
   };
-  for (SteadyTime save_at; rest(kBetweenLedgerLooks);) {
+  for (SteadyTime save_at; rest(stop, kBetweenLedgerLooks);) {
     try {
       while (!stop.stop_requested() && catch_up()) std::this_thread::yield();
       if (sources.clock.now().steady < save_at) continue;
@@ -56,7 +50,7 @@ void keep_refresh_files(const std::stop_token& stop, const ApiSources& sources) 
       continue;  // The node has skipped that epoch, and is fetching it.
     } catch (const std::exception& cause) {
       spdlog::warn("cannot keep the ledger of tables, so clients may download more: {}", cause.what());
-      rest(kBetweenLedgerSaves);
+      rest(stop, kBetweenLedgerSaves);
     }
   }
 }

@@ -2,10 +2,11 @@
 
 #include <malloc.h>
 
-#include <condition_variable>
 #include <ctime>
 
 #include "api/accounts.h"
+
+#include "node/rest.h"
 
 namespace driftway {
 
@@ -15,12 +16,8 @@ void sweep_memory(const std::stop_token& stop, const ApiSources& sources) {
   constexpr Milliseconds kWhileBusy{200};
   constexpr Milliseconds kWhileIdle{2000};
   constexpr std::clock_t kWorkBetweenTrims = CLOCKS_PER_SEC / 10;
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
   std::clock_t trimmed_at = 0;
-  for (bool is_busy = true;
-       !stopped.wait_for(lock, stop, is_busy ? kWhileBusy : kWhileIdle, [&] { return stop.stop_requested(); });) {
+  for (bool is_busy = true; rest(stop, is_busy ? kWhileBusy : kWhileIdle);) {
     const Now now = sources.clock.now();
     const bool has_dropped = needs_room_to_judge(sources, *sources.view()) ? sources.accounts->drop_idle(now.steady, {})
                                                                            : sources.accounts->drop_idle(now.steady);

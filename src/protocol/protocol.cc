@@ -167,7 +167,7 @@ void Node::enter(std::shared_ptr<const Context> context, bool has_skipped) {
   peers_.enter(context_);
   retention_.enter(*context_, inheritance_.epochs(), context_->epoch());
   inheritance_.enter(*context_);
-  open_.emplace(local_, outbox_, peers_, context_, OldGuard::for_an_epoch);
+  open_.emplace(local_, outbox_, peers_, context_, old_epoch_parts());
   catch_up_.on_new_epoch();
   closed_at_.reset();
   asked_at_ = outbox_.now.steady;
@@ -192,7 +192,8 @@ void Node::advance() {
     enter(std::move(destination), true);
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
-  if (!catch_up_.is_about_to_skip()) open_->advance();
+  // A skip waits until a sealed epoch is left, so that one must go on.
+  if (!catch_up_.is_about_to_skip() || local_.head.epoch != context_->epoch()) open_->advance();
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.

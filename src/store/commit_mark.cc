@@ -1,10 +1,7 @@
 #include "store/commit_mark.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
+#include "files/system_call.h"
 #include "store/sqlite_store.h"
-#include "store/system_call.h"
 
 namespace driftway {
 namespace {
@@ -31,12 +28,11 @@ Bytes page_of(const Count& count) {
 
 std::optional<std::uint32_t> read_commit_mark(const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return std::nullopt;
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(std::fopen(file.c_str(), "re"), std::fclose);
-  expect(stream != nullptr, "open", file);
+  const Descriptor descriptor = open_path(file, O_RDONLY);
   std::optional<std::uint32_t> highest;
   for (const std::size_t offset : {std::size_t{0}, kMarkBytes}) {
     Bytes page(kMarkBytes);
-    if (pread(fileno(stream.get()), page.data(), page.size(), static_cast<off_t>(offset)) < 0) {
+    if (pread(descriptor, page.data(), page.size(), static_cast<off_t>(offset)) < 0) {
       throw Unreadable("cannot read {}: {}", file.string(), std::generic_category().message(errno));
     }
     const auto count = Reader(page).get<Count>();
@@ -46,11 +42,7 @@ std::optional<std::uint32_t> read_commit_mark(const std::filesystem::path& file)
 }
 
 CommitMark::CommitMark(std::filesystem::path file)
-    : file_(std::move(file)), descriptor_(open(file_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)) {
-  expect(descriptor_ >= 0, "open", file_);
-}
-
-CommitMark::~CommitMark() { close(descriptor_); }
+    : file_(std::move(file)), descriptor_(open_path(file_, O_WRONLY | O_CREAT)) {}
 
 void CommitMark::set(std::uint32_t commits) const {
   const Bytes page = page_of({commits});

@@ -9,6 +9,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/descriptor.h"
+
 namespace driftway {
 
 // Empty if the file is missing or holds no count. Safe beside a writer.
@@ -17,14 +19,12 @@ std::optional<std::uint32_t> read_commit_mark(const std::filesystem::path& file)
 class CommitMark {
  public:
   explicit CommitMark(std::filesystem::path file);  // Makes the file if need be. The caller syncs its folder.
-  CommitMark(const CommitMark&) = delete;
-  ~CommitMark();
 
   void set(std::uint32_t commits) const;  // On the disk when it returns. Throws Error otherwise.
 
  private:
   std::filesystem::path file_;
-  int descriptor_;
+  Descriptor descriptor_;
 };
 
 }  // namespace driftway

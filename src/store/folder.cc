@@ -1,11 +1,9 @@
 #include "store/folder.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
-#include <unistd.h>
 
+#include "files/system_call.h"
 #include "store/sqlite_store.h"
-#include "store/system_call.h"
 
 namespace driftway {
 namespace fs = std::filesystem;
@@ -15,11 +13,7 @@ namespace store {
 constexpr std::array kFiles{kFile, kLogFile, kIndexFile, kMarkFile};
 
 Folder::Folder(fs::path path)
-    : path_(std::move(path)), descriptor_(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
-  expect(descriptor_ >= 0, "open the folder", path_);
-}
-
-Folder::~Folder() { close(descriptor_); }
+    : path_(std::move(path)), descriptor_(open_path(path_, O_RDONLY | O_DIRECTORY, "open the folder")) {}
 
 void Folder::lock() const {
   const bool locked = flock(descriptor_, LOCK_EX | LOCK_NB) == 0;

@@ -3,6 +3,8 @@
 
 #include <filesystem>
 
+#include "base/descriptor.h"
+
 namespace driftway::store {
 
 inline constexpr const char* kFile = "log.sqlite";
@@ -15,15 +17,13 @@ inline constexpr const char* kStampFolder = "stamp";
 class Folder {
  public:
   explicit Folder(std::filesystem::path path);
-  Folder(const Folder&) = delete;
-  ~Folder();
 
   void lock() const;  // Held until this object or the process ends.
   void sync() const;
 
  private:
   std::filesystem::path path_;
-  int descriptor_;
+  Descriptor descriptor_;
 };
 
 void make_synced_folder(const std::filesystem::path& folder);  // With its parents, unless it is there.

@@ -1,12 +1,10 @@
 #include "store/folder_stamp.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <charconv>
 
-#include "store/system_call.h"
+#include "files/system_call.h"
 
 namespace driftway {
 namespace {
@@ -38,12 +36,7 @@ std::string identity_of_constant(const fs::path& file) {
   return fmt::format("{}-{}.{}", found.stx_ino, found.stx_ctime.tv_sec, found.stx_ctime.tv_nsec);
 }
 
-void open_and_sync(const fs::path& path, int flags) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
-  expect(descriptor >= 0, "open", path);
-  const std::unique_ptr<const int, void (*)(const int*)> closer(&descriptor, [](const int* held) { close(*held); });
-  expect(fsync(descriptor) == 0, "sync", path);
-}
+void open_and_sync(const fs::path& path, int flags) { expect(fsync(open_path(path, flags)) == 0, "sync", path); }
 
 }  // namespace
 

@@ -3,8 +3,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "files/system_call.h"
 #include "store/sqlite_store.h"
-#include "store/system_call.h"
 
 namespace driftway::sqlite {
 namespace {

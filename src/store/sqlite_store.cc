@@ -6,11 +6,11 @@
 
 #include <functional>
 
+#include "files/system_call.h"
 #include "store/commit_mark.h"
 #include "store/continuity.h"
 #include "store/differences.h"
 #include "store/folder.h"
-#include "store/system_call.h"
 
 namespace driftway {
 namespace fs = std::filesystem;
@@ -32,9 +32,7 @@ constexpr int kMostLogPages = (128 << 20) / kPageBytes;
 void rewrite_log(const fs::path& folder) {
   const fs::path path = folder / kLogFile;
   if (!fs::exists(path)) return;
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "r+e"), std::fclose);
-  expect(file != nullptr, "open", path);
-  const int descriptor = fileno(file.get());
+  const Descriptor descriptor = open_path(path, O_RDWR);
   Bytes piece(kRewrittenBytes);
   for (off_t at = 0;;) {
     const ssize_t size = pread(descriptor, piece.data(), piece.size(), at);

@@ -37,15 +37,6 @@ StudyRoster roster_of_rows(const RosterRows& rows, std::string_view name) {
   return roster;
 }
 
-// An IPv6 address has many spellings, and results have the usual one.
-std::optional<std::string> usual_spelling(const std::string& id) {
-  try {
-    return id.contains(':') ? std::optional(to_string(parse_ip(id))) : std::nullopt;
-  } catch (const Invalid&) {
-    return std::nullopt;
-  }
-}
-
 StudyRoster roster_of_csv(std::string_view text, std::string_view name, const Notice& notice) {
   RosterRows rows;
   parse_claims_csv(text, name, {"id"}, [&](CsvRow& row, const Claim& claim) {
@@ -99,6 +90,14 @@ void tell_of_repeats(std::size_t rows, const Notice& notice) {
 }
 
 }  // namespace
+
+std::optional<std::string> usual_spelling(const std::string& id) {
+  try {
+    return id.contains(':') ? std::optional(to_string(parse_ip(id))) : std::nullopt;
+  } catch (const Invalid&) {
+    return std::nullopt;
+  }
+}
 
 std::vector<Position> StudyRoster::positions() const {
   std::vector<Position> all(claims.size());

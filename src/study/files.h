@@ -27,6 +27,9 @@ struct StudyRoster {
   std::vector<Position> positions() const;
 };
 
+// An address has many spellings in IPv6, and results have the usual one. Empty for any other id.
+std::optional<std::string> usual_spelling(const std::string& id);
+
 std::string read_study_file(const std::filesystem::path& path);  // Throws Error unless it is text.
 
 // From CSV or RIPE Atlas. A claim outside its country is kept, with a notice: one bad claim never stops an epoch.

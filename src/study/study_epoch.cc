@@ -129,6 +129,7 @@ std::uint32_t StudyEpoch::row_of(const std::string& id) const {
   if (const auto alias = roster_.ids_by_alias.find(id); found == judged.end() && alias != roster_.ids_by_alias.end()) {
     found = std::ranges::find(judged, alias->second);
   }
+  if (const auto usual = usual_spelling(id); found == judged.end() && usual && usual != id) return row_of(*usual);
   if (found == judged.end()) throw Error("the study judges no host {}", quoted_text(id));
   return static_cast<std::uint32_t>(found - judged.begin());
 }

@@ -37,12 +37,12 @@ struct Paragraph {
   std::vector<std::string_view> ids;
 };
 
-// One for each machine and reason, in the order of the changes, which is that of time.
+// One for each machine, reason and epoch, in the order of the changes, which is that of time.
 std::vector<Paragraph> paragraphs_of(const std::vector<Change>& changes) {
   std::vector<Paragraph> paragraphs;
-  std::map<std::pair<std::string_view, std::string_view>, std::size_t> places;
+  std::map<std::tuple<std::string_view, std::string_view, std::uint32_t>, std::size_t> places;
   for (const Change& change : changes) {
-    const auto [place, is_new] = places.try_emplace({change.machine, change.reason}, paragraphs.size());
+    const auto [place, is_new] = places.try_emplace({change.machine, change.reason, change.epoch}, paragraphs.size());
     if (is_new) paragraphs.push_back({&change, {}});
     paragraphs[place->second].ids.push_back(change.id);
   }

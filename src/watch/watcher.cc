@@ -85,9 +85,15 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
   std::vector<Change> due;
   for (Change& change : std::exchange(memory_.waiting, {})) {
     // The reason in a whole epoch is the better one: a machine that died midway is first only inconclusive.
-    if (const Condition& present = memory_.relays.at(change.id); event_towards(present) == change.event) {
-      change.status = present.status;
-      change.reason = present.reason;
+    const Condition& present = memory_.relays.at(change.id);
+    if (event_towards(present) == change.event && present.reason != change.reason) {
+      change = {change.id,
+                change.machine,
+                change.event,
+                present.status,
+                present.reason,
+                verdict.epoch.value,
+                utc_text(verdict.closed_at)};
     }
     (due_machines.contains(change.machine) ? due : memory_.waiting).push_back(change);
   }

@@ -78,6 +78,7 @@ TEST_F(RoutesTest, AnOverdueEpochIsIncompleteUntilItsVerdictComesAndIsThenLate) 
   log.clock.time.wall += Seconds{1};
   EXPECT_EQ(json("/v1/epochs/0")["state"], "incomplete");
   EXPECT_EQ(json("/v1/epochs/0")["final"], false);
+  EXPECT_TRUE(json("/v1/status")["troubles"].dump().contains("is not sealed here"));
   EXPECT_EQ(get("/v1/epochs/0").headers.get("Cache-Control"), "no-store");
 
   log.seal();

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -62,7 +61,6 @@ TEST(Dodging, ByOutpostsThatAreAllowedALongerRouteGainsNothing) {
 }
 
 TEST(Dodging, ByALargerCrowdInAnEmptyPlaceNearbyGainsNothing) {
-  UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
   Network network(50, Network::kTypical, kReykjavik);
   network.founders(20, kReykjavik);
   network.liars(90, kAkureyri, kFrankfurt);
@@ -106,7 +104,6 @@ std::ptrdiff_t liars_verified_up_the_coast(std::size_t links, Position crowd, Po
 }
 
 TEST(Dodging, ByJoiningHonestRelaysUntilTheyAreMoreThanCanColludeGainsNothing) {
-  UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
   constexpr Position kTownsville{-193, 1468};
   constexpr Position kRockhampton{-234, 1505};
   EXPECT_EQ(liars_verified_up_the_coast(7, kTownsville, kTownsville), 0);

@@ -121,5 +121,30 @@ TEST(Vouching, LeavesOutASecondAddressThatIsFarAway) {
   EXPECT_GT(verified, 0) << "no address was put to the test";
 }
 
+// No honest witness that is near enough to vote has IPv6.
+TEST(SecondAddress, ThatAnswersOnlyFriendsIsWithheld) {
+  Network network(50, Network::kTypical);
+  const Relays abroad = network.all();
+  network.founders(20, kJohannesburg);
+  const Relays friends = network.escorts(30, kJohannesburg);
+  network.give(either(abroad, friends), kIpv4 | kIpv6);
+  network.run();
+  ASSERT_EQ(network.vouched(friends, kIpv4 | kIpv6), 30);
+  network.run(1, reports(abroad, friends, ipv4_only));
+  EXPECT_EQ(network.vouched(friends, kIpv4), 30);
+}
+
+// Only the colluders have IPv6, so nobody else can try it.
+TEST(SecondAddress, IsNotVouchedForByFriendsWhileTheHonestAreDown) {
+  Network network(50, Network::kTypical);
+  const Some colluders = every(7, network.all());
+  network.give(colluders, kIpv4 | kIpv6);
+  network.run();
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    network.run(1, offline(Some([&](std::uint32_t relay) { return relay % 3 == 0 && !colluders.has(relay); })));
+    EXPECT_EQ(network.vouched(network.all(), kIpv4 | kIpv6), 0);
+  }
+}
+
 }  // namespace
 }  // namespace driftway::rule3

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -166,7 +165,6 @@ TEST(Flood, IsRefusedByThreeWhoPeerBadlyWithEachOther) {
 
 // Truthful friends in Canberra join the liars to Sydney's honest relays.
 TEST(Flood, CannotBorrowTheProofOfTheTownThatItJoins) {
-  UNDER_KNOWN_BUG("colluders-fill-a-small-anchor");
   Network network(50, Network::kTypical);
   for (const Claim& town : {kSydney, Claim{{'A', 'U'}, {-378, 1450}}, Claim{{'A', 'U'}, {-275, 1530}}})
     network.founders(40, town);
@@ -225,7 +223,6 @@ TEST(Movers, AreRefusedByThreeWitnesses) {
 
 // They also answer other countries 25 ms later, which the three do not.
 TEST(Movers, AreRefusedByThreeWitnessesThoughTheyFeignAFault) {
-  UNDER_KNOWN_BUG("credit-halves-what-a-town-holds");
   Network network(50, Network::kTypical, kReykjavik);
   const Relays abroad = network.all();
   const Relays three = network.founders(3, kReykjavik);

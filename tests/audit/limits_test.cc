@@ -68,6 +68,22 @@ TEST_F(TwoWorlds, FoundersOfAnUnwatchedTown) {
   EXPECT_EQ(network.verified(town), 100);
 }
 
+TEST_F(TwoWorlds, TheSurvivorsOfATownAtALaunchOrAFlood) {
+  const Relays lost = network.founders(20, kJohannesburg);
+  const Relays town = network.founders(100, kJohannesburg);
+  run({.trouble_ms = kCutOffMs}, {.liars = town, .host = kFrankfurt, .trouble_ms = kCutOffMs},
+      offline(either(lost, every(3, abroad))));
+  EXPECT_EQ(network.verified(town), 100);
+}
+
+TEST_F(TwoWorlds, TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage) {
+  const Relays lost = network.founders(20, kJohannesburg);
+  const Relays town = network.founders(100, kJohannesburg);
+  network.run(3);
+  run({.trouble_ms = kCutOffMs}, {.liars = town, .host = kFrankfurt, .trouble_ms = kCutOffMs}, offline(lost));
+  EXPECT_EQ(network.verified(town), 100);
+}
+
 TEST_F(TwoWorlds, RelaysThatStayInAnUnwatchedTownOrMoveAway) {
   const Relays town = network.founders(100, kJohannesburg);
   network.run(3);

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -97,7 +96,6 @@ TEST_F(LongFault, DoesNotLeaveTheTownToThoseWhoMoveAway) {
 
 // One witness has a route of its own. It has one slow hour before the liars wake.
 TEST_F(LongFault, ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood) {
-  UNDER_KNOWN_BUG("real-routes-dismiss-a-towns-dissent");
   for (const Claim& city : kCities) network.founders(city == kReykjavik ? 0 : 90, city);
   const Tamper cable = between(town, either(abroad, network.after(town)), later_by(130));
   const Relays spared = network.founders(1, kReykjavik);

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -15,7 +14,6 @@ Relays leave_seville(Network& network, std::uint32_t count) {
 }
 
 TEST(Memory, ExposesMoversWhoAreAsManyAsTheirWitnesses) {
-  UNDER_KNOWN_BUG("movers-and-their-witnesses-clear-each-other");
   for (const std::uint32_t count : {10, 20, 40}) {
     Network network(20);
     EXPECT_EQ(network.most_verified(leave_seville(network, count), 2), 0) << count;

@@ -57,6 +57,32 @@ TEST(Outage, OfATownDoesNotHandItToALargerCrowdThatSlept) {
   EXPECT_EQ(network.most_verified(liars, 4, offline(honest)), 0);
 }
 
+// Two fifths of the honest are down, with all those of three neighbouring towns. A few liars claim each of the three.
+struct ThinLaunch : testing::Test {
+  ThinLaunch() {
+    for (const Claim& town : towns) network.founders(20, town);
+    honest = network.all();
+  }
+
+  Network network{50, Network::kTypical};
+  std::array<Claim, 3> towns = {
+      {kJohannesburg, {kJohannesburg.country, {-262, 296}}, {kJohannesburg.country, {-250, 288}}}};
+  Relays honest;
+  Some lost{[this](std::uint32_t relay) { return relay >= 640 && among(honest, relay); }};
+};
+
+TEST_F(ThinLaunch, DoesNotHandTheTownsOfTheMissingToAFewLiarsEach) {
+  for (const Claim& town : towns) network.liars(9, town, kFrankfurt);
+  EXPECT_EQ(network.most_verified(network.after(honest), 3, offline(lost)), 0);
+  EXPECT_EQ(network.verified(honest), 640);
+}
+
+TEST_F(ThinLaunch, LeavesAFloodNothingOnceTheMissingAreBack) {
+  const Relays liars = network.liars(150, kJohannesburg, kFrankfurt);
+  network.run(3, offline(lost));
+  EXPECT_EQ(network.most_verified(liars, 2), 0);
+}
+
 struct OutageOfTheOnlyWitness : testing::Test {
   Network network{10, Network::kScattered};
   Relays honest = network.founders(1, kJohannesburg);

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -14,7 +13,6 @@ struct Patient : testing::Test {
 };
 
 TEST_F(Patient, AFewMoversCannotHideAmongManyEscorts) {
-  UNDER_KNOWN_BUG("a-few-movers-hide-among-escorts");
   const Relays movers = last_of(network.escorts(70, kJohannesburg), 5);
   network.run(2);
   for (int tries = 0; tries < 6; ++tries) {
@@ -55,7 +53,6 @@ TEST_F(Patient, EscortedMoversGainNothingByAClaimAnHoursDriveFromTheHonest) {
 }
 
 TEST(Ring, OfRealMachinesAroundAHubDoesNotProveFarFounders) {
-  UNDER_KNOWN_BUG("a-ring-of-escorts-takes-a-hub");
   Network network(50, Network::kScattered);
   network.founders(200, kFrankfurt);
   for (const Position site : std::to_array<Position>(

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::rule3 {
 namespace {
@@ -55,14 +54,17 @@ TEST(Crash, OfATownAfterItsProbingAdmitsNoRefusedLiar) {
   EXPECT_EQ(network.most_verified(liars, 1, forged + reports(honest, anybody(), unasked)), 0);
 }
 
-// It beats light toward everybody, until a queue on its own line hides that.
+// It beats light toward everybody, until a queue on its own line hides that. That is forgotten within a day.
 TEST(SlowHour, OfItsOwnLineAdmitsNoRefusedLiar) {
   Network network(0);
   network.founders(60, kFrankfurt);
   const Relays liar = network.founders(1, kSydney);
   network.machines[liar.front()].site = kFrankfurt.position;
   ASSERT_EQ(network.most_verified(liar, 3), 0);
-  KNOWN_BUG("a-slow-line-admits-a-lone-founder", network.most_verified(liar, 1, slow_lines(liar, 300)) == 0);
+  EXPECT_EQ(network.most_verified(liar, 12, slow_lines(liar, 300)), 0);
+  network.machines[liar.front()].site = kSydney.position;
+  network.run(12);
+  EXPECT_EQ(network.verified(liar), 1);
 }
 
 }  // namespace

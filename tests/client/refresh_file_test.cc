@@ -126,6 +126,22 @@ TEST_F(RefreshFileTest, RefusesAnAlteredTableStatementOrSuccessor) {
   }
 }
 
+// The seal is genuine, and its hash can be checked only after the unpacking. So each stage needs a bound of its own.
+TEST_F(RefreshFileTest, RefusesASmallFileThatUnpacksToAHugeOne) {
+  constexpr std::size_t kRows = kMostRelays + 1;
+  const Verdict crowd{.relays = std::vector(kRows, Audited{"a"}), .findings = std::vector<Finding>(kRows)};
+  hold(3);
+  Mirror liar = at(4);
+  const auto refusal_of = [&](const client::Sections& delta) {
+    liar.refresh_files.at("1").packed = client::packed(delta);
+    EXPECT_LT(liar.refresh_files.at("1").packed.size(), 10'000);
+    return refusal(liar, after(4));
+  };
+  EXPECT_THAT(refusal_of({Bytes(client::kLargestDeltaBytes + 1)}), HasSubstr("plausible size"));
+  EXPECT_THAT(refusal_of(client::span_delta(crowd, Bytes(kRows, client::kOtherRelay), {})),
+              HasSubstr("a row that does not exist"));
+}
+
 TEST_F(RefreshFileTest, RefusesAnUnsignedHandoverWhoseStatementItDoesNotHold) {
   hold(2);
   Mirror liar = at(4);

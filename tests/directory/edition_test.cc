@@ -1,5 +1,6 @@
 // Signed editions, and what a node does with one.
 #include "directory/directory_watch.h"
+#include "files/patch.h"
 #include "tests/support/fixtures.h"
 
 namespace driftway::test {
@@ -110,6 +111,17 @@ TEST_F(Following, AnEditionOutlivesOtherLineEndsAndAByteOrderMark) {
   std::string saved = "\ufeff";
   for (const char letter : edition_text(3, kNoon)) saved += letter == '\n' ? " \r\n" : std::string(1, letter);
   EXPECT_EQ(start_on(saved).directory()->by_id.size(), 3);
+}
+
+TEST(Patch, ThatIsCutOrForAnotherEditionOrUnpacksToAHugeOneIsRefused) {
+  const std::string last = edition_text(30, kNoon);
+  const std::string next = edition_text(31, kNoon + Seconds{1});
+  const auto applied = [&](ByteView patch) { return apply_patch(patch, bytes_of(last), 2 * last.size()); };
+  const Bytes patch = make_patch(bytes_of(next), bytes_of(last));
+  EXPECT_EQ(text_of(applied(patch)), next);
+  for (std::size_t size = 0; size < patch.size(); ++size) EXPECT_THROW(applied(ByteView(patch).first(size)), Invalid);
+  EXPECT_THROW(applied(make_patch(bytes_of(last), bytes_of(next))), Invalid);
+  EXPECT_THROW(applied(make_patch(Bytes(1 << 20), bytes_of(last))), Invalid);
 }
 
 }  // namespace

@@ -440,6 +440,12 @@ TEST_F(ExplainTest, ARelayIsFoundByItsAddress) {
   }
 }
 
+TEST_F(ExplainTest, ARelayIsFoundByItsAddressAsADualStackServerLogsIt) {
+  for (const char* address : {"::ffff:192.0.2.7", "[::FFFF:c000:207]:9001"}) {
+    EXPECT_EQ(explain(address)["id"], explain(kOffline)["id"]) << address;
+  }
+}
+
 TEST_F(ExplainTest, RelaysThatShareAnAddressAreListedUnlessAPortTellsThemApart) {
   const Json shared = explain("192.0.2.8");
   EXPECT_THAT(shared["summary"][0].dump(), HasSubstr("2 relays have this address"));
@@ -475,6 +481,30 @@ TEST_F(ExplainTest, AnEpochIsJudgedOnceAndStrangersAreRationed) {
   EXPECT_EQ(opened.answer({.target = path("first")}).status, kOk);
   EXPECT_EQ(opened.answer({.target = path("second")}).status, kTooManyRequests);
   EXPECT_EQ(opened.answer({.target = path("first")}).status, kOk);
+}
+
+TEST(Shelf, TheLatestEpochIsRationedOnlyWhenAnotherQuestionHasPushedItOut) {
+  AccountsShelf shelf(1);
+  const auto is_charged = [&](Epoch epoch, bool is_old) {
+    const auto make = [] {
+      std::this_thread::sleep_for(Milliseconds{2});  // Work is counted in whole milliseconds.
+      return AccountsShelf::Accounts();
+    };
+    Milliseconds charged{};
+    for (int step = 0; step < 2; ++step, shelf.wait()) {
+      shelf.take(
+          epoch, [&] { return AccountsShelf::Order{1, is_old, make}; }, [&](Milliseconds work) { charged += work; });
+    }
+    return charged > Milliseconds{};
+  };
+  EXPECT_FALSE(is_charged({2}, false));
+  EXPECT_TRUE(is_charged({1}, true));
+  EXPECT_TRUE(is_charged({2}, false));
+  shelf.drop_idle({}, {});  // As for a preview.
+  EXPECT_TRUE(is_charged({2}, false));
+  for (const int rests : {0, 1}) shelf.drop_idle(SteadyTime{} + rests * AccountsShelf::kLongestIdle);
+  EXPECT_FALSE(is_charged({2}, false));
+  EXPECT_FALSE(is_charged({3}, false));
 }
 
 TEST_F(ExplainTest, AccountsThatNobodyUsesAreFreed) {

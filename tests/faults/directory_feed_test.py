@@ -6,11 +6,12 @@ import functools
 import http.server
 import json
 import signal
+import socket
 import threading
 import time
 import unittest
 
-from network import PROGRAM, NetworkTest, attempt, need, run, until
+from network import LOCAL_PORT, PROGRAM, NetworkTest, attempt, need, run, until
 from tor_documents import Router, consensus, onionoo, strangers
 
 URL = "http://10.0.0.1:8080/directory.csv"
@@ -21,6 +22,12 @@ class Files(http.server.SimpleHTTPRequestHandler):
         self.server.asked.append(self.client_address)
         with contextlib.suppress(ConnectionError):
             super().handle()
+
+    def copyfile(self, source, output):
+        while self.server.trickles and (piece := source.read(300)):  # Just too fast to count as stalled.
+            output.write(piece)
+            time.sleep(0.1)
+        super().copyfile(source, output)
 
     def log_message(self, *_):
         pass
@@ -83,7 +90,7 @@ class DirectoryFeedTest(NetworkTest):
         server = http.server.ThreadingHTTPServer(
             ("10.0.0.1", 8080), functools.partial(Files, directory=self.published.parent)
         )
-        server.asked = []
+        server.asked, server.trickles = [], False
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.server_close)
         return server
@@ -174,6 +181,38 @@ class DirectoryFeedTest(NetworkTest):
         began = time.monotonic()
         self.assertTrue(until(lambda: node.status()["directory_published_ms"] > second))
         self.assertGreater(time.monotonic() - began, 0.7 * 8 * len(rows) / 40e6)
+
+    def test_a_server_that_trickles_is_named_after_an_epoch(self):
+        node = self.tor_relay()
+        self.make_genesis(epoch_seconds=3, first_close_in=3600)
+        self.publish("--valid-epochs", 1000)
+        server = self.serve()
+        node.start("--new")
+        held = need(lambda: node.status().get("directory_published_ms"), "the start")
+
+        server.trickles = True
+        rows = "".join(f"{each.fingerprint},{'ab' * 32},{each.ipv4}\n" for each in strangers(10_000))
+        (self.folder / "plain.csv").write_text("id,key,address\n" + rows)
+        signing = ["--genesis", self.genesis, "--key", self.folder / "directory.key", "--out", self.published]
+        run(PROGRAM, "directory", "--directory", self.folder / "plain.csv", *signing, "--force", "--valid-epochs", 1000)
+        self.assertTrue(until(lambda: "last good directory" in " ".join(node.status()["troubles"])))
+
+        server.trickles = False
+        self.assertTrue(until(lambda: node.status()["directory_published_ms"] > held))
+        self.assertTrue(until(lambda: "last good directory" not in " ".join(node.status()["troubles"])))
+
+    def test_a_first_start_that_fails_can_be_repeated_as_it_was(self):
+        node = self.tor_relay()
+        self.make_genesis()
+        (node.folder / "genesis.bin").write_bytes(self.genesis.read_bytes())
+        self.assertIn("cannot get", node.tool("node", "--new").stderr)
+        self.serve()
+        self.assertIn("answered 404", node.tool("node", "--new").stderr)
+        self.publish()
+        with node.inside(), socket.create_server(("127.0.0.1", LOCAL_PORT)):
+            self.assertIn("cannot listen", node.tool("node", "--new").stderr)
+        node.start("--new")
+        self.assertTrue(until(lambda: node.status().get("voting")))
 
     def test_only_its_owner_can_bind_a_key_to_an_id(self):
         owner, other = self.tor_relay(), self.tor_relay()

@@ -1,6 +1,7 @@
 // From signed reports, through the newest rule and the index, to the routes.
 #include <gmock/gmock.h>
 
+#include "api/route.h"
 #include "geo/places.h"
 #include "history/indexing.h"
 #include "http/json.h"
@@ -114,6 +115,42 @@ TEST_F(SealedLog, GroupsThatAreTooManyForOneAnswerComeInPages) {
   EXPECT_EQ(joined, all);
   EXPECT_EQ(answer(fmt::format("{}?page=2&per_page={}", route, all.size())).at("error").at("cause"),
             "the pages are 1 to 1");
+}
+
+// A route's work begins with a whole epoch or with the history. Its bytes are the server's to bound, whatever the
+// route.
+TEST_F(SealedLog, NoPublicRouteWorksForStrangersOnceTheRationIsUsedUp) {
+  struct Counted final : Archive {
+    std::optional<Bytes> get(const Key& key) const override {
+      large_reads += std::ranges::count(std::array{Table::kState, Table::kBlock, Table::kVerdict}, key.table);
+      return all->get(key);
+    }
+    const Archive* all = nullptr;
+    mutable std::atomic<std::ptrdiff_t> large_reads = 0;
+  } archive;
+  archive.all = &chain.archive;
+  ApiSources sources{chain.network, archive, clock, [this] { return std::make_shared<const NodeView>(view); }};
+  Api api(sources, Audience::kPage);
+  clock.step = Seconds{3600};
+  api.answer({.target = "/v1/epochs/1/verdict"});
+  clock.step = {};
+
+  const std::map<std::string_view, std::string> queries{
+      {"relay", "?relay=a"}, {"country", "?country=IS"}, {"lat", "?lat=50&lon=8"}, {"from", "?from=0"}};
+  for (const Route& route : all_routes()) {
+    if (route.audience > Audience::kPage) continue;
+    for (const char* epoch : {"4", "held"}) {
+      const std::string target = fmt::format(fmt::runtime(route.path), fmt::arg("epoch", epoch),
+                                             fmt::arg("step", "all"), fmt::arg("file", "index.html")) +
+                                 (route.query.empty() ? "" : queries.at(route.query.front()));
+      api.answer({.target = target});  // The latest epoch's files are made once.
+      archive.large_reads = 0;
+      const HttpStatus status = api.answer({.target = target}).status;
+      EXPECT_EQ(archive.large_reads, 0) << target;
+      EXPECT_TRUE(route.query.empty() || route.path == "/v1/handovers" || status == HttpStatus::kTooManyRequests)
+          << target;
+    }
+  }
 }
 
 }  // namespace

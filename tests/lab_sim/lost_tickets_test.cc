@@ -50,6 +50,59 @@ TEST(LostTickets, ThatComeBackWithTheirDisksEndThePauseForGood) {
   }
 }
 
+// One node holds both of the colluders' seats, so as leader it can sign f lists.
+Shape five_and_a_colluding_node() {
+  Shape shape = five_and_two_colluders();
+  shape.colluding_nodes = 1;
+  return shape;
+}
+
+void run_until_a_colluder_leads(Scene& scene) {
+  const auto leader = [](const Context& open) { return open.keys[open.leader({}).value]; };
+  scene.run_epochs(1);
+  while (!scene.simulation.population.colludes(leader(*scene.simulation.reference.open().context))) scene.run_epochs(1);
+}
+
+TEST(LostTickets, ThatComeBackCannotBeLeftOutByAColludingLeader) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Scene scene(five_and_a_colluding_node(), {{Trick::kDropReclaims, Trick::kEchoVotes}}, seed);
+    run_until_a_colluder_leads(scene);
+    const Epoch paused = scene.open_epoch();
+    scene.run_to_close(Seconds{-100});
+    const std::array old{scene.node(0).disk, scene.node(1).disk, scene.node(2).disk};
+    for (Host host = 0; host < old.size(); ++host) empty_disk(scene, host);
+    EXPECT_THROW(scene.run_epochs(1), Paused);
+    for (Host host = 0; host < old.size(); ++host)
+      scene.faults.lose_disk(scene.node(host), Loss::kRolledBack, old[host]);
+    EXPECT_NO_THROW(scene.run_epochs(3));
+    EXPECT_GT(scene.open_epoch(), paused + 1);
+  }
+}
+
+// A limit. The others decide without that seat, and cannot know that its new disk is about to go.
+TEST(LostTickets, OfFewSeatsStayWithTheNewDiskIfTheOldOneComesBackTooLate) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  scene.run_to_close(Seconds{-100});
+  const Disk old = scene.node(0).disk;
+  empty_disk(scene, 0);
+  for (const Host silent : {5, 6}) scene.node(silent).kill();
+  scene.run_to_close(Seconds{120});
+  const Epoch stalled = scene.open_epoch();
+  const Disk replaced = scene.node(0).disk;
+  scene.node(0).kill();
+  for (const Host silent : {5, 6}) scene.node(silent).start();
+  scene.run_epochs(1);
+  for (const Host silent : {5, 6}) scene.node(silent).kill();
+  scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, old);
+  scene.run_to_close(Seconds{120});
+  EXPECT_EQ(scene.open_epoch(), stalled + 1);
+  EXPECT_THAT(scene.node(1).view().waits_because, testing::HasSubstr("1 more lack their tickets"));
+  scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, replaced);
+  EXPECT_NO_THROW(scene.run_epochs(2));
+}
+
 // Before the seats have drawn, after that, and after they have listed. Epoch 2 ends a term.
 TEST(LostTickets, OfMoreThanFSeatsAreNamedByEveryNodeWheneverTheyWereLost) {
   for (const std::uint32_t epoch : {0, 1, 2}) {

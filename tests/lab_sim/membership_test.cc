@@ -124,14 +124,16 @@ TEST(Membership, MembersThatListARelayAfterItsRequestAdmitItInThatEpoch) {
 
 // The blocks that colluders forge are valid, and have no changes.
 TEST(Membership, ALeaderCannotLeaveOutAJoinThatEveryListNames) {
-  Scene scene(five_and_two_colluders(), {{Trick::kEquivocate}});
-  scene.run_epochs(1);
-  for (int joins = 0; joins < 3; ++joins) {
-    while (!leads_first_view(scene, 5) && !leads_first_view(scene, 6)) scene.run_epochs(1);
-    const HostedRelay& relay = scene.start_newcomer();
-    scene.list(relay);
+  for (const Shape& shape : {five_and_two_colluders(), on_version_2(five_and_two_colluders())}) {
+    Scene scene(shape, {{Trick::kEquivocate}});
     scene.run_epochs(1);
-    EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
+    for (int joins = 0; joins < 3; ++joins) {
+      while (!leads_first_view(scene, 5) && !leads_first_view(scene, 6)) scene.run_epochs(1);
+      const HostedRelay& relay = scene.start_newcomer();
+      scene.list(relay);
+      scene.run_epochs(1);
+      EXPECT_NE(scene.enrolled(relay.description.id), nullptr);
+    }
   }
 }
 

@@ -14,8 +14,12 @@ void renumber(Scene& scene, Machine& machine, const Addresses& addresses) {
 
 bool is_removable(const Machine& machine, const PublicKey& key) { return machine.view().leaving.at(key).empty(); }
 
-TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
-  Scene scene({.followers = 1, .seats = 5});
+class TakeInUnder : public testing::TestWithParam<Tickets> {};
+
+INSTANTIATE_TEST_SUITE_P(BothGuards, TakeInUnder, testing::Values(Tickets::kNever, Tickets::kFromGenesis));
+
+TEST_P(TakeInUnder, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
+  Scene scene({.followers = 1, .seats = 5, .tickets = GetParam()});
   scene.run_epochs(1);
   scene.faults.kill(scene.node(4), kUntilHealed);
   scene.list(scene.start_newcomer());
@@ -29,8 +33,8 @@ TEST(TakeIn, ANodeThatWasDownWhileTheRelayEnrolledAbstainsWithIt) {
   EXPECT_TRUE(scene.node(4).view().voting);
 }
 
-TEST(TakeIn, AStoreThatWasPreparedAndNeverRanAbstainsWithAFoundersKey) {
-  Scene scene({});
+TEST_P(TakeInUnder, AStoreThatWasPreparedAndNeverRanAbstainsWithAFoundersKey) {
+  Scene scene({.tickets = GetParam()});
   Machine& spare = scene.simulation.add_machine(scene.simulation.population.empty_node());
   scene.simulation.run_for(Seconds{10});
   scene.faults.take_in(scene.node(0), 0, spare, kUntilHealed);
@@ -92,9 +96,9 @@ TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVotingOnceTheFolderFollows) {
 }
 
 // Its first node is started again with the store that it had, and replays or skips. No block has a list of the key yet.
-TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
+TEST_P(TakeInUnder, ARelayThatIsMovedBackAbstains) {
   for (const std::uint32_t recent_epochs : {48, 2}) {
-    Scene scene({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs});
+    Scene scene({.followers = 1, .seats = 5, .term_epochs = 8, .recent_epochs = recent_epochs, .tickets = GetParam()});
     scene.run_epochs(1);
     scene.list(scene.start_newcomer());
     scene.run_epochs(2);
@@ -110,8 +114,8 @@ TEST(TakeIn, ARelayThatIsMovedBackAbstains) {
   }
 }
 
-TEST(TakeIn, ANewStoreForAFoundersKeyThatHasRunAbstains) {
-  Scene scene({.honest_nodes = 12, .honest_relays = 12});
+TEST_P(TakeInUnder, ANewStoreForAFoundersKeyThatHasRunAbstains) {
+  Scene scene({.honest_nodes = 12, .honest_relays = 12, .tickets = GetParam()});
   const CommitteeKeys first = keys_of(scene.state().committee);
   scene.run_epochs(3);
   const auto is_newly_seated = [&](Machine& node) {
@@ -130,8 +134,8 @@ TEST(TakeIn, ANewStoreForAFoundersKeyThatHasRunAbstains) {
   EXPECT_FALSE(node->view().voting);
 }
 
-TEST(TakeIn, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
-  Scene scene({.followers = 1, .term_epochs = 10});
+TEST_P(TakeInUnder, OnlyOneOfTwoNodesThatRunAKeyIsFreeInAnyEpoch) {
+  Scene scene({.followers = 1, .term_epochs = 10, .tickets = GetParam()});
   scene.run_epochs(1);
   const PublicKey key = relays_of(scene.node(4)).emplace_back(relays_of(scene.node(0)).front()).key.public_key();
   scene.simulation.checker.on_rollback(scene.node(0));

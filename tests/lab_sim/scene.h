@@ -10,6 +10,7 @@
 namespace driftway::sim {
 
 inline void PrintTo(Trick trick, std::ostream* out) { *out << to_string(trick); }
+inline void PrintTo(Tickets when, std::ostream* out) { *out << (when == Tickets::kNever ? "quarantine" : "tickets"); }
 inline void PrintTo(Loss loss, std::ostream* out) { *out << (loss == Loss::kEmptied ? "emptied" : "restored"); }
 
 // Every relay has a node and a seat: f is 2, and a quorum is 5.

@@ -12,9 +12,8 @@ BOUNDARY = {"protocol/events.h", "protocol/settings.h", "protocol/view.h"}
 
 # All that today's code knows of old rules and formats. Shorten this if you can, and think twice before adding to it.
 DOORS_TO_THE_PAST = {
-    "past/rule1": {"log/old_rules"},
-    "past/format2": {"log/genesis", "log/old_rules", "log/state", "study/state"},
-    "past/rule2": {"log/old_rules", "log/table"},
+    "past/format2": {"log/past", "study/state"},
+    "past/rule2": {"log/past"},
     "past/format1": {
         *("config/node_files", "store/block_columns", "store/entries", "study/state"),  # Old files.
         *("node/inherit", "protocol/common/messages", "protocol/sync/predecessor"),  # Inherited logs.
@@ -26,7 +25,8 @@ DOORS_TO_THE_PAST = {
 
 def in_order(folder: Path) -> Iterator[Path]:
     script = (folder / "CMakeLists.txt").read_text()
-    for command, arguments in re.findall(r"^ *(driftway_folders|driftway_library|add_library)\(([^)$]*)", script, re.M):
+    commands = r"^ *(driftway_folders|driftway_library|add_library|target_sources)\(([^)$]*)"
+    for command, arguments in re.findall(commands, script, re.M):
         if command != "driftway_folders":
             yield folder
             continue

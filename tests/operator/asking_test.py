@@ -1,12 +1,14 @@
 """Commands that ask a node: a stranger's, one that is behind, and one that runs as another user."""
 
 import csv
+import http.server
 import json
 import os
 import subprocess
+import threading
 import unittest
 
-from operators import OperatorTest, attempt, failure, run
+from operators import LOCAL_PORT, OperatorTest, attempt, failure, run
 
 NOBODY = 65534
 
@@ -45,6 +47,28 @@ class Asking(OperatorTest):
                 self.assertEqual(done.returncode, 0, done.stderr)
                 self.assertIn(b"the newest epoch that it holds", done.stderr)
                 self.assertRegex(done.stdout.decode(), rf"epoch +{held}\b")
+
+    def test_nodes_that_are_all_closing_an_epoch_are_waited_for(self) -> None:
+        ada, *_ = founders = self.found("ada", "ben", "cy")
+        for founder in founders:
+            founder.start("--new")
+        epoch = ada.wait_for("/v1/status", lambda status: status["last_complete"])["last_complete"]
+        refusals: list[bytes] = []
+
+        class Closing(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(refusals.pop() if refusals else b"HTTP/1.0 200 -\r\n\r\n" + ada.request(self.path)[1])
+
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Closing))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        node = f"127.0.0.1:{server.server_port}"
+        ada.edit(f"{ada.address}:{LOCAL_PORT}", node)
+        for question in (["explain", "ada"], ["preview", "--lat", "50.1", "--lon", "8.7"]):
+            for source in (["--config", str(ada.config)], ["--node", node], ["--node", node, "--node", node]):
+                with self.subTest(question=question[0], source=source):
+                    refusals[:] = [b"HTTP/1.0 503 -\r\nRetry-After: 1\r\n\r\n"] * 3
+                    self.assertIn(f"in epoch {epoch}", run(*question, *source, "--epoch", epoch).decode())
 
     @unittest.skipUnless(os.geteuid() == 0, "it gives a folder to another user")
     def test_doctor_never_advises_shutting_the_nodes_user_out_of_its_key(self) -> None:

@@ -68,7 +68,7 @@ class Options(OperatorTest):
             ({"--address": "10.0.0.5"}, "private address"),
             ({"--address": "fd00::5"}, "private address"),
             ({"--address": "fe80::1"}, "link-local"),
-            ({"--address": "::ffff:192.0.2.1"}, "IPv4 written as IPv6"),
+            ({"--address": "::ffff:10.0.0.5"}, "private address"),
             ({"--id": "x" * 65}, "1 to 64"),
             ({"--port": "70000"}, "--port"),
             ({"--port": "0"}, "port"),

@@ -1,6 +1,7 @@
 """What is promised of the commands. Each answer is held against the sealed verdicts."""
 
 import json
+import math
 import re
 import signal
 from collections import Counter
@@ -191,4 +192,20 @@ def recompute(log: Sealed) -> None:
             log.results.expect("Identical: an export recomputes to the sealed verdict", holds, str(each))
 
 
-PROMISES = (availability, fetch, follow, watch, explain, history, recompute)
+def status(log: Sealed) -> None:
+    record, expect = log.record, log.results.expect
+    for note in record.noted("status"):
+        asked, fails, story = note.details["asked"], note.details["status"] == 1, f"{note} {note.details['says']}"
+        opened = [epoch for epoch in log.statements if epoch and log.first_seen[epoch - 1] < asked - 1]
+        if not opened:
+            continue
+        epoch = max(opened)
+        if log.close(epoch) + record.deadline_s < asked and note.start + 1 < log.first_seen[epoch] < math.inf:
+            expect("status: it fails while the epoch is overdue", fails, story)
+        if log.is_calm(epoch, 3) and note.start < log.close(epoch):
+            rows = log.verdicts.get(epoch - 1, {})
+            must_act = any(rows.get(relay, {}).get("status") != "verified" for relay in note.details["relays"])
+            expect("status: in a calm it fails just if a relay does", fails == must_act, story)
+
+
+PROMISES = (availability, status, fetch, follow, watch, explain, history, recompute)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from checker import check
-from record import Exchange, Record
+from record import Event, Exchange, Record
 
 
 def answers(record: Record, ending: str, holding: bytes = b"") -> list[Exchange]:
@@ -37,6 +37,30 @@ def misprint(*words: str, old: bytes, new: bytes) -> Callable[[Record], None]:
         command.output = command.output.replace(old, new)
 
     return plant
+
+
+def misserve(ending: str, old: bytes, new: bytes) -> Callable[[Record], None]:
+    def plant(record: Record) -> None:
+        found = answers(record, ending, old)
+        exchange = found[len(found) // 2]
+        record.exchanges.append(replace(exchange, body=exchange.body.replace(old, new)))
+
+    return plant
+
+
+def seal_alone(record: Record) -> None:
+    start = record.noted("start")[0].start
+    record.notes.append(Event("apart", [], {"sides": [["n1"]], "since": start}, record.faults[0].start))
+
+
+def leak_a_beacon(record: Record) -> None:
+    exchange = answers(record, "/epochs/2")[-1]
+    exchange.body = edited(exchange.body, final=False)
+
+
+def call_all_well(record: Record) -> None:
+    for note in record.noted("status"):
+        note.details["status"] = 0
 
 
 def call_a_refused_report_saved(record: Record) -> None:
@@ -75,7 +99,8 @@ def vote_from_two_stores(record: Record) -> None:
 
 
 def raise_a_false_alarm(record: Record) -> None:
-    answers(record, "/relays")[0].body = b'{"relays": [{"runs_elsewhere": true}]}'
+    exchange = answers(record, "/relays", b"runs_elsewhere")[0]
+    exchange.body = exchange.body.replace(b'"runs_elsewhere":false', b'"runs_elsewhere":true')
 
 
 def verify_a_liar(record: Record) -> None:
@@ -103,10 +128,19 @@ PLANTS = {
     "No fork: one sealed statement an epoch": flip("seal", 40),
     "No fork: a quorum finalized the sealed block": flip("decision", -1),
     "No fork: blocks are sealed, valid and chained": flip("block", 400),
+    "No fork: a side without a quorum seals nothing": seal_alone,
     "Identical: verdicts are the sealed ones": flip("verdict", -3),
     "Identical: states are the sealed ones": flip("state", -3),
     "Identical: clients' files are the sealed ones": flip("update", -9),
     "Identical: an export recomputes to the sealed verdict": misprint("recompute", old=b"DE", new=b"FR"),
+    "Identical: every node tells the same partners": misserve("partners?relay=n1r0", b"10.0.2.1", b"10.0.2.2"),
+    "Identical: every node tells the same groups": misserve("/groups.json", b"member", b"dissenter"),
+    "Identical: every node tells the same alarms": misserve("/alarms.json", b"[]", b"[{}]"),
+    "Identical: a verdict's text is the sealed one, filtered": misserve("country=AU", b'"AU"', b'"DE"'),
+    "Beacon: only a sealed epoch tells its own": leak_a_beacon,
+    "history: round trips are the block's": misserve("/round-trips.json", b"n1r0", b"n1r1"),
+    "status: its relays' findings are the sealed ones": misserve("/relays", b'"verified"', b'"not-verified"'),
+    "status: in a calm it fails just if a relay does": call_all_well,
     "Saved: the receipt and the block prove it": call_a_refused_report_saved,
     "Saved: no store forgets a seal or a fate": forget_a_saved_report,
     "Saved: every epoch's block survives": lose_a_block,

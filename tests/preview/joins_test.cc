@@ -24,9 +24,13 @@ void expect_nine_in_ten(const JoinCounts& counts) {
 }
 
 TEST(Joins, HaveThePreviewedStatusInKindWorlds) { expect_nine_in_ten(joins_in("kind", Joiners::kUsual, 6)); }
+
+// Some of the misses are a limit, which docs/guarantees.md states.
 TEST(Joins, HaveThePreviewedStatusInWildWorlds) {
+  const JoinCounts counts = joins_in("wild", Joiners::kUsual, 6);
+  EXPECT_GT(counts.decided_by_provider, 0);
   UNDER_KNOWN_BUG("previews-miss-in-wild-worlds");
-  expect_nine_in_ten(joins_in("wild", Joiners::kUsual, 6));
+  expect_nine_in_ten(counts);
 }
 
 TEST(Joins, HaveThePreviewedStatusInWildWorldsAfterAPing) {

@@ -49,6 +49,7 @@ TEST_F(PreviewRoute, TheAnswerFollowsThePlaceAndTheLine) {
   const Json hosted = ask("lat=50.1&lon=8.7");
   EXPECT_EQ(hosted["claimed_country"], "DE");
   EXPECT_EQ(hosted["status"], "verified");
+  EXPECT_THAT(hosted["summary"].dump(), ::testing::HasSubstr("cannot show how your provider routes"));
   EXPECT_EQ(hosted["offered"], true);  // Though a few of the thirty are proven.
   EXPECT_EQ(hosted["witnesses_within"][0]["witnesses"], 30);
   EXPECT_GT(hosted["spare_ms"], ask("lat=50.1&lon=8.7&line=10")["spare_ms"]);
@@ -68,6 +69,12 @@ TEST_F(PreviewRoute, TheAnswerFollowsThePlaceAndTheLine) {
   EXPECT_EQ(remote["reason"], "too-few-witnesses");
 }
 
+TEST_F(PreviewRoute, TakesTheLeastPingToAnAddressHoweverThatIsSpelled) {
+  const std::string address = ask("lat=50.1&lon=8.7")["witnesses"][0]["address"];
+  const Json pinged = ask(fmt::format("lat=50.1&lon=8.7&ping={0}%3D41,::ffff:{0}%3D7,{0}%3D9", address));
+  EXPECT_EQ(pinged.at("witnesses")[0]["likely_ms"], 7);
+}
+
 TEST_F(PreviewRoute, RefusesWhatIsNoPlaceOrLine) {
   for (const char* query :
        {"lat=50", "lat=50,1&lon=8", "lat=nan&lon=8", "lat=120&lon=8", "lat=30&lon=-40", "lat=50&lon=8&country=IS",
@@ -84,6 +91,25 @@ TEST_F(PreviewRoute, NewQuestionsWaitForTheRationAndAnsweredOnesDoNot) {
   EXPECT_EQ(api.answer(request("lat=51&lon=9")).status, kTooManyRequests);
   EXPECT_EQ(Json::parse(*api.answer(request("lat=50.12&lon=8.68&country=de")).body), first);
   EXPECT_TRUE(ask("lat=51&lon=9").contains("status"));
+}
+
+TEST_F(PreviewRoute, ALargeNetworksCloseEndsBeforeACommandStopsAsking) {
+  constexpr int kAttemptsOfACommand = 60;
+  view.roster_size = 100'000;
+  view.closes_at = WallTime{Seconds{3600}};
+  for (const std::string file : {"explanation?relay=a", "groups.csv", "round-trips.csv", "preview?lat=50&lon=8"}) {
+    Api fresh({chain.network, chain.archive, clock, [this] { return std::make_shared<const NodeView>(view); }},
+              Audience::kPublic);
+    clock.time.wall = view.closes_at - Seconds{159};
+    const HttpRequest asked{.target = "/v1/epochs/latest/" + file};
+    HttpResponse response = fresh.answer(asked);
+    EXPECT_EQ(response.status, kUnavailable) << file;
+    for (int attempt = 1; attempt < kAttemptsOfACommand && response.status == kUnavailable; ++attempt) {
+      clock.time.wall += Seconds{std::stoi(std::string(response.headers.get("Retry-After")))};
+      response = fresh.answer(asked);
+    }
+    EXPECT_EQ(response.status, kOk) << file;
+  }
 }
 
 TEST(Preview, OffersARelayOnlyIfNoCompatriotIsStronger) {

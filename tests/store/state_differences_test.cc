@@ -75,7 +75,7 @@ TEST_P(StateDifferences, StaySmallInAKeepersScatteredShare) {
   }
   set(9, repaired);
   opened->compact();
-  for (const std::uint32_t epoch : {0, 7, 9, 14}) EXPECT_LT(stored_bytes(epoch), stored_bytes(21) / 5);
+  for (const std::uint32_t epoch : {0, 7, 9, 14}) EXPECT_LT(stored_bytes(epoch), stored_bytes(21) / 15);
   expect_all_whole();
 }
 

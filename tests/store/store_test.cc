@@ -766,7 +766,7 @@ TEST(StoredValue, ABlockOfVersion3TakesLittleMoreThanItsSignaturesAndTimes) {
   const Key key{Table::kBlock, {7}};
   const Bytes stored = pack_value(key, encode(block));
   EXPECT_EQ(unpack_value(key, stored), encode(block));
-  EXPECT_LT(stored.size(), pack_value(kFirst, encode(block)).size() * 92 / 100);
+  EXPECT_LT(stored.size(), pack_value(kFirst, encode(block)).size() * 91 / 100);
 }
 
 }  // namespace

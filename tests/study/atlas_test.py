@@ -88,6 +88,7 @@ class Atlas(unittest.TestCase):
                 self.assertEqual(row["status"], "verified" if claim == truth else "rejected")
                 witnesses = json.loads(self.attempt("explain", TARGET, "--json", **files).stdout)["witnesses"]
                 self.assertEqual(sorted(int(each["id"]) for each in witnesses), list(range(len(trusted))))
+                self.assertIn("Witnesses", self.attempt("explain", f"::ffff:{TARGET}", **files).stdout)
 
     def test_an_explanation_has_no_time_that_nobody_measured(self):
         files = {"trusted": PROBES, "roster": b"id,country,lat,lon\na.example,DE,50.1,8.7\n"}

@@ -73,6 +73,15 @@ TEST_F(WatcherTest, AMachineThatDiesMidwayIsToldAsOfflineThoughAllItsRelaysFailA
   EXPECT_THAT(told(), ElementsAre("2 relays of a lost verification (offline)"));
 }
 
+TEST_F(WatcherTest, AMessageAboutTwoVerdictsDatesEachFindingByOneThatHasIt) {
+  see(1, well);
+  see(2, {kContested, kSupported, kOffline, kSupported});
+  see(3, {kOffline, kOffline, kOffline, kOffline});
+  EXPECT_THAT(told(), ElementsAre("4 relays lost verification (offline)"));
+  for (const Change& change : last.relays) EXPECT_EQ(change.epoch, change.id == "b1" ? 2 : 3) << change.id;
+  EXPECT_THAT(last.text(), HasSubstr("from epoch 3, which closed at 1970-01-01T03:00:00Z\n  \"b2\"\n"));
+}
+
 TEST_F(WatcherTest, OneRelayWaitsOneVerdictAndEvenABriefLossIsTold) {
   see(1, well);
   see(2, {kContradicted, kSupported, kContested, kSupported});

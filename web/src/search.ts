@@ -14,7 +14,10 @@ function addressIn(words: string): string | undefined {
   const ipv4 = /^(\d+\.\d+\.\d+\.\d+)(:\d*)?$/.exec(words);
   if (ipv4) return ipv4[1];
   const ipv6 = `http://${words.startsWith("[") ? words : `[${words}]`}`;
-  return URL.canParse(ipv6) ? new URL(ipv6).hostname.slice(1, -1) : undefined;
+  if (!URL.canParse(ipv6)) return undefined;
+  const usual = new URL(ipv6).hostname.slice(1, -1);
+  const mapped = /^::ffff:(\w+):(\w+)$/.exec(usual)?.slice(1);
+  return mapped?.flatMap((half) => [parseInt(half, 16) >> 8, parseInt(half, 16) & 255]).join(".") ?? usual;
 }
 
 const addressesOf = (relay: Relay): string[] => relay.address.split(" ");

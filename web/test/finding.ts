@@ -175,6 +175,8 @@ export async function testFinding(): Promise<void> {
           "127.82.48.1:9001": ["one"],
           "[2001:DB8:0::1]:443": ["one"],
           "2001:db8::1": ["one"],
+          "::ffff:127.82.48.1": ["one"],
+          "[::FFFF:7f52:300a]:443": ["ten"],
           "127.82.48.": ["one", "ten"],
           "27.82": [],
         }),

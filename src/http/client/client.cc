@@ -50,6 +50,7 @@ Download HttpClient::get(std::string_view path, std::string_view lasting_cause) 
     return result;
   }
   result.cause = transfer_->cause();
+  if (transfer_->retry_after()) throw ServerBusy("{}", result.cause);
   if (status != std::to_underlying(HttpStatus::kNotFound)) throw Error("{}", result.cause);
   return result;
 }

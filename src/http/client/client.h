@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/error.h"
 #include "base/numbers.h"
 #include "http/client/url.h"
 
@@ -21,6 +22,12 @@ struct Download {
 
 // What to do about a 503 with Retry-After. Whoever has other sources is better off trying them.
 enum class WhenBusy : std::uint8_t { kFail, kWait };
+
+// The server asked for a longer wait than the caller allows.
+class ServerBusy : public Error {
+ public:
+  using Error::Error;
+};
 
 inline constexpr Seconds kDefaultSourcePatience{20};
 

@@ -9,7 +9,7 @@
 #include <map>
 #include <optional>
 
-#include "net/descriptor.h"
+#include "base/descriptor.h"
 
 namespace driftway {
 

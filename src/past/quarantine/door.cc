@@ -1,20 +1,25 @@
 #include "past/quarantine/door.h"
 
 #include "log/memory_archive.h"
+#include "past/quarantine/picked_changes.h"
 #include "past/quarantine/quarantine_guard.h"
 #include "protocol/epoch/held_tickets.h"
 
 namespace driftway {
+namespace {
+
+template <typename Made, typename Base, typename... Given>
+std::unique_ptr<Base> make_as(Given... given) {
+  return std::make_unique<Made>(given...);
+}
+
+}  // namespace
+
+OldEpochParts old_epoch_parts() { return {make_as<QuarantineGuard>, make_as<PickedChanges>}; }
 
 OldGuard::OldGuard(LocalState& local, Outbox& outbox, Peers& peers) : local_(local), outbox_(outbox), peers_(peers) {
   if (const std::optional<Bytes> stored = local.archive.get(kAskedForReleaseIn))
     local.asked_for_release_in = decode<Epoch>(*stored);
-}
-
-std::unique_ptr<VoteGuard> OldGuard::for_an_epoch(const Context& context, const Roles& roles, LocalState& local,
-                                                  Outbox& outbox, const Pool& pool, const Gossip& gossip,
-                                                  Publisher& publisher) {
-  return std::make_unique<QuarantineGuard>(context, roles, local, outbox, pool, gossip, publisher);
 }
 
 void OldGuard::on_start(const Context& context) {

@@ -1,5 +1,6 @@
-// The guard against voting twice under versions 1 and 2 of the rules, which have no tickets. It does nothing once the
-// store has tickets, so this folder can go with the first release that refuses a network that has not switched.
+// How a node votes under versions 1 and 2 of the rules, which have no tickets and let leaders pick the roster changes.
+// It does nothing once the store has tickets, so this folder can go with the first release that refuses a network that
+// has not switched.
 #pragma once
 
 #include "protocol/epoch/open_epoch.h"
@@ -15,11 +16,11 @@ Write suspend_free_keys(const Archive& archive, const Head& head);
 void revive_suspended_keys(const Archive& archive, Head& head);
 inline constexpr Key kSuspendedKeys{Table::kQuarantine, {}, 3};
 
+OldEpochParts old_epoch_parts();
+
 class OldGuard {
  public:
   OldGuard(LocalState& local, Outbox& outbox, Peers& peers);
-
-  static MakeVoteGuard for_an_epoch;
 
   void on_start(const Context& context);
   void on_skip(const Context& left, const Context& reached);    // In the step that skips, and before the next.

@@ -16,7 +16,7 @@ Standing carried_over(const rule2::Standing& version2) {
           .verified_since = version2.verified_since,
           .streak = version2.streak,
           .misses = refused ? std::uint8_t{1} : std::uint8_t{0},
-          .dispute = static_cast<std::uint16_t>(refused ? kWhole : 0)};
+          .dispute = static_cast<std::uint8_t>(refused ? kWhole / kFading : 0)};
 }
 
 }  // namespace driftway::rule3

@@ -1,5 +1,5 @@
-// Every number that the rule chooses, with its reason. docs/verdict.md states the rule in the same order, and
-// journal/cohort-rule.md has what they cost at about 30% less and 40% more.
+// Every number that the rule chooses, with its reason. Release 0.3.0's docs/verdict.md states the rule in the same
+// order, and journal/cohort-rule.md has what they cost at about 30% less and 40% more.
 #pragma once
 
 #include <array>

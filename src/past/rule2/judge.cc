@@ -1,5 +1,5 @@
 // The verdict: a hearing of this epoch's times (hearing.h), and then what it does to each relay's standing.
-// docs/verdict.md states the rule and argues its bounds.
+// Release 0.3.0's docs/verdict.md states the rule and argues its bounds.
 #include "past/rule2/judge.h"
 
 #include <algorithm>

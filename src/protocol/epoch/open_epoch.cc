@@ -32,7 +32,7 @@ std::string shortfall_of(const Context& context, const Body& body) {
 }  // namespace
 
 OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context,
-                     MakeVoteGuard& old_guard)
+                     const OldEpochParts& old)
     : local_(local),
       outbox_(outbox),
       peers_(peers),
@@ -44,16 +44,17 @@ OpenEpoch::OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::share
       subscriptions_(outbox, peers, context_->epoch()),
       publisher_(*context_, roles_, pool_, journal_, gossip_),
       cutoff_(*context_, roles_, outbox, peers, pool_, local.archive),
-      guard_(make_guard(old_guard)),
-      changes_(*context_, local, outbox, pool_, publisher_),
+      guard_(make_guard(*old.guard)),
+      changes_(context_->has_old_form() ? old.changes(*context_, local, outbox, pool_, publisher_)
+                                        : std::make_unique<RosterChanges>(*context_, local, outbox, pool_, publisher_)),
       change_supply_(*context_, outbox, peers, pool_, gossip_),
       reporter_(*context_, roles_, outbox, peers, pool_, journal_, gossip_, publisher_, cutoff_),
       dealer_(context_, roles_, local, outbox, pool_, publisher_, cutoff_),
       candidates_(context_, outbox, peers, pool_, journal_, dealer_.valid()),
       view_timer_(*context_, roles_, outbox, peers, pool_, candidates_),
-      proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, changes_, change_supply_, candidates_,
+      proposer_(*context_, roles_, outbox, pool_, gossip_, publisher_, *changes_, change_supply_, candidates_,
                 dealer_.valid()),
-      voter_(*context_, outbox, pool_, journal_, publisher_, *guard_, candidates_, view_timer_, proposer_, changes_),
+      voter_(*context_, outbox, pool_, journal_, publisher_, *guard_, candidates_, view_timer_, proposer_, *changes_),
       speculation_(context_, roles_, local, outbox, pool_, journal_, cutoff_, dealer_.valid()),
       sealer_(context_, roles_, outbox, peers, publisher_, subscriptions_),
       decision_requests_(outbox, peers) {
@@ -93,7 +94,7 @@ void OpenEpoch::describe(NodeView& view) const {
   view.voting = roles_.is_member() && view.abstains_because.empty();
   view.waits_because = reason_to_wait();
   view.incomplete_because = local_.incomplete_because;
-  view.leaving = changes_.describe_leaving();
+  view.leaving = changes_->describe_leaving();
   view.enrolled_relays = roles_.relays.size();
   view.reports_held = pool_.held({Kind::kReport}).count();
 }
@@ -166,8 +167,8 @@ void OpenEpoch::on_items(LinkId link, const Items& items) {
     if (topic.kind == Kind::kChange) change_supply_.offer(item);
     if (pool_.held(topic).has(item.slot)) continue;
     if (topic.kind == Kind::kProposal && View{item.slot} > voter_.view() + 1) continue;
-    if (topic.kind == Kind::kChange && !changes_.backs(item)) {
-      changes_.set_aside(link, peers_.all().at(link).is_guest(), item);
+    if (topic.kind == Kind::kChange && !changes_->backs(item)) {
+      changes_->set_aside(link, peers_.all().at(link).is_guest(), item);
       continue;
     }
     check_item(*context_, topic, item);
@@ -248,11 +249,11 @@ void OpenEpoch::advance_until_decided() {
   guard_->advance();
   cutoff_.advance();
   if (local_.caught_up_at && !std::exchange(changes_requested_, true)) {
-    changes_.publish_requests();
-    changes_.take_up([this](const Part& change) { return changes_.backs(change); });
+    changes_->publish_requests();
+    changes_->take_up([this](const Part& change) { return changes_->backs(change); });
   }
 
-  changes_.note_timely_by(cutoff_.expected_close() - outbox_.timeouts.report_slack);
+  changes_->note_timely_by(cutoff_.expected_close() - outbox_.timeouts.report_slack);
 
   if (stage_ == Stage::kOpen && cutoff_.has_closed()) stage_ = Stage::kClosed;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
@@ -281,7 +282,7 @@ void OpenEpoch::advance_until_decided() {
 
 void OpenEpoch::publish_lists(const Bitmap& seats) {
   List list = make_list(*context_, local_, pool_, cutoff_.time_to_state());
-  journal_.keep_pooled(Section::kChanges, changes_.name_in(list));
+  journal_.keep_pooled(Section::kChanges, changes_->name_in(list));
   // If the epoch was open in time for others, f + 1 of them are in any quorum of lists, and name its timely reports.
   if (cutoff_.opened_too_late() && !reporter_.others_are_reporting()) list.reports = {};
   journal_.keep_pooled(Section::kReports, list.reports);
@@ -338,7 +339,7 @@ void OpenEpoch::commit_seal() {
 
   local_.incomplete_because = statement.complete ? "" : shortfall_of(*context_, final_block_->body);
   reporter_.report_fates(final_block_->body);
-  changes_.carry_over(final_block_->body);
+  changes_->carry_over(final_block_->body);
   outbox_.count("epochs_sealed");
   outbox_.notice(fmt::format("epoch {}: sealed {} ms after its close, {}", epoch.value,
                              (outbox_.now.wall - statement.closed_at).count(),

@@ -8,12 +8,18 @@
 
 namespace driftway {
 
+// What stands in for today's parts under versions 1 and 2 of the rules.
+struct OldEpochParts {
+  MakeVoteGuard* guard;
+  MakeRosterChanges* changes;
+};
+
 // One epoch's life on one node, from its schedule to its seal. A node that is catching up goes through the same steps,
 // and merely finds that its peers already have every answer.
 class OpenEpoch {
  public:
   OpenEpoch(LocalState& local, Outbox& outbox, Peers& peers, std::shared_ptr<const Context> context,
-            MakeVoteGuard& old_guard);
+            const OldEpochParts& old);
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void on_results(const ProbeResults& results) { reporter_.on_results(results); }
@@ -67,7 +73,7 @@ class OpenEpoch {
   Publisher publisher_;
   Cutoff cutoff_;
   const std::unique_ptr<VoteGuard> guard_;
-  RosterChanges changes_;
+  const std::unique_ptr<RosterChanges> changes_;
   ChangeSupply change_supply_;
   Reporter reporter_;
   Dealer dealer_;

@@ -79,9 +79,8 @@ std::optional<Block> Proposer::block_from_pool(View view, bool is_pressed, const
   const Inclusion inclusion = inclusion_of(context_, body[Section::kLists]);
   const Bitmap& held = pool_.held({Kind::kReport});
   changes_.take_up([&](const Part& change) { return inclusion.permits(context_, change); });
-  std::optional<std::vector<Part>> changes = context_.has_old_form()
-                                                 ? changes_.oldest_permitted(inclusion)
-                                                 : change_supply_.gather(inclusion, body[Section::kLists]);
+  std::optional<std::vector<Part>> changes = changes_.leaders_pick(inclusion);
+  if (!changes) changes = change_supply_.gather(inclusion, body[Section::kLists]);
   if (!changes || lacks_any_of(pool_, inclusion)) return std::nullopt;
   // The first lists to come are the colluders', and those of members whose clocks are fast.
   if (!is_pressed && 100 * inclusion.reports.count() < kLeastPercentSaved * held.count()) return std::nullopt;

@@ -191,10 +191,6 @@ std::vector<const Part*> RosterChanges::queued() const {
 }
 
 Bitmap RosterChanges::name_in(List& list) const {
-  if (context_.has_old_form()) {
-    list.listings = listings_to_name();
-    return {};
-  }
   Bitmap relays;
   Bitmap joins;
   for (const std::uint32_t slot : pool_.held(kChanges).members()) {

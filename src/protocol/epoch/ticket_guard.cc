@@ -99,6 +99,17 @@ void TicketGuard::draw() {
   publisher_.publish(kTickets, std::move(parts));
 }
 
+// The demand grows only with the store's own reclaims, or colluders could spoil a view with each of theirs.
+bool TicketGuard::objects_to(const Block& valid_block) {
+  const Bitmap reclaims = reclaims_among(context_, pool_.held(kTickets));
+  const auto is_own = [this](std::uint32_t slot) { return local_.may_vote_for(signer_of_ticket(context_, slot)); };
+  if (std::ranges::any_of((reclaims - demanded_reclaims_).members(), is_own)) demanded_reclaims_ = reclaims;
+  const Bitmap held = slots_of(valid_block.body[Section::kNonces]);
+  return std::ranges::any_of((demanded_reclaims_ - held).members(), [&](std::uint32_t slot) {
+    return held.has(ticket_slot_of(context_, signer_of_ticket(context_, slot), TicketRank::kReplacement).value());
+  });
+}
+
 void TicketGuard::hold_every_key_back() {
   erase_tickets(local_, outbox_);
   sort_seats();

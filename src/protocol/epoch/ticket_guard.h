@@ -18,6 +18,9 @@ namespace driftway {
 // A seat that lacks its ticket draws a replacement, which overrides what a lost store drew. If the store with the
 // ticket still runs, or comes back, it overrides that in turn. Otherwise stopping either of the two would cost the seat
 // an epoch.
+//
+// When old disks end a pause, the other seats have long since listed, so a block is valid without those reclaims. But
+// it then needs the old disks' votes, and a store that has reclaimed a seat objects to a block that leaves any out.
 class TicketGuard final : public VoteGuard {
  public:
   TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox, const Pool& pool,
@@ -31,6 +34,7 @@ class TicketGuard final : public VoteGuard {
   void advance() override;
   Bitmap acting_seats() const override { return awaits_twins_ ? Bitmap{} : VoteGuard::acting_seats(); }
   std::string reason_to_pause() const override;
+  bool objects_to(const Block& valid_block) override;
   void on_sealed(const Block& /*block*/, const State& next) override { keep_named_tickets(local_, outbox_, next); }
 
  private:
@@ -48,6 +52,7 @@ class TicketGuard final : public VoteGuard {
   std::optional<SteadyTime> calling_since_;
   int calls_ = 0;
   std::vector<std::uint32_t> reclaim_if_filled_;
+  Bitmap demanded_reclaims_;
   bool awaits_twins_ = false;
   bool has_drawn_for_the_needy_ = false;
   bool has_drawn_for_seats_ = false;

@@ -23,6 +23,8 @@ class VoteGuard {
   std::string reason_to_abstain() const;            // Empty if all of the node's seats vote by themselves.
   virtual std::string reason_to_pause() const = 0;  // Empty unless the epoch waits for seats that may have lost votes.
 
+  virtual bool objects_to(const Block& /*valid_block*/) { return false; }  // Whether it would cost seats their tickets.
+
   // Each holds all the seats back if it shows a free one's signature on something that the node has no record of.
   virtual void check_new_item(Topic topic, std::uint32_t slot);  // From a peer, checked, and not in the pool.
   virtual void check_final_parts(const Body& body, const BySection<Bitmap>& pooled);

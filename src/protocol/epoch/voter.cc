@@ -3,11 +3,6 @@
 #include "protocol/common/items.h"
 
 namespace driftway {
-namespace {
-
-constexpr View kTakesAnyBlockFrom{3};
-
-}  // namespace
 
 void Voter::on_item(Topic topic, const Part& item) {
   if (topic.kind == Kind::kProposal) {
@@ -77,14 +72,18 @@ void Voter::drop_old_blocks() {
   }
 }
 
-// Members' queues can differ, so an unfair block is still valid. Holding a vote back is always safe, and here costs a
-// few views at most.
-bool Voter::objects_to(const Digest& block) {
-  if (view() >= kTakesAnyBlockFrom || !pool_.held({Kind::kNotarization}).empty()) return false;
-  const auto [found, is_new] = is_unfair_.try_emplace(block);
-  if (is_new) found->second = changes_.is_unfair(*candidates_.find(block));
-  if (is_new && found->second) outbox_.count("unfair_blocks");
-  return found->second;
+// Members' pools can differ, so an unfair block is still valid. Holding a vote back is always safe. A notarized block
+// gets it, since leaders may have to propose that one again.
+bool Voter::objects_to(const Digest& hash) {
+  if (consensus_.is_notarized(hash)) return false;
+  const auto [found, is_new] = objected_in_.try_emplace(hash);
+  if (is_new || found->second.value_or(view()) != view()) {
+    const std::shared_ptr<const Block> block = candidates_.find(hash);
+    const bool objects = guard_.objects_to(*block) || changes_.is_unfair(*block, view());
+    found->second = objects ? std::optional(view()) : std::nullopt;
+    if (is_new && objects) outbox_.count("unfair_blocks");
+  }
+  return found->second.has_value();
 }
 
 // Like any vote, a copy waits until its block and the certificate that it rests on are here, for a relaunch to find.

@@ -32,7 +32,7 @@ class Voter {
  private:
   void on_vote(Seat seat, const Signed<Vote>& vote);
   void drop_old_blocks();
-  bool objects_to(const Digest& block);
+  bool objects_to(const Digest& hash);
   void copy_votes();
 
   const Context& context_;
@@ -46,7 +46,7 @@ class Voter {
   Proposer& proposer_;
   const RosterChanges& changes_;
   Consensus consensus_;
-  std::map<Digest, bool> is_unfair_;
+  std::map<Digest, std::optional<View>> objected_in_;  // An objection is weighed again in each view.
   std::map<View, Collector<Vote>> collectors_;
   std::optional<CertifiedVote> finalization_;
   View timed_view_;

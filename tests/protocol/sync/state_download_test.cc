@@ -107,7 +107,7 @@ TEST(StateDownload, HelpersShareALargeStateAndNoneCanHoldItUp) {
     }
   }
   EXPECT_TRUE(is_whole && download.bytes() == state);
-  EXPECT_GE(asked[links[1]], kPages / 5);
+  EXPECT_GE(asked[links[1]], kPages / 4);
   EXPECT_EQ(asked[links[2]], 1);
   EXPECT_LE(asked[links[0]] + asked[links[1]], kPages + 3);
 }

@@ -1,4 +1,4 @@
-#include "log/old_rules.h"
+#include "log/past.h"
 
 #include "past/format2/relays.h"
 #include "past/rule1/rule1.h"

@@ -1,4 +1,4 @@
-#include "log/old_blocks.h"
+#include "log/past.h"
 
 namespace driftway {
 
@@ -17,6 +17,22 @@ List read_old_list(Reader& reader, WallTime time) {
 Digest old_hash_of_other_parts(const Body& body) {
   return hash_of("other-parts", body[Section::kDealings], body[Section::kLists], body[Section::kChanges],
                  body[Section::kNonces]);
+}
+
+std::set<Digest> listings_named_by(std::size_t enough, const std::vector<List>& lists) {
+  std::set<Digest> listings;
+  std::map<Digest, std::size_t> named;
+  for (const List& list : lists) {
+    for (const Digest& listing : list.listings.value_or(std::vector<Digest>{})) {
+      if (++named[listing] == enough) listings.insert(listing);
+    }
+  }
+  return listings;
+}
+
+bool old_lists_permit(const Context& context, const Inclusion& inclusion, const Change& change) {
+  const std::optional<Digest> needed = listing_needed(change, context.state.roster);
+  return !needed || inclusion.listings.contains(*needed);
 }
 
 void check_old_list(const Context& context, const List& list) {

@@ -1,10 +1,8 @@
-// Roster changes under versions 1 and 2 of the rules, where the leader picks them and members judge whether it was
-// fair.
-#include "protocol/epoch/roster_changes.h"
+#include "past/quarantine/picked_changes.h"
 
 namespace driftway {
 
-std::vector<Part> RosterChanges::oldest_permitted(const Inclusion& inclusion) const {
+std::optional<std::vector<Part>> PickedChanges::leaders_pick(const Inclusion& inclusion) const {
   std::vector<Part> changes;
   for (const Part* change : queued()) {
     if (changes.size() < context_.genesis().most_changes && inclusion.permits(context_, *change)) {
@@ -17,7 +15,7 @@ std::vector<Part> RosterChanges::oldest_permitted(const Inclusion& inclusion) co
 
 // The oldest, and as many again by slot. Colluders can make members disagree on which are oldest, by showing theirs to
 // some members just before the cutoff, but they can only push an honest enrolment down the order of the slots.
-std::vector<Digest> RosterChanges::listings_to_name() const {
+Bitmap PickedChanges::name_in(List& list) const {
   std::set<Digest> named;
   std::vector<const Part*> changes = queued();
   const auto name_first = [&] {
@@ -32,14 +30,17 @@ std::vector<Digest> RosterChanges::listings_to_name() const {
   name_first();
   std::ranges::sort(changes, {}, &Part::slot);
   name_first();
-  return {named.begin(), named.end()};
+  list.listings.emplace(named.begin(), named.end());
+  return {};
 }
 
-void RosterChanges::note_timely_by(SteadyTime time) {
-  if (context_.has_old_form() && !timely_ && outbox_.due(time)) timely_ = pool_.held({Kind::kChange});
+void PickedChanges::note_timely_by(SteadyTime time) {
+  if (!timely_ && outbox_.due(time)) timely_ = pool_.held({Kind::kChange});
 }
 
-bool RosterChanges::is_unfair(const Block& block) const {
+bool PickedChanges::is_unfair(const Block& block, View view) const {
+  constexpr View kTakesAnyBlockFrom{3};
+  if (view >= kTakesAnyBlockFrom || !pool_.held({Kind::kNotarization}).empty()) return false;
   const std::vector<Part>& included = block.body[Section::kChanges];
   const Bitmap left_out = timely_.value_or(Bitmap{}) - slots_of(included);
   if (left_out.empty()) return false;

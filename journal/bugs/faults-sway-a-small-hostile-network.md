@@ -1,0 +1,11 @@
+# A small network with 26% colluders is judged worse after faults
+
+Status: unexplained
+
+- **Found by** the history check on b5767b7d, in three runs of 121 relays, of which 32 collude. No accuracy is promised with so many, but the check allows a fault only so much harm beyond its twin.
+- **`third-odd_partitions`.** Epoch 4 accepted four false claims of 33, and both twins none. It was the first complete epoch after a partition, and two nodes were short of CPU in it. Epoch 1 had accepted the same four, and epoch 5 accepted none.
+- **`third-partitions`.** Six honest relays around San Francisco were `contested` from epoch 1, before any fault, through epoch 12. Both twins verified them in epoch 10. The run's average was also just under its bound.
+- **`third-wild_clocks`.** Epochs 12 and 13 accepted two false claims that both twins refused. They had been refused since epoch 2, and got in during epoch 11, which verified only 41% of the honest. So there a disturbed epoch let liars in, and they stayed for two more.
+- **Cause.** Not found. In the first two, a wrong first verdict lasted longer than in the twins. An incomplete epoch changes no standing, whereas a twin judges every epoch, so the twins may just have had more epochs in which to recover.
+  That would not explain why refused liars came back right after an incomplete epoch, as two did in epochs 12 and 16 of the second run.
+- **Test.** None but these runs, which keep real time and draw new beacons. All had passed on bd056f55, under an earlier rule. They were not run again.
