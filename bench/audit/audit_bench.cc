@@ -13,19 +13,19 @@ namespace {
 
 struct Inputs {
   LatencyModel model = LatencyModel::built_in();
-  std::vector<rule3::Subject> subjects;
-  rule3::Draw draw;
+  std::vector<rule4::Subject> subjects;
+  rule4::Draw draw;
   Measurements measurements;
 
   explicit Inputs(const benchmark::State& state) {
     const Scenario scenario = first_scenario({.relays = static_cast<std::uint32_t>(state.range(0))});
     subjects = scenario.founders();
     const auto measure = [&](Epoch epoch) {
-      draw = rule3::draw(subjects, hash_of("beacon", epoch));
+      draw = rule4::draw(subjects, hash_of("beacon", epoch));
       measurements = scenario.measure(draw.schedule, epoch);
     };
     measure(Epoch{1});
-    const rule3::Judgement first = rule3::judge(model, subjects, draw, measurements, Epoch{1});
+    const rule4::Judgement first = rule4::judge(model, subjects, draw, measurements, Epoch{1});
     for (std::size_t relay = 0; relay < subjects.size(); ++relay) subjects[relay].standing = first.standings[relay];
     measure(Epoch{2});
   }
@@ -33,14 +33,14 @@ struct Inputs {
 
 void schedule(benchmark::State& state) {
   const Inputs in(state);
-  while (state.KeepRunning()) benchmark::DoNotOptimize(rule3::draw(in.subjects, {}));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(rule4::draw(in.subjects, {}));
 }
 
 void verdict(benchmark::State& state) {
   const Inputs in(state);
   loop_threads = state.range(1);
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(rule3::judge(in.model, in.subjects, in.draw, in.measurements, Epoch{2}));
+    benchmark::DoNotOptimize(rule4::judge(in.model, in.subjects, in.draw, in.measurements, Epoch{2}));
   }
   loop_threads = 1;
 }

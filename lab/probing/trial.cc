@@ -34,7 +34,7 @@ class Run {
                                   .settings = {{"mistaken", "0"}},
                                   .fixed_roster = true})),
         subjects_(scenario_.founders()),
-        draw_(rule3::draw(subjects_, hash_of("trial-beacon", trial.seed))),
+        draw_(rule4::draw(subjects_, hash_of("trial-beacon", trial.seed))),
         measurements_(draw_.schedule.partners.size()) {
     const std::uint32_t last_port = trial.port + ((trial.relays - 1) / trial.machines);
     if ((trial.one_address || !separate.empty()) && last_port > std::numeric_limits<std::uint16_t>::max()) {
@@ -168,7 +168,7 @@ class Run {
     return results;
   }
 
-  Proportion verified_by(const rule3::Judgement& judgement) const {
+  Proportion verified_by(const rule4::Judgement& judgement) const {
     Proportion verified;
     for (std::uint32_t relay = 0; relay < trial_.relays; ++relay) {
       if (is_watched(relay))
@@ -193,18 +193,18 @@ class Run {
     }
     outcome_.least_excess_ms = excess_ms.empty() ? 0 : std::ranges::min(excess_ms);
     outcome_.excess_ms = Spread::of(std::move(excess_ms));
-    const rule3::Judgement judgement =
-        rule3::judge(LatencyModel::built_in(), subjects_, draw_, measurements_, Epoch{1});
+    const rule4::Judgement judgement =
+        rule4::judge(LatencyModel::built_in(), subjects_, draw_, measurements_, Epoch{1});
     outcome_.complete = judgement.complete;
     outcome_.honest_verified = verified_by(judgement);
     outcome_.honest_verified_at_best =
-        verified_by(rule3::judge(LatencyModel::built_in(), subjects_, draw_, injected, Epoch{1}));
+        verified_by(rule4::judge(LatencyModel::built_in(), subjects_, draw_, injected, Epoch{1}));
   }
 
   const Trial& trial_;
   Scenario scenario_;
-  std::vector<rule3::Subject> subjects_;
-  rule3::Draw draw_;
+  std::vector<rule4::Subject> subjects_;
+  rule4::Draw draw_;
   std::vector<SecretKey> keys_;
   std::vector<Endpoint> endpoints_;  // By relay.
   std::map<Endpoint, std::uint32_t> relay_at_;

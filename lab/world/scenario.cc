@@ -78,10 +78,10 @@ std::vector<std::uint32_t> Scenario::listed() const {
   return roster;
 }
 
-std::vector<rule3::Subject> Scenario::founders() const {
-  std::vector<rule3::Subject> subjects;
+std::vector<rule4::Subject> Scenario::founders() const {
+  std::vector<rule4::Subject> subjects;
   for (const std::uint32_t relay : listed()) {
-    subjects.push_back({.claim = claim(relay), .standing = rule3::Standing::of_founder()});
+    subjects.push_back({.claim = claim(relay), .standing = rule4::Standing::of_founder()});
   }
   return subjects;
 }

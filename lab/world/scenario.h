@@ -5,7 +5,7 @@
 #include <limits>
 #include <memory>
 
-#include "audit/rule3.h"
+#include "audit/rule4.h"
 #include "lab/world/world.h"
 
 namespace driftway {
@@ -86,7 +86,7 @@ struct Scenario {
   const Claim& claim(std::uint32_t relay) const { return cast[relay].claim; }
   bool claims_falsely(std::uint32_t relay) const { return cast[relay].listed && cast[relay].lie_km() > kFalseClaimKm; }
   std::vector<std::uint32_t> listed() const;     // The roster.
-  std::vector<rule3::Subject> founders() const;  // Of the roster.
+  std::vector<rule4::Subject> founders() const;  // Of the roster.
   bool is_up(std::uint32_t relay, Epoch epoch) const;
   bool is_struck(std::uint32_t relay, Epoch epoch) const;  // By the world's wide fault, which spares the colluders.
 

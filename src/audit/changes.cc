@@ -5,7 +5,7 @@
 #include "audit/quantile.h"
 #include "base/parallel.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 // Well over the median of what is added to kept pairs, which long routes may have more of. Pairs abroad are left out,
@@ -225,4 +225,4 @@ Share Changes::lateness(std::uint32_t relay, const Timing& timing) const {
   return std::clamp(2 * share_of(time - typical, time + typical), -kLag / 2, 3 * kWhole / 2);
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

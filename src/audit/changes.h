@@ -5,7 +5,7 @@
 
 #include "audit/evidence.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 enum class Kind : std::uint8_t { kNew, kSteady, kMoved };  // A relay without a seat is new.
 inline constexpr std::size_t kKinds = 3;
@@ -71,4 +71,4 @@ class Changes {
   Share pace_ = kWhole;          // The middle pair of strangers in one region, over a typical one.
 };
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -7,7 +7,7 @@
 #include "audit/other_towns.h"
 #include "audit/quantile.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 struct Dissenter {
@@ -388,4 +388,4 @@ Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& 
   return Court(evidence, changes, cohorts).take();
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -5,7 +5,7 @@
 
 #include "audit/cohorts.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 struct Charge {
   Share dissent = 0;    // Its neighbours have been shown no good time.
@@ -48,4 +48,4 @@ class Allowance {
   Share usual_rate_ = 0;
 };
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

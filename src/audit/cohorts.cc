@@ -4,7 +4,7 @@
 #include <numeric>
 #include <tuple>
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 constexpr int kMostRounds = 8;  // Labels nearly always settle in fewer.
@@ -118,4 +118,4 @@ Cohorts::Cohorts(const Evidence& evidence, const Changes& changes)
   }
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -6,7 +6,7 @@
 
 #include "audit/changes.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 // A cohort's relays of one kind in one town.
 struct Side {
@@ -29,4 +29,4 @@ struct Cohorts {
   std::uint32_t size() const { return static_cast<std::uint32_t>(members.size()); }
 };
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

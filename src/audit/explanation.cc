@@ -5,7 +5,7 @@
 
 #include "audit/findings.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 std::vector<Explanation::Group::Charge> heaviest_first(const Charge& charge) {
@@ -146,4 +146,4 @@ Explainer explain(const LatencyModel& model, std::vector<Subject> subjects, cons
   return explainer;
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -11,7 +11,7 @@
 #include "base/parallel.h"
 #include "geo/country_set.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 // A time that beats light places nobody on one end's word. Nor does it if the witness's claim is the wrong one: most of
@@ -250,4 +250,4 @@ Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
   return over_ipv4 > over_ipv6 ? kIpv4 : kIpv6;
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -4,7 +4,7 @@
 #include "audit/hearing.h"
 #include "audit/proofs.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 scoring::Tally tally_of(const Hearing& hearing, std::uint32_t relay);  // The vote that its score is of.
 Reason reason_of(const Hearing& hearing, const Proofs& proofs, std::uint32_t relay);
@@ -15,4 +15,4 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
 // The addresses on which a verified relay was timed well.
 Families vouched_families(const Hearing& hearing, std::uint32_t relay);
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

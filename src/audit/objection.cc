@@ -8,7 +8,7 @@
 #include "audit/quantile.h"
 #include "base/parallel.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 // Deep rifts are rarer than shallow ones, so fewer of them show that chance is not the cause.
@@ -386,4 +386,4 @@ Objections find_objections(const Hearing& hearing) {
   return {std::move(objected), objection.objectors_by_town()};
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

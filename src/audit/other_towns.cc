@@ -1,6 +1,6 @@
 #include "audit/other_towns.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 // Calls visit(relay, timing, voice). The n pairs with one side share their routes, so they weigh √n, and no more than
 // that side has relays.
@@ -56,4 +56,4 @@ Share OtherTowns::vote_on(std::span<const std::uint32_t> relays, const Heed& hee
   return tally.proof();
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

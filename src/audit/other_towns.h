@@ -6,7 +6,7 @@
 
 #include "audit/cohorts.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 struct Word {
   Share lateness = 0;  // As their region finds it.
@@ -38,4 +38,4 @@ class OtherTowns {
   std::vector<std::int64_t> voices_;  // By side. Zero between calls.
 };
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

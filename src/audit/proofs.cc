@@ -2,7 +2,7 @@
 
 #include <limits>
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 std::int64_t colluders_of(const Evidence& evidence) { return (evidence.size() * kColluders + kWhole - 1) / kWhole; }
@@ -56,4 +56,4 @@ bool Proofs::beats_light(std::uint32_t relay) const {
          strangers_needed_[evidence_.standing(relay).witness];
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

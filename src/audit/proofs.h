@@ -4,7 +4,7 @@
 
 #include "audit/evidence.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 class Proofs {
  public:
@@ -30,4 +30,4 @@ class Proofs {
 std::int64_t unlikely_count(std::int64_t colluders, std::int64_t picks, std::int64_t pool, std::int64_t odds,
                             bool is_in_pool = true);
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

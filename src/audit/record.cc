@@ -7,7 +7,7 @@
 #include "audit/quantile.h"
 #include "base/parallel.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 std::uint8_t one_more(std::uint8_t count) { return count == UINT8_MAX ? count : count + 1; }
@@ -209,4 +209,4 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
   return standings;
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -3,9 +3,9 @@
 
 #include "audit/hearing.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Measurements& measurements,
                              std::span<const Finding> findings, Epoch epoch);
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

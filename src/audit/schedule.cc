@@ -8,11 +8,11 @@
 #include <utility>
 
 #include "audit/constants.h"
-#include "audit/rule3.h"
+#include "audit/rule4.h"
 #include "audit/towns.h"
 #include "base/random.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 constexpr std::size_t kRings = kPanelPicks.size();
@@ -245,4 +245,4 @@ class Drawing {
 
 Draw draw(std::span<const Subject> subjects, const Digest& beacon) { return Drawing(subjects, beacon).take(); }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -8,7 +8,7 @@
 #include "base/numbers.h"
 #include "geo/claim.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 // One kept pair: a witness, by its tag, and the least time that either end has reported. Zero is an empty slot.
 struct Slot {
@@ -61,4 +61,4 @@ struct Standing {
   bool operator==(const Standing&) const = default;
 };
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -7,7 +7,7 @@
 
 #include "audit/quantile.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 Towns::Towns(std::span<const Subject> subjects) : town_of(subjects.size()), claimed(subjects.size()) {
   struct Site {
@@ -61,4 +61,4 @@ Share Towns::usual_rate(const std::function<std::pair<std::int64_t, std::int64_t
   return scoring::quantile(rates, 2).value_or(0);
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

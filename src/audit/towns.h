@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "audit/constants.h"
-#include "audit/rule3.h"
+#include "audit/rule4.h"
 #include "geo/sphere.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 // The point that most witnesses claim is a town's centre, and takes all claims within kTownKm. So does the next.
 struct Towns {
@@ -26,4 +26,4 @@ struct Towns {
   std::uint32_t size() const { return static_cast<std::uint32_t>(centres.size()); }
 };
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "audit/parameters.h"
-#include "audit/rule3.h"
+#include "audit/rule4.h"
 #include "roster/kept_standing.h"
 
 namespace driftway {
 
-using rule3::Draw;
+using rule4::Draw;
 
 struct Auditee {
   Claim claim;
@@ -25,7 +25,7 @@ struct Assessment {
 
 // Today's rule in that form. Standing that an older rule left is carried over when it is first read, so it may wait
 // through incomplete epochs, among the former relays or in a relaunch's genesis.
-std::vector<rule3::Subject> subjects_of(std::span<const Auditee> auditees);
+std::vector<rule4::Subject> subjects_of(std::span<const Auditee> auditees);
 Draw draw_partners(const AuditParameters& parameters, std::span<const Auditee> auditees, const Digest& beacon);
 Assessment assess(const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
                   const Measurements& measurements, Epoch epoch);

@@ -11,7 +11,7 @@ namespace driftway {
 std::vector<Rules> old_rules();  // From version 1 up.
 
 // What today's rule makes of the standing that one of those left. Empty if today's rule left it.
-std::optional<rule3::Standing> carried_over(const KeptStanding& kept);
+std::optional<rule4::Standing> carried_over(const KeptStanding& kept);
 
 void write_old_list(Writer& writer, const List& list);
 List read_old_list(Reader& reader, WallTime time);  // From after its time.

@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Attacks3, FoundersWhoFloodATownAreRefused) {
@@ -133,4 +133,4 @@ TEST(Attacks3, WitnessesCannotWalkBeyondTheLandThatWitnessesSpan) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Dodging, ByTheLiarsWhoDrewAnHonestNeighbourGainsNothing) {
@@ -148,4 +148,4 @@ TEST(Dodging, ByMakingTheHonestLookCongestedGainsNothing) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

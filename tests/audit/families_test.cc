@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 constexpr Families kBoth = kIpv4 | kIpv6;
@@ -147,4 +147,4 @@ TEST(SecondAddress, IsNotVouchedForByFriendsWhileTheHonestAreDown) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

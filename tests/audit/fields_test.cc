@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Basis, IsNoneForAFounderThatNobodyIsPlacedToTime) {
@@ -201,4 +201,4 @@ TEST(Rejected, IsNotSaidOnTheWordOfOneMisplacedRelayInATinyNetwork) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -5,7 +5,7 @@
 #include "tests/audit/network.h"
 #include "tests/rule2/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Findings3, AnHonestNetworkIsVerifiedFromItsFirstEpoch) {
@@ -146,4 +146,4 @@ TEST(Switch3, CostsTheHonestNothingAndAdmitsNoRefusedLiar) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

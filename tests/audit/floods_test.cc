@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Flood, OfFoundersCostsOnlyItsOwnTownAndOnlyWhileItLasts) {
@@ -269,4 +269,4 @@ TEST(Movers, OfTwoTownsCannotProveEachOther) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

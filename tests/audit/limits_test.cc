@@ -4,7 +4,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 // One account of the reports. Relays that it does not name are honest, and are where they claim.
@@ -330,4 +330,4 @@ TEST_F(TwoWorlds, FourWhoClaimTheTownAcrossABorderOrOneWhoDoes) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -4,7 +4,7 @@
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 using testing::Contains;
@@ -82,4 +82,4 @@ TEST_F(Locate, WorksAcrossTheAntimeridian) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 struct LongFault : testing::Test {
@@ -132,4 +132,4 @@ TEST_F(LongFault, DoesNotLetFarLiarsKeepTheTownRefused) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

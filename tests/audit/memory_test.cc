@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 // Madrid's witnesses then find them about 20 ms later than before, and nobody else sees a change.
@@ -87,4 +87,4 @@ TEST(Memory, IsNotShedByAnotherAddressFamilyAfterADayOfRefusal) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

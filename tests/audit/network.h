@@ -1,13 +1,13 @@
 // A small made-up network for version 3 of the rule, in integers, so that it is the same on every machine.
 #pragma once
 
-#include "audit/rule3.h"
+#include "audit/rule4.h"
 #include "base/random.h"
 #include "geo/sphere.h"
 #include "tests/audit/places.h"
 #include "tests/audit/tamper.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 inline constexpr int kOverADay = 27;  // In epochs.
 
@@ -152,4 +152,4 @@ inline Tamper offline(const Some& some) {
   return reports(anybody(), some, unanswered) + reports(some, anybody(), unasked);
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

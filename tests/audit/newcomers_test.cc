@@ -4,7 +4,7 @@
 #include "geo/zone_map.h"
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Newcomers, WhoFloodATownAreRefusedAndCostNothing) {
@@ -229,4 +229,4 @@ TEST(Newcomers, AreNotKeptOutForOverADayByACrowdThatArrivesWithThem) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

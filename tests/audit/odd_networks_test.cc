@@ -5,7 +5,7 @@
 #include "audit/hearing.h"
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 class Oddities {
@@ -133,4 +133,4 @@ TEST(OddNetworks, WithVeryManyCohortsTakeMemoryInProportion) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Outage, OfAWholeTownDoesNotHandItToOneWhomItKeptOut) {
@@ -194,4 +194,4 @@ TEST(Fault, OfMoreThanCanColludeCostsNoVerdictsThoughSomeAreDown) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

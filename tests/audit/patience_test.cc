@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 struct Patient : testing::Test {
@@ -82,4 +82,4 @@ TEST_F(Patient, FourCannotTakeATownByStallingItForADay) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -5,7 +5,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 // The chances are SciPy's, for the sum of two binomial counts.
@@ -77,4 +77,4 @@ TEST(Proofs3, TheBestPlacedColludersRarelyReachTheThreshold) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

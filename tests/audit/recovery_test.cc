@@ -3,7 +3,7 @@
 
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(Dead, AreOfflineThoughColludersReportAnswersFromThem) {
@@ -68,4 +68,4 @@ TEST(SlowHour, OfItsOwnLineAdmitsNoRefusedLiar) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

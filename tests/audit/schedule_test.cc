@@ -3,7 +3,7 @@
 #include "base/codec.h"
 #include "tests/audit/network.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 std::ptrdiff_t kept(const Draw::Panel& before, const Draw::Panel& after) {
@@ -110,4 +110,4 @@ TEST(Schedule3, AStandingIsSmall) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -4,7 +4,7 @@
 #include "tests/audit/network.h"
 #include "tests/support/known_bug.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 namespace {
 
 TEST(SlowLines, OfThreeCongestedHomesDoNotRefuseTheirTown) {
@@ -173,4 +173,4 @@ TEST(IllWishers, WhoFeignAMoveCannotRefuseAHub) {
 }
 
 }  // namespace
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

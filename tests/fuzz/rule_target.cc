@@ -1,5 +1,5 @@
 // The scoring rule, on any small roster and any reports. A verdict that crashes would stop every node at once.
-#include "audit/rule3.h"
+#include "audit/rule4.h"
 #include "geo/places.h"
 #include "tests/fuzz/mutator.h"
 #include "tests/fuzz/target.h"
@@ -69,20 +69,20 @@ class Stage {
       const Families families = crowd.has_ipv6 ? (crowd.has_ipv4 ? kIpv4 | kIpv6 : kIpv6) : kIpv4;
       cast_.resize(
           cast_.size() + crowd.size % kLargestCrowd,
-          {number, {crowd.claim, families, crowd.founders ? rule3::Standing::of_founder() : rule3::Standing{}}});
+          {number, {crowd.claim, families, crowd.founders ? rule4::Standing::of_founder() : rule4::Standing{}}});
     }
   }
 
   void play(const Hour& hour, Epoch epoch) {
     std::vector<Player*> listed;
-    std::vector<rule3::Subject> subjects;
+    std::vector<rule4::Subject> subjects;
     for (Player& player : cast_) {
-      rule3::Standing& standing = player.subject.standing;
+      rule4::Standing& standing = player.subject.standing;
       if (is_in(hour.readdressed, player.crowd)) standing = standing.at_new_address();
       if (!is_in(hour.unlisted, player.crowd)) subjects.push_back(listed.emplace_back(&player)->subject);
     }
     if (listed.empty()) return;
-    const rule3::Draw draw = rule3::draw(subjects, hash_of("fuzz beacon", epoch));
+    const rule4::Draw draw = rule4::draw(subjects, hash_of("fuzz beacon", epoch));
     Measurements measurements;
     for (RelayIndex relay; relay.value < listed.size(); ++relay.value) {
       expect(draw.schedule.partners_of(relay).size() <= kMostPartners, "a relay has too many partners");
@@ -91,20 +91,20 @@ class Stage {
             report(hour, listed[relay.value]->crowd, listed[partner.value]->crowd, relay.value + partner.value));
       }
     }
-    const rule3::Judgement judgement = rule3::judge(model_, subjects, draw, measurements, epoch);
+    const rule4::Judgement judgement = rule4::judge(model_, subjects, draw, measurements, epoch);
     if (!judgement.complete) return;
-    const Explainer explainer = rule3::explain(model_, subjects, draw, measurements, epoch);
+    const Explainer explainer = rule4::explain(model_, subjects, draw, measurements, epoch);
     for (std::uint32_t relay = 0; relay < listed.size(); ++relay) {
       check_row(judgement.findings[relay], subjects[relay].claim);
       expect(explainer({relay}).finding == judgement.findings[relay], "an explanation is of another finding");
-      listed[relay]->subject.standing = canonical<rule3::Standing>(encode(judgement.standings[relay]));
+      listed[relay]->subject.standing = canonical<rule4::Standing>(encode(judgement.standings[relay]));
     }
   }
 
  private:
   struct Player {
     std::size_t crowd = 0;
-    rule3::Subject subject;
+    rule4::Subject subject;
   };
 
   RoundTrip report(const Hour& hour, std::size_t from, std::size_t to, std::uint32_t pair) const {

@@ -74,9 +74,9 @@ TEST(CarriedStanding, HasNoSeatForAWitnessThatWasJustRefused) {
   auto standing = rule2::Standing::of_founder();
   for (Epoch epoch{1}; epoch < Epoch{10}; epoch = epoch + 1) rule2::record({}, Reason::kSupported, epoch, standing);
   rule2::record({}, Reason::kOffline, Epoch{10}, standing);
-  EXPECT_TRUE(rule3::carried_over(standing).seated);
+  EXPECT_TRUE(rule4::carried_over(standing).seated);
   rule2::record({}, Reason::kContested, Epoch{11}, standing);
-  EXPECT_FALSE(rule3::carried_over(standing).seated);
+  EXPECT_FALSE(rule4::carried_over(standing).seated);
 }
 
 }  // namespace

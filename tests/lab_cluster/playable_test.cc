@@ -24,7 +24,7 @@ Plan plan_playing(const std::string& family, std::string_view settings, std::uin
 void expect_same_as_arena(const Plan& plan) {
   const Layout layout(plan);
   const StudyRoster founders = roster_of(layout.scenario());
-  const Schedule schedule = rule3::draw(layout.scenario().founders(), {}).schedule;
+  const Schedule schedule = rule4::draw(layout.scenario().founders(), {}).schedule;
 
   Plot plot(plan.played());
   for (Epoch epoch{1}; epoch.value <= plan.epochs; epoch = epoch + 1) {

@@ -12,7 +12,7 @@ Accuracy accuracy_under(const std::string& family) {
   const Scenario scenario =
       first_scenario({.family = family, .relays = 1000, .settings = {{"haste", "1"}, {"shy", "0"}}});
   std::vector<Claim> claims;
-  for (const rule3::Subject& subject : scenario.founders()) claims.push_back(subject.claim);
+  for (const rule4::Subject& subject : scenario.founders()) claims.push_back(subject.claim);
   const Schedule schedule = verloc::draw_references(claims.size(), {});
   return accuracy_of(scenario, Epoch{1},
                      verloc::verify(LatencyModel::built_in(), claims, schedule, scenario.measure(schedule, Epoch{1})));

@@ -48,7 +48,7 @@ TEST(Plot, NoFamilyLetsAnAnswerBeatThePathOrChangesAnHonestReport) {
 TEST(Plot, DodgersLieLowOnlyIfTheyDrewAnHonestNeighbour) {
   for (const std::string way : {"mute", "offline"}) {
     const Scenario scenario = under_attack(case_of("flood", "countries=SE share=1 outages=0 shy=0 dodge=" + way));
-    const Schedule schedule = rule3::draw(scenario.founders(), {}).schedule;
+    const Schedule schedule = rule4::draw(scenario.founders(), {}).schedule;
     const Measurements told = scenario.measure(schedule, Epoch{1});
     const Measurements heard = incoming(schedule, told);
     std::size_t dodgers = 0;

@@ -7,7 +7,7 @@
 
 #include <future>
 
-#include "audit/rule3.h"
+#include "audit/rule4.h"
 #include "base/parallel.h"
 #include "base/random.h"
 #include "geo/places.h"
@@ -62,18 +62,18 @@ struct PastRule {
 };
 
 struct Rule3 {
-  using Subject = rule3::Subject;
+  using Subject = rule4::Subject;
   static constexpr std::uint32_t kEpochs = 9;
 
-  static rule3::Draw draw(const AuditParameters& /*parameters*/, std::span<const Subject> subjects,
+  static rule4::Draw draw(const AuditParameters& /*parameters*/, std::span<const Subject> subjects,
                           const Digest& beacon) {
-    return rule3::draw(subjects, beacon);
+    return rule4::draw(subjects, beacon);
   }
-  static rule3::Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects,
-                                const rule3::Draw& drawn, const Measurements& measurements, Epoch epoch) {
-    return rule3::judge(parameters.model, subjects, drawn, measurements, epoch);
+  static rule4::Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects,
+                                const rule4::Draw& drawn, const Measurements& measurements, Epoch epoch) {
+    return rule4::judge(parameters.model, subjects, drawn, measurements, epoch);
   }
-  static Digest digest_of(const rule3::Judgement& judgement) {
+  static Digest digest_of(const rule4::Judgement& judgement) {
     return hash_of("vector", judgement.findings, judgement.vouched,
                    Bytes(judgement.proven.begin(), judgement.proven.end()));
   }

@@ -71,9 +71,9 @@ std::vector<Rules> old_rules() {
   return {first, with_old_rule(rule2::judge, rule2::explain)};
 }
 
-std::optional<rule3::Standing> carried_over(const KeptStanding& kept) {
+std::optional<rule4::Standing> carried_over(const KeptStanding& kept) {
   if (!format2::Counts::in(kept.memory)) return std::nullopt;
-  return rule3::carried_over(as_it_was(kept));
+  return rule4::carried_over(as_it_was(kept));
 }
 
 }  // namespace driftway

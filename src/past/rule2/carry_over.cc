@@ -4,7 +4,7 @@
 #include "past/rule2/constants.h"
 #include "past/rule2/record.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 Standing carried_over(const rule2::Standing& version2) {
   // Its first refusals only wear down its credit, and are not counted.
@@ -19,4 +19,4 @@ Standing carried_over(const rule2::Standing& version2) {
           .dispute = static_cast<std::uint8_t>(refused ? kWhole / kFading : 0)};
 }
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

@@ -4,10 +4,10 @@
 #include "audit/standing.h"
 #include "past/rule2/standing.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 // A witness that version 2 refuses starts as one that a dispute has refused, and any other that it has verified is
 // seated.
 Standing carried_over(const rule2::Standing& version2);
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4

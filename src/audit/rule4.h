@@ -1,4 +1,4 @@
-// Version 3 of the schedule and the verdict: pure functions, in integers, that give the same result on every machine.
+// Version 4 of the schedule and the verdict: pure functions, in integers, that give the same result on every machine.
 // journal/rule-3.md states the rule and argues its bounds.
 #pragma once
 
@@ -12,7 +12,7 @@
 #include "base/hash.h"
 #include "geo/latency_model.h"
 
-namespace driftway::rule3 {
+namespace driftway::rule4 {
 
 struct Subject {
   Claim claim;
@@ -50,4 +50,4 @@ Judgement judge(const LatencyModel& model, std::span<const Subject> subjects, co
 Explainer explain(const LatencyModel& model, std::vector<Subject> subjects, const Draw& draw,
                   const Measurements& measurements, Epoch epoch);
 
-}  // namespace driftway::rule3
+}  // namespace driftway::rule4
