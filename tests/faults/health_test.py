@@ -171,7 +171,7 @@ class HealthTest(NetworkTest):
         self.assertEqual(node.process.wait(PATIENCE_S), 1)
         promise(not select.select([systemd], [], [], 0)[0], "it said that it was ready")
         taken.close()
-        node.start(NOTIFY_SOCKET=str(self.folder / "notify"))
+        node.start("--new", NOTIFY_SOCKET=str(self.folder / "notify"))
         systemd.settimeout(PATIENCE_S)
         self.assertEqual(systemd.recv(100), b"READY=1")
 
