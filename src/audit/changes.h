@@ -18,11 +18,11 @@ class Changes {
 
   explicit Changes(const Evidence& evidence);
 
-  std::vector<Kind> kinds;      // By relay.
-  std::vector<bool> in_fault;   // By relay: its whole region is slow abroad, so those pairs show no move.
-  std::vector<bool> is_spared;  // By relay: it is in such a region, and as fast abroad as ever.
-  std::vector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
-  Share usual_moves = 0;        // Of the seats of the middle town.
+  CheckedVector<Kind> kinds;      // By relay.
+  CheckedVector<bool> in_fault;   // By relay: its whole region is slow abroad, so those pairs show no move.
+  CheckedVector<bool> is_spared;  // By relay: it is in such a region, and as fast abroad as ever.
+  CheckedVector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
+  Share usual_moves = 0;          // Of the seats of the middle town.
 
   bool is_slower(Ticks time, const Timing& timing) const {
     return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_[band_of(timing)];
@@ -63,12 +63,12 @@ class Changes {
   void find_faults(std::span<const Shift> shifts, bool of_seats);
 
   const Evidence& evidence_;
-  std::vector<bool> is_across_;  // By relay: a fault spares it, and it may well be just across the border.
-  std::vector<Share> shifted_;   // By relay, in the last round.
-  std::vector<Ticks> queues_;    // By relay.
-  std::vector<Ticks> delays_;    // By relay: what its fault adds, at most. It excuses no refused founder.
-  Noise noise_;                  // What this epoch's congestion adds to most pairs.
-  Share pace_ = kWhole;          // The middle pair of strangers in one region, over a typical one.
+  CheckedVector<bool> is_across_;  // By relay: a fault spares it, and it may well be just across the border.
+  CheckedVector<Share> shifted_;   // By relay, in the last round.
+  CheckedVector<Ticks> queues_;    // By relay.
+  CheckedVector<Ticks> delays_;    // By relay: what its fault adds, at most. It excuses no refused founder.
+  Noise noise_;                    // What this epoch's congestion adds to most pairs.
+  Share pace_ = kWhole;            // The middle pair of strangers in one region, over a typical one.
 };
 
 }  // namespace driftway::rule4

@@ -352,8 +352,8 @@ class Court {
   const Cohorts& cohorts_;
   std::vector<std::vector<Dissenter>> dissenters_;  // By side.
   std::vector<Word> words_;                         // By cohort. Empty until other towns are heard.
-  std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());       // By relay.
-  std::vector<bool> is_disputed_ = std::vector<bool>(cohorts_.sides.size());  // By side.
+  std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());         // By relay.
+  CheckedVector<bool> is_disputed_ = std::vector<bool>(cohorts_.sides.size());  // By side.
   boost::container::flat_map<Country, std::int64_t> leads_;  // Of its disputed witnesses over the rest.
   Charges result_;
   OtherTowns other_towns_;

@@ -20,14 +20,14 @@ struct Charge {
 };
 
 struct Charges {
-  std::vector<Charge> of_cohort;
-  std::vector<Charge> of_side;         // Only of a disputed side of an anchor.
-  std::vector<Share> dissent;          // By side.
-  std::vector<std::uint8_t> believed;  // By relay.
-  Share usual_dissent = 0;             // For each relay of the middle town.
+  CheckedVector<Charge> of_cohort;
+  CheckedVector<Charge> of_side;         // Only of a disputed side of an anchor.
+  CheckedVector<Share> dissent;          // By side.
+  CheckedVector<std::uint8_t> believed;  // By relay.
+  Share usual_dissent = 0;               // For each relay of the middle town.
   Share alarm = 0;
-  std::vector<std::vector<RelayIndex>> dissenters;  // By side. Only for explanation.cc, as is the next.
-  std::vector<std::vector<RelayIndex>> unmet;
+  CheckedVector<std::vector<RelayIndex>> dissenters;  // By side. Only for explanation.cc, as is the next.
+  CheckedVector<std::vector<RelayIndex>> unmet;
 };
 
 Charges charge(const Evidence& evidence, const Changes& changes, const Cohorts& cohorts);

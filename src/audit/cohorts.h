@@ -11,16 +11,16 @@ namespace driftway::rule4 {
 // A cohort's relays of one kind in one town.
 struct Side {
   std::uint32_t cohort = 0;
-  std::vector<std::uint32_t> relays;
+  CheckedVector<std::uint32_t> relays;
 };
 
 struct Cohorts {
   static constexpr std::uint32_t kNone = UINT32_MAX;
 
-  std::vector<std::vector<std::uint32_t>> members;  // By cohort.
-  std::vector<Side> sides;
-  std::vector<std::uint32_t> cohort_of;  // By relay, as is the next. A stray has none.
-  std::vector<std::uint32_t> side_of;
+  CheckedVector<std::vector<std::uint32_t>> members;  // By cohort.
+  CheckedVector<Side> sides;
+  CheckedVector<std::uint32_t> cohort_of;  // By relay, as is the next. A stray has none.
+  CheckedVector<std::uint32_t> side_of;
 
   Cohorts(const Evidence& evidence, const Changes& changes);
   bool is_anchor(std::uint32_t cohort) const {  // It is larger than the colluders can be.

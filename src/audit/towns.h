@@ -7,17 +7,18 @@
 
 #include "audit/constants.h"
 #include "audit/rule4.h"
+#include "base/checked_vector.h"
 #include "geo/sphere.h"
 
 namespace driftway::rule4 {
 
 // The point that most witnesses claim is a town's centre, and takes all claims within kTownKm. So does the next.
 struct Towns {
-  std::vector<Point> centres;                      // By town.
-  std::vector<Country> countries;                  // By town: the one that most of its witnesses claim.
-  std::vector<std::vector<std::uint32_t>> relays;  // By town, ascending.
-  std::vector<std::uint32_t> town_of;              // By relay.
-  std::vector<Point> claimed;                      // By relay.
+  CheckedVector<Point> centres;                      // By town.
+  CheckedVector<Country> countries;                  // By town: the one that most of its witnesses claim.
+  CheckedVector<std::vector<std::uint32_t>> relays;  // By town, ascending.
+  CheckedVector<std::uint32_t> town_of;              // By relay.
+  CheckedVector<Point> claimed;                      // By relay.
 
   explicit Towns(std::span<const Subject> subjects);
   // The rate of the middle town, rounded up. count(relay) gives a relay's hits and trials. No town counts for so many

@@ -1,0 +1,19 @@
+#include "log/rule_failure.h"
+
+#include <gtest/gtest.h>
+
+#include "audit/charges.h"
+
+namespace driftway {
+namespace {
+
+TEST(RuleFailure, AStraysCohortOrSideAsAnIndexFailsTheEpochAndNotTheNode) {
+  const decltype(rule4::Cohorts::members) members(3);
+  const decltype(rule4::Cohorts::sides) sides(3);
+  EXPECT_TRUE(rule_failure_of([&] { return members[rule4::Cohorts::kNone].size(); }));
+  EXPECT_TRUE(rule_failure_of([&] { return sides[3].relays.size(); }));
+  EXPECT_FALSE(rule_failure_of([&] { return sides[2].relays.size(); }));
+}
+
+}  // namespace
+}  // namespace driftway
