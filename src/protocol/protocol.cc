@@ -1,7 +1,5 @@
 #include "protocol/protocol.h"
 
-#include <bit>
-
 #include "past/quarantine/door.h"
 #include "protocol/common/open_context.h"
 #include "protocol/epoch/held_tickets.h"
@@ -106,7 +104,7 @@ void Node::handle(const Received& received) {
   outbox_.count("peer_received_bytes", received.message.size());
   outbox_.line.on_received(outbox_.now.steady, received.message.size());
   if (!peers_.all().contains(link)) return;
-  const std::optional<std::string> objection = objection_to([&] {
+  peers_.on_behalf_of(link, [&] {
     const auto message = decode<Message>(received.message);
     if (!peers_.on_message(link, message)) return;
     inheritance_.on_message(link, message);
@@ -117,13 +115,6 @@ void Node::handle(const Received& received) {
     old_guard_.on_message(link, message);
     retention_.on_message(link, message);
   });
-  if (!objection) return;
-  outbox_.count("invalid_messages");
-  peers_.close(link);
-  // Ever more rarely, so that a flood cannot fill the log.
-  if (const std::uint64_t seen = outbox_.counters.at("invalid_messages"); std::has_single_bit(seen)) {
-    outbox_.warn(fmt::format("dropped a peer for an invalid message ({} so far): {}", seen, *objection));
-  }
 }
 
 void Node::handle(const Submitted& submitted) {

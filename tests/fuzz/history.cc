@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "protocol/common/messages.h"
+#include "protocol/common/outbox.h"
 #include "tests/fuzz/target.h"
 
 namespace driftway::fuzz {
@@ -203,6 +203,7 @@ std::vector<Effects> Host::step(const TimedEvent& event) {
     store_.commit(effects.writes);
     for (const Send& send : effects.sends)
       expect(send.message->size() <= kLargestMessageBytes, "a message is too long");
+    for (const std::string& warning : effects.warnings) expect(!warning.contains(kMetADefect), warning.c_str());
     for (const Job& job : effects.jobs) due.emplace_back(job());
     if (effects.probe_plan) due.emplace_back(results_of(*effects.probe_plan));
   }

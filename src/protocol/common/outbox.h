@@ -59,7 +59,11 @@ class Outbox {
   StepTimes step_times;  // Of the open epoch.
 };
 
-// For checks inside jobs, where bad input must not stop the node. Returns the cause if `check` throws Invalid.
+inline constexpr std::string_view kMetADefect = "it met a defect in this program, which is worth reporting";
+
+// Runs work on what others sent, and returns why that is refused, if it is. Input that trips a defect, such as an
+// index out of range, is refused too: it could be sent to every node at once. What is this machine's own, such as a
+// failing disk or a lack of memory, is passed on.
 template <typename Check>
 std::optional<std::string> objection_to(Check check) {
   try {
@@ -67,6 +71,12 @@ std::optional<std::string> objection_to(Check check) {
     return std::nullopt;
   } catch (const Invalid& cause) {
     return cause.what();
+  } catch (const std::runtime_error&) {
+    throw;
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (const std::exception& defect) {
+    return fmt::format("{}: {}", kMetADefect, defect.what());
   }
 }
 

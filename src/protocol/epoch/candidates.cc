@@ -69,7 +69,9 @@ void Candidates::fetch(const Digest& hash, std::optional<LinkId> proposer) {
   BlockFetch& fetch = found->second;
   for (const auto& [link, pushed] : pushed_) {
     if (!is_new || pushed.outline.header.hash() != hash) continue;
-    if (std::optional<Block> block = fetch.begin_with(link, pushed)) return on_fetched(std::move(*block));
+    std::optional<Block> block;
+    peers_.on_behalf_of(link, [&] { block = fetch.begin_with(link, pushed); });
+    if (block) return on_fetched(std::move(*block));
   }
   fetch.advance(pursuing_final_ || ahead_.contains(hash), proposer);
 }

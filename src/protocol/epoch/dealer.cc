@@ -36,7 +36,9 @@ void Dealer::verify(Seat seat) {
   outbox_.run(
       lifetime_,
       [context = context_, dealing = *pool_.find(kDealings, seat.value)] {
-        return dealing_is_valid(*context, dealing);
+        bool is_valid = false;
+        objection_to([&] { is_valid = dealing_is_valid(*context, dealing); });
+        return is_valid;
       },
       [this, seat](bool is_valid) {
         --verifying_;

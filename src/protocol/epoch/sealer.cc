@@ -97,7 +97,10 @@ void Sealer::verify_openings() {
       [context = context_, sum = sum_, verified = verified_, batch = std::exchange(unverified_, {})]() mutable {
         const Sharing& sharing = context->sharing;
         for (const auto& [seat, opening] : batch) {
-          if (verified.openings.contains(seat) || !verify_opening(sharing, *sum, seat, opening)) continue;
+          if (verified.openings.contains(seat)) continue;
+          bool is_valid = false;
+          objection_to([&] { is_valid = verify_opening(sharing, *sum, seat, opening); });
+          if (!is_valid) continue;
           verified.openings.emplace(seat, opening);
           if (verified.openings.size() < sharing.threshold) continue;
           verified.beacon = reveal_beacon(sharing, verified.openings);

@@ -1,5 +1,7 @@
 #include "protocol/peers/peers.h"
 
+#include <bit>
+
 #include <ranges>
 
 #include "protocol/peers/room.h"
@@ -73,6 +75,18 @@ void Peers::on_closed(LinkId link) {
 void Peers::close(LinkId link) {
   outbox_.effects.closes.push_back(link);
   on_closed(link);
+}
+
+void Peers::on_behalf_of(LinkId link, const std::function<void()>& work) {
+  const std::optional<std::string> objection = objection_to(std::cref(work));
+  if (!objection) return;
+  outbox_.count("invalid_messages");
+  close(link);
+  // Ever more rarely, so that a flood cannot fill the log, or hide a defect.
+  const std::uint64_t seen = outbox_.counters.at("invalid_messages");
+  if (std::has_single_bit(objection->starts_with(kMetADefect) ? ++defects_met_ : seen)) {
+    outbox_.warn(fmt::format("dropped a peer for an invalid message ({} so far): {}", seen, *objection));
+  }
 }
 
 void Peers::close(const std::vector<LinkId>& links) {

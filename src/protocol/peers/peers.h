@@ -24,6 +24,9 @@ class Peers {
   void on_closed(LinkId link);
   void close(LinkId link);
 
+  // All work on what a link sent goes through here, however much later it is done. An objection_to it closes the link.
+  void on_behalf_of(LinkId link, const std::function<void()>& work);
+
   // It claimed to have something, and did not deliver in time. That sticks to its name for the epoch, so that it
   // cannot shed the mark by reconnecting.
   void on_let_down(const std::optional<PeerName>& by) {
@@ -101,6 +104,7 @@ class Peers {
   Progress furthest_;  // That any peer has ever claimed.
   SteadyTime entered_at_;
   SteadyTime maintain_at_;
+  std::uint64_t defects_met_ = 0;
 };
 
 }  // namespace driftway

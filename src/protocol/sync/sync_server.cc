@@ -18,7 +18,9 @@ void SyncServer::on_message(LinkId link, const Message& message, const OpenEpoch
 }
 
 void SyncServer::advance(const OpenEpoch& open) {
-  while (const auto turn = ration_.next()) serve(turn->first, turn->second, open, true);
+  while (const auto turn = ration_.next()) {
+    peers_.on_behalf_of(turn->first, [&] { serve(turn->first, turn->second, open, true); });
+  }
   if (outbox_.now.steady > pieced_at_ + outbox_.timeouts.silence) pieced_.clear();
 }
 

@@ -48,6 +48,49 @@ TEST(Ration, GuestsCannotKeepAMemberReadingOldBlocksWhileItVotes) {
   EXPECT_LT(store.block_bytes, 4 * (13'000'000 + 600'000 * kSeconds));  // Four bytes read count as one sent.
 }
 
+// Stands for any code that a request reaches.
+struct ThrowingArchive final : Archive {
+  explicit ThrowingArchive(const Archive& its_base) : base(its_base) {}
+
+  std::optional<Bytes> get(const Key& key) const override {
+    if (thrown && key.table == Table::kBlock) std::rethrow_exception(thrown);
+    return base.get(key);
+  }
+
+  const Archive& base;
+  std::exception_ptr thrown;
+};
+
+// Uses up a member's ration, and returns how many links it closes once the requests that it holds throw.
+std::size_t links_closed_when_held_requests_throw(const std::exception_ptr& thrown) {
+  Chain chain(small_genesis(200, 4));
+  while (chain.context->epoch() < Epoch{3}) chain.close();
+  const std::uint32_t member = chain.context->relay_with(chain.context->keys[0])->value;
+  ThrowingArchive store(chain.archive);
+  const auto node = make_protocol(chain.network, {.relays = {{key_of(member), description_of(member)}}},
+                                  std::make_shared<const Directory>(), store, {});
+  Now now{chain.context->state.closes_at, SteadyTime{std::chrono::hours{1}}};
+  node->step(now, Tick{});
+  for (LinkId link; link.value < 100; ++link.value) {
+    node->step(now, LinkOpened{link});
+    node->step(now, Received{link, encode(Message(Hello{.network = chain.network->id}))});
+    node->step(now, Received{link, encode(Message(Progress{}))});
+    for (std::uint32_t turn = 0; turn < 50; ++turn) {
+      node->step(now, Received{link, encode(Message(GetOutline{Epoch{1 + turn % 2}}))});
+    }
+  }
+  store.thrown = thrown;
+  now.steady += Seconds{1};
+  return node->step(now, Tick{}).closes.size();
+}
+
+TEST(Ration, AHeldRequestThatThrowsClosesItsLinkAndOnlyTheMachinesOwnFaultStopsTheNode) {
+  EXPECT_EQ(links_closed_when_held_requests_throw(nullptr), 0U);
+  EXPECT_GT(links_closed_when_held_requests_throw(std::make_exception_ptr(Invalid("it is wrong"))), 0U);
+  EXPECT_GT(links_closed_when_held_requests_throw(std::make_exception_ptr(std::out_of_range("map::at"))), 0U);
+  EXPECT_THROW(links_closed_when_held_requests_throw(std::make_exception_ptr(Error("the disk has failed"))), Error);
+}
+
 TEST(Ration, GuestsThatComeAndGoCannotFillTheLineWithEarlyReportsWhileANodeProbes) {
   constexpr std::size_t kSeconds = 20;
   constexpr std::uint32_t kRelays = 200;
