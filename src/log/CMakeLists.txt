@@ -1,1 +1,1 @@
-driftway_library(log driftway_rule1 driftway_format2)
+driftway_library(log driftway_rule1 driftway_rule3)

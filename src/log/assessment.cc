@@ -5,10 +5,19 @@
 namespace driftway {
 namespace {
 
+// Versions 1 and 2 left at most three bytes, and what version 3 left starts with 0.
+struct Memory {
+  static constexpr std::uint8_t kVersion = 4;
+
+  std::uint8_t version = kVersion;
+  rule4::Standing standing;
+
+  static bool is_in(const Bytes& bytes) { return bytes.size() > sizeof(format2::Counts) && bytes.front() == kVersion; }
+};
+
 rule4::Standing recalled(const KeptStanding& kept) {
-  if (kept == KeptStanding::of_founder()) return rule4::Standing::of_founder();
-  if (const std::optional<rule4::Standing> carried = carried_over(kept)) return *carried;
-  auto standing = decode<rule4::Standing>(kept.memory);
+  if (!Memory::is_in(kept.memory)) return carried_over(kept);
+  rule4::Standing standing = decode<Memory>(kept.memory).standing;
   standing.witness = kept.witness;
   standing.verified_since = kept.verified_since;
   return kept.moved ? standing.at_new_address() : standing;
@@ -17,7 +26,7 @@ rule4::Standing recalled(const KeptStanding& kept) {
 KeptStanding to_keep(rule4::Standing standing) {
   KeptStanding kept{std::exchange(standing.witness, false), std::exchange(standing.verified_since, {})};
   if (standing == rule4::Standing{}) return kept;
-  kept.memory = encode(standing);
+  kept.memory = encode(Memory{.standing = standing});
   kept.memory.shrink_to_fit();
   require(kept.memory.size() <= kMostMemoryBytes, "the rule remembers too much of a relay");
   return kept;

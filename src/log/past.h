@@ -1,4 +1,4 @@
-// The log's one door to versions 1 and 2 of the rules, whose blocks nodes still make until the switch. See past/log.
+// The log's one door to versions 1 to 3 of the rules, by which nodes still work until the switch. See past/log.
 #pragma once
 
 #include "log/block.h"
@@ -10,8 +10,8 @@ namespace driftway {
 
 std::vector<Rules> old_rules();  // From version 1 up.
 
-// What today's rule makes of the standing that one of those left. Empty if today's rule left it.
-std::optional<rule4::Standing> carried_over(const KeptStanding& kept);
+// What today's rule makes of the standing that one of those left.
+rule4::Standing carried_over(const KeptStanding& kept);
 
 void write_old_list(Writer& writer, const List& list);
 List read_old_list(Reader& reader, WallTime time);  // From after its time.

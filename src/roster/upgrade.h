@@ -8,7 +8,7 @@
 namespace driftway {
 
 using RuleVersion = Number<struct RuleVersionTag, std::uint16_t>;
-inline constexpr RuleVersion kNewestRules{3};
+inline constexpr RuleVersion kNewestRules{4};
 
 struct Upgrade {
   RuleVersion version;

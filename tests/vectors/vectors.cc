@@ -13,6 +13,7 @@
 #include "geo/places.h"
 #include "past/rule1/rule1.h"
 #include "past/rule2/audit.h"
+#include "past/rule3/rule3.h"
 
 namespace driftway {
 namespace {
@@ -61,19 +62,21 @@ struct PastRule {
   }
 };
 
-struct Rule3 {
-  using Subject = rule4::Subject;
+// From version 3 on.
+template <typename RuleSubject, auto kDraw, auto kJudge>
+struct RuleWithPanels {
+  using Subject = RuleSubject;
   static constexpr std::uint32_t kEpochs = 9;
 
   static rule4::Draw draw(const AuditParameters& /*parameters*/, std::span<const Subject> subjects,
                           const Digest& beacon) {
-    return rule4::draw(subjects, beacon);
+    return kDraw(subjects, beacon);
   }
-  static rule4::Judgement judge(const AuditParameters& parameters, std::span<const Subject> subjects,
-                                const rule4::Draw& drawn, const Measurements& measurements, Epoch epoch) {
-    return rule4::judge(parameters.model, subjects, drawn, measurements, epoch);
+  static auto judge(const AuditParameters& parameters, std::span<const Subject> subjects, const rule4::Draw& drawn,
+                    const Measurements& measurements, Epoch epoch) {
+    return kJudge(parameters.model, subjects, drawn, measurements, epoch);
   }
-  static Digest digest_of(const rule4::Judgement& judgement) {
+  static Digest digest_of(const auto& judgement) {
     return hash_of("vector", judgement.findings, judgement.vouched,
                    Bytes(judgement.proven.begin(), judgement.proven.end()));
   }
@@ -189,7 +192,8 @@ std::string all_vectors() {
 }
 
 constexpr std::array kVersions{all_vectors<PastRule<rule1::judge>>, all_vectors<PastRule<rule2::judge>>,
-                               all_vectors<Rule3>};
+                               all_vectors<RuleWithPanels<rule3::Subject, rule3::draw, rule3::judge>>,
+                               all_vectors<RuleWithPanels<rule4::Subject, rule4::draw, rule4::judge>>};
 
 }  // namespace
 }  // namespace driftway

@@ -2,48 +2,65 @@
 
 #include "past/format2/relays.h"
 #include "past/rule1/rule1.h"
-#include "past/rule2/carry_over.h"
+#include "past/rule2/kept.h"
 #include "past/rule2/roster.h"
 #include "past/rule2/table.h"
+#include "past/rule3/carry_over.h"
+#include "past/rule3/kept.h"
+#include "past/rule3/rule3.h"
 
 namespace driftway {
 namespace {
 
-rule2::Standing as_it_was(const KeptStanding& kept) {
-  const format2::Counts counts = format2::Counts::in(kept.memory).value();
-  return {kept.witness, kept.verified_since, counts.streak, counts.refusals, counts.contradictions, kept.moved};
-}
-
-std::vector<rule2::Subject> as_they_were(std::span<const Auditee> auditees) {
-  std::vector<rule2::Subject> subjects;
+template <typename Subject, auto kRecalled>
+std::vector<Subject> recalled_as(std::span<const Auditee> auditees) {
+  std::vector<Subject> subjects;
   subjects.reserve(auditees.size());
-  for (const Auditee& each : auditees) subjects.push_back({each.claim, each.families, as_it_was(each.standing)});
+  for (const Auditee& each : auditees) subjects.push_back({each.claim, each.families, kRecalled(each.standing)});
   return subjects;
 }
 
-Assessment assessment_of(rule2::Judgement judgement) {
+constexpr auto kSubjectsOfRule2 = recalled_as<rule2::Subject, rule2::recalled>;
+constexpr auto kSubjectsOfRule3 = recalled_as<rule3::Subject, rule3::recalled>;
+
+Assessment old_assessment(auto judgement) {
   Assessment assessment{judgement.complete, std::move(judgement.findings), {}, std::move(judgement.vouched)};
-  for (const rule2::Standing& each : judgement.standings) {
-    const format2::Counts counts{each.streak, each.refusals, each.contradictions};
-    assessment.standings.push_back({each.witness, each.verified_since, each.moved, counts.as_memory()});
-  }
+  for (const auto& standing : judgement.standings) assessment.standings.push_back(to_keep(standing));
   return assessment;
+}
+
+Rules third_rules() {
+  return {.draw_schedule = [](const AuditParameters& /*parameters*/, std::span<const Auditee> auditees,
+                              const Digest& beacon) { return rule3::draw(kSubjectsOfRule3(auditees), beacon); },
+          .judge =
+              [](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
+                 const Measurements& measurements, Epoch epoch) {
+                return old_assessment(
+                    rule3::judge(parameters.model, kSubjectsOfRule3(auditees), draw, measurements, epoch));
+              },
+          .explain =
+              [](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
+                 const Measurements& measurements, Epoch epoch) {
+                return rule3::explain(parameters.model, kSubjectsOfRule3(auditees), draw, measurements, epoch);
+              },
+          .has_tickets = true};
 }
 
 Rules with_old_rule(auto old_judge, auto old_explain) {
   return {.draw_schedule =
               [](const AuditParameters& parameters, std::span<const Auditee> auditees, const Digest& beacon) {
-                return Draw{rule2::draw_schedule(parameters, as_they_were(auditees), beacon)};
+                return Draw{rule2::draw_schedule(parameters, kSubjectsOfRule2(auditees), beacon)};
               },
           .judge =
               [=](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
                   const Measurements& measurements, Epoch epoch) {
-                return assessment_of(old_judge(parameters, as_they_were(auditees), draw.schedule, measurements, epoch));
+                return old_assessment(
+                    old_judge(parameters, kSubjectsOfRule2(auditees), draw.schedule, measurements, epoch));
               },
           .explain =
               [=](const AuditParameters& parameters, std::span<const Auditee> auditees, const Draw& draw,
                   const Measurements& measurements, Epoch epoch) {
-                const auto subjects = std::make_shared<const std::vector<rule2::Subject>>(as_they_were(auditees));
+                const auto subjects = std::make_shared<const std::vector<rule2::Subject>>(kSubjectsOfRule2(auditees));
                 const auto explainer = old_explain(parameters, *subjects, draw.schedule, measurements, epoch);
                 return [subjects, explainer](RelayIndex relay) { return explainer(relay); };
               },
@@ -68,12 +85,9 @@ std::vector<Rules> old_rules() {
   first.changes.listing.note_new_listing = [](Relay& relay, bool /*has_joined*/) { relay.unlisted_epochs = 0; };
   first.expire_stated = rule1::expire_stated;
   first.upgrade_after = rule1::upgrade_after;
-  return {first, with_old_rule(rule2::judge, rule2::explain)};
+  return {first, with_old_rule(rule2::judge, rule2::explain), third_rules()};
 }
 
-std::optional<rule4::Standing> carried_over(const KeptStanding& kept) {
-  if (!format2::Counts::in(kept.memory)) return std::nullopt;
-  return rule4::carried_over(as_it_was(kept));
-}
+rule4::Standing carried_over(const KeptStanding& kept) { return rule4::carried_over(rule3::recalled(kept)); }
 
 }  // namespace driftway

@@ -1,1 +1,1 @@
-driftway_library(rule2 driftway_roster)
+driftway_library(rule2 driftway_format2)

@@ -1,0 +1,1 @@
+driftway_library(rule3 driftway_rule2)

@@ -1,0 +1,24 @@
+#include "past/rule3/carry_over.h"
+
+#include "audit/constants.h"
+
+namespace driftway::rule4 {
+
+Standing carried_over(const rule3::Standing& version3) {
+  return {.witness = version3.witness,
+          .seated = version3.seated,
+          .moved = version3.moved,
+          .verified_since = version3.verified_since,
+          .streak = version3.streak,
+          .misses = version3.misses,
+          .absences = version3.absences,
+          .lapse = version3.lapse,
+          .usual_ms = version3.usual_ms,
+          .dispute = static_cast<std::uint8_t>(std::min<Share>(version3.dispute / kFading, UINT8_MAX)),
+          .mean_vote = version3.mean_vote,
+          .tag = version3.tag,
+          .root = version3.root,
+          .panel = version3.panel};
+}
+
+}  // namespace driftway::rule4
