@@ -279,7 +279,7 @@ paths:
       summary: The same as CSV.
       parameters: *relayHistoryQuery
       responses: &sheetCsv
-        "200": {description: The rows of the JSON form., content: {text/csv: {}}}
+        "200": {description: "The rows of the JSON form. Where that has `epochs_missing` or `behind`, this has the header `Driftway-Epochs-Missing` or `Driftway-Behind`.", content: {text/csv: {}}}
         default: *error
   /v1/history/epochs.json:
     get:
@@ -461,6 +461,7 @@ components:
         first_epoch: *whole
         last_epoch: *whole
         epochs_missing: &epochsMissing {type: integer, description: Those of the period that this node cannot answer for.}
+        behind: &behind {type: boolean, description: "The node lacks the newest epochs that were asked for, so the answer is out of date."}
         rows:
           type: array
           items:
@@ -487,6 +488,7 @@ components:
         first_epoch: *whole
         last_epoch: *whole
         epochs_missing: *epochsMissing
+        behind: *behind
         rows:
           type: array
           items:
@@ -513,6 +515,7 @@ components:
         last_epoch: *whole
         first_closed_at: *utcTime
         last_closed_at: *utcTime
+        behind: *behind
         rows:
           type: array
           items:
@@ -543,6 +546,7 @@ components:
         first_epoch: *whole
         last_epoch: *whole
         epochs_missing: *epochsMissing
+        behind: *behind
         rows:
           type: array
           items:
@@ -604,6 +608,8 @@ components:
       properties:
         network: *hash
         epoch: *whole
+        complete: {type: boolean, description: "An incomplete epoch has no verdict, and so no rows."}
+        behind: *behind
         pages: *whole
         rows:
           type: array

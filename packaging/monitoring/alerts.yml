@@ -77,7 +77,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "{{ $value }} relays that claim {{ $labels.country }} raised an alarm: {{ $labels.signs }}"
-          description: "`driftway-audit history alarms --epoch latest` lists them. They need not be yours."
+          description: "`driftway-audit history alarms` gives its epoch, and `--epoch` lists them. They need not be yours."
   - name: driftway-watch
     rules:
       - alert: DriftwayWatchLacksVerdict

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "api/accounts_shelf.h"
+#include "api/metrics_text.h"
 #include "api/refresh_files.h"
 #include "api/render_cache.h"
 #include "explain/relay_health.h"
@@ -60,6 +61,7 @@ struct ApiCaches {
   PreviewSlot preview;
   std::map<Epoch, ReceiptBook> receipt_books;
   std::pair<std::optional<Epoch>, std::string> country_metrics;
+  AlarmMetrics alarm_metrics;
 };
 
 // For one thread.

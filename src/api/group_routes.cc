@@ -2,6 +2,7 @@
 #include <set>
 
 #include "api/accounts.h"
+#include "api/period.h"
 #include "api/sheet.h"
 #include "api/verdict_filter.h"
 
@@ -64,10 +65,12 @@ void add_rows_of(const WholeGroup& group, std::size_t number, const std::set<Cou
 Sheet groups_sheet(const Call& call) {
   const std::set<Country> countries = countries_asked(call);
   const Epoch epoch = call.epoch();
-  Sheet sheet{{{"epoch", epoch}, {"pages", 1}},
+  const bool is_complete = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete;
+  const bool is_behind = call.text("epoch") == "held" && !call.view.caught_up && end_of_any_log(call) > call.view.epoch;
+  Sheet sheet{{{"epoch", epoch}, {"complete", is_complete}, {"behind", is_behind}, {"pages", 1}},
               {"group", "size", "outcome", "charges", "role", "id", "claimed_country", "claimed_lat", "claimed_lon",
                "status", "reason", "basis"}};
-  if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) return sheet;
+  if (!is_complete) return sheet;
   const AccountsShelf::Accounts taken = accounts_of(call, epoch);
   const EpochAccounts& accounts = *taken;
   const std::optional<std::vector<WholeGroup>>& groups = accounts.groups();

@@ -12,10 +12,12 @@ namespace driftway {
 namespace history {
 namespace {
 
-Json about(EpochRange epochs, std::size_t known) {
+Json about(const Period& period, std::size_t known) {
+  const EpochRange epochs = period.epochs();
   return {{"first_epoch", epochs.first},
           {"last_epoch", epochs.end - 1},
-          {"epochs_missing", epochs.end.value - epochs.first.value - known}};
+          {"epochs_missing", epochs.end.value - epochs.first.value - known},
+          {"behind", period.is_behind()}};
 }
 
 // For a name of which the period has no trace. It may be an address, or a mistake.
@@ -35,7 +37,8 @@ std::string id_in_roster(const Call& call, const std::string& name) {
 
 Sheet relay_sheet(const Call& call) {
   std::string id = url_unescaped(call.text("relay"));
-  const EpochRange asked = Period(call).epochs();
+  const Period period(call);
+  const EpochRange asked = period.epochs();
   std::vector<Stretch> stretches = call.sources.history->stretches(id, asked);
   if (std::ranges::none_of(stretches, [](const Stretch& each) { return std::holds_alternative<Mark>(each.said); })) {
     id = id_in_roster(call, id);
@@ -46,7 +49,7 @@ Sheet relay_sheet(const Call& call) {
     const auto note = std::ranges::lower_bound(notes, epoch, {}, &EpochNote::epoch);
     return note != notes.end() && note->epoch == epoch ? Json(utc_text(note->closed_at)) : Json();
   };
-  Sheet sheet{about(asked, notes.size()),
+  Sheet sheet{about(period, notes.size()),
               {"first_epoch", "last_epoch", "first_closed_at", "last_closed_at", "claimed_country", "claimed_lat",
                "claimed_lon", "status", "reason", "basis"}};
   sheet.about["id"] = id;
@@ -59,10 +62,11 @@ Sheet relay_sheet(const Call& call) {
 
 Sheet epochs_sheet(const Call& call) {
   const std::set<Country> countries = countries_asked(call);
-  const EpochRange asked = Period(call).epochs();
+  const Period period(call);
+  const EpochRange asked = period.epochs();
   const std::vector<EpochNote> notes = call.sources.history->notes(asked);
   Sheet sheet{
-      about(asked, notes.size()),
+      about(period, notes.size()),
       {"epoch", "closed_at", "state", "relays", "verified", "by_other_places", "unverified", "rejected", "alarms"}};
   for (const auto& [verified, by_other_places, unverified, rejected] :
        call.sources.history->tallies(countries, notes)) {
@@ -79,11 +83,13 @@ Sheet epochs_sheet(const Call& call) {
 
 Sheet changes_sheet(const Call& call) {
   const std::set<Country> countries = countries_asked(call);
-  const auto [first, last] = Period(call).ends();
+  const Period period(call);
+  const auto [first, last] = period.ends();
   Sheet sheet{{{"first_epoch", first.epoch},
                {"last_epoch", last.epoch},
                {"first_closed_at", utc_text(first.closed_at)},
-               {"last_closed_at", utc_text(last.closed_at)}},
+               {"last_closed_at", utc_text(last.closed_at)},
+               {"behind", period.is_behind()}},
               {"change", "id", "old_country", "old_lat", "old_lon", "old_status", "old_reason", "old_basis",
                "claimed_country", "claimed_lat", "claimed_lon", "status", "reason", "basis"}};
   const Index& index = *call.sources.history;
@@ -103,7 +109,8 @@ Sheet changes_sheet(const Call& call) {
 
 Sheet alarms_sheet(const Call& call) {
   const std::set<Country> countries = countries_asked(call);
-  const EpochRange asked = Period(call).epochs();
+  const Period period(call);
+  const EpochRange asked = period.epochs();
   Sheet sheet{.columns = {"epoch", "closed_at", "claimed_country", "signs", "relays"}};
   std::size_t examined = 0;
   for (const EpochNote& note : call.sources.history->notes(asked)) {
@@ -116,7 +123,7 @@ Sheet alarms_sheet(const Call& call) {
     }
     check_length(call, sheet.rows.size());
   }
-  sheet.about = about(asked, examined);
+  sheet.about = about(period, examined);
   return sheet;
 }
 
@@ -134,14 +141,16 @@ Sheet alarmed_relays_sheet(const Call& call) {
   const Epoch epoch = examined_epoch(call);
   const Statement statement = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement;
   const std::optional<EpochNote> note = call.sources.history->note(epoch);
+  const std::vector<Alarm> alarms = call.sources.history->alarms(epoch);
   if (statement.complete && (!note || !note->alarms)) {
     throw HttpError(HttpStatus::kNotFound, "epoch",
                     "this node has not examined epoch {}. It does so soon after it has that epoch and the {} before it",
                     epoch.value, kAlarmEpochs - 1);
   }
+  if (note && note->alarms && alarms.size() < note->alarms->size()) call.missing(epoch, "alarms' relays");
   Sheet sheet{{{"epoch", epoch}, {"closed_at", utc_text(statement.closed_at)}},
               {"epoch", "id", "claimed_country", "claimed_lat", "claimed_lon", "signs"}};
-  for (const Alarm& alarm : call.sources.history->alarms(epoch)) {
+  for (const Alarm& alarm : alarms) {
     if (!is_among(countries, alarm.country)) continue;
     for (const auto& [id, claimed, signs] : alarm.relays) {
       sheet.rows.push_back({epoch, id, alarm.country.text(), degrees(claimed.latitude_tenths),

@@ -37,19 +37,32 @@ std::string country_metrics(const Verdict& verdict) {
   return text;
 }
 
-std::string alarm_metrics(const history::Index& history, Epoch open_epoch) try {
+std::string AlarmMetrics::text(const history::Index& history, Epoch open_epoch, SteadyTime now,
+                               Seconds epoch_length) try {
   // The last sealed epoch may not be examined yet.
   std::vector<history::EpochNote> notes = history.notes({open_epoch - std::min(open_epoch.value, 2U), open_epoch + 1});
-  std::optional<std::vector<history::AlarmNote>> alarms;
+  std::vector<history::AlarmNote> shown;
+  std::string text;
   for (history::EpochNote& note : notes) {
-    if (note.alarms) alarms = std::move(note.alarms);
+    if (!note.alarms) continue;
+    shown = std::move(*note.alarms);
+    text = gauge_text("alarms", "The alarms that the last examined epoch raised.", std::ssize(shown));
   }
-  if (!alarms) return "";
-  std::string text = gauge_text("alarms", "The alarms that the last examined epoch raised.", std::ssize(*alarms));
-  text += family_heading("alarm_relays", "The relays that each of those alarms lists.");
-  for (const auto& [country, signs, relays] : *alarms) {
-    text += fmt::format("driftway_alarm_relays{{country={:?},signs={:?}}} {}\n", country.text(), signs.text(), relays);
+  const std::map<Epoch, std::vector<history::AlarmNote>> raised = history.alarms_since_start();
+  std::erase_if(first_shown_, [&](const auto& each) { return !raised.contains(each.first); });
+  for (const auto& [epoch, alarms] : raised) {
+    if (now < first_shown_.emplace(epoch, now).first->second + epoch_length) {
+      shown.insert(shown.end(), alarms.begin(), alarms.end());
+    }
   }
+  std::map<std::string, std::uint32_t> by_labels;
+  for (const auto& [country, signs, relays] : shown) {
+    std::uint32_t& most = by_labels[fmt::format("country={:?},signs={:?}", country.text(), signs.text())];
+    most = std::max(most, relays);
+  }
+  text += family_heading("alarm_relays", "The relays that each new alarm lists.");
+  for (const auto& [labels, relays] : by_labels)
+    text += fmt::format("driftway_alarm_relays{{{}}} {}\n", labels, relays);
   return text;
 } catch (const Error&) {  // The node's log says why, and the other metrics matter more.
   return "";

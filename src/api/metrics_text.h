@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "base/clock.h"
 #include "history/index.h"
 #include "log/verdict.h"
 
@@ -17,8 +18,17 @@ std::string_view program_version();
 std::string gauge_text(std::string_view name, std::string_view help, std::int64_t value);
 std::string version_metric();
 std::string country_metrics(const Verdict& verdict);
-std::string alarm_metrics(const history::Index& history, Epoch open_epoch);  // Empty if the history cannot tell.
 std::string counter_metrics(std::map<std::string, std::uint64_t> counters);  // With 0 for those that it lacks.
+
+// Shows the last examined epoch's alarms, and each other that the node has raised for an epoch's length from when it is
+// first scraped. So none is missed because the node, or Prometheus, was down for its epoch.
+class AlarmMetrics {
+ public:
+  std::string text(const history::Index& history, Epoch open_epoch, SteadyTime now, Seconds epoch_length);
+
+ private:
+  std::map<Epoch, SteadyTime> first_shown_;
+};
 
 struct RelayMetrics {
   std::string_view id;

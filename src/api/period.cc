@@ -7,20 +7,40 @@ namespace driftway {
 
 using history::EpochNote;
 
+Epoch end_of_any_log(const Call& call) {
+  constexpr std::int64_t kMostEpochsDue = 100'000;  // So that a wrong clock cannot make a period endless.
+  const NodeView& view = call.view;
+  const bool is_sealed = view.stage == Stage::kSealed || (!view.caught_up && view.newest_heard > view.epoch);
+  const Milliseconds overdue = call.sources.clock.now().wall - view.closes_at;
+  if (view.caught_up || overdue < Milliseconds{}) return view.epoch + (is_sealed ? 1 : 0);
+  return view.epoch + static_cast<std::uint32_t>(1 + std::min(overdue / call.genesis().epoch_length, kMostEpochsDue));
+}
+
 Period::Period(const Call& call)
     : from_(bound_of(call, "from")),
       to_(bound_of(call, "to")),
-      notes_(call.sources.history->notes({{}, call.view.epoch + 1})) {
+      notes_(call.sources.history->notes({{}, call.view.epoch + 1})),
+      end_of_log_(end_of_any_log(call)),
+      epoch_length_(call.genesis().epoch_length),
+      is_level_(call.view.caught_up) {
   if (from_ && to_ && from_->index() == to_->index() && *from_ > *to_) {
     throw HttpError(HttpStatus::kBadRequest, "from", "`from` is later than `to`");
   }
   if (notes_.empty()) throw HttpError(HttpStatus::kNotFound, "epoch", "this node's history has no epoch yet");
+  end_of_log_ = std::max(end_of_log_, notes_.back().epoch + 1);
 }
 
 std::optional<Period::Bound> Period::bound_of(const Call& call, const char* name) {
   if (!call.parameters.contains(name)) return std::nullopt;
   const std::string text = url_unescaped(call.text(name));
-  if (text.find_first_not_of("0123456789") == std::string::npos) return Epoch{call.number(name)};
+  if (text.find_first_not_of("0123456789") == std::string::npos) {
+    constexpr EpochRange kDatesAndUnixTimes{{19'700'101}, {4'000'000'000}};
+    const Epoch epoch{call.number(name)};
+    if (epoch < std::max(kDatesAndUnixTimes.first, call.view.epoch + kUsualEpochs) || epoch >= kDatesAndUnixTimes.end) {
+      return epoch;
+    }
+    throw HttpError(HttpStatus::kBadRequest, name, "there is no epoch {}: write a date as in 2027-03-01", epoch.value);
+  }
   try {
     const bool ends_a_day = name == std::string_view("to") && !text.contains(':');
     // Times are printed in whole seconds, and one that is given back must take in its own epoch.
@@ -37,14 +57,20 @@ std::span<const EpochNote> Period::closed_by(WallTime time) const {
 
 // The first epoch that is known to be after the bound.
 Epoch Period::end_at(const Bound& bound) const {
-  const Epoch newest = notes_.back().epoch;
-  if (const auto* epoch = std::get_if<Epoch>(&bound)) return std::min(*epoch, newest) + 1;
-  const std::size_t closed = closed_by(std::get<WallTime>(bound)).size();
-  return closed < notes_.size() ? notes_[closed].epoch : newest + 1;
+  if (const auto* epoch = std::get_if<Epoch>(&bound)) return std::min(*epoch, end_of_log_ - 1) + 1;
+  const WallTime time = std::get<WallTime>(bound);
+  if (const std::size_t closed = closed_by(time).size(); closed < notes_.size()) return notes_[closed].epoch;
+  const Epoch unknown = notes_.back().epoch + 1;
+  const std::int64_t closes_since = (time - notes_.back().closed_at) / epoch_length_;
+  return unknown + static_cast<std::uint32_t>(std::min<std::int64_t>(closes_since, end_of_log_.value - unknown.value));
+}
+
+std::uint32_t Period::epochs_past_history() const {
+  return end().value - std::min(end(), notes_.back().epoch + 1).value;
 }
 
 EpochRange Period::epochs() const {
-  const Epoch end = end_at(to_.value_or(notes_.back().epoch));
+  const Epoch end = this->end();
   Epoch first = end - std::min(end.value, kUsualEpochs);
   if (const auto* time = from_ ? std::get_if<WallTime>(&*from_) : nullptr) {
     const std::span earlier = closed_by(*time - Milliseconds{1});

@@ -5,6 +5,9 @@
 
 namespace driftway {
 
+// The first epoch that no node can have sealed. One that is not level with its peers must go by the clock.
+Epoch end_of_any_log(const Call& call);
+
 // Every method throws HttpError.
 class Period {
  public:
@@ -19,6 +22,11 @@ class Period {
   // The complete epochs whose verdicts were the newest at `from` and at `to`. By default, the last two.
   std::array<history::EpochNote, 2> ends() const;
 
+  // How many of the period's last epochs the history lacks, or may lack.
+  std::uint32_t epochs_past_history() const;
+  // Those are more than the one that a node has only just sealed, so the answer is out of date.
+  bool is_behind() const { return epochs_past_history() > (is_level_ ? 1 : 0); }
+
  private:
   using Bound = std::variant<Epoch, WallTime>;
   static std::optional<Bound> bound_of(const Call& call, const char* name);
@@ -26,10 +34,14 @@ class Period {
   history::EpochNote verdict_at(const Bound& bound, const char* name) const;
   history::EpochNote last_complete_before(Epoch end, const char* name) const;
   Epoch end_at(const Bound& bound) const;
+  Epoch end() const { return to_ ? end_at(*to_) : end_of_log_; }
 
   std::optional<Bound> from_;
   std::optional<Bound> to_;
   std::vector<history::EpochNote> notes_;
+  Epoch end_of_log_;
+  Seconds epoch_length_;
+  bool is_level_;
 };
 
 }  // namespace driftway

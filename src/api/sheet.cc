@@ -1,5 +1,6 @@
 #include "api/sheet.h"
 
+#include "api/period.h"
 #include "api/verdict_text.h"
 #include "files/csv_writer.h"
 
@@ -13,7 +14,12 @@ HttpResponse sheet_as_csv(const Call& /*call*/, const Sheet& sheet) {
     for (const Json& cell : row) csv.cell(cell_text(cell));
     csv.end_row();
   }
-  return response_of("text/csv; charset=utf-8", csv.take());
+  HttpResponse response = response_of("text/csv; charset=utf-8", csv.take());
+  for (const auto& [field, header] :
+       {std::pair("epochs_missing", "Driftway-Epochs-Missing"), std::pair("behind", "Driftway-Behind")}) {
+    if (sheet.about.contains(field)) response.headers.set(header, sheet.about[field].dump());
+  }
+  return response;
 }
 
 // Row by row, since one tree of them all would take ten times the memory of its text.
@@ -54,9 +60,9 @@ void add_sheet_routes(Routes& routes, const std::string& path, const std::functi
   for (const auto& form : {std::pair(".csv", &sheet_as_csv), std::pair(".json", &sheet_as_json)}) {
     const auto handle = [make, as_text = form.second](const Call& call) {
       // What "latest" means and what the history holds are part of the name, so nothing stale is served.
-      const std::string name =
-          fmt::format("{} {} {} {} {}", call.request.target, call.view.epoch.value, call.view.caught_up,
-                      call.view.last_complete.value_or(Epoch{}).value, call.sources.history->revision());
+      const std::string name = fmt::format(
+          "{} {} {} {} {} {}", call.request.target, call.view.epoch.value, end_of_any_log(call).value,
+          call.view.caught_up, call.view.last_complete.value_or(Epoch{}).value, call.sources.history->revision());
       return call.cached(name, false, [&] {
         const Sheet sheet = make(call);
         check_length(call, sheet.rows.size());

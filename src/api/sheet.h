@@ -9,7 +9,7 @@ namespace driftway {
 inline constexpr std::size_t kMostPublicRows = 40'000;  // The widest then fit the cache.
 
 struct Sheet {
-  Json about = Json::object();  // Of the whole list. CSV leaves it out, so it holds nothing that a row depends on.
+  Json about = Json::object();  // Of the whole list. CSV has only what is lacking, in headers.
   std::vector<std::string_view> columns;
   std::vector<std::vector<Json>> rows;  // Text, numbers or null, in step with the columns.
 };

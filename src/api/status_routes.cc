@@ -79,6 +79,9 @@ std::vector<std::string> troubles(const Call& call) {
   if (!view.directory_problem.empty()) found.push_back("it keeps the last good directory: " + view.directory_problem);
   if (view.directory_dates && directory_stale(call))
     found.push_back(stale_directory_words(view.directory_dates->published_at));
+  if (const std::string cause = call.sources.history->problem(); !cause.empty()) {
+    found.push_back("it cannot keep its history, and so raises no alarms: " + cause);
+  }
   if (verdict_expired(call)) found.emplace_back("the network's last verdict is too old for clients to use");
   if (!view.last_complete && last_epoch_incomplete(call)) {
     found.emplace_back("the network has no verdict, since too few of its relays have measured each other");
@@ -212,7 +215,9 @@ HttpResponse metrics(const Call& call) {
   const std::vector<RelayHealth> hosted = call.sources.hosted();
   gauge("relays_failing", "Relays of this node that are not enrolled, or were judged and not verified.",
         std::ranges::count_if(hosted, &RelayHealth::is_failing));
-  text += metrics_by_relay(hosted) + metrics_by_country(call) + alarm_metrics(*call.sources.history, view.epoch) +
+  text += metrics_by_relay(hosted) + metrics_by_country(call) +
+          call.caches.alarm_metrics.text(*call.sources.history, view.epoch, call.sources.clock.now().steady,
+                                         call.genesis().epoch_length) +
           counter_metrics(view.counters);
   return response_of(kMetricsType, std::move(text));
 }

@@ -15,6 +15,9 @@ struct NodesSheet {
   Url node;
   Json sheet;
   std::uint64_t epochs_missing = 0;
+  bool is_behind = false;
+
+  auto lack() const { return std::pair(is_behind, epochs_missing); }  // The newest epochs matter most.
 };
 
 std::string query_text(const HistoryOptions& options) {
@@ -36,7 +39,8 @@ NodesSheet sheet_from(const Url& node, const std::string& target) {
     throw Error("{} did not answer as a Driftway Audit node does", node);
   }
   const auto missing = sheet.value("epochs_missing", std::uint64_t{});
-  return {node, std::move(sheet), missing};
+  const bool is_behind = sheet.value("behind", Json()) == true;
+  return {node, std::move(sheet), missing, is_behind};
 }
 
 NodesSheet fullest_sheet(const std::vector<Url>& nodes, const std::string& target) {
@@ -44,8 +48,8 @@ NodesSheet fullest_sheet(const std::vector<Url>& nodes, const std::string& targe
   for (const Url& node : nodes) {
     try {
       NodesSheet found = sheet_from(node, target);
-      if (!best || found.epochs_missing < best->epochs_missing) best = std::move(found);
-      if (best->epochs_missing == 0) break;
+      if (!best || found.lack() < best->lack()) best = std::move(found);
+      if (!best->is_behind && best->epochs_missing == 0) break;
     } catch (const Error& failure) {
       if (nodes.size() == 1) throw;
       tell("{}", failure.what());
@@ -103,6 +107,10 @@ std::string scope_of(const NodesSheet& found) {
   std::string text = fmt::format("{} row{} for ", rows, rows == 1 ? "" : "s");
   if (sheet.contains("epoch")) return text + "epoch " + field("epoch");
   if (sheet.value("first_epoch", Json()) > sheet.value("last_epoch", Json())) return "no epoch closed in that period";
+  if (sheet.contains("first_closed_at") && field("first_epoch") == field("last_epoch")) {
+    return fmt::format("both ends are the verdict of epoch {}: leave out --from to see what it changed",
+                       field("last_epoch"));
+  }
   text += fmt::format("epoch {} to {}", field("first_epoch"), field("last_epoch"));
   if (found.epochs_missing == 0) return text;
   return fmt::format("{}, but {} cannot answer for {} of those epochs: an archive node may", text, found.node,
@@ -136,6 +144,7 @@ void print_sheet(const HistoryOptions& options, const std::string& path) {
   }
   if (!options.asked.checkpoint.empty()) tell("this is the word of the node at {}", found.node);
   tell("{}", scope_of(found));
+  if (found.is_behind) throw Error("{} is behind, so this list lacks the newest epochs: ask another node", found.node);
 }
 
 }  // namespace driftway

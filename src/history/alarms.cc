@@ -21,6 +21,7 @@ constexpr Bar kJoinsBar{20, 50};
 constexpr std::int64_t kJoinsPerThousandOfRoster = 12;  // On top, since a large network has large honest operators.
 constexpr Bar kTakeoverBar{20, 500};
 constexpr Bar kDarkBar{3, 500};
+constexpr std::size_t kDarkEpochs = 2;  // A provider's outage often lasts one.
 
 // A town and its surroundings within one country, or with no town the whole country.
 using Area = std::pair<Country, std::optional<std::uint32_t>>;
@@ -59,11 +60,11 @@ std::vector<bool> verified_in(const Roll& roll) {
   return verified;
 }
 
-// By relay of the last roll: it was verified there, and is offline, unlisted or gone in each of the others.
-std::vector<bool> have_gone_dark(std::span<const Roll* const> rolls) {
-  std::vector<bool> dark = verified_in(*rolls.back());
-  for (const Roll* later : rolls.first(rolls.size() - 1)) {
-    for (std::size_t row = 0; const std::optional<RelayIndex> place : places_in(*later, *rolls.back())) {
+// By relay of `earlier`: it was verified there, and is offline, unlisted or gone in each of `rolls`.
+std::vector<bool> have_gone_dark(const Roll& earlier, std::span<const Roll* const> rolls) {
+  std::vector<bool> dark = verified_in(earlier);
+  for (const Roll* later : rolls) {
+    for (std::size_t row = 0; const std::optional<RelayIndex> place : places_in(*later, earlier)) {
       const Reason reason = place ? (*later)[place->value].mark.reason : Reason::kUnlisted;
       if (reason != Reason::kOffline && reason != Reason::kUnlisted) dark[row] = false;
       ++row;
@@ -86,13 +87,14 @@ class Raised {
          [&](const Area& area) { return has_many(area) && 2 * counts[area] > sizes.at(area); });
   }
 
-  // In each whole country where enough of the relays that are `among` show it.
+  // In each whole country where enough of the relays that are `among` show it, unless enough have `shown` it before.
   void where_most(Sign sign, Bar bar, const Roll& roll, const std::vector<bool>& showing,
-                  const std::vector<bool>& among) {
+                  const std::vector<bool>& among, std::map<Area, std::int64_t> shown = {}) {
     const std::map<Area, std::int64_t> sizes = count_by_area(roll, among);
     const std::map<Area, std::int64_t> counts = count_by_area(roll, showing);
-    list(sign, roll, showing,
-         [&](const Area& area) { return !area.second && bar.is_met(counts.at(area), sizes.at(area)); });
+    list(sign, roll, showing, [&](const Area& area) {
+      return !area.second && bar.is_met(counts.at(area), sizes.at(area)) && !bar.is_met(shown[area], sizes.at(area));
+    });
   }
 
   std::vector<Alarm> alarms() const {
@@ -155,8 +157,11 @@ std::vector<Alarm> alarms_of(const AlarmWindow& window) {
     raised.where_most(Sign::kMassJoin, kTakeoverBar, roll, arrived, std::vector(roll.size(), true));
   }
   raised.where_many(Sign::kBeatsLight, kOddTimesBar, roll, beat_light(roll, timings), std::move(fast_before));
-  if (rolls.size() == kAlarmEpochs) {
-    raised.where_most(Sign::kWentDark, kDarkBar, *rolls.back(), have_gone_dark(rolls), verified_in(*rolls.back()));
+  for (std::size_t back = kDarkEpochs; back < rolls.size(); ++back) {
+    const Roll& earlier = *rolls[back];
+    raised.where_most(Sign::kWentDark, kDarkBar, earlier, have_gone_dark(earlier, rolls.first(kDarkEpochs)),
+                      verified_in(earlier),
+                      count_by_area(earlier, have_gone_dark(earlier, rolls.subspan(1, kDarkEpochs))));
   }
   return raised.alarms();
 }

@@ -43,7 +43,8 @@ struct Timings {
   Measurements measurements;
 };
 
-inline constexpr std::size_t kAlarmEpochs = 3;  // An outage must last two, since a provider's often lasts one.
+// A country may go dark, or a crowd arrive, over several epochs.
+inline constexpr std::size_t kAlarmEpochs = 6;
 
 // Complete epochs, the one in question first and then those before it. There are fewer only at the start of a log.
 struct AlarmWindow {

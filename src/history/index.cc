@@ -14,6 +14,7 @@ constexpr std::uint32_t kFirstShelfSlot = 2;
 constexpr std::uint32_t kShelves = 64;
 constexpr std::uint32_t kFirstTalliesSlot = 1 << 16;
 constexpr Country kEverywhere{};
+constexpr std::size_t kMostAlarmedEpochsInMemory = 48;
 
 // Counted from the start of the volume.
 struct Run {
@@ -276,6 +277,30 @@ void Index::add_alarms(Epoch epoch, const std::vector<Alarm>& raised) {
   if (!raised.empty()) writes.push_back(filing(epoch, kAlarmsSlot, raised));
   store_->commit(writes);
   ++revision_;
+  if (raised.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  alarms_since_start_[epoch] = noted;
+  if (alarms_since_start_.size() > kMostAlarmedEpochsInMemory) alarms_since_start_.erase(alarms_since_start_.begin());
+}
+
+std::map<Epoch, std::vector<AlarmNote>> Index::alarms_since_start() const {
+  const std::scoped_lock lock(mutex_);
+  return alarms_since_start_;
+}
+
+std::string Index::problem() const {
+  const std::scoped_lock lock(mutex_);
+  return problem_;
+}
+
+void Index::set_problem(std::string cause) {
+  const std::scoped_lock lock(mutex_);
+  problem_ = std::move(cause);
+}
+
+void Index::repair() try { store_->compact(); } catch (const Error&) {
+  ++revision_;
+  throw;
 }
 
 }  // namespace driftway::history

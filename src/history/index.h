@@ -6,7 +6,9 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <set>
 
 #include "history/alarms.h"
@@ -69,6 +71,13 @@ class Index {
   std::vector<Stretch> stretches(const std::string& id, EpochRange epochs) const;  // They cover the range, in order.
   Spell spell(const std::string& id, Status status, Epoch epoch) const;  // Of a relay with that status in that epoch.
 
+  // The newest epochs with alarms, of those that were examined since the start.
+  std::map<Epoch, std::vector<AlarmNote>> alarms_since_start() const;
+  std::string problem() const;  // Why it is not being kept up to date. Empty if it is.
+
+  void set_problem(std::string cause);
+  void repair();  // Has the store look after itself, which throws if that changed anything.
+
   // Adds what `next` gives until it gives nothing, all at once. They are new here, and of this one volume.
   void add(Epoch volume, const std::function<std::optional<Verdict>()>& next);
   void add_alarms(Epoch epoch, const std::vector<Alarm>& raised);  // To an epoch that has a note.
@@ -76,6 +85,9 @@ class Index {
  private:
   std::unique_ptr<Store> store_;
   std::atomic<std::uint64_t> revision_ = 0;
+  mutable std::mutex mutex_;  // For the rest.
+  std::map<Epoch, std::vector<AlarmNote>> alarms_since_start_;
+  std::string problem_;
 };
 
 }  // namespace driftway::history

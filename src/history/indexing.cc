@@ -11,18 +11,18 @@ class ForgivingArchive final : public Archive {
  public:
   explicit ForgivingArchive(const Archive& archive) : archive_(archive) {}
 
-  std::optional<Bytes> get(const Key& key) const override try { return archive_.get(key); } catch (const Error&) {
-    failure_ = std::current_exception();
+  std::optional<Bytes> get(const Key& key) const override try { return archive_.get(key); } catch (const Error& cause) {
+    failure_ = cause.what();
     return std::nullopt;
   }
 
   void throw_any_failure() const {
-    if (failure_) std::rethrow_exception(failure_);
+    if (failure_) throw LogUnreadable("{}", *failure_);
   }
 
  private:
   const Archive& archive_;
-  mutable std::exception_ptr failure_;
+  mutable std::optional<std::string> failure_;
 };
 
 // An incomplete epoch's seal says all that its verdict would.
@@ -49,6 +49,7 @@ bool add_verdicts(Index& index, const Archive& archive, Epoch end, const std::fu
       }
       return std::nullopt;
     });
+    goes_on = goes_on && may_go_on();  // To find that a whole volume is not kept is work too.
   }
   return goes_on;
 }
@@ -128,6 +129,7 @@ Timings timings_of(const Context& context, const Body& body) {
 
 bool update_index(Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
                   const std::function<bool()>& may_go_on, AtHand* at_hand) {
+  index.repair();
   const ForgivingArchive log(archive);
   if (!add_verdicts(index, log, end, may_go_on)) return false;
   AtHand nothing;

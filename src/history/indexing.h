@@ -15,9 +15,14 @@ struct AtHand {
   std::shared_ptr<const Context> context;  // Of any epoch. It is let go once it has served.
 };
 
+class LogUnreadable : public Error {
+ public:
+  using Error::Error;
+};
+
 // Covers the epochs before `end`: first their verdicts and then their alarms, each from the newest back. It asks
 // `may_go_on` after each epoch's work. If told to stop it keeps what it has done, and returns false.
-// If a part of the archive cannot be read, it does all the rest and then throws that Error.
+// If a part of the archive cannot be read, it does all the rest and then throws LogUnreadable.
 bool update_index(
     Index& index, const std::shared_ptr<const Network>& network, const Archive& archive, Epoch end,
     const std::function<bool()>& may_go_on = [] { return true; }, AtHand* at_hand = nullptr);

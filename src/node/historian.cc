@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cpu_time.h"
 #include "base/large_chore.h"
 #include "history/indexing.h"
 #include "store/index_file.h"
@@ -12,7 +13,8 @@ namespace driftway {
 namespace {
 
 constexpr Milliseconds kBetweenLooks{250};
-constexpr Seconds kBetweenSweeps{300};  // For old epochs that the node has fetched, and after a failure.
+constexpr Seconds kBetweenSweeps{300};  // For old epochs that the node has fetched.
+constexpr Seconds kLongestRepair{2};    // Failures that go on for longer are the operator's to see to.
 constexpr int kRestPerWork = 3;         // Probes and votes may have only this one core.
 constexpr std::size_t kNetworkDigits = 16;
 
@@ -38,31 +40,44 @@ void Historian::run(const std::stop_token& stop) {
   };
 
   Epoch end;
-  auto resumed_at = steady_clock::now();
+  std::chrono::nanoseconds rested_for = thread_cpu_time();
   history::AtHand at_hand;
   std::unique_lock turn(large_chore, std::defer_lock);
   const auto may_go_on = [&] {
     turn.unlock();
-    const bool is_running = rest(stop, kRestPerWork * (steady_clock::now() - resumed_at));
+    const bool is_running = rest(stop, kRestPerWork * (thread_cpu_time() - rested_for));
     turn.lock();
-    resumed_at = steady_clock::now();
+    rested_for = thread_cpu_time();
     return is_running && end_of_log() == end;  // A new epoch comes before old ones.
   };
+  steady_clock::time_point sweep_at;
+  Milliseconds between_tries = kBetweenLooks;
   while (rest(stop, kBetweenLooks)) {
     if (end_of_log() == end) {
       const std::shared_ptr<const NodeView> view = view_();
       at_hand.context = view->epoch == end ? view->context.lock() : nullptr;
     }
-    if (end_of_log() == end && steady_clock::now() < resumed_at + kBetweenSweeps) continue;
-    turn.lock();
-    end = end_of_log();
-    resumed_at = steady_clock::now();
     try {
+      if (end_of_log() == end && steady_clock::now() < sweep_at) {
+        if (between_tries == kBetweenLooks) index_->repair();
+        continue;
+      }
+      const std::lock_guard working(turn);
+      end = end_of_log();
+      sweep_at = steady_clock::now() + kBetweenSweeps;
+      rested_for = thread_cpu_time();
       update_index(*index_, network_, archive_, end, may_go_on, &at_hand);
+    } catch (const history::LogUnreadable& cause) {
+      spdlog::warn("the history lacks an epoch: {}", cause.what());
     } catch (const std::exception& cause) {
-      spdlog::warn("cannot bring the history up to date: {}", cause.what());
+      if (index_->problem().empty()) spdlog::warn("cannot bring the history up to date: {}", cause.what());
+      if (between_tries >= kLongestRepair) index_->set_problem(cause.what());
+      sweep_at = steady_clock::now() + between_tries;
+      between_tries = std::min<Milliseconds>(2 * between_tries, kBetweenSweeps);
+      continue;
     }
-    turn.unlock();
+    between_tries = kBetweenLooks;
+    index_->set_problem("");
   }
 }
 

@@ -10,8 +10,9 @@ namespace driftway {
 
 // One thread may commit while any others get. A commit is all or nothing, but a power cut may undo the last few.
 //
-// The file is made at its first use. One that proves damaged gets the suffix ".damaged", and an empty one takes its
-// place. That use throws, and so does the next commit, which might build on what was read from the old file.
-std::unique_ptr<Store> open_index_file(std::filesystem::path file);
+// The file is made at its first use, and no other process can lock it from then on. A use that finds it damaged,
+// deleted or replaced throws. The next `compact` then makes a new one, and throws to say so. That has the entries of
+// each epoch for which all can still be read. Whatever was in its place gets the suffix ".damaged".
+std::unique_ptr<Store> open_index_file(const std::filesystem::path& file);
 
 }  // namespace driftway

@@ -135,4 +135,4 @@ tests:
           - exp_labels: {severity: info, country: IS, signs: shifted}
             exp_annotations:
               summary: "90 relays that claim IS raised an alarm: shifted"
-              description: "`driftway-audit history alarms --epoch latest` lists them. They need not be yours."
+              description: "`driftway-audit history alarms` gives its epoch, and `--epoch` lists them. They need not be yours."

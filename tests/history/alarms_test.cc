@@ -148,6 +148,24 @@ TEST_F(AlarmsTest, ACountryThatStaysDarkRaisesOneAndAnHoursOutageNone) {
   expect_quiet(8);
 }
 
+TEST_F(AlarmsTest, ACountryThatHasABadHourBeforeItGoesDarkRaisesOne) {
+  find("island", Reason::kContested);
+  expect_quiet(1);
+  find("island", Reason::kOffline);
+  expect_quiet(1);
+  EXPECT_THAT(close(), ElementsAre("IS 12 went-dark"));
+  expect_quiet(8);
+}
+
+TEST_F(AlarmsTest, ACountryWhoseMachinesDieAnEpochApartRaisesOne) {
+  for (int host = 120; host < 132; ++host) {
+    find(fmt::format("island{}", host), Reason::kOffline);
+    if (host % 4 == 3) expect_quiet(1);
+  }
+  EXPECT_THAT(close(), ElementsAre("IS 12 went-dark"));
+  expect_quiet(8);
+}
+
 TEST(Alarms, InALargeNetworkARackOfJoinsRaisesOneOnlyIfItTakesOverItsCountry) {
   const auto alarms_when_joining = [](const Claim& claim) {
     Roll before;

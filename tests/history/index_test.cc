@@ -97,11 +97,60 @@ TEST(IndexFile, IsKeptOverARestartAndMadeAnewIfAnyPartIsDamaged) {
     write_file_atomically(file, bytes);
     Index index(open_index_file(file));
     EXPECT_THROW(index.roll({3}), Error) << part;
-    EXPECT_TRUE(exists(folder / "history.damaged"));
     EXPECT_THROW(log.update(index), Error);
+    EXPECT_TRUE(exists(folder / "history.damaged"));
     log.update(index);
     EXPECT_EQ(index.roll({3}), expected);
   }
+}
+
+// How many epochs a crash leaves in a history that had three, which the log has dropped, and then `mishap` and two
+// more.
+std::size_t epochs_kept_after(const std::function<void(const std::string&)>& mishap) {
+  const Scratch folder;
+  Index index(open_index_file(folder / "history"));
+  MadeUpLog(MadeUpLog::Letters{{"ada", "vvr"}}).update(index);
+  mishap(folder / "history");
+  const MadeUpLog log(MadeUpLog::Letters{{"ada", "???ru"}});
+  EXPECT_THROW(log.update(index), Error);
+  log.update(index);
+  for (const std::string suffix : {"", "-wal"}) copy_file(folder / ("history" + suffix), folder / ("left" + suffix));
+  return Index(open_index_file(folder / "left")).notes({{}, log.end()}).size();
+}
+
+TEST(IndexFile, LosesNothingIfItIsDeletedOrReplacedWhileItIsOpen) {
+  for (const char* suffix : {"", "-wal"}) {
+    EXPECT_EQ(epochs_kept_after([&](const std::string& file) { std::filesystem::remove(file + suffix); }), 5);
+    EXPECT_EQ(epochs_kept_after([&](const std::string& file) { write_file_atomically(file + suffix, "other"); }), 5);
+  }
+  const auto make_folder = [](const std::string& file) {
+    std::filesystem::remove(file);
+    std::filesystem::create_directory(file);
+  };
+  EXPECT_EQ(epochs_kept_after(make_folder), 5);
+}
+
+TEST(IndexFile, KeepsTheLaterEpochsIfItIsCutWhileItIsOpen) {
+  for (const char* suffix : {"", "-wal"}) {
+    EXPECT_GE(epochs_kept_after([&](const std::string& file) { std::filesystem::resize_file(file + suffix, 0); }), 2);
+  }
+}
+
+TEST(IndexFile, LosesOnlyTheVolumeThatIsDamaged) {
+  const Scratch folder;
+  const std::string volume(kVolumeEpochs - 1, 'v');
+  {
+    Index index(open_index_file(folder / "history"));
+    MadeUpLog({{"ada", volume + "--"}, {"newcomer", std::string(volume.size(), '-') + "vv"}}).update(index);
+  }
+  std::string bytes = read_file(folder / "history");
+  bytes.at(bytes.find("newcomer")) ^= 1;
+  write_file_atomically(folder / "history", bytes);
+  Index index(open_index_file(folder / "history"));
+  EXPECT_THROW(index.roll({kVolumeEpochs}), Error);
+  EXPECT_THROW(index.repair(), Error);
+  EXPECT_EQ(index.notes({{}, {2 * kVolumeEpochs}}).size(), volume.size());
+  EXPECT_EQ(index.roll({1}).size(), 1);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "http/json.h"
 #include "tests/api/served_log.h"
 #include "tests/history/made_up_log.h"
@@ -150,6 +152,62 @@ TEST_F(HistoryRoutes, AnEpochThatWasNotExaminedIsNeverTakenForAQuietOne) {
   EXPECT_THAT(column("history/alarms.json?country=DE", "epoch"), ElementsAre());
   EXPECT_THAT(column("epochs/3/alarms.json?country=DE", "id"), ElementsAre());
   EXPECT_THAT(metrics(), HasSubstr("\ndriftway_alarm_relays{country=\"IS\",signs=\"beats-light mass-join\"} 1\n"));
+}
+
+TEST_F(HistoryRoutes, ANodeThatIsCutOffCountsTheEpochsThatWereDueAsMissing) {
+  serve({{"ada", "vvv"}});
+  node.view.caught_up = false;
+  node.view.closes_at = parse_utc("2027-03-01T04:00:00Z");
+  node.clock.time.wall = node.view.closes_at - Seconds{1};
+  EXPECT_EQ(json("history/epochs.json")["behind"], false);
+
+  node.clock.time.wall = parse_utc("2027-03-01T11:30:00Z");
+  for (const auto& [query, missing] :
+       {std::pair("", 8), {"to=9", 6}, {"to=3", 0}, {"to=2027-03-01T05:00:00Z", 2}, {"from=2027-03-01T09:00:00Z", 8}}) {
+    const Json sheet = json(std::string("history/epochs.json?") + query);
+    EXPECT_EQ(sheet["epochs_missing"], missing) << query;
+    EXPECT_EQ(sheet["behind"], missing != 0) << query;
+  }
+  for (const char* list : {"epochs", "alarms", "changes"}) {
+    EXPECT_EQ(json(fmt::format("history/{}.json", list))["behind"], true) << list;
+  }
+  EXPECT_THAT(column("history/relay.json?relay=ada", "status"), ElementsAre("verified", "not-kept"));
+  EXPECT_EQ(api.answer({.target = "/v1/history/alarms.csv"}).headers.get("Driftway-Behind"), "true");
+}
+
+TEST_F(HistoryRoutes, AHistoryThatIsStuckIsBehindAndATrouble) {
+  serve({{"ada", "vvv"}});
+  node.view.epoch = {5};
+  EXPECT_EQ(json("history/epochs.json")["epochs_missing"], 1);
+  EXPECT_EQ(json("history/epochs.json")["behind"], false);
+  node.view.epoch = {6};
+  EXPECT_EQ(json("history/epochs.json")["behind"], true);
+  index->set_problem("the disk is full");
+  EXPECT_THAT(*Api(sources(), Audience::kLocal).answer({.target = "/v1/status"}).body,
+              HasSubstr("raises no alarms: the disk is full"));
+}
+
+TEST_F(HistoryRoutes, ADateWithoutDashesOrAUnixTimeIsNotTakenForAnEpoch) {
+  serve({{"ada", "vvv"}});
+  EXPECT_THAT(refusal("history/alarms.json?from=20270301"), StartsWith("400 from"));
+  EXPECT_THAT(refusal("history/alarms.json?to=1803859200"), StartsWith("400 to"));
+}
+
+TEST_F(HistoryRoutes, AnAlarmThatIsFoundLateIsInTheMetricsForAnEpochFromTheFirstScrape) {
+  serve({{"ada", "vvvvvv"}});
+  history::Alarm alarm{{{'I', 'S'}}, {{"ada", {641, -219}}}};
+  alarm.relays[0].signs.add(history::Sign::kWentDark);
+  index->add_alarms({6}, {});
+  for (const Epoch epoch : {Epoch{3}, Epoch{2}}) index->add_alarms(epoch, {alarm});
+  Api scraped(sources(), Audience::kMonitor);
+  const auto series_after = [&](Seconds time) {
+    node.clock.time.steady += time;
+    const std::string metrics(*scraped.answer({.target = "/metrics"}).body);
+    return std::ranges::distance(std::views::split(metrics, std::string_view("signs=\"went-dark\"} 1"))) - 1;
+  };
+  EXPECT_EQ(series_after(Seconds{9000}), 1);
+  EXPECT_EQ(series_after(Seconds{3599}), 1);
+  EXPECT_EQ(series_after(Seconds{1}), 0);
 }
 
 TEST_F(HistoryRoutes, OnlyTheOperatorGetsAVeryLongList) {

@@ -72,7 +72,7 @@ class SealedLog : public ::testing::Test {
 
   testing::Chain chain{island_genesis()};
   SetClock clock;
-  NodeView view;
+  NodeView view{.caught_up = true};
 };
 
 TEST_F(SealedLog, AMoveIsOneAlarmThatListsTheMoversAndNotTheirNeighbours) {
@@ -86,7 +86,7 @@ TEST_F(SealedLog, AMoveIsOneAlarmThatListsTheMoversAndNotTheirNeighbours) {
 TEST_F(SealedLog, ANodeThatLacksAnEpochDoesNotGuessAtTheAlarmsThatDependOnIt) {
   chain.archive.values.erase({Table::kVerdict, {2}});
   const Json alarms = answer("/v1/history/alarms.json");
-  EXPECT_EQ(alarms.at("epochs_missing"), 3);
+  EXPECT_EQ(alarms.at("epochs_missing"), 4);
   EXPECT_EQ(alarms.at("rows"), Json::array());
 }
 
