@@ -1,1 +1,1 @@
-driftway_test(audit driftway_rule2)
+driftway_test(audit driftway_rule3)

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "base/parallel.h"
-#include "past/rule2/carry_over.h"
+#include "past/rule2/kept.h"
+#include "past/rule3/carry_over.h"
+#include "past/rule3/kept.h"
 #include "tests/audit/network.h"
 #include "tests/rule2/network.h"
 
@@ -134,7 +136,7 @@ TEST(Switch3, CostsTheHonestNothingAndAdmitsNoRefusedLiar) {
 
   Network network(0);
   for (const rule2::Subject& subject : before.subjects) {
-    network.add(1, subject.claim, carried_over(subject.standing));
+    network.add(1, subject.claim, carried_over(rule3::recalled(rule2::to_keep(subject.standing))));
   }
   const Relays liars = network.hide({first, first + 20}, kFrankfurt);
   for (const std::uint32_t relay : network.in(kMadrid)) network.machines[relay].down = true;

@@ -3,8 +3,9 @@
 
 #include "lab/world/play.h"
 #include "log/report.h"
-#include "past/rule2/carry_over.h"
+#include "past/rule2/kept.h"
 #include "past/rule2/record.h"
+#include "past/rule3/kept.h"
 
 namespace driftway::arena {
 namespace {
@@ -74,9 +75,9 @@ TEST(CarriedStanding, HasNoSeatForAWitnessThatWasJustRefused) {
   auto standing = rule2::Standing::of_founder();
   for (Epoch epoch{1}; epoch < Epoch{10}; epoch = epoch + 1) rule2::record({}, Reason::kSupported, epoch, standing);
   rule2::record({}, Reason::kOffline, Epoch{10}, standing);
-  EXPECT_TRUE(rule4::carried_over(standing).seated);
+  EXPECT_TRUE(rule3::recalled(rule2::to_keep(standing)).seated);
   rule2::record({}, Reason::kContested, Epoch{11}, standing);
-  EXPECT_FALSE(rule4::carried_over(standing).seated);
+  EXPECT_FALSE(rule3::recalled(rule2::to_keep(standing)).seated);
 }
 
 }  // namespace
