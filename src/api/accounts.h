@@ -5,14 +5,53 @@
 
 namespace driftway {
 
-// Throws HttpError if a stranger asks, and the epoch is too large for this machine. Returns its number of relays.
-std::size_t require_room_to_judge(const Call& call, Epoch epoch);
+// Whether the node is about to judge an epoch so large that nothing should be shelved meanwhile.
+bool needs_room_to_judge(const Genesis& genesis, const NodeView& view, WallTime now);
 
-// Whether the node is about to judge an epoch so large that no accounts should be held meanwhile.
-bool needs_room_to_judge(const ApiSources& sources, const NodeView& view);
+// What a job needs of one epoch. It may outlive its request.
+class EpochAtHand {
+ public:
+  // Throws HttpError if the node has no room for the epoch now, or never has for a stranger.
+  EpochAtHand(const Call& call, Epoch its_epoch);
 
-void drop_large_accounts(const Call& call);  // Before a route reads a whole epoch for another purpose.
+  template <typename Part>
+  Part read(Table table, std::string_view what) const {
+    std::optional<Part> part = archive.load<Part>(table, epoch);
+    if (!part) throw_missing(*view_(), epoch, what);
+    return std::move(*part);
+  }
 
-AccountsShelf::Accounts accounts_of(const Call& call, Epoch epoch);  // Throws NotReady while they are made.
+  template <typename Value>
+  std::shared_ptr<const Value> shelved(std::shared_ptr<const Value> (*make)(const EpochAtHand&)) const {
+    return shelf_->find_or_make<Value>(epoch, relays_, [&] {
+      require_room_now();  // The job may have waited long for its turn.
+      return make(*this);
+    });
+  }
+
+  std::shared_ptr<const Network> network;
+  const Archive& archive;
+  Epoch epoch;
+
+ private:
+  void require_room_now() const;
+
+  const Clock& clock_;
+  std::function<std::shared_ptr<const NodeView>()> view_;
+  std::shared_ptr<AccountsShelf> shelf_;
+  std::size_t relays_;
+};
+
+// Throws NotReady while it is made.
+template <typename Value>
+std::shared_ptr<const Value> from_shelf(const Call& call, Epoch epoch,
+                                        std::shared_ptr<const Value> (*make)(const EpochAtHand&)) {
+  if (std::shared_ptr<const Value> found = call.sources.accounts->find<Value>(epoch)) return found;
+  return call.worked_out<Value>(fmt::format("{} {}", typeid(Value).name(), epoch.value), [&] {
+    return [at_hand = EpochAtHand(call, epoch), make] { return at_hand.shelved(make); };
+  });
+}
+
+std::shared_ptr<const EpochAccounts> accounts_of(const Call& call, Epoch epoch);  // Likewise.
 
 }  // namespace driftway

@@ -1,64 +1,64 @@
-// Bounds the memory that explanations take. All of a node's listeners share one shelf, from any threads.
+// Bounds the memory of what is worked out from a whole epoch: its accounts, its survey for previews, or its schedule.
+// All of a node's listeners share one shelf, from any threads.
 //
-// An epoch's accounts take about 4 KB a relay, and anybody may ask for them. So the shelf makes one epoch's at a time,
-// holds two only of a small network, makes room before it makes more, and gives up what nobody has used for a while.
+// Each takes kilobytes a relay, and anybody may ask. So the shelf holds several only of a small network, makes room
+// before more is made, and gives up what nobody has used for a while.
 #pragma once
 
-#include <functional>
-#include <future>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
+#include <typeindex>
 
 #include "base/clock.h"
-#include "base/numbers.h"
+#include "base/large_chore.h"
 
 namespace driftway {
 
-class EpochAccounts;
-
 class AccountsShelf {
  public:
-  using Accounts = std::shared_ptr<const EpochAccounts>;
-  struct Order {
-    std::size_t relays = 0;
-    bool is_rationed = false;
-    std::function<Accounts()> make;  // Is run on a thread of its own.
-  };
   static constexpr Seconds kLongestIdle{300};
-  static constexpr std::size_t kMostRelaysInTwoEpochs = 20'000;
+  static constexpr std::size_t kMostRelaysInSeveral = 20'000;
 
   AccountsShelf();  // With room for what a quarter of memory_limit_bytes holds.
   explicit AccountsShelf(std::size_t room_in_relays) : room_(room_in_relays) {}
   bool has_room_for(std::size_t relays) const { return relays <= room_; }
 
-  // Null while the caller must wait, and ask again. What `order` or its `make` throws is passed on.
-  // `charge` is told how long the rationed orders took that have ended since the last call.
-  Accounts take(Epoch epoch, const std::function<Order()>& order, const std::function<void(Milliseconds)>& charge);
-  void wait();  // For the order that is being made, if any.
+  template <typename Value>
+  std::shared_ptr<const Value> find(Epoch epoch) {
+    return std::static_pointer_cast<const Value>(find({epoch, typeid(Value)}));
+  }
+
+  // For one thread at a time. What `make` throws is passed on, and not remembered.
+  template <typename Value>
+  std::shared_ptr<const Value> find_or_make(Epoch epoch, std::size_t relays, const auto& make) {
+    if (std::shared_ptr<const Value> found = find<Value>(epoch)) return found;
+    const std::scoped_lock turn(large_chore);
+    make_room(relays);
+    std::shared_ptr<const Value> made = make();
+    const std::scoped_lock lock(mutex_);
+    shelved_[{epoch, typeid(Value)}] = {made, relays};
+    return made;
+  }
 
   // To be called every few seconds. Returns whether it freed anything.
   bool drop_idle(SteadyTime now, Seconds longest_idle = kLongestIdle);
 
  private:
+  using Place = std::pair<Epoch, std::type_index>;
   struct Shelved {
-    Accounts accounts;
+    std::shared_ptr<const void> value;
     std::size_t relays = 0;
-    Milliseconds rationed_work{};
     std::optional<SteadyTime> idle_since;
   };
 
+  std::shared_ptr<const void> find(const Place& place);
   void make_room(std::size_t relays);
-  bool is_made() const { return making_.valid() && making_.wait_for(Seconds{}) == std::future_status::ready; }
-  Milliseconds shelve(std::optional<Epoch> asked);
 
   const std::size_t room_;
   std::mutex mutex_;
-  std::map<Epoch, Shelved> shelved_;
-  Milliseconds unpaid_{};
-  Epoch ordered_;
-  std::optional<Epoch> made_free_;  // Strangers can push it out at will, so making it again is rationed.
-  std::shared_future<Shelved> making_;
+  std::map<Place, Shelved> shelved_;
 };
 
 }  // namespace driftway

@@ -14,6 +14,12 @@ using Parameters = std::map<std::string_view, std::string_view>;
 
 constexpr Seconds kBetweenComplaints{10};
 
+// What a request holds while it waits.
+struct AwaitedJob {
+  std::shared_ptr<const Worker::Job> job;
+  std::shared_ptr<const NodeView> view;  // Null if it is to get the newest.
+};
+
 // Takes what comes before `separator` off the front of `text`.
 std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view taken = text.substr(0, text.find(separator));
@@ -103,8 +109,15 @@ HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
     }
     // Sites and mailers add a query to any link that a person follows, and the page keeps its own state after "#".
     if (route.path != "/") add_query(route, query, *parameters);
-    const std::shared_ptr<const NodeView> view = sources_.view();
-    return route.handle({request, sources_, caches_, audience_, *view, std::move(*parameters)});
+    const AwaitedJob waited =
+        request.pending.has_value() ? std::any_cast<AwaitedJob>(std::exchange(request.pending, {})) : AwaitedJob{};
+    const std::shared_ptr<const NodeView> view = waited.view ? waited.view : sources_.view();
+    try {
+      return route.handle({request, sources_, caches_, audience_, *view, std::move(*parameters), waited.job.get()});
+    } catch (const NotReady& later) {
+      request.pending = AwaitedJob{later.job, later.keeps_view ? view : nullptr};
+      throw;
+    }
   }
   throw HttpError(HttpStatus::kNotFound, "path", "there is no route {}", quoted_text(path));
 }
@@ -112,12 +125,15 @@ HttpResponse Api::dispatch(const HttpRequest& request, bool& is_public) {
 HttpResponse Api::answer(const HttpRequest& request) {
   for (;;) {
     if (std::optional<HttpResponse> response = try_answer(request)) return std::move(*response);
-    if (caches_.preview.made.valid()) caches_.preview.made.wait();
-    sources_.accounts->wait();
+    std::any_cast<const AwaitedJob&>(request.pending).job->wait();
   }
 }
 
 std::optional<HttpResponse> Api::try_answer(const HttpRequest& request) {
+  if (const auto* waiting = std::any_cast<AwaitedJob>(&request.pending);
+      waiting != nullptr && !waiting->job->is_done()) {
+    return std::nullopt;
+  }
   bool is_public = audience_ < Audience::kMonitor;  // Unless a route matches.
   std::optional<HttpResponse> response = answer_or_error(request, is_public);
   if (response) response->allows_other_origins = is_public;

@@ -1,12 +1,12 @@
 // A node's HTTP routes (docs/http.md), as a function from request to response.
 #pragma once
 
-#include <future>
-
 #include "api/accounts_shelf.h"
 #include "api/metrics_text.h"
 #include "api/refresh_files.h"
 #include "api/render_cache.h"
+#include "api/work_ration.h"
+#include "base/cpu_time.h"
 #include "explain/relay_health.h"
 #include "history/index.h"
 #include "log/receipt.h"
@@ -36,29 +36,14 @@ struct ApiSources {
   std::shared_ptr<AccountsShelf> accounts = std::make_shared<AccountsShelf>();
   std::shared_ptr<RefreshFiles> refresh_files = std::make_shared<RefreshFiles>();
   std::filesystem::path data_folder;
-};
-
-struct Survey;
-
-// The one preview that is being made, on a thread of its own.
-struct PreviewSlot {
-  struct Made {
-    HttpResponse response;
-    Milliseconds work{};
-    std::shared_ptr<const Survey> survey;
-  };
-
-  std::string name;
-  std::future<Made> made;
-  std::shared_ptr<const Survey> survey;  // That of the last one, until the next begins.
-
-  bool is_finished() const { return made.valid() && made.wait_for(Seconds{}) == std::future_status::ready; }
+  WorkRation::CpuTime cpu_time = thread_cpu_time;
+  std::shared_ptr<Worker> worker = std::make_shared<Worker>();
 };
 
 // What the routes keep between requests.
 struct ApiCaches {
   RenderCache responses;
-  PreviewSlot preview;
+  std::shared_ptr<WorkRation> ration;
   std::map<Epoch, ReceiptBook> receipt_books;
   std::pair<std::optional<Epoch>, std::string> country_metrics;
   AlarmMetrics alarm_metrics;
@@ -68,9 +53,11 @@ struct ApiCaches {
 class Api {
  public:
   Api(ApiSources sources, Audience audience)
-      : sources_(std::move(sources)), audience_(audience), caches_{RenderCache(sources_.clock, sources_.data_folder)} {}
+      : sources_(std::move(sources)),
+        audience_(audience),
+        caches_{RenderCache(sources_.data_folder), std::make_shared<WorkRation>(sources_.clock, sources_.cpu_time)} {}
 
-  // Neither throws. The first is empty while the answer waits for another thread, and is then to be asked again.
+  // Neither throws. The first is empty while the answer waits for another thread, as for HttpServer::Handler.
   std::optional<HttpResponse> try_answer(const HttpRequest& request);
   HttpResponse answer(const HttpRequest& request);  // Waits for that thread.
 

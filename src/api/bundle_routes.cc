@@ -37,7 +37,7 @@ HttpResponse refresh_file(const Call& call) {
   return call.sealed_resource(fmt::format("refresh/{}", step->name), [&](Epoch epoch) {
     try {
       const std::optional<client::RefreshFile> file = call.sources.refresh_files->make(call.sources, epoch, *step);
-      if (!file) throw NotReady();
+      if (!file) throw NotReady(call.sources.refresh_files->order_catching_up(call.sources, call.request.wake), false);
       return refused_tersely(binary_response(encode(*file)));
     } catch (const client::TableNotKept&) {
       call.missing(epoch, "verdict");

@@ -23,7 +23,7 @@ HttpResponse render(const Call& call, Epoch epoch, const std::string& name) {
   Words words = words_for_incomplete(epoch);
   Json sharers = Json::array();
   if (statement.complete) {
-    const AccountsShelf::Accounts taken = accounts_of(call, epoch);
+    const std::shared_ptr<const EpochAccounts> taken = accounts_of(call, epoch);
     const EpochAccounts& accounts = *taken;
     const std::vector<RelayIndex> relays = relays_called(accounts.roster(), name);
     if (relays.empty()) {
@@ -59,7 +59,6 @@ HttpResponse explanation(const Call& call) {
   if (id.empty() || id.size() > kLongestId) {
     throw HttpError(HttpStatus::kBadRequest, "relay", "an id or address has 1 to {} characters", kLongestId);
   }
-  if (epoch == call.view.last_complete) accounts_of(call, epoch);  // Even while the ration is used up.
   // There is no end to the ids that can be asked for, so none is current. The history shrinks as epochs are dropped.
   const std::string name = fmt::format("explanation {} {} {}", epoch.value, call.sources.history->revision(), id);
   return call.brief(call.cached(name, false, [&] { return render(call, epoch, id); }));

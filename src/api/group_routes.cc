@@ -71,7 +71,7 @@ Sheet groups_sheet(const Call& call) {
               {"group", "size", "outcome", "charges", "role", "id", "claimed_country", "claimed_lat", "claimed_lon",
                "status", "reason", "basis"}};
   if (!is_complete) return sheet;
-  const AccountsShelf::Accounts taken = accounts_of(call, epoch);
+  const std::shared_ptr<const EpochAccounts> taken = accounts_of(call, epoch);
   const EpochAccounts& accounts = *taken;
   const std::optional<std::vector<WholeGroup>>& groups = accounts.groups();
   if (!groups) throw HttpError(HttpStatus::kNotFound, "epoch", "groups are listed only from version 3 of the rules on");

@@ -7,14 +7,16 @@
 namespace driftway {
 namespace {
 
+std::shared_ptr<const Context> drawn_again(const EpochAtHand& at_hand) {
+  return std::make_shared<const Context>(at_hand.network, at_hand.read<State>(Table::kState, "state"));
+}
+
 // Senders ask for the open epoch, whose schedule the node has drawn already.
 std::shared_ptr<const Context> context_of(const Call& call, Epoch epoch) {
   std::shared_ptr<const Context> kept = call.view.context.lock();
   if (!kept || kept->epoch() != epoch) {
     if (epoch > call.view.epoch) call.missing(epoch, "state");
-    drop_large_accounts(call);
-    kept = std::make_shared<const Context>(call.sources.network,
-                                           decode<State>(call.stored(Table::kState, epoch, "state")));
+    kept = from_shelf(call, epoch, drawn_again);
   }
   if (kept->rules == nullptr) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "this program does not know version {} of the rules",

@@ -1,6 +1,5 @@
-// What the audit would make of a new relay. An epoch's first answer reads its whole block, so one is made at a time, on
-// a thread that gives way to the node's own, and counts against the ration.
-#include <malloc.h>
+// What the audit would make of a new relay. An epoch's first answer reads its whole block, so each is a job that
+// gives way to the node's own threads.
 #include <sys/resource.h>
 
 #include <ranges>
@@ -8,7 +7,6 @@
 #include "api/accounts.h"
 #include "api/route.h"
 #include "api/verdict_text.h"
-#include "base/large_chore.h"
 #include "base/quoted_text.h"
 #include "geo/zone_map.h"
 #include "http/client/url_text.h"
@@ -120,69 +118,37 @@ Json preview_json(const Prospect& prospect, const Preview& preview, const Verdic
           {"witnesses", std::move(witnesses)}};
 }
 
-using SharedSurvey = std::shared_ptr<const Survey>;
-
 // Each part is read when it is needed, and dropped once it is not, since all of them at once are large.
-SharedSurvey survey_of(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch) {
-  const auto kept = [&]<typename Part>(std::optional<Part> part) {
-    if (!part) throw Error("this node does not keep all of epoch {}", epoch.value);
-    return std::move(*part);
-  };
-  auto context = std::make_unique<Context>(network, kept(archive.load<State>(Table::kState, epoch)));
-  require(context->takes_reports(), "this program does not know the epoch's rules");
-  const Measurements measurements = measurements_of(*context, kept(archive.load<Block>(Table::kBlock, epoch)).body);
+std::shared_ptr<const Survey> survey_of(const EpochAtHand& at_hand) {
+  auto context = std::make_unique<Context>(at_hand.network, at_hand.read<State>(Table::kState, "state"));
+  if (!context->takes_reports()) {
+    throw HttpError(HttpStatus::kNotFound, "epoch", "this program does not know the epoch's rules");
+  }
+  const Measurements measurements = measurements_of(*context, at_hand.read<Block>(Table::kBlock, "block").body);
   const Rules& rules = *context->rules;
   const std::vector<Auditee> subjects = context->subjects();
   const Draw draw = std::move(context->draw);
   context.reset();
-  const Verdict verdict = kept(archive.load<Verdict>(Table::kVerdict, epoch));
+  const auto verdict = at_hand.read<Verdict>(Table::kVerdict, "verdict");
   require(verdict.relays.size() == subjects.size(), "the stored verdict is not that of the stored roster");
   return std::make_shared<const Survey>(
-      JudgedEpoch{rules, network->genesis.audit, subjects, draw, measurements, verdict});
+      JudgedEpoch{rules, at_hand.network->genesis.audit, subjects, draw, measurements, verdict});
 }
 
-// What another thread can run.
-std::function<SharedSurvey()> survey_work(const Call& call, Epoch epoch) {
-  if (const SharedSurvey& last = call.caches.preview.survey; last && last->verdict.epoch == epoch) {
-    return [last] { return last; };
-  }
+Worker::Work preview_work(const Call& call, Epoch epoch, const Prospect& prospect, const PingsByAddress& pings) {
   if (!decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is incomplete", epoch.value);
   }
-  require_room_to_judge(call, epoch);
-  drop_large_accounts(call);
-  return [network = call.sources.network, &archive = call.sources.archive, epoch] {
-    const std::scoped_lock alone(large_chore);
-    SharedSurvey survey = survey_of(network, archive, epoch);
-    malloc_trim(0);
-    return survey;
+  return [at_hand = EpochAtHand(call, epoch), prospect, pings] {
+    setpriority(PRIO_PROCESS, 0, kPreviewNiceness);  // On Linux, of this thread alone.
+    const std::shared_ptr<const Survey> survey = at_hand.shelved(survey_of);
+    try {
+      const Preview preview = preview_of(*survey, prospect, pings_to(*survey, pings));
+      return std::make_shared<const HttpResponse>(json_response(preview_json(prospect, preview, survey->verdict)));
+    } catch (const Error& error) {
+      throw HttpError(HttpStatus::kNotFound, "epoch", "{}", error.what());
+    }
   };
-}
-
-// A failure costs as much as an answer, so it is charged and kept as one.
-PreviewSlot::Made timed_preview(const std::function<SharedSurvey()>& survey, const Prospect& prospect,
-                                const PingsByAddress& pings) {
-  setpriority(PRIO_PROCESS, 0, kPreviewNiceness);  // On Linux, of this thread alone.
-  const auto begun_at = std::chrono::steady_clock::now();
-  PreviewSlot::Made made;
-  try {
-    made.survey = survey();
-    const Preview preview = preview_of(*made.survey, prospect, pings_to(*made.survey, pings));
-    made.response = json_response(preview_json(prospect, preview, made.survey->verdict));
-  } catch (const Error& error) {
-    made.response = response_of(HttpError(HttpStatus::kNotFound, "epoch", "{}", error.what()));
-  }
-  made.work = std::chrono::ceil<Milliseconds>(std::chrono::steady_clock::now() - begun_at);
-  return made;
-}
-
-void keep_finished_preview(const Call& call) {
-  if (!call.caches.preview.is_finished()) return;
-  PreviewSlot slot = std::exchange(call.caches.preview, {});
-  PreviewSlot::Made made = slot.made.get();
-  call.caches.preview.survey = std::move(made.survey);
-  call.caches.responses.old(slot.name, false, [&] { return std::move(made.response); });
-  call.caches.responses.charge(made.work);
 }
 
 HttpResponse preview_route(const Call& call) {
@@ -191,16 +157,8 @@ HttpResponse preview_route(const Call& call) {
   const Epoch epoch = call.epoch();
   const std::string name = fmt::format("preview {} {}", to_hex(encode(epoch, prospect.claim, prospect.line.count())),
                                        pings.empty() ? "" : to_hex(hash_of("pings", std::string(call.text("ping")))));
-  keep_finished_preview(call);
-  PreviewSlot& slot = call.caches.preview;
-  if (slot.name == name) throw NotReady();
-  return call.brief(call.cached(name, false, [&]() -> HttpResponse {
-    if (!slot.made.valid()) {
-      slot = {name, std::async(std::launch::async, timed_preview, survey_work(call, epoch), prospect, pings)};
-    } else if (call.audience != Audience::kLocal) {
-      throw HttpError(HttpStatus::kTooManyRequests, "place", "this node is busy with another preview");
-    }
-    throw NotReady();
+  return call.brief(call.cached(name, false, [&] {
+    return *call.worked_out<HttpResponse>(name, [&] { return preview_work(call, epoch, prospect, pings); });
   }));
 }
 

@@ -28,11 +28,24 @@ std::optional<client::RefreshFile> RefreshFiles::make(const ApiSources& sources,
   return ledger_->file_for(step, sources.network->genesis, sources.archive);
 }
 
-bool RefreshFiles::catch_up(const ApiSources& sources) {
+std::shared_ptr<const Worker::Job> RefreshFiles::order_catching_up(const ApiSources& sources,
+                                                                   std::function<void()> wake) {
+  const auto plan = [&] {
+    return [this, &archive = sources.archive, view = sources.view] {
+      catch_up(archive, view);
+      return nullptr;
+    };
+  };
+  return worker_.order("ledger", plan, std::move(wake));
+}
+
+bool RefreshFiles::catch_up(const ApiSources& sources) { return catch_up(sources.archive, sources.view); }
+
+bool RefreshFiles::catch_up(const Archive& archive, const std::function<std::shared_ptr<const NodeView>()>& view) {
   const std::scoped_lock lock(mutex_);
-  const std::optional<Epoch> last_complete = sources.view()->last_complete;
+  const std::optional<Epoch> last_complete = view()->last_complete;
   if (!last_complete) return false;
-  advance(sources.archive, *last_complete);
+  advance(archive, *last_complete);
   return ledger_ && !ledger_->is_at(*last_complete);
 }
 

@@ -4,7 +4,9 @@
 #include <filesystem>
 #include <mutex>
 
+#include "api/worker.h"
 #include "client/table_ledger.h"
+#include "protocol/view.h"
 
 namespace driftway {
 
@@ -15,8 +17,9 @@ class RefreshFiles {
   RefreshFiles() = default;
   explicit RefreshFiles(std::filesystem::path ledger_file) : ledger_file_(std::move(ledger_file)) {}
 
-  // Empty while the caller must wait, and ask again. Throws TableNotKept if the archive lacks the epoch's table.
+  // Empty if the ledger must first catch up. Throws TableNotKept if the archive lacks the epoch's table.
   std::optional<client::RefreshFile> make(const ApiSources& sources, Epoch last_complete, const client::Step& step);
+  std::shared_ptr<const Worker::Job> order_catching_up(const ApiSources& sources, std::function<void()> wake);
 
   // Reads one table, and returns whether more are left. Without it, the ledger would lapse while no client asks.
   bool catch_up(const ApiSources& sources);
@@ -24,11 +27,13 @@ class RefreshFiles {
 
  private:
   void advance(const Archive& archive, Epoch last_complete);
+  bool catch_up(const Archive& archive, const std::function<std::shared_ptr<const NodeView>()>& view);
 
   const std::filesystem::path ledger_file_;
   std::mutex mutex_;
   std::optional<client::TableLedger> ledger_;  // Read at the first need, which keeps it out of the node's start.
   bool has_changed_ = false;
+  Worker worker_;  // Its own, so that no refresh waits behind strangers' questions.
 };
 
 }  // namespace driftway

@@ -1,8 +1,8 @@
-// Keeps responses that never change, and rations the work of making them. For one thread.
+// Keeps responses that never change, and bounds what slow downloads hold of them. For one thread.
 //
-// What clients want now is made once and kept until the next verdict. An old response is made only while old ones have
-// taken under a fifth of the thread's recent time, and while clients that are slow to download do not hold more than
-// the cache's size. So whatever is asked of old epochs, time and memory are left for the current one.
+// What clients want now is made once and kept until the next verdict. Of old responses it keeps those that were used
+// last. One that is being sent cannot be freed, so once those fill the memory that is meant for them, more go to files.
+// A stranger may hold an eighth of the room that is left, so that it takes dozens to fill it.
 #pragma once
 
 #include <filesystem>
@@ -10,7 +10,7 @@
 #include <list>
 #include <map>
 
-#include "base/clock.h"
+#include "base/numbers.h"
 #include "http/message.h"
 
 namespace driftway {
@@ -19,36 +19,44 @@ namespace driftway {
 class RenderCache {
  public:
   using Render = std::function<HttpResponse()>;
-  static constexpr std::size_t kCapacityBytes = 16 << 20;  // For old responses.
+  static constexpr std::size_t kCapacityBytes = 16
+                                                << 20;  // For old responses that wait, and again for those being sent.
+  static constexpr std::size_t kMostHeldBytes = 256 << 20;  // With those in files.
 
-  // The largest responses are kept in `folder`, if there is one. Together they take 1.8 KB a relay.
-  explicit RenderCache(const Clock& clock, std::filesystem::path folder = {})
-      : clock_(clock), folder_(std::move(folder)) {}
+  // The largest responses are kept in `folder`, if there is one. The current ones take 1.8 KB a relay.
+  explicit RenderCache(std::filesystem::path folder = {}) : folder_(std::move(folder)) {}
 
   HttpResponse current(std::optional<Epoch> last_complete, const std::string& name, const Render& render);
-
-  // Throws HttpError if it is rationed and must wait.
-  HttpResponse old(const std::string& name, bool rationed, const Render& render);
-
-  void charge(Milliseconds work);  // Counts another thread's work against the ration.
+  HttpResponse old(const std::string& name, const Render& render);
+  // The same for a stranger. Throws HttpError if the response is large, and the client has no room for it.
+  HttpResponse old_for(const Requester& client, const std::string& name, const Render& render);
 
  private:
+  using Body = std::shared_ptr<const std::string_view>;
   struct Kept {
     std::string name;
     HttpResponse response;
   };
+  struct Download {
+    Requester client;
+    Body body;
+  };
+  struct Held {
+    std::size_t by_all = 0;
+    std::size_t by_client = 0;
+  };
 
+  Held bytes_held(const Requester& client);
+  bool has_disk_to_spare() const;
   void evict();
 
-  const Clock& clock_;
   std::filesystem::path folder_;
   std::optional<Epoch> last_complete_;
   std::map<std::string, HttpResponse> current_;
 
   std::list<Kept> old_;  // The least recently used first.
   std::map<std::string, std::list<Kept>::iterator> old_by_name_;
-  std::size_t old_bytes_ = 0;
-  SteadyTime rested_at_;
+  std::vector<std::weak_ptr<const Download>> downloads_;
 };
 
 }  // namespace driftway

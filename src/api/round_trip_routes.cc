@@ -34,7 +34,7 @@ Sheet round_trips_sheet(const Call& call) {
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is incomplete: `history round-trips` reads its block",
                     epoch.value);
   }
-  const AccountsShelf::Accounts accounts = accounts_of(call, epoch);
+  const std::shared_ptr<const EpochAccounts> accounts = accounts_of(call, epoch);
   const std::vector<RelayIndex> all = ends_asked(call, countries, *accounts);
   const std::size_t pages = std::max<std::size_t>((all.size() + kRelaysAPage - 1) / kRelaysAPage, 1);
   std::span ends(all);

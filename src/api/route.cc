@@ -40,7 +40,7 @@ Epoch Call::epoch() const {
   return *view.last_complete;
 }
 
-void Call::missing(Epoch epoch, std::string_view what) const {
+void throw_missing(const NodeView& view, Epoch epoch, std::string_view what) {
   if (epoch >= view.epoch)
     throw HttpError(HttpStatus::kNotFound, "epoch", "epoch {} is not final here yet", epoch.value);
   throw HttpError(HttpStatus::kNotFound, "epoch", "this node does not keep the {} of epoch {}", what, epoch.value);
@@ -54,7 +54,27 @@ Bytes Call::stored(Table table, Epoch epoch, std::string_view what) const {
 
 HttpResponse Call::cached(const std::string& name, bool is_current, const RenderCache::Render& render) const {
   if (is_current) return caches.responses.current(view.last_complete, name, render);
-  return caches.responses.old(name, audience != Audience::kLocal, render);
+  if (audience == Audience::kLocal) return caches.responses.old(name, render);
+  std::optional<WorkRation::Meter> meter;  // It runs on while the cache hashes and files the answer.
+  return caches.responses.old_for(request.client, name, [&] {
+    if (awaited == nullptr) caches.ration->admit_answer(request.client);
+    meter.emplace(*caches.ration, request.client, WorkRation::Meter::Of::kAnswer);
+    return render();
+  });
+}
+
+std::shared_ptr<const Worker::Job> Call::order(const std::string& name,
+                                               const std::function<Worker::Work()>& plan) const {
+  const auto rationed = [&]() -> Worker::Work {
+    Worker::Work work = plan();
+    if (audience == Audience::kLocal) return work;
+    return [work = std::move(work), ration = caches.ration, client = request.client,
+            place = caches.ration->admit_job(request.client)] {
+      const WorkRation::Meter meter(*ration, client, WorkRation::Meter::Of::kJob);
+      return work();
+    };
+  };
+  return sources.worker->order(name, rationed, request.wake);
 }
 
 HttpResponse Call::sealed_resource(std::string_view name, const std::function<HttpResponse(Epoch)>& render) const {

@@ -8,7 +8,16 @@
 namespace driftway {
 
 // What a route throws while another thread works on its answer.
-struct NotReady : std::exception {};
+struct NotReady : std::exception {
+  NotReady(std::shared_ptr<const Worker::Job> its_job, bool for_its_view)
+      : job(std::move(its_job)), keeps_view(for_its_view) {}
+
+  std::shared_ptr<const Worker::Job> job;  // The route is called again once this is done,
+  bool keeps_view;                         // and if this is set, "latest" then still means the same.
+};
+
+// Why the archive lacks something of an epoch: it is too early, or this node does not keep it.
+[[noreturn]] void throw_missing(const NodeView& view, Epoch epoch, std::string_view what);
 
 // One request on its way through a route. What parses a parameter throws HttpError, naming it.
 struct Call {
@@ -18,6 +27,7 @@ struct Call {
   Audience audience;
   const NodeView& view;
   std::map<std::string_view, std::string_view> parameters;  // From the path and the query.
+  const Worker::Job* awaited = nullptr;                     // If the request has waited for one.
 
   const Genesis& genesis() const { return sources.network->genesis; }
   std::string_view text(const char* name) const;
@@ -25,12 +35,19 @@ struct Call {
 
   Epoch epoch() const;  // The parameter `epoch`: a number, or the last complete epoch.
 
-  // Why the archive lacks something of an epoch: it is too early, or this node does not keep it.
-  [[noreturn]] void missing(Epoch epoch, std::string_view what) const;
+  [[noreturn]] void missing(Epoch epoch, std::string_view what) const { throw_missing(view, epoch, what); }
   Bytes stored(Table table, Epoch epoch, std::string_view what) const;
 
   // Something that never changes under this name. Only a fixed few names may be current at any time.
   HttpResponse cached(const std::string& name, bool is_current, const RenderCache::Render& render) const;
+
+  // The result of a job that is too slow for the listener's thread. Throws NotReady until it is done.
+  template <typename Value>
+  std::shared_ptr<const Value> worked_out(const std::string& name, const std::function<Worker::Work()>& plan) const {
+    if (awaited == nullptr || awaited->name() != name) throw NotReady(order(name, plan), true);
+    return std::static_pointer_cast<const Value>(sources.worker->result_of(*awaited));
+  }
+  std::shared_ptr<const Worker::Job> order(const std::string& name, const std::function<Worker::Work()>& plan) const;
 
   // Answers with something that is fixed once the request's epoch is sealed, rendering it only if it is not cached.
   // There is no end to the queries that `name` may end in, so one that has a query is rationed as old epochs are.

@@ -7,6 +7,8 @@
 
 namespace driftway {
 
+class EpochAccounts;
+
 std::set<Country> countries_asked(const Call& call);  // The parameter `country`, if it is given. Throws HttpError.
 inline bool is_among(const std::set<Country>& asked, Country country) {
   return asked.empty() || asked.contains(country);

@@ -1,11 +1,14 @@
 // HTTP requests and responses as plain values, so that the routes need no socket.
 #pragma once
 
+#include <any>
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "base/address.h"
 #include "base/error.h"
 
 namespace driftway {
@@ -29,12 +32,21 @@ enum class HttpStatus : std::uint16_t {
   kUnavailable = 503,
 };
 
+// See server/client_address.h. Empty where one address is many clients, as for a proxy on loopback.
+using Requester = std::optional<IpAddress>;
+
 struct HttpRequest {
   std::string method = "GET";
   std::string target;
   std::string if_none_match;
   std::string body;
   std::string host;  // The Host header. Empty if there is none.
+  Requester client;
+
+  // For a handler that cannot answer yet. Any thread may call `wake`, at any later time, to have it asked again. What
+  // it leaves in `pending` lasts until the request is answered, times out or is given up by its client.
+  std::function<void()> wake = [] {};
+  mutable std::any pending;
 };
 
 // Kept as they are sent, so that a cached response is cheap to copy and to send. Names are case-sensitive.

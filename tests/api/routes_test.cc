@@ -176,26 +176,6 @@ TEST_F(RoutesTest, OldEpochsAreRationedButNotTheLatestOrTheOperator) {
   EXPECT_EQ(status_of(18), kOk);
 }
 
-TEST(RenderCacheTest, ForgetsTheLeastRecentlyUsedAndCountsWhatSlowClientsHold) {
-  const SetClock clock;
-  RenderCache cache(clock);
-  int renderings = 0;
-  const auto get = [&](const std::string& name) {
-    return cache.old(name, true, [&] {
-      ++renderings;
-      return response_of(kBinaryType, std::string(RenderCache::kCapacityBytes * 2 / 5, 'x'));
-    });
-  };
-  for (const char* name : {"a", "b", "a", "c", "d", "a"}) get(name);
-  EXPECT_EQ(renderings, 4);
-
-  std::vector held{get("a"), get("c"), get("d")};
-  EXPECT_THROW(get("b"), HttpError);
-  held.clear();
-  get("b");
-  EXPECT_EQ(renderings, 5);
-}
-
 TEST_F(RoutesTest, IncompleteEpochsAreRationedTooAndNothingEvictsTheLatest) {
   log.partners = 1'500'000;
   log.seal();

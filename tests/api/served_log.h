@@ -9,12 +9,16 @@
 namespace driftway::test {
 
 struct SetClock final : Clock {
-  Now now() const override {
-    time.steady += step;
-    return time;
+  Now now() const override { return time; }
+  WorkRation::CpuTime cpu_time() const {
+    return [this] {
+      thread_local Milliseconds used{};
+      return used += step;
+    };
   }
-  mutable Now time{};
-  Milliseconds step{};  // How long anything between two readings seems to take.
+
+  Now time{};
+  Milliseconds step{};  // How much processor time any work seems to take.
 };
 
 struct ServedLog {
@@ -78,8 +82,10 @@ struct ServedLog {
   }
 
   ApiSources sources() {
-    return {network, archive, clock, [this] { return std::make_shared<const NodeView>(view); },
-            [this](const Bytes& /*report*/) { return admission; }};
+    ApiSources all{network, archive, clock, [this] { return std::make_shared<const NodeView>(view); },
+                   [this](const Bytes& /*report*/) { return admission; }};
+    all.cpu_time = clock.cpu_time();
+    return all;
   }
 
   std::shared_ptr<const Network> network;

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "api/memory_limit.h"
 #include "explain/epoch_accounts.h"
 #include "explain/words.h"
@@ -476,6 +478,7 @@ TEST_F(ExplainTest, AnEpochIsJudgedOnceAndStrangersAreRationed) {
   EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = path("x")}).status, kNotFound);
 
   close();
+  sources.cpu_time = clock.cpu_time();
   Api opened(sources, Audience::kPage);
   clock.step = Seconds{1};
   EXPECT_EQ(opened.answer({.target = path("first")}).status, kOk);
@@ -483,36 +486,69 @@ TEST_F(ExplainTest, AnEpochIsJudgedOnceAndStrangersAreRationed) {
   EXPECT_EQ(opened.answer({.target = path("first")}).status, kOk);
 }
 
-TEST(Shelf, TheLatestEpochIsRationedOnlyWhenAnotherQuestionHasPushedItOut) {
-  AccountsShelf shelf(1);
-  const auto is_charged = [&](Epoch epoch, bool is_old) {
-    const auto make = [] {
-      std::this_thread::sleep_for(Milliseconds{2});  // Work is counted in whole milliseconds.
-      return AccountsShelf::Accounts();
-    };
-    Milliseconds charged{};
-    for (int step = 0; step < 2; ++step, shelf.wait()) {
-      shelf.take(
-          epoch, [&] { return AccountsShelf::Order{1, is_old, make}; }, [&](Milliseconds work) { charged += work; });
-    }
-    return charged > Milliseconds{};
+TEST_F(ExplainTest, EachJudgingIsChargedToTheListenerThatOrderedItEvenOfTheLatestEpoch) {
+  close();
+  sources.cpu_time = [listener = std::this_thread::get_id(), used = clock.cpu_time()] {
+    return std::this_thread::get_id() == listener ? WorkRation::Duration{} : used();
   };
-  EXPECT_FALSE(is_charged({2}, false));
-  EXPECT_TRUE(is_charged({1}, true));
-  EXPECT_TRUE(is_charged({2}, false));
-  shelf.drop_idle({}, {});  // As for a preview.
-  EXPECT_TRUE(is_charged({2}, false));
-  for (const int rests : {0, 1}) shelf.drop_idle(SteadyTime{} + rests * AccountsShelf::kLongestIdle);
-  EXPECT_FALSE(is_charged({2}, false));
-  EXPECT_FALSE(is_charged({3}, false));
+  clock.step = Seconds{10};
+  Api opened(sources, Audience::kPublic);
+  EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = path("a", "1")}).status, kOk);
+  for (const char* id : {"a", "b"}) EXPECT_EQ(opened.answer({.target = path(id, "1")}).status, kOk);
+  EXPECT_EQ(opened.answer({.target = path("a")}).status, kOk);
+  EXPECT_EQ(opened.answer({.target = path("b")}).headers.get("Retry-After"), "48");
+}
+
+TEST_F(ExplainTest, ParallelQuestionsCostOneJudgingAnEpochAndNoneIfTheirSendersHaveGone) {
+  for (int epoch = 2; epoch <= 4; ++epoch) close();
+  std::promise<void> release;
+  std::atomic<int> judgings = 0;
+  RuleBook book = RuleBook::released();
+  book.versions.back().explain = [&, explain = book.versions.back().explain,
+                                  released = release.get_future().share()](auto&&... arguments) {
+    released.wait_for(Seconds{30});
+    ++judgings;
+    return explain(arguments...);
+  };
+  sources.network = std::make_shared<const Network>(chain.network->genesis, book);
+  sources.accounts = std::make_shared<AccountsShelf>(kRelays);
+  Api api(sources, Audience::kLocal);
+  std::list<HttpRequest> requests;
+  for (const char* id : {"a", "b", "c"}) {
+    for (const char* epoch : {"1", "2", "3", "4"}) {
+      EXPECT_FALSE(api.try_answer(requests.emplace_back(HttpRequest{.target = path(id, epoch)})));
+    }
+  }
+  requests.remove_if([](const HttpRequest& each) { return each.target.contains("/2/"); });
+  release.set_value();
+  for (const HttpRequest& each : requests) EXPECT_EQ(api.answer(each).status, kOk);
+  EXPECT_EQ(judgings, 3);
+}
+
+TEST_F(ExplainTest, APreviewAndAnOldScheduleShareTheShelfWithTheAccounts) {
+  sources.accounts = std::make_shared<AccountsShelf>(kRelays);
+  Api api(sources, Audience::kLocal);
+  for (const std::string& other : {std::string("preview?lat=50&lon=8"), "partners?relay=" + url_escaped(kHostileId)}) {
+    EXPECT_EQ(api.answer({.target = path(other.substr(0, 2))}).status, kOk);
+    EXPECT_TRUE(sources.accounts->find<EpochAccounts>({1}));
+    EXPECT_EQ(api.answer({.target = "/v1/epochs/1/" + other}).status, kOk);
+    EXPECT_FALSE(sources.accounts->find<EpochAccounts>({1}));
+  }
+}
+
+TEST_F(ExplainTest, APreviewThatFailedIsNotKeptAsAnAnswer) {
+  const HttpRequest preview{.target = "/v1/epochs/1/preview?lat=50&lon=8"};
+  auto block = chain.archive.values.extract({Table::kBlock, {1}});
+  EXPECT_EQ(local.answer(preview).status, kNotFound);
+  chain.archive.values.insert(std::move(block));
+  EXPECT_EQ(local.answer(preview).status, kOk);
 }
 
 TEST_F(ExplainTest, AccountsThatNobodyUsesAreFreed) {
   const auto sweep_at = [&](int rests) {
     return sources.accounts->drop_idle(SteadyTime{} + rests * AccountsShelf::kLongestIdle);
   };
-  EXPECT_FALSE(local.try_answer({.target = path("hangs up")}));
-  sources.accounts->wait();
+  EXPECT_EQ(local.answer({.target = path("is first")}).status, kOk);
   EXPECT_FALSE(sweep_at(0));
   EXPECT_TRUE(local.try_answer({.target = path("is in time")}));
   EXPECT_FALSE(sweep_at(1));
@@ -528,7 +564,9 @@ TEST_F(ExplainTest, ASecondEpochIsHeldOnlyIfThereIsRoom) {
     Api api(sources, Audience::kLocal);
     EXPECT_EQ(api.answer({.target = path("x")}).status, kOk);
     EXPECT_EQ(api.answer({.target = path("x", "1")}).status, kOk);
-    EXPECT_EQ(api.try_answer({.target = path("y")}).has_value(), room == 2 * kRelays);
+    const HttpRequest again{.target = path("y")};
+    EXPECT_EQ(api.try_answer(again).has_value(), room == 2 * kRelays);
+    EXPECT_EQ(api.answer(again).status, kOk);
   }
 }
 
@@ -588,11 +626,12 @@ TEST_F(ExplainTest, OtherRoutesAreAnsweredWhileAnEpochIsJudgedAgain) {
   };
   Api api({std::make_shared<const Network>(chain.network->genesis, book), chain.archive, clock, sources.view},
           Audience::kPage);
-  EXPECT_FALSE(api.try_answer({.target = path(kHostileId)}));
+  const HttpRequest waiting{.target = path(kHostileId)};
+  EXPECT_FALSE(api.try_answer(waiting));
   EXPECT_EQ(api.try_answer({.target = "/v1/epochs/latest/bundle"}).value().status, kOk);
-  EXPECT_FALSE(api.try_answer({.target = path(kHostileId)}));
+  EXPECT_FALSE(api.try_answer(waiting));
   release.set_value();
-  EXPECT_EQ(api.answer({.target = path(kHostileId)}).status, kOk);
+  EXPECT_EQ(api.answer(waiting).status, kOk);
 }
 
 TEST_F(ExplainTest, TheOpenEpochsStateIsServedBeforeItsSeal) {

@@ -130,6 +130,7 @@ TEST_F(SealedLog, NoPublicRouteWorksForStrangersOnceTheRationIsUsedUp) {
   } archive;
   archive.all = &chain.archive;
   ApiSources sources{chain.network, archive, clock, [this] { return std::make_shared<const NodeView>(view); }};
+  sources.cpu_time = clock.cpu_time();
   Api api(sources, Audience::kPage);
   clock.step = Seconds{3600};
   api.answer({.target = "/v1/epochs/1/verdict"});

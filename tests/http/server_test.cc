@@ -1,7 +1,9 @@
 #include <deque>
+#include <future>
 #include <thread>
 
 #include "http/client/client.h"
+#include "http/server/client_address.h"
 #include "http/server/memory_file.h"
 #include "http/server/server.h"
 #include "net/acceptor.h"
@@ -113,19 +115,45 @@ TEST(HttpServerTest, KeepsAClientOnASlowLineForAsLongAsItReads) {
   EXPECT_GT(received + client.read_until_closed().size(), kLargeBytes);
 }
 
-TEST(HttpServerTest, AsksAgainForAnAnswerThatIsNotReadyAndServesOthersMeanwhile) {
+TEST(HttpServerTest, AsksAgainWhenAnAnswerIsReadyAndServesOthersMeanwhile) {
   const Endpoint endpoint = unused_endpoint();
+  std::promise<std::function<void()>> wake;
   std::atomic<int> tries = 0;
-  const HttpServer server({endpoint}, [&, ready = false](const HttpRequest& request) mutable {
-    ++tries;
-    ready = ready || request.target == "/other";
-    return ready ? std::optional(echo(request)) : std::nullopt;
+  const HttpServer server({endpoint}, [&](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (request.target != "/slow" || ++tries > 1) return echo(request);
+    wake.set_value(request.wake);
+    return std::nullopt;
   });
   const RawClient waiting(endpoint);
   waiting.send("POST /slow HTTP/1.0\r\nContent-Length: 2\r\n\r\nhi");
-  ASSERT_TRUE(eventually([&] { return tries > 1; }));
+  const std::function<void()> ready = wake.get_future().get();
   EXPECT_EQ(download(to_string(endpoint), "/other").body, "<GET /other >");
+  EXPECT_EQ(tries, 1);
+  ready();
   EXPECT_THAT(waiting.read_until_closed(), EndsWith("<POST /slow hi>"));
+}
+
+TEST(HttpServerTest, LetsGoOfAWaitingRequestWhenItsClientHangsUp) {
+  const Endpoint endpoint = unused_endpoint();
+  const auto job = std::make_shared<int>();
+  const HttpServer server({endpoint}, [&](const HttpRequest& request) {
+    request.pending = job;
+    return std::nullopt;
+  });
+  std::optional<RawClient> client(endpoint);
+  client->send("GET / HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return job.use_count() == 2; }));
+  client.reset();
+  EXPECT_TRUE(eventually([&] { return job.use_count() == 1; }));
+}
+
+TEST(HttpServerTest, GivesUpOnAnAnswerThatIsNeverReady) {
+  const Endpoint endpoint = unused_endpoint();
+  const HttpServer server({endpoint}, [](const HttpRequest&) { return std::nullopt; },
+                          {.answer_timeout = Milliseconds{50}});
+  const RawClient client(endpoint);
+  client.send("GET / HTTP/1.0\r\n\r\n");
+  EXPECT_THAT(client.read_until_closed(), StartsWith("HTTP/1.0 503"));
 }
 
 TEST(HttpServerTest, SaysWhetherItKeepsTheConnection) {
@@ -211,6 +239,36 @@ TEST(HttpServerTest, MakesRoomWhenAFewAddressesHoldEveryConnection) {
   }
   EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
   EXPECT_EQ(echoing.server.counters().at("http_connections_refused"), 0U);
+}
+
+TEST(HttpServerTest, ANewcomerDisplacesTheStillestWhenEachClientHasOneConnection) {
+  const EchoServer echoing({.connections = {.most = 8, .most_per_source = 8, .exempts_loopback = false},
+                            .request_timeout = std::chrono::hours{1}});
+  std::deque<RawClient> holders;
+  for (int host = 1; host <= 8; ++host) {
+    holders.emplace_back(echoing.endpoint, loopback(host)).send("GET /idle HTTP/1.1\r\n\r\n");
+    ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == holders.size(); }));
+  }
+  ASSERT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
+  holders.pop_front();
+  for (const RawClient& holder : holders) {
+    holder.send("GET /again HTTP/1.0\r\n\r\n");
+    EXPECT_THAT(holder.read_until_closed(), EndsWith("<GET /again >"));
+  }
+}
+
+TEST(HttpServerTest, TellsTheHandlerWhoAsksAndTakesAnIpv6SiteForOneClient) {
+  EXPECT_EQ(client_of(parse_ip("2001:db8:1:ffff::1")), client_of(parse_ip("2001:db8:1::2")));
+  EXPECT_NE(client_of(parse_ip("2001:db8:1::")), client_of(parse_ip("2001:db8:2::")));
+  EXPECT_TRUE(is_loopback(client_of(parse_ip("::1"))));
+  const Endpoint endpoint = unused_endpoint();
+  const auto name = [](const HttpRequest& request) {
+    return response_of("text/plain", to_string(request.client.value()));
+  };
+  const HttpServer server({endpoint}, name, limited_to(0));
+  const RawClient client(endpoint, loopback(7));
+  client.send("GET / HTTP/1.0\r\n\r\n");
+  EXPECT_THAT(client.read_until_closed(), EndsWith("127.0.1.7"));
 }
 
 TEST(HttpServerTest, AsksForABodyThatIsHeldBack) {

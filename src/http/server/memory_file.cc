@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <utility>
 
 #include "base/error.h"
 
@@ -35,7 +36,11 @@ MemoryFile::MemoryFile(std::string_view content, const std::filesystem::path& fo
 
 MemoryFile::~MemoryFile() {
   munmap(const_cast<char*>(content_.data()), content_.size());
-  close(descriptor_);
+  close_descriptor();
+}
+
+void MemoryFile::close_descriptor() {
+  if (descriptor_ >= 0) close(std::exchange(descriptor_, -1));
 }
 
 }  // namespace driftway

@@ -14,6 +14,7 @@ class MemoryFile {
   ~MemoryFile();
 
   int descriptor() const { return descriptor_; }
+  void close_descriptor();  // The content stays.
   const std::string_view& content() const { return content_; }
 
  private:

@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "http/server/client_address.h"
 #include "http/server/sessions.h"
 #include "net/acceptor.h"
 
@@ -41,22 +42,22 @@ class Listener final : public EventLoop::Waiter {
       return wait(EventLoop::Readiness::kNone, EventLoop::now() + kPauseAfterFailedAccept);
     }
     wait(EventLoop::Readiness::kReadable, EventLoop::kNever);
-    if (accepted >= 0) admit(Descriptor(accepted), from_asio(remote).ip);
+    if (accepted >= 0) admit(Descriptor(accepted), client_of(from_asio(remote).ip));
   }
 
  private:
-  void admit(Descriptor socket, const IpAddress& remote) {
-    std::optional<ConnectionCensus::Ticket> ticket = census_.admit(remote);
+  void admit(Descriptor socket, const IpAddress& client) {
+    std::optional<ConnectionCensus::Ticket> ticket = census_.admit(client);
     if (!ticket) {
-      sessions_.make_room_for(remote);
-      ticket = census_.admit(remote);
+      sessions_.make_room_for(client);
+      ticket = census_.admit(client);
     }
     if (!ticket) {
       ++refused_;
       return;
     }
     std::unique_ptr<Session>& session = sessions_.open[socket];
-    session = std::make_unique<Session>(sessions_, std::move(socket), remote, std::move(*ticket));
+    session = std::make_unique<Session>(sessions_, std::move(socket), client, std::move(*ticket));
     session->resume();
   }
 

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "http/server/sessions.h"
@@ -11,7 +12,6 @@ namespace {
 
 constexpr Milliseconds kLinger{1'000};
 constexpr std::size_t kBytesAReceive = 4096;
-constexpr Milliseconds kBetweenTries{20};  // Of a request whose answer is not ready.
 constexpr int kMostUnsentBytes = 128 << 10;
 constexpr std::size_t kMostPaidAheadBytes = 16 << 10;
 
@@ -19,16 +19,16 @@ EventLoop::Instant now() { return EventLoop::now(); }
 
 }  // namespace
 
-Session::Session(Sessions& shared, Descriptor socket, const IpAddress& remote, ConnectionCensus::Ticket ticket)
+Session::Session(Sessions& shared, Descriptor socket, const IpAddress& client, ConnectionCensus::Ticket ticket)
     : Waiter(shared.loop, std::move(socket)),
       shared_(shared),
       ticket_(std::move(ticket)),
-      source_(source_of(remote)),
-      is_limited_(shared.limits.bytes_per_second != 0 && !shared.limits.connections.exempts(remote)),
-      cap_(shared.limits.connections.exempts(remote) ? nullptr : shared.limits.cap.get()),
+      client_(client),
+      is_limited_(shared.limits.bytes_per_second != 0 && !shared.limits.connections.exempts(client)),
+      cap_(shared.limits.connections.exempts(client) ? nullptr : shared.limits.cap.get()),
       deadline_(now() + shared.limits.request_timeout),
       reader_(shared.limits) {
-  if (!shared.limits.connections.exempts(remote)) shared.by_source[source_].insert(this);
+  if (!shared.limits.connections.exempts(client)) shared.by_client[client_].insert(this);
   if (cap_ != nullptr) cap_->count_connection();
   // What piled up in the kernel would hide a slow reader's progress, and a limited one's pieces would all leave at
   // once.
@@ -71,13 +71,27 @@ void Session::parse() {
   }
   if (!request_) return stream_has_ended_ ? close() : then(&Session::receive, Readiness::kReadable);
   ++shared_.requests;
+  still_since_ = now();
+  if (!shared_.limits.connections.exempts(client_)) request_->client = client_;
+  request_->wake = shared_.bell.ringer();
   answer();
 }
 
 void Session::answer() {
   if (std::optional<HttpResponse> response = shared_.handler(request_.value())) return respond(std::move(*response));
   deadline_ = EventLoop::kNever;
-  then(&Session::answer, Readiness::kNone, now() + kBetweenTries);
+  then(&Session::await_answer, Readiness::kHungUp, still_since_ + shared_.limits.answer_timeout);
+}
+
+// Nobody should work for a client that has gone. One that has only ended its own side looks the same.
+void Session::await_answer() {
+  if (pollfd socket{.fd = descriptor(), .events = POLLRDHUP}; poll(&socket, 1, 0) > 0) return close();
+  if (now() < still_since_ + shared_.limits.answer_timeout) return answer();
+  respond(response_of(HttpError(HttpStatus::kUnavailable, "node", "busy")));
+}
+
+void Session::wake() {
+  if (step_ == &Session::await_answer) wait(Readiness::kHungUp, now());
 }
 
 void Session::respond(HttpResponse response) {
@@ -94,11 +108,11 @@ void Session::respond(HttpResponse response) {
     turn_bytes_ = writer_.bytes_left();
     return send();
   }
-  place_ = shared_.line.admit(now(), source_, writer_.bytes_left());
+  place_ = shared_.line.admit(now(), client_, writer_.bytes_left());
   if (!place_) {
     ++shared_.deferred;
     writer_ = ResponseWriter::refusal(when_busy, allows_other_origins, reader_.style());
-    place_ = shared_.line.admit_refusal(source_, writer_.bytes_left());
+    place_ = shared_.line.admit_refusal(client_, writer_.bytes_left());
     if (!place_) return close();
   }
   const bool is_next = shared_.line.is_idle(now());
@@ -159,9 +173,9 @@ void Session::discard() {
 
 void Session::release() {
   ticket_.reset();
-  const auto own = shared_.by_source.find(source_);
-  if (own != shared_.by_source.end() && own->second.erase(this) != 0 && own->second.empty())
-    shared_.by_source.erase(own);
+  const auto own = shared_.by_client.find(client_);
+  if (own != shared_.by_client.end() && own->second.erase(this) != 0 && own->second.empty())
+    shared_.by_client.erase(own);
 }
 
 void Session::close() {

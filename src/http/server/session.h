@@ -12,11 +12,13 @@ struct Sessions;
 // It receives at most once and sends at most one piece before it waits, so that no client can hold the thread.
 class Session final : public EventLoop::Waiter {
  public:
-  Session(Sessions& shared, Descriptor socket, const IpAddress& remote, ConnectionCensus::Ticket ticket);
+  Session(Sessions& shared, Descriptor socket, const IpAddress& client, ConnectionCensus::Ticket ticket);
 
   void resume() override;
   void evict();                       // It stops counting at once, and closes in its next step.
   void take_turn(std::size_t bytes);  // For which it has queued.
+  void wake();                        // If it waits for its answer, it asks again in its next step.
+  EventLoop::Instant still_since() const { return still_since_; }  // Its start, last request or last bytes sent.
 
  private:
   using Step = void (Session::*)();
@@ -25,6 +27,7 @@ class Session final : public EventLoop::Waiter {
   void receive();
   void parse();
   void answer();
+  void await_answer();
   void respond(HttpResponse response);
   void queue();
   void await_turn();
@@ -39,11 +42,12 @@ class Session final : public EventLoop::Waiter {
 
   Sessions& shared_;
   ConnectionCensus::Ticket ticket_;
-  IpAddress source_;
+  IpAddress client_;
   bool is_limited_;  // By the rate.
   MonthlyCap* cap_;  // Null if none applies.
   Step step_ = &Session::receive;
   EventLoop::Instant deadline_;
+  EventLoop::Instant still_since_ = EventLoop::now();
 
   RequestReader reader_;
   bool stream_has_ended_ = false;

@@ -1,5 +1,8 @@
 #include "http/server/sessions.h"
 
+#include <fcntl.h>
+#include <sys/eventfd.h>
+
 namespace driftway {
 
 Pacer::Pacer(Sessions& sessions) : Waiter(sessions.loop), sessions_(sessions) {}
@@ -12,11 +15,35 @@ void Pacer::resume() {
   schedule();
 }
 
-void Sessions::make_room_for(const IpAddress& remote) {
-  const auto own = by_source.find(source_of(remote));
-  const std::size_t wanted = 1 + (own == by_source.end() ? 0 : own->second.size());
-  const auto most = std::ranges::max_element(by_source, {}, [](const auto& each) { return each.second.size(); });
-  if (most != by_source.end() && most->second.size() > wanted) (*most->second.begin())->evict();
+Bell::Bell(Sessions& sessions)
+    : Waiter(sessions.loop, Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
+      sessions_(sessions),
+      rope_(std::make_shared<const Descriptor>(fcntl(descriptor(), F_DUPFD_CLOEXEC, 0))) {
+  wait(EventLoop::Readiness::kReadable, EventLoop::kNever);
+}
+
+std::function<void()> Bell::ringer() const {
+  return [rope = rope_] { eventfd_write(*rope, 1); };
+}
+
+void Bell::resume() {
+  eventfd_t rings = 0;
+  eventfd_read(descriptor(), &rings);
+  for (const auto& [socket, session] : sessions_.open) session->wake();
+  wait(EventLoop::Readiness::kReadable, EventLoop::kNever);
+}
+
+void Sessions::make_room_for(const IpAddress& client) {
+  std::size_t most = 0;
+  Session* stillest = nullptr;
+  for (const auto& [holder, held] : by_client) {
+    if (held.size() < most) continue;
+    Session* const its = *std::ranges::min_element(held, {}, &Session::still_since);
+    if (stillest == nullptr || held.size() > most || its->still_since() < stillest->still_since()) stillest = its;
+    most = held.size();
+  }
+  const auto own = by_client.find(client);
+  if (stillest != nullptr && (own == by_client.end() || most > own->second.size() + 1)) stillest->evict();
 }
 
 }  // namespace driftway

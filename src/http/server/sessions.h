@@ -19,6 +19,19 @@ class Pacer final : public EventLoop::Waiter {
   Sessions& sessions_;
 };
 
+// Lets other threads have the waiting requests asked again.
+class Bell final : public EventLoop::Waiter {
+ public:
+  explicit Bell(Sessions& sessions);
+
+  std::function<void()> ringer() const;  // It may outlive the server.
+  void resume() override;
+
+ private:
+  Sessions& sessions_;
+  std::shared_ptr<const Descriptor> rope_;
+};
+
 // What the connections of one server share.
 struct Sessions {
   HttpServer::Handler handler;
@@ -26,7 +39,8 @@ struct Sessions {
   EventLoop loop;
   SharedLine line{limits.bytes_per_second};  // Its senders are descriptors.
   Pacer pacer{*this};
-  std::map<IpAddress, std::set<Session*>> by_source;  // Those that the limits apply to.
+  Bell bell{*this};
+  std::map<IpAddress, std::set<Session*>> by_client;  // Those that the limits apply to.
   std::map<int, std::unique_ptr<Session>> open;       // By descriptor.
   std::atomic<std::uint64_t> deferred = 0;
   std::atomic<std::uint64_t> capped = 0;
@@ -34,8 +48,9 @@ struct Sessions {
   std::atomic<std::uint64_t> malformed = 0;
   std::atomic<std::uint64_t> bytes_sent = 0;
 
-  // Ends a connection of the source that has most, if that leaves it no fewer than the newcomer's will have.
-  void make_room_for(const IpAddress& remote);
+  // Ends a connection of a client that has most: the one that has been still for longest. It does so for a client's
+  // first connection, and for a later one if that leaves the other no fewer.
+  void make_room_for(const IpAddress& client);
 };
 
 }  // namespace driftway

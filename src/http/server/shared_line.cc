@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "http/message.h"
+#include "http/server/client_address.h"
 
 namespace driftway {
 namespace {
@@ -16,17 +17,10 @@ constexpr std::size_t kSmallestPieceBytes = 4 << 10;
 constexpr std::size_t kLargestPieceBytes = 64 << 10;
 constexpr std::chrono::milliseconds kMostSaved{5};  // Makes up for timers that ring late.
 
-// Anyone can have an IPv6 /48 for nothing, and its 65,536 networks could fill every lane for good.
-IpAddress site_of(IpAddress ip) {
-  constexpr int kSiteBytes = 6;
-  if (auto* ipv6 = std::get_if<Ipv6>(&ip)) std::fill(ipv6->bytes.begin() + kSiteBytes, ipv6->bytes.end(), 0);
-  return ip;
-}
-
 }  // namespace
 
 std::optional<SharedLine::Place> SharedLine::admit(Instant now, const IpAddress& address, std::size_t bytes) {
-  const IpAddress source = site_of(address);
+  const IpAddress source = client_of(address);
   const std::size_t had = use_.bytes_of(now, source);
   Place place{source};
   for (std::size_t end = kFirstLaneBytes; had + bytes > end && place.lane + 1 < kAnswerLanes; end *= kLaneGrowth) {
@@ -39,7 +33,7 @@ std::optional<SharedLine::Place> SharedLine::admit(Instant now, const IpAddress&
 }
 
 std::optional<SharedLine::Place> SharedLine::admit_refusal(const IpAddress& address, std::size_t bytes) const {
-  const Place place{site_of(address), kRefusalLane};
+  const Place place{client_of(address), kRefusalLane};
   return has_room(place, bytes, true) ? std::optional(place) : std::nullopt;
 }
 
