@@ -75,6 +75,8 @@ std::vector<std::string> troubles(const Call& call) {
         : !view.caught_up && view.newest_heard > view.epoch ? "The node is behind its peers"
                                                             : "Either too few of the committee are up and voting, or "
                                                               "this node is cut off from them, or its clock is fast"));
+  } else if (view.waits_because.contains("the log is paused")) {
+    found.push_back(view.waits_because);
   }
   if (!view.directory_problem.empty()) found.push_back("it keeps the last good directory: " + view.directory_problem);
   if (view.directory_dates && directory_stale(call))

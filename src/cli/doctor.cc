@@ -169,23 +169,8 @@ class Doctor {
     }
     const Json& status = running_->status;
     if (network_) running_->require_network(network_->id);
-    running_->require_no_trouble();
-    running_->require_file_of(config_);
-    if (status.at("caught_up") != true) {
-      require_due_checkpoint();
-      // After a stall or a late start the count of epochs lags the calendar.
-      const Epoch open{status.at("epoch").get<std::uint32_t>()};
-      if (config_.checkpoint && config_.checkpoint->epoch > open && status.at("time_ms") < status.at("closes_at_ms")) {
-        throw Error(
-            "`checkpoint` names epoch {}, but the open one is {}, and the node does not vote until then. If it is "
-            "from before a relaunch, remove it",
-            config_.checkpoint->epoch.value, open.value);
-      }
-      throw Doubt("it is running, and has not caught up with its peers");
-    }
-    if (!status.at("seats").empty() && status.at("voting") != true) {
-      throw Doubt("its seats do not vote: {}", status.at("abstains_because").get<std::string>());
-    }
+    if (status.at("caught_up") != true) require_due_checkpoint();
+    running_->require_health(config_);
     return fmt::format("running and caught up, with {} peers", status.at("peers").get<int>());
   }
 

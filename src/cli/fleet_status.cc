@@ -19,6 +19,7 @@ struct FleetMachine {
   std::string name;
   Url url;                       // Empty if the inventory has none.
   std::vector<std::string> ids;  // That it should host.
+  std::optional<NodeConfig> config;
 };
 
 std::vector<FleetMachine> machines_in(const std::filesystem::path& inventory) {
@@ -68,8 +69,8 @@ Json fleet_row(const FleetMachine& machine) {
                 {"relays", node.relays.size()},
                 {"verified", std::count_if(node.relays.begin(), node.relays.end(), is_verified)}});
     problems = relay_problems(node, machine.ids);
-    if (node.status.at("caught_up") != true) problems.emplace_back("the node has not caught up with its peers");
-    node.require_no_trouble();
+    if (machine.config) node.require_relays_of(*machine.config);
+    node.require_health(machine.config);
   } catch (const Json::exception&) {
     problems.push_back(fmt::format("{} is not a Driftway Audit node", machine.url));
   } catch (const std::exception& cause) {
@@ -116,8 +117,9 @@ std::string fleet_table(const std::vector<Json>& rows, bool as_csv) {
 void run_fleet_status(const HealthOptions& options) {
   std::vector<FleetMachine> machines;
   if (options.fleet.empty()) {
-    const Url url = options.node.empty() ? local_url(read_config(options.config)) : options.node;
-    machines = {{.name = url.shown(), .url = url}};
+    const auto config = options.node.empty() ? std::optional(read_config(options.config)) : std::nullopt;
+    const Url url = config ? local_url(*config) : options.node;
+    machines = {{.name = url.shown(), .url = url, .config = config}};
   } else {
     machines = machines_in(options.fleet);
   }

@@ -1,38 +1,64 @@
 #include "cli/free_ports.h"
 
+#include <linux/inet_diag.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+
+#include <boost/asio/generic/raw_protocol.hpp>
 #include <boost/asio/ip/v6_only.hpp>
 #include <cstring>
-#include <fstream>
 #include <set>
-#include <sstream>
 
 #include "net/acceptor.h"
 
 namespace driftway {
 namespace {
 
-// The kernel prints an address as words of 32 bits, each in the machine's own order.
-template <typename Ip>
-Endpoint endpoint_of(const std::string& text) {
-  Ip ip;
-  for (std::size_t byte = 0; byte < ip.bytes.size(); byte += sizeof(std::uint32_t)) {
-    const auto word = static_cast<std::uint32_t>(std::stoul(text.substr(2 * byte, 8), nullptr, 16));
-    std::memcpy(&ip.bytes[byte], &word, sizeof word);
-  }
-  return {ip, static_cast<std::uint16_t>(std::stoul(text.substr(text.find(':') + 1), nullptr, 16))};
+template <typename Record>
+Record kernel_record(ByteView bytes, std::size_t at = 0) {
+  require(at + sizeof(Record) <= bytes.size(), "the kernel's list of sockets is cut short");
+  Record record;
+  std::memcpy(static_cast<void*>(&record), &bytes[at], sizeof record);
+  return record;
 }
 
-template <typename Ip>
-void add_bound(std::vector<Endpoint>& bound, const char* kernel_table) {
-  std::ifstream table(kernel_table);
-  std::string line;
-  for (std::getline(table, line); std::getline(table, line);) {
-    std::string number;
-    std::string local;
-    std::istringstream(line) >> number >> local;
-    const Endpoint endpoint = bound.emplace_back(endpoint_of<Ip>(local));
-    // The table does not say whether a wildcard of IPv6 takes IPv4 too, as it does by default.
-    if (endpoint.ip == IpAddress{Ipv6{}}) bound.push_back({Ipv4{}, endpoint.port});
+// From one answer of sock_diag(7). A wildcard of IPv6 takes IPv4 too, unless its socket says otherwise.
+void add_bound(std::vector<Endpoint>& bound, ByteView answer) {
+  const auto socket = kernel_record<inet_diag_msg>(answer);
+  const std::size_t address = offsetof(inet_diag_msg, id.idiag_src);
+  const std::uint16_t port = ntohs(socket.id.idiag_sport);
+  if (socket.idiag_family == AF_INET) return bound.push_back({kernel_record<Ipv4>(answer, address), port});
+  bound.push_back({kernel_record<Ipv6>(answer, address), port});
+  if (bound.back().ip != IpAddress{Ipv6{}}) return;
+  for (std::size_t at = sizeof socket; at < answer.size(); at += RTA_ALIGN(kernel_record<rtattr>(answer, at).rta_len)) {
+    const bool is_about_families = kernel_record<rtattr>(answer, at).rta_type == INET_DIAG_SKV6ONLY;
+    if (is_about_families && kernel_record<std::uint8_t>(answer, at + sizeof(rtattr)) != 0) return;
+  }
+  bound.push_back({Ipv4{}, port});
+}
+
+// Trying to bind a port could take it from a node that is starting, so the kernel is asked.
+void add_bound_udp(std::vector<Endpoint>& bound, std::uint8_t family) {
+  constexpr std::size_t kLargestNetlinkBytes = 32 << 10;
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 filter;
+  } request{{sizeof request, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST | NLM_F_DUMP},
+            {.sdiag_family = family, .sdiag_protocol = IPPROTO_UDP, .idiag_states = UINT32_MAX}};
+  asio::io_context context;
+  asio::generic::raw_protocol::socket kernel(context);
+  ErrorCode forbidden;  // As in the node's own unit.
+  kernel.open({AF_NETLINK, NETLINK_SOCK_DIAG}, forbidden);
+  if (forbidden) return;
+  kernel.send(asio::buffer(&request, sizeof request));
+  for (Bytes room(kLargestNetlinkBytes);;) {
+    const ByteView answers(room.data(), kernel.receive(asio::buffer(room)));
+    for (std::size_t at = 0; at < answers.size();) {
+      const auto header = kernel_record<nlmsghdr>(answers, at);
+      if (header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return;
+      add_bound(bound, answers.subspan(at, header.nlmsg_len).subspan(sizeof header));
+      at += NLMSG_ALIGN(header.nlmsg_len);
+    }
   }
 }
 
@@ -73,6 +99,8 @@ void require_free(std::string_view transport, const std::vector<Endpoint>& wante
 
 }  // namespace
 
+bool can_listen_at(const Endpoint& tcp) { return !failure_to_bind_tcp(tcp); }
+
 void require_free_ports(const NodeConfig& config) {
   std::vector<Endpoint> tcp;
   for (const auto* each : {&config.peer_listen, &config.public_http, &config.local_http, &config.monitor_http}) {
@@ -84,8 +112,8 @@ void require_free_ports(const NodeConfig& config) {
     std::ranges::copy(config.probe_sockets(relay), std::inserter(udp, udp.end()));
   }
   std::vector<Endpoint> bound;
-  add_bound<Ipv4>(bound, "/proc/net/udp");
-  add_bound<Ipv6>(bound, "/proc/net/udp6");
+  add_bound_udp(bound, AF_INET);
+  add_bound_udp(bound, AF_INET6);
   require_free("UDP", {udp.begin(), udp.end()}, std::move(bound), failure_to_bind_udp);
 }
 

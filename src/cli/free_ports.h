@@ -8,4 +8,6 @@ namespace driftway {
 // Throws Error, with the port and the cause.
 void require_free_ports(const NodeConfig& config);
 
+bool can_listen_at(const Endpoint& tcp);
+
 }  // namespace driftway

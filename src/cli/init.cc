@@ -1,17 +1,21 @@
 // keygen, init and request: what an operator does before a node first runs.
+#include <netinet/in.h>
+
 #include <set>
 
 #include "base/loopback.h"
 #include "base/quoted_text.h"
-#include "base/random.h"
 #include "cli/bindings.h"
 #include "cli/doubts.h"
+#include "cli/free_ports.h"
+#include "cli/missing_keys.h"
 #include "cli/operator_commands.h"
 #include "cli/restore.h"
 #include "config/config.h"
 #include "config/fleet.h"
 #include "config/founding.h"
 #include "config/node_files.h"
+#include "explain/relay_health.h"
 #include "files/claim_csv.h"
 #include "files/whole_file.h"
 #include "http/client/url_text.h"
@@ -20,8 +24,6 @@ namespace driftway {
 namespace {
 
 namespace fs = std::filesystem;
-
-SecretKey fresh_key() { return SecretKey(KeySeed{system_entropy().bytes}); }
 
 // The wildcard of each of the relays' families, which also works behind a NAT. Relays on loopback stay there.
 std::vector<Endpoint> listeners(std::span<const Description> relays, std::uint16_t port) {
@@ -58,6 +60,8 @@ std::vector<Description> descriptions_in(std::span<const RelayConfig> relays) {
   return descriptions;
 }
 
+fs::path usual_key_file(const std::string& id) { return "keys/" + url_escaped(id) + ".key"; }
+
 // Of --relays, which makes one node, or of --fleet.
 std::vector<NodePlan> plans_in_table(const InitOptions& options) {
   const bool is_fleet = !options.fleet.empty();
@@ -71,8 +75,7 @@ std::vector<NodePlan> plans_in_table(const InitOptions& options) {
     const std::string id(row.text("id"));
     if (!ids.insert(id).second) throw Invalid("id {} appears twice", quoted_text(id));
     relays[is_fleet ? add_machine(machines, row) : ""].emplace_back(
-        checked({id, parse_addresses(row.text("address")), options.port, options.port, claim}),
-        "keys/" + url_escaped(id) + ".key");
+        checked({id, parse_addresses(row.text("address")), options.port, options.port, claim}), usual_key_file(id));
   };
   read_claims_csv(table, columns, take, {"monitor"});
   if (relays.empty()) throw Error("{} lists no relay", table.string());
@@ -107,11 +110,25 @@ void require_different_ports(std::span<const std::pair<const char*, std::uint16_
   }
 }
 
+// The log has only the port to which clients are sent. If the node cannot have that one, it is a proxy's.
+std::uint16_t listening_port(const InitOptions& options, const Description& mirror) {
+  if (options.public_http_port) return *options.public_http_port;
+  if (mirror.mirror_port == 0 || mirror.mirror_port == kUsualPublicHttpPort) return kUsualPublicHttpPort;
+  const bool is_own = mirror.mirror_port >= IPPORT_RESERVED &&
+                      std::ranges::all_of(listeners({&mirror, 1}, mirror.mirror_port), can_listen_at);
+  const std::uint16_t port = is_own ? mirror.mirror_port : kUsualPublicHttpPort;
+  tell(
+      "clients are sent to port {}, and the node will listen at {}. If a proxy or NAT forwards to another, edit "
+      "public_http and mirror_port",
+      mirror.mirror_port, port);
+  return port;
+}
+
 NodeConfig config_of(const InitOptions& options, const NodePlan& plan) {
   const std::vector<Description> relays = descriptions_in(plan.relays);
   const std::uint16_t peer_port = relays.front().peer_port;
-  const std::uint16_t logged_mirror_port = std::ranges::max(relays, {}, &Description::mirror_port).mirror_port;
-  const std::uint16_t public_port = logged_mirror_port != 0 ? logged_mirror_port : options.public_http_port;
+  const std::uint16_t logged_mirror_port = relays.front().mirror_port;
+  const std::uint16_t public_port = listening_port(options, relays.front());
   const std::optional<Endpoint> monitor =
       options.monitor.empty() ? plan.monitor
                               : parse_option("--monitor", [&] { return parse_endpoint(options.monitor); });
@@ -127,7 +144,7 @@ NodeConfig config_of(const InitOptions& options, const NodePlan& plan) {
   if (monitor) config.monitor_http = {*monitor};
   if (plan.restored) config.checkpoint = plan.restored->checkpoint;
   if (plan.restored) config.seeds = plan.restored->seeds;
-  if (plan.restored && logged_mirror_port == 0) config.mirror_port = 0;
+  if (plan.restored && logged_mirror_port != public_port && public_port != 0) config.mirror_port = logged_mirror_port;
   if (!options.directory_key.empty()) {
     config.directory_key = parse_option("--directory-key", [&] { return from_hex<PublicKey>(options.directory_key); });
   }
@@ -158,8 +175,12 @@ NodeConfig existing_config(const InitOptions& options, const NodePlan& plan) {
   };
   if (std::ranges::is_permutation(descriptions_in(config.relays), descriptions_in(plan.relays), are_alike))
     return config;
-  throw Error("{} has other relays than {} gives it. Edit it, or remove it to have it made again with the same keys",
-              file, options.fleet.string());
+  const bool has_usual_keys = std::ranges::all_of(config.relays, [&](const RelayConfig& relay) {
+    std::error_code absent;
+    return !relay.leaving && fs::equivalent(relay.key_file, plan.folder / usual_key_file(relay.description.id), absent);
+  });
+  throw Error("{} has other relays than {} gives it. Edit it{}", file, options.fleet.string(),
+              has_usual_keys ? ", or remove it to have it made again with the same keys" : "");
 }
 
 struct WrittenNodes {
@@ -168,22 +189,6 @@ struct WrittenNodes {
   std::size_t settings = 0;
   std::size_t kept_keys = 0;  // Of nodes whose settings are new.
 };
-
-// For the nodes that have no settings yet. A key is never replaced.
-std::map<fs::path, SecretKey> make_missing_keys(std::span<const NodePlan> plans) {
-  std::map<fs::path, SecretKey> keys;
-  for (const NodePlan& plan : plans) {
-    if (fs::exists(plan.folder / "node.toml")) continue;
-    for (const RelayConfig& relay : plan.relays) {
-      const fs::path file = plan.folder / relay.key_file;
-      if (fs::exists(file)) continue;
-      make_folder(file.parent_path());
-      keys.emplace(file, fresh_key());
-    }
-  }
-  write_key_files(keys);
-  return keys;
-}
 
 // The settings come last, so that a run which fails can be repeated.
 void write_node(const InitOptions& options, const NodePlan& plan, const NodeConfig& config, WrittenNodes& written) {
@@ -220,9 +225,16 @@ void tell_next_steps(const InitOptions& options, const WrittenNodes& written) {
        lacking.empty() ? "" : fmt::format(". Put {} beside it", fmt::join(lacking, " and ")));
   if (written.kept_keys != 0) {
     tell(
-        "keys that were there, and are kept: {}. If they have run before, stop their old machine for good, and start "
-        "the node once with --recover, never with --new",
+        "keys that were there, and are kept: {}. A node that still has its data folder needs no flag. If they have run "
+        "and that folder is lost, stop their old machine for good, and start the node once with --recover, never with "
+        "--new",
         written.kept_keys);
+  }
+  if (!written.new_keys.empty() && (written.kept_keys != 0 || !options.fleet.empty())) {
+    std::vector<std::string> files;
+    files.reserve(written.new_keys.size());
+    for (const auto& [file, key] : written.new_keys) files.push_back(file.filename());
+    tell("new keys, which have no standing: {}", short_list(files));
   }
   if (!options.network.empty())
     tell("send {} to the maintainers who make the genesis", (folder / "request.csv").string());
@@ -242,16 +254,24 @@ void run_init(const InitOptions& options) {
   const std::vector<NodePlan> plans = plans_of(options);
   std::vector<Description> relays;
   std::vector<NodeConfig> configs;
+  std::vector<MissingKey> missing;
   for (const NodePlan& plan : plans) {
-    std::ranges::move(descriptions_in(plan.relays), std::back_inserter(relays));
     configs.push_back(fs::exists(plan.folder / "node.toml") ? existing_config(options, plan)
                                                             : config_of(options, plan));
+    std::ranges::move(descriptions_in(configs.back().relays), std::back_inserter(relays));
+    if (fs::exists(plan.folder / "node.toml") || !options.key.empty()) continue;
+    for (const RelayConfig& relay : plan.relays) {
+      if (!fs::exists(plan.folder / relay.key_file))
+        missing.push_back({relay.description.id, plan.folder, relay.key_file});
+    }
   }
   Doubts doubts;
   doubts.check_addresses(relays);
+  if (!options.fleet.empty() && options.machine.empty()) find_on_other_machines(missing, options.folder);
+  doubts.check_new_keys(listed_already(missing, options.directory));
   if (!options.restore) doubts.settle(options.force);  // The roster has those addresses already.
   WrittenNodes written;
-  if (options.key.empty()) written.new_keys = make_missing_keys(plans);
+  written.new_keys = supply_keys(missing);
   for (std::size_t node = 0; node < plans.size(); ++node) write_node(options, plans[node], configs[node], written);
   tell_next_steps(options, written);
   write_output(directory_text(written.rows));

@@ -1,5 +1,7 @@
 #include "cli/local_node.h"
 
+#include <unistd.h>
+
 #include <thread>
 
 #include "config/node_files.h"
@@ -59,6 +61,57 @@ void LocalNode::require_no_trouble() const {
   const auto troubles = status.at("troubles").get<std::vector<std::string>>();
   if (!troubles.empty()) throw Error("{}", fmt::join(troubles, "; "));
   if (awaits_assessment(*this)) throw Error("the node cannot tell whether its relays are verified: see its log");
+}
+
+// Another node may have the port. For a user who may not read the keys, the ids must do.
+void LocalNode::require_relays_of(const NodeConfig& config) const {
+  require_network(read_genesis_file(config.genesis)->id);
+  if (relays.size() > config.relays.size())
+    throw Error("the node at {} hosts relays that its file lacks: restart it", url);
+  for (const RelayConfig& relay : config.relays) {
+    const bool is_hosted = access(relay.key_file.c_str(), R_OK) == 0
+                               ? find(config, relay) != nullptr
+                               : std::any_of(relays.begin(), relays.end(),
+                                             [&](const Json& each) { return each.at("id") == relay.description.id; });
+    if (!is_hosted) {
+      throw Error(
+          "the node at {} lacks relay {:?}, or has other settings for it. Restart it, or see which node has that port",
+          url, relay.description.id);
+    }
+  }
+}
+
+void LocalNode::require_taking_part(const std::optional<TrustedCommittee>& checkpoint) const {
+  if (status.at("caught_up") != true) {
+    const auto open = status.at("epoch").get<std::uint32_t>();
+    const bool is_held_back =
+        checkpoint && checkpoint->epoch.value >= open && status.at("peers") != 0 && status.at("newest_heard") <= open;
+    throw Error("the node has not caught up with its peers{}",
+                is_held_back
+                    ? fmt::format(". Its `checkpoint` names epoch {}, but the open one is {}, and it does "
+                                  "not vote until the first is sealed. Set an earlier one, or none after a relaunch",
+                                  checkpoint->epoch.value, open)
+                    : "");
+  }
+  if (status.at("seats").empty() || status.at("voting") == true) return;
+  throw Error("its seats do not vote, so stop or replace no other member meanwhile: {}",
+              status.at("abstains_because").get<std::string>());
+}
+
+// A stall is a trouble, and must not hide this node's part in it.
+void LocalNode::require_health(const std::optional<NodeConfig>& config) const {
+  std::vector<std::string> problems;
+  const auto note = [&](const std::function<void()>& check) {
+    try {
+      check();
+    } catch (const Error& problem) {
+      problems.emplace_back(problem.what());
+    }
+  };
+  note([&] { require_no_trouble(); });
+  if (config && status.contains("settings")) note([&] { require_file_of(*config); });
+  note([&] { require_taking_part(config ? config->checkpoint : std::nullopt); });
+  if (!problems.empty()) throw Error("{}", fmt::join(problems, "; "));
 }
 
 std::string local_url(const NodeConfig& config) {

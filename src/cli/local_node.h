@@ -14,10 +14,16 @@ struct LocalNode {
 
   static LocalNode at(const Url& url);  // Throws Error if no node answers there.
   const Json* find(const NodeConfig& config,
-                   const RelayConfig& relay) const;      // Null unless it runs with these settings.
-  void require_network(const NetworkId& network) const;  // Throws Error if it is of another.
-  void require_file_of(const NodeConfig& config) const;  // Throws Error if that was edited since its start.
-  void require_no_trouble() const;  // Throws Error with what its operator must see to, apart from failing relays.
+                   const RelayConfig& relay) const;        // Null unless it runs with these settings.
+  void require_network(const NetworkId& network) const;    // Throws Error if it is of another.
+  void require_relays_of(const NodeConfig& config) const;  // Likewise, or if it hosts others.
+  // Throws Error with all that its operator must see to or wait for, apart from failing relays.
+  void require_health(const std::optional<NodeConfig>& config) const;
+
+ private:
+  void require_no_trouble() const;
+  void require_file_of(const NodeConfig& config) const;
+  void require_taking_part(const std::optional<TrustedCommittee>& checkpoint) const;
 };
 
 std::string local_url(const NodeConfig& config);  // Throws Error if it has neither local_http nor monitor_http.

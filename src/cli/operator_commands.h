@@ -16,6 +16,8 @@ namespace driftway {
 
 void run_keygen(const std::filesystem::path& key_file);
 
+inline constexpr std::uint16_t kUsualPublicHttpPort = 7401;
+
 struct InitOptions {
   std::filesystem::path folder = ".";
   std::filesystem::path data = "data";
@@ -36,7 +38,7 @@ struct InitOptions {
   std::vector<std::string> sources;
   std::string monitor;
   std::uint16_t port = 7400;
-  std::uint16_t public_http_port = 7401;
+  std::optional<std::uint16_t> public_http_port;
   std::uint16_t local_http_port = 7402;
   bool force = false;
 };

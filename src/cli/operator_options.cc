@@ -79,7 +79,10 @@ void add_init(CLI::App& program) {
   init.option("--key", options.key, "FILE", "Use this key instead of making one")->excludes(many, fleet, restore);
   init.option("--network", options.network, "NAME", "For a founder: also write request.csv, signed for this name");
   init.number("--port", options.port, "TCP for peers, and UDP for probes");
-  init.number("--public-http-port", options.public_http_port, "For verdicts; 0 for none");
+  init.app->add_option("--public-http-port", options.public_http_port, "For verdicts; 0 for none")
+      ->type_name("N")
+      ->default_str(std::to_string(kUsualPublicHttpPort))
+      ->transform(in_decimal);
   init.number("--local-http-port", options.local_http_port,
               "For the page, status and metrics, on loopback; 0 for none");
   init.app->add_flag("--force", options.force, kForceHelp);

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
+#include "cli/survey.h"
 #include "config/node_files.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
@@ -24,6 +25,8 @@ struct RelaunchOptions {
   std::string first_close;
   std::filesystem::path out;
   std::optional<std::uint32_t> accept_loss_from;
+  std::optional<std::uint32_t> accept_loss_through;
+  SurveyOptions survey;
   bool force = false;
 };
 
@@ -66,6 +69,9 @@ std::pair<Genesis, Salvage> salvage_folders(const RelaunchOptions& options, cons
   }
   SalvageOptions terms{.directory = &directory, .tell = [](const std::string& line) { tell("{}", line); }};
   if (options.accept_loss_from) terms.accept_loss_from = Epoch{*options.accept_loss_from};
+  if (options.accept_loss_through) terms.accept_loss_through = Epoch{*options.accept_loss_through};
+  terms.survey = std::bind_front(survey_network, options.survey,
+                                 old ? format1::seal_format() : SealFormat::of<Handover>(), std::cref(directory));
   if (old) return {format1::next_genesis(*old), format1::salvage(*old, folders, terms)};
   return {network->genesis, salvage(network, folders, terms)};
 }
@@ -125,10 +131,20 @@ void add_relaunch_command(CLI::App& program) {
                  ->type_name("HEX64"));
   out->needs(command.add_option("--first-close", options->first_close, "When the new epoch 0 closes, in UTC")
                  ->type_name("TIME"));
+  command.add_option("--from", options->survey.mirrors, "Mirrors to ask for a later seal, besides the relays' nodes")
+      ->type_name("URL");
+  command.add_option("--checkpoint", options->survey.checkpoints, "Checkpoints or clients' states that may show one")
+      ->type_name("FILE");
   command
       .add_option("--accept-loss-from", options->accept_loss_from,
                   "With too few folders: give up whatever may have been sealed from this epoch on")
       ->transform(in_decimal)
+      ->type_name("EPOCH");
+  command
+      .add_option("--accept-loss-through", options->accept_loss_through,
+                  "Even give up epochs that others show to be final, up to this one")
+      ->transform(in_decimal)
+      ->needs("--accept-loss-from")
       ->type_name("EPOCH");
   command.add_flag("--force", options->force, kForceHelp);
   command.callback([options] { run_relaunch(*options); });

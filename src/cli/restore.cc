@@ -3,27 +3,59 @@
 #include <set>
 
 #include "cli/client_options.h"
+#include "cli/newest_seals.h"
 #include "config/node_files.h"
+#include "files/utc_time.h"
 
 namespace driftway {
 namespace {
 
 constexpr std::size_t kSeedsOfRestoredNode = 8;
-constexpr int kWaitsForGenesis = 5;  // It has every founder, so it may be megabytes long.
+constexpr std::size_t kKeyDigits = 64;  // An editor may add a byte order mark, and line ends.
+constexpr int kWaitsForGenesis = 5;     // It has every founder, so it may be megabytes long.
 
 using KeyFiles = std::map<PublicKey, std::filesystem::path>;
 
+// `keygen` takes any name. A file that is not named like a key is passed over if it cannot be read as one.
 KeyFiles key_files_in(const std::filesystem::path& folder) {
   KeyFiles files;
   for (const std::filesystem::path place : {"", "keys"}) {
     std::error_code absent;
-    for (const std::filesystem::path& file : std::filesystem::directory_iterator(folder / place, absent)) {
-      if (file.extension() == ".key") files.emplace(read_key_file(file).public_key(), place / file.filename());
+    for (const auto& entry : std::filesystem::directory_iterator(folder / place, absent)) {
+      const std::filesystem::path name = place / entry.path().filename();
+      if (name.extension() == ".key") {
+        files[read_key_file(entry).public_key()] = name;
+      } else if (const std::uintmax_t size = entry.file_size(absent); size >= kKeyDigits && size <= kKeyDigits + 8) {
+        try {
+          files.try_emplace(read_key_file(entry).public_key(), name);
+        } catch (const Error& cause) {
+          tell("passed over what may be a key: {}", cause.what());
+        }
+      }
     }
   }
   if (files.empty())
-    throw Error("there is no *.key file in {}, or in keys/ there: put the old keys back first", folder.string());
+    throw Error("there is no key file in {}, or in keys/ there: put the old keys back first", folder.string());
   return files;
+}
+
+// The sources that have a seal, those with the newest first. No source's word that there is none later counts.
+std::vector<NewestSeal> seals_for(const InitOptions& options, WallTime now, Random& random) {
+  const client::Client start = client::read_client_file(options.checkpoint);
+  const client::Checkpoint& trusted = start.checkpoint();
+  trusted.check_age(now);
+  std::vector<NewestSeal> seals = newest_seals(
+      options.sources.empty() ? client::draw_mirrors(trusted.mirrors, random, start.former_mirrors()) : options.sources,
+      {trusted.network, trusted.term_epochs, trusted.term_start, trusted.committee});
+  const bool has_any = std::ranges::any_of(seals, [](const NewestSeal& each) { return each.sealed.has_value(); });
+  std::erase_if(seals, [&](const NewestSeal& each) {
+    if (!each.sealed && (!has_any || !options.sources.empty()))
+      tell("passed over {}: {}", Url(each.source), each.problem);
+    return !each.sealed;
+  });
+  if (!has_any) throw Error("no source has shown a seal. Give a newer --checkpoint, or a running node as --from");
+  std::ranges::stable_sort(seals, std::greater(), [](const NewestSeal& each) { return each.sealed->epoch; });
+  return seals;
 }
 
 struct SealedFiles {
@@ -49,43 +81,73 @@ SealedFiles files_behind(const Statement& statement, std::span<const std::string
   return std::move(*files);
 }
 
+// A key that has left the roster keeps its seat until the term ends, and the committee needs its votes.
+std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state) {
+  std::vector<RelayConfig> relays;
+  for (const Relay& relay : state.roster) {
+    if (const auto key = keys.extract(relay.entry.key)) relays.push_back({relay.entry.description, key.mapped()});
+  }
+  // A node names its mirror by its first relay.
+  std::ranges::stable_partition(relays, [](const RelayConfig& relay) { return relay.description.mirror_port != 0; });
+  for (const Entry& seat : state.committee) {
+    const auto key = keys.extract(seat.key);
+    if (!key) continue;
+    Description description = relays.empty() ? seat.description : relays.front().description;  // It may have moved.
+    if (!relays.empty()) description.mirror_port = 0;
+    description.id = seat.description.id;
+    description.claim = seat.description.claim;
+    relays.push_back({.description = description, .key_file = key.mapped(), .leaving = true});
+    tell("the key {} has left the roster but still has a seat, so it is kept as `leaving`", key.mapped().string());
+  }
+  if (relays.empty()) {
+    throw Error(
+        "the roster of epoch {} has none of these keys. If they have left it, give --relays in place of --restore: "
+        "that keeps the keys too",
+        state.epoch.value);
+  }
+  for (const auto& [key, file] : keys) tell("the roster does not have the key {}, so it is left out", file.string());
+  return relays;
+}
+
+// Other nodes, at addresses of a family that this one has.
+std::vector<Endpoint> draw_seeds(std::span<const RelayConfig> hosted, const Roster& roster, Random& random) {
+  Families families = 0;
+  for (const RelayConfig& relay : hosted) families |= relay.description.addresses.families();
+  std::set<Endpoint> others;
+  for (const Relay& relay : roster) {
+    if (const auto endpoint = relay.entry.description.peer_endpoint(families)) others.insert(*endpoint);
+  }
+  for (const RelayConfig& relay : hosted) {
+    for (const IpAddress& ip : relay.description.addresses.all()) others.erase({ip, relay.description.peer_port});
+  }
+  std::vector<Endpoint> seeds(others.begin(), others.end());
+  random.shuffle(seeds);
+  seeds.resize(std::min(seeds.size(), kSeedsOfRestoredNode));
+  return seeds;
+}
+
 }  // namespace
 
 Restored restored_from_keys(const InitOptions& options) {
   KeyFiles keys = key_files_in(options.folder);
-  client::SessionOptions session{
-      .checkpoint = options.checkpoint, .keeps_default_state = false, .sources = options.sources};
-  connect_session(session, {});
-  const SystemClock clock;
-  const auto snapshot = client::Session(session, clock).refresh();
-  const Statement& statement = snapshot->statement;
+  const WallTime now = SystemClock().now().wall;
   Random random(system_entropy(), "restore");
-  const SealedFiles files =
-      files_behind(statement, options.sources.empty()
-                                  ? client::draw_mirrors(client::mirrors_of(snapshot->verdict), random,
-                                                         client::read_client_file(options.checkpoint).known_mirrors())
-                                  : options.sources);
-
-  Restored restored{.genesis = std::string(text_of(files.genesis)),
-                    .checkpoint = {files.state.epoch, statement.next_committee, statement.closed_at}};
-  std::set<Endpoint> others;
-  for (const Relay& relay : files.state.roster) {
-    const auto key = keys.extract(relay.entry.key);
-    const Description& description = relay.entry.description;
-    if (key) restored.relays.push_back({description, key.mapped()});
-    if (!key) others.insert({description.addresses.all().front(), description.peer_port});
+  const std::vector<NewestSeal> seals = seals_for(options, now, random);
+  const Statement& statement = *seals.front().sealed;
+  if (now > statement.valid_until) {
+    tell(
+        "the newest seal that can be had is of epoch {}, which closed at {}. Unless the log has stalled since, check "
+        "that node.toml has your latest claims and addresses",
+        statement.epoch.value, utc_text(statement.closed_at));
   }
-  while (!others.empty() && restored.seeds.size() < kSeedsOfRestoredNode) {
-    const auto place = static_cast<std::ptrdiff_t>(random.below(others.size()));
-    restored.seeds.push_back(others.extract(std::next(others.begin(), place)).value());
-  }
-  if (restored.relays.empty()) {
-    throw Error(
-        "the roster of epoch {} has none of these keys. If they have left it, give --relays in place of --restore: "
-        "that keeps the keys too",
-        files.state.epoch.value);
-  }
-  for (const auto& [key, file] : keys) tell("the roster does not have the key {}, so it is left out", file.string());
+  std::vector<std::string> sources;
+  std::ranges::transform(seals, std::back_inserter(sources), &NewestSeal::source);
+  const SealedFiles files = files_behind(statement, sources);
+  // A node does not vote until its checkpoint's epoch is sealed, and the open epoch may be waiting for its vote.
+  Restored restored{.relays = relays_with(std::move(keys), files.state),
+                    .genesis = std::string(text_of(files.genesis)),
+                    .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
+  restored.seeds = draw_seeds(restored.relays, files.state.roster, random);
   return restored;
 }
 

@@ -1,8 +1,5 @@
-#include <unistd.h>
-
 #include "cli/local_node.h"
 #include "cli/operator_commands.h"
-#include "config/node_files.h"
 #include "explain/relay_health.h"
 #include "files/utc_time.h"
 #include "files/whole_file.h"
@@ -73,24 +70,6 @@ std::string relay_lines(const Json& relays) {
   return text;
 }
 
-// Another node may have the port. For a user who may not read the keys, the ids must do.
-void require_settings(const LocalNode& node, const NodeConfig& config) {
-  node.require_network(read_genesis_file(config.genesis)->id);
-  if (node.relays.size() > config.relays.size())
-    throw Error("the node at {} hosts relays that its file lacks: restart it", node.url);
-  for (const RelayConfig& relay : config.relays) {
-    const bool is_hosted = access(relay.key_file.c_str(), R_OK) == 0
-                               ? node.find(config, relay) != nullptr
-                               : std::any_of(node.relays.begin(), node.relays.end(),
-                                             [&](const Json& each) { return each.at("id") == relay.description.id; });
-    if (!is_hosted) {
-      throw Error(
-          "the node at {} lacks relay {:?}, or has other settings for it. Restart it, or see which node has that port",
-          node.url, relay.description.id);
-    }
-  }
-}
-
 }  // namespace
 
 void run_status(const HealthOptions& options) {
@@ -98,10 +77,8 @@ void run_status(const HealthOptions& options) {
   const auto config = options.node.empty() ? std::optional(read_config(options.config)) : std::nullopt;
   const LocalNode node = LocalNode::at(config ? local_url(*config) : options.node);
   write_output(options.format == "json" ? node.status.dump(2) + "\n" : summary_of(node) + relay_lines(node.relays));
-  if (config) require_settings(node, *config);
-  node.require_no_trouble();
-  if (config) node.require_file_of(*config);
-  if (node.status.at("caught_up") != true) throw Error("the node has not caught up with its peers");
+  if (config) node.require_relays_of(*config);
+  node.require_health(config);
   const auto failing = std::count_if(node.relays.begin(), node.relays.end(),
                                      [](const Json& relay) { return relay.at("failing") == true; });
   if (failing != 0) {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kLargestHandoverBytes = 1024 + kMostSeats * (sizeof(PublicKey) + sizeof(Signature));
 constexpr std::size_t kLargestVerdictBytes = 64 << 20;
+constexpr std::size_t kLargestStateBytes = 128 << 20;     // The largest roster's has 85 MB.
 constexpr std::size_t kLargestStatementBytes = 64 << 10;  // With room for a page that says that there is none.
 constexpr std::size_t kSniffedBytes = 32;
 
@@ -49,8 +50,8 @@ std::size_t largest_bytes_of(std::string_view path) {
   if (path.starts_with("/v1/handovers")) return kHandoversAPage * kLargestHandoverBytes;
   if (path.ends_with("/handover")) return kLargestHandoverBytes;
   if (path.ends_with("/statement")) return kLargestStatementBytes;
-  const bool has_whole_roster = path.ends_with("/verdict") || path.ends_with("/state") || path == "/v1/genesis";
-  return has_whole_roster ? kLargestVerdictBytes : kLargestDeltaBytes;
+  if (path.ends_with("/state") || path == "/v1/genesis") return kLargestStateBytes;
+  return path.ends_with("/verdict") ? kLargestVerdictBytes : kLargestDeltaBytes;
 }
 
 Bundle bundle_at(const Source& source, const std::string& path) { return decoded_at(source, path, decode<Bundle>); }

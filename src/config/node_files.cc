@@ -17,9 +17,9 @@ namespace fs = std::filesystem;
 
 namespace {
 
-SecretKey read_key_for(const fs::path& file, uid_t reader) {
+SecretKey read_key_for(const fs::path& file, const std::set<uid_t>& readers) {
   const std::string text = visible_part(read_text_file(file));
-  if (const std::string command = command_to_make_private(file, reader); !command.empty()) {
+  if (const std::string command = command_to_make_private(file, readers); !command.empty()) {
     throw Error("{0} is open to users other than its owner: run {1} {0}", file.string(), command);
   }
   try {
@@ -47,12 +47,12 @@ void sync_file_system_once(const fs::path& folder, std::set<dev_t>& synced) {
 
 }  // namespace
 
-SecretKey read_key_file(const fs::path& file) { return read_key_for(file, geteuid()); }
+SecretKey read_key_file(const fs::path& file) { return read_key_for(file, {}); }
 
 SecretKey read_key_file(const fs::path& file, const fs::path& data) {
-  if (struct stat folder{}; stat(data.c_str(), &folder) == 0) return read_key_for(file, folder.st_uid);
+  if (const std::set<uid_t> users = writers_of(data); !users.empty()) return read_key_for(file, users);
   std::error_code unseen;
-  return read_key_for(file, fs::exists(file, unseen) ? sole_listed_user(file).value_or(geteuid()) : geteuid());
+  return read_key_for(file, {fs::exists(file, unseen) ? sole_listed_user(file).value_or(geteuid()) : geteuid()});
 }
 
 std::vector<SecretKey> read_keys_of(const NodeConfig& config) {

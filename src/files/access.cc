@@ -36,13 +36,13 @@ struct Grant {
   std::uint32_t id;
 };
 
-// Who has access, apart from the owner. Without a list, the group's bits are the owning group's own.
-std::vector<Grant> grants_of(const std::filesystem::path& file) {
+// Who has any of `rights`, apart from the owner. Without a list, the group's bits are the owning group's own.
+std::vector<Grant> grants_of(const std::filesystem::path& file, unsigned rights = S_IRWXO) {
   const auto mode = static_cast<mode_t>(std::filesystem::status(file).permissions());
-  const unsigned mask = (mode & S_IRWXG) >> 3;
+  const unsigned mask = (mode >> 3) & rights;
   const std::string list = attribute_of(file, kPosixAcl);
   std::vector<Grant> grants;
-  if ((mode & S_IRWXO) != 0) grants.push_back({ACL_OTHER, 0});
+  if ((mode & rights) != 0) grants.push_back({ACL_OTHER, 0});
   if (list.empty() && mask != 0) grants.push_back({ACL_GROUP_OBJ, 0});
   posix_acl_xattr_entry entry{};
   for (std::size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= list.size(); at += sizeof entry) {
@@ -56,17 +56,27 @@ std::vector<Grant> grants_of(const std::filesystem::path& file) {
 
 }  // namespace
 
-std::string command_to_make_private(const std::filesystem::path& file, uid_t reader) {
+std::string command_to_make_private(const std::filesystem::path& file, const std::set<uid_t>& readers) {
   std::string entries;
   for (const auto [tag, id] : grants_of(file)) {
     if (tag == ACL_OTHER) entries += ",o::-";
     if (tag == ACL_GROUP_OBJ) entries += ",g::-";
     if (tag == ACL_GROUP) entries += ",g:" + std::to_string(id) + ":-";
-    if (tag == ACL_USER && id != reader && id != geteuid()) entries += ",u:" + std::to_string(id) + ":-";
+    if (tag == ACL_USER && !readers.contains(id) && id != geteuid()) entries += ",u:" + std::to_string(id) + ":-";
   }
   if (entries.empty()) return "";
   // chmod would clear a list's mask, and so shut out every user that the list names.
   return attribute_of(file, kPosixAcl).empty() ? "chmod 600" : "setfacl -m " + entries.substr(1);
+}
+
+std::set<uid_t> writers_of(const std::filesystem::path& file) {
+  struct stat status{};
+  if (stat(file.c_str(), &status) != 0) return {};
+  std::set<uid_t> writers{status.st_uid};
+  for (const auto [tag, id] : grants_of(file, ACL_WRITE)) {
+    if (tag == ACL_USER) writers.insert(id);
+  }
+  return writers;
 }
 
 std::optional<uid_t> sole_listed_user(const std::filesystem::path& file) {

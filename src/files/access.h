@@ -6,13 +6,17 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace driftway {
 
-// The command that shuts out all but the file's owner, the user of this process and `reader`. It takes nothing from
-// those three. Empty if nobody else has access.
-std::string command_to_make_private(const std::filesystem::path& file, uid_t reader);
+// The command that shuts out all but the file's owner, the user of this process and `readers`. It takes nothing from
+// those. Empty if nobody else has access.
+std::string command_to_make_private(const std::filesystem::path& file, const std::set<uid_t>& readers);
+
+// Its owner, and the users whom its list lets write. None if there is no such file.
+std::set<uid_t> writers_of(const std::filesystem::path& file);
 
 // Whether a list gives access to exactly one user besides the owner, and to whom.
 std::optional<uid_t> sole_listed_user(const std::filesystem::path& file);

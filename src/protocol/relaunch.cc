@@ -51,6 +51,7 @@ LastBlock last_block_of(const Context& context, Survivors& survivors) {
   };
   survivors.each([&](const Survivor& survivor) {
     if (const auto decision = survivor.store->load<Decision>(Table::kDecision, context.epoch())) {
+      require(decision->header.epoch == context.epoch(), "its last decision is of another epoch");
       decision->check(context.network->id, context.keys);
       decided = decision->header.hash();
     }
@@ -75,6 +76,12 @@ LastBlock last_block_of(const Context& context, Survivors& survivors) {
 
 }  // namespace
 
+std::vector<Entry> entries_of(const Roster& roster) {
+  std::vector<Entry> entries;
+  std::ranges::transform(roster, std::back_inserter(entries), &Relay::entry);
+  return entries;
+}
+
 Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const OldFolder> folders,
                 const SalvageOptions& options) {
   auto survivors = Survivors::of<Head>(folders, options, has_lost_votes);
@@ -83,15 +90,21 @@ Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const O
   const auto [kept, is_decided] = last_block_of(context, survivors);
   note_keys_that_moved(survivors, network->rules, state);
   survivors.check_none_is_past(state.epoch, network->genesis.term_epochs);
+  const Genesis& genesis = network->genesis;
+  std::vector<Entry> relays = entries_of(state.roster);
+  std::ranges::copy(state.committee, std::back_inserter(relays));
+  survivors.check_against_survey({network->id, genesis.term_epochs, genesis.term_start(state.epoch), context.keys},
+                                 relays, state.epoch,
+                                 kept.transform([](const Block& block) { return block.header.hash(); }));
   Salvage found{.epoch = state.epoch,
                 .closes_at = state.closes_at,
-                .seats_heard = survivors.check_heard(context.keys, state.epoch),
+                .seats_heard = survivors.check_heard(context.keys, state.epoch, state.roster.size()),
                 .last_block = state.epoch == Epoch{0} ? network->genesis.predecessor : state.previous_block,
                 .roster = state.roster,
                 .former = state.former};
   // Others may have sealed the block, and a new committee may have gone on from it without these nodes.
   if (kept && network->genesis.ends_term(state.epoch)) {
-    survivors.check_heard(keys_of(next_committee_of(*network, state)), state.epoch + 1);
+    survivors.check_heard(keys_of(next_committee_of(*network, state)), state.epoch + 1, state.roster.size());
   }
   if (const Epoch first = state.epoch + (is_decided ? 1 : 0); survivors.settle(first)) found.lost_from = first;
   if (kept) {

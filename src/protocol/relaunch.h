@@ -20,7 +20,10 @@ struct Salvage {
   std::optional<Epoch> lost_from;    // If a loss was accepted: sealed epochs may be missing from this one on.
 };
 
-// Throws Error if the folders do not rule out a later final block, unless `options` accept its loss.
+std::vector<Entry> entries_of(const Roster& roster);
+
+// Throws Error if the folders do not rule out a later final block, or others show one, unless `options` accept its
+// loss.
 Salvage salvage(const std::shared_ptr<const Network>& network, std::span<const OldFolder> folders,
                 const SalvageOptions& options = {});
 

@@ -113,12 +113,39 @@ void Survivors::take_keys(std::string_view cause, const std::function<std::vecto
   });
 }
 
-std::size_t Survivors::check_heard(const CommitteeKeys& committee, Epoch epoch) {
-  const auto is_heard = [&](const PublicKey& key) {
-    return std::ranges::any_of(all_, [&](const Survivor& survivor) { return survivor.keys.contains(key); });
-  };
-  const auto seats = static_cast<std::size_t>(std::ranges::count_if(committee, is_heard));
-  const std::size_t needed = committee.size() - Thresholds{committee.size()}.quorum() + 1;
+void Survivors::check_against_survey(const Term& term, const std::vector<Entry>& relays, Epoch stalled,
+                                     const std::optional<Digest>& kept) {
+  Survey survey = options_.survey(term, relays);
+  for (const auto& [key, endpoint] : survey.running_keys) {
+    for (Survivor& survivor : all_) take(survivor, key, "is still running at " + to_string(endpoint));
+  }
+  std::erase_if(survey.final_blocks, [&](const Survey::FinalBlock& shown) {
+    return shown.epoch < stalled || (shown.epoch == stalled && kept && shown.hash.value_or(*kept) == kept);
+  });
+  if (survey.final_blocks.empty()) return;
+  const auto newest = std::ranges::max_element(survey.final_blocks, {}, &Survey::FinalBlock::epoch);
+  last_missing_ = newest->epoch;
+  doubt(fmt::format("{} shows that epoch {} is final, but these folders stop in epoch {} without that block",
+                    newest->shown_by, newest->epoch.value, stalled.value));
+}
+
+// Colluders may hand in folders from before the last blocks, so the others alone must meet every quorum.
+std::size_t Survivors::check_heard(const CommitteeKeys& committee, Epoch epoch, std::size_t roster_size) {
+  constexpr std::size_t kColludersPercent = 15;
+  std::set<PublicKey> heard;
+  for (const Survivor& survivor : all_) {
+    std::vector<PublicKey> its;
+    std::ranges::copy_if(committee, std::back_inserter(its),
+                         [&](const PublicKey& key) { return survivor.keys.contains(key); });
+    if (its.empty()) continue;
+    options_.tell(fmt::format("{} speaks for {} of the seats of epoch {}", survivor.name, its.size(), epoch.value));
+    heard.insert(its.begin(), its.end());
+  }
+  const std::size_t seats = heard.size();
+  const Thresholds thresholds{committee.size()};
+  const std::size_t colluding =
+      std::min(thresholds.most_faulty(), std::max(roster_size, committee.size()) * kColludersPercent / 100);
+  const std::size_t needed = committee.size() - thresholds.quorum() + 1 + colluding;
   if (seats < needed) {
     doubt(fmt::format(
         "these stores hold {} seats of the committee of epoch {}, and it takes {} to rule out a block that they have "
@@ -145,11 +172,12 @@ void Survivors::check_none_is_past(Epoch stalled, std::uint32_t term_epochs) {
 
 bool Survivors::settle(Epoch first_in_doubt) const {
   if (doubts_.empty()) return false;
-  if (options_.accept_loss_from != first_in_doubt) {
+  if (options_.accept_loss_from != first_in_doubt || options_.accept_loss_through < last_missing_) {
     throw Error(
-        "{0}. Add more folders. If there are no more, --accept-loss-from {1} goes on without whatever was sealed from "
-        "epoch {1} on: its saved reports, roster changes and standing",
-        fmt::join(doubts_, "; "), first_in_doubt.value);
+        "{0}. Add more folders. If there are no more, --accept-loss-from {1} {2}goes on without whatever was sealed "
+        "from epoch {1} on: its saved reports, roster changes and standing",
+        fmt::join(doubts_, "; "), first_in_doubt.value,
+        last_missing_ ? fmt::format("--accept-loss-through {} ", last_missing_->value) : "");
   }
   for (const std::string& cause : doubts_) options_.tell(cause);
   return true;

@@ -8,7 +8,7 @@
 #include <functional>
 #include <set>
 
-#include "log/archive.h"
+#include "log/term.h"
 #include "roster/directory.h"
 
 namespace driftway {
@@ -19,9 +19,24 @@ struct OldFolder {  // Of a stopped node.
   bool has_lost_commits = false;
 };
 
+// What others than the folders show.
+struct Survey {
+  struct FinalBlock {
+    std::string shown_by;
+    Epoch epoch;
+    std::optional<Digest> hash;
+  };
+
+  std::vector<FinalBlock> final_blocks;
+  std::map<PublicKey, Endpoint> running_keys;  // Their nodes have not stopped, so no folder has their last word.
+};
+
 struct SalvageOptions {
-  const Directory* directory = nullptr;   // Today's.
-  std::optional<Epoch> accept_loss_from;  // Goes on in spite of doubts, if they begin with this epoch.
+  const Directory* directory = nullptr;      // Today's.
+  std::optional<Epoch> accept_loss_from;     // Goes on in spite of doubts, if they begin with this epoch.
+  std::optional<Epoch> accept_loss_through;  // Likewise if others show final blocks, none of them after this epoch.
+  // From the folders' newest committee, and their newest roster with that committee's relays.
+  std::function<Survey(const Term&, const std::vector<Entry>&)> survey = [](const auto&...) { return Survey{}; };
   std::function<void(const std::string&)> tell = [](const std::string& /*about_a_folder*/) {};
 };
 
@@ -61,8 +76,11 @@ class Survivors {
 
   void take_keys(std::string_view cause, const std::function<std::vector<PublicKey>(const Survivor&)>& of);
 
-  // Each records a doubt if a final block may be missing.
-  std::size_t check_heard(const CommitteeKeys& committee, Epoch epoch);  // Returns the number of seats heard from.
+  // Each records a doubt if a final block may be missing. `kept` is the stalled epoch's block, if there is one.
+  void check_against_survey(const Term& term, const std::vector<Entry>& relays, Epoch stalled,
+                            const std::optional<Digest>& kept);
+  // Returns the number of seats heard from.
+  std::size_t check_heard(const CommitteeKeys& committee, Epoch epoch, std::size_t roster_size);
   void check_none_is_past(Epoch stalled, std::uint32_t term_epochs);
   void doubt(std::string cause) { doubts_.push_back(std::move(cause)); }
 
@@ -77,6 +95,7 @@ class Survivors {
   std::vector<Survivor> all_;
   SalvageOptions options_;
   std::vector<std::string> doubts_;
+  std::optional<Epoch> last_missing_;  // The newest epoch whose final block others show, and the folders lack.
 };
 
 }  // namespace driftway

@@ -33,15 +33,15 @@ void remember(FormerRelays& former, const Relay& relay) {
   former.push_back({relay.id(), relay.entry.key, description.addresses, description.claim, relay.standing});
 }
 
-bool remembers(const FormerRelays& former, const Description& relay, const PublicKey& key) {
-  return find_former(former, relay, key) != former.end();
+std::optional<KeptStanding> remembered(const FormerRelays& former, const Description& relay, const PublicKey& key) {
+  const auto found = find_former(former, relay, key);
+  if (found == former.end()) return std::nullopt;
+  return found->addresses == relay.addresses ? found->standing : found->standing.at_new_address();
 }
 
 std::optional<KeptStanding> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key) {
-  const auto found = find_former(former, relay, key);
-  if (found == former.end()) return std::nullopt;
-  KeptStanding standing = found->addresses == relay.addresses ? found->standing : found->standing.at_new_address();
-  former.erase(found);
+  std::optional<KeptStanding> standing = remembered(former, relay, key);
+  if (standing) former.erase(find_former(former, relay, key));
   return standing;
 }
 

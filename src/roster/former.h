@@ -23,9 +23,10 @@ struct FormerRelay {
 using FormerRelays = std::vector<FormerRelay>;  // Oldest first.
 
 void remember(FormerRelays& former, const Relay& relay);
-bool remembers(const FormerRelays& former, const Description& relay, const PublicKey& key);
 
-// Takes out the standing that `key` earned for this id and claim, as it counts at the relay's addresses.
+// The standing that `key` earned for this id and claim, as it counts at the relay's addresses.
+std::optional<KeptStanding> remembered(const FormerRelays& former, const Description& relay, const PublicKey& key);
+// Takes that out.
 std::optional<KeptStanding> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key);
 
 // One epoch passes. Forgets what is too old, and the oldest of too many, for one id or in all.

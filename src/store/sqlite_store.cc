@@ -152,7 +152,8 @@ void create_store(const fs::path& folder, std::span<const Write> first) {
     store::write_all(connection, first);
     draft.id = store::give_new_id(connection);
     store::count_commit(connection, 0);
-    connection.execute("COMMIT");
+    // Done in place, the change of mode could leave a journal after a crash, which no reader can roll back.
+    connection.execute("COMMIT; PRAGMA journal_mode = WAL");
   }
   FolderStamp(folder / store::kStampFolder, draft).set(0);  // First, or a crash would leave what looks like a copy.
   fs::rename(draft.file, folder / store::kFile);

@@ -115,6 +115,8 @@ class HealthTest(NetworkTest):
         node.edit("archive=false", "archive = true")
         for command in ("status", "doctor"):
             promise(fails_with(node, command, "settings have changed"), f"{command} is content")
+        as_csv = node.tool("status", "--format", "csv")
+        promise(as_csv.returncode == 1 and "settings have changed" in as_csv.stdout, "status as CSV is content")
 
     def test_slips_that_stop_a_node_at_its_start(self):
         (node,) = self.launch(1)
@@ -227,6 +229,10 @@ class HealthTest(NetworkTest):
         with node.inside(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as of_both_families:
             of_both_families.bind(("::", PEER_PORT))
             self.assertRegex(node.tool("doctor").stdout, r"FAIL +ports: .* UDP .*in use")
+        with node.inside(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as of_ipv6_alone:
+            of_ipv6_alone.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+            of_ipv6_alone.bind(("::", PEER_PORT))
+            self.assertIn("all can be bound", node.tool("doctor").stdout)
         node.set("public_http", "[::]:8080")
         with node.inside(), socket.create_server(("", 8080)):
             self.assertIn("all can be bound", node.tool("doctor").stdout)

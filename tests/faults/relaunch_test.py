@@ -1,7 +1,10 @@
+import functools
+import http.server
 import re
 import resource
 import shutil
 import signal
+import threading
 import unittest
 
 from known_bugs import promise
@@ -33,6 +36,54 @@ class RelaunchTest(NetworkTest):
         promise(done.returncode != 0, f"sealed epochs are dropped: {done.stdout}")
         promise("left-behind stops in epoch" in done.stderr, done.stderr)
         promise(self.relaunch([left_behind, behind.data, moved.data]).returncode == 0, "the right folder is refused")
+
+    def test_stale_folders_are_refused_wherever_a_later_seal_can_be_had(self):
+        def is_refused(*options):
+            done = self.relaunch(stale, *options)
+            return done.returncode == 1 and "is final, but these folders stop" in done.stderr
+
+        first, *others = nodes = self.launch(4, "--term-epochs", 2, "--valid-epochs", 1000, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+        stale = [shutil.copytree(node.data, node.folder / "stale") for node in nodes]
+        stopped_in = int(re.search(r"epoch (\d+)", self.relaunch(stale).stdout)[1])
+        for node in nodes:
+            node.start()
+        need(lambda: first.latest() > stopped_in + 2, "another committee's verdict")
+        for node in others:
+            node.stop()
+        promise(is_refused(), "a node of the roster has a later seal")
+
+        state = self.folder / "kept.state"
+        run(PROGRAM, "fetch", "--checkpoint", self.genesis, "--state", state, "--from", first.url)
+        for path in ("/v1/handovers", "/v1/epochs/latest/refresh/1"):
+            file = self.folder / f"mirror{path}"
+            file.parent.mkdir(parents=True)
+            file.write_bytes(first.request(path.replace("latest", "held"))[1])
+        blocks = [bytes.fromhex(first.get(f"/v1/epochs/{epoch}")["block"]) for epoch in range(first.epoch())]
+        first.stop()
+        promise(not is_refused(), "nothing shows the later seals any more")
+        files = functools.partial(http.server.SimpleHTTPRequestHandler, directory=self.folder / "mirror")
+        threading.Thread(target=http.server.HTTPServer(("127.0.0.1", 80), files).serve_forever, daemon=True).start()
+        promise(is_refused("--from", "http://127.0.0.1"), "a static mirror has a later seal")
+        for file in (self.folder / "mirror/v1/handovers", self.folder / "mirror/v1/epochs/latest/refresh/1"):
+            file.write_bytes(re.sub(b"|".join(map(re.escape, blocks)), bytes(32), file.read_bytes()))
+        promise(self.relaunch(stale, "--from", "http://127.0.0.1").returncode == 0, "a forgery holds up the relaunch")
+        promise(is_refused("--checkpoint", state), "a client has a later seal")
+        (self.folder / ".local/state/driftway-audit").mkdir(parents=True, exist_ok=True)
+        shutil.move(state, self.folder / ".local/state/driftway-audit")
+        promise(is_refused(), "this user's own client has a later seal")
+
+    def test_a_copy_of_a_running_members_folder_speaks_for_no_seat(self):
+        node, *others = self.launch(2, epoch_seconds=3)
+        for each in (node, *others):
+            each.stop()
+        copy = shutil.copytree(node.data, self.folder / "copy")
+        self.assertEqual(self.relaunch([copy]).returncode, 0)
+        node.start()
+        need(node.status, "the node to answer")
+        done = self.relaunch([copy])
+        promise(done.returncode == 1 and "is still running" in done.stderr, done.stderr)
 
     def test_a_network_with_a_quorum_in_quarantine_goes_on_once_the_loss_is_named(self):
         survivor, *lost = nodes = self.launch(4, epoch_seconds=3)

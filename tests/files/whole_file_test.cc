@@ -93,14 +93,14 @@ TEST(Access, AFileIsPrivateIfItsListNamesOnlyThisUser) {
   const Scratch scratch;
   const std::filesystem::path path = scratch.write("key", "");
   if (!let_read(path, geteuid())) GTEST_SKIP() << "this file system has no lists";
-  EXPECT_EQ(command_to_make_private(path, geteuid()), "");
+  EXPECT_EQ(command_to_make_private(path, {geteuid()}), "");
   let_read(path, geteuid(), true);
-  EXPECT_EQ(command_to_make_private(path, geteuid()), "setfacl -m g::-");
+  EXPECT_EQ(command_to_make_private(path, {geteuid()}), "setfacl -m g::-");
   let_read(path, geteuid() + 1);
-  EXPECT_EQ(command_to_make_private(path, geteuid()), fmt::format("setfacl -m u:{}:-", geteuid() + 1));
-  EXPECT_EQ(command_to_make_private(path, geteuid() + 1), "");
+  EXPECT_EQ(command_to_make_private(path, {geteuid()}), fmt::format("setfacl -m u:{}:-", geteuid() + 1));
+  EXPECT_EQ(command_to_make_private(path, {geteuid() + 1}), "");
   chmod(path.c_str(), S_IRUSR);  // The mask now shuts every entry out.
-  EXPECT_EQ(command_to_make_private(path, geteuid()), "");
+  EXPECT_EQ(command_to_make_private(path, {geteuid()}), "");
 }
 
 TEST(WholeFile, HeedsNothingThatAStrangerHasLeftInASharedFolder) {

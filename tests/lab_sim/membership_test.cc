@@ -262,6 +262,33 @@ TEST(Membership, AnOldKeyThatWasForgottenCanStillGiveItsStandingLater) {
   EXPECT_TRUE(scene.last_sealed().block->body[Section::kChanges].empty());
 }
 
+TEST(Membership, GoingBackToAForgottenKeyKeepsItsStandingThoughTheInterimKeyHasSomeToo) {
+  Shape shape = seven_nodes();
+  shape.real_audit = true;
+  Scene scene(shape);
+  scene.run_epochs(1);
+  std::vector<HostedRelay>& relays = scene.node(3).installation.settings.relays;
+  const HostedRelay first = relays.front();
+  const auto enrolled = [&] { return scene.enrolled(first.description.id); };
+  ASSERT_TRUE(enrolled()->standing.witness);
+  relays.front().key = scene.simulation.population.new_key(first.description.id);
+  scene.list(relays.front());
+  scene.node(3).restart();
+  scene.run_epochs(2);
+  ASSERT_NE(enrolled()->standing, KeptStanding{});
+  ASSERT_FALSE(enrolled()->standing.witness);
+
+  relays.front().leaving = true;
+  relays.push_back(first);
+  scene.list(first);
+  scene.node(3).restart();
+  for (int epoch = 0; epoch < 2; ++epoch) {  // By the second, the interim key's standing is a former relay's.
+    scene.run_epochs(1);
+    EXPECT_EQ(enrolled()->entry.key, first.key.public_key());
+    EXPECT_TRUE(enrolled()->standing.witness);
+  }
+}
+
 TEST(Membership, AJoinGetsThroughAQueueThatColludersKeepFull) {
   Scene scene({.honest_nodes = 6,
                .honest_relays = 34,

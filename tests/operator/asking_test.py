@@ -82,6 +82,11 @@ class Asking(OperatorTest):
         self.assertNotIn("open to users", doctor())
         ada.data.mkdir()
         self.assertIn(f"setfacl -m u:{NOBODY}:- ", doctor())  # The node is root's, so that user is a stranger.
+        subprocess.run(["setfacl", "-m", f"u:{NOBODY}:rx", ada.data], check=True)
+        self.assertIn(f"setfacl -m u:{NOBODY}:- ", doctor())  # It could only make backups.
+        subprocess.run(["setfacl", "-m", f"u:{NOBODY}:rwx", ada.data], check=True)
+        self.assertNotIn("open to users", doctor())
+        subprocess.run(["setfacl", "-b", ada.data], check=True)
         os.chown(ada.data, NOBODY, NOBODY)
         self.assertNotIn("open to users", doctor())
         subprocess.run(["setfacl", "-m", "u:4321:r,o::r", key], check=True)

@@ -9,7 +9,8 @@ from operators import OperatorTest, attempt, failure, run
 class Fleet(OperatorTest):
     def inventory(self, *rows: str) -> list[object]:
         table = self.folder / "fleet.csv"
-        lines = ["machine,id,monitor,address,country,lat,lon", *(f"{row},127.0.0.1,DE,50.1,8.7" for row in rows)]
+        lines = ["machine,id,monitor,address,country,lat,lon"]
+        lines += [f"{row},127.0.0.{ord(row[0])},DE,50.1,8.7" for row in rows]
         table.write_text("\n".join(lines) + "\n")
         return ["--fleet", table]
 
@@ -27,11 +28,34 @@ class Fleet(OperatorTest):
         config.unlink()
         self.assertTrue(run("init", "--dir", config.parent, *grown, "--machine", "a").startswith(first + b"a2,"))
 
+    def test_a_relay_keeps_its_key_on_whichever_machine_it_is(self) -> None:
+        def keys(*rows: str) -> list[list[bytes]]:
+            return [row.split(b",")[:2] for row in run(*init, *self.inventory(*rows)).splitlines()]
+
+        init = ["init", "--dir", self.folder]
+        first = keys("a,r1,", "a,r2,", "b,r3,")
+        for machine in "ab":
+            (self.folder / machine / "node.toml").unlink()
+        self.assertEqual(keys("a,r1,", "b,r2,", "b,r3,"), first)
+        self.assertFalse((self.folder / "a/keys/r2.key").exists())
+        renamed = ("c,r1,", "b,r2,", "b,r3,")
+        self.assertIn("still has it", failure(*init, *self.inventory(*renamed)))
+        (self.folder / "a/node.toml").unlink()
+        self.assertEqual(keys(*renamed), first)
+
+    def test_a_listed_relay_gets_no_new_key_unasked(self) -> None:
+        init = ["init", *self.inventory("a,r1,"), "--machine", "a", "--dir"]
+        (self.folder / "directory.csv").write_bytes(run(*init, self.folder / "old"))
+        self.assertIn("a new key has no standing", failure(*init, self.folder))
+        self.assertFalse((self.folder / "keys").exists())
+        self.assertIn(b'new keys, which have no standing: "r1.key"', attempt(*init, self.folder, "--force").stderr)
+
     def test_a_bad_inventory_writes_nothing(self) -> None:
         for row, cause in [
             ("../b,b1,", "line 3: machine"),
             ("b,a1,", "appears twice"),
             ("a,a2,127.0.0.2:7403", "gives this machine another"),
+            ("another,b1,", "only one node can listen"),
             ("b,b1,7403", "line 3: monitor"),
             ("b,b1,127.0.0.1:7400", "a port of its own"),
         ]:

@@ -13,7 +13,8 @@ using ::testing::HasSubstr;
 using ::testing::Pair;
 using ::testing::ThrowsMessage;
 
-// Seven seats, so three must be heard. The network stalls in epoch 2, and each store holds one seat.
+// Seven seats, of which two may collude, so five must be heard. The network stalls in epoch 2, and each store holds one
+// seat.
 class RelaunchTest : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -57,13 +58,18 @@ class RelaunchTest : public ::testing::Test {
     }
   }
 
-  Salvage salvaged(const SalvageOptions& options = {}) const {
-    return salvage(chain.network, std::array<OldFolder, 3>{{{"a", &stores[0]}, {"b", &stores[1]}, {"c", &stores[2]}}},
-                   options);
+  std::vector<OldFolder> folders() const {
+    return {{"a", &stores[0]}, {"b", &stores[1]}, {"c", &stores[2]}, {"d", &stores[3]}, {"e", &stores[4]}};
   }
 
-  std::string refusal() const try {
-    salvaged();
+  Salvage salvaged(const SalvageOptions& options = {}) const { return salvage(chain.network, folders(), options); }
+
+  static SalvageOptions surveying(const Survey& survey) {
+    return {.survey = [survey](const Term&, const std::vector<Entry>&) { return survey; }};
+  }
+
+  std::string refusal(const SalvageOptions& options = {}) const try {
+    salvaged(options);
     return "none";
   } catch (const Error& error) {
     return error.what();
@@ -84,7 +90,7 @@ class RelaunchTest : public ::testing::Test {
 
   Chain chain{short_terms()};
   Digest sealed;
-  std::array<MemoryArchive, 3> stores;
+  std::array<MemoryArchive, 5> stores;
 };
 
 TEST_F(RelaunchTest, StartsFromTheLastSealedBlockUnderANewHash) {
@@ -151,7 +157,7 @@ TEST_F(RelaunchTest, NamesTheRelaysThatCannotBeFoundersAndKeepsTheirStanding) {
 
 TEST_F(RelaunchTest, RefusesStoresThatCouldAllHaveMissedAFinalBlock) {
   edit_head(1, [](Head& head) { head.quarantine = Quarantine{}; });
-  EXPECT_THAT([&] { salvaged(); }, ThrowsMessage<Error>(HasSubstr("hold 2 seats")));
+  EXPECT_THAT([&] { salvaged(); }, ThrowsMessage<Error>(HasSubstr("hold 4 seats")));
 }
 
 TEST_F(RelaunchTest, GoesOnWithTooFewSeatsOnlyIfTheLossIsNamed) {
@@ -168,20 +174,20 @@ TEST_F(RelaunchTest, GoesOnWithTooFewSeatsOnlyIfTheLossIsNamed) {
 TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatSignedInALaterEpoch) {
   chain.close();
   chain.close();
-  for (const std::uint32_t seat : {1U, 2U}) stop_here(seat, seat);
-  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+  for (const std::uint32_t seat : {1U, 2U, 3U, 4U}) stop_here(seat, seat);
+  EXPECT_THAT(refusal(), HasSubstr("hold 4 seats"));
 }
 
 TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyWhoseReportOfThatEpochItLacks) {
   stop_here(0, 6);  // That seat is in no list or certificate.
   chain.close();
-  for (const std::uint32_t seat : {1U, 2U}) stop_here(seat, seat);
-  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+  for (const std::uint32_t seat : {1U, 2U, 3U, 4U}) stop_here(seat, seat);
+  EXPECT_THAT(refusal(), HasSubstr("hold 4 seats"));
 }
 
 TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatAnotherHasInQuarantine) {
   stores[1].values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
-  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+  EXPECT_THAT(refusal(), HasSubstr("hold 4 seats"));
 }
 
 TEST_F(RelaunchTest, AQuarantineThatOnlyTheHeadHasEndedTakesNoSeat) {
@@ -195,14 +201,52 @@ TEST_F(RelaunchTest, AQuarantineInAFolderThatWasGivenUpLongAgoTakesNoSeat) {
   old.values[{Table::kQuarantine}] = encode(QuarantinedKeys{{}, {chain.context->keys[0]}});
   const WallTime now = chain.context->state.closes_at;
   stores[0].values[{Table::kSealedAt, {1}}] = encode(now);
-  const std::array<OldFolder, 4> folders{{{"a", &stores[0]}, {"b", &stores[1]}, {"c", &stores[2]}, {"old", &old}}};
+  std::vector<OldFolder> all = folders();
+  all.push_back({"old", &old});
   old.values[{Table::kSealedAt, {0}}] = encode(now - Seconds{1});
-  EXPECT_EQ(salvage(chain.network, folders).seats_heard, 3U);
+  EXPECT_EQ(salvage(chain.network, all).seats_heard, 5U);
   old.values[{Table::kSealedAt, {0}}] = encode(now + Seconds{1});
-  EXPECT_THROW(salvage(chain.network, folders), Error);
+  EXPECT_THROW(salvage(chain.network, all), Error);
 }
 
-// All three stop. Whether or not one of their keys then goes on from a copy of its folder, they hold the same bytes.
+TEST_F(RelaunchTest, RefusesFoldersThatMeetEveryQuorumOnlyIfNoneIsAColluders) {
+  chain.close();  // Sealed without seats 2 and 3. Seats 0 and 1 voted, and hand in their folders of before.
+  EXPECT_THAT([&] { salvage(chain.network, std::span<const OldFolder>(folders()).first(4)); },
+              ThrowsMessage<Error>(HasSubstr("it takes 5")));
+}
+
+TEST_F(RelaunchTest, RefusesAFolderThatPassesOffAnOldDecisionAsTheLast) {
+  stores[4].values[{Table::kDecision, {2}}] = chain.archive.values.at({Table::kDecision, {1}});
+  EXPECT_EQ(refusal({.accept_loss_from = Epoch{3}}), "e: its last decision is of another epoch");
+}
+
+TEST_F(RelaunchTest, GivesUpBlocksThatOthersShowToBeFinalOnlyIfTheLastIsNamed) {
+  EXPECT_EQ(refusal(surveying({.final_blocks = {{"a mirror", Epoch{1}, sealed}}})), "none");
+  SalvageOptions options = surveying({.final_blocks = {{"a client", Epoch{2}}, {"a mirror", Epoch{4}}}});
+  EXPECT_THAT(refusal(options), HasSubstr("a mirror shows that epoch 4 is final"));
+  options.accept_loss_from = Epoch{2};
+  EXPECT_THAT(refusal(options), HasSubstr("--accept-loss-through 4 "));
+  options.accept_loss_through = Epoch{3};
+  EXPECT_NE(refusal(options), "none");
+  options.accept_loss_through = Epoch{4};
+  EXPECT_EQ(salvaged(options).lost_from, Epoch{2});
+}
+
+TEST_F(RelaunchTest, RefusesToKeepAnotherBlockThanOthersShowToBeFinal) {
+  const Block notarized = block_at(Seconds{1});
+  journal_notarized(0, notarized, {0});
+  journal_own_promises({{VoteKind::kNotarize, {0}}});
+  EXPECT_EQ(refusal(surveying({.final_blocks = {{"a mirror", Epoch{2}, notarized.header.hash()}}})), "none");
+  EXPECT_THAT(refusal(surveying({.final_blocks = {{"a mirror", Epoch{2}, block_at(Seconds{2}).header.hash()}}})),
+              HasSubstr("without that block"));
+}
+
+TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatIsStillRunning) {
+  EXPECT_THAT(refusal(surveying({.running_keys = {{chain.context->keys[0], Endpoint{}}}})), HasSubstr("hold 4 seats"));
+}
+
+// All five stop, and nobody else answers. Whether or not one of their keys then goes on from a copy of its folder, they
+// hold the same bytes.
 TEST_F(RelaunchTest, CannotSeeThatAKeyMovedAfterEveryFolderHadStopped) {
   const Salvage if_nothing_went_on = salvaged();
   ASSERT_NE(chain.close().statement.block, if_nothing_went_on.last_block);
@@ -221,23 +265,23 @@ TEST_F(RelaunchTest, AStoreThatStoppedLongAgoSpeaksForAKeyThatHasBeenSilentSince
     std::erase_if(body[Section::kReports], [&](const Part& report) { return report.slot == relay; });
     chain.close(body);
   }
-  for (const std::uint32_t seat : {1U, 2U}) stop_here(seat, seat);
-  EXPECT_EQ(salvaged().seats_heard, 3U);
+  for (const std::uint32_t seat : {1U, 2U, 3U, 4U}) stop_here(seat, seat);
+  EXPECT_EQ(salvaged().seats_heard, 5U);
 }
 
 TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyWhoseVoteItLacks) {
   journal_notarized(2, block_at(Seconds{1}), {0});
   const MemoryArchive rolled_back = stores[0];
   journal_own_promises({{VoteKind::kNotarize, {0}}});
-  EXPECT_EQ(salvaged().seats_heard, 3U);
+  EXPECT_EQ(salvaged().seats_heard, 5U);
   stores[0] = rolled_back;
-  EXPECT_THAT(refusal(), HasSubstr("hold 2 seats"));
+  EXPECT_THAT(refusal(), HasSubstr("hold 4 seats"));
 }
 
 TEST_F(RelaunchTest, AStoreDoesNotSpeakForAKeyThatTheDirectoryHasElsewhere) {
   const Entry& entry = chain.context->state.committee[0];
   const Directory directory{{{entry.description.id, {entry.key, parse_addresses("192.0.2.99")}}}};
-  EXPECT_THAT([&] { salvaged({.directory = &directory}); }, ThrowsMessage<Error>(HasSubstr("hold 2 seats")));
+  EXPECT_THAT([&] { salvaged({.directory = &directory}); }, ThrowsMessage<Error>(HasSubstr("hold 4 seats")));
 }
 
 TEST_F(RelaunchTest, RefusesToDropATermWhoseSealAStoreFetchedAhead) {

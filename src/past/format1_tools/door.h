@@ -3,6 +3,7 @@
 
 #include "past/format1/door.h"
 #include "protocol/relaunch.h"
+#include "protocol/seal_format.h"
 
 namespace driftway::format1 {
 
@@ -31,6 +32,8 @@ std::string verdict_as(std::string_view format, ByteView verdict);
 // As driftway::salvage, and by the same argument. A kept block cannot be judged, so its joins and departures count, but
 // standing is as the last sealed epoch left it.
 Salvage salvage(const Network& network, std::span<const OldFolder> folders, const SalvageOptions& options = {});
+
+SealFormat seal_format();
 
 // The same name, timing, committee size and latency model, with today's rule. It has no founders yet.
 driftway::Genesis next_genesis(const Network& network);

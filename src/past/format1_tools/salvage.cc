@@ -167,6 +167,8 @@ std::vector<Block> journaled_blocks(const Archive& store, Epoch open) {
   return blocks;
 }
 
+SealFormat seal_format() { return SealFormat::of<Handover>(); }
+
 Salvage salvage(const Network& network, std::span<const OldFolder> folders, const SalvageOptions& options) {
   auto survivors = Survivors::of<Head>(folders, options, [](const Head& head) { return head.quarantine.has_value(); });
   const State state = newest_state(network, survivors);
@@ -178,13 +180,17 @@ Salvage salvage(const Network& network, std::span<const OldFolder> folders, cons
 
   note_keys_that_moved(network, survivors, state);
   survivors.check_none_is_past(open, network.genesis.term_epochs);
+  const std::uint32_t term_epochs = network.genesis.term_epochs;
+  survivors.check_against_survey({network.id, term_epochs, open - open.value % term_epochs, committee},
+                                 entries_of(upgraded(state.roster)), open,
+                                 kept.transform([](const Block& block) { return block.header.hash(); }));
   Salvage found{.epoch = open,
                 .closes_at = state.closes_at,
-                .seats_heard = survivors.check_heard(committee, open),
+                .seats_heard = survivors.check_heard(committee, open, state.roster.size()),
                 .last_block = open == Epoch{0} ? network.genesis.predecessor : state.previous_block,
                 .roster = upgraded(state.roster)};
   if (kept && (open.value + 1) % network.genesis.term_epochs == 0) {
-    survivors.check_heard(network.next_committee(state), open + 1);
+    survivors.check_heard(network.next_committee(state), open + 1, state.roster.size());
   }
   if (survivors.settle(first_in_doubt)) found.lost_from = first_in_doubt;
   if (kept) {

@@ -41,15 +41,24 @@ Epoch RosterChanges::waiting_since(const std::string& id) const {
   return found == local_.waiting_changes.end() ? context_.epoch() : found->second;
 }
 
-// A leaving key on this node that has standing under the relay's id, in the roster or from before.
-const SecretKey* RosterChanges::predecessor_of(const Description& relay) const {
+// A leaving key on this node that has standing under the relay's id, in the roster or from before. What it gives
+// replaces what the staying key has, so it is passed over if that key is the better witness.
+const SecretKey* RosterChanges::predecessor_of(const HostedRelay& staying) const {
   const State& state = context_.state;
+  const Description& relay = staying.description;
   const std::optional<RelayIndex> index = find_relay(state.roster, relay.id);
+  FormerRelays in_use;
+  if (index) remember(in_use, state.roster[index->value]);
+  const auto standing_of = [&](const PublicKey& key) {
+    return remembered(in_use, relay, key).or_else([&] { return remembered(state.former, relay, key); });
+  };
   for (const HostedRelay& old : local_.settings.relays) {
     if (!old.leaving || old.description.id != relay.id) continue;
     const PublicKey& key = old.key.public_key();
-    const bool enrolled = index && state.roster[index->value].entry.key == key;
-    if (enrolled || remembers(state.former, relay, key)) return &old.key;
+    const std::optional<KeptStanding> given = standing_of(key);
+    const KeptStanding own = standing_of(staying.key.public_key()).value_or(KeptStanding{});
+    if (own.has_voice() || (own.witness && !(given && given->has_voice()))) continue;
+    if (given || (index && state.roster[index->value].entry.key == key)) return &old.key;
   }
   return nullptr;
 }
@@ -79,7 +88,7 @@ void RosterChanges::publish_requests() {
                       "unless they list it again",
                       relay.description.id, epochs_until_eviction(context_.state.roster[index->value])));
     }
-    const SecretKey* old_key = any_leaves ? predecessor_of(relay.description) : nullptr;
+    const SecretKey* old_key = any_leaves ? predecessor_of(relay) : nullptr;
     if (index && context_.state.roster[index->value].entry.description == relay.description && old_key == nullptr) {
       continue;
     }
@@ -138,8 +147,7 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
   // A request lasts for its epoch, and a lost disk may have made one.
   if (*local_.caught_up_at >= opened_at_) return "an earlier request to enrol may be on its way, until this epoch ends";
   const auto awaits_standing = [&](const HostedRelay& relay) {
-    return !relay.leaving && relay.description.id == leaving.description.id &&
-           predecessor_of(relay.description) == &leaving.key;
+    return !relay.leaving && relay.description.id == leaving.description.id && predecessor_of(relay) == &leaving.key;
   };
   return std::ranges::any_of(local_.settings.relays, awaits_standing) ? "its standing has yet to pass to the new key"
                                                                       : "";

@@ -48,7 +48,7 @@ class RosterChanges {
   Bitmap relays_to_name(const Bitmap& backed) const;
   Bitmap joins_to_name(const Bitmap& backed) const;
   std::string reason_to_keep(const HostedRelay& leaving) const;
-  const SecretKey* predecessor_of(const Description& relay) const;
+  const SecretKey* predecessor_of(const HostedRelay& staying) const;
   bool has_successor(const HostedRelay& old) const;
 
   Publisher& publisher_;

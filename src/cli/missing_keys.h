@@ -1,0 +1,32 @@
+// The keys that `init` does not find where a node needs them. A relay's standing goes with its key, so a new one is the
+// last resort.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <span>
+
+#include "config/node_files.h"
+
+namespace driftway {
+
+struct MissingKey {
+  std::string id;
+  std::filesystem::path folder;    // The node's.
+  std::filesystem::path file;      // Within that.
+  std::filesystem::path found_at;  // Empty if it has to be made.
+};
+
+// Looks in the folders of the fleet's other machines, as after a relay has moved. Throws Error if one of those still
+// hosts the relay, or if they have different keys for it.
+void find_on_other_machines(std::span<MissingKey> missing, const std::filesystem::path& fleet_folder);
+
+// The ids that would get a new key, although their node's copy of the directory lists them. It may have no copy yet.
+std::vector<std::string> listed_already(std::span<const MissingKey> missing, const std::filesystem::path& directory);
+
+// Moves those that were found, and makes the others, which it returns by file. A key is never replaced.
+std::map<std::filesystem::path, SecretKey> supply_keys(std::span<const MissingKey> missing);
+
+SecretKey fresh_key();
+
+}  // namespace driftway

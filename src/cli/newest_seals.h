@@ -1,0 +1,22 @@
+// How far a log has got, by what nodes and mirrors can prove. Unlike a client, this takes a seal of any age, and of an
+// incomplete epoch, since an operator needs it most when the log has stalled.
+#pragma once
+
+#include "protocol/seal_format.h"
+
+namespace driftway {
+
+struct NewestSeal {
+  std::string source;
+  std::optional<Statement> sealed;  // Checked, and of the trusted term or a later one.
+  Digest committee;                 // The hash of the one that signed it.
+  std::optional<Header> decided;    // A final block after that, which has no seal yet. Also checked.
+  bool serves_network = false;      // Only its own word.
+  std::string problem;              // Why it has shown no more.
+};
+
+// Asks all of the sources, side by side, for at most a minute each. It believes only what follows from `trusted`.
+std::vector<NewestSeal> newest_seals(std::span<const std::string> sources, const Term& trusted,
+                                     const SealFormat& format = SealFormat::of<Handover>());
+
+}  // namespace driftway

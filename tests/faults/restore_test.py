@@ -1,0 +1,136 @@
+"""Machines are rebuilt from their keys, at the worst times, and the tools say when each is whole again."""
+
+import http.server
+import re
+import shutil
+import signal
+import socket
+import threading
+import unittest
+
+import tomllib
+from known_bugs import promise
+from network import PROGRAM, NetworkTest, attempt, need, run, until
+
+
+class RestoreTest(NetworkTest):
+    def restore(self, node, *options):
+        node.config.unlink()
+        with node.inside():
+            done = attempt(PROGRAM, "init", "--restore", "--dir", node.folder, "--checkpoint", self.genesis, *options)
+        promise(done.returncode == 0, done.stderr)
+        return tomllib.loads(node.config.read_text())
+
+    def stall(self, *options):
+        """Returns a node that runs, and one of the two that do not."""
+        running, _, *dead = self.launch(4, *options, epoch_seconds=3)
+        for node in dead:
+            node.stop(signal.SIGKILL)
+        need(lambda: "not sealed here" in str(running.status().get("troubles")), "the stall")
+        return running, dead[0]
+
+    def test_a_machine_that_is_rebuilt_in_a_stall_ends_it(self):
+        running, dead = self.stall("--valid-epochs", 1000, "--term-epochs", 2)
+        stalled_in = need(lambda: max(running.epoch(), 0), "an answer")
+        self.restore(dead)
+        dead.start("--moved")
+        promise(until(lambda: running.epoch() > stalled_in), "a quorum is back, and the log stands still")
+
+    def test_a_machine_is_rebuilt_after_the_last_verdict_has_expired(self):
+        running, dead = self.stall("--valid-epochs", 2)
+        need(lambda: running.status().get("verdict_expired"), "the verdict to expire")
+        self.assertEqual([relay["id"] for relay in self.restore(dead)["relay"]], ["n3r0"])
+
+    def test_a_replaced_key_that_has_a_seat_is_restored_whatever_a_stale_mirror_says(self):
+        other, *_, node = self.launch(4, "--term-epochs", 1000, "--valid-epochs", 1000, epoch_seconds=3)
+        node.stop()
+        relay = "[[relay]]" + node.config.read_text().split("[[relay]]")[1]
+        new_key = run(PROGRAM, "keygen", node.folder / "keys/second").strip()
+        node.edit("leaving = false", "leaving = true")
+        node.config.write_text(node.config.read_text() + relay.replace("keys/n4r0.key", "keys/second"))
+        node.directory_rows = [f"n4r0,{new_key},{node.addresses[0]}"]
+        self.publish_directory()
+        node.start()
+        need(lambda: bytes.fromhex(new_key) in other.request(f"/v1/epochs/{other.epoch()}/state")[1], "the new key")
+        node.stop(signal.SIGKILL)
+
+        class StaleMirror(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                is_held = re.search(r"genesis|handovers|/(held|latest|0)/|/1/state", self.path)
+                status, body = other.request(re.sub("held|latest", "0", self.path)) if is_held else (404, b"")
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(body)
+
+        stale = http.server.HTTPServer(("10.0.0.1", 8000), StaleMirror)
+        threading.Thread(target=stale.serve_forever, daemon=True).start()
+        relays = self.restore(node, "--from", "10.0.0.1:8000", other.url)["relay"]
+        self.assertEqual(
+            {each["key"]: each["leaving"] for each in relays}, {"keys/second": False, "keys/n4r0.key": True}
+        )
+        shutil.rmtree(node.data)
+        node.start("--recover")
+        promise(until(lambda: node.status().get("voting")), "its seat does not vote")
+
+    def test_a_machine_behind_a_proxy_leaves_that_its_port(self):
+        node = self.machine()
+        node.set("mirror_port", 8080)
+        (node.folder / "request.csv").write_text(node.tool("request", "--network", "trial").stdout)
+        _, other, *_ = self.launch(3, epoch_seconds=3)
+        node.stop()
+        for is_taken, options, port in [
+            (False, [], 8080),
+            (False, ["--public-http-port", 9000], 9000),
+            (True, [], 7401),
+        ]:
+            if is_taken:
+                with node.inside():
+                    self.enterContext(socket.create_server(("0.0.0.0", 8080)))
+            settings = self.restore(node, "--from", other.url, *options)
+            self.assertEqual((settings["public_http"], settings.get("mirror_port", port)), ([f"0.0.0.0:{port}"], 8080))
+
+    def test_a_machine_with_only_ipv6_gets_seeds_that_it_can_reach(self):
+        others = [self.machine(addresses=["10.0.{k}.1 fd00:{k}::1"]) for _ in range(3)]
+        node = self.machine(addresses=["fd00:{k}::1"])
+        self.launch(0, epoch_seconds=3)
+        node.stop()
+        self.assertEqual(sorted(self.restore(node)["seeds"]), [f"[fd00:{each.number}::1]:7400" for each in others])
+
+    def test_no_tool_is_content_with_a_machine_whose_seat_abstains(self):
+        nodes = [self.machine() for _ in range(4)]
+        nodes[0].set("monitor_http", ["10.0.1.1:7403"])
+        fleet = self.folder / "fleet.csv"
+        fleet.write_text("machine,monitor\nn1,10.0.1.1:7403\n")
+        self.make_genesis(epoch_seconds=3600, first_close_in=3000)  # No block can name a new ticket meanwhile.
+        for node in nodes:
+            node.start("--recover" if node is nodes[0] else "--new")
+        need(lambda: nodes[0].status().get("caught_up") and nodes[1].status().get("voting"), "the nodes to meet")
+        self.assertEqual(nodes[1].tool("status").returncode, 0)
+        for done in (nodes[0].tool("status"), nodes[0].tool("doctor"), attempt(PROGRAM, "status", "--fleet", fleet)):
+            promise(done.returncode == 1 and "do not vote" in done.stdout + done.stderr, f"{done.args} is content")
+
+    def test_a_pause_is_a_trouble_on_every_node_before_the_deadline(self):
+        sound, *lost = [self.machine() for _ in range(4)]
+        self.make_genesis(epoch_seconds=3600)
+        sound.start("--new")
+        for node in lost:
+            node.start("--recover")
+        promise(until(lambda: "paused" in sound.tool("status").stderr), "status is content")
+
+    def test_a_recovery_that_is_killed_at_any_sync_can_be_repeated(self):
+        node = self.machine()
+        self.make_genesis()
+        shutil.copy(self.genesis, node.folder)
+        recover = [PROGRAM, "node", "--config", node.config, "--recover", "--prepare-only"]
+        for sync in range(1, 100):
+            shutil.rmtree(node.data, ignore_errors=True)
+            fault = ["-e", "trace=fdatasync", "-e", f"inject=fdatasync:signal=KILL:when={sync}"]
+            if attempt("strace", "-f", *fault, *recover).returncode != -signal.SIGKILL:
+                break
+            again = attempt(*recover)
+            promise(again.returncode == 0, f"after a kill at sync {sync}: {again.stderr}")
+        self.assertGreater(sync, 3)
+
+
+if __name__ == "__main__":
+    unittest.main()
