@@ -21,7 +21,11 @@ Scenario draw_truth(const Shape& shape, Dice& dice) {
 
 Listing listing_of(const HostedRelay& relay) { return {relay.key.public_key(), relay.description.addresses}; }
 
-// Every node knows the version that brings tickets, so its notice begins with the first reports.
+RuleVersion first_rules_of(const Shape& shape) {
+  return shape.tickets == Tickets::kFromGenesis ? shape.first_rules : kLastWithoutTickets;
+}
+
+// Every node knows the later versions, so a notice begins with the first reports.
 RuleBook rules_of(const Shape& shape) {
   RuleBook book = shape.real_audit ? RuleBook::released() : quick_rules();
   if (shape.tickets == Tickets::kNever) book.versions.resize(kLastWithoutTickets.value);
@@ -33,11 +37,11 @@ RuleBook rules_of(const Shape& shape) {
 std::string Shape::describe() const {
   return fmt::format(
       "{} honest relays on {} nodes, {} colluders on {}, {} followers; {} seats for {} epochs of {} s; {} recent; {} "
-      "audit; {} closed; {} kinds of address{}{}",
+      "audit; {} closed; {} kinds of address{}; {} version {}",
       honest_relays, honest_nodes, colluding_relays, colluding_nodes, followers, seats, term_epochs,
       epoch_length.count(), recent_epochs, real_audit ? "real" : "quick", closed_nodes, families.size(),
-      address_for_each_relay ? ", one for each relay" : "",
-      std::array{"; version 2", "", "; from version 2 to 3"}.at(static_cast<std::size_t>(tickets)));
+      address_for_each_relay ? ", one for each relay" : "", tickets == Tickets::kNever ? "on" : "from",
+      first_rules_of(*this).value);
 }
 
 Population::Population(const Shape& shape, std::uint64_t seed)
@@ -45,7 +49,7 @@ Population::Population(const Shape& shape, std::uint64_t seed)
   for (std::uint32_t node = 0; node < shape.honest_nodes + shape.colluding_nodes + shape.followers; ++node) {
     founders_.push_back(empty_node(shape.families[node % shape.families.size()]));
   }
-  Genesis genesis{.format = genesis_format(shape.tickets == Tickets::kFromGenesis ? kNewestRules : kLastWithoutTickets),
+  Genesis genesis{.format = genesis_format(first_rules_of(shape)),
                   .name = "simulation",
                   .first_close = kBeginning + shape.epoch_length,
                   .epoch_length = shape.epoch_length,

@@ -28,6 +28,7 @@ struct Shape {
   std::uint32_t most_changes = 4;
   bool real_audit = false;
   Tickets tickets = Tickets::kFromGenesis;
+  RuleVersion first_rules = kNewestRules;  // If it has tickets from genesis.
   std::uint32_t most_newcomers = 64;
 
   std::string describe() const;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint32_t kMostNodesTimesSeats = 1536;  // Every member's node checks every seat's work.
 constexpr Seconds kMostSkew{2};
+constexpr RuleVersion kFirstWithTickets{3};
 
 template <typename Value>
 Value one_of(Dice& dice, std::initializer_list<Value> values) {
@@ -80,6 +81,7 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
   Shape shape = with_addresses(draw_shape(dice, options.seats), {seed, 'a'});
   if (seed % 2 == 0) shape.tickets = Tickets::kAfterAnUpgrade;
+  if (seed % 4 == 3) shape.first_rules = kFirstWithTickets;
   if (options.stays_on_version_2) shape.tickets = Tickets::kNever;
   Simulation simulation(shape, seed);
   const Adversary adversary(simulation, draw_mix(dice));
@@ -107,6 +109,8 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   result.trace = simulation.timeline.trace(options.trace_lines);
   result.counts = std::move(simulation.timeline.counts);
   count_shape(simulation.shape, result.counts);
+  ++result.counts[fmt::format("seeds: from version {} to {}", simulation.reference[Epoch{0}].context->state.rules.value,
+                              simulation.reference.open().context->state.rules.value)];
   return result;
 }
 

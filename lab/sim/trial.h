@@ -11,8 +11,8 @@ struct TrialOptions {
   std::uint32_t seats = 0;  // 0: a small committee, drawn by the seed.
   std::uint32_t faulty_epochs = 12;
   std::size_t trace_lines = 60;
-  bool stays_on_version_2 =
-      false;  // Otherwise odd seeds begin on version 3, and even ones switch to it among the faults.
+  // Otherwise even seeds begin on version 2, and odd ones on the newest or on 3 in turn. They switch among the faults.
+  bool stays_on_version_2 = false;
 };
 
 struct TrialResult {
