@@ -130,7 +130,7 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
 // A ticket is the host's own if no store has had it before.
 void Checker::note_tickets(const Machine& machine, std::span<const Write> writes) {
   for (const Write& write : writes) {
-    if (write.key.table != Table::kTickets) continue;
+    if (write.key != Key{Table::kTickets}) continue;
     for (const HeldTicket& held : decode<HeldTickets>(write.value.value())) {
       if (every_ticket_.insert(held.ticket).second) tickets_[machine.host].drawn.insert(held.ticket);
     }

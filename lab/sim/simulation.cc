@@ -147,6 +147,7 @@ void Simulation::on_commit(Machine& machine, std::span<const Write> writes) {
 
 void Simulation::on_send(Machine& machine, const Bytes& message) {
   if (machine.is_honest()) checker.on_send(machine, message);
+  if (on_sent) on_sent(machine, message);
 }
 
 void Simulation::on_invalid_message(Machine& machine, LinkId link) {

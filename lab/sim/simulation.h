@@ -52,6 +52,7 @@ class Simulation final : private Surroundings {
   // Hooks, for clients and colluders.
   std::function<std::unique_ptr<Protocol>(Machine&, std::unique_ptr<Protocol>)> corruption;
   std::function<void(Machine&, ProbeResults&)> on_results;  // May take some away from the node.
+  std::function<void(Machine&, const Bytes&)> on_sent;      // Called within the node's step.
   std::function<void(Machine&, Epoch)> on_sealed;           // Called after the honest node's step.
 
  private:

@@ -180,11 +180,11 @@ void Node::advance() {
   old_guard_.advance(*open_, retention_.keepers());
   if (auto destination = catch_up_.skip_if_far_behind(*open_)) {
     old_guard_.on_skip(*context_, *destination);
+    if (local_.tickets) suspend_outdated_tickets(local_, outbox_, *context_, destination->state);
     enter(std::move(destination), true);
   }
   if (local_.caught_up_at) local_.key_watch.on_caught_up(context_->epoch());
-  // A skip waits until a sealed epoch is left, so that one must go on.
-  if (!catch_up_.is_about_to_skip() || local_.head.epoch != context_->epoch()) open_->advance();
+  if (!catch_up_.is_downloading_state()) open_->advance();
   repair();
   Progress own = open_->progress();
   // The clock's word lets a network in which every node has just started find out that it is level.
@@ -221,7 +221,7 @@ NodeView Node::view() const {
   NodeView view{.epoch = state.epoch,
                 .closes_at = state.closes_at,
                 .beacon = state.beacon,
-                .last_complete = catch_up_.knows_latest() ? local_.head.last_complete : std::nullopt,
+                .last_complete = local_.head.last_complete,
                 .caught_up = catch_up_.is_current(),
                 .newest_heard = std::max(state.epoch, peers_.newest_heard()),
                 .signed_elsewhere = local_.key_watch.signed_elsewhere(state.epoch),

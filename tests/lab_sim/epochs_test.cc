@@ -128,7 +128,8 @@ TEST(Epochs, WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs) {
   scene.simulation.run_for(Seconds{30});
   EXPECT_EQ(late.head().epoch, Epoch{9});
   EXPECT_LT(late.disk.count(Table::kVerdict), 9);
-  EXPECT_EQ(late.disk.count(Table::kBlock), 9);
+  // Each block holds 2.3 MB of tickets, which peers that are probing serve at their ration.
+  EXPECT_TRUE(scene.simulation.run_until([&] { return late.disk.count(Table::kBlock) == 9; }, Seconds{35}));
 }
 
 TEST(Epochs, AStateAndABlockThatAreLargerThanAMessageArriveInPages) {

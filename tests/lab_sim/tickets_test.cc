@@ -157,6 +157,78 @@ TEST(Tickets, EndAnImagesVoteWithTheEpochAfterItWasTaken) {
   EXPECT_TRUE(scene.node(0).view().voting);
 }
 
+// The original is down for the term's last epoch, and so comes to its seat with the ticket that the image has too.
+TEST(Tickets, EndTheVoteOfAnImageThatWasTakenWithoutASeat) {
+  for (const std::uint32_t recent_epochs : {48U, 2U}) {
+    for (const bool reports : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} recent epochs, reports: {}", recent_epochs, reports));
+      Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 7, .recent_epochs = recent_epochs});
+      scene.run_epochs(2);
+      scene.simulation.disturb(kUntilHealed);
+      scene.simulation.run_for(Seconds{10});
+      std::map<Host, Disk> images;
+      for (const Machine& each : scene.simulation.machines) {
+        if (each.view().seats.empty()) images[each.host] = each.disk;
+      }
+      if (!reports) scene.simulation.on_results = [](Machine&, ProbeResults& results) { results.relays.clear(); };
+      scene.run_epochs(4);
+      for (const auto& [host, image] : images) scene.node(host).kill();
+      scene.run_epochs(1);
+      for (const auto& [host, image] : images) scene.node(host).start();
+      scene.simulation.run_for(Seconds{20});
+
+      std::erase_if(images, [&](const auto& image) { return scene.node(image.first).view().seats.empty(); });
+      ASSERT_FALSE(images.empty());
+      Machine& node = scene.node(images.begin()->first);
+      EXPECT_TRUE(node.view().voting);
+      scene.faults.lose_disk(node, Loss::kRolledBack, images.begin()->second);
+      scene.simulation.run_for(Seconds{30});
+      ASSERT_EQ(node.head().epoch, scene.open_epoch());
+      EXPECT_TRUE(node.has_quarantine());
+      scene.run_epochs(1);
+      EXPECT_FALSE(node.has_quarantine());
+    }
+  }
+}
+
+TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
+  for (const std::uint32_t starts_in : {3, 4, 5}) {
+    for (const bool is_clone : {false, true}) {
+      SCOPED_TRACE(fmt::format("from epoch {}, a clone: {}", starts_in, is_clone));
+      Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 10});
+      scene.run_epochs(starts_in);
+      scene.simulation.run_for(Seconds{10});
+      Machine& first = *std::ranges::find_if(scene.simulation.machines, [](auto& each) { return each.view().voting; });
+      Machine& second = clone_of(scene, first, first.disk);
+      if (!is_clone) scene.faults.lose_disk(second, Loss::kEmptied, {});
+      for (int epoch = 0; epoch < 10; ++epoch) {
+        scene.run_epochs(1);
+        if (epoch >= 5) std::ranges::for_each(std::array{&first, &second}, &Machine::restart);
+        scene.simulation.run_for(Seconds{20});
+        ASSERT_EQ(first.view().abstains_because, "") << scene.open_epoch().value;
+      }
+    }
+  }
+}
+
+// The disk that was there first returns after the other has run for some epochs.
+TEST(Tickets, StayWithARunningNodeAtEveryHandoverWhenTheMachineThatItReplacedReturns) {
+  Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 13});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  Machine& node = *std::ranges::min_element(scene.simulation.machines, {},
+                                            [](const Machine& each) { return each.view().seats.size(); });
+  const Disk old = node.disk;
+  scene.faults.lose_disk(node, Loss::kEmptied, {});
+  scene.run_epochs(3);
+  clone_of(scene, node, old);
+  for (int epoch = 0; epoch < 8; ++epoch) {
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{20});
+    ASSERT_EQ(node.view().abstains_because, "") << scene.open_epoch().value;
+  }
+}
+
 // Two seats of seven are down, so the log needs the original's vote. Images from just before a close hold two tickets.
 TEST(Tickets, MakeACloneGiveWayToItsRunningOriginal) {
   for (const int offset_ms : {-200'000, -20'000, -1'000, -100, 0, 100, 300}) {
@@ -380,11 +452,23 @@ TEST_F(SwitchToTickets, CostsANodeThatReplaysItNoVote) {
   EXPECT_TRUE(scene.node(0).view().voting);
 }
 
-TEST_F(SwitchToTickets, CostsANodeThatSkipsItOneEpochUnlessItsOperatorVouches) {
+TEST_F(SwitchToTickets, LetsASoundNodeThatWasOffForLongEndAStall) {
+  scene.faults.kill(scene.node(0), kUntilHealed);
+  run_to(starts + 5);
+  for (const Host host : {1, 2}) scene.faults.kill(scene.node(host), kUntilHealed);
+  scene.run_to_close(Seconds{30});
+  const Epoch stalled = scene.open_epoch();
+  scene.node(0).start();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > stalled; }, kTimeToHeal));
+}
+
+TEST_F(SwitchToTickets, CostsANodeThatMustSkipItOneEpochUnlessItsOperatorVouches) {
   for (const Host host : {0, 1}) scene.faults.kill(scene.node(host), kUntilHealed);
+  const Epoch left = scene.open_epoch();
   run_to(starts + 3);
+  for (Machine& machine : scene.simulation.machines) machine.disk.commit(std::array{Write{{Table::kBlock, left}}});
   for (const Host host : {0, 1}) scene.node(host).start();
-  scene.simulation.run_for(Seconds{20});
+  scene.simulation.run_for(Seconds{60});
   scene.faults.start_as_moved(scene.node(1));
   scene.run_to_close(Seconds{-1});
   EXPECT_FALSE(scene.node(0).view().voting);

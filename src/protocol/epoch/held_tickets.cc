@@ -66,6 +66,30 @@ void erase_tickets(LocalState& local, Outbox& outbox) {
   outbox.commit(Urgency::kBeforeSends);
 }
 
+void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& left, const State& next) {
+  if (next.epoch <= local.last_attended + 1) return;
+  std::map<PublicKey, Epoch> drawn_in;
+  const std::map<PublicKey, Ticket> named = named_for(local.tickets.value(), next);
+  for (const HeldTicket& held : *local.tickets) {
+    if (!held.is_suspended && is_named(held, named)) drawn_in[held.key] = held.drawn_in;
+  }
+  const Epoch term_end = left.genesis().term_start(left.epoch() + 1) + left.genesis().term_epochs;
+  std::set<PublicKey> outdated;
+  for (const Relay& relay : next.roster) {
+    const PublicKey& key = relay.entry.key;
+    if (!drawn_in.contains(key) || relay.last_report <= std::max(local.last_attended, drawn_in.at(key))) continue;
+    // A store that ran a seat would have renewed its ticket, so that report is an outside prober's.
+    const bool had_a_seat = relay.last_report < term_end && std::ranges::count(left.next_keys, key) != 0;
+    if (!had_a_seat) outdated.insert(key);
+  }
+  if (outdated.empty()) return;
+  outbox.warn(fmt::format(
+      "epoch {}: {} of this node's relays reported while it was away, so its disk may be an old image. Their seats "
+      "abstain until a block holds a new ticket.",
+      next.epoch.value, outdated.size()));
+  suspend_tickets(local, outbox, outdated);
+}
+
 bool holds_ticket(const Archive& archive, const PublicKey& key, Ticket ticket) {
   const auto tickets = archive.load<HeldTickets>(Table::kTickets);
   if (!tickets) return ticket == kBlankTicket;

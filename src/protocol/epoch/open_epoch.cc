@@ -146,6 +146,11 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
   }
 }
 
+void OpenEpoch::on_results(const ProbeResults& results) {
+  local_.last_attended = std::max(local_.last_attended, results.epoch);
+  reporter_.on_results(results);
+}
+
 bool OpenEpoch::may_push_blocks(LinkId link) const {
   const auto leads = [&](View view) { return peers_.all().at(link).seats.has(context_->leader(view).value); };
   return subscriptions_.is_source(link) || leads(voter_.view()) || leads(voter_.view() + 1);

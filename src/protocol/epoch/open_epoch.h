@@ -22,7 +22,7 @@ class OpenEpoch {
             const OldEpochParts& old);
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
-  void on_results(const ProbeResults& results) { reporter_.on_results(results); }
+  void on_results(const ProbeResults& results);
   void on_directory_changed() { changes_requested_ = false; }
   void submit(const Part& report);  // Throws Invalid.
   void advance();

@@ -6,8 +6,20 @@ namespace {
 constexpr int kCallsForTwins = 4;  // One can fail on a colluder, or on a node that has yet to enter the epoch.
 
 constexpr Topic kTickets{Kind::kNonce};
+constexpr Key kTicketMoves{Table::kTickets, {}, 1};
 
 }  // namespace
+
+TicketGuard::TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox,
+                         const Pool& pool, const Cutoff& cutoff, Publisher& publisher, RollCall& roll_call)
+    : VoteGuard(context, roles, local, outbox),
+      pool_(pool),
+      cutoff_(cutoff),
+      publisher_(publisher),
+      roll_call_(roll_call) {
+  if (const std::optional<Bytes> stored = local.archive.get(kTicketMoves)) moves_ = decode<Moves>(*stored);
+  if (moves_.epoch != context.epoch()) moves_ = {};
+}
 
 void TicketGuard::advance() {
   roll_call_.votes_for(free_);
@@ -18,9 +30,9 @@ void TicketGuard::advance() {
     if (is_stalled && !std::exchange(has_drawn_for_the_needy_, true)) draw();
     return;
   }
+  if (!cutoff_.has_closed()) local_.last_attended = context_.epoch();
   look_for_twins();
-  const bool seats_are_due =
-      !has_drawn_for_seats_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
+  const bool falls_due = !renewal_is_due_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
   if (!std::exchange(has_drawn_for_the_needy_, true)) {
     if (!held_back_.empty()) {
       outbox_.warn(
@@ -29,9 +41,9 @@ void TicketGuard::advance() {
     }
     draw();
   }
-  has_drawn_for_seats_ |= seats_are_due;
+  renewal_is_due_ |= falls_due;
   const auto is_filled = [&](std::uint32_t slot) { return pool_.held(kTickets).has(slot); };
-  if (seats_are_due || std::ranges::any_of(reclaim_if_filled_, is_filled)) draw();
+  if (falls_due || std::ranges::any_of(reclaim_if_filled_, is_filled)) draw();
 }
 
 void TicketGuard::look_for_twins() {
@@ -47,8 +59,11 @@ void TicketGuard::look_for_twins() {
   awaits_twins_ = !is_due(1);
 }
 
+// The twin has a copy of the whole store, and cannot be called for the keys that have no seat.
 void TicketGuard::give_way(const Bitmap& seats) {
   std::set<PublicKey> keys;
+  for (const auto& [relay, key] : roles_.relays) keys.insert(key->public_key());
+  for (const PublicKey& seated : context_.keys) keys.erase(seated);
   for (const std::uint32_t seat : seats.members()) {
     keys.insert(context_.keys[seat]);
     local_.key_watch.on_twin(context_.state.committee[seat].description.id, context_.epoch());
@@ -61,6 +76,22 @@ void TicketGuard::give_way(const Bitmap& seats) {
   has_drawn_for_the_needy_ = false;
 }
 
+std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool has_a_twin) const {
+  const auto usual_if = [](bool draws) { return draws ? std::optional(TicketRank::kUsual) : std::nullopt; };
+  const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
+  if (!local_.may_vote_for(key)) {
+    return replacement ? TicketRank::kReplacement : usual_if(renewal_is_due_ || moves_.has_lost(key));
+  }
+  const bool defends_it = !moves_.has_taken(key);
+  if (defends_it && replacement && pool_.held(kTickets).has(*replacement)) return TicketRank::kReclaim;
+  const std::vector<Ticket>& named = context_.state.tickets;
+  const bool is_blank = named.empty() || named[ticket_slot_of(context_, key).value()] == kBlankTicket;
+  if (is_blank || (defends_it && has_a_twin)) return TicketRank::kUsual;
+  if (replacement) return usual_if(renewal_is_due_);
+  const bool has_reported = pool_.held({Kind::kReport}).has(context_.relay_with(key).value().value);
+  return usual_if(renewal_is_due_ && !has_reported && !cutoff_.opened_too_late());
+}
+
 void TicketGuard::draw() {
   const std::map<std::string, Epoch> signed_elsewhere = local_.key_watch.signed_elsewhere(context_.epoch());
   const Bitmap& filled = pool_.held(kTickets);
@@ -69,28 +100,18 @@ void TicketGuard::draw() {
   reclaim_if_filled_.clear();
   for (const HostedRelay& relay : local_.settings.relays) {
     const PublicKey& key = relay.key.public_key();
-    const std::optional<std::uint32_t> usual = ticket_slot_of(context_, key);
-    if (!usual) continue;
+    if (!ticket_slot_of(context_, key)) continue;
     const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
-    const bool is_seat = replacement.has_value();
-    const bool lacks_it = !local_.may_vote_for(key);
-    const bool is_blank = context_.state.tickets.empty() || context_.state.tickets[*usual] == kBlankTicket;
+    if (replacement && !filled.has(*replacement) && local_.may_vote_for(key))
+      reclaim_if_filled_.push_back(*replacement);
     // Not for an older sign: a twin signs only into an empty slot, and the alarm would lapse.
     const auto sign = signed_elsewhere.find(relay.description.id);
-    const bool has_a_twin = sign != signed_elsewhere.end() && sign->second + 1 >= context_.epoch();
-
-    TicketRank rank = TicketRank::kUsual;
-    if (is_seat && lacks_it) {
-      rank = TicketRank::kReplacement;
-    } else if (is_seat && filled.has(*replacement)) {
-      rank = TicketRank::kReclaim;
-    } else {
-      if (is_seat) reclaim_if_filled_.push_back(*replacement);
-      if (!lacks_it && !is_blank && !has_a_twin && !(has_drawn_for_seats_ && is_seat)) continue;
-    }
-    const std::uint32_t slot = ticket_slot_of(context_, key, rank).value();
+    const std::optional<TicketRank> rank =
+        rank_to_draw(key, sign != signed_elsewhere.end() && sign->second + 1 >= context_.epoch());
+    if (!rank) continue;
+    const std::uint32_t slot = ticket_slot_of(context_, key, *rank).value();
     if (filled.has(slot)) continue;
-    const Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), rank);
+    const Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
     drawn.emplace(key, ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, slot, ticket));
   }
@@ -108,6 +129,23 @@ bool TicketGuard::objects_to(const Block& valid_block) {
   return std::ranges::any_of((demanded_reclaims_ - held).members(), [&](std::uint32_t slot) {
     return held.has(ticket_slot_of(context_, signer_of_ticket(context_, slot), TicketRank::kReplacement).value());
   });
+}
+
+void TicketGuard::on_sealed(const Block& /*block*/, const State& next) {
+  suspend_outdated_tickets(local_, outbox_, context_, next);
+  const std::vector<PublicKey> before = local_.head.hosted.value();
+  keep_named_tickets(local_, outbox_, next);
+  const std::vector<PublicKey>& after = local_.head.hosted.value();
+
+  Moves moves{next.epoch};
+  std::ranges::set_difference(after, before, std::back_inserter(moves.taken));
+  std::ranges::set_difference(before, after, std::back_inserter(moves.lost));
+  const auto is_settled = [this](const PublicKey& key) {
+    return moves_.has_taken(key) || moves_.has_lost(key) || ticket_slot_of(context_, key, TicketRank::kReplacement);
+  };
+  std::erase_if(moves.taken, is_settled);
+  std::erase_if(moves.lost, is_settled);
+  if (!moves.taken.empty() || !moves.lost.empty()) outbox_.store({kTicketMoves, encode(moves)});
 }
 
 void TicketGuard::hold_every_key_back() {

@@ -55,7 +55,7 @@ std::vector<Neighbours::Neighbour> Neighbours::weigh() const {
       if (neighbour.counts) counting.insert(handshake_.node_at(contact.front()));
     }
   };
-  for (const std::vector<Contact>* draws : {&overlay_.draws(), &overlay_.unlikely_draws()}) {
+  for (const std::vector<Contact>* draws : {&overlay_.draws(), &overlay_.unlikely_draws(), &overlay_.spares()}) {
     for (const Contact& contact : *draws) {
       if (counting.size() < kNeighbours) choose(contact);
     }
@@ -69,6 +69,8 @@ std::vector<const Contact*> Neighbours::chosen() const {
   for (const Neighbour& neighbour : weigh()) contacts.push_back(neighbour.contact);
   return contacts;
 }
+
+bool Neighbours::have_all_failed() const { return std::ranges::none_of(weigh(), &Neighbour::counts); }
 
 bool Neighbours::most(const std::function<bool(LinkId)>& holds) const {
   std::size_t linked = 0;

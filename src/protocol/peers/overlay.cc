@@ -43,6 +43,16 @@ void Overlay::set_directory(std::shared_ptr<const Directory> directory) {
   }
 }
 
+void Overlay::take_next_spares() {
+  const Roster& roster = context_->state.roster;
+  std::set<Contact> known(draws_.begin(), draws_.end());
+  spares_.clear();
+  for (std::size_t left = roster.size(); left > 0 && spares_.size() < kDraws; --left) {
+    const Contact contact = contact_of(roster[next_spare_++ % roster.size()].entry.description);
+    if (!contact.empty() && is_likely(contact) && known.insert(contact).second) spares_.push_back(contact);
+  }
+}
+
 std::optional<std::size_t> Overlay::place_here(const PublicKey& key) const {
   if (!knows(key)) return std::nullopt;
   const std::vector<RelayIndex> drawn = draw(key);

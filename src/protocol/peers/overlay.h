@@ -20,11 +20,16 @@ class Overlay {
   void set_directory(std::shared_ptr<const Directory> directory);
   const std::shared_ptr<const Directory>& directory() const { return directory_; }
 
+  // For a node that can reach none of its draws: replaces the spares with the next relays of the roster, so that each
+  // is tried in the end.
+  void take_next_spares();
+
   const Context& context() const { return *context_; }
   const Roles& roles() const { return roles_; }
   // The nodes of the relays drawn, in order of preference. A node is named once for each draw.
   const std::vector<Contact>& draws() const { return draws_; }
   const std::vector<Contact>& unlikely_draws() const { return unlikely_draws_; }  // A last resort.
+  const std::vector<Contact>& spares() const { return spares_; }
   // Whether it shares an address family with this node's settings.
   bool is_likely(const Contact& contact) const { return (family_of(contact.front().ip) & families_) != 0; }
   // Where to dial the seats of other nodes. Which of them a link leads to is for Handshake to say.
@@ -54,6 +59,8 @@ class Overlay {
   std::optional<std::uint16_t> new_port_;
   std::vector<Contact> draws_;
   std::vector<Contact> unlikely_draws_;
+  std::vector<Contact> spares_;
+  std::size_t next_spare_ = drawn_.front().value;
   std::map<Seat, Contact> seats_;
 };
 

@@ -161,6 +161,10 @@ void Peers::maintain() {
   make_room();
   close(handshake_.duplicates());
   handshake_.forget_the_gone();
+  if (now >= next_spares_at_ && neighbours_.have_all_failed()) {
+    overlay_.take_next_spares();
+    next_spares_at_ = now + outbox_.timeouts.longest_redial;
+  }
   const std::set<Endpoint> wanted = link_plan_.choose_endpoints();
   link_plan_.dial(wanted);
 

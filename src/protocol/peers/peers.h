@@ -105,6 +105,7 @@ class Peers {
   SteadyTime entered_at_;
   SteadyTime maintain_at_;
   std::uint64_t defects_met_ = 0;
+  SteadyTime next_spares_at_;
 };
 
 }  // namespace driftway

@@ -7,6 +7,8 @@ namespace {
 
 // A node that would have to download more than this skips ahead. It takes 20 s on a 10 Mbit/s line.
 constexpr std::size_t kMostReplayedBytes = 24'000'000;
+// So does one that takes longer than this over one epoch. Its peers may keep fewer epochs than it does.
+constexpr Seconds kLongestReplayOfAnEpoch{30};
 
 // An older release fetched skipped epochs without judging the last complete one, which must then be fetched again.
 void reopen_unjudged_latest(Head& head, const Archive& archive) {
@@ -29,11 +31,13 @@ CatchUp::CatchUp(LocalState& local, Outbox& outbox, Peers& peers, Retention& ret
 
 void CatchUp::on_wake() {
   local_.caught_up_at.reset();
+  behind_since_.reset();
   level_.on_wake();
 }
 
 void CatchUp::on_new_epoch() {
   look_ahead_at_ = {};
+  behind_since_.reset();
   level_.on_new_epoch();
 }
 
@@ -66,26 +70,49 @@ std::uint32_t CatchUp::epochs_worth_replaying(const Context& context) const {
       std::clamp<std::size_t>(kMostReplayedBytes / usual_block_bytes(context), 1, local_.settings.recent_epochs));
 }
 
+bool CatchUp::replay_is_stuck() const { return behind_since_ && outbox_.due(*behind_since_ + kLongestReplayOfAnEpoch); }
+
+void CatchUp::look_ahead(const Context& open) {
+  look_ahead_at_ = outbox_.now.steady + outbox_.timeouts.request;
+  const Epoch newest = peers_.newest_heard();
+  if (newest > local_.head.epoch + 1) {
+    if (!level_.peers_agree()) fall_behind();
+    if (!behind_since_) behind_since_ = outbox_.now.steady;
+  } else {
+    behind_since_.reset();
+    keepers_ahead_.reset();
+  }
+  if (keepers_ahead_) {
+    peers_.seek(keepers_ahead_->some(local_.head.epoch, outbox_.random));
+  } else if (newest <= local_.head.epoch + epochs_worth_replaying(open) && !replay_is_stuck()) {
+    state_sync_.reset();
+  } else if (!state_sync_) {
+    state_sync_.emplace(outbox_, peers_, open, local_.settings.checkpoint);
+  }
+}
+
+// A skip over the start of tickets costs a seat its vote until a block holds its first one, which in a stall is never.
+// So such a node replays up to that start, for a minute or for as long as the network's open epoch is overdue.
+bool CatchUp::must_first_replay(const Context& destination) {
+  if (local_.tickets || !destination.has_tickets() || replay_is_stuck()) return false;
+  if (std::ranges::none_of(destination.next_keys, [this](const PublicKey& key) { return local_.may_vote_for(key); })) {
+    return false;
+  }
+  if (!skip_put_off_at_) skip_put_off_at_ = outbox_.now.steady;
+  const std::int64_t epochs_since = std::int64_t{peers_.newest_heard().value} - destination.epoch().value;
+  const WallTime newest_close = destination.state.closes_at + epochs_since * outbox_.timeouts.epoch;
+  return outbox_.now.wall > newest_close || !outbox_.due(*skip_put_off_at_ + outbox_.timeouts.long_overdue);
+}
+
 std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   Head& head = local_.head;
-  if (outbox_.now.steady >= look_ahead_at_) {
-    look_ahead_at_ = outbox_.now.steady + outbox_.timeouts.request;
-    if (peers_.newest_heard() > head.epoch + 1 && !level_.peers_agree()) fall_behind();
-    const bool far_behind = peers_.newest_heard() > head.epoch + epochs_worth_replaying(open.context());
-    if (!far_behind) {
-      state_sync_.reset();
-      keepers_ahead_.reset();
-    } else if (keepers_ahead_) {
-      peers_.seek(keepers_ahead_->some(head.epoch, outbox_.random));
-    } else if (!state_sync_) {
-      state_sync_.emplace(outbox_, peers_, open.context(), local_.settings.checkpoint);
-    }
-  }
+  if (outbox_.now.steady >= look_ahead_at_) look_ahead(open.context());
   if (!state_sync_) return nullptr;
   state_sync_->advance();
   std::shared_ptr<const Context> destination = state_sync_->destination();
   // An epoch that has just been sealed is left first, or the skip would seem to hide what its block showed.
   if (!destination || head.epoch != open.context().epoch()) return nullptr;
+  if (!local_.settings.archive && must_first_replay(*destination)) return nullptr;
   state_sync_.reset();
   if (destination->epoch() <= head.epoch) return nullptr;
   if (local_.settings.archive) {

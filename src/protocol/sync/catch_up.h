@@ -22,7 +22,7 @@ class CatchUp {
   std::shared_ptr<const Context> skip_if_far_behind(OpenEpoch& open);
 
   // Then the open epoch would only take the line from the state that replaces it.
-  bool is_about_to_skip() const { return state_sync_ && state_sync_->is_proven() && !local_.settings.archive; }
+  bool is_downloading_state() const { return state_sync_ && state_sync_->is_downloading() && !local_.settings.archive; }
 
   // Whether `last_complete` is sure to be the last complete epoch, which it is not while a later one was skipped
   // unseen.
@@ -36,6 +36,9 @@ class CatchUp {
  private:
   void fall_behind();
   std::uint32_t epochs_worth_replaying(const Context& context) const;
+  void look_ahead(const Context& open);
+  bool replay_is_stuck() const;
+  bool must_first_replay(const Context& destination);
 
   LocalState& local_;
   Outbox& outbox_;
@@ -47,6 +50,8 @@ class CatchUp {
   std::optional<Keepers> keepers_ahead_;
   std::optional<Backfill> backfill_;
   SteadyTime look_ahead_at_;
+  std::optional<SteadyTime> behind_since_;  // In this epoch.
+  std::optional<SteadyTime> skip_put_off_at_;
 };
 
 }  // namespace driftway

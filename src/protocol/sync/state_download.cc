@@ -75,8 +75,10 @@ bool StateDownload::on_message(LinkId link, const Message& message) {
 
   const bool is_furthest = checked_ || pages_.is_furthest(link);
   if (is_furthest && !checked_) trusted_bytes_ += kPageBytes;
-  if (is_furthest && trusted_bytes_ <= 2 * usual_bytes_)
+  if (is_furthest && trusted_bytes_ <= 2 * usual_bytes_) {
     request_.renew(std::min(took, Timeouts::earned_by(kPageBytes)));
+    gained_at_ = outbox_.now.steady;
+  }
   // A page beyond the end would be refused, and that could pass for the answer to the caller's next request.
   const std::size_t least_bytes = checked_ ? checked_->least_bytes() : 3 * usual_bytes_ / 4;
   const bool goes_on = (next_page(link) + 1) * kPageBytes < least_bytes;

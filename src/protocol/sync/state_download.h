@@ -25,6 +25,9 @@ class StateDownload {
 
   bool on_message(LinkId link, const Message& message);  // Whether the state has become whole.
 
+  // When a page last came that earned its sender more time.
+  SteadyTime gained_at() const { return gained_at_; }
+
   const Bytes& bytes() const { return checked_ ? checked_->bytes() : pages_.bytes(); }
 
  private:
@@ -44,6 +47,7 @@ class StateDownload {
   std::optional<CheckedPages> checked_;
   StatePages pages_;               // In its place, for a state of the old form.
   std::size_t trusted_bytes_ = 0;  // Of that, from all peers together.
+  SteadyTime gained_at_;
   std::optional<LinkId> last_sender_;
   std::optional<Epoch> filed_;
   std::size_t usual_bytes_ = 0;

@@ -27,6 +27,11 @@ void StateSync::advance() {
   if (has_target_) state_.ask_for_help(std::move(ahead));
 }
 
+bool StateSync::is_downloading() const {
+  const Milliseconds for_a_page = outbox_.timeouts.request + Timeouts::earned_by(kPageBytes);
+  return proven_at_ && !destination_ && !outbox_.due(std::max(*proven_at_, state_.gained_at()) + for_a_page);
+}
+
 void StateSync::on_message(LinkId link, const Message& message) {
   request_.on_message(link, message);
   if (opening_) return;
@@ -56,7 +61,8 @@ void StateSync::on_handovers(LinkId link, const Handovers& reply) {
   }
   if (!request_.is_with(link)) return;
   recent->check(network_->id, committees_.at(genesis.term_start(recent->header.epoch)));
-  has_target_ = is_proven_ = true;
+  has_target_ = true;
+  if (!proven_at_) proven_at_ = outbox_.now.steady;
   state_.expect(recent->header);
   state_.ask();
 }

@@ -5,8 +5,7 @@
 namespace driftway {
 
 // Takes a node that is far behind to a recent epoch: it follows the committees' handovers, and then downloads the state
-// whose hash the last committee finalized. The open epoch goes on until it has seen that hash, in case the peers are
-// lying.
+// whose hash the last committee finalized.
 class StateSync {
  public:
   StateSync(Outbox& outbox, Peers& peers, const Context& from, const std::optional<TrustedCommittee>& trusted);
@@ -14,7 +13,8 @@ class StateSync {
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void advance();
 
-  bool is_proven() const { return is_proven_; }  // A committee has decided a later epoch.
+  // A committee has decided a later epoch, and its state's pages keep coming. That always ends.
+  bool is_downloading() const;
   const std::shared_ptr<const Context>& destination() const { return destination_; }  // Null until it is reached.
 
  private:
@@ -32,7 +32,7 @@ class StateSync {
   std::map<Epoch, CommitteeKeys> committees_;
   bool has_target_ = false;  // In this attempt.
   StateDownload state_{outbox_, request_};
-  bool is_proven_ = false;
+  std::optional<SteadyTime> proven_at_;  // For the first time.
   bool opening_ = false;
   std::shared_ptr<const Context> destination_;
   Lifetime lifetime_;
