@@ -44,12 +44,7 @@ void LatestWatch::check(const Machine& machine, Epoch open) {
 
   const Context& context = *record.context;
   const auto vouched = [&](const PublicKey& key) { return could_have_vouched(key, open, since); };
-  if (2 * std::ranges::count_if(context.keys, vouched) >= std::ssize(context.keys)) return;
-  // Draws are a sample, which can take a large minority for half.
-  const bool heeds_draws = view.seats.empty() || machine.has_quarantine();
-  const auto relays =
-      std::ranges::count_if(context.state.roster, [&](const Relay& relay) { return vouched(relay.entry.key); });
-  demand(heeds_draws && 4 * relays > std::ssize(context.state.roster),
+  demand(2 * std::ranges::count_if(context.keys, vouched) >= std::ssize(context.keys),
          "Latest: node {} says that it is caught up, {} ms after epoch {} was sealed without it", machine.host,
          (now - record.sealed_at).count(), open.value);
 }

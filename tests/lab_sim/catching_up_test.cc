@@ -211,16 +211,16 @@ TEST(CatchingUp, NodesOnTheSmallSideOfAPartitionDoNotVouchForEachOther) {
   EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(cut.sides, is_caught_up); }, Seconds{120}));
 }
 
-// Most nodes here have no seat, and go by their draws.
-TEST(CatchingUp, EveryNodeServesTheLatestThroughAStallThatHalfOfTheSeatsSitOut) {
-  Scene scene({.honest_nodes = 40, .honest_relays = 40, .seats = 10, .epoch_length = Seconds{240}, .term_epochs = 100});
+// The four lost seats are no quorum, even with the two that colluders could hold. Half of the nodes have no seat.
+TEST(CatchingUp, EveryNodeServesTheLatestThroughAStallThatEnoughSeatsSitOut) {
+  Scene scene({.honest_nodes = 19, .honest_relays = 19, .seats = 10, .epoch_length = Seconds{240}, .term_epochs = 100});
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
   scene.simulation.disturb(kUntilHealed);
   std::vector<Machine*> living;
   int seats_lost = 0;
   for (Machine& machine : scene.simulation.machines) {
-    const bool goes = machine.view().seats.empty() ? machine.host % 4 == 0 : ++seats_lost <= 5;
+    const bool goes = machine.view().seats.empty() ? machine.host % 4 == 0 : ++seats_lost <= 4;
     goes ? machine.lose_power() : living.push_back(&machine);
   }
   const Epoch stalled = scene.open_epoch();
@@ -276,6 +276,96 @@ TEST(CatchingUp, ANodeThatWasSuspendedAsksItsPeersAgain) {
   scene.node(0).deliver(Tick{.after_sleep = true});
   EXPECT_FALSE(scene.node(0).view().caught_up);
   EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, kTimeToHeal));
+}
+
+TEST(CatchingUp, NodesOfASmallAddressFamilyDoNotVouchForEachOther) {
+  Scene scene({.honest_nodes = 6,
+               .honest_relays = 30,
+               .seats = 16,
+               .families = {kIpv4, kIpv4, kIpv4, kIpv4, kIpv4, kIpv4 | kIpv6},
+               .term_epochs = 100,
+               .most_changes = 16});
+  std::vector<Machine*> island;
+  while (island.size() < 4) {
+    Machine& node = *island.emplace_back(&scene.simulation.add_machine(scene.simulation.population.empty_node(kIpv6)));
+    for (int relay = 0; relay < 4; ++relay) {
+      Installation& own = node.installation;
+      own.settings.relays.push_back(scene.simulation.population.new_relay(own.addresses));
+    }
+  }
+  for (Machine* node : island) {
+    for (const HostedRelay& relay : node->installation.settings.relays) scene.list(relay);
+    node->start();
+  }
+  scene.run_epochs(3);
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_EQ(scene.state().roster.size(), 46);
+  ASSERT_TRUE(all_current(scene, island));
+  scene.faults.kill(scene.node(5), kUntilHealed);
+  scene.run_to_close(Seconds{5});
+  for (const Machine* node : island) EXPECT_FALSE(node->view().caught_up) << node->host;
+}
+
+// 15% of the roster could hold three of the ten seats, and vouch on this side while they seal epochs on the other.
+TEST(CatchingUp, HalfOfTheSeatsVouchForNoLatestWhereColludersAmongThemCouldMakeTheRestAQuorum) {
+  Scene scene({.honest_nodes = 20, .honest_relays = 20, .seats = 10, .term_epochs = 100});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  Cut cut;
+  for (const Machine& machine : scene.simulation.machines) {
+    if (cut.sides.size() < 4 && !machine.view().seats.empty()) cut.sides[machine.host] = 1;
+  }
+  scene.faults.partition(cut, kUntilHealed);
+  scene.run_to_close(Seconds{60});
+  for (const Machine& machine : scene.simulation.machines) EXPECT_FALSE(machine.view().caught_up) << machine.host;
+}
+
+TEST(CatchingUp, MostOfTheRosterVouchesForNoLatestWithoutTheSeats) {
+  Scene scene(few_seats());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  Cut cut;
+  for (const Machine& machine : scene.simulation.machines) {
+    if (machine.view().seats.empty()) cut.sides[machine.host] = 1;
+  }
+  scene.faults.partition(cut, kUntilHealed);
+  scene.run_to_close(Seconds{60});
+  for (const auto& [host, side] : cut.sides) EXPECT_FALSE(scene.node(host).view().caught_up) << host;
+}
+
+// The delay grows slowly, so that no link is ever silent for long enough to be closed.
+TEST(CatchingUp, WordsThatTheNetworkHoldsUpVouchForNoLatest) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  for (Host host = 4; host < 7; ++host) scene.faults.kill(scene.node(host), kUntilHealed);
+  scene.run_to_close();
+  for (Seconds delay{1}; delay < Seconds{200}; ++delay) {
+    scene.simulation.fabric.set_line(0, {.delay = delay});
+    scene.simulation.run_for(Seconds{2});
+  }
+  const Epoch stalled = scene.open_epoch();
+  scene.faults.heal();
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() > stalled; }, Seconds{60}));
+  scene.simulation.run_for(Seconds{60});
+  ASSERT_EQ(scene.node(0).head().epoch, stalled);
+  EXPECT_FALSE(scene.node(0).view().caught_up);
+}
+
+TEST(CatchingUp, ANodeThatRunsOnCutOffStopsTrustingItsCommitteeAfterThirtyDays) {
+  Scene scene({.followers = 1, .epoch_length = Seconds{3600}});
+  scene.run_epochs(2);
+  for (Host host = 0; host < 4; ++host) scene.node(host).kill();
+  const Machine& machine = scene.node(4);
+  const Installation& own = machine.installation;
+  const auto node = make_protocol(own.network, own.settings, own.directory, machine.disk, {}, [] { return Digest{}; });
+  const auto tick_after = [&](std::chrono::days time, std::chrono::days clock_error = {}) {
+    node->step({kBeginning + time + clock_error, SteadyTime(time + Seconds{1})}, Tick{});
+  };
+  using std::chrono::days;
+  tick_after(days{1});
+  EXPECT_NO_THROW(tick_after(days{2}, days{365}));
+  EXPECT_NO_THROW(tick_after(days{30}));
+  EXPECT_THAT([&] { tick_after(days{31}); }, testing::ThrowsMessage<Error>(testing::HasSubstr("Set `checkpoint`")));
 }
 
 }  // namespace

@@ -1,17 +1,11 @@
 #include "past/quarantine/quarantine_guard.h"
 
+#include "protocol/common/colluders.h"
+
 namespace driftway {
 namespace {
 
 constexpr Topic kNonces{Kind::kNonce};
-constexpr std::size_t kColludingPercent = 15;
-
-// A relay that has left the roster still counts while it has a seat.
-std::size_t most_colluding_seats(const Context& context) {
-  const std::size_t departed =
-      std::ranges::count_if(context.keys, [&](const PublicKey& key) { return !context.relay_with(key); });
-  return std::min(context.thresholds.most_faulty(), kColludingPercent * (context.state.roster.size() + departed) / 100);
-}
 
 }  // namespace
 

@@ -95,16 +95,18 @@ Epoch Neighbours::newest_heard() const {
   return epochs.empty() ? Epoch{} : epochs[epochs.size() / 2];
 }
 
-std::vector<const Contact*> Neighbours::draws_and_seeds() const {
+std::vector<const Contact*> Neighbours::draws_and_seeds(Among among) const {
   std::vector<const Contact*> contacts;
-  for (const Contact& contact : overlay_.draws()) contacts.push_back(&contact);
+  for (const Contact& contact : among == Among::kAllRelays ? overlay_.all_draws() : overlay_.draws()) {
+    contacts.push_back(&contact);
+  }
   for (const Contact& contact : seeds_) contacts.push_back(&contact);
   return contacts;
 }
 
-bool Neighbours::sample_says(const std::function<bool(const Peer&)>& holds) const {
+bool Neighbours::sample_says(const std::function<bool(const Peer&)>& holds, Among among) const {
   const Working working = working_links(false);
-  const std::vector<const Contact*> contacts = draws_and_seeds();
+  const std::vector<const Contact*> contacts = draws_and_seeds(among);
   int lead = 0;
   for (const Contact* contact : contacts) {
     const std::optional<LinkId> link = link_in(working, *contact);
@@ -116,14 +118,15 @@ bool Neighbours::sample_says(const std::function<bool(const Peer&)>& holds) cons
 
 std::vector<const Contact*> Neighbours::sample(const std::function<bool(const Peer&)>& holds) const {
   const Working working = working_links(false);
-  std::vector<const Contact*> contacts = draws_and_seeds();
-  std::size_t needed = 0;
-  for (int lead = 0; needed < contacts.size() && lead < kDecisiveLead; ++needed) {
-    const std::optional<LinkId> link = link_in(working, *contacts[needed]);
-    lead += (link ? holds(peers_.at(*link)) : !dialler_.is_failing(*contacts[needed])) ? 1 : -1;
+  std::vector<const Contact*> needed;
+  for (int lead = 0; const Contact* contact : draws_and_seeds(Among::kAllRelays)) {
+    if (lead == kDecisiveLead) break;
+    const std::optional<LinkId> link = link_in(working, *contact);
+    const bool is_likely = overlay_.is_likely(*contact);
+    lead += (link ? holds(peers_.at(*link)) : is_likely && !dialler_.is_failing(*contact)) ? 1 : -1;
+    if (is_likely) needed.push_back(contact);
   }
-  contacts.resize(needed);
-  return contacts;
+  return needed;
 }
 
 }  // namespace driftway

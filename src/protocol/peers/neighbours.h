@@ -8,6 +8,9 @@
 
 namespace driftway {
 
+// The part of the roster that a sample stands for.
+enum class Among : std::uint8_t { kOwnFamilies, kAllRelays };
+
 class Neighbours {
  public:
   Neighbours(const NodeSettings& settings, const Overlay& overlay, const PeerTable& peers, const Dialler& dialler,
@@ -23,10 +26,10 @@ class Neighbours {
 
   Epoch newest_heard() const;
 
-  // Whether it holds for about half of the roster or more. The draws are a fair sample of that, and one that has no
+  // Whether it holds for about half of those relays or more. The draws are a fair sample of them, and one that has no
   // link counts against. They are gone through in order until the ayes lead by eight, and if that never happens half of
   // all will do. If it holds for a quarter of the roster, one node in 6,000 is misled; for a third, one in 140.
-  bool sample_says(const std::function<bool(const Peer&)>& holds) const;
+  bool sample_says(const std::function<bool(const Peer&)>& holds, Among among) const;
   // Whom to link to for that, if those that have yet to answer will all say aye.
   std::vector<const Contact*> sample(const std::function<bool(const Peer&)>& holds) const;
 
@@ -41,7 +44,7 @@ class Neighbours {
 
   Working working_links(bool only_in_overlay) const;
   std::vector<Neighbour> weigh() const;
-  std::vector<const Contact*> draws_and_seeds() const;
+  std::vector<const Contact*> draws_and_seeds(Among among) const;
 
   const Overlay& overlay_;
   const PeerTable& peers_;

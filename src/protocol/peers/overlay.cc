@@ -31,10 +31,12 @@ void Overlay::set_directory(std::shared_ptr<const Directory> directory) {
   directory_ = std::move(directory);
   draws_.clear();
   unlikely_draws_.clear();
+  all_draws_.clear();
   seats_.clear();
   for (const RelayIndex relay : drawn_) {
     Contact contact = contact_of(context_->state.roster[relay.value].entry.description);
     if (contact.empty() || roles_.relays.contains(relay)) continue;
+    all_draws_.push_back(contact);
     (is_likely(contact) ? draws_ : unlikely_draws_).push_back(std::move(contact));
   }
   for (Seat seat; seat.value < context_->keys.size(); ++seat.value) {

@@ -29,6 +29,7 @@ class Overlay {
   // The nodes of the relays drawn, in order of preference. A node is named once for each draw.
   const std::vector<Contact>& draws() const { return draws_; }
   const std::vector<Contact>& unlikely_draws() const { return unlikely_draws_; }  // A last resort.
+  const std::vector<Contact>& all_draws() const { return all_draws_; }            // Both kinds, as they were drawn.
   const std::vector<Contact>& spares() const { return spares_; }
   // Whether it shares an address family with this node's settings.
   bool is_likely(const Contact& contact) const { return (family_of(contact.front().ip) & families_) != 0; }
@@ -59,6 +60,7 @@ class Overlay {
   std::optional<std::uint16_t> new_port_;
   std::vector<Contact> draws_;
   std::vector<Contact> unlikely_draws_;
+  std::vector<Contact> all_draws_;
   std::vector<Contact> spares_;
   std::size_t next_spare_ = drawn_.front().value;
   std::map<Seat, Contact> seats_;

@@ -25,6 +25,7 @@ void RollCall::forget() {
   waiting_.clear();
   routes_.clear();
   heard_.clear();
+  serve_at_once_from_.clear();
   voting_ = twins_ = {};
   call_at_.reset();
 }
@@ -73,7 +74,18 @@ void RollCall::call() {
   calls_put_off_ = 0;
   const std::vector<LinkId> links = onward_links();
   for (const LinkId link : links | std::views::take(kLinksCalled)) {
-    send_call(link, outbox_.random.digest(), wanted);
+    send_call(link, outbox_.random.digest(), wanted, kMostSteps);
+  }
+}
+
+void RollCall::call_linked_seats() {
+  if (!outbox_.due(call_linked_at_)) return;
+  const SteadyTime now = outbox_.now.steady;
+  call_linked_at_ = now + outbox_.timeouts.request;
+  const Bitmap heard = seats_that([](const Progress&) { return true; }, now - 2 * outbox_.timeouts.request);
+  for (const LinkId link : onward_links()) {
+    const Bitmap wanted = peers_.all().at(link).seats - heard;
+    if (!wanted.empty()) send_call(link, outbox_.random.digest(), wanted, 0);
   }
 }
 
@@ -83,19 +95,24 @@ void RollCall::call_twins(const Bitmap& seats, const Digest& fresh_entropy) {
   for (const LinkId link : links | std::views::take(kLinksCalled)) {
     Digest nonce = nonces.digest();
     std::ranges::copy(kForTwins, nonce.bytes.begin());
-    send_call(link, nonce, seats);
+    send_call(link, nonce, seats, kMostSteps);
   }
 }
 
-void RollCall::send_call(LinkId link, const Digest& nonce, const Bitmap& wanted) {
+void RollCall::send_call(LinkId link, const Digest& nonce, const Bitmap& wanted, std::uint8_t steps) {
   routes_[nonce] = {std::nullopt, wanted, outbox_.now.steady};
-  outbox_.send(link, CallSeats{peers_.overlay().context().epoch(), nonce, wanted, kMostSteps});
+  outbox_.send(link, CallSeats{peers_.overlay().context().epoch(), nonce, wanted, steps});
 }
 
 void RollCall::on_message(LinkId link, const Message& message) {
   const Context& context = peers_.overlay().context();
   if (const auto* call = std::get_if<CallSeats>(&message); call != nullptr && call->epoch == context.epoch()) {
     require(call->wanted.bound() <= context.keys.size() && call->steps_left <= kMostSteps, "the call is too wide");
+    // In a stall every member calls every other, which is more than the queue serves.
+    const bool is_direct = call->steps_left == 0 && !is_for_twins(call->nonce) && !peers_.all().at(link).seats.empty();
+    if (is_direct && serve_at_once_from_.try_emplace(link, outbox_.now.steady + outbox_.timeouts.request).second) {
+      return serve(link, *call, peers_.own());
+    }
     waiting_[link] = *call;
   } else if (const auto* answer = std::get_if<SeatAnswer>(&message)) {
     on_answer(*answer);
@@ -124,6 +141,7 @@ void RollCall::on_answer(const SeatAnswer& answer) {
 void RollCall::advance(const Progress& own) {
   if (!std::exchange(is_needed_, false)) call_at_.reset();
   std::erase_if(routes_, [this](const auto& route) { return !is_fresh(route.second.made_at); });
+  std::erase_if(serve_at_once_from_, [this](const auto& link) { return link.second <= outbox_.now.steady; });
   if (waiting_.empty() || !outbox_.due(serve_at_)) return;
   serve_at_ = outbox_.now.steady + outbox_.timeouts.request / kCallsServed;
   outbox_.due(serve_at_);

@@ -23,6 +23,8 @@ class RollCall {
 
   // In every step in which the node waits for a quorum's word. Nothing is sent unless the wait lasts.
   void call();
+  // Likewise for the seats to which it has links. Their Progress has no date, but an answer is younger than its call.
+  void call_linked_seats();
 
   void on_message(LinkId link, const Message& message);  // Throws Invalid if the peer is at fault.
   void advance(const Progress& own);
@@ -47,7 +49,7 @@ class RollCall {
 
   bool is_fresh(SteadyTime made_at) const;
   std::vector<LinkId> onward_links() const;
-  void send_call(LinkId link, const Digest& nonce, const Bitmap& wanted);
+  void send_call(LinkId link, const Digest& nonce, const Bitmap& wanted, std::uint8_t steps);
   void serve(LinkId link, CallSeats call, const Progress& own);
   void on_answer(const SeatAnswer& answer);
 
@@ -64,6 +66,8 @@ class RollCall {
   SteadyTime answered_at_;
   int calls_put_off_ = 0;
   SteadyTime serve_at_;
+  SteadyTime call_linked_at_;
+  std::map<LinkId, SteadyTime> serve_at_once_from_;
 };
 
 }  // namespace driftway

@@ -38,6 +38,7 @@ void CatchUp::on_wake() {
 void CatchUp::on_new_epoch() {
   look_ahead_at_ = {};
   behind_since_.reset();
+  entered_at_ = outbox_.now;
   level_.on_new_epoch();
 }
 
@@ -72,7 +73,16 @@ std::uint32_t CatchUp::epochs_worth_replaying(const Context& context) const {
 
 bool CatchUp::replay_is_stuck() const { return behind_since_ && outbox_.due(*behind_since_ + kLongestReplayOfAnEpoch); }
 
+// As at a start, for a node that has run on while it was cut off. A step of the wall clock adds nothing to the age.
+void CatchUp::check_age_of_trust(const Context& open) const {
+  const Milliseconds spent = outbox_.now.steady - entered_at_.steady;
+  if (spent < 2 * outbox_.timeouts.epoch + std::chrono::hours{1} || level_.peers_agree()) return;
+  refuse_old_trust(open.genesis(), open.state, local_.settings.checkpoint,
+                   std::min(outbox_.now.wall, entered_at_.wall + spent));
+}
+
 void CatchUp::look_ahead(const Context& open) {
+  check_age_of_trust(open);
   look_ahead_at_ = outbox_.now.steady + outbox_.timeouts.request;
   const Epoch newest = peers_.newest_heard();
   if (newest > local_.head.epoch + 1) {

@@ -38,6 +38,7 @@ class CatchUp {
   std::uint32_t epochs_worth_replaying(const Context& context) const;
   void look_ahead(const Context& open);
   bool replay_is_stuck() const;
+  void check_age_of_trust(const Context& open) const;
   bool must_first_replay(const Context& destination);
 
   LocalState& local_;
@@ -50,6 +51,7 @@ class CatchUp {
   std::optional<Keepers> keepers_ahead_;
   std::optional<Backfill> backfill_;
   SteadyTime look_ahead_at_;
+  Now entered_at_;                          // The open epoch.
   std::optional<SteadyTime> behind_since_;  // In this epoch.
   std::optional<SteadyTime> skip_put_off_at_;
 };

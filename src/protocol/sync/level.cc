@@ -1,10 +1,13 @@
 #include "protocol/sync/level.h"
 
+#include "protocol/common/colluders.h"
+
 namespace driftway {
 namespace {
 
 constexpr int kRequestsToProveALead = 4;
 constexpr int kLooksInALease = 8;
+constexpr Seconds kTimeToSeal{30};
 
 }  // namespace
 
@@ -14,7 +17,7 @@ void Level::on_wake() {
 }
 
 void Level::on_stall() {
-  heard_until_ = takes_part_until_ = {};
+  heard_until_ = takes_part_until_ = needs_proof_from_ = look_at_ = {};
   stall_ended_ = outbox_.now.steady;
 }
 
@@ -26,7 +29,7 @@ void Level::on_new_epoch() {
 
 void Level::withdraw() {
   has_heard_of_epoch_ = false;
-  heard_until_ = open_until_ = takes_part_until_ = {};
+  heard_until_ = open_until_ = takes_part_until_ = needs_proof_from_ = {};
 }
 
 Peers::Claim Level::no_further() const {
@@ -63,12 +66,25 @@ bool Level::seats_agree(const Lately& lately, const Peers::Claim& counts) const 
          outbox_.due(std::max(awake_since_, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request);
 }
 
-bool Level::peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat) const {
+bool Level::peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat, Among among) const {
   lately.since = std::max(lately.since, outbox_.now.steady - usual_age());
   const auto agrees = [&, claim = vouches()](const Peer& peer) {
     return peer.has_spoken(lately) && claim(*peer.progress);
   };
-  return seats_agree(lately, counts_for_a_seat) || (heeds_draws() && peers_.neighbours().sample_says(agrees));
+  return seats_agree(lately, counts_for_a_seat) || (heeds_draws() && peers_.neighbours().sample_says(agrees, among));
+}
+
+std::size_t Level::seats_for_a_proof() const {
+  const Context& context = peers_.overlay().context();
+  return context.keys.size() - context.thresholds.quorum() + most_colluding_seats(context) + 1;
+}
+
+// A seat that has decided the epoch may have signed its seal, and have been cut off before it heard the others.
+bool Level::has_proof(Stage own, SteadyTime since) const {
+  const auto is_undecided = [](const Progress& theirs) { return theirs.stage < Stage::kDecided; };
+  Bitmap others = peers_.roll_call().seats_that(is_undecided, since);
+  for (const auto& [seat, key] : peers_.overlay().roles().seats) others.remove(seat.value);
+  return others.count() + (own < Stage::kDecided ? remembering_seats() : 0) >= seats_for_a_proof();
 }
 
 void Level::advance(const OpenEpoch& open) {
@@ -87,16 +103,22 @@ void Level::advance(const OpenEpoch& open) {
     outbox_.due(look_at_);
     const Lately lately{std::max(awake_since_, stalled_at), backlog_ends};
     if (!local_.caught_up_at && peers_agree(lately, no_further())) takes_part_until_ = now + lease();
-    if (peers_agree(lately, vouches())) {
+    seems_level_ = peers_agree(lately, vouches());
+    if (seems_level_) {
       has_heard_of_epoch_ = true;
-      heard_until_ = now + lease();
+      if (close > now) needs_proof_from_ = now + kTimeToSeal;
+      const bool word_is_enough = now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays);
+      if (word_is_enough || has_proof(open.progress().stage, lately.since)) heard_until_ = now + lease();
+      // If a quorum could answer, the epoch would be sealed as soon.
+      seeks_proof_ = close <= now && seats_for_a_proof() < open.context().thresholds.quorum();
     } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {
       peers_.canvass(vouches());
     }
   }
   open_until_ = has_heard_of_epoch_ ? close : SteadyTime{};
   outbox_.due(std::max(heard_until_, open_until_));
-  if (is_in_doubt) peers_.call_roll();
+  if (is_in_doubt && (!seems_level_ || seeks_proof_)) peers_.call_roll();
+  if (is_in_doubt && seems_level_ && seeks_proof_) peers_.roll_call().call_linked_seats();
 }
 
 }  // namespace driftway

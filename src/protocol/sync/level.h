@@ -1,15 +1,16 @@
 // Whether the node is level with the network, and so may call its last verdict the latest.
 //
-// It is level while half of the committee has lately said that the node's open epoch is not sealed. Their word holds
-// until that epoch's close, or for `silence` if that is later, but never across a time in which the node did not run.
+// It *seems* level while half of the committee has lately said that its open epoch is not sealed. A node without a seat
+// has no links to the committee, so it also takes the word of its draws. That word has no date, and colluders or an
+// unlucky sample can make it wrong. So it holds only until the close, before which there can be no seal, and then for
+// under a minute while the epoch is sealed. It never holds across a time in which the node did not run.
 //
-// Why half: the other half is no quorum, even with colluders in a sixth of the seats. So a node on the small side of a
-// partition is not level, while all nodes are in a stall that half of the seats sit out together.
+// After that the node needs *proof*: answers to its own calls from so many seats that have yet to decide the epoch,
+// that the others are no quorum even with every colluder. With colluders in f seats that takes a quorum, so only the
+// nodes of a small network stay level through a stall.
 //
 // A store that lacks a seat's ticket cannot speak for it, since the seat may be sealing epochs on another machine. Its
 // word still lets a node take part in the epoch, or a log that has lost most tickets could not say why it waits.
-//
-// A node without a seat has no links to the committee. It also takes the word of its draws, for half of the roster.
 #pragma once
 
 #include "protocol/epoch/open_epoch.h"
@@ -38,7 +39,9 @@ class Level {
   std::size_t remembering_seats() const;
   bool heeds_draws() const;
   bool seats_agree(const Lately& lately, const Peers::Claim& counts) const;
-  bool peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat) const;
+  bool peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat, Among among = Among::kOwnFamilies) const;
+  std::size_t seats_for_a_proof() const;
+  bool has_proof(Stage own, SteadyTime since) const;
   Milliseconds usual_age() const { return 3 * outbox_.timeouts.heartbeat / 2; }  // Of a peer's last word, at most.
   Milliseconds lease() const { return outbox_.timeouts.silence - usual_age(); }
 
@@ -51,6 +54,9 @@ class Level {
   bool has_heard_of_epoch_ = false;
   SteadyTime heard_until_;
   SteadyTime open_until_;
+  bool seems_level_ = false;  // Both are as of the last look.
+  bool seeks_proof_ = false;
+  SteadyTime needs_proof_from_;
   SteadyTime takes_part_until_;
   bool has_news_ = false;
   SteadyTime look_at_;
