@@ -1,8 +1,9 @@
 // The alarms of a period, each with the relays that it lists.
-import { card, type Child, html } from "./dom";
+import { card, type Child, html, setText } from "./dom";
 import { coordinates, counted, countryName } from "./format";
 import { type Alarm, type AlarmedRelay, getSheet, type PeriodSheet, type Request, type Sheet } from "./history-api";
-import { closeOf, folded, later, periodText, withFiles } from "./history-parts";
+import { closeOf, folded, lagNotice, periodText, withFiles } from "./history-parts";
+import { later } from "./later";
 import { addressOf, relayLink } from "./links";
 import { glyph } from "./marks";
 import { Table } from "./table";
@@ -17,9 +18,7 @@ const SIGNS = new Map([
   ["went-dark", "Most of the country's verified relays have been offline or gone for two epochs."],
 ]);
 
-async function listed({ epoch, claimed_country: country }: Alarm): Promise<Child[]> {
-  const request: Request = [`epochs/${epoch}/alarms`, { country }];
-  const { network, rows } = await getSheet<Sheet<AlarmedRelay>>(request);
+function listed(request: Request, { network, rows }: Sheet<AlarmedRelay>, epoch: number): Child[] {
   const table = new Table<AlarmedRelay>(
     [
       { title: "Relay", key: ({ id }) => id, cell: (row) => relayLink(row, { network, epoch }) },
@@ -36,6 +35,7 @@ async function listed({ epoch, claimed_country: country }: Alarm): Promise<Child
 function alarmCard(alarm: Alarm, isOpen: boolean): HTMLElement {
   const { claimed_country: country, signs, relays } = alarm;
   const epoch = String(alarm.epoch);
+  const request: Request = [`epochs/${epoch}/alarms`, { country }];
   const link = (fields: Record<string, string>, text: string) =>
     html("a", { href: addressOf({ ...fields, country }) }, text);
   const meaning = (sign: string) => html("li", {}, html("code", {}, sign), ` ${SIGNS.get(sign) ?? ""}`);
@@ -52,26 +52,53 @@ function alarmCard(alarm: Alarm, isOpen: boolean): HTMLElement {
         link({ view: "changes", to: epoch }, "What changed in that epoch"),
         link({ view: "groups", epoch }, "How the rule grouped them"),
       ),
-      later(() => listed(alarm)),
+      later(
+        () => getSheet<Sheet<AlarmedRelay>>(request),
+        (sheet) => listed(request, sheet, alarm.epoch),
+      ),
     ],
   );
 }
 
-export async function alarmsView(query: Record<string, string>): Promise<Child[]> {
+/** The newest first, and of one epoch the largest. */
+const byUrgency = (alarms: Alarm[]): Alarm[] => [...alarms].sort((a, b) => b.epoch - a.epoch || b.relays - a.relays);
+
+function headline({ rows, behind, epochs_missing, first_epoch, last_epoch }: PeriodSheet<Alarm>): string {
+  if (rows.length > 0) return counted(rows.length, "alarm");
+  if (behind || epochs_missing > last_epoch - first_epoch) return "This node cannot tell";
+  return epochs_missing === 0 ? "No alarm" : `No alarm known, with ${counted(epochs_missing, "epoch")} unexamined`;
+}
+
+export function alarmsView(query: Record<string, string>): HTMLElement {
   const request: Request = ["history/alarms", query];
-  const sheet = await getSheet<PeriodSheet<Alarm>>(request);
-  return [
-    card(
-      sheet.rows.length === 0 ? "No alarm" : counted(sheet.rows.length, "alarm"),
-      withFiles(request, periodText(sheet)),
-    ),
-    ...sheet.rows.reverse().map((alarm, place) => alarmCard(alarm, place === 0)),
-  ];
+  const cards = new Map<string, HTMLElement>(); // Each stays as the reader has left it when more come.
+  const cardOf = (alarm: Alarm, place: number): HTMLElement => {
+    const name = JSON.stringify(alarm);
+    if (!cards.has(name)) cards.set(name, alarmCard(alarm, place === 0));
+    return cards.get(name)!;
+  };
+  return later(
+    () => getSheet<PeriodSheet<Alarm>>(request),
+    (sheet) => [
+      ...lagNotice(sheet),
+      card(headline(sheet), withFiles(request, periodText(sheet))),
+      ...byUrgency(sheet.rows).map(cardOf),
+    ],
+    { isLive: true },
+  );
+}
+
+function countriesOf(alarms: Alarm[]): string {
+  const countries = [...new Set(byUrgency(alarms).map((alarm) => countryName(alarm.claimed_country)))];
+  const others = countries.splice(COUNTRIES_NAMED).length;
+  return countries.join(", ") + (others === 0 ? "" : " and elsewhere");
 }
 
 /** Tells the overview's reader of the alarms in the day up to its epoch. */
 export class AlarmNotice {
   readonly element = html("p", { class: "notice raised" });
+  private readonly link = html("a");
+  private readonly note = html("span");
   private epoch?: number;
   private isSettled = false;
 
@@ -89,18 +116,25 @@ export class AlarmNotice {
     if (epoch === undefined || this.isSettled) return;
     const period = { from: String(Math.max(epoch + 1 - RECENT_EPOCHS, 0)), to: String(epoch) };
     const sheet = await getSheet<PeriodSheet<Alarm>>(["history/alarms", period]).catch(() => undefined);
-    if (epoch !== this.epoch || !sheet) return;
-    this.isSettled = sheet.last_epoch === epoch && sheet.epochs_missing === 0;
-    if (sheet.rows.length === 0) return this.element.replaceChildren();
-    const countries = [...new Set(sheet.rows.reverse().map((alarm) => countryName(alarm.claimed_country)))];
-    const others = countries.splice(COUNTRIES_NAMED).length;
-    const text =
-      `${counted(sheet.rows.length, "alarm")} since epoch ${sheet.first_epoch}: ${countries.join(", ")}` +
-      (others === 0 ? "" : " and elsewhere");
-    const href = addressOf({ view: "alarms", ...period });
-    const link = this.element.querySelector("a") ?? html("a");
-    link.href = href;
-    link.textContent = text;
-    if (!link.isConnected) this.element.append(glyph("raised"), " ", link);
+    if (epoch !== this.epoch) return;
+    this.isSettled = sheet?.last_epoch === epoch && sheet.epochs_missing === 0;
+    const rows = sheet?.rows ?? [];
+    const hasGaps = !sheet || sheet.behind || sheet.epochs_missing > 1; // The newest is examined in a moment.
+    if (rows.length === 0 && !hasGaps) return this.element.replaceChildren();
+    const fresh = rows.filter((alarm) => alarm.epoch === epoch);
+    const relays = fresh.reduce((sum, alarm) => sum + alarm.relays, 0);
+    this.link.href = addressOf({ view: "alarms", ...period });
+    setText(
+      this.link,
+      rows.length === 0
+        ? "Alarms are unknown"
+        : `${counted(rows.length, "alarm")} since epoch ${sheet?.first_epoch}: ${countriesOf(rows)}`,
+    );
+    setText(
+      this.note,
+      (fresh.length === 0 ? "" : ` New in this epoch: ${counted(relays, "relay")} in ${countriesOf(fresh)}.`) +
+        (hasGaps ? " This node cannot answer for all of the recent epochs." : ""),
+    );
+    if (!this.link.isConnected) this.element.append(glyph("raised"), " ", this.link, ".", this.note);
   }
 }

@@ -128,11 +128,21 @@ const BAD_REQUEST = 400;
 const NOT_FOUND = 404;
 const TOO_MANY_REQUESTS = 429;
 
+const capitalized = (text: string): string => text.charAt(0).toUpperCase() + text.slice(1);
+
 /** The node's own answer that it does not have something, as against a failure to ask it. */
 export class Missing extends Error {}
 
 /** No node would understand what the page's address asks for. */
-export class BadLink extends Error {}
+export class BadLink extends Error {
+  /** The same for a reader who has filled in a form. */
+  readonly ofField: string;
+
+  constructor(field: string, cause: string) {
+    super(`The link's ${field} is wrong: ${cause}`, { cause });
+    this.ofField = `“${capitalized(field)}” is wrong: ${cause}`;
+  }
+}
 
 /** It gives up on silence, and not on length, so a slow line gets its answer and a dead one is soon tried again. */
 async function exchange(path: string, patienceMs: number): Promise<[Response, string]> {
@@ -180,8 +190,8 @@ export async function get<Answer>(
     if (status !== TOO_MANY_REQUESTS || Date.now() > giveUpAt) {
       const cause = answer?.error?.cause;
       if (cause === undefined) throw new Error(`Something other than the node answers (HTTP ${status})`);
-      if (status === BAD_REQUEST) throw new BadLink(`The link's ${answer?.error?.field} is wrong: ${cause}`, { cause });
-      throw new (status === NOT_FOUND ? Missing : Error)(cause.charAt(0).toUpperCase() + cause.slice(1));
+      if (status === BAD_REQUEST) throw new BadLink(answer?.error?.field ?? "query", cause);
+      throw new (status === NOT_FOUND ? Missing : Error)(capitalized(cause));
     }
     await new Promise((resume) => setTimeout(resume, RETRY_MS));
     if (!isWanted()) throw new Error("The question was withdrawn");

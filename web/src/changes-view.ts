@@ -2,8 +2,9 @@
 import { button, card, type Child, html } from "./dom";
 import { whole } from "./format";
 import { type Change, type Changes, getSheet, type Mark, type Request } from "./history-api";
-import { claimText, closeOf, markCell, withFiles } from "./history-parts";
-import { amendAddress, currentQuery, relayLink } from "./links";
+import { claimText, closeOf, lagNotice, markCell, withFiles } from "./history-parts";
+import { later } from "./later";
+import { amendAddress, amended, currentQuery, relayLink } from "./links";
 import { Table } from "./table";
 
 const KINDS = new Map([
@@ -31,12 +32,18 @@ const claims = (row: Change): string =>
     ? `${claimText(before(row))} → ${claimText(row)}`
     : claimText(row) || claimText(before(row));
 
-export async function changesView(query: Record<string, string>): Promise<Child[]> {
-  const request: Request = ["history/changes", query];
-  const { network, first_epoch, last_epoch, first_closed_at, last_closed_at, rows } = await getSheet<Changes>(request);
+function changesOf(request: Request, sheet: Changes): Child[] {
+  const { network, first_epoch, last_epoch, first_closed_at, last_closed_at, rows } = sheet;
+  if (first_epoch === last_epoch) {
+    const link = html("a", { href: amended({ from: "", to: String(last_epoch) }) }, "Compare it with the one before");
+    return [
+      card("Nothing is compared", withFiles(request, `Both ends are the verdict of epoch ${last_epoch}. `, link, ".")),
+    ];
+  }
   const scope = withFiles(
     request,
-    `From epoch ${first_epoch} (${closeOf(first_closed_at)}) to epoch ${last_epoch} (${closeOf(last_closed_at)}).`,
+    `The verdict of epoch ${first_epoch} (${closeOf(first_closed_at)}) against that of epoch ${last_epoch} ` +
+      `(${closeOf(last_closed_at)}). A change that was undone between them is not listed.`,
   );
   if (rows.length === 0) return [card("Nothing changed", scope)];
 
@@ -83,4 +90,13 @@ export async function changesView(query: Record<string, string>): Promise<Child[
     html("div", { class: "tiles kinds", role: "group", "aria-label": "Filter by change" }, ...tiles),
     card("Changes", scope, table.element),
   ];
+}
+
+export function changesView(query: Record<string, string>): HTMLElement {
+  const request: Request = ["history/changes", query];
+  return later(
+    () => getSheet<Changes>(request),
+    (sheet) => [...lagNotice(sheet), ...changesOf(request, sheet)],
+    { isLive: true },
+  );
 }

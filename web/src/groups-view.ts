@@ -1,12 +1,13 @@
 // Which relays the rule took as one group, and who disputes them.
-import { card, type Child } from "./dom";
+import { card, type Child, html } from "./dom";
 import { counted, countryName, whole } from "./format";
 import { getSheet, type GroupRow, type Request, type Sheet } from "./history-api";
-import { claimText, folded, markCell, withFiles } from "./history-parts";
+import { claimText, folded, lagNotice, markCell, withFiles } from "./history-parts";
+import { later } from "./later";
 import { relayLink } from "./links";
 import { Table } from "./table";
 
-type Groups = Sheet<GroupRow> & { epoch: number; pages: number };
+type Groups = Sheet<GroupRow> & { epoch: number; complete: boolean; pages: number };
 
 const OUTCOMES = { refused: "Refused", stands: "It stands", anchor: "Too large to be colluders" };
 const CHARGES = new Map([
@@ -48,12 +49,20 @@ function groupCard(rows: GroupRow[], sheet: Groups, isOpen: boolean): HTMLElemen
   );
 }
 
-export async function groupsView({ epoch, ...query }: Record<string, string>): Promise<Child[]> {
-  const request: Request = [`epochs/${encodeURIComponent(epoch || "held")}/groups`, query];
-  const sheet = await getSheet<Groups>([request[0], { ...query, page: "1" }]);
+async function allPages([path, query]: Request): Promise<Groups> {
+  const sheet = await getSheet<Groups>([path, { ...query, page: "1" }]);
   for (let page = 2; page <= sheet.pages; page++) {
     const { rows } = await getSheet<Groups>([`epochs/${sheet.epoch}/groups`, { ...query, page: String(page) }]);
     sheet.rows = sheet.rows.concat(rows);
+  }
+  return sheet;
+}
+
+function groupsOf(request: Request, sheet: Groups): Child[] {
+  if (!sheet.complete) {
+    return [
+      card(`Epoch ${sheet.epoch} has no verdict`, html("p", {}, "It had too few measurements to judge any relay.")),
+    ];
   }
   const byNumber = new Map<number, GroupRow[]>(sheet.rows.map(({ group }) => [group, []]));
   for (const row of sheet.rows) byNumber.get(row.group)!.push(row);
@@ -70,4 +79,13 @@ export async function groupsView({ epoch, ...query }: Record<string, string>): P
     ),
     ...groups.map((rows, place) => groupCard(rows, sheet, place === 0)),
   ];
+}
+
+export function groupsView({ epoch, ...query }: Record<string, string>): HTMLElement {
+  const request: Request = [`epochs/${encodeURIComponent(epoch || "held")}/groups`, query];
+  return later(
+    () => allPages(request),
+    (sheet) => [...lagNotice(sheet), ...groupsOf(request, sheet)],
+    { isLive: !/^\d+$/.test(epoch) },
+  );
 }

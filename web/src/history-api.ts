@@ -3,6 +3,8 @@ import { type Basis, get, type Status } from "./api";
 
 export interface Sheet<Row> {
   network: string;
+  /** The node lacks the newest epochs that were asked for. */
+  behind?: boolean;
   rows: Row[];
 }
 

@@ -3,7 +3,7 @@ import type { Status } from "./api";
 import { basisOf, type Grade, gradeOf, statusBadge } from "./basis";
 import { type Child, html } from "./dom";
 import { coordinates, counted, countryName, utc } from "./format";
-import { type Blank, type Mark, type PeriodSheet, type Request, sheetAddress } from "./history-api";
+import { type Blank, type Mark, type PeriodSheet, type Request, type Sheet, sheetAddress } from "./history-api";
 
 const BLANKS: Record<Blank, string> = {
   "not-enrolled": "not enrolled",
@@ -43,14 +43,9 @@ export function withFiles(request: Request, ...before: Child[]): HTMLElement {
   return html("p", { class: "quiet" }, ...before, " As ", link("csv"), " or ", link("json"), ".");
 }
 
-/** Stands in for parts that are still being fetched, so that the rest of a page does not wait for them. */
-export function later(make: () => Promise<Child[]>): HTMLElement {
-  const place = html("div", {}, html("p", { class: "quiet" }, "Looking back…"));
-  make().then(
-    (parts) => place.replaceChildren(...parts),
-    (error: Error) => place.replaceChildren(html("p", { class: "quiet" }, `${error.message}.`)),
-  );
-  return place;
+export function lagNotice({ behind }: Sheet<unknown>): Child[] {
+  const words = "This node is behind, so the newest epochs are missing here. Ask another node.";
+  return behind ? [html("p", { class: "notice alarm" }, words)] : [];
 }
 
 /** A card that opens. Its contents are made only then, since a view may have hundreds. */

@@ -2,7 +2,7 @@
 import { alarmsView } from "./alarms-view";
 import { changesView } from "./changes-view";
 import { countryCalled } from "./countries";
-import { card, type Child, html } from "./dom";
+import { card, html } from "./dom";
 import { countryName } from "./format";
 import { groupsView } from "./groups-view";
 import { addressOf, currentQuery } from "./links";
@@ -20,17 +20,19 @@ interface View {
   title: string;
   purpose: string;
   fields: (keyof typeof FIELDS)[];
-  make: (query: Record<string, string>) => Promise<Child[]>;
+  make: (query: Record<string, string>) => HTMLElement;
 }
 
-async function timelineView({ relay, country, ...period }: Record<string, string>): Promise<Child[]> {
-  if (relay !== "") return [card(relay, ...(await relayHistory({ relay, ...period })))];
-  const parts = await countsHistory({ country, ...period });
+function timelineView({ relay, country, ...period }: Record<string, string>): HTMLElement {
+  if (relay !== "") {
+    const note = html("p", { class: "notice" }, country === "" ? "" : "Country does not count while a relay is named.");
+    return card(relay, note, relayHistory({ relay, ...period }));
+  }
   const names = country
     .split(",")
     .filter(Boolean)
-    .map((item) => (item.startsWith("@") ? item : countryName(item.toUpperCase())));
-  return [card(country === "" ? "All relays" : names.join(", "), ...parts)];
+    .map((item) => (/^[a-z]{2}$/i.test(item) ? countryName(item.toUpperCase()) : item));
+  return card(country === "" ? "All relays" : names.join(", "), countsHistory({ country, ...period }));
 }
 
 /** "Iceland, Norway, EU" is "IS,NO,@eu". Some names have a comma of their own. */
@@ -117,27 +119,22 @@ export class LookBack {
     return VIEWS.has(currentQuery().get("view") ?? "");
   }
 
-  /** Shows what the page's address asks for, which may be nothing. */
-  follow(): void {
+  /** Shows what the page's address asks for, which may be nothing. `kept` is that view as the reader left it. */
+  follow(kept?: Node[]): void {
     const name = this.isAskedFor ? currentQuery().get("view")! : "";
     for (const [each, link] of this.links) link.ariaCurrent = each === name ? "page" : null;
     const view = VIEWS.get(name);
     if (!view) return this.element.replaceChildren();
     document.title = `${view.title} · Driftway Audit`;
+    if (kept) return this.element.replaceChildren(...kept);
     const query = Object.fromEntries(view.fields.map((field) => [field, currentQuery().get(field) ?? ""]));
     query.country = codesIn(query.country);
-    const results = html("div", {}, html("p", { class: "quiet" }, "Looking back…"));
     const heading = html("h1", { tabindex: -1 }, view.title);
     this.element.replaceChildren(
       html("div", { class: "intro" }, heading, html("p", { class: "quiet" }, view.purpose)),
       form(name, view, () => this.follow()),
-      results,
+      view.make(query),
     );
     heading.focus();
-    view.make(query).then(
-      (parts) => results.replaceChildren(...parts),
-      (error: Error) =>
-        results.replaceChildren(html("p", { class: "notice alarm", role: "alert" }, `${error.message}.`)),
-    );
   }
 }

@@ -1,6 +1,7 @@
 // Follows the node and the page's address, and shows the overview, one relay or a view of the past.
 import { get, getExplanation, getVerdict, Missing, type Progress, type Verdict, type VerdictId } from "./api";
 import { html, noteFocus } from "./dom";
+import { refreshLater } from "./later";
 import { amendAddress, amended, currentQuery, pinTo } from "./links";
 import { LookBack } from "./look-back";
 import { linkFiles, Notices } from "./notices";
@@ -12,11 +13,12 @@ import { timelineLink } from "./timeline-views";
 const POLL_MS = 3000;
 const MOST_BOOKMARKS = 20;
 
-/** An address as the reader left it. A relay's page is kept whole, with its table's order and length. */
+/** An address as the reader left it. A relay's page or a view of the past is kept whole, with its tables' lengths. */
 interface Bookmark {
   top: number;
   refocus: () => void;
   relay?: { shown: VerdictId; parts: Node[] };
+  past?: Node[];
 }
 
 const pulse = new Pulse(document.querySelector("#pulse")!);
@@ -98,12 +100,13 @@ function navigate(): void {
   const id = query.get("relay");
   const isReturn = history.state !== null || (id === null && overview.element.hidden);
   const bookmark = isReturn ? bookmarks.get(location.hash) : undefined;
+  const past = history.state === null ? undefined : bookmark?.past; // Only for Back and Forward.
   history.replaceState({ overviewAddress }, "");
   visit = { loading: false, failed: false };
   notices.report();
   overview.element.hidden = id !== null || lookBack.isAskedFor;
   document.title = id === null ? "Driftway Audit" : `${id} · Driftway Audit`;
-  lookBack.follow();
+  lookBack.follow(past);
   if (lookBack.isAskedFor) {
     shown = undefined;
     relayView.replaceChildren();
@@ -132,6 +135,7 @@ function leave(address: string): void {
     top: scrollY,
     refocus: noteFocus(main),
     relay: shown && !isOverview ? { shown, parts: [...relayView.childNodes] } : undefined,
+    past: lookBack.element.hasChildNodes() ? [...lookBack.element.childNodes] : undefined,
   });
   if (bookmarks.size > MOST_BOOKMARKS) bookmarks.delete([...bookmarks.keys()][0]);
 }
@@ -149,6 +153,7 @@ async function poll(): Promise<void> {
     progress = await get<Progress>("v1/progress");
     if (before !== undefined && before !== progress.network) forgetNetwork();
     pulse.hear(progress);
+    refreshLater(progress);
     void overview.alarms.refresh();
     drawNotices();
     void load();

@@ -2,7 +2,7 @@
 import { AlarmNotice } from "./alarms-view";
 import { STATUSES, type Verdict } from "./api";
 import { countsOf } from "./clusters";
-import { button, card, html, setText } from "./dom";
+import { button, card, html, noteFocus, setText } from "./dom";
 import { currentFilter, describePlaces, type Filter, filtered, filterProblems, placesOf } from "./filter";
 import { counted, countryName, utc, whole } from "./format";
 import { amendAddress, amended, pinTo, relayLink } from "./links";
@@ -162,7 +162,9 @@ export class Overview {
     const wanted = country && this.verdict ? `${country} ${this.verdict.epoch}` : "";
     if (this.overTime.dataset.shown === wanted) return;
     this.overTime.dataset.shown = wanted;
+    const refocus = noteFocus(this.overTime);
     this.overTime.replaceChildren(...(wanted ? [countryCard(country, this.verdict!.epoch)] : []));
+    refocus();
   }
 
   private linkVerdict(): void {

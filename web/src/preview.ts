@@ -33,6 +33,8 @@ interface Answer extends VerdictId {
 const numberInput = (min: number, max: number, value = ""): HTMLInputElement =>
   html("input", { type: "number", step: "any", required: true, min, max, value });
 
+const pinnedEpoch = (): string => currentQuery().get("epoch") ?? "";
+
 const withCode = (sentence: string): Child[] =>
   sentence.split("`").map((part, index) => (index % 2 === 0 ? part : html("code", {}, part)));
 
@@ -47,8 +49,8 @@ function partsOf(answer: Answer): Node[] {
         cell: (witness) => relayLink(witness, answer),
       },
       { title: "Country", style: "wide", key: ({ country }) => countryName(country) },
-      { title: "Address", style: "wide", key: ({ address }) => address },
-      { title: "km", style: "number", key: (row) => row.distance_km, cell: (row) => whole(row.distance_km) },
+      { title: "Address", style: "address", key: ({ address }) => address },
+      { title: "km", style: "number wide", key: (row) => row.distance_km, cell: (row) => whole(row.distance_km) },
       { title: "Likely ms", style: "number", key: (row) => row.likely_ms, cell: (row) => millis(row.likely_ms) },
     ],
     0,
@@ -82,6 +84,7 @@ export class Preview {
   private readonly answer = html("div");
   private verdict?: VerdictId;
   private asked = "";
+  private askedOf = { epoch: -1, pinned: "" };
   private turn = 0;
 
   constructor(private readonly mark: (place?: Place) => void) {
@@ -114,21 +117,26 @@ export class Preview {
     );
   }
 
-  /** Follows the page's address. A new verdict does not ask again, since each answer is dear to the node. */
+  /** Follows the page's address. Each answer is dear to the node, so only a verdict that the reader opens asks again. */
   show(verdict?: VerdictId): void {
     this.verdict = verdict;
     const question = verdict ? (currentQuery().get("preview") ?? "") : "";
-    if (question === this.asked) return;
+    const { epoch, pinned } = this.askedOf;
+    const hasOpenedAnother = question !== "" && epoch !== verdict?.epoch && pinned !== pinnedEpoch();
+    if (question === this.asked && !hasOpenedAnother) return;
     const values = question.split("_");
     Object.values(this.inputs).forEach((input, index) => (input.value = values[index] ?? input.defaultValue));
     void this.ask(question);
   }
 
-  /** Fills in the place, without asking. */
+  /** Fills in the place, without asking. The answer for the last place goes. */
   suggest({ lat, lon }: Place): void {
     this.inputs.lat.value = lat.toFixed(1);
     this.inputs.lon.value = lon.toFixed(1);
     this.inputs.country.value = this.inputs.ping.value = "";
+    amendAddress({ preview: "" });
+    void this.ask("");
+    this.mark();
   }
 
   askAt(place: Place): void {
@@ -149,6 +157,7 @@ export class Preview {
   private async ask(question: string): Promise<void> {
     const turn = ++this.turn;
     this.asked = question;
+    this.askedOf = { epoch: this.verdict?.epoch ?? -1, pinned: pinnedEpoch() };
     this.answer.replaceChildren();
     this.status.textContent = "";
     const place = { lat: this.inputs.lat.valueAsNumber, lon: this.inputs.lon.valueAsNumber };

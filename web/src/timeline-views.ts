@@ -2,14 +2,15 @@
 import { card, type Child, html } from "./dom";
 import { countryName, whole } from "./format";
 import { type EpochRow, getSheet, type PeriodSheet, type Request, type Stretch } from "./history-api";
-import { claimText, closeOf, gradeOfMark, later, markCell, periodText, withFiles } from "./history-parts";
+import { claimText, closeOf, gradeOfMark, lagNotice, markCell, periodText, withFiles } from "./history-parts";
+import { later } from "./later";
 import { addressOf, pinTo } from "./links";
 import { type Column, Table } from "./table";
 import { countsTimeline, relayTimeline, stretchText } from "./timeline";
 
-export async function relayHistory(query: Record<string, string>): Promise<Child[]> {
-  const request: Request = ["history/relay", query];
-  const sheet = await getSheet<PeriodSheet<Stretch> & { id: string }>(request);
+type Stretches = PeriodSheet<Stretch> & { id: string };
+
+function stretchesOf(request: Request, sheet: Stretches): Child[] {
   if (sheet.rows.length === 0) return [withFiles(request, periodText(sheet))];
   const evidence = (stretch: Stretch): Child => {
     const href = addressOf({ relay: sheet.id, ...pinTo({ network: sheet.network, epoch: stretch.first_epoch }) });
@@ -29,6 +30,15 @@ export async function relayHistory(query: Record<string, string>): Promise<Child
   return [relayTimeline(sheet), withFiles(request, periodText(sheet)), table.element];
 }
 
+export function relayHistory(query: Record<string, string>, isLive = true): HTMLElement {
+  const request: Request = ["history/relay", query];
+  return later(
+    () => getSheet<Stretches>(request),
+    (sheet) => [...lagNotice(sheet), ...stretchesOf(request, sheet)],
+    { isLive },
+  );
+}
+
 function epochTable({ network, rows }: PeriodSheet<EpochRow>, country: string): HTMLElement {
   type Counted = "relays" | "verified" | "by_other_places" | "unverified" | "rejected";
   const count = (title: string, field: Counted, style = "number"): Column<EpochRow> => {
@@ -43,13 +53,15 @@ function epochTable({ network, rows }: PeriodSheet<EpochRow>, country: string): 
     const href = addressOf({ view: "alarms", country, from: String(epoch), to: String(epoch) });
     return alarms ? html("a", { href }, whole(alarms)) : alarms === null ? "unknown" : "0";
   };
+  const single = /^[a-z]{2}$/i.test(country) ? country : ""; // The overview takes no list or group.
   const table = new Table<EpochRow>(
     [
       {
         title: "Epoch",
         style: "number first",
         key: ({ epoch }) => epoch,
-        cell: ({ epoch }) => html("a", { href: addressOf({ country, ...pinTo({ network, epoch }) }) }, String(epoch)),
+        cell: ({ epoch }) =>
+          html("a", { href: addressOf({ country: single, ...pinTo({ network, epoch }) }) }, String(epoch)),
       },
       { title: "Closed at", key: (row) => closeOf(row.closed_at) },
       count("Relays", "relays"),
@@ -66,11 +78,14 @@ function epochTable({ network, rows }: PeriodSheet<EpochRow>, country: string): 
   return table.element;
 }
 
-export async function countsHistory(query: Record<string, string>): Promise<Child[]> {
+export function countsHistory(query: Record<string, string>): HTMLElement {
   const request: Request = ["history/epochs", query];
-  const sheet = await getSheet<PeriodSheet<EpochRow>>(request);
-  if (sheet.rows.length === 0) return [withFiles(request, periodText(sheet))];
-  return [countsTimeline(sheet), withFiles(request, periodText(sheet)), epochTable(sheet, query.country)];
+  const draw = (sheet: PeriodSheet<EpochRow>): Child[] => {
+    const scope = withFiles(request, periodText(sheet));
+    if (sheet.rows.length === 0) return [...lagNotice(sheet), scope];
+    return [...lagNotice(sheet), countsTimeline(sheet), scope, epochTable(sheet, query.country)];
+  };
+  return later(() => getSheet<PeriodSheet<EpochRow>>(request), draw, { isLive: true });
 }
 
 /** For the overview, while it is narrowed to one country. */
@@ -79,7 +94,11 @@ export function countryCard(country: string, epoch: number): HTMLElement {
   const link = (view: string, text: string) => html("a", { href: addressOf({ view, country, to }) }, text);
   return card(
     `${countryName(country)} over time`,
-    later(async () => [countsTimeline(await getSheet(["history/epochs", { country, to }]))]),
+    later(
+      () => getSheet<PeriodSheet<EpochRow>>(["history/epochs", { country, to }]),
+      (sheet) => [countsTimeline(sheet)],
+      { isLive: true },
+    ),
     html(
       "p",
       { class: "ways" },
@@ -94,7 +113,7 @@ export function countryCard(country: string, epoch: number): HTMLElement {
 export function relayCard(relay: string, epoch: number): HTMLElement {
   return card(
     "Timeline",
-    later(() => relayHistory({ relay })),
+    relayHistory({ relay }, false),
     html(
       "p",
       { class: "ways" },

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { browser, drawn, openOverview, PAGE, visit } from "./browser";
+import { testWatching } from "./watching";
 
 const HOSTILE_ID = process.env.HOSTILE_ID ?? assert.fail("HOSTILE_ID must be one relay's id");
 const DIED = process.env.DIED ?? assert.fail("DIED must be an epoch");
@@ -118,4 +119,5 @@ await test("every view fits a phone", () =>
     }
   }));
 
+await testWatching();
 await browser.close();

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { openOverview, PAGE, tabTo, visit } from "./browser";
+import { newerVerdict, openOverview, PAGE, tabTo, visit } from "./browser";
 
 const panel = (page: Page) => page.locator(".preview");
 
@@ -22,6 +22,22 @@ export async function testPreview(): Promise<void> {
         assert.equal(await page.locator(".map .prospect .mark").count(), 1);
         await page.reload();
       }
+    }));
+
+  await test("an answer goes with its verdict and with its place", () =>
+    visit({}, async (page) => {
+      await page.goto(`${PAGE}#/?epoch=1&preview=50.1_8.7_0.3`);
+      await panel(page).getByText("had it joined in epoch 1.").waitFor();
+      await newerVerdict(page).click();
+      await panel(page)
+        .getByText(/had it joined in epoch (?!1\.)/)
+        .waitFor();
+      await page.evaluate(() =>
+        document.querySelector(".cluster")?.dispatchEvent(new MouseEvent("click", { bubbles: true })),
+      );
+      await page.waitForURL(/places=/);
+      assert.doesNotMatch(await panel(page).innerText(), /Likely/);
+      assert.doesNotMatch(page.url(), /preview/);
     }));
 
   await test("a double click only zooms, and a click at sea says so", () =>
@@ -52,6 +68,7 @@ export async function testPreview(): Promise<void> {
       await page.keyboard.press("Enter");
       await panel(page).getByText("Likely verified:").waitFor();
       assert.match(await panel(page).innerText(), /DE would likely offer it.*4 within 100 km.*onerror/s);
+      assert.match(await panel(page).locator("tbody").innerText(), /127\.\d+\.\d+\.\d+/);
       assert.equal(await page.locator("main img").count(), 0);
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 
