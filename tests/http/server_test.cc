@@ -257,6 +257,14 @@ TEST(HttpServerTest, ANewcomerDisplacesTheStillestWhenEachClientHasOneConnection
   }
 }
 
+TEST(HttpServerTest, AClientAtItsBoundDisplacesAnIdleConnectionOfItsOwn) {
+  const EchoServer echoing({.connections = {.most = 8, .most_per_source = 1, .exempts_loopback = false}});
+  const RawClient idle(echoing.endpoint);
+  idle.send("GET /idle HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 1; }));
+  EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
+}
+
 TEST(HttpServerTest, TellsTheHandlerWhoAsksAndTakesAnIpv6SiteForOneClient) {
   EXPECT_EQ(client_of(parse_ip("2001:db8:1:ffff::1")), client_of(parse_ip("2001:db8:1::2")));
   EXPECT_NE(client_of(parse_ip("2001:db8:1::")), client_of(parse_ip("2001:db8:2::")));

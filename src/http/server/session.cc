@@ -156,6 +156,7 @@ void Session::send() {
 }
 
 void Session::finish() {
+  has_answered_ = true;
   if (!std::exchange(writer_, {}).keeps_alive()) {
     shutdown(descriptor(), SHUT_WR);
     close_after(kLinger);

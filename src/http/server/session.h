@@ -19,6 +19,7 @@ class Session final : public EventLoop::Waiter {
   void take_turn(std::size_t bytes);  // For which it has queued.
   void wake();                        // If it waits for its answer, it asks again in its next step.
   EventLoop::Instant still_since() const { return still_since_; }  // Its start, last request or last bytes sent.
+  bool is_between_requests() const { return has_answered_ && step_ == &Session::receive; }
 
  private:
   using Step = void (Session::*)();
@@ -50,6 +51,7 @@ class Session final : public EventLoop::Waiter {
   EventLoop::Instant still_since_ = EventLoop::now();
 
   RequestReader reader_;
+  bool has_answered_ = false;
   bool stream_has_ended_ = false;
   std::optional<HttpRequest> request_;
 

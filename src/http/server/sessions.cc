@@ -43,7 +43,12 @@ void Sessions::make_room_for(const IpAddress& client) {
     most = held.size();
   }
   const auto own = by_client.find(client);
-  if (stillest != nullptr && (own == by_client.end() || most > own->second.size() + 1)) stillest->evict();
+  if (stillest == nullptr) return;
+  if (own == by_client.end() || most > own->second.size() + 1) return stillest->evict();
+  Session* const idlest = *std::ranges::min_element(own->second, {}, [](const Session* each) {
+    return std::pair(!each->is_between_requests(), each->still_since());
+  });
+  if (idlest->is_between_requests()) idlest->evict();
 }
 
 }  // namespace driftway

@@ -49,7 +49,8 @@ struct Sessions {
   std::atomic<std::uint64_t> bytes_sent = 0;
 
   // Ends a connection of a client that has most: the one that has been still for longest. It does so for a client's
-  // first connection, and for a later one if that leaves the other no fewer.
+  // first connection, and for a later one if that leaves the other no fewer. Otherwise it ends an idle one of the
+  // client's own, which may be a site with many users.
   void make_room_for(const IpAddress& client);
 };
 
