@@ -24,7 +24,7 @@ def all_reach(nodes, epoch):
 class TwoReleasesTest(NetworkTest):
     def found(self, builds, *options):
         """The release makes all settings and the genesis, for the founders and the machines that there are already."""
-        with mock.patch("network.PROGRAM", RELEASED), mock.patch("network.TRUST_FOUNDERS", []):
+        with mock.patch("network.PROGRAM", RELEASED):
             founders = [self.machine() for _ in builds]
             self.make_genesis("--term-epochs", 3, *options, epoch_seconds=4)
         for node, build in zip(founders, builds, strict=True):
@@ -64,7 +64,7 @@ class TwoReleasesTest(NetworkTest):
         old_client = [RELEASED, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "client", "--all"]
         with upgraded[0].inside():
             run(*old_client, "--from", upgraded[0].url)
-        promise(until(lambda: upgraded[0].status()["rules"] == 3, 60), "the rules did not switch")
+        promise(until(lambda: upgraded[0].status()["rules"] == 4, 60), "the rules did not switch")
         promise(until(lambda: "upgrade" in straggler.status()["abstains_because"]), "the release did not halt")
         promise(all_reach(upgraded, upgraded[0].epoch() + 3), "the log stalled")
         straggler.stop()
