@@ -121,6 +121,10 @@ TEST_F(ExplainTest, AVerifiedRelayHasItsWitnessesAndNothingToDo) {
 }
 
 TEST_F(ExplainTest, PartnersThatReportedWithoutAskingAreNamedAsTheCause) {
+  for (int tries = 0; !entry_of(chain.context->schedule, {kHostile}, {kMute}); ++tries) {
+    ASSERT_LT(tries, 20) << "the relay without a report is never its partner";
+    close();
+  }
   passed_over = kHostile;
   close();
   const Json explanation = explain(kHostileId);
