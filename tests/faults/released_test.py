@@ -1,4 +1,4 @@
-"""What releases 0.2.0 and 0.3.0 stored opens whole. tests/released/make_fixtures.py says how it was made."""
+"""What the releases of versions 1 to 3 stored opens whole. tests/released/make_fixtures.py says how it was made."""
 
 import contextlib
 import csv
@@ -83,6 +83,25 @@ class Released(NetworkTest):
     def check_standing_is_kept(self, judged):
         header, *rows = (line.split(",") for line in judged.stdout.splitlines())
         self.assertIn("1", {row[header.index("since")] for row in rows})
+
+
+class Rule3Test(Released):
+    fixture = "rule3.tar.xz"
+
+    def test_every_epoch_of_version_3_recomputes_to_what_the_release_gave(self):
+        self.assertIn("contested", self.check_every_epoch())
+
+    def test_a_network_of_version_3_moves_to_version_4_with_its_clients(self):
+        for home in self.homes:
+            self.start(home, "--moved")  # Unpacking gave each folder new inodes.
+        url = self.urls[0]
+        starts = need(lambda: self.get(f"{url}/v1/status").get("upgrade"), "the notice", 240)["starts"]
+        self.await_verdict(starts)
+        self.assertEqual(self.get(f"{url}/v1/status")["rules"], 4)
+        self.check_clients_reach(starts)
+
+    def test_a_study_of_version_3_keeps_its_standing(self):
+        self.check_standing_is_kept(self.judge_study())
 
 
 class Rule2Test(Released):

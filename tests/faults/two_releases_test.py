@@ -64,9 +64,14 @@ class TwoReleasesTest(NetworkTest):
         old_client = [RELEASED, "fetch", "--checkpoint", self.genesis, "--state", self.folder / "client", "--all"]
         with upgraded[0].inside():
             run(*old_client, "--from", upgraded[0].url)
+        starts = need(lambda: upgraded[0].status()["upgrade"], "the notice")["starts"]
         promise(until(lambda: upgraded[0].status()["rules"] == 4, 60), "the rules did not switch")
         promise(until(lambda: "upgrade" in straggler.status()["abstains_because"]), "the release did not halt")
         promise(all_reach(upgraded, upgraded[0].epoch() + 3), "the log stalled")
+        rows = upgraded[0].get("/v1/epochs/held/verdict.json")["relays"]
+        promise(
+            sum(row["since"] is not None and row["since"] < starts for row in rows) >= 5, "the switch cost an epoch"
+        )
         straggler.stop()
         straggler.program = PROGRAM
         straggler.start()

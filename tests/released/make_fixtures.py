@@ -1,10 +1,10 @@
-"""Makes rule1.tar.xz by running release 0.2.0, or rule2.tar.xz by running 0.3.0.
+"""Makes ruleN.tar.xz by running the release of version N: b1e7676, 12eaaee or 6fb40cba.
 
-    PYTHONPATH=../../lab/history unshare --map-root-user --net python3 make_fixtures.py ITS_BUILD_FOLDER rule1|rule2
+    PYTHONPATH=../../lab/history unshare --map-root-user --net python3 make_fixtures.py ITS_BUILD_FOLDER ruleN
 
 Four nodes host 80 relays, of which 15% collude and lie. Relays join, leave, and change their claims, keys and
 addresses. One keeps changing its claim. Then all nodes are killed. A client and a study leave their states too.
-Release 0.3.0 also leaves node 0 with one key in quarantine.
+That of version 2 also leaves node 0 with one key in quarantine.
 """
 
 import json
