@@ -51,14 +51,6 @@ def fetch(log: Sealed) -> None:
         if epoch not in log.statements:
             continue
         rows = log.verdicts.get(epoch, {})
-        if each.client == "released":  # It knows no `proven`.
-            off_by_one = {true: shown for shown, true in verify.PROVEN_WITHIN.items()}
-            rows = {
-                relay: row | {"basis": "other-places", "within_km": off_by_one[row["within_km"]]}
-                if row["basis"] == "proven"
-                else row
-                for relay, row in rows.items()
-            }
         is_valid = each.sent * 1000 <= log.statements[epoch].valid_until
         holds = is_valid and lists_sealed(printed["relays"], rows, "--all" in each.words)
         log.results.expect("fetch: it prints a valid sealed verdict", holds, str(each))

@@ -10,6 +10,8 @@ from random import Random
 from network import PROGRAM, run, until
 from nodes import RECOVERY_S, Node, Nodes
 
+RELEASED_RULES = 3
+
 
 def linger(net: Nodes, dice: Random, most_epochs: float | None = None) -> None:
     """Most faults are short. Some outlast the recent epochs, so that the node must skip."""
@@ -182,12 +184,11 @@ def lose_disk(net: Nodes, dice: Random) -> None:
                 node.stop()
                 node.replace_store()
                 linger(net, dice, dice.choice([0.01, 2]))
-                node.start(dice.choice(["--recover", "--recover", "--new"]) if has_tickets(net) else "--recover")
+                node.start(dice.choice(["--recover", "--recover", "--new"]))
 
 
-def has_tickets(net: Nodes) -> bool:
-    """Before version 3, the manual promises nothing to an operator who leaves out --recover."""
-    return net.founding == PROGRAM or any(node.seen.get("rules", 0) >= 3 for node in net.hosts)
+def has_switched(net: Nodes) -> bool:
+    return any(node.seen.get("rules", 0) > RELEASED_RULES for node in net.hosts)
 
 
 def restore_backup(net: Nodes, dice: Random) -> None:
@@ -199,7 +200,7 @@ def restore_backup(net: Nodes, dice: Random) -> None:
                 aim(net, dice)
                 node.stop()
                 node.replace_store(node.folder / "backup")
-                node.start(*(dice.choice([[], ["--recover"]]) if node.program == PROGRAM else ["--recover"]))
+                node.start(*dice.choice([[], ["--recover"]]))
 
 
 @contextlib.contextmanager

@@ -57,7 +57,7 @@ def same_everywhere(log: Sealed) -> None:
 def text_verdicts(log: Sealed) -> None:
     columns = {"country": "claimed_country", "status": "status"}
     for epoch, exchange in answers(log, "/verdict.json"):
-        if epoch in log.verdicts and not exchange.is_released:
+        if epoch in log.verdicts:
             filters = parse_qsl(urlsplit(exchange.path).query)
             rows = [row for row in log.verdicts[epoch].values() if all(row[columns[k]] == v for k, v in filters)]
             printed = parsed(exchange.body)["relays"]
