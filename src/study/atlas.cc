@@ -3,6 +3,9 @@
 #include <boost/json/array.hpp>
 #include <boost/json/value.hpp>
 
+#include <cmath>
+
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "files/claim_csv.h"
 #include "study/json_records.h"
@@ -27,8 +30,10 @@ std::string_view string_in(const json::value& value) {
 
 std::optional<double> number_in(const json::value& value, std::string_view name) {
   if (value.is_null()) return std::nullopt;
-  if (!value.is_number()) throw Invalid("{} is not a number", name);
-  return value.to_number<double>();
+  if (value.is_number()) return value.to_number<double>();
+  const auto quoted = parse_number<double>(string_in(value));  // As the first firmware wrote them.
+  if (!quoted || !std::isfinite(*quoted)) throw Invalid("{} is not a number", name);
+  return quoted;
 }
 
 std::string probe_id_in(const json::value& value, const char* otherwise) {

@@ -9,8 +9,16 @@ namespace {
 
 constexpr std::int32_t kHonestlyOffKm = 115;  // A claim may name the next town, and both are rounded.
 constexpr std::size_t kLeastUntrustedAccusers = 3;
+// Among so many, one is often misplaced by too little for any other time to show it.
+constexpr std::size_t kWitnessesForEachAccuser = 200;
 
 }  // namespace
+
+std::size_t conflicts_of(const PlacedPing& ping, std::span<const PlacedPing> others) {
+  return std::ranges::count_if(others, [&](const PlacedPing& other) {
+    return ping.time + other.time < fibre_time(distance(ping.from, other.from));
+  });
+}
 
 std::vector<Pair> pairs_beating_light(const StudyRoster& roster, const Schedule& schedule, const Measurements& times) {
   std::vector<Point> points;
@@ -30,7 +38,8 @@ std::vector<Pair> pairs_beating_light(const StudyRoster& roster, const Schedule&
 }
 
 std::vector<Pair> contradictions_among(std::vector<Pair> pairs, std::span<const Finding> findings,
-                                       std::size_t first_trusted) {
+                                       std::size_t first_trusted, const StudyRoster& roster, const Schedule& schedule,
+                                       const Measurements& times) {
   const auto is_verified = [&](std::uint32_t host) { return findings[host].status == Status::kVerified; };
   std::vector<std::size_t> accusers(findings.size());
   std::vector<std::size_t> verified_accused(findings.size());
@@ -38,9 +47,23 @@ std::vector<Pair> contradictions_among(std::vector<Pair> pairs, std::span<const 
     ++accusers[host];
     verified_accused[witness] += is_verified(host) ? 1 : 0;
   }
+  const auto counts = [&](std::uint32_t witness) { return witness >= first_trusted || is_verified(witness); };
+  const Measurements heard = incoming(schedule, times);
+  const auto ping_in = [&](std::uint32_t entry) {
+    return PlacedPing{roster.claims[schedule.partners[entry].value].position, heard[entry].time()};
+  };
+  const auto is_outvoted = [&](Pair pair) {
+    std::vector<PlacedPing> pings;
+    for (std::uint32_t entry = schedule.first[pair.b]; entry < schedule.first[pair.b + 1]; ++entry) {
+      if (heard[entry].answered() && counts(schedule.partners[entry].value)) pings.push_back(ping_in(entry));
+    }
+    if (accusers[pair.b] <= pings.size() / kWitnessesForEachAccuser) return true;
+    return accusers[pair.b] <= most_misplaced(pings.size()) &&
+           conflicts_of(ping_in(entry_of(schedule, {pair.b}, {pair.a}).value()), pings) > accusers[pair.b];
+  };
   std::erase_if(pairs, [&](Pair pair) {
-    return (pair.a < first_trusted && !is_verified(pair.a)) || verified_accused[pair.a] >= accusers[pair.b] ||
-           findings[pair.b].status == Status::kRejected;
+    return !counts(pair.a) || verified_accused[pair.a] >= accusers[pair.b] ||
+           findings[pair.b].status == Status::kRejected || is_outvoted(pair);
   });
   std::ranges::fill(accusers, 0);
   for (const Pair pair : pairs) ++accusers[pair.b];

@@ -1,6 +1,7 @@
 #include "study/files.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 #include <utility>
@@ -92,8 +93,11 @@ void tell_of_repeats(std::size_t rows, const Notice& notice) {
 }  // namespace
 
 std::optional<std::string> usual_spelling(const std::string& id) {
+  if (!id.contains(':')) {
+    return id.contains('.') ? std::optional(boost::to_lower_copy(id, std::locale::classic())) : std::nullopt;
+  }
   try {
-    return id.contains(':') ? std::optional(to_string(parse_ip(id))) : std::nullopt;
+    return to_string(parse_ip(id));
   } catch (const Invalid&) {
     return std::nullopt;
   }

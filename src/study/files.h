@@ -27,7 +27,7 @@ struct StudyRoster {
   std::vector<Position> positions() const;
 };
 
-// An address has many spellings in IPv6, and results have the usual one. Empty for any other id.
+// An IPv6 address has many spellings, and a host name any letter case. Empty for any other id.
 std::optional<std::string> usual_spelling(const std::string& id);
 
 std::string read_study_file(const std::filesystem::path& path);  // Throws Error unless it is text.

@@ -23,11 +23,12 @@ Microseconds positive_time(double milliseconds, std::string_view column) {
 // A large roster's ids do not fit in the cache. Looked up in batches, their misses overlap.
 class SampleReader {
  public:
-  SampleReader(const StudyRoster& roster, std::vector<std::string>* other_targets)
-      : hosts_(roster.ids.size()), other_targets_(other_targets) {
+  SampleReader(const StudyRoster& roster, const PingTargets& targets)
+      : hosts_(roster.ids.size()), other_targets_(targets.others), is_sought_(hosts_) {
     index_of_.reserve(roster.ids.size());
     for (std::uint32_t relay = 0; relay < roster.ids.size(); ++relay) index_of_.emplace(roster.ids[relay], relay);
     for (const auto& [alias, id] : roster.ids_by_alias) index_of_.emplace(alias, std::uint32_t{index_of_.at(id)});
+    for (const std::string& id : targets.sought) is_sought_[index_of_.at(id)] = true;
     samples_.reserve(roster.ids.size() * kMostPartners);
   }
 
@@ -39,7 +40,7 @@ class SampleReader {
     if (is_atlas) {
       parse_atlas_pings(text, name, notice, [&](const AtlasPing& ping) { add(ping); });
     } else {
-      parse_csv(text, name, {{"from", "to", "rtt_ms"}}, [&](CsvRow& row) { add(row); });
+      parse_csv(text, name, {{"from", "to", "rtt_ms"}, {"to_country"}}, [&](CsvRow& row) { add(row); });
     }
     look_up();
     if (file_.of_themselves > 0) {
@@ -79,14 +80,21 @@ class SampleReader {
       add(from, to, {}, row.line());
       return;
     }
-    const double milliseconds = row.optional_text("rtt_ms") == "*" ? kNoReplyMs : row.number("rtt_ms");
+    // `history round-trips` leaves the cell empty for no answer, and fills those after it.
+    const std::string_view cell = row.optional_text("rtt_ms");
+    const bool is_unanswered = cell == "*" || (cell.empty() && !row.optional_text("to_country").empty());
+    const double milliseconds = is_unanswered ? kNoReplyMs : row.number("rtt_ms");
     add(from, to, milliseconds == kNoReplyMs ? kNoReply : positive_time(milliseconds, "rtt_ms"), row.line());
   }
 
   void add(const AtlasPing& ping) {
-    const auto is_known = [&](std::string_view id) { return index_of_.contains(std::string(id)); };
-    const bool by_name = !is_known(ping.target_address) && is_known(ping.target_name);
-    add(ping.probe, by_name ? ping.target_name : ping.target_address,
+    const auto rank = [&](const std::string& id) {
+      const std::optional<std::uint32_t> host = find(id);
+      return std::pair(host.has_value(), host && *host < hosts_ && is_sought_[*host]);
+    };
+    const std::string address(ping.target_address);
+    const std::string name = usual_spelling(std::string(ping.target_name)).value_or(std::string(ping.target_name));
+    add(ping.probe, rank(name) > rank(address) ? name : address,
         ping.least_ms ? positive_time(*ping.least_ms, "rtt") : kNoReply, ping.line);
   }
 
@@ -128,6 +136,7 @@ class SampleReader {
 
   std::size_t hosts_;
   std::vector<std::string>* other_targets_;
+  std::vector<bool> is_sought_;
   boost::unordered_flat_map<std::string, std::uint32_t> index_of_;
   std::array<Row, 64> batch_;
   std::size_t waiting_ = 0;
@@ -138,8 +147,8 @@ class SampleReader {
 }  // namespace
 
 std::vector<LatencySample> read_pings(std::span<const std::filesystem::path> paths, const StudyRoster& roster,
-                                      const Notice& notice, std::vector<std::string>* other_targets) {
-  SampleReader reader(roster, other_targets);
+                                      const Notice& notice, const PingTargets& targets) {
+  SampleReader reader(roster, targets);
   for (const std::filesystem::path& path : paths) reader.read(path, notice);
   return reader.take();
 }

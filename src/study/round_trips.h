@@ -5,11 +5,17 @@
 
 namespace driftway {
 
+struct PingTargets {
+  // Ids of the roster. If a ping's address and its name are those of different hosts, one of these gets it.
+  std::span<const std::string> sought;
+  // If this is set, an unknown host that a known one timed is added here, and numbered on from the roster's end.
+  std::vector<std::string>* others = nullptr;
+};
+
 // Rows that name an id outside the roster are left out, with a notice. One in which a host times itself has a notice
-// too, and gives a sample with no time. Given `other_targets`, an unknown host that a known one timed is added there
-// instead, and numbered on from the roster's end.
+// too, and gives a sample with no time.
 std::vector<LatencySample> read_pings(std::span<const std::filesystem::path> paths, const StudyRoster& roster,
-                                      const Notice& notice, std::vector<std::string>* other_targets = nullptr);
+                                      const Notice& notice, const PingTargets& targets = {});
 
 // The same, without the pings that got no reply.
 std::vector<LatencySample> read_round_trips(const std::filesystem::path& path, const StudyRoster& roster,

@@ -23,6 +23,7 @@ StudyEpoch::StudyEpoch(StudySources sources, Notice notice) : sources_(std::move
   roster_ = std::move(study.roster);
   has_claim_ = std::move(study.has_claim);
   samples_ = std::move(study.samples);
+  anycast_ = std::move(study.anycast);
 }
 
 Digest StudyEpoch::name() const { return hash_of("study epoch", roster_.ids, roster_.claims, sources_.beacon); }
@@ -57,7 +58,8 @@ void StudyEpoch::find_contradicted() {
   if (pairs.empty()) return;
   const Assessment assessment = rules_.judge(parameters_, subjects_, draw_, measurements_, number_);
   if (!assessment.complete) return;
-  for (const auto [witness, host] : contradictions_among(std::move(pairs), assessment.findings, has_claim_.size())) {
+  for (const auto [witness, host] : contradictions_among(std::move(pairs), assessment.findings, has_claim_.size(),
+                                                         roster_, draw_.schedule, measurements_)) {
     contradicted_.insert(host);
     for (const std::uint32_t accuser : {witness, is_made_up(witness + 1) ? witness + 1 : witness}) {
       const auto reply = entry_of(draw_.schedule, {host}, {accuser});
@@ -119,7 +121,8 @@ std::vector<Finding> StudyEpoch::judge(StudyState& state) const {
     assessment.standings[host] = {};
   }
   state.record(name(), version_, roster_, assessment);
-  if (!assessment.complete) assessment.findings.clear();
+  if (!assessment.complete) return {};
+  for (const std::uint32_t host : anycast_) assessment.findings[host] = {};
   return std::move(assessment.findings);
 }
 
@@ -148,6 +151,7 @@ Account StudyEpoch::account_of(const std::string& id) const {
   const Explainer explainer = rules_.explain(parameters_, subjects_, draw_, measurements_, number_);
   Explanation seen = explainer(relay);
   if (contradicted_.contains(relay.value)) seen.finding = as_contradicted(seen.finding);
+  if (anycast_.contains(relay.value)) seen.finding = {};
   Account account = account_in({version_, parameters_.model, hosts, draw_.schedule, measured, reported}, relay, seen);
   std::map<std::string, std::size_t> places;  // A made-up neighbour has its witness's id, and is shown as one with it.
   for (const Testimony& each : std::exchange(account.testimonies, {})) {

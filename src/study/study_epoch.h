@@ -58,6 +58,7 @@ class StudyEpoch {
   std::vector<Auditee> subjects_;
   Draw draw_;
   Measurements measurements_;
+  std::set<std::uint32_t> anycast_;           // See trusted.h.
   std::set<std::uint32_t> contradicted_;      // Only without a beacon: see contradictions.h.
   std::vector<std::size_t> made_up_replies_;  // Theirs, as entries of the measurements.
 };

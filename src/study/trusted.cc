@@ -4,8 +4,10 @@
 #include <map>
 #include <set>
 
+#include "base/quoted_text.h"
 #include "geo/sphere.h"
 #include "geo/zone_map.h"
+#include "study/contradictions.h"
 #include "study/round_trips.h"
 
 namespace driftway {
@@ -13,7 +15,7 @@ namespace {
 
 constexpr Kilometres kMustHaveMetWithin{200};
 constexpr Kilometres kRemoteBeyond{600};
-constexpr int kUsualConflicts = 2;  // Other probes may be misplaced too.
+constexpr std::size_t kUsualConflicts = 2;  // Other probes may be misplaced too.
 
 struct StudyHost {
   std::string id;
@@ -21,7 +23,8 @@ struct StudyHost {
   std::optional<Claim> claim;
   bool is_judged = false;
   std::optional<LatencySample> quickest;  // Of the trusted hosts' pings to it.
-  std::uint32_t row = 0;                  // If it is judged.
+  bool is_anycast = false;
+  std::uint32_t row = 0;  // If it is judged.
   std::optional<std::uint32_t> witness_row;
 };
 
@@ -88,18 +91,35 @@ void drop_pings_of_the_cut_off(std::vector<LatencySample>& pings, const Notice& 
   notice(fmt::format("hosts ignored that pinged several others and got no reply at all: {}", cut_off.size()));
 }
 
-// Of pings to one host. The quickest is passed over if light rules it out beside several more than it does the next.
-LatencySample quickest_credible(std::vector<LatencySample> pings, std::span<const StudyHost> hosts) {
+// From the pings to it. The quickest is passed over if light rules it out beside several more than it does the next.
+void find_quickest(StudyHost& target, std::vector<LatencySample> pings, std::span<const StudyHost> hosts) {
   std::ranges::sort(pings, {}, [](const LatencySample& ping) { return std::pair(ping.time, ping.from); });
-  const auto place_of = [&](const LatencySample& ping) { return hosts[ping.from].trusted_place.value().position; };
-  const auto conflicts = [&](const LatencySample& one) {
-    return std::ranges::count_if(pings, [&](const LatencySample& other) {
-      return !got_no_reply(other) && one.time + other.time < fibre_time(distance(place_of(one), place_of(other)));
-    });
-  };
-  const auto next = std::ranges::find_if(pings, [&](const LatencySample& ping) { return ping.from != pings[0].from; });
-  if (next == pings.end() || got_no_reply(*next)) return pings.front();
-  return conflicts(pings.front()) > conflicts(*next) + kUsualConflicts ? *next : pings.front();
+  target.quickest = pings.front();
+  std::set<std::uint32_t> seen;
+  std::erase_if(pings, [&](const LatencySample& ping) { return got_no_reply(ping) || !seen.insert(ping.from).second; });
+  if (pings.size() < 2) return;
+  std::vector<PlacedPing> placed;
+  placed.reserve(pings.size());
+  for (const LatencySample& ping : pings)
+    placed.push_back({hosts[ping.from].trusted_place.value().position, ping.time});
+  const std::size_t best = conflicts_of(placed[0], placed) > conflicts_of(placed[1], placed) + kUsualConflicts ? 1 : 0;
+  target.quickest = pings[best];
+
+  // Of two pings that conflict, one has a misplaced probe, unless the host is in two places.
+  const std::size_t allowed = most_misplaced(placed.size());
+  std::vector<PlacedPing> agreeing;
+  std::size_t misplaced = 0;
+  for (const PlacedPing& ping : placed) {
+    const auto other =
+        std::ranges::find_if(agreeing, [&](const PlacedPing& each) { return conflicts_of(ping, {&each, 1}) > 0; });
+    if (other != agreeing.end()) {
+      agreeing.erase(other);
+      ++misplaced;
+    } else if (agreeing.size() <= 2 * allowed) {  // Slower ones would rule out little more.
+      agreeing.push_back(ping);
+    }
+  }
+  target.is_anycast = misplaced > allowed;
 }
 
 // Its quickest witness is near it, no other is near that one, and no other ping shows that one to be misplaced.
@@ -127,7 +147,8 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
                                 const Notice& notice) {
   const StudyRoster both = names_of_both(trusted, targets);
   std::vector<std::string> others;
-  std::vector<LatencySample> pings = read_pings(round_trips, both, notice, targets.ids.empty() ? &others : nullptr);
+  std::vector<LatencySample> pings =
+      read_pings(round_trips, both, notice, {targets.ids, targets.ids.empty() ? &others : nullptr});
   drop_pings_of_the_cut_off(pings, notice);
 
   std::vector<StudyHost> hosts;
@@ -144,7 +165,7 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
     target.is_judged |= targets.ids.empty();
     by_target[ping.to].push_back(ping);
   }
-  for (auto& [target, heard] : by_target) hosts[target].quickest = quickest_credible(std::move(heard), hosts);
+  for (auto& [target, heard] : by_target) find_quickest(hosts[target], std::move(heard), hosts);
 
   std::vector<StudyHost*> judged;
   for (StudyHost& host : hosts) {
@@ -159,7 +180,13 @@ TrustedStudy read_trusted_study(const StudyRoster& trusted, const StudyRoster& t
     study.has_claim.push_back(host->claim.has_value());
     host->row = add_row(study.roster, host->id,
                         host->claim ? *host->claim : hosts[host->quickest.value().from].trusted_place.value());
+    if (!host->is_anycast || host->claim) continue;
+    study.anycast.insert(host->row);
+    notice(fmt::format("{} answers from several places, so it is given none", quoted_text(host->id)));
   }
+  const auto astray =
+      std::ranges::count_if(pings, [&](const LatencySample& ping) { return !hosts[ping.to].is_judged; });
+  if (astray > 0) notice(fmt::format("pings ignored whose target is not judged: {}", astray));
 
   const auto witness_row = [&](StudyHost& host) {
     if (host.witness_row) return *host.witness_row;

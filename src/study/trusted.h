@@ -8,6 +8,8 @@
 // a host has only one witness near it, the made-up neighbour repeats that one's time.
 #pragma once
 
+#include <set>
+
 #include "study/files.h"
 
 namespace driftway {
@@ -16,6 +18,7 @@ struct TrustedStudy {
   StudyRoster roster;           // Those to be judged, sorted by id, and then each witness and its neighbour.
   std::vector<bool> has_claim;  // For each to be judged. One without is put where its quickest witness is.
   std::vector<LatencySample> samples;
+  std::set<std::uint32_t> anycast;  // Those without a claim that answer from several places.
 };
 
 // With no `targets`, it judges every host that a trusted one timed.

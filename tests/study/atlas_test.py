@@ -145,6 +145,44 @@ class Atlas(unittest.TestCase):
         for rows in (self.judge("--any-pairs", roster=probes, rtts=mesh), self.judge(trusted=probes, rtts=mesh)):
             self.assertEqual([row["id"] for row in rows if row["status"] == "rejected"], ["6004"])
 
+    def test_a_few_misplaced_probes_get_no_lone_target_rejected(self):
+        roster = f"id,country,lat,lon\n{TARGET},DE,50.1,8.7\n".encode()
+        for misplaced in (2, 3, 9):
+            pings = pings_to(TOWNS[0])
+            for ping in pings[9::10][:misplaced]:  # Listed in Brazil.
+                ping["result"] = [{"rtt": 12}]
+            (row,) = self.judge(trusted=PROBES, roster=roster, rtts=pings)
+            self.assertEqual(row["status"], "verified")
+
+    def test_an_anycast_target_is_given_no_place(self):
+        pings = pings_to(TOWNS[0]) + pings_to(TOWNS[7]) + pings_to(TOWNS[1], "192.0.2.2")
+        anycast, other = self.judge(trusted=PROBES, rtts=pings)
+        self.assertEqual([anycast[name] for name in ("lat", "radius_km", "countries")], ["", "", ""])
+        self.assertIn("NL", other["countries"])
+
+    def test_a_named_target_keeps_its_pings_at_a_probes_address_and_in_any_letter_case(self):
+        for name in ("a.example", "A.Example"):
+            roster = f"id,country,lat,lon\n{name},DE,50.1,8.7\n".encode()
+            (row,) = self.judge(trusted=PROBES, roster=roster, rtts=pings_to(TOWNS[4], PROBES[4]["address_v6"]))
+            self.assertEqual((row["id"], row["status"]), (name, "rejected"))
+
+    def test_the_first_firmwares_numbers_may_be_in_quotes(self):
+        def pings(number):
+            times = [0.5 + km(anchor, TOWNS[2]) / 60 for anchor in ANCHORS]
+            return [
+                {"prb_id": 6000 + n, "addr": TARGET, "sent": number(3), "min": number(ms)} for n, ms in enumerate(times)
+            ]
+
+        self.assertEqual(self.judge(trusted=PROBES, rtts=pings(str)), self.judge(trusted=PROBES, rtts=pings(float)))
+
+    def test_the_round_trips_of_a_nodes_history_are_read_with_their_unanswered_rows(self):
+        def rows(unanswered):
+            times = [unanswered if n % 9 == 0 else 1 + km(each, TOWNS[2]) // 60 for n, each in enumerate(ANCHORS)]
+            lines = [f"{6000 + n},{TARGET},{ms},0,DE,FR\n" for n, ms in enumerate(times)]
+            return "".join(["from,to,rtt_ms,distance_km,from_country,to_country\n", *lines]).encode()
+
+        self.assertEqual(self.judge(trusted=PROBES, rtts=rows("")), self.judge(trusted=PROBES, rtts=rows("*")))
+
     def test_every_form_of_download_gives_the_same(self):
         pings = pings_to(TOWNS[2])
         expected = self.judge(trusted=PROBES, rtts=pings)
