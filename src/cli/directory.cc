@@ -1,5 +1,6 @@
 // directory: a maintainer makes the next edition of the directory.
 #include "base/clock.h"
+#include "base/quoted_text.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
 #include "config/founding.h"
@@ -26,9 +27,24 @@ Draft draft_of(const DirectoryOptions& options, std::string_view network_name, c
                                   : parse_onionoo_details(read_text_file(options.onionoo), options.onionoo.string());
   std::vector<std::string> skipped;
   const std::vector<std::filesystem::path> paths(options.requests.begin(), options.requests.end());
-  Draft draft = draft_from_tor(source, read_endorsed_requests(network_name, paths, now, skipped), basis, now);
+  Draft draft = draft_from_tor(source, read_endorsed_requests(network_name, paths, skipped), basis, now);
   draft.skipped.insert(draft.skipped.begin(), skipped.begin(), skipped.end());
   return draft;
+}
+
+MisdatedRequests read_misdated(const std::filesystem::path& file) {
+  MisdatedRequests requests;
+  if (!exists(file)) return requests;
+  read_csv(file, {.required = {"id", "endorsed"}},
+           [&](CsvRow& row) { requests.emplace(row.text("id"), row.text("endorsed")); });
+  return requests;
+}
+
+std::string misdated_text(const MisdatedRequests& requests) {
+  CsvWriter csv;
+  csv.row({"id", "endorsed"});
+  for (const auto& [id, date] : requests) csv.row({id, date});
+  return csv.take();
 }
 
 std::vector<std::string> cells_of_relay(const ListedRelays::value_type& relay, std::string_view change = "") {
@@ -76,7 +92,9 @@ void run_directory(const DirectoryOptions& options) {
   if (key) lock.emplace(options.out);
   const WallTime now = SystemClock().now().wall;
   WallTime published_at = now;
+  const std::filesystem::path misdated_file = options.out.string() + ".misdated";
   DraftBasis basis;
+  if (key) basis.misdated = read_misdated(misdated_file);
   std::string text;  // Of the last edition.
   if (key && std::filesystem::is_regular_file(options.out)) {
     text = read_file(options.out);
@@ -84,6 +102,7 @@ void run_directory(const DirectoryOptions& options) {
     try {
       const Edition last = parse_directory(text, name, {network->id, key->public_key()}).edition.value_or(Edition{});
       refuse_future_edition(last, name, now);
+      basis.last_source_time = source_time_of(text, name);
       published_at = std::max(now, last.published_at + Seconds{1});
     } catch (const Error& cause) {
       throw Error("{}. --out must hold the last edition: restore that, or move the file away to start afresh",
@@ -92,7 +111,12 @@ void run_directory(const DirectoryOptions& options) {
     basis.last = parse_edition_rows(text, name);
   }
   if (!options.exclude.empty()) {
-    read_csv(options.exclude, {.required = {"id"}}, [&](CsvRow& row) { basis.excluded.emplace(row.text("id")); });
+    read_csv(options.exclude, {.required = {"id"}}, [&](CsvRow& row) {
+      const std::string_view id = row.text("id");
+      if (options.directory.empty() && !tor_fingerprint(id))
+        throw Invalid("{} is no Tor fingerprint, so it would ban nobody", quoted_text(id));
+      basis.excluded.emplace(id);
+    });
   }
 
   const Draft draft = draft_of(options, network ? network->genesis.name : options.network, basis, now);
@@ -109,7 +133,8 @@ void run_directory(const DirectoryOptions& options) {
     return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft));
   }
   const Edition edition{network->id, published_at, published_at + options.valid_epochs * network->genesis.epoch_length};
-  const std::string next = signed_directory_text(edition_rows(draft.relays), edition, *key);
+  const std::string next = signed_directory_text(edition_rows(draft.relays), edition, *key, draft.source_time);
+  if (draft.misdated != basis.misdated) write_file_atomically(misdated_file, misdated_text(draft.misdated));
   if (!text.empty()) {
     write_file_atomically(options.out.string() + kPatchSuffix, text_of(make_patch(bytes_of(next), bytes_of(text))));
   }

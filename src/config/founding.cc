@@ -16,7 +16,7 @@
 namespace driftway {
 namespace {
 
-constexpr std::chrono::hours kMostEndorsedAhead{1};
+constexpr std::chrono::sys_days kLatestEndorsement = std::chrono::year{3000} / 1 / 1;
 
 struct RequestRow {
   explicit RequestRow(const CsvRow& row)
@@ -58,16 +58,28 @@ FoundingRequest signed_request(std::string_view network_name, const RequestRow& 
 // It covers the request's own signature, and so the network's name.
 Digest endorsed_digest(const FoundingRequest& request) { return hash_of("endorsed request", request); }
 
-EndorsedRequest endorsed_request(std::string_view network_name, const RequestRow& row, WallTime now) {
+EndorsedRequest endorsed_request(std::string_view network_name, const RequestRow& row) {
   require(!row.endorsement.empty(), "nothing shows that it is from this id's owner, who must use `request --tor-key`");
   const auto endorsement = decoded_cell<Endorsement>(row.endorsement, "endorsement is not as `request` wrote it");
   endorsement.check(row.id, endorsed_digest(signed_request(network_name, row)));
-  require(endorsement.made_at > WallTime{} && endorsement.made_at <= now + kMostEndorsedAhead,
-          "it was endorsed under a wrong clock, or this machine has one");
+  require(endorsement.made_at > WallTime{} && endorsement.made_at < kLatestEndorsement,
+          "it was endorsed under a wrong clock");
   return {row.id, {row.listing, std::chrono::floor<Seconds>(endorsement.made_at)}};
 }
 
-std::set<std::filesystem::path> files_under(std::span<const std::filesystem::path> paths) {
+void add_files_under(const std::filesystem::path& path, std::set<std::filesystem::path>& files,
+                     std::vector<std::string>& skipped) {
+  try {
+    if (is_regular_file(path)) files.insert(path);
+    if (!is_directory(symlink_status(path))) return;
+    for (const auto& found : std::filesystem::directory_iterator(path)) add_files_under(found.path(), files, skipped);
+  } catch (const std::filesystem::filesystem_error& cause) {
+    skipped.push_back(fmt::format("{}: {}", path.string(), cause.code().message()));
+  }
+}
+
+std::set<std::filesystem::path> files_under(std::span<const std::filesystem::path> paths,
+                                            std::vector<std::string>& skipped) {
   std::set<std::filesystem::path> files;
   for (const std::filesystem::path& path : paths) {
     if (!exists(path)) throw Error("there is no file or folder {}", path.string());
@@ -75,9 +87,7 @@ std::set<std::filesystem::path> files_under(std::span<const std::filesystem::pat
       files.insert(path);
       continue;
     }
-    for (const auto& found : std::filesystem::recursive_directory_iterator(path)) {
-      if (found.is_regular_file()) files.insert(found.path());
-    }
+    for (const auto& found : std::filesystem::directory_iterator(path)) add_files_under(found.path(), files, skipped);
   }
   return files;
 }
@@ -119,12 +129,14 @@ std::string endorsed_requests_text(std::span<const FoundingRequest> requests, st
 }
 
 std::vector<EndorsedRequest> read_endorsed_requests(std::string_view network_name,
-                                                    std::span<const std::filesystem::path> paths, WallTime now,
+                                                    std::span<const std::filesystem::path> paths,
                                                     std::vector<std::string>& skipped) {
   std::vector<RequestRow> rows;
   const CsvColumns columns{
-      .required = {"id", "key", "address", "request"}, .optional = {"endorsement"}, .skipped = &skipped};
-  for (const std::filesystem::path& file : files_under(paths)) {
+      .required = {"id", "key", "address", "request"},
+      .optional = {"endorsement"},
+      .skip = [&](const CsvRow& /*row*/, std::string cause) { skipped.push_back(std::move(cause)); }};
+  for (const std::filesystem::path& file : files_under(paths, skipped)) {
     try {
       read_csv(file, columns, [&](CsvRow& row) { rows.emplace_back(row); });
     } catch (const Error& cause) {
@@ -134,7 +146,7 @@ std::vector<EndorsedRequest> read_endorsed_requests(std::string_view network_nam
   using Checked = std::variant<EndorsedRequest, std::string>;
   const auto check = [&](std::uint32_t index) -> Checked {
     try {
-      return endorsed_request(network_name, rows[index], now);
+      return endorsed_request(network_name, rows[index]);
     } catch (const Invalid& cause) {
       return fmt::format("{}, for {}: {}", rows[index].where, quoted_text(rows[index].id), cause.what());
     }

@@ -26,7 +26,7 @@ std::string endorsed_requests_text(std::span<const FoundingRequest> requests, st
 // From files, and from all files under folders. Strangers send these, so a bad row or file only gets a line in
 // `skipped`. Throws Error if a path does not exist.
 std::vector<EndorsedRequest> read_endorsed_requests(std::string_view network_name,
-                                                    std::span<const std::filesystem::path> paths, WallTime now,
+                                                    std::span<const std::filesystem::path> paths,
                                                     std::vector<std::string>& skipped);
 
 // The founders, without standing. Checks every signature and proof, and throws Error naming the row.

@@ -37,13 +37,21 @@ std::vector<std::string> words_in(std::string_view text, std::string_view separa
   return words;
 }
 
+constexpr std::string_view kBetweenFields = " \t\r\n,;\"";
+
+std::optional<std::string> field_in(std::string_view line, std::string_view start) {
+  for (const std::string& word : words_in(line, kBetweenFields)) {
+    if (word.starts_with(start)) return word.substr(start.size());
+  }
+  return std::nullopt;
+}
+
 Edition parse_signed_line(std::string_view line) {
-  const std::vector<std::string> words = words_in(line, " \t\r\n,;\"");
-  require(!words.empty() && words.front() == "1", "it is of a version that this program does not know");
+  require(field_in(line, "") == "1", "it is of a version that this program does not know");
   const auto field = [&](std::string_view start) {
-    const auto found = std::ranges::find_if(words, [&](const std::string& word) { return word.starts_with(start); });
-    if (found == words.end()) throw Invalid("it lacks {}", start);
-    return found->substr(start.size());
+    const std::optional<std::string> found = field_in(line, start);
+    if (!found) throw Invalid("it lacks {}", start);
+    return *found;
   };
   const Signed<Edition> edition{
       {from_hex<NetworkId>(field("network=")), parse_utc(field("published=")), parse_utc(field("valid-until=")),
@@ -144,15 +152,22 @@ std::string directory_text(const Directory& directory) {
   return csv.take();
 }
 
-std::string signed_directory_text(std::string_view csv, Edition edition, const SecretKey& key) {
+std::optional<WallTime> source_time_of(std::string_view text, std::string_view name) {
+  text = signed_part(text, name);
+  return field_in(text.substr(0, first_line_size(text)), "source=").transform(parse_utc);
+}
+
+std::string signed_directory_text(std::string_view csv, Edition edition, const SecretKey& key,
+                                  std::optional<WallTime> source_time) {
   edition.published_at = std::chrono::floor<Seconds>(edition.published_at);
   edition.valid_until = std::chrono::floor<Seconds>(edition.valid_until);
   edition.rows = hash_of_rows(csv);
   edition.signer = key.public_key();
-  return fmt::format("{}1 network={} published={} valid-until={} rows={} signer={} signature={}\n{}", kSignedMark,
+  return fmt::format("{}1 network={} published={} valid-until={} rows={} signer={} signature={}{}\n{}", kSignedMark,
                      to_hex(edition.network), utc_text(edition.published_at), utc_text(edition.valid_until),
                      to_hex(edition.rows), to_hex(edition.signer),
-                     to_hex(key.sign(edition_scope(edition.network), encode(edition))), csv);
+                     to_hex(key.sign(edition_scope(edition.network), encode(edition))),
+                     source_time ? " source=" + utc_text(*source_time) : "", csv);
 }
 
 }  // namespace driftway

@@ -48,6 +48,10 @@ Listing listing_in(const CsvRow& row);  // Ports after the addresses are dropped
 std::string directory_text(const Directory& directory);
 
 // Puts the signed line above `csv`. It fills in the edition's `rows` and `signer`.
-std::string signed_directory_text(std::string_view csv, Edition edition, const SecretKey& key);
+std::string signed_directory_text(std::string_view csv, Edition edition, const SecretKey& key,
+                                  std::optional<WallTime> source_time = {});
+
+// The maintainer's note to itself in that line, which is not signed: the time of the Tor list that it was made from.
+std::optional<WallTime> source_time_of(std::string_view text, std::string_view name);
 
 }  // namespace driftway

@@ -1,5 +1,7 @@
 #include "directory/draft.h"
 
+#include <boost/algorithm/string.hpp>
+
 #include "base/quoted_text.h"
 #include "directory/directory_file.h"
 #include "files/csv_writer.h"
@@ -9,33 +11,56 @@ namespace driftway {
 namespace {
 
 constexpr std::chrono::hours kOldestSource{27};  // Tor uses a consensus for its three hours, and a day more.
+constexpr std::chrono::hours kMostAhead{1};
 // An Onionoo document that was filtered, as by country, looks whole. Tor loses far fewer than this in an hour.
 constexpr std::size_t kMostLostPercent = 10;
 
+std::string usual_id(const std::string& id) { return tor_fingerprint(id).value_or(id); }
+
 // Takes out the excluded, and returns the ids of the others that the last edition had and the draft lacks.
 std::vector<std::string> settle_removals(Draft& draft, const DraftBasis& basis) {
-  for (const std::string& id : basis.excluded) {
-    if (draft.relays.erase(id) == 0) draft.notes.push_back("there is no relay " + quoted_text(id) + " to exclude");
-  }
+  std::set<std::string> banned;
+  for (const std::string& id : basis.excluded) banned.insert(usual_id(id));
+  std::set<std::string> unmet = banned;
+  for (const auto& [id, relay] : draft.relays) unmet.erase(usual_id(id));
+  for (const std::string& id : unmet) draft.notes.push_back("there is no relay " + quoted_text(id) + " to exclude");
+  std::erase_if(draft.relays, [&](const auto& relay) { return banned.contains(usual_id(relay.first)); });
   std::vector<std::string> lost;
   for (const auto& [id, relay] : basis.last) {
-    if (!draft.relays.contains(id) && !basis.excluded.contains(id)) lost.push_back(id);
+    if (!draft.relays.contains(id) && !banned.contains(usual_id(id))) lost.push_back(id);
   }
   return lost;
+}
+
+// A cell too many moves the id to another column, and stray quotation marks make one cell of several rows.
+void add_possible_ids(const CsvRow& bad_row, std::set<std::string>& ids) {
+  for (const std::string& cell : bad_row.cells()) {
+    std::set<std::string> words;
+    ids.merge(boost::split(words, cell, [](char letter) { return std::string_view(",;\t\r\n\" ").contains(letter); }));
+    ids.insert(cell);
+  }
 }
 
 }  // namespace
 
 Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest> requests, const DraftBasis& basis,
                      WallTime now) {
+  Draft draft{.skipped = source.skipped, .source_time = std::min(source.valid_after, now), .misdated = basis.misdated};
   ListedRelays wishes = basis.last;
   for (const auto& [id, asked] : requests) {
+    const std::pair dated(id, utc_text(asked.endorsed_at.value()));
+    if (asked.endorsed_at > now + kMostAhead) draft.misdated.insert(dated);
+    if (draft.misdated.contains(dated)) {
+      draft.skipped.push_back(
+          fmt::format("a request for {}: it was seen before its date, {}, so it was endorsed under a wrong clock",
+                      quoted_text(id), dated.second));
+      continue;
+    }
     if (ListedRelay& wish = wishes[id]; asked.endorsed_at >= wish.endorsed_at) wish = asked;
   }
   std::map<std::string_view, Addresses> running;
   for (const TorRouter& router : source.routers) running.emplace(router.fingerprint, router.addresses);
 
-  Draft draft{.skipped = source.skipped};
   for (const auto& [id, wish] : wishes) {
     const Addresses& asked = wish.listing.addresses;
     const auto router = running.find(id);
@@ -59,6 +84,11 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
   }
   if (now > source.valid_after + kOldestSource) {
     draft.doubts.push_back(fmt::format("Tor's list is from {}, which is over a day ago", utc_text(source.valid_after)));
+  } else if (source.valid_after > now + kMostAhead) {
+    draft.doubts.push_back(fmt::format("Tor's list is from {}, which is in the future", utc_text(source.valid_after)));
+  } else if (basis.last_source_time && source.valid_after < *basis.last_source_time) {
+    draft.doubts.push_back(fmt::format("Tor's list is from {}, and the last edition had a newer one, from {}",
+                                       utc_text(source.valid_after), utc_text(*basis.last_source_time)));
   }
   return draft;
 }
@@ -69,7 +99,11 @@ Draft draft_from_csv(std::string_view text, std::string_view name, const DraftBa
   std::set<std::string> named;
   std::set<std::string> disputed;
   std::string id;
-  parse_csv(text, name, {.required = {"id", "key", "address"}, .skipped = &draft.skipped}, [&](CsvRow& row) {
+  const auto skip = [&](const CsvRow& row, std::string cause) {
+    draft.skipped.push_back(std::move(cause));
+    add_possible_ids(row, named);
+  };
+  parse_csv(text, name, {.required = {"id", "key", "address"}, .skip = skip}, [&](CsvRow& row) {
     id = row.text("id");
     named.insert(id);
     const Listing listing = listing_in(row);

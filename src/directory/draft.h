@@ -24,16 +24,24 @@ struct EndorsedRequest {
   ListedRelay asked;
 };
 
+// The ids and dates of requests that were from the future when they were seen. They must not come due later, and so
+// replace a key that was asked for meanwhile.
+using MisdatedRequests = std::set<std::pair<std::string, std::string>>;
+
 struct Draft {
   ListedRelays relays;
-  std::vector<std::string> skipped;  // Each names a row or a relay, and says why it was not taken.
-  std::vector<std::string> notes;    // Such as that a relay is listed at other addresses than it asked for.
-  std::vector<std::string> doubts;   // Signs that the source is not whole, or not current.
+  std::vector<std::string> skipped;     // Each names a row or a relay, and says why it was not taken.
+  std::vector<std::string> notes;       // Such as that a relay is listed at other addresses than it asked for.
+  std::vector<std::string> doubts;      // Signs that the source is not whole, or not current.
+  std::optional<WallTime> source_time;  // Of Tor's list.
+  MisdatedRequests misdated;
 };
 
 struct DraftBasis {
-  ListedRelays last;  // Of the last edition.
-  std::set<std::string> excluded;
+  ListedRelays last;               // Of the last edition.
+  std::set<std::string> excluded;  // A fingerprint may have any of its spellings.
+  std::optional<WallTime> last_source_time;
+  MisdatedRequests misdated;
 };
 
 // The routers that have a request, or had one. Each has the source's addresses, in the families that it asked for.

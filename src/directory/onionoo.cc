@@ -1,6 +1,6 @@
 #include "directory/onionoo.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "files/utc_time.h"
@@ -19,9 +19,10 @@ const Details& member_of(const Details& object, const char* name, Details::value
 }
 
 TorRouter router_in(const Details& relay) {
-  using Identity = Opaque<struct IdentityTag, 20>;
-  const std::string digits = member_of(relay, "fingerprint", Details::value_t::string);
-  TorRouter router{.fingerprint = boost::to_upper_copy(to_hex(from_hex<Identity>(digits)), std::locale::classic())};
+  const auto fingerprint =
+      tor_fingerprint(member_of(relay, "fingerprint", Details::value_t::string).get<std::string>());
+  if (!fingerprint) throw Invalid("its fingerprint is not 40 hex digits");
+  TorRouter router{.fingerprint = *fingerprint};
   for (const Details& address : member_of(relay, "or_addresses", Details::value_t::array)) {
     require(address.is_string(), "one of its or_addresses is no string");
     const IpAddress ip = parse_endpoint(address.get<std::string>()).ip;
@@ -67,7 +68,9 @@ class RelayTaker {
   std::size_t count_ = 0;
 };
 
-TorConsensus consensus_in(std::string_view text, std::string_view name) {
+TorConsensus consensus_in(std::string text, std::string_view name) {
+  // JSON allows half of a surrogate pair, and the parser does not. No field that is read here has such letters.
+  for (const char* surrogate : {"\\ud", "\\uD"}) boost::replace_all(text, surrogate, "\\u0");
   RelayTaker taker(name);
   const Details document = Details::parse(text, std::ref(taker));
   member_of(document, "relays", Details::value_t::array);
@@ -85,7 +88,7 @@ TorConsensus consensus_in(std::string_view text, std::string_view name) {
 
 TorConsensus parse_onionoo_details(std::string_view text, std::string_view name) {
   try {
-    return consensus_in(text, name);
+    return consensus_in(std::string(text), name);
   } catch (const Details::parse_error& cause) {
     if (cause.byte > text.size()) throw Error("{}: its JSON does not end, so it is cut short; get it again", name);
     throw Error("{}, line {}: this is not JSON in UTF-8", name,

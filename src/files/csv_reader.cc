@@ -165,6 +165,7 @@ class Cursor final : public CsvRow {
     }
   }
 
+  std::vector<std::string> cells() const override { return {records_.cells().begin(), records_.cells().end()}; }
   std::size_t line() const override { return header_.line + records_.line(); }
   std::string where() const override { return fmt::format("{}, line {}", name_, line()); }
 
@@ -232,8 +233,8 @@ void parse_csv(std::string_view content, std::string_view name, const CsvColumns
         cursor.refuse_extra_cells();
         handle(cursor);
       } catch (const Invalid& cause) {
-        if (columns.skipped == nullptr) throw;
-        columns.skipped->push_back(fmt::format("{}: {}", cursor.where(), cause.what()));
+        if (!columns.skip) throw;
+        columns.skip(cursor, fmt::format("{}: {}", cursor.where(), cause.what()));
       }
     }
   } catch (const Error& error) {

@@ -12,11 +12,14 @@
 
 namespace driftway {
 
+class CsvRow;
+
 struct CsvColumns {
   std::vector<std::string_view> required;  // In lower case, as are the optional ones.
   std::vector<std::string_view> optional;
   std::string_view preferred_prefix;  // Where the header has a column's name with this before it, that one is read.
-  std::vector<std::string>* skipped = nullptr;  // If set, a row that is Invalid is named here, and the reading goes on.
+  // If set, it gets each row that is Invalid, with a message that names it, and the reading goes on.
+  std::function<void(const CsvRow&, std::string)> skip;
 };
 
 // One row, valid during the call that receives it. `column` is one of the names in CsvColumns.
@@ -29,6 +32,8 @@ class CsvRow {
   virtual std::string_view optional_text(std::string_view column) const = 0;  // Empty if the cell or column is.
   std::string_view text(std::string_view column) const;                       // Throws Invalid if empty.
   virtual double number(std::string_view column) = 0;                         // Throws Invalid unless finite.
+
+  virtual std::vector<std::string> cells() const = 0;  // All of them, whatever their columns.
 
   virtual std::size_t line() const = 0;   // From 1.
   virtual std::string where() const = 0;  // "roster.csv, line 7".

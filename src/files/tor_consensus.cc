@@ -148,6 +148,17 @@ class ConsensusReader {
 
 }  // namespace
 
+std::optional<std::string> tor_fingerprint(std::string_view text) {
+  constexpr std::size_t kDigits = 40;
+  if (text.starts_with('$')) text.remove_prefix(1);
+  std::string digits(text.substr(0, text.find_first_of("~=")));
+  std::erase(digits, ' ');
+  boost::to_upper(digits, std::locale::classic());
+  if (digits.size() != kDigits || digits.find_first_not_of("0123456789ABCDEF") != std::string::npos)
+    return std::nullopt;
+  return digits;
+}
+
 TorConsensus parse_tor_consensus(std::string_view text, std::string_view name) {
   ConsensusReader reader;
   std::size_t number = 0;

@@ -27,6 +27,10 @@ struct TorConsensus {
   std::vector<std::string> skipped;  // For each router whose lines are malformed: the file, the line and the cause.
 };
 
+// As TorRouter has it, from any of Tor's spellings: in either case, in groups, after a `$`, or before `~NICKNAME` or
+// `=NICKNAME`. Empty if it is no fingerprint.
+std::optional<std::string> tor_fingerprint(std::string_view text);
+
 // Throws an Error that names the file if it is no consensus, or is cut short, or has a second document after it.
 TorConsensus parse_tor_consensus(std::string_view text, std::string_view name);
 TorConsensus read_tor_consensus(const std::filesystem::path& path);

@@ -55,6 +55,30 @@ TEST(DraftFromTor, FollowsTorsAddressesInTheFamiliesThatWereAskedFor) {
   EXPECT_THAT(draft.skipped, ElementsAre(HasSubstr("\"D\"")));
 }
 
+TEST(DraftFromCsv, KeepsEveryRelayOfARowWithACellTooManyOrWithStrayQuotes) {
+  const DraftBasis basis{draft_from_csv(three_rows(), "d.csv", {}).relays};
+  for (const std::string& text :
+       {"id,key,address\n" + row("a", "192.0.2.11,::1") + row("b", "\"192.0.2.22") + row("c", "192.0.2.33\""),
+        std::string("address,id,key\n::1,::2,a,k\n::1,::2,b,k\n::1,::2,c,k\n")}) {
+    const Draft draft = draft_from_csv(text, "d.csv", basis);
+    EXPECT_EQ(edition_rows(draft.relays), edition_rows(basis.last));
+    EXPECT_THAT(draft.doubts, ElementsAre());
+  }
+}
+
+TEST(Draft, BansAFingerprintInEachOfTorsSpellings) {
+  const std::string id(40, 'E');
+  const std::string groups = fmt::to_string(fmt::join(std::vector<std::string>(10, "EEEE"), " "));
+  for (const std::string& ban : {std::string(40, 'e'), "$" + id, "$" + id + "~nick", "$" + id + "=nick", groups}) {
+    const DraftBasis basis{{{id, {{{}, parse_addresses("192.0.2.9")}}}}, {ban}};
+    for (const Draft& draft : {draft_from_tor({.routers = {{"", id, parse_addresses("192.0.2.9")}}}, {}, basis, {}),
+                               draft_from_csv("id,key,address\n" + row(id, "192.0.2.9"), "d.csv", basis)}) {
+      EXPECT_THAT(draft.relays, ElementsAre()) << ban;
+      EXPECT_THAT(draft.doubts, ElementsAre()) << ban;
+    }
+  }
+}
+
 std::string details(std::string_view more = "") {
   return fmt::format(R"({{"relays_published":"2027-01-08 12:00:00","relays":[
       {{"fingerprint":"{0}","running":true,"or_addresses":["192.0.2.1:9001","[2001:db8::1]:443"],"flags":["Fast"]}},
@@ -70,6 +94,10 @@ TEST(Onionoo, GivesTheRunningRelaysAndNamesTheMalformed) {
   EXPECT_EQ(read.routers[0].fingerprint, std::string(40, 'E'));
   EXPECT_EQ(to_string(read.routers[0].addresses), "192.0.2.1 2001:db8::1");
   EXPECT_THAT(read.skipped, ElementsAre(HasSubstr("d.json, relay 3"), HasSubstr("d.json, relay 4")));
+}
+
+TEST(Onionoo, IsNotStoppedByHalfALetterInAnotherField) {
+  EXPECT_EQ(parse_onionoo_details(details(R"("contact":"\ud83d \uDE00",)"), "d.json").routers.size(), 1);
 }
 
 TEST(Onionoo, RefusesEveryCutAndAPage) {

@@ -5,13 +5,16 @@ import csv
 import functools
 import http.server
 import json
+import os
 import signal
 import socket
+import struct
 import threading
 import time
 import unittest
+from unittest import mock
 
-from network import LOCAL_PORT, PROGRAM, NetworkTest, attempt, need, run, until
+from network import LOCAL_PORT, PROGRAM, PROGRAMS, NetworkTest, attempt, need, run, until
 from tor_documents import Router, consensus, onionoo, strangers
 
 URL = "http://10.0.0.1:8080/directory.csv"
@@ -249,6 +252,42 @@ class DirectoryFeedTest(NetworkTest):
         (self.requests / other.name).write_text(header + "\n")
         self.assertEqual(self.publish().returncode, 0)
         self.assertEqual(self.listed(), before | {router.fingerprint: second_key})
+
+    def test_an_older_or_future_list_of_tors_makes_no_edition(self):
+        for _ in range(2):
+            self.tor_relay()
+        self.make_genesis()
+        self.publish()
+        edition = self.published.read_text()
+        for hours_old, cause in ((20, "had a newer one"), (-2000, "in the future")):
+            done = self.publish(text=consensus(self.routers[:1], hours_old=hours_old))
+            self.assertEqual((done.returncode, self.published.read_text()), (1, edition))
+            self.assertIn(cause, done.stderr)
+
+    def test_an_unreadable_entry_among_the_requests_is_named_and_skipped(self):
+        self.tor_relay()
+        self.make_genesis()
+        (self.requests / "loop").symlink_to("loop")
+        done = self.publish()
+        self.assertRegex(done.stderr, "skipped .*loop")
+        self.assertEqual(len(self.listed()), 1)
+
+    def test_a_request_from_a_fast_clock_does_not_come_due(self):
+        def hours_ahead(hours):
+            (self.folder / "clock").write_bytes(struct.pack("q", hours * 3600 * 10**9))
+            shim = str(PROGRAMS / "libdriftway_clock_shift.so")
+            return mock.patch.dict(os.environ, LD_PRELOAD=shim, CLOCK_SHIFT_FILE=str(self.folder / "clock"))
+
+        owner = self.tor_relay()
+        self.make_genesis()
+        self.init(self.folder / "abandoned", self.routers[0], "--network", "trial")
+        with hours_ahead(8):
+            (self.requests / "abandoned").write_text(self.request(self.folder / "abandoned", owner).stdout)
+        self.assertIn("wrong clock", self.publish().stderr)
+        before = self.listed()
+        with hours_ahead(9):
+            self.assertEqual(self.publish().returncode, 0)
+        self.assertEqual(self.listed(), before)
 
     def test_both_formats_give_one_directory_and_no_part_of_either_passes_for_it(self):
         for _ in range(4):
