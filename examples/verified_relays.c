@@ -67,9 +67,12 @@ static int run(driftway_client* client, const char* checkpoint, const char* coun
   /* The clock is read for each call, since a download or a sleep may come between any two. */
   const int failed = url_count == 0 ? driftway_refresh_from_mirrors(client, NULL, NULL, time(NULL))
                                     : driftway_refresh(client, urls, url_count, NULL, NULL, time(NULL));
+  if (failed) report("no verdict", driftway_error(client));
+  /* Also after a failure, which may have shown that the clock is slow. */
   driftway_bytes state;
-  if (failed || driftway_save(client, &state)) return report("no verdict", driftway_error(client));
+  if (driftway_save(client, &state)) return report(state_path, driftway_error(client));
   if (replace_file(state_path, draft_path, state)) return report(state_path, strerror(errno));
+  if (failed) return 1;
   const driftway_filter filter = {.countries = country};
   if (driftway_select(client, &filter, time(NULL), print_relay, NULL)) return report(country, driftway_error(client));
   return fflush(stdout) ? report("standard output", strerror(errno)) : 0;

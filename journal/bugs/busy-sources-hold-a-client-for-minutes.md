@@ -1,10 +1,10 @@
-# When every mirror is busy, a refresh takes six minutes to fail
+# A refresh had no deadline
 
-Status: limit
+Status: fixed
 
-- **Found by** a model that checked changed tests. The last release's manual said 30 s, and this test's bound had gone from 31 s to 80 s, and then to six minutes.
-- **Cause.** It is the cost of two fixes: [every source is asked](three-busy-mirrors-end-the-search.md), and [pauses double](peak-collapses-refreshes.md).
-- **Why it is a limit.** A client cannot tell 48 busy sources from 47 and a sound one without asking them all. The old test also demanded under 30 requests, so no client can pass both it and the first fix's test.
-  Asking all within 30 s is what collapsed the peak. To stop after 30 s, with about nine asked, would let an operator with 61% of the mirrors end one refresh in a hundred.
-- **What changed.** `fetch --follow` and the library's follower refresh in the background, so nobody waits for this, and they can be cancelled.
-- **The test,** `RefreshTest.SlowsDownAndGivesUpWhenAllAreBusy`, shows the five to six minutes. It also bounds each pause by 8 s, and demands that the refresh ends with the last reply.
+- **Found by** a model that checked changed tests: with 48 busy mirrors it took six minutes to fail. Another showed that one slow mirror can hold it for 15 minutes a file.
+- **Cause.** Each download had a bound, but not their sum. With the caller's own `download`, time stood still. And a try of a source read the clock anew each time that it was run, so it could throw a finished download away.
+- **Fix.** One transport serves a whole refresh, with its diagnostics, and has one deadline of twelve times `--timeout`. A follower that ran out of time with no verdict gets 15 minutes more for its next try.
+- **Tried.** A deadline of 30 s asks about nine busy mirrors, which would let that operator end one refresh in a hundred. Shorter pauses are what [collapsed the peak](peak-collapses-refreshes.md).
+- **Cost.** Only 35 busy mirrors are asked. An operator with 61% of the mirrors has all of those in 3 draws of 100 million. A new client on a line under 32 kbit/s must raise `--timeout`, and [junk](junk-uses-up-a-slow-line.md) can use up the time on a slow one. After a minute at ten times the mirrors' capacity (`client_crowd`), the median wait stays at 197 s, but the wait at 99% grows from 782 to 3,626 s: clients that still have a valid verdict give up, and come back within the hour.
+- **Tests.** In `RefreshTest`: `EndsAtOneDeadlineHoweverManyFilesItsSourcesDrawOut`, `SlowsDownAndGivesUpWhenAllAreBusy` and `KeepsADownloadDuringWhichItsClockPassesTheBoundOfAStep`. In `FollowerTest`: `TakesLongerOnceARefreshHasRunOutOfTimeWithNoVerdict` and `CountsTheTimeThatTheCallersOwnDownloadsTake`.

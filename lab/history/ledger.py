@@ -22,11 +22,11 @@ def read_parts(r: Reader) -> dict[int, bytes]:
 
 
 def prints_sealed(printed: dict[str, Any], sealed: dict[str, Any]) -> bool:
-    """Without diagnostics a row comes from the clients' table, which may say less than the verdict but never more."""
+    """A row comes from the clients' table, which may say less than the verdict but never more."""
     exact = ["id", "address", "status", "reason", "since", "within_km", "basis"]
     exact += ["claimed_country", "claimed_lat", "claimed_lon"]
     if printed["score"] is not None:
-        exact += ["margin", "lat", "lon", "radius_km"]
+        exact += ["lat", "lon", "radius_km"]
     sealed = sealed | {"basis": sealed["basis"] or None}
     possible = set(sealed["countries"].split())
     covers = not printed["countries"] or (bool(possible) and possible <= set(printed["countries"]))

@@ -40,14 +40,16 @@ client::Selection selection_of(std::span<const driftway_setting> settings) {
   return {copied, client::Spelling::kSetting};
 }
 
-std::unique_ptr<client::Transport> transport_over(driftway_download download, void* user, std::stop_token stop) {
+std::unique_ptr<client::Transport> transport_over(driftway_download download, void* user, Milliseconds patience,
+                                                  std::stop_token stop) {
   return std::make_unique<client::BlockingTransport>(
       [download, user, stop = std::move(stop)](const std::string& source, const std::string& path) {
         if (stop.stop_requested()) throw client::Cancelled();
         driftway_bytes file{};
         if (download(user, source.c_str(), path.c_str(), &file) != 0) throw Error("cannot get {}", path);
         return Bytes(file.data, file.data + file.size);
-      });
+      },
+      patience);
 }
 
 std::int64_t seconds_of(WallTime time) { return std::chrono::floor<Seconds>(time.time_since_epoch()).count(); }

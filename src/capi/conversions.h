@@ -35,7 +35,9 @@ void for_each_setting(std::span<const driftway_setting> settings,
                       const std::function<void(std::string_view name, std::string_view value)>& take);
 client::Selection selection_of(std::span<const driftway_setting> settings);
 
-std::unique_ptr<client::Transport> transport_over(driftway_download download, void* user, std::stop_token stop = {});
+std::unique_ptr<client::Transport> transport_over(driftway_download download, void* user,
+                                                  Milliseconds patience = kDefaultSourcePatience,
+                                                  std::stop_token stop = {});
 
 std::int64_t seconds_of(WallTime time);
 driftway_summary summary_of(const Verdict& verdict, const Statement& statement);

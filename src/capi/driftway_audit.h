@@ -24,7 +24,7 @@ enum {
   DRIFTWAY_CHECKPOINT_TOO_OLD = 5, /* Get a new one. */
   DRIFTWAY_NO_VERDICT = 6,         /* No source has given one that passes the checks. Try later. */
   DRIFTWAY_EXPIRED = 7,            /* The verdict has expired, and no source has given a later one. Try later. */
-  DRIFTWAY_WRONG_CLOCK = 8,        /* The clock is behind the verdict's close. */
+  DRIFTWAY_WRONG_CLOCK = 8,        /* The clock is behind a checked verdict's close, so no older one is used. */
   DRIFTWAY_CANCELLED = 9,
   DRIFTWAY_OUT_OF_MEMORY = 10,
   DRIFTWAY_TIMED_OUT = 11
@@ -104,7 +104,8 @@ typedef struct {
 typedef void (*driftway_visit)(void* user, const driftway_relay* relay);
 /* NOLINTEND(modernize-use-using,readability-identifier-naming) */
 
-/* FOLLOWERS. Any thread may call these at any time, but not in the child of a fork. They go by the system's clock. */
+/* FOLLOWERS. Any thread may call these at any time, but not in the child of a fork. They go by the system's clock.
+ * A program may exit while a follower runs: the library then breaks off its own downloads. */
 
 /* Why this thread's last call of one of them failed. It lasts until its next. */
 const char* driftway_last_error(void);
@@ -115,7 +116,7 @@ const char* driftway_last_error(void);
  *   no_state     A switch: keep nothing on disk.
  *   from         A source to ask in place of the network's mirrors. It may be repeated.
  *   proxy        As for driftway_set_proxy.
- *   timeout      Seconds that a source may stall.
+ *   timeout      Seconds that a source may stall, 20 by default. A whole refresh may take twelve times that.
  *   diagnostics  A switch: download the full verdict too, with scores and positions.
  * With `download` NULL it uses HTTP. Otherwise its thread calls that, with ADDRESS:PORT or a `from` as the source. */
 int driftway_follow(const driftway_setting* settings, size_t setting_count, driftway_download download, void* user,
@@ -180,7 +181,7 @@ int driftway_resume(driftway_client* client, driftway_bytes state, int64_t now);
 int driftway_save(driftway_client* client, driftway_bytes* state);
 
 /* Asks the mirrors that the checkpoint or the last verdict names, in a random order, until one gives the current
- * verdict. It succeeds if the client then holds a valid one.
+ * verdict. It gives up after four minutes. It succeeds if the client then holds a valid one.
  * With `download` NULL the library uses HTTP, and asks the next mirror beside one that is slow. Otherwise it calls
  * `download` on this thread, with ADDRESS:PORT as the source, and a slow mirror costs as long as `download` waits. */
 int driftway_refresh_from_mirrors(driftway_client* client, driftway_download download, void* user, int64_t now);
@@ -190,7 +191,7 @@ int driftway_refresh(driftway_client* client, const char* const* sources, size_t
                      driftway_download download, void* user, int64_t now);
 
 /* Downloads the full verdict, a hundred times the size of a refresh, from these sources, or with none from a mirror.
- * Selections use it until the next refresh or load. */
+ * Selections take their scores and positions from it, and nothing else, until the next refresh or load. */
 int driftway_add_diagnostics(driftway_client* client, const char* const* sources, size_t source_count,
                              driftway_download download, void* user);
 

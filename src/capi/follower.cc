@@ -72,9 +72,10 @@ client::SessionOptions session_of(std::span<const driftway_setting> settings, dr
     }
     require(options.keeps_default_state || options.state.empty(), "state and no_state exclude each other");
   });
+  if (download == nullptr) prepare_http_for_exit();
   options.new_transport = [=](std::stop_token stop) {
     return download == nullptr ? make_http_transport(patience, proxy, std::move(stop))
-                               : transport_over(download, user, std::move(stop));
+                               : transport_over(download, user, patience, std::move(stop));
   };
   return options;
 }
@@ -91,7 +92,8 @@ int driftway_follow(const driftway_setting* settings, size_t setting_count, drif
 }
 
 void driftway_cancel(driftway_follower* follower) {
-  code_of([&] { running(follower).stop(); }, last_error);
+  std::string unread;  // In a handler of `atexit`, last_error is already destroyed.
+  code_of([&] { running(follower).stop(); }, unread);
 }
 
 void driftway_follower_free(driftway_follower* follower) {

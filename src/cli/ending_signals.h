@@ -18,6 +18,9 @@ class EndingSignals {
 
   const sigset_t& held() const { return held_; }
 
+  int await(std::chrono::milliseconds patience) const;  // Takes one and returns it, or 0 if none came.
+  void end_by(int signal) const;                        // Ends the process as that one would have.
+
   // Until the thread is destroyed, such a signal runs `last_act` on it, and then ends the process as it would have.
   std::jthread watch(std::function<void(int signal)> last_act) const;
 

@@ -4,6 +4,7 @@
 #include "cli/ending_signals.h"
 #include "cli/kept_list.h"
 #include "cli/operator_commands.h"
+#include "http/client/url_text.h"
 
 namespace driftway {
 namespace {
@@ -15,15 +16,22 @@ struct FetchOptions {
   std::filesystem::path out;
   std::string hook;
   bool follow = false;
+  bool has_separate_proxy = false;
 };
 
-RelayList fetch_once(const FetchOptions& options) {
+// Returns with `lock` held on --out, so that of two runs that share a state, the one with the older verdict is not
+// last.
+RelayList fetch_once(const FetchOptions& options, std::optional<UpdateLock>& lock) {
   const client::Selection selection = options.list.selection();  // A mistake in it needs no download to show.
   const SystemClock clock;
   client::Session session(options.session, clock);
   std::shared_ptr<const client::Snapshot> snapshot;
   try {
-    snapshot = session.refresh();
+    do {
+      lock.reset();
+      snapshot = session.refresh();
+      if (!options.out.empty()) lock.emplace(options.out);
+    } while (lock && session.is_outdated(*snapshot));
   } catch (const client::Failure& failure) {
     if (failure.cause != client::Cause::kCheckpointTooOld) session.next_refresh();
     throw;
@@ -46,17 +54,34 @@ void refuse(const FetchOptions& options, KeptList& file, const char* cause) {
   file.finish();
 }
 
-// A run that is ended, as by `timeout` while its mirrors hang, has failed like any other.
-RelayList fetch_or_refuse_at_signal(const FetchOptions& options, KeptList& file, const EndingSignals& ending) {
-  const std::jthread watcher = ending.watch(
-      [&](int signal) { refuse(options, file, fmt::format("fetch was ended by signal {}", signal).c_str()); });
-  return fetch_once(options);
+// A run whose hook fails, or that is ended, as by `timeout` while its mirrors hang, has failed like any other.
+void fetch_into(KeptList& file, const FetchOptions& options, std::optional<EndingSignals>& ending) {
+  std::optional<UpdateLock> lock;
+  const bool is_restriction = prints_refusal(options.list.format) || !options.hook.empty();
+  if (options.out.empty() && !is_restriction) return write_output(fetch_once(options, lock).text);
+
+  const EndingSignals& signals = ending.emplace();
+  const auto refuse_at = [&](int signal) {
+    refuse(options, file, fmt::format("fetch was ended by signal {}", signal).c_str());
+  };
+  std::optional watcher = signals.watch(refuse_at);
+  const RelayList listing = fetch_once(options, lock);
+  watcher.reset();
+  if (options.out.empty()) {
+    ending.reset();
+    return write_output(listing.text);
+  }
+  file.keep(listing);
+  lock.reset();
+  if (const int signal = file.await_hook(signals); signal != 0) {
+    refuse_at(signal);
+    signals.end_by(signal);
+  }
+  if (!file.finish()) throw Error("--hook failed, so {} allows no relay", options.out.string());
+  if (is_restriction) file.withdraw_at(listing.valid_until, ending);  // Any other file may be kept as a record.
 }
 
-void run_fetch(FetchOptions options) {
-  connect_session(options.session, options.http);
-  const bool is_torrc = options.list.format == "torrc";
-  if (is_torrc && options.list.hop.empty()) options.list.hop = "exit";
+void check_out_is_no_input(const FetchOptions& options) {
   for (const auto& input :
        {options.session.checkpoint, options.session.state, options.list.groups, options.list.consensus}) {
     std::error_code absent;
@@ -64,22 +89,33 @@ void run_fetch(FetchOptions options) {
       throw Error("--out would replace {}, which is an input", input.string());
     }
   }
+}
+
+// Nothing that a SOCKS proxy says shows which torrc it reads, so only the user can tell.
+void check_proxy_is_separate(const FetchOptions& options) {
+  const bool may_be_tor = options.http.proxy.empty()
+                              ? is_socks(proxy_in_environment("http")) || is_socks(proxy_in_environment("https"))
+                              : is_socks(proxy_url(options.http.proxy));
+  if (!may_be_tor || options.has_separate_proxy) return;
+  throw Error(
+      "if the SOCKS proxy is the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
+      "good. Make the proxy a second Tor that does not include the file, and say so with --separate-proxy");
+}
+
+void run_fetch(FetchOptions options) {
+  connect_session(options.session, options.http);
+  const bool is_torrc = options.list.format == "torrc";
+  if (is_torrc && options.list.hop.empty()) options.list.hop = "exit";
+  check_out_is_no_input(options);
+  if (is_torrc) options.list.keep_vanguards_of(options.out);
   KeptList file(options.list, options.out, options.hook);
   std::optional<EndingSignals> ending;
   try {
     if (!options.list.hop.empty() && !is_torrc && options.list.consensus.empty()) {
       throw Error("--hop needs --format torrc or --consensus");
     }
-    if (options.follow) {
-      file.follow(options.session);
-    } else if (options.out.empty() && !prints_refusal(options.list.format)) {
-      write_output(fetch_once(options).text);
-    } else {
-      const RelayList listing = fetch_or_refuse_at_signal(options, file, ending.emplace());
-      if (!options.out.empty()) file.keep(listing);
-      ending.reset();
-      if (options.out.empty()) write_output(listing.text);
-    }
+    if (is_torrc) check_proxy_is_separate(options);
+    options.follow ? file.follow(options.session) : fetch_into(file, options, ending);
   } catch (const std::exception& error) {
     refuse(options, file, error.what());
     if (client::cause_of(error) != client::Cause::kTooFewRelays) throw;
@@ -166,18 +202,37 @@ void add_output_options(CLI::App& fetch, FetchOptions& options) {
 }  // namespace
 
 // The parser may have stopped early, or taken --format for the value of an option before it.
+// So --out is replaced only if it holds a list, which also shows its format.
 void refuse_malformed_fetch(std::span<char* const> words) {
-  const auto value_of = [&](std::string_view option) -> std::optional<std::string> {
+  // A value that is followed by a stray word may be the start of a command that lacks its quotes.
+  const auto value_of = [&](std::string_view option, bool must_be_whole = false) -> std::string {
     for (std::size_t place = 1; place < words.size(); ++place) {
       const std::string_view word = words[place];
+      if (must_be_whole && place + 1 < words.size() && !std::string_view(words[place + 1]).starts_with("--")) continue;
       if (word.starts_with(fmt::format("{}=", option))) return std::string(word.substr(option.size() + 1));
       if (words[place - 1] == option) return std::string(word);
     }
-    return std::nullopt;
+    return "";
   };
-  ListOptions list{.format = value_of("--format").value_or("")};
-  list.hop = value_of("--hop").value_or("");
-  if (prints_refusal(list.format) && !value_of("--out")) std::fputs(list.refusal("").text.c_str(), stdout);
+  FetchOptions options{
+      .session = {.checkpoint = value_of("--checkpoint"), .state = value_of("--state")},
+      .list = {.groups = value_of("--groups"), .consensus = value_of("--consensus"), .format = value_of("--format")},
+      .out = value_of("--out"),
+      .hook = value_of("--hook", true)};
+  try {
+    if (!options.out.empty()) {
+      if (std::string_view(words[1]) != "fetch" || !std::filesystem::is_regular_file(options.out)) return;
+      check_out_is_no_input(options);
+      const auto format = format_of_list(read_file(options.out));
+      if (!format || (format == "ids" && options.list.format != "ids")) return;  // Any text may be ids.
+      options.list.format = *format;
+      options.list.keep_vanguards_of(options.out);
+    }
+    KeptList file(options.list, options.out, options.hook);
+    refuse(options, file, "the command line is malformed");
+  } catch (const std::runtime_error& failure) {
+    tell("{}", failure.what());
+  }
 }
 
 void add_fetch_command(CLI::App& program) {
@@ -198,6 +253,9 @@ void add_fetch_command(CLI::App& program) {
   fetch.add_flag("--diagnostics", session.diagnostics, "Download the full verdict too, with scores and positions");
   add_filter_options(fetch, options->list);
   add_tor_options(fetch, options->list);
+  fetch
+      .add_flag("--separate-proxy", options->has_separate_proxy, "The SOCKS proxy is not the Tor that reads the torrc")
+      ->group("Tor");
   add_output_options(fetch, *options);
   for (CLI::Option* option : fetch.get_options([](CLI::Option* each) { return each->get_type_name() == "FILE"; })) {
     option->check([](const std::string& path) {

@@ -69,6 +69,12 @@ bool Hook::finish() {
   return !has_failed_;
 }
 
+void Hook::abandon() {
+  if (child_ == 0) return;
+  kill(-child_, SIGKILL);
+  waitpid(std::exchange(child_, 0), nullptr, 0);
+}
+
 void Hook::start() {
   is_owed_ = has_failed_ = false;
   since_ = steady_now();

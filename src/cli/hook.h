@@ -26,7 +26,8 @@ class Hook {
   bool is_running() const { return child_ != 0; }
   bool has_failed() const { return has_failed_; }  // And waits to be repeated.
 
-  bool finish();  // Waits for the run that is owed, without repeating it. Returns whether it succeeded.
+  bool finish();   // Waits for the run that is owed, without repeating it. Returns whether it succeeded.
+  void abandon();  // Ends the run that is under way, with all that it has started.
 
  private:
   void start();

@@ -6,9 +6,9 @@
 #include <csignal>
 #include <fstream>
 
-#include "cli/ending_signals.h"
 #include "cli/operator_commands.h"
 #include "client/follower.h"
+#include "files/utc_time.h"
 #include "node/logging.h"
 
 namespace driftway {
@@ -16,6 +16,8 @@ namespace {
 
 constexpr Milliseconds kBetweenLooksAtList{250};
 constexpr Seconds kBetweenTriesToList{10};
+constexpr Milliseconds kBetweenLooksAtSignals{5};
+constexpr Seconds kBetweenLooksAtExpiry{1};
 
 // Changes when a plain file is written, replaced or removed.
 KeptList::Stamp stamp_of_file(const std::filesystem::path& path) {
@@ -59,6 +61,7 @@ void KeptList::refuse_in_place(const RelayList& refusal) {
 
 void KeptList::announce(const RelayList& listing) {
   written_ = listing.text;
+  if (stamp_of_file(path_) != Stamp{}) seen_as_ = {-1};  // No file's, so the next look reads it.
   hook_.call({{"DRIFTWAY_FILE", path_},
               {"DRIFTWAY_RELAYS", std::to_string(listing.relays)},
               {"DRIFTWAY_EPOCH", listing.epoch ? std::to_string(listing.epoch->value) : ""},
@@ -72,6 +75,39 @@ bool KeptList::was_changed_by_another() {
   if (file_holds(path_, written_)) return false;
   written_.clear();
   return true;
+}
+
+int KeptList::await_hook(const EndingSignals& ending) {
+  int signal = ending.await({});
+  for (; signal == 0 && hook_.is_running(); hook_.tend()) signal = ending.await(kBetweenLooksAtSignals);
+  hook_.abandon();
+  return signal;
+}
+
+// A signal leaves the list, since systemd sends one to all that is left when a timer's command has ended.
+void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending) {
+  const auto version = [&] {  // A change of owner or mode leaves it as it is.
+    std::error_code gone;
+    return std::pair(stamp_of_file(path_).front(), std::filesystem::last_write_time(path_, gone));
+  };
+  const auto own = version();
+  if (own.first == 0) return;
+  if (daemon(/*nochdir=*/1, /*noclose=*/0) != 0) {
+    throw Error("cannot start the process that withdraws the list: {}", std::generic_category().message(errno));
+  }
+  closefrom(STDERR_FILENO + 1);  // The caller's locks and pipes.
+  ending.reset();
+  for (; version() == own; std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
+    if (SystemClock().now().wall <= expiry) continue;
+    const RelayList refusal = options_.refusal(fmt::format("the list expired at {}", utc_text(expiry)));
+    try {
+      const UpdateLock lock(path_);
+      if (version() == own) keep(refusal);
+    } catch (const Error&) {
+      if (version() == own) refuse_in_place(refusal);
+    }
+  }
+  std::_Exit(finish() ? EXIT_SUCCESS : EXIT_FAILURE);  // The threads that `exit` would wait for were not forked.
 }
 
 void KeptList::follow(client::SessionOptions session) {
@@ -101,17 +137,19 @@ void KeptList::follow(client::SessionOptions session) {
   std::optional<decltype(inputs())> listed;
   SteadyTime next_restoring{};  // A hook that edits the file, or a second follower, must not make this spin.
   SteadyTime retry_at = SteadyTime::max();
-  const timespec pause{.tv_nsec = std::chrono::nanoseconds(kBetweenLooksAtList).count()};
+  WallTime expiry = WallTime::max();
   do {
     if (was_changed_by_another()) {
       tell("another program has changed or removed {}, so it will be written again", path_.string());
       retry_at = std::max(clock.now().steady, next_restoring);
       next_restoring = retry_at + kBetweenTriesToList;
     }
-    if (const auto present = inputs(); clock.now().steady >= retry_at || present != listed) {
+    if (const auto present = inputs();
+        clock.now().steady >= retry_at || clock.now().wall > expiry || present != listed) {
       const bool is_first = !std::exchange(listed, present);
       retry_at = SteadyTime::max();
       const RelayList listing = latest();
+      expiry = listing.valid_until;
       try {
         keep(listing);
       } catch (const std::exception& cause) {
@@ -121,7 +159,8 @@ void KeptList::follow(client::SessionOptions session) {
       }
     }
     hook_.tend();
-  } while (sigtimedwait(&ending.held(), nullptr, &pause) < 0);
+  } while (ending.await(kBetweenLooksAtList) == 0);
+  if (hook_.has_failed()) written_.clear();  // So that it runs once more, even if the file has the refusal.
   keep(options_.refusal("fetch --follow has stopped"));
   hook_.finish();  // While a second signal is still held.
 }

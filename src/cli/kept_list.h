@@ -1,6 +1,7 @@
 // The file of `fetch --out`, and the loop of `fetch --follow`.
 #pragma once
 
+#include "cli/ending_signals.h"
 #include "cli/hook.h"
 #include "cli/listing.h"
 
@@ -21,7 +22,12 @@ class KeptList {
   // see to its expiry after that, so it leaves a refusal.
   void follow(client::SessionOptions session);
 
-  bool finish() { return hook_.finish(); }  // Waits for the hook, and returns whether it succeeded.
+  bool finish() { return hook_.finish(); }      // Waits for the hook, and returns whether it succeeded.
+  int await_hook(const EndingSignals& ending);  // Returns 0, or the signal at which it ended the hook.
+
+  // Exits with status 0, and leaves a process that replaces the list by a refusal at its expiry. That process ends as
+  // soon as the file is another, or is gone. Returns at once if it is no plain file.
+  void withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending);
 
  private:
   void announce(const RelayList& listing);

@@ -1,6 +1,7 @@
 #include "cli/listing.h"
 
 #include <deque>
+#include <fstream>
 #include <ranges>
 
 #include "api/verdict_text.h"
@@ -15,6 +16,8 @@ namespace {
 using Routers = std::vector<const TorRouter*>;
 
 constexpr std::size_t kMostCountriesTold = 12;
+constexpr std::string_view kTorrcMark = "# Written by driftway-audit fetch.";
+constexpr std::string_view kSecretMark = "# The vanguards are drawn with this secret: ";
 
 std::string evidence_text(const client::Assurance& assurance) {
   std::string others = "No other country remains possible";
@@ -87,9 +90,14 @@ std::string json_with_routers(std::string_view text, const Routers& routers) {
 std::string listed_as(const ListOptions& options, const Verdict& chosen, const Routers& routers,
                       std::string_view comment) {
   if (options.format == "torrc") {
-    return fmt::format(
-        "# Written by driftway-audit fetch. {}\n{}", comment,
-        client::torrc_for(client::hop_named(options.hop).value_or(client::Hop::kExit), chosen.relays, routers));
+    std::string text = fmt::format("{} {}\n", kTorrcMark, comment);
+    const client::VanguardDraw draw{options.vanguard_secret, chosen.closed_at};
+    for (const client::Hop hop : {client::Hop::kEntry, client::Hop::kMiddle, client::Hop::kExit}) {
+      if (client::hop_named(options.hop).value_or(hop) != hop) continue;
+      if (hop == client::Hop::kMiddle) text += fmt::format("{}{}\n", kSecretMark, to_hex(draw.secret));
+      text += client::torrc_for(hop, chosen.relays, routers, draw);
+    }
+    return text;
   }
   if (options.format == "ids") {
     return fmt::format("{}\n", fmt::join(std::views::transform(chosen.relays, &Audited::id), "\n"));
@@ -100,6 +108,18 @@ std::string listed_as(const ListOptions& options, const Verdict& chosen, const R
 }
 
 }  // namespace
+
+void ListOptions::keep_vanguards_of(const std::filesystem::path& torrc) {
+  if (std::error_code absent; !std::filesystem::is_regular_file(torrc, absent)) return;
+  std::ifstream file(torrc);
+  for (std::string line; std::getline(file, line);) {
+    constexpr int kDigits = 2 * sizeof(Digest);
+    const std::string secret = line.starts_with(kSecretMark) ? line.substr(kSecretMark.size(), kDigits) : "";
+    if (std::ranges::count_if(secret, [](unsigned char each) { return std::isxdigit(each) != 0; }) == kDigits) {
+      vanguard_secret = from_hex<Digest>(secret);
+    }
+  }
+}
 
 client::Selection ListOptions::selection() const {
   client::Settings settings = filter_settings;
@@ -123,7 +143,11 @@ RelayList ListOptions::list(const client::Snapshot& snapshot, const client::Sele
   choice.require_enough();
   if (const std::string removed = choice.account(); !removed.empty()) tell("the filters {}", removed);
   const std::string comment = fmt::format("Epoch {}, valid until {}.", whole.epoch.value, valid_until);
-  return {listed_as(*this, chosen, routers, comment), chosen.relays.size(), whole.epoch};
+  return {.text = listed_as(*this, chosen, routers, comment),
+          .relays = chosen.relays.size(),
+          .epoch = whole.epoch,
+          .valid_until =
+              std::min(snapshot.statement.valid_until, joined ? client::usable_until(*joined) : WallTime::max())};
 }
 
 RelayList ListOptions::refusal(std::string cause) const {
@@ -135,6 +159,14 @@ RelayList ListOptions::refusal(std::string cause) const {
   }
   return {.text = listed_as(*this, nobody, routers, "It could choose no relay, so this allows none."),
           .refusal = std::move(cause)};
+}
+
+std::optional<std::string> format_of_list(std::string_view text) {
+  const std::string_view first_line = text.substr(0, text.find('\n'));
+  if (first_line.starts_with(kTorrcMark)) return "torrc";
+  if (first_line.starts_with("id,address,claimed_country,")) return "csv";
+  if (first_line.contains(R"("directory_size":)")) return first_line.contains(R"("features":)") ? "geojson" : "json";
+  return text.contains('\0') ? std::nullopt : std::optional("ids");
 }
 
 }  // namespace driftway

@@ -9,16 +9,20 @@ namespace driftway {
 struct RelayList {
   std::string text;
   std::size_t relays = 0;
-  std::optional<Epoch> epoch;  // Empty for a refusal.
-  std::string refusal;         // Its cause.
+  std::optional<Epoch> epoch;              // Empty for a refusal.
+  std::string refusal;                     // Its cause.
+  WallTime valid_until = WallTime::max();  // By its verdict and its consensus.
 };
 
 struct ListOptions {
   client::Settings filter_settings;  // But for the next three.
   std::filesystem::path groups;
   std::filesystem::path consensus;
-  std::string hop;  // Empty: the exit in a torrc, and otherwise any.
+  std::string hop;  // Empty: any. A torrc then restricts all three.
   std::string format = "csv";
+  Digest vanguard_secret = system_entropy();
+
+  void keep_vanguards_of(const std::filesystem::path& torrc);  // If an earlier run wrote it, with its secret.
 
   client::Selection selection() const;  // Reads the groups. Throws Error, naming the option.
 
@@ -27,5 +31,7 @@ struct ListOptions {
   RelayList list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now) const;
   RelayList refusal(std::string cause) const;  // It lists only relays that do not exist.
 };
+
+std::optional<std::string> format_of_list(std::string_view text);  // If `fetch` may have written it.
 
 }  // namespace driftway

@@ -6,7 +6,8 @@
 namespace driftway::client {
 namespace {
 
-std::vector<Digest> follow_any(Checkpoint& checkpoint, const auto& handovers, Epoch epoch, const Statement* checked) {
+std::vector<Digest> follow_any(Checkpoint& checkpoint, const auto& handovers, Epoch epoch, const Statement* checked,
+                               const Checkpoint::Leaving& leaving = {}) {
   std::vector<Digest> passed;
   Term term{checkpoint.network, checkpoint.term_epochs, checkpoint.term_start, checkpoint.committee};
   for (const auto& handover : handovers) {
@@ -15,6 +16,7 @@ std::vector<Digest> follow_any(Checkpoint& checkpoint, const auto& handovers, Ep
     const bool known =
         checked != nullptr && statement == *checked && committee_hash(handover.successor) == statement.next_committee;
     known ? term.pass_to(handover.successor) : term.hand_over(handover);
+    if (leaving) leaving(checkpoint, statement);
     passed.push_back(checkpoint.committee_id());
     checkpoint.term_start = term.start;
     checkpoint.committee = term.committee;
@@ -58,8 +60,9 @@ void Checkpoint::learn_mirrors(const Verdict& checked) {
   if (!mirrors_of(checked).empty()) mirrors = mirrors_to_hand_on(checked, mirrors);
 }
 
-std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked) {
-  return follow_any(*this, handovers, epoch, checked);
+std::vector<Digest> Checkpoint::follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked,
+                                       const Leaving& leaving) {
+  return follow_any(*this, handovers, epoch, checked, leaving);
 }
 
 std::vector<Digest> Checkpoint::follow(std::span<const AggregateHandover> handovers, Epoch epoch,

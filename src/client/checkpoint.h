@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "client/mirrors.h"
@@ -36,7 +37,10 @@ struct Checkpoint {
   // Moves on through the handovers, but not past the committee of `epoch`. Those already passed are ignored.
   // Returns the ids of the committees that it left behind. Throws Invalid at one that is not genuine.
   // `checked` is a statement whose certificate this committee is already known to have made, if there is one.
-  std::vector<Digest> follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked = nullptr);
+  // `leaving` is shown each committee that it leaves behind, with the last statement of that one's term.
+  using Leaving = std::function<void(const Checkpoint& outgoing, const Statement& last)>;
+  std::vector<Digest> follow(std::span<const Handover> handovers, Epoch epoch, const Statement* checked = nullptr,
+                             const Leaving& leaving = {});
   std::vector<Digest> follow(std::span<const AggregateHandover> handovers, Epoch epoch, const Statement* checked);
 
   // Takes the date from a seal of this committee, and throws Invalid if it is not one. A handover's date is never used:

@@ -27,6 +27,18 @@ void add_new(std::vector<Value>& list, const std::vector<Value>& more, const std
 
 Digest checksum(ByteView state) { return hash_bytes("saved state", state); }
 
+// A static mirror ignores a query, so it has the pages as files. Each is named for its first term. Empty if it has
+// none.
+std::vector<Handover> copied_page_with(const Checkpoint& checkpoint, const Source& source) {
+  const std::uint64_t epochs_a_page = std::uint64_t{kHandoversAPage} * checkpoint.term_epochs;
+  try {
+    return handovers_at(
+        source, fmt::format("/v1/handovers-from/{}", checkpoint.term_start.value / epochs_a_page * epochs_a_page));
+  } catch (const Error&) {
+    return {};
+  }
+}
+
 }  // namespace
 
 Client::Client(Checkpoint checkpoint) : memory_{.checkpoint = std::move(checkpoint)} { memory_.checkpoint.check(); }
@@ -43,8 +55,9 @@ Client Client::open(ByteView bytes) {
   Client client(std::move(memory.checkpoint));
   client.memory_.held = std::move(memory.held);
   // A checkpoint file ends here, and so does a state that is older than checksums.
-  if (encode(client.memory_).size() != bytes.size()) {
+  if (const std::size_t left = bytes.size() - encode(client.memory_).size(); left != 0) {
     client.past_ = reader.get<Past>();
+    if (left > encode(client.past_, Digest{}).size()) client.from_future_ = reader.get<Statement>();
     const auto sum = reader.get<Digest>();
     reader.finish();
     require(sum == checksum(bytes.first(bytes.size() - sum.bytes.size())), "it is damaged");
@@ -62,7 +75,8 @@ Client Client::open(ByteView bytes) {
 
 Bytes Client::saved() const {
   if (!memory_.held) return encode(memory_);
-  Bytes state = encode(memory_, past_);
+  const bool keeps_proof = from_future_ && from_future_->epoch > memory_.held->statement.epoch;
+  Bytes state = keeps_proof ? encode(memory_, past_, *from_future_) : encode(memory_, past_);
   std::ranges::copy(checksum(state).bytes, std::back_inserter(state));
   return state;
 }
@@ -108,6 +122,7 @@ void Client::resume(Client saved, WallTime now) {
                       held != nullptr, held != nullptr ? held->epoch : Epoch{}, client.checkpoint().in_office_at);
   };
   if (rank(saved) > rank(*this)) std::swap(*this, saved);
+  if (saved.from_future_) note_sealed(*saved.from_future_, now);
   const std::vector<MirrorAddress> their_mirrors = saved.known_mirrors();
   memory_.checkpoint.mirrors = with_second_addresses(checkpoint().mirrors, their_mirrors);
   remember({.mirrors = their_mirrors});
@@ -116,7 +131,7 @@ void Client::resume(Client saved, WallTime now) {
   remember({.committees = saved.past_.committees});
 }
 
-void Client::refresh(const Source& source, WallTime now, Approach approach, const std::function<void(Epoch)>& proven) {
+void Client::refresh(const Source& source, WallTime now, Approach approach, const Proven& proven) {
   memory_.checkpoint.check_age(now);
   Visit visit(memory_, source, now, proven);
   std::optional<Held> taken = visit.take_latest(approach);
@@ -134,19 +149,36 @@ void Client::refresh(const Source& source, WallTime now, Approach approach, cons
   remember(earlier);
 }
 
+void Client::note_sealed(const Statement& checked, WallTime now) {
+  if (is_in_future(checked, now) && (!from_future_ || checked.epoch > from_future_->epoch)) from_future_ = checked;
+}
+
+// A later verdict that was on time shows that the clocks at fault were the committee's.
+bool Client::has_slow_clock(WallTime now) const {
+  return from_future_ && is_in_future(*from_future_, now) &&
+         (!memory_.held || from_future_->epoch > memory_.held->statement.epoch);
+}
+
 // No time in a damaged file can make this overflow.
 WallTime Client::successor_due() const {
   return std::min(statement()->closed_at, WallTime::max() - 2 * kLongestTrust) + checkpoint().epoch_length;
 }
 
-bool Client::is_valid(WallTime now) const { return memory_.held && client::is_valid(memory_.held->statement, now); }
+bool Client::is_valid(WallTime now) const {
+  return memory_.held && client::is_valid(memory_.held->statement, now) && !has_slow_clock(now);
+}
 
 bool Client::is_current(WallTime now) const { return is_valid(now) && now < successor_due(); }
 
-Verdict Client::verdict(WallTime now) const {
+Verdict Client::table() const {
   if (!memory_.held) throw Failure(Cause::kNoVerdict, "no source has given a verdict that passes the checks");
-  check_is_valid(memory_.held->statement, now);
   return decode<Verdict>(memory_.held->table);
+}
+
+Verdict Client::verdict(WallTime now) const {
+  if (from_future_ && has_slow_clock(now)) check_clock(*from_future_, now);
+  if (memory_.held) check_is_valid(memory_.held->statement, now);
+  return table();
 }
 
 // A static mirror has only `latest`. A cache may keep that a moment longer or shorter than it keeps the table.
@@ -160,12 +192,19 @@ Verdict Client::full_verdict(const Source& source) const {
 }
 
 // Only the last page is short, though a cache may have an earlier last one. More would let a source draw this out.
-std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source) {
+std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source,
+                              const Checkpoint::Leaving& leaving) {
   if (epoch < checkpoint.term_start) throw Error("epoch {} is older than the checkpoint", epoch.value);
   std::vector<Digest> passed;
+  bool is_static = false;
   for (int short_pages = 0; !checkpoint.serves(epoch);) {
-    const std::vector<Digest> more = checkpoint.follow(
-        handovers_at(source, fmt::format("/v1/handovers?from={}", checkpoint.term_start.value)), epoch);
+    std::vector<Digest> more;
+    if (!is_static) {
+      const std::string path = fmt::format("/v1/handovers?from={}", checkpoint.term_start.value);
+      more = checkpoint.follow(handovers_at(source, path), epoch, nullptr, leaving);
+      is_static = more.empty();
+    }
+    if (is_static) more = checkpoint.follow(copied_page_with(checkpoint, source), epoch, nullptr, leaving);
     if (more.empty() || (more.size() < kHandoversAPage && !checkpoint.serves(epoch) && ++short_pages > 1)) {
       throw Error("it does not show who succeeded the committee of epoch {}", checkpoint.term_start.value);
     }
@@ -175,7 +214,7 @@ std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source&
 }
 
 bool is_valid(const Statement& statement, WallTime now) {
-  return now <= statement.valid_until && now + kClockSlack >= statement.closed_at;
+  return now <= statement.valid_until && !is_in_future(statement, now);
 }
 
 void check_is_valid(const Statement& statement, WallTime now) {
@@ -186,8 +225,10 @@ void check_is_valid(const Statement& statement, WallTime now) {
   check_clock(statement, now);
 }
 
+bool is_in_future(const Statement& statement, WallTime now) { return now + kClockSlack < statement.closed_at; }
+
 void check_clock(const Statement& statement, WallTime now) {
-  if (now + kClockSlack >= statement.closed_at) return;
+  if (!is_in_future(statement, now)) return;
   throw Failure(Cause::kWrongClock, "epoch {} closed {} minutes after the time on this clock, which must be wrong",
                 statement.epoch.value, minutes_between(now, statement.closed_at));
 }

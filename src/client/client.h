@@ -34,10 +34,16 @@ class Client {
   // Takes the source's latest verdict. Throws Error, and changes nothing, if the source fails, or offers a verdict that
   // is altered, expired or older than the one held, or if the checkpoint is too old to trust. Whatever else than
   // Error the source throws is passed on, and changes nothing either.
-  // If it needs a second file for the table, it first checks the seal, and tells `proven` that this epoch exists.
+  // It tells `proven` of a checked seal whose table needs a second file, or that is refused as being from the future.
+  using Proven = std::function<void(const Statement&)>;
   void refresh(
       const Source& source, WallTime now, Approach approach = Approach::kDirect,
-      const std::function<void(Epoch)>& proven = [](Epoch) {});
+      const Proven& proven = [](const Statement&) {});
+
+  // A checked seal from the future shows that the clock is slow, and so cannot tell when a verdict expires. No earlier
+  // verdict is valid then, until the clock has caught up. That is saved, since the next source may hide the seal.
+  void note_sealed(const Statement& checked, WallTime now);
+  bool has_slow_clock(WallTime now) const;
 
   // Whether its last round of the sources left it without the current verdict. That is not saved.
   bool is_retrying() const { return is_retrying_; }
@@ -48,8 +54,8 @@ class Client {
   bool is_current(WallTime now) const;
   bool is_valid(WallTime now) const;
 
-  // The table (log/table.h). Throws Error if there is none, or if it has expired.
-  Verdict verdict(WallTime now) const;
+  Verdict table() const;                // See log/table.h. Throws Error if there is none.
+  Verdict verdict(WallTime now) const;  // The same, but it also throws unless that is valid.
   // Downloads the verdict that the table was made from, with its diagnostics. Throws Error unless the source has it.
   Verdict full_verdict(const Source& source) const;
   const Statement* statement() const { return memory_.held ? &memory_.held->statement : nullptr; }
@@ -77,18 +83,21 @@ class Client {
 
   Memory memory_;
   Past past_;
+  std::optional<Statement> from_future_;
   bool is_retrying_ = false;
 };
 
 // Asks `source` for handovers until `checkpoint` is the committee of `epoch`, and returns as Checkpoint::follow does.
 // Throws Error if it cannot get there.
-std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source);
+std::vector<Digest> follow_to(Checkpoint& checkpoint, Epoch epoch, const Source& source,
+                              const Checkpoint::Leaving& leaving = {});
 
 bool is_valid(const Statement& statement, WallTime now);
 void check_is_valid(const Statement& statement, WallTime now);  // Throws a Failure that says why it is not.
 
-// Throws a Failure if the epoch closed well after `now`. A clock that is far behind would take old verdicts and old
+// Whether the epoch closed well after `now`. A clock that is far behind would take old verdicts and old
 // committees for current ones.
-void check_clock(const Statement& statement, WallTime now);
+bool is_in_future(const Statement& statement, WallTime now);
+void check_clock(const Statement& statement, WallTime now);  // Throws a Failure if it is.
 
 }  // namespace driftway::client

@@ -1,5 +1,6 @@
 #include "client/client_files.h"
 
+#include <pwd.h>
 #include <unistd.h>
 
 #include "files/content.h"
@@ -15,6 +16,17 @@ constexpr std::size_t kNameDigits = 32;
 fs::path path_in(const char* variable) {
   const char* value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): nothing sets a variable.
   return value == nullptr ? "" : value;
+}
+
+// systemd sets no HOME for a service that names no user.
+fs::path home_folder() {
+  constexpr std::size_t kLargestEntryBytes = 4096;
+  if (fs::path named = path_in("HOME"); !named.empty()) return named;
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, kLargestEntryBytes> texts{};
+  getpwuid_r(geteuid(), &entry, texts.data(), texts.size(), &found);
+  return found == nullptr ? "" : entry.pw_dir;
 }
 
 // Named for the committee that it descends from, so that a forged checkpoint leaves nothing that a true one would use.
@@ -54,7 +66,7 @@ void require_current(const Client& client, WallTime now, std::string_view doubt)
 
 fs::path state_folder() {
   fs::path folder = path_in("XDG_STATE_HOME");
-  if (!folder.is_absolute()) folder = path_in("HOME") / ".local/state";
+  if (!folder.is_absolute()) folder = home_folder() / ".local/state";
   return folder.is_absolute() ? folder / "driftway-audit" : "";
 }
 
@@ -82,6 +94,10 @@ Client ClientFiles::open(WallTime now) {
   resume(client, now);
   if (!doubt_.empty()) notice_(doubt_);
   return client;
+}
+
+bool ClientFiles::has_other_checkpoint() const {
+  return start_ && encode(read_client_file(checkpoint_).checkpoint()) != encode(*start_);
 }
 
 // The states of other checkpoints count too. One that has passed through this checkpoint's committee, or has come to
@@ -149,23 +165,21 @@ bool ClientFiles::add_mirrors_of_other_states(Client& client) const {
 
 void ClientFiles::save(Client& client, WallTime now, const std::stop_token& stop) {
   if (state_.empty() && !is_default_) return;
-  const auto update = [&] {
-    if (state_.empty()) throw Error("HOME is not set");
-    fs::create_directories(fs::absolute(state_).parent_path());
+  try {
+    if (state_.empty()) throw Error("this user has no home folder");
+    make_folder(fs::absolute(state_).parent_path());
     const UpdateLock lock(state_, stop);
     resume(client, now);
     if (client.statement() == nullptr) return;
     if (!doubt_.empty()) require_current(client, now, doubt_);
     write_file_atomically(state_, text_of(client.saved()));
     if (is_default_) remove_expired_states(state_);
-  };
-  try {
-    update();
+  } catch (const Failure&) {
+    throw;
   } catch (const std::runtime_error& cause) {
-    // With no place to write, as under a read-only home, the next run will be as strict as this one.
-    if (!is_default_ || access(state_.parent_path().c_str(), W_OK) == 0) throw;
-    if (client.statement() != nullptr) require_current(client, now, doubt_.empty() ? cause.what() : doubt_);
-    notice_(fmt::format("the state is not saved: {}", cause.what()));
+    if (!is_default_) throw;
+    throw Error("the state cannot be saved, so a later run could be rolled back: {}. Give --state FILE, or --no-state",
+                cause.what());
   }
 }
 

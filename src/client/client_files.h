@@ -10,7 +10,7 @@ namespace driftway::client {
 
 Client read_client_file(const std::filesystem::path& path);  // A checkpoint, a saved state or a genesis file.
 
-std::filesystem::path state_folder();  // The user's, for this program. Empty if the environment names no home.
+std::filesystem::path state_folder();  // The user's, for this program. Empty if the user has no home.
 
 using Notice = std::function<void(const std::string&)>;  // Takes what a user should know, though it is no failure.
 
@@ -24,6 +24,7 @@ class ClientFiles {
         notice_(std::move(notice)) {}
 
   Client open(WallTime now);
+  bool has_other_checkpoint() const;  // In its file, than at the last `open`. Throws Error if that cannot be read.
 
   // If the client's checkpoint has expired, goes on from another checkpoint's default state that descends from it.
   using Descent = std::function<bool(const Checkpoint& start, const Client& state)>;

@@ -1,11 +1,20 @@
 #include "client/diagnostics.h"
 
-#include "client/held.h"
+#include "client/hedging.h"
 
 namespace driftway::client {
 namespace {
 
 constexpr int kWaitsForFullVerdict = 5;
+
+Verdict with_diagnostics(Verdict table, const Verdict& full) {
+  table.has_diagnostics = true;
+  for (std::size_t row = 0; row < table.findings.size(); ++row) {
+    table.findings[row].score_percent = full.findings.at(row).score_percent;
+    table.findings[row].estimate = full.findings.at(row).estimate;
+  }
+  return table;
+}
 
 }  // namespace
 
@@ -16,13 +25,14 @@ Verdict download_diagnostics(const Client& client, std::vector<std::string> sour
   }
   std::optional<Verdict> verdict;
   const Errand errand{.run = [&](const Source& source) { verdict = client.full_verdict(source); },
-                      .waits = kWaitsForFullVerdict};
-  std::vector<Problem> problems = ask_in_turn(sources, transport, errand);
-  if (!verdict) ask_for_held(problems, transport, errand);
-  if (verdict) return std::move(*verdict);
+                      .waits = kWaitsForFullVerdict,
+                      .takes_held = true,
+                      .deadline = transport.deadline()};
+  const std::vector<Problem> problems = ask_in_turn(sources, transport, errand);
+  if (verdict) return with_diagnostics(client.table(), *verdict);
   if (problems.empty()) throw Failure(Cause::kNoVerdict, "no source gave the diagnostics; there is none");
-  throw Failure(Cause::kNoVerdict, "no source gave the diagnostics; {}: {}", problems.back().source,
-                problems.back().cause);
+  throw Failure(Cause::kNoVerdict, "no source gave the diagnostics; {}: {}", problems.front().source,
+                problems.front().cause);
 }
 
 }  // namespace driftway::client

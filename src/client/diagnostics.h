@@ -5,8 +5,9 @@
 
 namespace driftway::client {
 
-// The full verdict behind the client's table, from the first of `sources` that has it, or with none from a mirror.
-// Throws Error if none has.
+// The client's table, with the scores and estimates of the full verdict. Nothing else is taken from that, since it has
+// only one hour's doubts. It comes from the first of `sources` that has it, or with none from a mirror. Throws Error if
+// none has.
 Verdict download_diagnostics(const Client& client, std::vector<std::string> sources, Transport& transport);
 
 }  // namespace driftway::client

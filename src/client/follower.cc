@@ -134,7 +134,8 @@ void Follower::refresh(const std::stop_token& stop) {
   }
   if (!stop.stop_requested()) refresh_at_ = session_.next_refresh();
   const std::scoped_lock lock(mutex_);
-  if (fresh) snapshot_.swap(fresh);  // The old one is freed after the lock.
+  const bool is_outdated = snapshot_ && !stop.stop_requested() && session_.has_outdated(*snapshot_);
+  if (fresh || is_outdated) snapshot_.swap(fresh);  // The old one is freed after the lock.
   failure_.swap(failure);
   ++refreshes_;
   changed_.notify_all();

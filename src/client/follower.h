@@ -15,8 +15,8 @@ class Follower {
   // A current verdict that was saved counts as the first refresh. Without one, that starts at once.
   Follower(SessionOptions options, const Clock& clock);
 
-  // The newest verdict. It stays through failed refreshes for as long as it is valid. After that, or before the first,
-  // this throws a Failure, which also says what went wrong with the last refresh.
+  // The newest verdict. It stays through failed refreshes for as long as it is valid, and none of them has outdated it.
+  // After that, or before the first, this throws a Failure, which also says what went wrong with the last refresh.
   std::shared_ptr<const Snapshot> snapshot() const;
 
   // Throws the Failure of the last refresh, if it failed or found no current verdict.

@@ -1,5 +1,6 @@
 #include "client/hedging.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <map>
 #include <ranges>
 #include <set>
@@ -26,6 +27,8 @@ constexpr std::size_t kLeastBytesASecondOnCourse = 8000;
 constexpr int kMostWaitsOnCourse =
     3;  // For a small file. A large one gets more, since it has a smaller share of the line.
 constexpr Seconds kLongestOnCourse{30};
+constexpr int kSourcesBeforeHeld = 4;  // Outside a stall, one of them has the latest.
+constexpr const char* kOutOfTime = "the refresh ran out of time. On a very slow line, raise the timeout";
 
 // Not an Error, so that it passes through the errand.
 struct FileNeeded : std::exception {
@@ -34,7 +37,8 @@ struct FileNeeded : std::exception {
 };
 
 // An errand blocks on its source. To follow several sources on one thread, it is run again over the files that a source
-// has sent so far, until it asks for no other.
+// has sent so far, until it asks for no other. A source's `held` files count as another source, after all the real
+// ones.
 class Hedging {
  public:
   Hedging(std::span<const std::string> sources, Transport& transport, const Errand& errand)
@@ -43,13 +47,15 @@ class Hedging {
   }
 
   std::vector<Problem> run() {
-    while (!is_done_ && !(queue_.empty() && attempts_.empty())) {
-      const SteadyTime until = !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
-                               : may_thin_last() ? std::min(hedge_at_, give_up_at())
-                                                 : give_up_at();
+    while (!is_done_ && !(queue_.empty() && attempts_.empty()) && !is_out_of_time()) {
+      const SteadyTime until = std::min(errand_.deadline, !queue_.empty()   ? std::max(queue_.begin()->first, hedge_at_)
+                                                          : may_thin_last() ? std::min(hedge_at_, give_up_at())
+                                                                            : give_up_at());
       // Also when that time has passed, since an answer may have come while this machine was busy.
       if (std::optional<Reply> reply = transport_.wait(until)) {
         take(std::move(*reply));
+      } else if (is_out_of_time()) {
+        break;
       } else if (queue_.empty()) {
         if (until == give_up_at()) break;
         ++hedges_;
@@ -61,10 +67,7 @@ class Hedging {
         start_next();
       }
     }
-    for (const auto& [source, attempt] : attempts_) {
-      transport_.cancel(source);
-      if (attempt.started_at + usual_wait_ <= transport_.now()) problems_.push_back({sources_[source], "it is slow"});
-    }
+    leave_the_rest();
     return std::move(problems_);
   }
 
@@ -78,6 +81,20 @@ class Hedging {
     bool was_set_aside = false;
     std::string awaited;
   };
+
+  const std::string& name_of(std::size_t source) const { return sources_[source % sources_.size()]; }
+  bool is_held(std::size_t source) const { return source >= sources_.size(); }
+  bool is_out_of_time() const { return !is_done_ && transport_.now() >= errand_.deadline; }
+
+  void leave_the_rest() {
+    for (const auto& [source, attempt] : attempts_) {
+      transport_.cancel(source);
+      if (attempt.started_at + usual_wait_ <= transport_.now()) problems_.push_back({name_of(source), "it is slow"});
+    }
+    if (!is_out_of_time() || (attempts_.empty() && queue_.empty())) return;
+    const std::size_t next = attempts_.empty() ? queue_.begin()->second : attempts_.begin()->first;
+    problems_.insert(problems_.begin(), {name_of(next), kOutOfTime});
+  }
 
   // The time that it took to ask them all, or to get the fallback, says how slow the client's own line may be.
   SteadyTime give_up_at() const {
@@ -163,7 +180,7 @@ class Hedging {
     const std::size_t source = reply.id;
     if (!errand_.has_fallback()) last_without_fallback_ = transport_.now();
     const bool is_behind = reply.failure.contains(kNotCaughtUp);
-    if (is_behind || reply.cause_is_lost) maybe_behind_.insert(source);
+    if (is_behind || reply.cause_is_lost) queue_held(source);
     // That says nothing of any line, so there is no need to back off. But one such source is tried at a time.
     if (reply.retry_after && is_behind) {
       return pass_over(source, reply.failure, *reply.retry_after * std::ssize(sources_));
@@ -180,6 +197,16 @@ class Hedging {
     advance(source);
     // A change of committee takes a second file. Only the first counts, so a staller can buy no more than one wait.
     if (is_first_file && attempts_.contains(source)) postpone_hedge(hedge_wait());
+  }
+
+  // Not last, or each slow source in the queue would keep it back.
+  void queue_held(std::size_t source) {
+    if (!errand_.takes_held || is_held(source) || !maybe_behind_.insert(source).second) return;
+    auto place = queue_.begin();
+    for (int ahead = 0; place != queue_.upper_bound(began_at_); ++place) {
+      if (!is_held(place->second) && ++ahead > kSourcesBeforeHeld) break;
+    }
+    queue_.emplace_hint(place, began_at_, sources_.size() + source);
   }
 
   // A machine that wakes late is starved, and more downloads would only add to its load. But only once for each source
@@ -215,9 +242,12 @@ class Hedging {
     try {
       attempt.run(downloaded);
     } catch (const FileNeeded& needed) {
+      if (crowds_out_others(attempt.bytes, bytes_kept())) return pass_over(source, kTooLargeForMemory);
       if (is_behind_another(source)) return set_aside(source);
       attempt.awaited = needed.path;
-      return transport_.start(source, sources_[source], needed.path);
+      return transport_.start(
+          source, name_of(source),
+          is_held(source) ? boost::replace_first_copy(needed.path, "/latest/", "/held/") : needed.path);
     } catch (const Error& cause) {
       return pass_over(source, cause.what());
     } catch (const std::bad_alloc&) {
@@ -225,6 +255,14 @@ class Hedging {
     }
     attempts_.erase(source);
     is_done_ = true;
+  }
+
+  std::size_t bytes_kept() const {
+    std::size_t bytes = 0;
+    for (const auto* attempts : {&attempts_, &set_aside_}) {
+      for (const auto& [source, attempt] : *attempts) bytes += attempt.bytes;
+    }
+    return bytes;
   }
 
   // Whether its first file has just come, and another source is already sending its second.
@@ -244,7 +282,7 @@ class Hedging {
 
   void pass_over(std::size_t source, std::string cause, std::optional<Milliseconds> retry_after = {}) {
     attempts_.erase(source);
-    problems_.push_back({sources_[source], std::move(cause), maybe_behind_.contains(source)});
+    problems_.push_back({name_of(source), std::move(cause)});
     const SteadyTime now = transport_.now();
     hedge_at_ = now;
     if (retry_after && now + *retry_after <= began_at_ + kLastRetry) queue_.emplace(now + *retry_after, source);

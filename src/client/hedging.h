@@ -10,7 +10,6 @@ namespace driftway::client {
 struct Problem {
   Url source;
   std::string cause;
-  bool may_be_behind = false;  // It has not caught up with its peers, or its reply does not rule that out.
 };
 
 struct Errand {
@@ -18,6 +17,10 @@ struct Errand {
   // download, and must let through whatever else than Error the source throws. Each try of a source has its own copy.
   std::function<void(const Source&)> run;
   int waits = 1;  // How many of the transport's usual waits its first file may take.
+  // After a restart in a stall no mirror can tell which verdict is the latest, but each serves the one that it holds.
+  // With this, a source that may be such a one gets a second turn, with its `held` files in place of `latest`.
+  bool takes_held = false;
+  SteadyTime deadline = SteadyTime::max();
   // Whether there is now an outcome to fall back on, so that the last slow sources are not worth a long wait.
   std::function<bool()> has_fallback = [] { return false; };
   // Whether to leave the other sources alone, when so many have said that they are busy.

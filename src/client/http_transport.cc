@@ -1,7 +1,12 @@
 #include "client/http_transport.h"
 
+#include <pthread.h>
+
 #include <algorithm>
+#include <atomic>
 #include <map>
+#include <mutex>
+#include <thread>
 
 #include "client/failure.h"
 #include "client/served_files.h"
@@ -13,6 +18,59 @@ namespace {
 
 constexpr Milliseconds kUsualProxyWait{2000};
 constexpr Milliseconds kLongestPoll{1000};
+constexpr Seconds kLongestWaitAtExit{10};
+
+// `exit` tears down libcurl's TLS library under the threads that still use it. So it first stops them, and waits until
+// each has let go of its CurlUse.
+class CurlUse {
+ public:
+  CurlUse() {
+    prepare();
+    ++all_->count;
+    ++on_this_thread_;
+  }
+  CurlUse(const CurlUse&) = delete;
+  CurlUse& operator=(const CurlUse&) = delete;
+  ~CurlUse() {
+    --on_this_thread_;
+    --all_->count;
+  }
+
+  // Stops at exit. Throws Cancelled if that has begun.
+  std::stop_token until_exit() const {
+    if (all_->exit.stop_requested()) throw client::Cancelled();
+    return all_->exit.get_token();
+  }
+
+  // Handlers run in reverse order, so this one is registered after those of libcurl's start.
+  static void prepare() {
+    static std::once_flag once;
+    std::call_once(once, [] {
+      all_ = new All;
+      curl_global_init(CURL_GLOBAL_DEFAULT);
+      pthread_atfork(nullptr, nullptr, [] { all_ = new All{.of_parent = all_}; });
+      std::atexit(stop_all);
+    });
+  }
+
+ private:
+  struct All {  // Never destroyed, since threads run on during exit.
+    std::stop_source exit;
+    std::atomic<int> count = 0;
+    const All* of_parent = nullptr;  // After a fork. Its threads are not in this process.
+  };
+
+  static void stop_all() {
+    all_->exit.request_stop();
+    const auto deadline = HttpTransfer::Clock::now() + kLongestWaitAtExit;
+    while (all_->count > on_this_thread_ && HttpTransfer::Clock::now() < deadline) {
+      std::this_thread::sleep_for(Milliseconds{1});
+    }
+  }
+
+  static inline All* all_ = nullptr;
+  static inline thread_local int on_this_thread_ = 0;  // A signal's handler may call `exit` in a download.
+};
 
 client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) {
   try {
@@ -41,6 +99,11 @@ class HttpTransport : public client::Transport {
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     HttpTransfer& transfer = transfers_.try_emplace(id, patience_, proxy_).first->second;
+    transfer.check_growth_by([this](std::size_t bytes) {
+      std::size_t of_all = 0;
+      for (auto& [other, running] : transfers_) of_all += running.body().size();
+      if (client::crowds_out_others(bytes, of_all)) throw Error("{}", client::kTooLargeForMemory);
+    });
     const auto deadline = HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload;
     curl_multi_add_handle(multi_.get(), transfer.prepare(source, path, deadline, client::largest_bytes_of(path)));
   }
@@ -63,9 +126,11 @@ class HttpTransport : public client::Transport {
   }
 
   std::optional<client::Reply> wait(SteadyTime until) override {
-    const std::stop_callback wake(stop_, [&] { curl_multi_wakeup(multi_.get()); });
+    const auto wake = [&] { curl_multi_wakeup(multi_.get()); };
+    const std::stop_callback at_stop(stop_, wake);
+    const std::stop_callback at_exit(exit_, wake);
     for (int count = 0;;) {
-      if (stop_.stop_requested()) throw client::Cancelled();
+      if (stop_.stop_requested() || exit_.stop_requested()) throw client::Cancelled();
       if (const CURLMcode failure = curl_multi_perform(multi_.get(), &count); failure != CURLM_OK) {
         throw Error("cannot download: {}", curl_multi_strerror(failure));
       }
@@ -78,6 +143,7 @@ class HttpTransport : public client::Transport {
 
   SteadyTime now() const override { return std::chrono::floor<Milliseconds>(HttpTransfer::Clock::now()); }
   Milliseconds usual_wait() const override { return proxy_.empty() ? kUsualDirectWait : kUsualProxyWait; }
+  Milliseconds patience() const override { return patience_; }
 
  private:
   client::Reply finish(const CURLMsg& done) {
@@ -91,6 +157,8 @@ class HttpTransport : public client::Transport {
   Milliseconds patience_;
   std::string proxy_;
   std::stop_token stop_;
+  CurlUse use_;
+  std::stop_token exit_ = use_.until_exit();
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(), curl_multi_cleanup};
   std::map<std::size_t, HttpTransfer> transfers_;
 };
@@ -100,5 +168,7 @@ class HttpTransport : public client::Transport {
 std::unique_ptr<client::Transport> make_http_transport(Milliseconds patience, std::string proxy, std::stop_token stop) {
   return std::make_unique<HttpTransport>(patience, std::move(proxy), std::move(stop));
 }
+
+void prepare_http_for_exit() { CurlUse::prepare(); }
 
 }  // namespace driftway

@@ -1,7 +1,5 @@
 #include "client/refresh.h"
 
-#include "client/held.h"
-
 namespace driftway::client {
 namespace {
 
@@ -22,21 +20,31 @@ class Search {
     client_.checkpoint().check_age(began_);  // No source is to blame for that.
     const Errand errand{
         .run =
-            [this, approach = std::optional<Approach>()](const Source& source) mutable {
-              if (!approach) approach = next_approach();
-              ask(source, *approach);
+            [this, plan = std::optional<Plan>()](const Source& source) mutable {
+              if (!plan) plan = {next_approach(), now()};
+              ask(source, *plan);
             },
         .waits = waits_for_file(),
-        .has_fallback = [this] { return has_answer_ && client_.statement()->epoch >= latest_proven_; },
+        .takes_held = true,
+        .deadline = transport_.deadline(),
+        .has_fallback =
+            [this] {
+              return (has_answer_ && client_.statement()->epoch >= latest_proven_) || client_.has_slow_clock(now());
+            },
         .has_asked_enough =
             [&](int busy_replies) { return is_brief && busy_replies + useless_answers_ >= kMostUselessAnswers; }};
     std::vector<Problem> problems = ask_in_turn(sources, transport_, errand);
-    if (!client_.is_current(now())) ask_for_held(problems, transport_, errand);
     client_.note_refresh(now());
     return problems;
   }
 
  private:
+  // It is fixed for each try of a source, which must ask for the same files each time that it is run.
+  struct Plan {
+    Approach approach;
+    WallTime asked_at;
+  };
+
   WallTime now() const { return began_ + (transport_.now() - began_at_); }
 
   // By the client's own clock, so that no source can buy itself time.
@@ -53,7 +61,7 @@ class Search {
                                                                             : Approach::kDirect;
   }
 
-  void ask(const Source& source, Approach approach) {
+  void ask(const Source& source, const Plan& plan) {
     bool has_answered = false;
     const auto noting_answers = [&](const std::string& path) {
       Bytes file = source(path);
@@ -61,11 +69,12 @@ class Search {
       return file;
     };
     try {
-      const WallTime asked_at = now();
-      client_.refresh(noting_answers, asked_at, approach,
-                      [&](Epoch epoch) { latest_proven_ = std::max(latest_proven_, epoch); });
+      client_.refresh(noting_answers, plan.asked_at, plan.approach, [&](const Statement& sealed) {
+        latest_proven_ = std::max(latest_proven_, sealed.epoch);
+        client_.note_sealed(sealed, now());
+      });
       has_answer_ = true;
-      if (client_.is_current(asked_at) && client_.statement()->epoch >= latest_proven_) return;
+      if (client_.is_current(now()) && client_.statement()->epoch >= latest_proven_) return;
       throw Error("it has nothing newer than epoch {}", client_.statement()->epoch.value);
     } catch (const Error&) {
       useless_answers_ += has_answered ? 1 : 0;
@@ -103,7 +112,7 @@ bool leads_to(const Checkpoint& start, const Checkpoint& later, std::span<const 
     require(followed.committee_id() == later.committee_id(), "its handovers lead to another committee");
     is_shown = true;
   };
-  ask_in_turn(sources, transport, {.run = follow, .waits = kWaitsForLargeFile});
+  ask_in_turn(sources, transport, {.run = follow, .waits = kWaitsForLargeFile, .deadline = transport.deadline()});
   return is_shown;
 }
 

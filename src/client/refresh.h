@@ -7,9 +7,9 @@
 namespace driftway::client {
 
 // Asks the sources, as ask_in_turn does, until the client holds a verdict whose successor is not due. No number of
-// sources with nothing newer is believed while another is left. `now` is the time at the start.
-// Returns what was wrong with those that it passed over. Whether it succeeded shows in the client. Throws Error if the
-// checkpoint is too old.
+// sources with nothing newer is believed while another is left, until the transport's deadline. `now` is the time at
+// the start. Returns what was wrong with those that it passed over. Whether it succeeded shows in the client. Throws
+// Error if the checkpoint is too old.
 std::vector<Problem> refresh(Client& client, std::span<const std::string> sources, Transport& transport, WallTime now);
 
 // The same, from mirrors drawn among those that the client knows. Throws Error if it knows none.

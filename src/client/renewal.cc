@@ -9,6 +9,14 @@ namespace driftway::client {
 namespace {
 
 constexpr Seconds kLongestBusy{60};
+constexpr std::chrono::days kMostBackdating{1};  // It comes off the time for which the checkpoint is trusted.
+
+// Whoever has one name has all those below it. Under a suffix such as co.uk, this errs on the safe side.
+std::string_view domain_of(std::string_view host) {
+  const std::size_t last_dot = host.rfind('.');
+  const bool is_address = host.starts_with('[') || host.find_first_not_of("0123456789.") == host.npos;
+  return is_address || last_dot == host.npos ? host : host.substr(host.substr(0, last_dot).rfind('.') + 1);
+}
 
 // The hosts whose word counts.
 class Vouchers {
@@ -19,7 +27,7 @@ class Vouchers {
   void add(const Url& node, std::span<const Sender> senders) {
     const std::string& host = senders.front().host;
     const bool is_own = route_.empty() && names_loopback(node.with_secret());
-    if (!is_own && (!is_authenticated(node) || std::ranges::count(hosts_, host) != 0)) return;
+    if (!is_own && (!is_authenticated(node) || std::ranges::count(hosts_, domain_of(host), domain_of) != 0)) return;
     for (const Sender& sender : senders) {
       if (sender.host != host || (!is_own && addresses_.contains(sender.address))) return;
     }
@@ -34,10 +42,9 @@ class Vouchers {
   const std::vector<std::string>& hosts() const { return hosts_; }
 
  private:
-  // Only Tor proves an .onion name. Any other route hands it to a resolver, whose answer proves nothing.
+  // Only Tor proves an .onion name. Any other proxy hands it to a resolver, whose answer proves nothing.
   bool is_authenticated(const Url& node) const {
-    const bool may_be_tor = route_.starts_with("socks5h://") || route_.starts_with("socks4a://");
-    return scheme_of(node.with_secret()) == "https" || (may_be_tor && host_of(node.with_secret()).ends_with(".onion"));
+    return scheme_of(node.with_secret()) == "https" || (is_socks(route_) && names_onion(node.with_secret()));
   }
 
   std::string route_;
@@ -68,8 +75,14 @@ Reply download_patiently(Transport& transport, const Url& node, const std::strin
   return reply;
 }
 
-Checkpoint shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, WallTime now, Vouchers& vouchers) {
+struct Shown {
+  Checkpoint current;
+  std::optional<Checkpoint> outgoing;  // The earliest before it whose last verdict is still valid.
+};
+
+Shown shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, WallTime now, Vouchers& vouchers) {
   std::vector<Sender> senders;
+  std::optional<Checkpoint> outgoing;
   const Source source = [&](const std::string& path) {
     Reply reply = download_patiently(transport, node, path);
     senders.push_back(reply.sender);
@@ -78,7 +91,10 @@ Checkpoint shown_by(const Url& node, Checkpoint checkpoint, Transport& transport
   try {
     const auto bundle = bundle_at(source, "/v1/epochs/latest/bundle");
     require(bundle.seal.statement.network == checkpoint.network, "it is of another network");
-    follow_to(checkpoint, bundle.seal.statement.epoch, source);
+    follow_to(checkpoint, bundle.seal.statement.epoch, source, [&](const Checkpoint& left, const Statement& last) {
+      if (outgoing || !is_valid(last, now) || last.closed_at < now - kMostBackdating) return;
+      outgoing.emplace(left).in_office_at = std::min(last.closed_at, now);
+    });
     checkpoint.renew(bundle.seal, now);
     check_clock(bundle.seal.statement, now);
     require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
@@ -87,7 +103,7 @@ Checkpoint shown_by(const Url& node, Checkpoint checkpoint, Transport& transport
     throw Error("{} gives no checkpoint: {}", node, cause.what());
   }
   vouchers.add(node, senders);
-  return checkpoint;
+  return {std::move(checkpoint), std::move(outgoing)};
 }
 
 }  // namespace
@@ -97,9 +113,9 @@ Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& 
   if (nodes.empty()) throw Error("no node is named");
   if (start.is_too_old(now)) check_may_vouch(nodes, proxy);
   Vouchers vouchers(proxy);
-  Checkpoint first = shown_by(nodes.front(), start, transport, now, vouchers);
+  auto [first, outgoing] = shown_by(nodes.front(), start, transport, now, vouchers);
   for (const Url& node : nodes.subspan(1)) {
-    const Checkpoint other = shown_by(node, start, transport, now, vouchers);
+    const auto [other, its_outgoing] = shown_by(node, start, transport, now, vouchers);
     if (other.term_start != first.term_start || other.committee != first.committee) {
       throw Error(
           "{} and {} show different committees, from epochs {} and {}. Unless one has just taken over, one of the two "
@@ -107,11 +123,18 @@ Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& 
           nodes.front(), node, first.term_start.value, other.term_start.value);
     }
     first.in_office_at = std::min(first.in_office_at, other.in_office_at);
+    // A forged succession can end in the true committee, so all must show the same one before that too.
+    if (encode(outgoing) != encode(its_outgoing)) outgoing.reset();
+  }
+  if (outgoing) {
+    outgoing->mirrors = std::move(first.mirrors);
+    first = std::move(*outgoing);
   }
   if (!start.is_too_old(now)) return {std::move(first)};
   if (!vouchers.suffice()) {
     throw Error(
-        "{} different hosts must answer, and {} did{}{}. Nodes that redirect to one host, or share its address, count "
+        "{} different hosts must answer, and {} did{}{}. Nodes that redirect to one host, or share its domain or "
+        "address, count "
         "once, and one that redirects only some files does not count",
         kLeastVouchingHosts, vouchers.hosts().size(), vouchers.hosts().empty() ? "" : ": ",
         fmt::join(vouchers.hosts(), " and "));

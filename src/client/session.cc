@@ -8,6 +8,7 @@ namespace driftway::client {
 namespace {
 
 constexpr std::size_t kMostProblemsTold = 6;
+constexpr std::chrono::minutes kMoreForSlowLine{15};  // Or a follower there would never get its first verdict.
 constexpr int kEarlyRefreshIsSoonerBy = 6;
 constexpr int kEarlyPausesAnEpoch = 30;  // It leaves one of these for sealing.
 
@@ -31,18 +32,22 @@ std::shared_ptr<const Snapshot> Session::saved() {
 
 std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
   has_shown_ = false;
-  if (client_.checkpoint().is_too_old(now())) replace_expired_checkpoint(stop);
+  const auto transport = options_.new_transport(stop);
+  if (ran_out_of_time_) transport->extend_deadline(kMoreForSlowLine);
+  reopen_files();
+  if (client_.checkpoint().is_too_old(now())) replace_expired_checkpoint(*transport);
   const WallTime began_at = now();
-  ask_sources(stop);
+  ask(options_.sources, *transport);
   // The sources' answers may be from before a sleep of this machine.
-  if (now() - began_at > client_.checkpoint().epoch_length / 2 && !client_.is_current(now())) ask_sources(stop);
-  if (!client_.is_valid(now()) && options_.sources.empty() && files_.add_mirrors_of_other_states(client_)) {
-    ask_sources(stop);
+  if (now() - began_at > client_.checkpoint().epoch_length / 2 && !client_.is_current(now())) {
+    ask(options_.sources, *transport);
   }
+  if (!client_.is_valid(now()) && options_.sources.empty()) ask_mirrors_of_other_states(*transport);
+  ran_out_of_time_ = !client_.is_valid(now()) && transport->now() >= transport->deadline();
   save(stop);
   Verdict verdict = client_.verdict(now());
   for (bool lacks_diagnostics = options_.diagnostics; lacks_diagnostics;) {
-    verdict = download_diagnostics(client_, options_.sources, *options_.new_transport(stop));
+    verdict = download_diagnostics(client_, options_.sources, *transport);
     save(stop);  // Another run may have shown a later verdict meanwhile.
     lacks_diagnostics = client_.verdict(now()).epoch != verdict.epoch;
   }
@@ -51,6 +56,15 @@ std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
                                 utc_text(client_.successor_due())));
   }
   return snapshot_of(std::move(verdict));
+}
+
+bool Session::has_outdated(const Snapshot& snapshot) const {
+  return client_.statement() == nullptr || *client_.statement() != snapshot.statement || client_.has_slow_clock(now());
+}
+
+bool Session::is_outdated(const Snapshot& snapshot) {
+  save({});
+  return has_outdated(snapshot);
 }
 
 WallTime Session::next_refresh() {
@@ -65,24 +79,50 @@ WallTime Session::next_refresh() {
   return time;
 }
 
-// The file may have been renewed since the start. Nothing that the client holds is still valid, so none of it is kept.
-void Session::replace_expired_checkpoint(const std::stop_token& stop) {
-  if (std::error_code unseen; std::filesystem::is_regular_file(options_.checkpoint, unseen)) {
-    client_ = failing_as(Cause::kBadFile, [&] { return files_.open(now()); });
+// The checkpoint's file may have been renewed since the start, or may now be of a relaunched network. One that is too
+// old changes nothing, so a clock that leaps ahead for a moment costs the client nothing that it knows.
+void Session::reopen_files() {
+  if (std::error_code unseen; !std::filesystem::is_regular_file(options_.checkpoint, unseen)) return;
+  const bool needs_another = client_.checkpoint().is_too_old(now());
+  try {
+    if (!needs_another && !files_.has_other_checkpoint()) return;
+    ClientFiles files = files_;
+    Client reopened = files.open(now());
+    const Checkpoint given = reopened.checkpoint();
+    if (given.is_too_old(now())) return;
+    if (client_.descends_from(given)) {
+      reopened.resume(client_, now());
+    } else if (!needs_another && given.network == client_.checkpoint().network &&
+               given.term_start < client_.checkpoint().term_start) {
+      return;  // It could only lead back.
+    }
+    files_ = std::move(files);
+    client_ = std::move(reopened);
+  } catch (const std::runtime_error& cause) {
+    if (needs_another) throw Failure(Cause::kBadFile, "{}", cause.what());
+    options_.notice(fmt::format("it goes on from the checkpoint that it started with: {}", cause.what()));
   }
+}
+
+void Session::replace_expired_checkpoint(Transport& transport) {
   files_.replace_expired(client_, now(), [&](const Checkpoint& start, const Client& state) {
     const std::vector<std::string> sources =
         options_.sources.empty() ? draw_mirrors(state.checkpoint().mirrors, random_, state.former_mirrors())
                                  : options_.sources;
-    return leads_to(start, state.checkpoint(), sources, *options_.new_transport(stop));
+    return leads_to(start, state.checkpoint(), sources, transport);
   });
 }
 
-void Session::ask_sources(const std::stop_token& stop) {
-  const auto transport = options_.new_transport(stop);
-  const std::vector<Problem> problems = options_.sources.empty()
-                                            ? client::refresh(client_, random_, *transport, now())
-                                            : client::refresh(client_, options_.sources, *transport, now());
+void Session::ask_mirrors_of_other_states(Transport& transport) {
+  const std::size_t known = client_.former_mirrors().size();
+  if (!files_.add_mirrors_of_other_states(client_)) return;
+  ask(draw_mirrors(std::span(client_.former_mirrors()).subspan(known), random_), transport);
+}
+
+void Session::ask(std::span<const std::string> sources, Transport& transport) {
+  if (transport.now() >= transport.deadline()) return;
+  const std::vector<Problem> problems = sources.empty() ? client::refresh(client_, random_, transport, now())
+                                                        : client::refresh(client_, sources, transport, now());
   const std::size_t told = std::min(problems.size(), std::max(options_.sources.size(), kMostProblemsTold));
   for (const Problem& each : std::span(problems).first(told)) {
     options_.notice(fmt::format("passed over {}: {}", each.source, each.cause));
@@ -91,7 +131,12 @@ void Session::ask_sources(const std::stop_token& stop) {
 }
 
 void Session::save(const std::stop_token& stop) {
-  failing_as(Cause::kBadFile, [&] { files_.save(client_, now(), stop); });
+  try {
+    failing_as(Cause::kBadFile, [&] { files_.save(client_, now(), stop); });
+  } catch (const Failure& failure) {
+    if (options_.must_save) throw;
+    options_.notice(failure.what());
+  }
 }
 
 std::shared_ptr<const Snapshot> Session::snapshot_of(Verdict verdict) {

@@ -22,6 +22,7 @@ struct SessionOptions {
   bool keeps_default_state = true;
   std::vector<std::string> sources;  // None: the mirrors that the network names.
   bool diagnostics = false;
+  bool must_save = true;  // If not, a state that cannot be saved is only a notice. The caller must refuse rollbacks.
   bool refreshes_early = false;  // In the first fifth of an epoch. Mirrors could not serve all clients then.
   std::function<std::unique_ptr<Transport>(std::stop_token)> new_transport;
   Notice notice = [](const std::string&) {};
@@ -39,13 +40,20 @@ class Session {
   // none, and Cancelled soon after `stop`.
   std::shared_ptr<const Snapshot> refresh(const std::stop_token& stop = {});
 
+  // Whether the session has since checked a later verdict, or found the clock slow, even if that refresh then failed.
+  bool has_outdated(const Snapshot& snapshot) const;
+  // The same, after a look at what other runs have saved.
+  bool is_outdated(const Snapshot& snapshot);
+
   // Drawn afresh at each call. It is soon unless the last of the two calls above gave a snapshot.
   WallTime next_refresh();
 
  private:
   WallTime now() const { return clock_->now().wall; }  // Read at each step, since a sleep may come between any two.
-  void replace_expired_checkpoint(const std::stop_token& stop);
-  void ask_sources(const std::stop_token& stop);
+  void reopen_files();
+  void replace_expired_checkpoint(Transport& transport);
+  void ask(std::span<const std::string> sources, Transport& transport);  // With none, the client's own mirrors.
+  void ask_mirrors_of_other_states(Transport& transport);
   void save(const std::stop_token& stop);
   std::shared_ptr<const Snapshot> snapshot_of(Verdict verdict);
 
@@ -55,6 +63,7 @@ class Session {
   Client client_;
   Random random_{system_entropy(), "client"};
   bool has_shown_ = false;
+  bool ran_out_of_time_ = false;  // Its last refresh did, and left it with no valid verdict.
 };
 
 }  // namespace driftway::client

@@ -3,9 +3,12 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
+#include <ranges>
 #include <set>
 
 #include "base/quoted_text.h"
+#include "base/random.h"
 #include "client/failure.h"
 #include "files/utc_time.h"
 
@@ -14,6 +17,10 @@ namespace {
 
 constexpr std::size_t kFingerprintDigits = 40;
 constexpr std::chrono::hours kReasonablyLive{24};  // For so long after its end, Tor still uses a consensus.
+constexpr std::size_t kVanguards = 4;              // This and the next are as in Tor.
+constexpr std::chrono::days kLongestAsVanguard{12};
+
+using Weights = std::map<std::string, std::uint32_t>;  // By a relay's name in a torrc.
 
 std::optional<std::string> fingerprint_in(std::string_view id) {
   if (id.starts_with('$')) id.remove_prefix(1);
@@ -32,7 +39,7 @@ bool suits(const TorRouter& router, Hop hop) {
 }
 
 void check_usable(const TorConsensus& consensus, const TorFilter& filter, WallTime now) {
-  if (now > consensus.valid_until + kReasonablyLive) {
+  if (now > usable_until(consensus)) {
     throw Failure(Cause::kBadFile, "the consensus expired at {}: get a new one", utc_text(consensus.valid_until));
   }
   for (const std::string& flag : filter.flags) {
@@ -64,6 +71,28 @@ std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice&
   return candidates;
 }
 
+// Each relay has a lot that lasts, so a change of the list replaces only the vanguards that it must. An address may
+// have no router, and so is not relied on: with no fingerprint among the names, all serve.
+std::set<std::string> vanguards_among(const Weights& names, const VanguardDraw& draw) {
+  constexpr std::uint64_t kLots = std::uint64_t{1} << 53;
+  std::set<std::pair<double, std::string>> by_lot;
+  for (const auto& [name, weight] : names) {
+    if (!name.starts_with('$')) continue;
+    const Seconds offset{Random(draw.secret, name).below(Seconds{kLongestAsVanguard}.count())};
+    Random random(draw.secret,
+                  fmt::format("{} {}", name, (draw.time.time_since_epoch() + offset) / kLongestAsVanguard));
+    by_lot.emplace(-std::log(static_cast<double>(random.below(kLots) + 1) / kLots) / std::max(weight, 1U), name);
+  }
+  if (by_lot.empty()) return {std::views::keys(names).begin(), std::views::keys(names).end()};
+  std::set<std::string> vanguards;
+  for (const auto& [lot, name] : std::views::take(by_lot, kVanguards)) vanguards.insert(name);
+  return vanguards;
+}
+
+std::string allowing_only(std::string_view option, const auto& names) {
+  return fmt::format("/{0}\n{0} {1}\n", option, fmt::join(names, ","));
+}
+
 }  // namespace
 
 std::optional<Hop> hop_named(std::string_view name) {
@@ -71,6 +100,8 @@ std::optional<Hop> hop_named(std::string_view name) {
   if (name == "middle") return Hop::kMiddle;
   return name == "exit" ? std::optional(Hop::kExit) : std::nullopt;
 }
+
+WallTime usable_until(const TorConsensus& consensus) { return consensus.valid_until + kReasonablyLive; }
 
 std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verdict, const TorConsensus& consensus,
                                              const TorFilter& filter, WallTime now) {
@@ -104,20 +135,28 @@ std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verd
   return routers;
 }
 
-std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers) {
-  std::set<std::string> names;
+std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers,
+                      const VanguardDraw& draw) {
+  Weights names;
   for (std::size_t row = 0; row < relays.size(); ++row) {
     if (const auto fingerprint = routers.empty() ? fingerprint_in(relays[row].id) : routers[row]->fingerprint) {
-      names.insert("$" + *fingerprint);
+      names["$" + *fingerprint] = routers.empty() ? 1 : routers[row]->bandwidth;
       continue;
     }
     for (const IpAddress& ip : relays[row].addresses.all()) {
-      names.insert(family_of(ip) == kIpv6 ? fmt::format("[{}]", to_string(ip)) : to_string(ip));
+      names.try_emplace(family_of(ip) == kIpv6 ? fmt::format("[{}]", to_string(ip)) : to_string(ip));
     }
   }
   if (names.empty()) return torrc_for(hop, nobody().relays);
-  constexpr std::array kOptions{"EntryNodes", "MiddleNodes", "ExitNodes"};
-  return fmt::format("/{0}\n{0} {1}\n", kOptions.at(std::to_underlying(hop)), fmt::join(names, ","));
+  if (hop == Hop::kExit) return allowing_only("ExitNodes", std::views::keys(names));
+  if (hop == Hop::kMiddle) {  // In onion circuits, the two layers of vanguards override MiddleNodes.
+    return "/HSLayer3Nodes\n" + allowing_only("HSLayer2Nodes", vanguards_among(names, draw)) +
+           allowing_only("MiddleNodes", std::views::keys(names));
+  }
+  // Tor exits at a lone entry beside an onion service, which once betrayed its guard by refusing to meet clients there.
+  // Since 0.4.7 it meets them there too.
+  if (names.size() == 1) names.try_emplace("$" + nobody().relays.front().id);
+  return allowing_only("EntryNodes", std::views::keys(names));
 }
 
 Verdict nobody() {

@@ -15,6 +15,8 @@ struct TorFilter {
   std::uint32_t least_bandwidth = 0;
 };
 
+WallTime usable_until(const TorConsensus& consensus);  // By Tor itself.
+
 // Keeps the relays that are routers of the consensus and pass the filter, and returns those routers in step with the
 // choice's rows. A router must be at the IPv4 address that was timed, or its place is not proven. It is the one whose
 // fingerprint is the relay's id, or, if the id is no fingerprint, the fastest at that address.
@@ -22,10 +24,18 @@ struct TorFilter {
 std::vector<const TorRouter*> join_consensus(Choice& choice, const Verdict& verdict, const TorConsensus& consensus,
                                              const TorFilter& filter, WallTime now);
 
+// Tor shields its guard by taking the second hop of every onion circuit from a few lasting relays, its vanguards. It
+// draws those from all routers, so a torrc for the middle hop has to name others. They follow from this.
+struct VanguardDraw {
+  Digest secret;
+  WallTime time;
+};
+
 // Lines for a torrc that allow only these relays at the hop, and void any earlier lines for it. A relay is named by its
 // router, if `routers` are given, or by its id if that is a fingerprint, or else by its addresses. No other text of a
 // relay's gets in, since Tor would take it for a nickname that anybody may have, or for a whole country.
-std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers = {});
+std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const TorRouter* const> routers = {},
+                      const VanguardDraw& draw = {});
 
 // A list that allows nothing, where an empty one would allow everything. Its relays are unverified, and have
 // fingerprints that no key has. There are two, because Tor refuses a lone entry relay beside an onion service.

@@ -6,12 +6,21 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/error.h"
-#include "base/numbers.h"
+#include "http/client/client.h"
 
 namespace driftway::client {
 
 inline constexpr const char* kTooLargeForMemory = "its answer takes more memory than there is";
+inline constexpr int kStallsARefresh = 12;  // Four minutes by default: a new client's files at 32 kbit/s.
+
+// Sources that are asked together share the room of one largest file. But none can deny another an ordinary one.
+inline bool crowds_out_others(std::size_t its_bytes, std::size_t bytes_of_all) {
+  constexpr std::size_t kOwnBytes = 10 << 20;
+  constexpr std::size_t kSharedBytes = 64 << 20;
+  return its_bytes > kOwnBytes && bytes_of_all > std::max(kSharedBytes, its_bytes + kOwnBytes);
+}
 
 // Who sent a file, which after a redirect is not who was asked. Each is empty if the transport cannot tell.
 struct Sender {
@@ -46,19 +55,31 @@ class Transport {
   virtual std::optional<Reply> wait(SteadyTime until) = 0;  // The next reply, or none once it is that late.
   virtual SteadyTime now() const = 0;
   virtual Milliseconds usual_wait() const = 0;  // Most small downloads from a sound source take less.
+  virtual Milliseconds patience() const { return kDefaultSourcePatience; }  // For how long a source may stall.
+
+  // A transport serves one refresh, all of whose errands must end by this time. It counts from the first call.
+  SteadyTime deadline() {
+    if (!deadline_) deadline_ = now() + kStallsARefresh * patience();
+    return *deadline_;
+  }
+  void extend_deadline(Milliseconds more) { deadline_ = deadline() + more; }
 
   // One download, while no other runs.
   Reply get(const std::string& source, const std::string& path) {
     start(0, source, path);
     return wait(SteadyTime::max()).value();
   }
+
+ private:
+  std::optional<SteadyTime> deadline_;
 };
 
 // Over a function that returns a file or throws Error, and so makes one download at a time.
 class BlockingTransport : public Transport {
  public:
   using Get = std::function<Bytes(const std::string& source, const std::string& path)>;
-  explicit BlockingTransport(Get get) : get_(std::move(get)) {}
+  explicit BlockingTransport(Get get, Milliseconds patience = kDefaultSourcePatience)
+      : get_(std::move(get)), patience_(patience) {}
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     try {
@@ -70,11 +91,13 @@ class BlockingTransport : public Transport {
   void cancel(std::size_t /*id*/) override { reply_.reset(); }
   std::size_t bytes_received(std::size_t /*id*/) const override { return 0; }
   std::optional<Reply> wait(SteadyTime /*until*/) override { return std::exchange(reply_, {}); }
-  SteadyTime now() const override { return {}; }  // It stands still, so no source is ever found slow.
-  Milliseconds usual_wait() const override { return Milliseconds{1}; }
+  SteadyTime now() const override { return SystemClock().now().steady; }
+  Milliseconds usual_wait() const override { return patience_; }
+  Milliseconds patience() const override { return patience_; }
 
  private:
   Get get_;
+  Milliseconds patience_;
   std::optional<Reply> reply_;
 };
 

@@ -2,7 +2,7 @@
 
 namespace driftway::client {
 
-Client::Visit::Visit(const Memory& memory, const Source& source, WallTime now, const std::function<void(Epoch)>& proven)
+Client::Visit::Visit(const Memory& memory, const Source& source, WallTime now, const Proven& proven)
     : checkpoint_(memory.checkpoint),
       held_(memory.held ? &memory.held->statement : nullptr),
       table_(memory.held ? memory.held->table : ByteView{}),
@@ -59,9 +59,14 @@ Client::Held Client::Visit::take(RefreshFile file, const Step& asked) {
   // The clock may be slow. Going up by just one step tells little to a source that lies about its epoch.
   if (!asked.is_whole && step_to(file.seal.statement).epochs > asked.epochs)
     replace_by(step_for(asked.epochs + 1, true));
+  if (!applies()) {  // It is for clients that hold a later statement, and so can do without some signatures.
+    std::erase_if(file.handovers, [&](const AggregateHandover& each) {
+      return each.seal.commitments.empty() && !is_held(each.seal.statement);
+    });
+  }
   check(file);
   if (!applies()) {  // The source has not been running for so long.
-    proven_(file.seal.statement.epoch);
+    proven_(file.seal.statement);
     replace_by(step_for(0, false));
     check(file);
     require(applies(), "its whole table refers to another");
@@ -77,7 +82,7 @@ std::optional<Client::Held> Client::Visit::take_bundle() {
   check(bundle, !bundle.base || lacks_base);
   if (lacks_base) {
     const Statement announced = bundle.seal.statement;
-    proven_(announced.epoch);
+    proven_(announced);
     bundle = bundle_at(source_, "/v1/epochs/latest/bundle");
     if (bundle.seal.statement != announced) check(bundle, false);
   }
@@ -122,6 +127,7 @@ void Client::Visit::check(std::uint8_t format, const AggregateSeal& seal,
   std::ranges::copy(follow_to(checkpoint_, seal.statement.epoch, pages), std::back_inserter(passed_));
   checkpoint_.renew(seal, now_);
   require(seal.statement.complete, "the epoch is incomplete, and has no verdict");
+  if (is_in_future(seal.statement, now_)) proven_(seal.statement);
   check_is_valid(seal.statement, now_);
 }
 

@@ -195,6 +195,27 @@ TEST_F(ClientTest, LeavesASourceThatDolesOutHandoversOrSendsMoreThanAPage) {
   EXPECT_THAT(refusal(mirror, after(7)), HasSubstr("more handovers than a page"));
 }
 
+TEST(ClientRequests, ForOldHandoversGoToTheFilesOfAMirrorThatIgnoresQueries) {
+  constexpr std::uint32_t kLast = 4 * kHandoversAPage + 9;
+  Chain chain(small_genesis(8, 4));
+  for (std::uint32_t epoch = 0; epoch <= kLast; ++epoch) chain.close();
+  const auto page_from = [&](std::uint32_t first) {
+    return encode(load_handovers(chain.network->genesis, chain.archive, {first},
+                                 {std::min(kLast - 1, first + 2 * kHandoversAPage)}));
+  };
+  const std::map<std::string, Bytes> files{{"/v1/handovers", page_from(kLast - 1 - 2 * kHandoversAPage)},
+                                           {"/v1/handovers-from/0", page_from(0)},
+                                           {"/v1/handovers-from/64", page_from(64)},
+                                           {"/v1/handovers-from/128", page_from(128)}};
+  const auto mirror = [&](const std::string& path) { return files.at(path.substr(0, path.find('?'))); };
+  for (const std::uint32_t start : {0, 10, 62, 64, 70, 100}) {
+    auto checkpoint = client::Checkpoint::of(*chain.network);
+    client::follow_to(checkpoint, {start}, mirror);
+    client::follow_to(checkpoint, {kLast}, mirror);
+    EXPECT_TRUE(checkpoint.serves({kLast})) << start;
+  }
+}
+
 TEST(ClientRequests, ForBundlesAreTheSameHoweverManyTermsAgoItLastCame) {
   Genesis genesis = small_genesis(30, 4);
   genesis.epoch_length = days{1};

@@ -36,7 +36,7 @@ class FollowerTest : public ::testing::Test {
     options.new_transport = [this](const std::stop_token& stop) {
       return std::make_unique<client::BlockingTransport>([this, stop](const std::string&, const std::string& path) {
         ++requests;
-        if (served == 0) throw Error("it is down");
+        if (served == 0 || (lacks_diagnostics && path.ends_with("/verdict"))) throw Error("it is down");
         if (served != kHangs) return Mirror(chain, {static_cast<std::uint32_t>(served)})(path);
         std::binary_semaphore cancelled(0);
         const std::stop_callback on_stop(stop, [&] { cancelled.release(); });
@@ -66,6 +66,7 @@ class FollowerTest : public ::testing::Test {
   SetClock clock;
   std::atomic<int> served = 6;
   std::atomic<int> requests = 0;
+  std::atomic<bool> lacks_diagnostics = false;
   std::counting_semaphore<> hanging{0};
 };
 
@@ -142,6 +143,8 @@ TEST_F(FollowerTest, ShowsNoVerdictThatItCouldNotSave) {
   Follower follower(options, clock);
   follower.wait(0, kForever);
   EXPECT_EQ(failure_of([&] { follower.snapshot(); }), Cause::kBadFile);
+  options.must_save = false;
+  EXPECT_EQ(client::Session(options, clock).refresh()->verdict.epoch, Epoch{6});
 }
 
 TEST_F(FollowerTest, TakesARenewedCheckpointOnceItsOwnHasExpired) {
@@ -152,6 +155,95 @@ TEST_F(FollowerTest, TakesARenewedCheckpointOnceItsOwnHasExpired) {
   EXPECT_EQ(failure_of([&] { session.refresh(); }), Cause::kCheckpointTooOld);
   write_file_atomically(options.checkpoint, text_of(encode(chain.network->genesis)));
   EXPECT_EQ(session.refresh()->verdict.epoch, Epoch{6});
+}
+
+TEST_F(FollowerTest, ForgetsNothingWhenItsClockLeapsAheadForAMoment) {
+  options.state.clear();
+  options.keeps_default_state = false;
+  client::Session session(options, clock);
+  session.refresh();
+  set_time(6, std::chrono::days{40});
+  EXPECT_EQ(failure_of([&] { session.refresh(); }), Cause::kCheckpointTooOld);
+  set_time(6, 1min);
+  served = 4;
+  EXPECT_EQ(session.refresh()->verdict.epoch, Epoch{6});
+}
+
+TEST_F(FollowerTest, MovesToTheNetworkOfANewCheckpointAtItsNextRefresh) {
+  client::Session session(options, clock);
+  session.refresh();
+  write_file_atomically(options.checkpoint, "half written");
+  EXPECT_EQ(session.refresh()->statement.network, chain.network->id);
+
+  Genesis relaunched = chain.network->genesis;
+  relaunched.first_close += 1s;
+  write_file_atomically(options.checkpoint, text_of(encode(relaunched)));
+  std::filesystem::remove(options.state);
+  EXPECT_EQ(failure_of([&] { session.refresh(); }), Cause::kNoVerdict);  // Its source is of the old one.
+  EXPECT_FALSE(std::filesystem::exists(options.state));
+}
+
+TEST_F(FollowerTest, WithdrawsItsVerdictOnceASealShowsThatItsClockIsSlow) {
+  served = 1;
+  set_time(1, 30s);
+  Follower follower(options, clock);
+  const std::uint64_t seen = follower.wait(0, kForever);
+  served = 7;
+  set_time(3, 0s);
+  follower.wait(seen, kForever);
+  EXPECT_EQ(failure_of([&] { follower.snapshot(); }), Cause::kWrongClock);
+}
+
+TEST_F(FollowerTest, DoesNotKeepAnOlderVerdictForWantOfTheDiagnosticsOfALaterOne) {
+  options.diagnostics = true;
+  Follower follower(options, clock);
+  const std::uint64_t seen = follower.wait(0, kForever);
+  EXPECT_TRUE(follower.snapshot()->verdict.has_diagnostics);
+  served = 7;
+  lacks_diagnostics = true;
+  set_time(7, 59min + 30s);
+  follower.wait(seen, kForever);
+  EXPECT_THAT([&] { follower.snapshot(); },
+              ::testing::ThrowsMessage<client::Failure>(::testing::HasSubstr("diagnostics")));
+}
+
+// Each file takes six minutes.
+class CrawlingLine : public client::BlockingTransport {
+ public:
+  using BlockingTransport::BlockingTransport;
+  std::optional<client::Reply> wait(SteadyTime until) override {
+    const SteadyTime ends = now_ + 6min;
+    now_ = std::min(until, ends);
+    return now_ == ends ? BlockingTransport::wait(until) : std::nullopt;
+  }
+  SteadyTime now() const override { return now_; }
+
+ private:
+  SteadyTime now_;
+};
+
+TEST_F(FollowerTest, TakesLongerOnceARefreshHasRunOutOfTimeWithNoVerdict) {
+  options.new_transport = [&](const std::stop_token& /*stop*/) {
+    return std::make_unique<CrawlingLine>(
+        [&](const std::string& /*source*/, const std::string& path) { return Mirror(chain, {6})(path); });
+  };
+  client::Session session(options, clock);
+  EXPECT_EQ(failure_of([&] { session.refresh(); }), Cause::kNoVerdict);
+  EXPECT_EQ(session.refresh()->verdict.epoch, Epoch{6});
+}
+
+TEST_F(FollowerTest, CountsTheTimeThatTheCallersOwnDownloadsTake) {
+  options.sources.assign(48, "dead");
+  options.new_transport = [&](const std::stop_token& /*stop*/) {
+    const auto time_out = [&](const std::string& /*source*/, const std::string& /*path*/) -> Bytes {
+      ++requests;
+      std::this_thread::sleep_for(2ms);
+      throw Error("it is down");
+    };
+    return std::make_unique<client::BlockingTransport>(time_out, 1ms);
+  };
+  EXPECT_EQ(failure_of([&] { client::Session(options, clock).refresh(); }), Cause::kNoVerdict);
+  EXPECT_LE(requests, client::kStallsARefresh);
 }
 
 }  // namespace

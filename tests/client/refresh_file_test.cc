@@ -84,6 +84,11 @@ TEST_F(RefreshFileTest, AClientWithASlowClockGoesUpOneStep) {
   EXPECT_THAT(names_asked(at(5), after(5) - 5min), ElementsAre("1", "3"));
 }
 
+TEST_F(RefreshFileTest, AClientWhoseClockIsSeveralStepsSlowCanStillCheckTheSealThatShowsIt) {
+  hold(2);
+  EXPECT_THAT(refusal(at(6), after(2)), HasSubstr("clock"));
+}
+
 TEST_F(RefreshFileTest, AMirrorWhoseLedgerIsYoungerThanTheClientsTableSendsAWholeOne) {
   Chain skipped = chain();
   skipped.archive.values.erase({Table::kVerdict, {6}});

@@ -5,9 +5,11 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include <cmath>
 #include <set>
 
 #include "tests/client/mirror.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -110,7 +112,9 @@ class SharedLine : public client::Transport {
   }
   SteadyTime now() const override { return now_; }
   Milliseconds usual_wait() const override { return 400ms; }
+  Milliseconds patience() const override { return timeout; }
 
+  Milliseconds timeout = kPatience;
   bool tells_sizes = false;
   bool junk_seems_to_end = false;
   std::size_t bytes_a_step = kBytesAStep;
@@ -251,9 +255,18 @@ TEST_F(RefreshTest, OnASlowLineItsLastSourcesDoNotShareItToTheEnd) {
 TEST_F(RefreshTest, OnASlowLineJunkThatLeadsDoesNotCrowdOutTheOnlyHonestSource) {
   client = Client::open(encode(chain.network->genesis));
   SharedLine line(at(7));
+  line.timeout = 900s / client::kStallsARefresh;
   client::refresh(client, std::vector<std::string>{"junk", "honest", "junk", "junk"}, line, now);
   ASSERT_NE(client.statement(), nullptr);
   EXPECT_LT(line.now(), SteadyTime{15min});
+}
+
+TEST_F(RefreshTest, OnASlowLineJunkDoesNotUseUpTheDefaultTime) {
+  client = Client::open(encode(chain.network->genesis));
+  SharedLine line(at(7));
+  client::refresh(client, std::vector<std::string>{"junk", "honest", "junk", "junk"}, line, now);
+  EXPECT_LE(line.now(), SteadyTime{4min});
+  KNOWN_BUG("junk-uses-up-a-slow-line", client.is_valid(now));
 }
 
 TEST_F(RefreshTest, OnASlowLineJunkWithAHeadStartLosesTheLeadToASourceThatTellsItsSize) {
@@ -340,18 +353,79 @@ TEST_F(RefreshTest, LeavesABusySourceAloneForAsLongAsItAsks) {
   EXPECT_EQ(held(), 7U);
 }
 
-// A limit: 48 busy sources look like 47 and a sound one, and to ask them all quickly would deepen their overload.
+// To ask them all quickly would deepen their overload.
 TEST_F(RefreshTest, SlowsDownAndGivesUpWhenAllAreBusy) {
-  problems_with(std::vector(48, Server{.mirror = at(7), .busy_until = 1h}));
+  EXPECT_THAT(problems_with(std::vector(48, Server{.mirror = at(7), .busy_until = 1h})).front(),
+              HasSubstr("ran out of time"));
   EXPECT_EQ(transport.asked.at(2).second, 200ms);
   EXPECT_LT(std::ranges::count_if(transport.asked, [](const auto& each) { return each.second < 31s; }), 10);
-  EXPECT_EQ(transport.asked.size(), 48U);
   for (std::size_t next = 1; next < transport.asked.size(); ++next) {
     EXPECT_LE(transport.asked[next].second - transport.asked[next - 1].second, 8100ms) << next;
   }
-  EXPECT_LE(transport.elapsed - transport.asked.back().second, 100ms);
-  EXPECT_GT(transport.elapsed, 5min);
-  EXPECT_LT(transport.elapsed, 6min);
+  EXPECT_LE(transport.elapsed - transport.asked.back().second, 8100ms);
+  EXPECT_EQ(transport.elapsed, 4min);
+}
+
+TEST_F(RefreshTest, EndsAtOneDeadlineHoweverManyFilesItsSourcesDrawOut) {
+  for (const std::size_t sources : {1, 2, 48}) {
+    client = Client::open(encode(chain.network->genesis));
+    transport = {};
+    EXPECT_THAT(problems_with(std::vector(sources, Server{at(7).with_only_bundles(), 3min})).front(),
+                HasSubstr("ran out of time"));
+    EXPECT_EQ(transport.elapsed, 4min);
+  }
+}
+
+TEST_F(RefreshTest, SlowSourcesDoNotKeepBackAVerdictThatANodeHolds) {
+  for (const std::size_t slow_ones : {1, 47}) {
+    client = Client::open(encode(chain.network->genesis));
+    transport = {};
+    std::vector servers(1 + slow_ones, Server{.delay = 15min});
+    servers.front() = {.mirror = at(7), .has_caught_up = false};
+    problems_with(servers);
+    ASSERT_TRUE(client.is_current(now));
+    EXPECT_LT(transport.elapsed, 10s);
+  }
+}
+
+TEST_F(RefreshTest, KeepsADownloadDuringWhichItsClockPassesTheBoundOfAStep) {
+  now = chain.network->genesis.first_close + 8h - 50ms;
+  const Mirror mirror = at(7);
+  problems_with({{mirror}});
+  EXPECT_THAT(*mirror.asked, ElementsAre("/v1/epochs/latest/refresh/1"));
+}
+
+TEST_F(RefreshTest, ASealFromTheFutureEndsItsTrustInAnOlderVerdictUntilItsClockIsRight) {
+  const auto blames_clock =
+      ::testing::Throws<client::Failure>(::testing::Field(&client::Failure::cause, client::Cause::kWrongClock));
+  for (const std::uint32_t epoch : {1, 2, 3, 6}) {
+    now = chain.network->genesis.first_close + epoch * 1h + 30s;
+    client = Client::open(encode(chain.network->genesis));
+    problems_with({{at(7)}});
+    EXPECT_THAT([&] { client.verdict(now); }, blames_clock);
+
+    client = Client::open(encode(chain.network->genesis));
+    Client next_run = client;
+    client.refresh(at(epoch), now);
+    problems_with({{at(7)}, {at(epoch)}});
+    next_run.resume(Client::open(client.saved()), now);
+    EXPECT_THAT([&] { next_run.verdict(now); }, blames_clock) << epoch;
+  }
+  EXPECT_EQ(client.verdict(now + 1h).epoch, Epoch{6});
+}
+
+TEST_F(RefreshTest, NeitherAForgedSealNorOneThatWrongClocksDatedDiscreditsItsClock) {
+  Mirror liar = at(7);
+  liar.refresh_files.at("1").seal.statement.closed_at += 24h;
+  problems_with({{liar}});
+  EXPECT_TRUE(client.is_valid(now));
+
+  for (const WallTime time : {now + 1000h, now + 2h}) {
+    chain.close(chain.body([&](std::uint32_t /*seat*/, List& list) { list.time = time; }));
+  }
+  now += 2h;
+  problems_with({{at(8)}, {at(9)}});
+  EXPECT_EQ(client.verdict(now).epoch, Epoch{9});
 }
 
 TEST_F(RefreshTest, BusySourcesDoNotHideOneThatWasNeverAsked) {
@@ -630,6 +704,18 @@ TEST(Mirrors, TakeNoMoreFromOthersThanTheirOwnShareByNamingTheirBlocks) {
   EXPECT_NEAR(shares['0'], 0.1, 0.03);
   EXPECT_NEAR(shares['1'], 0.8, 0.03);
   EXPECT_NEAR(shares['2'], 0.1, 0.03);
+}
+
+// A limit, which only a proxy lifts.
+TEST(Mirrors, WithAFairShareOfTheDrawStillSeeNearlyEveryClientInADay) {
+  std::vector<client::MirrorAddress> mirrors(20);
+  for (std::size_t block = 0; block < mirrors.size(); ++block) {
+    mirrors[block] = {parse_addresses(fmt::format("10.0.{}.1", block)),
+                      static_cast<std::uint16_t>(block < 3 ? 81 : 80)};
+  }
+  const double share = first_shares(mirrors)['1'];
+  EXPECT_NEAR(share, 0.15, 0.02);
+  EXPECT_GT(1 - std::pow(1 - share, 24), 0.96);
 }
 
 TEST(Mirrors, CannotBeAtAnotherSystemServicesPort) {

@@ -56,13 +56,18 @@ class RenewalTest : public ::testing::Test {
 
   std::map<std::string, client::Sender> senders;
   Chain chain{small_genesis(30, 4)};
-  WallTime now = chain.network->genesis.first_close + 8h;
+  WallTime now = chain.network->genesis.first_close + 12h;
   client::Checkpoint start = client::Checkpoint::of(*chain.network);
 };
 
 TEST_F(RenewalTest, AYoungCheckpointNeedsNobodysWord) {
   start = client::Checkpoint::of(*chain.network);
   EXPECT_EQ(outcome({"http://a.test"}), "from 6");
+}
+
+TEST_F(RenewalTest, NamesAnEarlierCommitteeWhileClientsMayHoldAValidVerdictOfIts) {
+  now -= 4h;
+  EXPECT_EQ(outcome({"https://a.test", "https://b.test", "https://c.test"}), "from 2");
 }
 
 TEST_F(RenewalTest, AnOldOneTakesTheWordOfANodeOnThisMachine) {
@@ -96,10 +101,22 @@ TEST_F(RenewalTest, ARedirectThatAnyoneOnThePathCouldSendMakesNoVoucher) {
 
 TEST_F(RenewalTest, AnOnionNameProvesNothingUnlessTheProxyResolvesIt) {
   const std::vector<Url> onions{"a.onion", "b.onion", "http://c.onion"};
-  for (const char* proxy : {"", "socks5://tor:9050", "socks4://tor:9050", "http://squid:3128"}) {
+  for (const char* proxy : {"", "http://squid:3128"}) {
     EXPECT_THAT(outcome(onions, proxy), HasSubstr("(found 0)")) << proxy;
   }
-  EXPECT_EQ(outcome(onions, "socks5h://tor:9050"), "from 6");
+  for (const auto& [proxy, used] : {std::pair("socks5h://tor:9050", "socks5h://tor:9050"),
+                                    {"SOCKS5://a:b@tor:9050", "socks5h://a:b@tor:9050"},
+                                    {"socks4://tor:9050", "socks4a://tor:9050"},
+                                    {"socks://tor:9050", "socks4a://tor:9050"}}) {
+    EXPECT_EQ(proxy_url(proxy), used);
+    EXPECT_EQ(outcome(onions, proxy), "from 6");
+  }
+}
+
+TEST_F(RenewalTest, NamesInOneDomainCountOnce) {
+  EXPECT_THAT(outcome({"a.onion", "b.a.onion", "c.b.a.onion"}, "tor:9050"), HasSubstr("(found 1)"));
+  EXPECT_THAT(outcome({"https://a.one.test", "https://b.one.test", "https://two.test"}), HasSubstr("(found 2)"));
+  EXPECT_EQ(outcome({"https://192.0.2.1", "https://198.18.2.1", "https://[2001:db8::1]"}), "from 6");
 }
 
 TEST_F(RenewalTest, ASlowClockDoesNotMakeAnOldCommitteeYoung) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "client/failure.h"
 
 namespace driftway::client {
@@ -79,6 +81,37 @@ TEST_F(TorChoice, PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList) {
   add_relay("$" + fingerprint('a'), "192.0.2.2");
   EXPECT_EQ(torrc_for(Hop::kExit, verdict.relays),
             fmt::format("/ExitNodes\nExitNodes ${},192.0.2.1,[2001:db8::1]\n", fingerprint('A')));
+}
+
+TEST_F(TorChoice, NamesMiddlesForOnionCircuitsTooAndNeverALoneEntry) {
+  add_relay(fingerprint('A'), "192.0.2.1");
+  EXPECT_EQ(torrc_for(Hop::kMiddle, verdict.relays),
+            fmt::format("/HSLayer3Nodes\n/HSLayer2Nodes\nHSLayer2Nodes ${0}\n/MiddleNodes\nMiddleNodes ${0}\n",
+                        fingerprint('A')));
+  EXPECT_EQ(torrc_for(Hop::kEntry, verdict.relays),
+            fmt::format("/EntryNodes\nEntryNodes ${},${}\n", fingerprint('0'), fingerprint('A')));
+}
+
+TEST_F(TorChoice, KeepsFourVanguardsForDaysWhileTheListChanges) {
+  for (int relay = 1; relay <= 200; ++relay) add_relay(fmt::format("{:040X}", relay), "192.0.2.1");
+  const auto vanguards = [&](const VanguardDraw& draw) {
+    const std::string torrc = torrc_for(Hop::kMiddle, verdict.relays, {}, draw);
+    std::set<std::string> ids;
+    for (std::size_t at = torrc.find('$'); at < torrc.find("/MiddleNodes"); at = torrc.find('$', at + 1)) {
+      ids.insert(torrc.substr(at + 1, 40));
+    }
+    EXPECT_EQ(ids.size(), 4U);
+    return ids;
+  };
+  std::set<std::string> in_two_months;
+  for (int day = 0; day < 60; ++day) in_two_months.merge(vanguards({.time = WallTime{std::chrono::days{day}}}));
+  EXPECT_THAT(in_two_months.size(), ::testing::AllOf(::testing::Ge(16U), ::testing::Le(48U)));
+
+  const std::set<std::string> first = vanguards({});
+  EXPECT_NE(vanguards({.secret = {{1}}}), first);
+  std::erase_if(verdict.relays,
+                [&](const Audited& relay) { return relay.id.back() < '8' && !first.contains(relay.id); });
+  EXPECT_EQ(vanguards({}), first);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 """No mirror chooses what a client spends, or where it connects."""
 
+import contextlib
 import gzip
 import shutil
 import ssl
@@ -101,6 +102,24 @@ class BadMirrorsTest(MirrorsTest):
             self.fails_in_little_memory(
                 self.serve(lambda asked, bomb=bomb: asked.reply(bomb, "Content-Encoding: gzip"))
             )
+
+    def test_mirrors_that_answer_together_share_one_bound_on_memory(self):
+        bomb, together = gzip.compress(bytes(60 << 20)), threading.Barrier(6)
+
+        def answer(exchange):
+            with contextlib.suppress(threading.BrokenBarrierError):
+                together.wait(10)
+            together.abort()
+            exchange.reply(bomb, "Content-Encoding: gzip")
+
+        def peak_kb(*sources):
+            fetch = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", *sources]
+            run("time", "-f", "%M", "-o", self.folder / "peak", *fetch, env=self.environment)
+            return int((self.folder / "peak").read_text())
+
+        self.assertEqual(self.shown("--from", self.mirror(self.last - 1)), self.last - 1)
+        of_six, of_one = peak_kb(*(self.serve(answer) for _ in range(6))), peak_kb(self.serve(answer))
+        promise(of_six < 2 * of_one, f"six mirrors took {of_six} KB, and one {of_one}")
 
     def test_export_does_not_follow_a_log_that_a_node_makes_up(self):
         far, asked = 4_000_000_000, []

@@ -1,22 +1,35 @@
 """What fetch and the libraries hand to their callers is never empty, and never outlives its verdict."""
 
 import base64
+import contextlib
 import csv
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
 import time
 import unittest
+from pathlib import Path
 
+from known_bugs import known_bug, promise
 from mirrors import DAY_S, MirrorsTest
-from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, need, run
+from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, need, run, until
 
 NOBODY = f"${'0' * 40},${'F' * 40}"
 TOO_FEW = 2
+
+
+def running_fetches():
+    """In this test's own namespace."""
+    found = []
+    for command in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            found += [int(command.parent.name)] * (b"\0fetch\0" in command.read_bytes())
+    return found
 
 
 class ChoiceTest(MirrorsTest):
@@ -49,9 +62,9 @@ class ChoiceTest(MirrorsTest):
             lambda: self.calls.exists() and self.calls.read_text().rstrip().rpartition("\n")[2].startswith(start), start
         )
 
-    def consensus(self, flags_of):
+    def consensus(self, flags_of, ends_in_s=3600):
         """One router for each verified relay, named by its place among them."""
-        end = time.strftime("%F %T", time.gmtime(self.closed_at + 3600))
+        end = time.strftime("%F %T", time.gmtime(self.closed_at + ends_in_s))
         lines = ["network-status-version 3 microdesc", "vote-status consensus", f"valid-after {end}"]
         lines += [f"valid-until {end}", "known-flags Exit Fast Guard Running"]
         for place, row in enumerate(self.rows(), 1):
@@ -127,11 +140,24 @@ class ChoiceTest(MirrorsTest):
         for hop in ("entry", "middle", "exit"):
             option = f"{hop.title()}Nodes"
             torrc.write_text(f"DisableNetwork 1\n{onion}{option} {{ru}}\n%include {self.out}\n")
-            for options in ([], ["--consensus", consensus], ["--country", "SG"]):
+            lone = ["--consensus", consensus, "--least-bandwidth", len(self.rows())]
+            for options in ([], ["--consensus", consensus], lone, ["--country", "SG"]):
                 self.fetch("--format", "torrc", "--hop", hop, "--out", self.out, *options)
                 self.assertIn("Configuration was valid", run(*tor, "--verify-config"))
                 taken = [line for line in run(*tor, "--dump-config", "short").splitlines() if line.startswith(option)]
                 self.assertEqual(taken, self.out.read_text().splitlines()[-1:])
+
+    def test_a_torrc_keeps_its_own_vanguards_through_a_refusal(self):
+        middles = ["--format", "torrc", "--hop", "middle", "--consensus", self.consensus(lambda _: "Fast")]
+        self.fetch(*middles, "--out", self.out)
+        first = self.out.read_text()
+        for failing in (["--country", "SG"], ["--typo"]):
+            self.fetch(*middles, "--out", self.out, *failing)
+            self.assertIn(f"HSLayer2Nodes {NOBODY}", self.out.read_text())
+        self.fetch(*middles, "--out", self.out)
+        self.assertEqual(self.out.read_text(), first)
+        others = {self.fetch(*middles).stdout.partition("HSLayer2Nodes $")[2] for _ in range(3)}
+        self.assertGreater(len(others), 1)
 
     def test_any_failure_leaves_a_file_that_allows_no_relay(self):
         for failing in (["--country", "SG"], ["--country", "@typo"], ["--consensus", self.folder / "missing"]):
@@ -236,6 +262,94 @@ class ChoiceTest(MirrorsTest):
         self.assertEqual(self.fetch("--country", "").stdout, "")
         self.assertNotIn(NOBODY, self.fetch("--format", "torrc", "--help").stdout)
 
+    def test_a_malformed_command_line_withdraws_a_list_and_spares_any_other_file(self):
+        for kind in ("csv", "json", "geojson", "ids", "torrc"):
+            options = ["--format", kind, "--out", self.out, *self.hook]
+            self.fetch(*options, "--country", "SG")
+            refusal = self.out.read_text().splitlines()
+            self.assertEqual(self.fetch(*options).returncode, 0)
+            self.assertGreaterEqual(self.fetch("--country", *options).returncode, 100)
+            self.assertLessEqual(set(refusal), set(self.out.read_text().splitlines()))
+            self.await_call(" 0 the command line is malformed")
+        self.fetch("--format", "torrc", "--hop", "entry", "--out", self.out)
+        self.fetch("--fromat", "torrc", "--hpo", "entry", "--out", self.out)
+        self.assertIn(f"EntryNodes {NOBODY}", self.out.read_text())
+
+        self.out.write_text("my notes\n")
+        for path, kind in ((self.out, "torrc"), (self.genesis, "ids")):
+            before = path.read_bytes()
+            self.assertGreaterEqual(self.fetch("--format", kind, "--out", path, "--typo").returncode, 100)
+            self.assertEqual(path.read_bytes(), before)
+
+    def test_a_single_run_whose_hook_fails_or_is_ended_leaves_a_refusal(self):
+        options = ["--format", "torrc", "--out", self.out, "--hook"]
+        self.assertEqual(self.fetch(*options, f"{self.hook[1]}; false").returncode, 1)
+        self.assertIn(NOBODY, self.out.read_text())
+        self.await_call(" 0 --hook failed")
+
+        hangs_for_a_list = f'{self.hook[1]}; [ -n "$DRIFTWAY_REFUSAL" ] || sleep 1000'
+        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, *options, hangs_for_a_list]
+        process = subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE)
+        self.await_call(f"{self.last} ")
+        process.terminate()
+        process.communicate(timeout=PATIENCE_S)  # The hook would keep the pipe open.
+        self.assertEqual((process.returncode, NOBODY in self.out.read_text()), (-signal.SIGTERM, True))
+
+    def test_a_single_runs_list_is_withdrawn_at_its_expiry_unless_it_is_a_record_or_was_replaced(self):
+        record, replaced, lock = self.folder / "record.csv", self.folder / "replaced", self.folder / "cron.lock"
+        self.fetch("--out", record)
+        self.fetch("--format", "ids", "--out", replaced)
+        replaced.write_text("mine")
+        command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, "--format", "torrc"]
+        run("flock", lock, *command, "--out", self.out, *self.hook, env=self.environment)
+        run("flock", lock, "true")
+        self.out.chmod(0o640)
+        self.assertNotIn(NOBODY, self.out.read_text())
+        self.set_clock(DAY_S)
+        self.await_call(" 0 the list expired")
+        self.assertIn(NOBODY, self.out.read_text())
+        need(lambda: not running_fetches(), "the end of what fetch left running")
+        self.assertEqual(("0" * 40 in record.read_text(), replaced.read_text()), (False, "mine"))
+
+    @known_bug("a-list-outlives-its-keeper")
+    def test_a_list_is_withdrawn_though_no_process_is_left_to_do_it(self):
+        self.fetch("--format", "torrc", "--out", self.out)
+        for process in running_fetches():
+            os.kill(process, signal.SIGKILL)
+        need(lambda: not running_fetches(), "their end")
+        self.set_clock(DAY_S)
+        promise(until(lambda: NOBODY in self.out.read_text(), 2), "an expired list is in force")
+
+    def test_follow_refuses_when_its_consensus_runs_out_between_two_refreshes(self):
+        self.follow(self.honest, "--consensus", self.consensus(lambda _: "Exit", ends_in_s=2 - DAY_S))
+        self.await_list(f"Epoch {self.last},")
+        self.set_clock(3)
+        self.await_list(NOBODY)
+
+    def test_follow_notices_each_removal_by_its_hook(self):
+        self.fetch()
+        log = self.folder / "log"
+        self.follow(self.honest, "--hook", 'rm "$DRIFTWAY_FILE"', stderr=self.enterContext(log.open("w")))
+        need(lambda: log.read_text().count("changed or removed") >= 2, "two notices")
+
+    def test_follow_runs_a_hook_that_failed_on_a_refusal_again_before_it_ends(self):
+        self.fetch()
+        fails_once = f"mkdir {self.folder}/first && exit 1; {self.hook[1]}"
+        process = self.follow(self.honest, "--country", "SG", "--hook", fails_once, stderr=subprocess.PIPE, text=True)
+        next(line for line in process.stderr if "--hook exited" in line)
+        process.terminate()
+        self.assertEqual((process.wait(PATIENCE_S), self.calls.exists()), (0, True))
+
+    def test_diagnostics_change_no_choice(self):
+        def without_diagnostics(rows):
+            return [row | dict.fromkeys(("score", "lat", "lon", "radius_km"), "") for row in rows]
+
+        table, detailed = self.rows("--all"), self.rows("--all", "--diagnostics")
+        full = list(csv.DictReader(self.file(f"/v1/epochs/{self.last}/verdict.csv").decode().splitlines()))
+        self.assertNotEqual(without_diagnostics(full), table)
+        self.assertEqual(without_diagnostics(detailed), table)
+        self.assertEqual([row["score"] for row in detailed], [row["score"] for row in full])
+
     def test_no_column_that_names_a_relay_is_empty_in_a_refusal(self):
         consensus = self.consensus(lambda _: "Exit")
         for kind, rows_in in (
@@ -290,6 +404,16 @@ class ChoiceTest(MirrorsTest):
         self.fetch(*joined, "--format", "json", "--out", f"{consensus}.json", "--no-state")
         arguments = [self.genesis, self.honest, hung, consensus, *ids]
         run(sys.executable, "-B", ROOT / "tests/python/user.py", *arguments, env=environment)
+
+    def test_a_program_may_exit_while_its_follower_refreshes(self):
+        host = self.folder / "host"
+        library = [PROGRAMS / "libdriftway-audit.so.0", f"-Wl,-rpath,{PROGRAMS}"]
+        run("cc", "-I", ROOT / "src/capi", ROOT / "tests/capi/exiting_host.c", *library, "-o", host)
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        for scheme in ("http", "https"):
+            for microseconds in [*range(0, 4000, 50), *range(4000, 60_000, 2000)]:
+                source = f"{scheme}://127.0.0.1:{silent.getsockname()[1]}"
+                run(host, self.genesis, source, microseconds, env=self.environment)
 
     def test_the_example_follower(self):
         example = self.folder / "example"

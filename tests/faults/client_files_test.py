@@ -1,6 +1,7 @@
 """A client never goes back and is never stuck, and no command destroys what it was not asked to replace."""
 
 import fcntl
+import json
 import os
 import signal
 import stat
@@ -13,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from known_bugs import promise
 from mirrors import DAY_S, MirrorsTest
-from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, run
+from network import PATIENCE_S, PROGRAM, PROGRAMS, ROOT, attempt, need, run
 
 SEATS = 65  # The offset of their number in a checkpoint (docs/formats.md).
 COMMITTEE_KEY = 70  # An offset within the first one.
@@ -95,37 +96,51 @@ class ClientFilesTest(MirrorsTest):
         self.assertEqual(self.shown("--from", stale, self.honest), self.last)
         self.assertEqual(self.shown("--from", stale), self.last)
 
-    def test_without_room_for_a_state_only_the_current_verdict_is_taken(self):
-        nowhere = {"XDG_STATE_HOME": str(self.genesis)}
-        self.assertEqual(self.shown("--from", self.honest, **nowhere), self.last)
-        self.assertIsNone(self.shown("--from", self.mirror(self.last - 1), **nowhere))
+    def test_without_room_for_a_state_no_verdict_is_shown(self):
+        fetch = ["fetch", "--checkpoint", self.genesis, "--from", self.honest]
+        done = self.audit(*fetch, XDG_STATE_HOME=str(self.genesis))
+        self.assertEqual((done.returncode, done.stdout), (1, ""))
+        self.assertRegex(done.stderr, "the state cannot be saved.*--no-state")
+        self.assertEqual(self.audit(*fetch, "--no-state", XDG_STATE_HOME=str(self.genesis)).returncode, 0)
 
-    def test_a_run_without_room_for_a_state_leaves_the_next_as_a_new_client(self):
-        """A limit. The next run can only say that its verdict is not the current one."""
-        self.assertEqual(self.shown("--from", self.honest, XDG_STATE_HOME=str(self.genesis)), self.last)
-        done = self.audit("fetch", "--checkpoint", self.genesis, "--from", self.mirror(self.last - 1))
-        self.assertIn(f"epoch {self.last - 1}, closed", done.stderr)
-        self.assertIn("no source gave the current verdict", done.stderr)
+    def test_without_the_variable_home_the_state_is_in_the_users_home_folder(self):
+        users = self.folder / "passwd"
+        users.write_text(f"root:x:0:0::{self.folder}:/bin/sh\n")
+        run("mount", "--bind", users, "/etc/passwd")
+        self.assertEqual(self.shown("--from", self.honest, HOME=""), self.last)
+        self.assertEqual(self.shown("--from", self.mirror(self.last - 1)), self.last)
+
+    def test_a_run_that_waits_for_its_file_does_not_leave_an_older_list_than_the_state(self):
+        out, state = self.folder / "out", self.folder / "state"
+        fetch = ["fetch", "--checkpoint", self.genesis, "--state", state, "--format", "json", "--out", out, "--from"]
+        with ThreadPoolExecutor() as pool, out.with_suffix(".lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            first = pool.submit(self.audit, *fetch, self.mirror(self.last - 1))
+            need(state.exists, "the first run's state")
+            self.assertEqual(self.shown("--state", state, "--from", self.honest), self.last)
+        self.assertEqual((first.result().returncode, json.loads(out.read_text())["epoch"]), (0, self.last))
 
     def test_the_mirrors_of_an_earlier_checkpoints_state_are_asked_if_a_later_one_has_none_that_answers(self):
-        def with_only_mirror(checkpoint, port):
+        def with_only_mirrors(checkpoint, *urls):
             data = checkpoint.read_bytes()
             mirrors_at = SEATS + 1 + 32 * data[SEATS]
-            checkpoint.write_bytes(data[:mirrors_at] + struct.pack("<BB4BBHB", 1, 1, 127, 0, 0, 1, 0, port, 0))
+            mirrors = [struct.pack("<B4BBH", 1, 127, 0, 0, 1, 0, int(url.rpartition(":")[2])) for url in urls]
+            checkpoint.write_bytes(b"".join([data[:mirrors_at], bytes([len(urls)]), *mirrors, bytes(1)]))
             return checkpoint
 
-        earlier = with_only_mirror(self.checkpoint_of(self.last - TERM_EPOCHS), int(self.honest.rpartition(":")[2]))
-        later = with_only_mirror(self.checkpoint_of(self.last), 1)
+        earlier = with_only_mirrors(self.checkpoint_of(self.last - TERM_EPOCHS), self.honest)
+        useless = [self.mirror(self.last - TERM_EPOCHS) for _ in range(2)]
+        later = with_only_mirrors(self.checkpoint_of(self.last), "127.0.0.1:1", *useless)
         self.assertIsNone(self.shown(checkpoint=later))
         stale = self.mirror(self.last - TERM_EPOCHS)
         self.assertEqual(self.shown("--from", stale, checkpoint=earlier), self.last - TERM_EPOCHS)
         self.assertEqual(self.shown(checkpoint=later), self.last)
 
-    def test_a_state_that_became_read_only_takes_only_the_current_verdict(self):
+    def test_a_state_that_became_read_only_lets_no_verdict_be_shown(self):
         self.assertEqual(self.shown("--from", self.mirror(self.last - 2)), self.last - 2)
         run("mount", "--bind", "-o", "ro", self.folder / ".local", self.folder / ".local")
         self.addCleanup(run, "umount", self.folder / ".local")
-        self.assertEqual(self.shown("--from", self.honest), self.last)
+        self.assertIsNone(self.shown("--from", self.honest))
         self.assertIsNone(self.shown("--from", self.mirror(self.last - 1)))
 
     def test_a_state_in_a_folder_that_another_program_has_locked(self):
@@ -149,6 +164,23 @@ class ClientFilesTest(MirrorsTest):
         self.assertIsNone(self.shown("--from", stale))
         self.assertEqual(self.shown("--from", self.honest), self.last)
         self.assertEqual(self.shown("--from", stale, checkpoint=self.checkpoint_of(self.last - TERM_EPOCHS)), self.last)
+
+    def test_a_renewed_checkpoint_leaves_an_offline_client_its_valid_verdict(self):
+        renewed, held = self.folder / "renewed", self.last - TERM_EPOCHS
+        self.audit("checkpoint", "--genesis", self.genesis, "--node", self.honest, "--out", renewed)
+        for state in ([], ["--state", self.folder / "state"]):
+            self.assertEqual(self.shown(*state, "--from", self.mirror(held)), held)
+            self.assertEqual(self.shown(*state, "--from", "127.0.0.1:1", checkpoint=renewed), held)
+
+    def test_a_slow_clock_that_a_seal_has_shown_keeps_the_saved_verdict_out_of_later_runs(self):
+        stale = self.mirror(1)
+        self.set_clock(-600 - 5 * self.epoch_s)
+        self.assertEqual(self.shown("--from", stale), 1)
+        for source in (self.honest, stale):
+            done = self.audit("fetch", "--checkpoint", self.genesis, "--from", source)
+            self.assertEqual((done.returncode, "clock" in done.stderr.splitlines()[-1]), (1, True), done.stderr)
+        self.set_clock(2)
+        self.assertEqual(self.shown("--from", self.honest), self.last)
 
     def test_a_newer_checkpoint_that_has_expired_does_not_strand_the_client(self):
         expired = self.checkpoint_of(self.last - TERM_EPOCHS, days_old=35)

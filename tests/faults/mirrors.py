@@ -108,7 +108,10 @@ class MirrorsTest(NetworkTest):
 
     def checkpoint_of(self, epoch: int, days_old: int = 0) -> Path:
         path = self.folder / f"checkpoint-{epoch}-{days_old}"
-        done = self.audit("checkpoint", "--genesis", self.genesis, "--node", self.mirror(epoch), "--out", path)
+        later = time.strftime("%F %T", time.gmtime(self.closed_at + DAY_S))  # So that it is of that epoch's own term.
+        done = self.audit(
+            "checkpoint", "--genesis", self.genesis, "--node", self.mirror(epoch), "--out", path, FAKETIME=later
+        )
         self.assertEqual(done.returncode, 0, done.stderr)
         dated = bytearray(path.read_bytes())
         struct.pack_into("<q", dated, IN_OFFICE_AT, int(self.closed_at - days_old * DAY_S) * 1000)

@@ -117,7 +117,10 @@ class VerifierTest(unittest.TestCase):
         fetched = run(*fetch, "--all")
         self.assertEqual(len(ours), SHAPE.relays)
         self.assertEqual(ours, list(csv.DictReader(fetched.splitlines())))
-        self.assertEqual(run(*fetch, "--all", "--diagnostics"), self.download("/v1/epochs/latest/verdict.csv").decode())
+        full = csv.DictReader(self.download("/v1/epochs/latest/verdict.csv").decode().splitlines())
+        details = [{name: row[name] for name in ("score", "lat", "lon", "radius_km")} for row in full]
+        detailed = [row | more for row, more in zip(ours, details, strict=True)]
+        self.assertEqual(detailed, list(csv.DictReader(run(*fetch, "--all", "--diagnostics").splitlines())))
 
         verified = [row for row in ours if row["status"] == "verified"]
         country = Counter(row["claimed_country"] for row in verified).most_common(1)[0][0]

@@ -134,7 +134,8 @@ class Fetch(OperatorTest):
             self.takes_only_the_current_verdict(fetch, replay)
             self.assertTrue(state.read_bytes().startswith(b"driftckp"))
         with mock.patch.dict(os.environ, {"XDG_STATE_HOME": str(self.genesis)}):  # No folder can be made there.
-            self.takes_only_the_current_verdict(fetch, replay)
+            for source in (replay, self.node.public_url):
+                self.assertIn("the state cannot be saved", failure(*fetch, source))
 
     def takes_only_the_current_verdict(self, fetch: list[object], replay: str) -> None:
         self.assertEqual(attempt(*fetch, replay).stdout, b"")

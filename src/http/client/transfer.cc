@@ -69,8 +69,30 @@ CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_
   // libcurl would keep the exemption from the environment's proxy for every later hop.
   const bool is_exempt = proxy_.empty() && names_loopback(url_.with_secret());
   curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, root.contains("://") && !is_exempt ? 1L : 0L);
-  if (proxy_.empty()) curl_easy_setopt(curl, CURLOPT_PROXY, is_exempt ? "" : nullptr);
+  if (proxy_.empty()) follow_environment(is_exempt);
   return curl;
+}
+
+// libcurl reads the environment by itself, but would hand some names to this machine's resolver.
+void HttpTransfer::follow_environment(bool is_exempt) {
+  CURL* curl = curl_.get();
+  const std::string proxy = proxy_in_environment(scheme_of(url_.with_secret()));
+  const bool is_proxied_onion = !proxy.empty() && names_onion(url_.with_secret());
+  curl_easy_setopt(curl, CURLOPT_PROXY, is_exempt ? "" : is_socks(proxy) ? proxy_url(proxy).c_str() : nullptr);
+  curl_easy_setopt(curl, CURLOPT_NOPROXY, is_proxied_onion ? "" : nullptr);
+  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_FUNCTION, proxy.empty() ? refuse_onion : nullptr);
+  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_DATA, this);
+}
+
+int HttpTransfer::refuse_onion(void* /*resolver*/, void* /*reserved*/, void* self) {
+  HttpTransfer& transfer = *static_cast<HttpTransfer*>(self);
+  try {
+    if (!names_onion(transfer.text_about(CURLINFO_EFFECTIVE_URL))) return 0;
+    throw Error("cannot get {}: an .onion name needs Tor as the proxy", transfer.url_);
+  } catch (const std::exception&) {
+    transfer.refusal_ = std::current_exception();
+    return 1;
+  }
 }
 
 // libcurl runs all the decoders that the headers name over each read, and calls back only when one yields a byte. One
@@ -91,6 +113,7 @@ void HttpTransfer::take_header(std::string_view line) {
 
 void HttpTransfer::take_body(std::string_view bytes) {
   if (body_.size() + bytes.size() > largest_bytes_) throw Error("{} is longer than {} bytes", url_, largest_bytes_);
+  check_growth_(body_.size() + bytes.size());
   body_ += bytes;
 }
 

@@ -4,6 +4,7 @@
 #include <curl/curl.h>
 
 #include <exception>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,7 +23,7 @@ class HttpTransfer {
 
   // `patience` bounds a stall. So that a server which drips cannot hold the caller, a download also fails once it is
   // that much behind a very slow line. Everything goes through `proxy`. If that is empty, the environment's proxy
-  // variables apply, except to loopback.
+  // variables apply, except to loopback. No name that goes to a proxy, and no .onion name, goes to a resolver.
   explicit HttpTransfer(Milliseconds patience, std::string proxy = "");
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
@@ -41,6 +42,9 @@ class HttpTransfer {
   std::string answering_host() const;     // After any redirects.
   std::string answering_address() const;  // Empty if a proxy hides it.
 
+  // It is told the size to which the body is about to grow, and may throw Error to end the transfer.
+  void check_growth_by(std::function<void(std::size_t)> check) { check_growth_ = std::move(check); }
+
   CURL* handle() const { return curl_.get(); }
   std::string& body() { return body_; }
 
@@ -48,6 +52,8 @@ class HttpTransfer {
   static int is_overdue(void* self, curl_off_t expected, curl_off_t received, curl_off_t, curl_off_t);
   template <void (HttpTransfer::*Take)(std::string_view)>
   static std::size_t take(char* bytes, std::size_t one, std::size_t size, void* self);
+  static int refuse_onion(void* resolver, void* reserved, void* self);
+  void follow_environment(bool is_exempt);
   void take_header(std::string_view line);
   void take_body(std::string_view bytes);
   long answered() const;
@@ -58,6 +64,7 @@ class HttpTransfer {
   Url url_;
   std::string body_;
   std::size_t largest_bytes_ = 0;
+  std::function<void(std::size_t)> check_growth_ = [](std::size_t) {};
   std::size_t header_bytes_ = 0;
   std::optional<long> zipped_hop_;  // The last response that named gzip, by the number of redirects before it.
   std::exception_ptr refusal_;      // Why a callback ended the transfer.
