@@ -5,6 +5,9 @@
 namespace driftway {
 namespace {
 
+// The longest time that a report can mark so. Light in fibre crosses the globe in less, so it rules out no place.
+constexpr Microseconds kSlowestOverIpv4Only{322'560};
+
 Timetable::Window window_for_questions(const ProbePlan& plan, FineTime now) {
   const FineTime starts = std::max<FineTime>(plan.starts, now);
   const Nanoseconds window = std::max<FineTime>(plan.ends, starts) - starts;
@@ -65,10 +68,10 @@ std::optional<Asker::Question> Asker::next_question(FineTime now) {
   return Question{turn_, pair.endpoints[endpoint], probe};
 }
 
-void Asker::answered(std::uint32_t pair, const Probe& answer, FineTime at) {
+void Asker::answered(std::uint32_t pair, const Probe& answer, Families family, FineTime at) {
   const std::uint32_t place = answer.serial - first_serial_;
   if (place >= sent_.size() || !sent_[place].open || sent_[place].pair != pair || sent_[place].nonce != answer.nonce ||
-      at - sent_[place].at >= kAnswerWait) {
+      family_of(pairs_[pair].endpoints[sent_[place].endpoint].ip) != family || at - sent_[place].at >= kAnswerWait) {
     counts_.add(ProbeEvent::kReplayed);
     return;
   }
@@ -139,7 +142,7 @@ RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<bool>& connec
   for (std::size_t place = 0; marks_ipv4_only_ && place < record.samples.size(); ++place) {
     const PairRecord::Samples& samples = record.samples[place];
     if (family_of(pairs_[pair].endpoints[place].ip) != kIpv4 || samples.answered == 0) continue;
-    return RoundTrip::over_ipv4_only(std::chrono::ceil<Microseconds>(samples.least));
+    return RoundTrip::over_ipv4_only(std::min(std::chrono::ceil<Microseconds>(samples.least), kSlowestOverIpv4Only));
   }
   if (!connected[pairs_[pair].task]) return {};
   // Many NATs do not turn a packet back to where it came from. But a dead address gets no answers from outside either.

@@ -35,7 +35,7 @@ class Asker {
   std::optional<Question> next_question(FineTime now);
 
   // `answer` is authentic.
-  void answered(std::uint32_t pair, const Probe& answer, FineTime at);
+  void answered(std::uint32_t pair, const Probe& answer, Families family, FineTime at);
 
   void expect(std::uint32_t pair, const Probe& answer) const;  // As Prober::expect. It may be forged.
 

@@ -57,13 +57,13 @@ std::optional<OutgoingProbe> Prober::receive(ByteView packet, Families family, F
   const auto to = std::ranges::find(endpoints, family, [](const Endpoint& each) { return family_of(each.ip); });
   if (to == endpoints.end()) return drop(ProbeEvent::kStranger);
   if (probe->kind == Probe::kQuestion) return answer(pair, *to, *probe);
-  asker_.answered(pair, *probe, at);
+  asker_.answered(pair, *probe, family, at);
   return std::nullopt;
 }
 
 std::optional<OutgoingProbe> Prober::answer(std::uint32_t pair, const Endpoint& to, Probe question) {
   AnsweredNonces& answered = answered_nonces_[pair];
-  const std::uint32_t nonce = boost::endian::load_little_u32(question.nonce.bytes.data());
+  const std::uint32_t nonce = boost::endian::load_little_u32(question.nonce.bytes.data()) ^ family_of(to.ip);
   const bool replayed = std::ranges::find(answered, nonce) != answered.end();
   if (replayed || answered.size() == kAllowance) {
     counts_.add(replayed ? ProbeEvent::kReplayed : ProbeEvent::kOverAllowance);

@@ -1,8 +1,8 @@
 // One plan's probing for one node, with no I/O: the driver brings packets and the time, and sends what it is given.
 //
-// Only a partner gets an answer, only once for each nonce, and only at its address in the roster, whatever source the
-// question bore. So a replay is never answered twice, cannot steal an answer by arriving first, and spends nothing of
-// the partner's allowance; and nobody can aim our packets at a stranger.
+// Only a partner gets an answer, only once for each nonce and address family, and only at its address in the roster,
+// whatever source the question bore. So a replay cannot steal an answer by arriving first, or use up the partner's
+// allowance; and nobody can aim our packets at a stranger.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -12,7 +12,8 @@
 
 namespace driftway {
 
-// Answers to one partner in one epoch: enough for an honest one that starts again several times.
+// Answers to one partner in one epoch: enough for an honest one that starts again, even if each of its questions is
+// copied to the other family.
 inline constexpr std::size_t kAllowance = std::size_t{4} * kFamilies * kProbeRounds;
 
 struct OutgoingProbe {
@@ -41,7 +42,7 @@ class Prober {
   Asker& asker() { return asker_; }
 
  private:
-  using AnsweredNonces = boost::container::small_vector<std::uint32_t, kProbeRounds>;  // The first four bytes of each.
+  using AnsweredNonces = boost::container::small_vector<std::uint32_t, kProbeRounds>;  // Four bytes of each, by family.
 
   std::optional<std::uint32_t> pair_of(const Probe& probe) const;
   std::optional<OutgoingProbe> answer(std::uint32_t pair, const Endpoint& to, Probe question);

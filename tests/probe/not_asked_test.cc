@@ -92,6 +92,36 @@ TEST(BrokenIpv6, LeavesARelayItsTimesOverIpv4) {
   }
 }
 
+TEST(BrokenIpv6, TurnsNoSlowAnswerIntoSilence) {
+  for (const Milliseconds time : {Milliseconds{326}, Milliseconds{340}, Milliseconds{1400}}) {
+    ProbePlan plan = half_dual_stack(plan_of({0}, relays_from(1000, 40)));
+    plan.marks_ipv4_only = true;
+    Exchange exchange(plan, half_dual_stack(plan_of(relays_from(1000, 40), {0})));
+    exchange.round_trip = [&](const Probe& /*probe*/) {
+      return exchange.asked.back().family == kIpv4 ? std::optional(time) : std::nullopt;
+    };
+    exchange.run();
+    EXPECT_EQ(exchange.count(RoundTrip::over_ipv4_only(Microseconds{322'560})), 20);
+    EXPECT_EQ(exchange.count(kSilent), 0);
+  }
+}
+
+TEST(BrokenIpv6, ACopyOfAQuestionOverTheOtherFamilyNeitherStealsItsAnswerNorStandsForIt) {
+  TestNode asker(half_dual_stack(plan_of({0}, {1001})));
+  TestNode answerer(half_dual_stack(plan_of({1001}, {0})));
+  FineTime now = kStart;
+  for (int answered = 0; answered < 2; ++answered) {
+    const OutgoingProbe question = asker.first_question(now);
+    const Families family = family_of(question.to.ip);
+    const Families other = family == kIpv4 ? kIpv6 : kIpv4;
+    const FineTime later = now + Milliseconds{10};
+    asker.prober.receive(answerer.prober.receive(question.bytes, other, now).value().bytes, other, later);
+    EXPECT_EQ(asker.counts.of(ProbeEvent::kQuestionAnswered), answered);
+    asker.prober.receive(answerer.prober.receive(question.bytes, family, now).value().bytes, family, later);
+    EXPECT_EQ(asker.counts.of(ProbeEvent::kQuestionAnswered), answered + 1);
+  }
+}
+
 TEST(BrokenIpv6, NeverMakesATimeShorter) {
   for (Microseconds time{1}; time < Seconds{2}; time += Microseconds{13}) {
     ASSERT_FALSE(RoundTrip::of(time).is_ipv4_only());
