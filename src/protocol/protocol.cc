@@ -53,6 +53,7 @@ class Node final : public Protocol {
     outbox_.begin(now);
     if (!open_ || was_away) catch_up_.on_wake();
     if (was_away) catch_up_.on_stall();
+    if (open_ && has_slept) open_->on_sleep();
     if (!open_) start();
     std::visit([this](auto& held) { this->handle(held); }, event);
     advance();

@@ -368,5 +368,19 @@ TEST(CatchingUp, ANodeThatRunsOnCutOffStopsTrustingItsCommitteeAfterThirtyDays) 
   EXPECT_THAT([&] { tick_after(days{31}); }, testing::ThrowsMessage<Error>(testing::HasSubstr("Set `checkpoint`")));
 }
 
+TEST(CatchingUp, ANodeThatOpenedTheEpochLateDoesNotVouchForItselfByItsClock) {
+  Scene scene({.epoch_length = Seconds{3600}});
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-60});
+  scene.node(0).kill();
+  scene.faults.step_clock(scene.node(0), Seconds{-3600}, kUntilHealed);
+  scene.node(0).start();
+  scene.run_to_close(Seconds{-30});
+  ASSERT_TRUE(scene.node(0).view().caught_up);
+  scene.faults.partition({{{0, 1}}}, kUntilHealed);
+  scene.run_to_close(Seconds{60});
+  EXPECT_FALSE(scene.node(0).view().caught_up);
+}
+
 }  // namespace
 }  // namespace driftway::sim

@@ -14,9 +14,16 @@ Bytes report_of_relay_0(Scene& scene) {
   return encode(Signed<Report>::by(key, context.scope(Purpose::kReport), report));
 }
 
+// A node that has run since the epoch began would not believe a step forward.
+void restart_all_and_run_to_close(Scene& scene, Time before_close) {
+  scene.run_to_close(-before_close - Seconds{20});
+  for (Machine& node : scene.simulation.machines) node.restart();
+  scene.run_to_close(-before_close);
+}
+
 // Every clock is fast for just as long as the members take to close an epoch and to list.
 void close_by_fast_clocks(Scene& scene, Time before_close, Time step) {
-  scene.run_to_close(-before_close);
+  restart_all_and_run_to_close(scene, before_close);
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, step, Seconds{5});
   scene.simulation.run_for(Seconds{20});
 }
@@ -66,7 +73,7 @@ TEST(Cutoff, AStallWhileTheCloseIsAYearAheadEndsLikeAnyOther) {
 TEST(Cutoff, AfterFastClocksClosedAnEpochEarlyTheNextKeepsItsAnnouncedClose) {
   Scene scene(seven_nodes());
   scene.run_epochs(2);
-  scene.run_to_close(Seconds{-90});
+  restart_all_and_run_to_close(scene, Seconds{90});
   for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, Seconds{100}, Seconds{2});
   scene.run_epochs(1);
   ASSERT_LT(scene.last_sealed().sealed_at, scene.last_sealed().closes_at() - Seconds{80});
@@ -273,26 +280,56 @@ TEST(Cutoff, ClocksThatAllStepForwardForAWhileCostNoEpoch) {
   EXPECT_TRUE(scene.record({2}).statement->complete);
 }
 
-// A limit. The nodes see the same in both worlds, and in the first the epoch is really overdue.
-TEST(Cutoff, ClocksThatAllStepForwardForMinutesCostTheEpochAsSlowOnesDoWhenPutRight) {
-  constexpr Seconds kStep{960};
-  for (const bool were_slow : {true, false}) {
-    Scene scene(seven_nodes());
-    const Time lag = were_slow ? Time{kStep} : Time{};
-    for (Machine& node : scene.simulation.machines) node.clock_error = -lag;
-    scene.simulation.disturb(kUntilHealed);
-    ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() == Epoch{2}; }, 2 * kStep));
-    scene.run_to_close(lag - Seconds{200});
-    const Time stepped_at = scene.simulation.timeline.now();
-    for (Machine& node : scene.simulation.machines) {
-      scene.faults.step_clock(node, kStep, were_slow ? kUntilHealed : Seconds{150});
+TEST(Cutoff, ClocksThatAllStepForwardForMinutesCostNoEpoch) {
+  for (const Time step : std::vector<Time>{Seconds{200}, Seconds{1700}, Seconds{7200}, kYear}) {
+    for (const Time duration : {Time{Seconds{150}}, kUntilHealed}) {
+      SCOPED_TRACE(fmt::format("{} ms for {} ms", step.count(), duration.count()));
+      Shape shape = seven_nodes();
+      shape.epoch_length = std::chrono::hours{1};
+      Scene scene(shape);
+      scene.run_epochs(2);
+      scene.run_to_close(Seconds{-1800});
+      for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, step, duration);
+      scene.run_epochs(1);
+      EXPECT_GE(scene.record({2}).sealed_at, scene.record({2}).closes_at());
+      EXPECT_EQ(scene.record({2}).block->header.reports, 7);
     }
-    scene.run_epochs(1);
-    EXPECT_FALSE(scene.record({2}).statement->complete);
-    EXPECT_LT(scene.record({2}).sealed_at, stepped_at + kTimeToHeal);
-    scene.simulation.run_for(4 * scene.simulation.shape.epoch_length);
-    EXPECT_TRUE(scene.last_sealed().statement->complete);
   }
+}
+
+// The nodes see just what they do above, so this epoch too runs its planned length, although it is overdue.
+TEST(Cutoff, ClocksThatWereAllSlowAndArePutRightCostNoEpoch) {
+  constexpr Seconds kLag{960};
+  Scene scene(seven_nodes());
+  for (Machine& node : scene.simulation.machines) node.clock_error = -kLag;
+  scene.simulation.disturb(kUntilHealed);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.open_epoch() == Epoch{2}; }, 2 * kLag));
+  scene.run_to_close(kLag - Seconds{200});
+  const Time stepped_at = scene.simulation.timeline.now();
+  for (Machine& node : scene.simulation.machines) scene.faults.step_clock(node, kLag, kUntilHealed);
+  scene.simulation.run_for(Seconds{205});
+  EXPECT_TRUE(scene.record({2}).statement.value().complete);
+  scene.simulation.run_for(Seconds{10});  // For an empty epoch, as after a stall.
+  EXPECT_EQ(scene.simulation.reference.open().closes_at(),
+            stepped_at + Seconds{200} + scene.simulation.shape.epoch_length);
+  scene.run_epochs(1);
+  EXPECT_TRUE(scene.last_sealed().statement->complete);
+}
+
+TEST(Cutoff, NodesThatStartInTurnWithFastClocksDoNotAddUpToAQuorum) {
+  Scene scene({.epoch_length = std::chrono::hours{1}});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{600});
+  for (const Host host : {0, 1, 2}) {
+    scene.node(host).kill();
+    scene.faults.step_clock(scene.node(host), std::chrono::hours{2}, Seconds{1});
+    scene.node(host).start();
+    scene.simulation.run_for(Seconds{11});
+    EXPECT_EQ(scene.node(host).view().stage, Stage::kOpen);
+  }
+  ASSERT_EQ(scene.open_epoch(), Epoch{2});
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.last_sealed().block->header.reports, 4);
 }
 
 TEST(Cutoff, AClockThatStepsForwardLateInTheWindowKeepsTheSamples) {

@@ -29,7 +29,11 @@ Cutoff::Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const
       opened_at_(outbox.now.steady),
       latest_close_(opened_at_ + planned_length(context, archive)),
       follows_a_punctual_epoch_(last_epoch_was_punctual(context, archive)),
-      last_sealed_at_(archive.load<WallTime>(Table::kSealedAt, context.epoch() - 1)) {}
+      last_sealed_at_(archive.load<WallTime>(Table::kSealedAt, context.epoch() - 1)) {
+  if (std::chrono::abs(close_by_wall_clock() - latest_close_) < outbox.timeouts.grace) {
+    earliest_close_ = std::min(close_by_wall_clock(), latest_close_);
+  }
+}
 
 // The clock that timed the last seal may have been put right since, and the node may have been restarted.
 bool Cutoff::opened_too_late() const {

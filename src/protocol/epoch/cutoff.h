@@ -12,12 +12,16 @@ namespace driftway {
 // that all whose clocks are right draw the same one, senders included. A close within reach is waited for. One out of
 // reach is given up as soon as a quorum says so, before anybody has measured for it: the epoch ends empty, as after a
 // stall. But clocks that step back only seem to put a sound close out of reach, so that epoch runs its planned length.
+//
+// A step forward shortens no epoch that the node opened in step with the committee's clocks. If those were all slow,
+// and the step has put them right, that epoch is sealed late but whole.
 class Cutoff {
  public:
   Cutoff(const Context& context, const Roles& roles, Outbox& outbox, const Peers& peers, const Pool& pool,
          const Archive& archive);
 
   void advance();
+  void on_sleep() { earliest_close_ = {}; }  // The steady clock stood still.
 
   SteadyTime opened_at() const { return opened_at_; }
 
@@ -41,7 +45,10 @@ class Cutoff {
 
  private:
   SteadyTime close_by_wall_clock() const { return outbox_.steady_time_of(context_.state.closes_at); }
-  SteadyTime announced_close() const { return doubts_until_ ? believed_close_ : close_by_wall_clock(); }
+  SteadyTime announced_close() const {
+    const SteadyTime close = doubts_until_ ? believed_close_ : close_by_wall_clock();
+    return std::max(close, earliest_close_.value_or(close));
+  }
   void follow_wall_clock();
   Milliseconds reach() const;
   bool is_too_far() const;
@@ -59,6 +66,7 @@ class Cutoff {
   // The time from the last cutoff to this close, counted from `opened_at_`. It goes by no wall clock, and is late by as
   // long as this node took to open the epoch.
   SteadyTime latest_close_;
+  std::optional<SteadyTime> earliest_close_;  // By the wall clock at `opened_at_`, if it bore `latest_close_` out.
   const bool follows_a_punctual_epoch_;
   const std::optional<WallTime> last_sealed_at_;
   SteadyTime believed_close_ = close_by_wall_clock();  // As of the last step in which that clock was not in doubt.

@@ -203,8 +203,8 @@ void OpenEpoch::note_unknown_part(Section section, std::uint32_t slot) {
 
 void OpenEpoch::submit(const Part& report) {
   check_part(*context_, Section::kReports, report);
-  // Its members may not have listed yet, if they were down or the epoch opened late. The stage will not do: it stays
-  // closed when a fast clock is put right. Nor will this node's clock alone.
+  // Its members may not have listed yet, if they were down or the epoch opened late. This node's clock alone will not
+  // do.
   if (stage_ >= Stage::kDecided || (cutoff_.has_closed() && cutoff_.is_confirmed())) return;
   pool_.add({Kind::kReport}, report);
   reporter_.watch({report.slot});
@@ -260,7 +260,9 @@ void OpenEpoch::advance_until_decided() {
 
   changes_->note_timely_by(cutoff_.expected_close() - outbox_.timeouts.report_slack);
 
-  if (stage_ == Stage::kOpen && cutoff_.has_closed()) stage_ = Stage::kClosed;
+  // A fast clock may have been put right since, but a list cannot be taken back.
+  const bool has_listed = !(guard_->free_seats() & pool_.held({Kind::kList})).empty();
+  stage_ = cutoff_.has_closed() || has_listed ? Stage::kClosed : Stage::kOpen;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
   if (stage_ == Stage::kClosed && !roles_.is_member()) subscriptions_.subscribe();
   reporter_.advance();

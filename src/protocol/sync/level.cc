@@ -23,12 +23,13 @@ void Level::on_stall() {
 
 void Level::on_new_epoch() {
   entered_at_ = outbox_.now.steady;
-  has_heard_of_epoch_ = false;
+  entered_on_time_ = holds();
+  heard_of_epoch_at_.reset();
   open_until_ = look_at_ = {};
 }
 
 void Level::withdraw() {
-  has_heard_of_epoch_ = false;
+  heard_of_epoch_at_.reset();
   heard_until_ = open_until_ = takes_part_until_ = needs_proof_from_ = {};
 }
 
@@ -91,7 +92,7 @@ void Level::advance(const OpenEpoch& open) {
   const SteadyTime now = outbox_.now.steady;
   const Epoch epoch = open.context().epoch();
   const SteadyTime close = open.closes_by();
-  const bool is_in_doubt = heard_until_ < now + lease() / 2 && !(has_heard_of_epoch_ && close > now + lease() / 2);
+  const bool is_in_doubt = heard_until_ < now + lease() / 2 && open_until_ < now + lease() / 2;
   // No seal is missed in a stall that ends before the close. After a later one, the words that waited may all be from
   // before the seal: the last is no proof, since the link may have been cut behind it.
   const SteadyTime stalled_at = close > now ? SteadyTime{} : stall_ended_;
@@ -105,7 +106,7 @@ void Level::advance(const OpenEpoch& open) {
     if (!local_.caught_up_at && peers_agree(lately, no_further())) takes_part_until_ = now + lease();
     seems_level_ = peers_agree(lately, vouches());
     if (seems_level_) {
-      has_heard_of_epoch_ = true;
+      heard_of_epoch_at_ = now;
       if (close > now) needs_proof_from_ = now + kTimeToSeal;
       const bool word_is_enough = now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays);
       if (word_is_enough || has_proof(open.progress().stage, lately.since)) heard_until_ = now + lease();
@@ -115,7 +116,7 @@ void Level::advance(const OpenEpoch& open) {
       peers_.canvass(vouches());
     }
   }
-  open_until_ = has_heard_of_epoch_ ? close : SteadyTime{};
+  if (heard_of_epoch_at_) open_until_ = entered_on_time_ ? close : std::min(close, *heard_of_epoch_at_ + lease());
   outbox_.due(std::max(heard_until_, open_until_));
   if (is_in_doubt && (!seems_level_ || seeks_proof_)) peers_.call_roll();
   if (is_in_doubt && seems_level_ && seeks_proof_) peers_.roll_call().call_linked_seats();
