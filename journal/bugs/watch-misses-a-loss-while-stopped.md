@@ -5,5 +5,6 @@ Status: fixed
 - **Found by** the model that wrote `watch`. Under a daily cron job, it would have missed most losses.
 - **Cause.** It compared only the newest verdict with the last that it had seen.
 - **Fix.** It downloads the verdicts between them, and checks each seal, starting from the committee that it trusted before the pause. A node's history would be cheaper, but no seal covers it, and asking for it names the relays.
-- **Limit.** It goes back 47 epochs, and needs a mirror that serves old ones.
-- **Test.** `faults.fleet.a_loss_that_ends_while_watch_is_stopped_is_told_unless_it_is_forged`
+- **Mended again.** It went back only 47 epochs, and for two minutes in all. It now goes on for as long as verdicts come. And a kill during that made it forget the old committee, which now has a file of its own.
+- **Limit.** A verdict that none of its sources keeps cannot be checked, as with only a static mirror. Its log counts those.
+- **Tests.** `faults.fleet.a_loss_that_ends_while_watch_is_stopped_is_told_unless_it_is_forged`, `faults.watch.a_loss_is_told_that_is_older_than_the_recent_epochs`, `faults.watch.a_kill_while_it_looks_back_loses_no_message`.

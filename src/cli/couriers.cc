@@ -1,5 +1,8 @@
 #include "cli/couriers.h"
 
+#include <sys/mman.h>
+
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -51,18 +54,18 @@ class ThreadCourier final : public Courier {
 
 class HookCourier final : public Courier {
  public:
-  HookCourier(std::string command, std::filesystem::path file) : hook_(std::move(command)), file_(std::move(file)) {}
+  HookCourier(std::string command, WatchFolder& folder, std::string file)
+      : hook_(std::move(command)), folder_(folder), file_(std::move(file)) {}
 
   Progress carry(const watch::Message& message) override {
     if (std::exchange(carried_, message.id) != message.id) {
-      write_file_atomically(file_, message.json());
       hook_.call({{"DRIFTWAY_ID", message.id},
                   {"DRIFTWAY_EVENT", message.event},
                   {"DRIFTWAY_EPOCH", std::to_string(message.epoch)},
                   {"DRIFTWAY_RELAYS", std::to_string(message.relays.size())},
                   {"DRIFTWAY_SUBJECT", message.subject()},
                   {"DRIFTWAY_MESSAGE", message.text()},
-                  {"DRIFTWAY_FILE", file_}});
+                  {"DRIFTWAY_FILE", file_with(message.json())}});
     }
     hook_.tend();
     if (hook_.is_running()) return Progress::kOnItsWay;
@@ -70,8 +73,17 @@ class HookCourier final : public Courier {
   }
 
  private:
+  std::string file_with(const std::string& json) {
+    if (folder_.write(file_, json)) return folder_ / file_;
+    std::string path = fmt::format("/proc/{}/fd/{}", getpid(), int{in_memory_});
+    std::ofstream(path) << json;
+    return path;
+  }
+
   Hook hook_;
-  std::filesystem::path file_;
+  WatchFolder& folder_;
+  std::string file_;
+  Descriptor in_memory_{memfd_create("message.json", MFD_CLOEXEC)};
   std::string carried_;  // A message's id.
 };
 
@@ -84,8 +96,8 @@ std::unique_ptr<Courier> output_courier(std::string format) {
   });
 }
 
-std::unique_ptr<Courier> hook_courier(std::string command, std::filesystem::path message_file) {
-  return std::make_unique<HookCourier>(std::move(command), std::move(message_file));
+std::unique_ptr<Courier> hook_courier(std::string command, WatchFolder& folder, std::string message_file) {
+  return std::make_unique<HookCourier>(std::move(command), folder, std::move(message_file));
 }
 
 std::unique_ptr<Courier> webhook_courier(Url url, Seconds patience, std::string proxy) {

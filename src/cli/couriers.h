@@ -1,10 +1,10 @@
 // The ways in which `watch` delivers a message. None holds up the caller, or another.
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
 #include "base/numbers.h"
+#include "cli/watch_folder.h"
 #include "http/client/url.h"
 #include "watch/message.h"
 
@@ -21,7 +21,7 @@ class Courier {
 };
 
 std::unique_ptr<Courier> output_courier(std::string format);  // To standard output, as "text", "csv" or "json".
-std::unique_ptr<Courier> hook_courier(std::string command, std::filesystem::path message_file);
+std::unique_ptr<Courier> hook_courier(std::string command, WatchFolder& folder, std::string message_file);
 std::unique_ptr<Courier> webhook_courier(Url url, Seconds patience, std::string proxy);
 
 }  // namespace driftway

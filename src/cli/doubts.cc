@@ -1,6 +1,7 @@
 #include "cli/doubts.h"
 
 #include <map>
+#include <ranges>
 
 #include "base/clock.h"
 #include "base/loopback.h"
@@ -24,13 +25,19 @@ void Doubts::check_addresses(std::span<const Description> relays) {
   std::vector<std::string> hidden;
   std::vector<std::string> on_loopback;
   std::map<Endpoint, std::vector<std::string>> mirrors;  // A node names one at most, so each is a node of its own.
+  // Nodes at one address differ in their peer ports. So by transport and endpoint, a relay of each node that needs it.
+  std::map<std::pair<std::string_view, Endpoint>, std::map<std::uint16_t, std::string>> listeners;
   bool any_elsewhere = false;
   for (const Description& relay : relays) {
     for (const IpAddress& ip : relay.addresses.all()) {
       if (is_private(ip)) hidden.push_back(fmt::format("{} at {}", relay.id, to_string(ip)));
       if (is_loopback(ip)) on_loopback.push_back(relay.id);
       any_elsewhere |= !is_loopback(ip);
-      if (relay.mirror_port != 0) mirrors[{ip, relay.peer_port}].push_back(relay.id);
+      listeners[{"TCP", {ip, relay.peer_port}}].try_emplace(relay.peer_port, relay.id);
+      listeners[{"UDP", {ip, relay.probe_port}}].try_emplace(relay.peer_port, relay.id);
+      if (relay.mirror_port == 0) continue;
+      listeners[{"TCP", {ip, relay.mirror_port}}].try_emplace(relay.peer_port, relay.id);
+      mirrors[{ip, relay.peer_port}].push_back(relay.id);
     }
   }
   if (!hidden.empty()) {
@@ -41,10 +48,15 @@ void Doubts::check_addresses(std::span<const Description> relays) {
   if (any_elsewhere && !on_loopback.empty()) {
     doubts_.push_back(fmt::format("relays on other machines cannot reach loopback: {}", short_list(on_loopback)));
   }
-  for (const auto& [endpoint, ids] : mirrors) {
-    if (ids.size() == 1) continue;
-    doubts_.push_back(fmt::format("{} are on different nodes, and only one node can listen at {}", short_list(ids),
-                                  to_string(endpoint)));
+  const auto require_one = [&](const std::vector<std::string>& ids, std::string_view transport, const Endpoint& at) {
+    if (ids.size() == 1) return;
+    doubts_.push_back(fmt::format("{} are on different nodes, and only one node can listen at {} ({})", short_list(ids),
+                                  to_string(at), transport));
+  };
+  for (const auto& [endpoint, ids] : mirrors) require_one(ids, "TCP", endpoint);
+  for (const auto& [socket, by_node] : listeners) {
+    const auto ids = std::views::values(by_node);
+    require_one({ids.begin(), ids.end()}, socket.first, socket.second);
   }
 }
 

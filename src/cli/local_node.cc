@@ -84,14 +84,15 @@ void LocalNode::require_relays_of(const NodeConfig& config) const {
 void LocalNode::require_taking_part(const std::optional<TrustedCommittee>& checkpoint) const {
   if (status.at("caught_up") != true) {
     const auto open = status.at("epoch").get<std::uint32_t>();
-    const bool is_held_back =
-        checkpoint && checkpoint->epoch.value >= open && status.at("peers") != 0 && status.at("newest_heard") <= open;
-    throw Error("the node has not caught up with its peers{}",
-                is_held_back
-                    ? fmt::format(". Its `checkpoint` names epoch {}, but the open one is {}, and it does "
-                                  "not vote until the first is sealed. Set an earlier one, or none after a relaunch",
-                                  checkpoint->epoch.value, open)
-                    : "");
+    const bool knows_of_no_later = status.at("peers") != 0 && status.at("newest_heard") <= open;
+    std::string cause = knows_of_no_later ? ", or hears too few seats to tell" : "";
+    if (knows_of_no_later && checkpoint && checkpoint->epoch.value >= open) {
+      cause = fmt::format(
+          ". Its `checkpoint` names epoch {}, but the open one is {}, and it does not vote until the first is sealed. "
+          "Set an earlier one, or none after a relaunch",
+          checkpoint->epoch.value, open);
+    }
+    throw Error("the node has not caught up with its peers{}", cause);
   }
   if (status.at("seats").empty() || status.at("voting") == true) return;
   throw Error("its seats do not vote, so stop or replace no other member meanwhile: {}",

@@ -5,8 +5,9 @@
 namespace driftway {
 namespace {
 
-constexpr std::uint32_t kMostMissedEpochs = 47;  // With the newest, a default node's recent ones.
-constexpr Seconds kLongestLookBack{120};         // The newest verdict's message waits for it.
+constexpr std::uint32_t kMissedEpochsThatAllKeep = 47;  // With the newest, a default node's recent ones.
+constexpr Seconds kLongestFruitlessLookBack{120};       // The newest verdict's message waits for it.
+constexpr std::string_view kSeenCommitteeFile = "seen.checkpoint";
 
 std::optional<client::Client> client_saved_in(const std::filesystem::path& state) {
   try {
@@ -22,13 +23,17 @@ std::optional<client::Checkpoint> checkpoint_saved_in(const std::filesystem::pat
 
 }  // namespace
 
-MissedVerdicts::MissedVerdicts(client::SessionOptions session)
-    : session_(std::move(session)), trusted_(checkpoint_saved_in(session_.state)) {}
+MissedVerdicts::MissedVerdicts(client::SessionOptions session, WatchFolder& folder)
+    : session_(std::move(session)), folder_(folder), trusted_(checkpoint_saved_in(folder / kSeenCommitteeFile)) {}
 
-// A follower refreshes on its own thread, so its state may be past `seen` already.
+// The session's state may be past `seen` already.
 void MissedVerdicts::note_committee(Epoch seen) {
   std::optional<client::Checkpoint> saved = checkpoint_saved_in(session_.state);
-  if (saved && saved->term_start <= seen + 1) trusted_ = std::move(saved);
+  if (!saved || saved->term_start > seen + 1) return;
+  saved->mirrors.clear();
+  if (trusted_ && encode(*trusted_) == encode(*saved)) return;
+  trusted_ = std::move(saved);
+  folder_.write(kSeenCommitteeFile, std::string(text_of(client::Client(*trusted_).saved())));
 }
 
 void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
@@ -40,13 +45,20 @@ void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
   Random random(system_entropy(), "missed verdicts");
   const std::optional<client::Client> saved = client_saved_in(session_.state);
   const auto former = saved ? saved->known_mirrors() : std::vector<client::MirrorAddress>{};  // A bad hour names none.
-  const SteadyTime deadline = clock_.now().steady + kLongestLookBack;
-  for (Epoch epoch = end - std::min(missed, kMostMissedEpochs);
-       trusted_ && epoch < end && clock_.now().steady < deadline; epoch = epoch + 1) {
+  const auto next_deadline = [&] { return clock_.now().steady + kLongestFruitlessLookBack; };
+  SteadyTime deadline = next_deadline();
+  const Epoch recent = end - std::min(missed, kMissedEpochsThatAllKeep);
+  for (Epoch epoch = seen + 1; trusted_ && epoch < end; epoch = epoch + 1) {
+    if (clock_.now().steady >= deadline) {
+      if (epoch > recent) break;
+      epoch = recent;
+      deadline = next_deadline();
+    }
     std::optional<Verdict> verdict;
     const auto get = [&](const client::Source& source) {
       verdict = client::past_verdict(*trusted_, epoch, source, clock_.now().wall);
       --unseen;
+      deadline = next_deadline();
     };
     // Drawn for each epoch, since a mirror rations its old ones.
     const std::vector<std::string> sources =

@@ -1,21 +1,26 @@
 // Gets the verdicts that were sealed while `watch` was stopped or cut off.
 #pragma once
 
+#include "cli/watch_folder.h"
 #include "client/session.h"
 
 namespace driftway {
 
+// A session's state forgets the committees before its newest, so this keeps that of the last verdict seen in a file of
+// its own.
 class MissedVerdicts {
  public:
-  // To be made before the session refreshes, since its state then forgets the committee that sealed them.
-  explicit MissedVerdicts(client::SessionOptions session);
+  MissedVerdicts(client::SessionOptions session, WatchFolder& folder);
 
   // Gives `take` the checked verdicts between the two, in order. Those that cannot be had are named in a notice.
   void between(Epoch seen, const client::Snapshot& newest, const std::function<void(const Verdict&)>& take);
-  void note_committee(Epoch seen);  // To follow each verdict that is seen.
+
+  // To be called before the session refreshes, and once each verdict is saved as seen.
+  void note_committee(Epoch seen);
 
  private:
   client::SessionOptions session_;
+  WatchFolder& folder_;
   SystemClock clock_;
   std::optional<client::Checkpoint> trusted_;
 };

@@ -14,7 +14,7 @@ namespace {
 
 constexpr Milliseconds kBetweenLooksOfWatch{200};
 constexpr Milliseconds kBetweenLooksAtCouriers{2};
-constexpr Seconds kLongestWaitForCouriers{65};  // A hook is ended after a minute.
+constexpr Seconds kLongestDelivery{65};  // A hook is ended after a minute. A webhook has --timeout more.
 
 struct WatchOptions {
   std::vector<std::string> relays;
@@ -33,11 +33,11 @@ struct WatchOptions {
 
 using Couriers = std::map<std::string, std::unique_ptr<Courier>>;  // By channel.
 
-Couriers couriers_of(const WatchOptions& options) {
+Couriers couriers_of(const WatchOptions& options, WatchFolder& folder) {
   Couriers couriers;
   couriers["output"] = output_courier(options.format);
   if (!options.hook.empty()) {
-    couriers["hook"] = hook_courier(options.hook, options.state / (options.test ? "test.json" : "message.json"));
+    couriers["hook"] = hook_courier(options.hook, folder, options.test ? "test.json" : "message.json");
   }
   if (!options.webhook.empty()) {
     couriers["webhook"] = webhook_courier(options.webhook, Seconds{options.http.timeout_s}, options.http.proxy);
@@ -45,15 +45,18 @@ Couriers couriers_of(const WatchOptions& options) {
   return couriers;
 }
 
-// A watcher with its file and its couriers. Nothing is delivered before it is saved.
+// A watcher with its file and its couriers. It saves each message before it delivers it, if the disk allows.
 class WatchRun {
  public:
-  WatchRun(const WatchOptions& options, watch::Watched relays)
-      : file_(options.test ? "" : options.state / "watch.json"),
-        couriers_(couriers_of(options)),
-        missed_(options.session),
+  // To be made before the session refreshes.
+  WatchRun(const WatchOptions& options, WatchFolder& folder, watch::Watched relays)
+      : folder_(folder),
+        file_(options.test ? "" : folder / "watch.json"),
+        longest_delivery_(kLongestDelivery + Seconds{options.http.timeout_s}),
+        couriers_(couriers_of(options, folder)),
+        missed_(options.session, folder),
         watcher_(restored({.relays = std::move(relays), .tells_at_once = options.at_once})) {
-    if (options.test) watcher_.test(clock_.now().wall);
+    options.test ? watcher_.test(clock_.now().wall) : missed_.note_committee({watcher_.memory().epoch});
     if (!options.metrics.empty()) {
       metrics_.emplace(parse_option("--metrics", [&] { return parse_endpoint(options.metrics); }));
       metrics_->show(watcher_);
@@ -70,37 +73,64 @@ class WatchRun {
       cause = client::cause_of(failure);
       tell("there is no verdict: {}", failure.what());
     }
-    const WallTime now = clock_.now().wall;
-    if (snapshot) see(*snapshot, now);
-    watcher_.check_freshness(cause, now);
+    const bool is_news = snapshot && shown_ != snapshot->verdict.epoch;
+    if (is_news) last_news_at_ = clock_.now();
+    const WallTime looked_at = now();
+    if (snapshot) see(*snapshot, looked_at);
+    watcher_.check_freshness(cause, looked_at);
     save();
+    if (is_news && is_saved_) missed_.note_committee({watcher_.memory().epoch});
   }
+
+  // A refresh that never ends, as on a disk that hangs, must not keep that from being told.
+  bool is_look_overdue() const { return watcher_.has_gone_stale(by_steady_clock()) && shown_; }
+  bool is_saved() const { return is_saved_; }
 
   // Moves every channel's messages on, without waiting. Returns whether any is still on its way.
   bool deliver() {
     bool is_busy = false;
-    for (const auto& [channel, courier] : couriers_) {
-      const watch::Message* message = watcher_.next_for(channel);
-      if (message == nullptr) continue;
-      const Courier::Progress progress = courier->carry(*message);
-      is_busy = is_busy || progress != Courier::Progress::kFailed;
-      if (progress != Courier::Progress::kDelivered) continue;
-      watcher_.delivered(channel);
-      save();
-    }
+    for (const auto& [channel, courier] : couriers_) is_busy |= carry(channel);
     return is_busy;
   }
 
-  // Waits until each channel has had its messages or has failed. Returns whether all were delivered.
-  bool finish() {
-    const SteadyTime end = clock_.now().steady + kLongestWaitForCouriers;
-    while (deliver() && clock_.now().steady < end) std::this_thread::sleep_for(kBetweenLooksAtCouriers);
+  // Waits until each channel has had its messages or has failed, and returns whether all were delivered. Once
+  // `is_stopped`, it begins no more. It leaves none under way, which the next run would repeat, unless that hangs.
+  bool finish(const std::function<bool()>& is_stopped) {
+    std::set<std::string> going_on;
+    for (const auto& [channel, courier] : couriers_) going_on.insert(channel);
+    for (bool begins_more = true; !going_on.empty(); std::this_thread::sleep_for(kBetweenLooksAtCouriers)) {
+      begins_more = begins_more && !is_stopped();
+      std::erase_if(going_on, [&](const std::string& channel) {
+        const auto since = under_way_since_.find(channel);
+        if (since == under_way_since_.end()) return !begins_more || !carry(channel);
+        const bool hangs = clock_.now().steady > since->second + longest_delivery_;
+        return !carry(channel) || hangs;
+      });
+    }
     const std::size_t left = watcher_.undelivered();
     if (left != 0 && !file_.empty()) tell("messages that are kept for the next run to deliver: {}", left);
     return left == 0;
   }
 
  private:
+  // The wall clock may be set back, and the steady one stands still in a suspend.
+  WallTime by_steady_clock() const { return last_news_at_.wall + (clock_.now().steady - last_news_at_.steady); }
+  WallTime now() const { return std::max(clock_.now().wall, by_steady_clock()); }
+
+  // Moves the channel's next message on, without waiting. Returns false if it has none, or has failed.
+  bool carry(const std::string& channel) {
+    const watch::Message* message = watcher_.next_for(channel);
+    if (message == nullptr) return false;
+    const Courier::Progress progress = couriers_.at(channel)->carry(*message);
+    under_way_since_.try_emplace(channel, clock_.now().steady);
+    if (progress != Courier::Progress::kOnItsWay) under_way_since_.erase(channel);
+    if (progress == Courier::Progress::kDelivered) {
+      watcher_.delivered(channel);
+      save();
+    }
+    return progress != Courier::Progress::kFailed;
+  }
+
   watch::Watcher restored(watch::Watcher::Settings settings) const {
     for (const auto& [channel, courier] : couriers_) settings.channels.insert(channel);
     try {
@@ -115,9 +145,11 @@ class WatchRun {
     const watch::Watcher::Memory& seen = watcher_.memory();
     if (seen.network == to_hex(newest.verdict.network)) {
       const WallTime fresh_until{Milliseconds{seen.fresh_until_ms}};
-      missed_.between({seen.epoch}, newest, [&](const Verdict& verdict) { watcher_.see(verdict, fresh_until, now); });
+      missed_.between({seen.epoch}, newest, [&](const Verdict& verdict) {
+        watcher_.see(verdict, fresh_until, now);
+        save();
+      });
     }
-    missed_.note_committee(newest.verdict.epoch);
   }
 
   // A verdict is fresh until its successor is an epoch and a half late, so that one incomplete epoch wakes nobody.
@@ -135,12 +167,17 @@ class WatchRun {
   }
 
   void save() {
-    if (!file_.empty()) write_file_atomically(file_, watcher_.saved());
+    is_saved_ = file_.empty() || folder_.write(file_.filename().native(), watcher_.saved());
     if (metrics_) metrics_->show(watcher_);
   }
 
   SystemClock clock_;
+  Now last_news_at_ = clock_.now();
+  WatchFolder& folder_;
   std::filesystem::path file_;  // Empty for a test, which may run beside the real watch.
+  bool is_saved_ = true;
+  Seconds longest_delivery_;
+  std::map<std::string, SteadyTime> under_way_since_;  // By channel.
   Couriers couriers_;
   MissedVerdicts missed_;
   watch::Watcher watcher_;
@@ -148,60 +185,46 @@ class WatchRun {
   std::optional<Epoch> shown_;
 };
 
-void prepare_state_folder(std::filesystem::path& folder) {
-  if (folder.empty() && client::state_folder().empty()) throw Error("HOME is not set, so give --state");
-  folder = folder.empty() ? client::state_folder() / "watch" : std::filesystem::absolute(folder);
-  make_folder(folder);
-}
-
-// A second run would tell everything again, and could undo the first one's record.
-std::unique_ptr<UpdateLock> lock_state_folder(const std::filesystem::path& folder) {
-  const std::stop_source impatient;
-  impatient.request_stop();
-  try {
-    return std::make_unique<UpdateLock>(folder / "watch.json", impatient.get_token());
-  } catch (const LockIsHeld&) {
-    throw Error("another watch is using {}: give this one a --state of its own", folder.string());
-  }
-}
-
-void keep_watching(const WatchOptions& options, watch::Watched relays) {
+void keep_watching(const WatchOptions& options, WatchFolder& folder, watch::Watched relays) {
   for (const int stray : {SIGHUP, SIGUSR1, SIGUSR2}) std::signal(stray, SIG_IGN);
   const EndingSignals ending;
   log_to_standard_error();  // So that a log which nobody reads holds up no message.
   const SystemClock clock;
-  WatchRun run(options, std::move(relays));
+  WatchRun run(options, folder, std::move(relays));
   const client::Follower follower(options.session, clock);
   std::uint64_t seen = 0;
   timespec pause{};
   do {
-    if (const std::uint64_t changes = follower.changes(); std::exchange(seen, changes) != changes) {
+    if (const std::uint64_t changes = follower.changes();
+        std::exchange(seen, changes) != changes || run.is_look_overdue()) {
       run.look([&] { return follower.snapshot(); });
     }
     pause.tv_nsec = std::chrono::nanoseconds(run.deliver() ? kBetweenLooksAtCouriers : kBetweenLooksOfWatch).count();
   } while (sigtimedwait(&ending.held(), nullptr, &pause) < 0);
-  run.finish();
+  run.finish([] { return true; });
 }
 
 void run_watch(WatchOptions options) {
   watch::Watched relays = watch::read_watched(options.relays, options.fleet);
   if (relays.empty() && !options.test) throw Error("name the relays to watch, or give --fleet");
-  prepare_state_folder(options.state);
+  WatchFolder folder(options.state);
   if (options.test) {
-    if (!WatchRun(options, {}).finish()) throw CLI::RuntimeError();
+    if (!WatchRun(options, folder, {}).finish([] { return false; })) throw CLI::RuntimeError();
     return;
   }
-  const auto lock = lock_state_folder(options.state);
+  folder.lock();
   connect_session(options.session, options.http);
-  options.session.state = options.state / "client.state";
+  options.session.state = folder / "client.state";
+  options.session.must_save = false;
   options.session.refreshes_early = true;
-  if (!options.once) return keep_watching(options, std::move(relays));
+  if (!options.once) return keep_watching(options, folder, std::move(relays));
   const SystemClock clock;
   client::Session session(options.session, clock);
-  WatchRun run(options, std::move(relays));
+  WatchRun run(options, folder, std::move(relays));
   run.look([&] { return session.refresh(); });
   const EndingSignals ending;
-  if (!run.finish()) throw CLI::RuntimeError();
+  const auto is_stopped = [&, at_once = timespec{}] { return sigtimedwait(&ending.held(), nullptr, &at_once) > 0; };
+  if (!run.finish(is_stopped) || !run.is_saved()) throw CLI::RuntimeError();
 }
 
 void add_telling_options(CLI::App& command, WatchOptions& options) {

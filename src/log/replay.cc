@@ -3,9 +3,13 @@
 namespace driftway {
 namespace {
 
-State oldest_usable_state(const Network& network, const Archive& archive, Epoch epoch) {
-  Epoch start = epoch;
+Epoch start_of_unbroken_run(const Archive& archive, Epoch last) {
+  Epoch start = last;
   while (start != Epoch{0} && archive.get({Table::kOpenings, start - 1})) start = start - 1;
+  return start;
+}
+
+State oldest_usable_state(const Network& network, const Archive& archive, Epoch start, Epoch epoch) {
   if (start == Epoch{0}) return first_state(network.genesis);
 
   while (start < epoch && !archive.get({Table::kState, start})) start = start + 1;
@@ -17,6 +21,22 @@ State oldest_usable_state(const Network& network, const Archive& archive, Epoch 
   require(decision.header.epoch == start && decision.header.state == state.hash(),
           "the stored state is not one that a committee descended from genesis finalized");
   return state;
+}
+
+Outcome replay_up_to(Epoch epoch, const std::shared_ptr<const Network>& network, const Archive& archive, State state,
+                     const std::function<void(const Outcome&)>& progress) {
+  for (;;) {
+    const Context context(network, std::move(state));
+    Outcome outcome;
+    try {
+      outcome = replay(context, load_record(archive, context.epoch()));
+    } catch (const Invalid& cause) {
+      throw Invalid("epoch {}: {}", context.epoch().value, cause.what());
+    }
+    progress(outcome);
+    if (context.epoch() == epoch) return outcome;
+    state = std::move(outcome.next);
+  }
 }
 
 }  // namespace
@@ -46,17 +66,20 @@ Outcome replay(const Context& context, Record record) {
 Outcome recompute(const std::shared_ptr<const Network>& network, const Archive& archive, Epoch epoch,
                   const std::function<void(const Outcome&)>& progress) {
   archive.load_required<Seal>(Table::kSeal, epoch, "seal");
-  for (State state = oldest_usable_state(*network, archive, epoch);;) {
-    const Context context(network, std::move(state));
-    Outcome outcome;
+  // A running node drops its oldest epochs meanwhile, perhaps faster than they are checked here.
+  for (Epoch reached = start_of_unbroken_run(archive, epoch);;) {
     try {
-      outcome = replay(context, load_record(archive, context.epoch()));
-    } catch (const Invalid& cause) {
-      throw Invalid("epoch {}: {}", context.epoch().value, cause.what());
+      return replay_up_to(epoch, network, archive, oldest_usable_state(*network, archive, reached, epoch),
+                          [&](const Outcome& outcome) {
+                            if (progress) progress(outcome);
+                            reached = outcome.statement.epoch + 1;
+                          });
+    } catch (const Invalid&) {
+      throw;
+    } catch (const Error&) {
+      if (reached >= epoch || archive.get({Table::kOpenings, reached})) throw;
+      reached = std::max(reached + 1, start_of_unbroken_run(archive, epoch));
     }
-    if (progress) progress(outcome);
-    if (context.epoch() == epoch) return outcome;
-    state = std::move(outcome.next);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "watch/watcher.h"
 
+#include <fmt/ranges.h>
+
 #include "files/utc_time.h"
 
 namespace driftway::watch {
@@ -34,7 +36,10 @@ std::string_view advice_on(client::Cause cause) {
 
 Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::move(settings)) {
   try {
-    if (!saved.empty()) nlohmann::json::parse(saved).get_to(memory_);
+    if (saved.empty()) return;
+    const auto fields = nlohmann::json::parse(saved);
+    fields.get_to(memory_);
+    memory_.posted = fields.value("posted", memory_.posted);  // Older states lack it.
   } catch (const nlohmann::json::exception&) {
     throw Invalid("it is damaged, or is not a state of watch");
   }
@@ -43,11 +48,15 @@ Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::mov
   std::erase_if(memory_.waiting, [&](const Change& each) { return !memory_.relays.contains(each.id); });
 }
 
-std::string Watcher::saved() const { return nlohmann::json(memory_).dump() + "\n"; }
+std::string Watcher::saved() const {
+  nlohmann::json fields = memory_;
+  fields["posted"] = memory_.posted;
+  return fields.dump() + "\n";
+}
 
 // A relay is expected to be verified, so one that is new to the watch and is not makes a change, which is due at once.
 // So are the changes of a machine whose relays now all stand alike, unless it has just lost them for several reasons.
-std::vector<Change> Watcher::note_changes(const Verdict& verdict, std::set<std::string>& due_machines) {
+std::vector<Change> Watcher::note_changes(const Verdict& verdict, bool is_news, std::set<std::string>& due_machines) {
   const std::string closed_at = utc_text(verdict.closed_at);
   std::vector<Change> changes;
   std::map<std::string, std::set<std::string>> events_by_machine;
@@ -63,7 +72,7 @@ std::vector<Change> Watcher::note_changes(const Verdict& verdict, std::set<std::
     if (is_new) due_machines.insert(machine);
   }
   for (const auto& [machine, events] : events_by_machine) {
-    const bool are_alike = events.size() == 1 && reasons_by_machine[machine].size() <= 1;
+    const bool are_alike = is_news && events.size() == 1 && reasons_by_machine[machine].size() <= 1;
     if (are_alike || settings_.tells_at_once) due_machines.insert(machine);
   }
   return changes;
@@ -73,7 +82,8 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
   const bool is_relaunched = memory_.network != to_hex(verdict.network);  // Its epochs count from 0 again.
   if (!verdict.complete || (!is_relaunched && verdict.epoch.value < memory_.epoch)) return;
   std::set<std::string> due_machines;
-  if (is_relaunched || verdict.epoch.value > memory_.epoch) {
+  const bool is_news = is_relaunched || verdict.epoch.value > memory_.epoch;
+  if (is_news) {
     for (const Change& change : memory_.waiting) due_machines.insert(change.machine);
   }
   memory_.network = to_hex(verdict.network);
@@ -81,7 +91,7 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
   memory_.closed_at_ms = verdict.closed_at.time_since_epoch().count();
   memory_.fresh_until_ms = fresh_until.time_since_epoch().count();
 
-  std::ranges::move(note_changes(verdict, due_machines), std::back_inserter(memory_.waiting));
+  std::ranges::move(note_changes(verdict, is_news, due_machines), std::back_inserter(memory_.waiting));
   std::vector<Change> due;
   for (Change& change : std::exchange(memory_.waiting, {})) {
     // The reason in a whole epoch is the better one: a machine that died midway is first only inconclusive.
@@ -98,22 +108,28 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
     (due_machines.contains(change.machine) ? due : memory_.waiting).push_back(change);
   }
   // The end of a gap is told before what it hid.
-  if (now < fresh_until) check_freshness(client::Cause::kOther, now);
+  if (now < fresh_until && std::exchange(memory_.lacks_verdict, false)) post(kVerdictAgain, now, newest_in_words());
   post_changes(std::move(due), now);
 }
 
+std::string Watcher::newest_in_words() const {
+  if (memory_.network.empty()) return "There has been none yet.";
+  return fmt::format("The newest is of epoch {}, which closed at {}.", memory_.epoch,
+                     utc_text(WallTime{Milliseconds{memory_.closed_at_ms}}));
+}
+
+bool Watcher::has_gone_stale(WallTime now) const {
+  return !memory_.lacks_verdict && now >= WallTime{Milliseconds{memory_.fresh_until_ms}};
+}
+
+// By a clock that is behind, the last verdict would stay fresh for as long as every later one is refused.
 void Watcher::check_freshness(client::Cause cause, WallTime now) {
-  const bool lacks_verdict = now >= WallTime{Milliseconds{memory_.fresh_until_ms}};
-  if (std::exchange(memory_.lacks_verdict, lacks_verdict) == lacks_verdict) return;
-  const std::string newest = memory_.network.empty()
-                                 ? "There has been none yet."
-                                 : fmt::format("The newest is of epoch {}, which closed at {}.", memory_.epoch,
-                                               utc_text(WallTime{Milliseconds{memory_.closed_at_ms}}));
-  if (!lacks_verdict) return post(kVerdictAgain, now, newest);
+  if (!has_gone_stale(cause == client::Cause::kWrongClock ? WallTime::max() : now)) return;
+  memory_.lacks_verdict = true;
   post_changes(std::exchange(memory_.waiting, {}), now);  // The verdict that they wait for is not coming.
   post(kNoVerdict, now,
        fmt::format("{} Until another comes, watch cannot tell how the relays are doing.\n{} Its log has the details.",
-                   newest, advice_on(cause)));
+                   newest_in_words(), advice_on(cause)));
 }
 
 void Watcher::test(WallTime now) { post(kTest, now, "Messages about your relays will come this way."); }
@@ -123,14 +139,14 @@ void Watcher::post_changes(std::vector<Change> changes, WallTime now) {
   if (!changes.empty()) post(has_loss ? kLost : kRegained, now, "", std::move(changes));
 }
 
+// Its id leaves out the time, so that a message which could not be saved gets the same one when it is made again.
 void Watcher::post(std::string event, WallTime now, std::string note, std::vector<Change> changes) {
-  Message message{std::to_string(now.time_since_epoch().count()),
-                  std::move(event),
-                  memory_.epoch,
-                  utc_text(now),
-                  std::move(note),
-                  std::move(changes)};
-  message.id = to_hex(hash_bytes("watch message", bytes_of(message.csv()))).substr(0, kMessageIdDigits);
+  Message message{.event = std::move(event), .epoch = memory_.epoch, .relays = std::move(changes)};
+  const std::int64_t serial = message.event == kTest ? now.time_since_epoch().count() : memory_.posted++;
+  const std::string named = fmt::format("{} {} {} {}", serial, memory_.network, settings_.relays, message.csv());
+  message.id = to_hex(hash_bytes("watch message", bytes_of(named))).substr(0, kMessageIdDigits);
+  message.time = utc_text(now);
+  message.note = std::move(note);
   memory_.owed.push_back({std::move(message), settings_.channels});
 }
 

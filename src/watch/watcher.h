@@ -41,6 +41,7 @@ class Watcher {
     std::map<std::string, Condition> relays;
     std::vector<Change> waiting;
     std::vector<Owed> owed;
+    std::int64_t posted = 0;  // Messages, ever.
   };
 
   // `saved` is empty at first. Throws Invalid if it is not what the method of that name gave.
@@ -53,6 +54,7 @@ class Watcher {
   void see(const Verdict& verdict, WallTime fresh_until, WallTime now);
   // To follow each try for a verdict, whatever came of it. `cause` is why there is none, if so.
   void check_freshness(client::Cause cause, WallTime now);
+  bool has_gone_stale(WallTime now) const;  // And that has yet to be told.
   void test(WallTime now);
 
   const Message* next_for(const std::string& channel) const;  // Null if it has had them all.
@@ -60,7 +62,8 @@ class Watcher {
   std::size_t undelivered() const;  // To the channels of this run. One that is left out keeps its messages.
 
  private:
-  std::vector<Change> note_changes(const Verdict& verdict, std::set<std::string>& due_machines);
+  std::vector<Change> note_changes(const Verdict& verdict, bool is_news, std::set<std::string>& due_machines);
+  std::string newest_in_words() const;
   void post_changes(std::vector<Change> changes, WallTime now);
   void post(std::string event, WallTime now, std::string note, std::vector<Change> changes = {});
 

@@ -20,3 +20,5 @@ set_tests_properties(faults.fleet.one_message_names_a_dead_machines_relays_and_o
 set_tests_properties(faults.addresses.nodes_with_more_addresses_than_one_source_may_have_links PROPERTIES PROCESSORS 3)
 # Its 172 relays must complete every epoch, and a node that is short of CPU reports nothing.
 set_tests_properties(faults.joins.a_flood_clears_in_a_few_epochs_holds_up_no_new_address_and_gets_no_seat PROPERTIES PROCESSORS 4)
+# It waits for 49 epochs.
+set_tests_properties(faults.watch.a_loss_is_told_that_is_older_than_the_recent_epochs PROPERTIES COST 100)

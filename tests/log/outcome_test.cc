@@ -160,6 +160,24 @@ TEST_F(RecomputeTest, GivesTheSameBytesFromGenesisAndFromAPrunedLog) {
   EXPECT_THAT([&] { recompute(chain.network, chain.archive, {2}); }, ThrowsMessage<Error>(HasSubstr("epoch 2")));
 }
 
+TEST_F(RecomputeTest, GoesOnAtWhicheverReadTheNodeDropsItsOldestEpochs) {
+  struct Running final : Archive {
+    std::function<std::optional<Bytes>(const Key&)> read;
+    std::optional<Bytes> get(const Key& key) const override { return read(key); }
+  } running;
+  prune_before(2);
+  const auto kept = chain.archive.values;
+  for (int drops_at = 0, reads = 1; drops_at < reads; ++drops_at) {
+    chain.archive.values = kept;
+    reads = 0;
+    running.read = [&](const Key& key) {
+      if (reads++ == drops_at) prune_before(4);
+      return chain.archive.get(key);
+    };
+    EXPECT_EQ(recompute(chain.network, running, {5}).verdict, last.verdict) << drops_at;
+  }
+}
+
 TEST_F(RecomputeTest, NoticesARemovedReport) {
   Block block = chain.archive.load<Block>(Table::kBlock, {3}).value();
   block.body[Section::kReports].pop_back();

@@ -120,7 +120,12 @@ class Options(OperatorTest):
         addresses = {"ada": "192.0.2.1", "twin": "192.0.2.1", "private": "10.0.0.5", "local": "127.0.0.2"}
         for name, address in addresses.items():
             run("init", "--dir", self.folder / name, "--id", name, "--address", address, *claim)
-        for name, message in [("twin", "only one node can listen"), ("private", "private"), ("local", "loopback")]:
+        doubts = [("twin", "only one node can listen"), ("private", "private"), ("local", "loopback")]
+        for name, port, public_port in [("same-mirror", 7500, 7401), ("on-its-mirror", 7401, 7501)]:
+            ports = ["--port", port, "--public-http-port", public_port]
+            run("init", "--dir", self.folder / name, "--id", name, "--address", addresses["ada"], *claim, *ports)
+            doubts.append((name, "only one node can listen at 192.0.2.1:7401"))
+        for name, message in doubts:
             with self.subTest(name):
                 requests = [self.folder / each / "request.csv" for each in ("ada", name)]
                 command = ["genesis", *requests, "--network", "trial", "--seed", SEED, "--out", self.genesis]

@@ -126,6 +126,41 @@ TEST_F(WatcherTest, TheLackOfAFreshVerdictIsToldOnceAndHoldsNothingBack) {
   EXPECT_THAT(told(), ElementsAre("Fresh verdicts are back", "1 relay of a regained verification"));
 }
 
+TEST_F(WatcherTest, ASecondLookAtAVerdictReleasesNoMachineThatWaits) {
+  see(1, well);
+  for (int look = 0; look < 2; ++look) see(2, {kInconclusive, kOffline, kSupported, kSupported});
+  EXPECT_THAT(told(), IsEmpty());
+}
+
+TEST_F(WatcherTest, AClockThatIsBehindIsToldAtOnceAndOnlyAVerdictEndsThat) {
+  see(5, well);
+  for (const auto cause : {client::Cause::kWrongClock, client::Cause::kNoVerdict}) {
+    watcher.check_freshness(cause, WallTime{kHour});
+  }
+  EXPECT_THAT(told(), ElementsAre("No fresh verdict can be had"));
+  EXPECT_THAT(last.text(), HasSubstr("clock"));
+  const std::string first = last.id;
+  see(5, well);
+  watcher.check_freshness(client::Cause::kWrongClock, WallTime{kHour});
+  EXPECT_THAT(told(), ElementsAre("Fresh verdicts are back", "No fresh verdict can be had"));
+  EXPECT_NE(last.id, first);
+}
+
+TEST_F(WatcherTest, AMessageThatWasNeverSavedIsMadeAgainWithTheSameId) {
+  see(1, well);
+  Watcher after_a_restart(settings, watcher.saved());
+  watcher.check_freshness(client::Cause::kNoVerdict, WallTime{4 * kHour});
+  after_a_restart.check_freshness(client::Cause::kNoVerdict, WallTime{5 * kHour});
+  EXPECT_EQ(after_a_restart.next_for("hook")->id, watcher.next_for("hook")->id);
+}
+
+TEST_F(WatcherTest, AStateWithoutACountOfMessagesOpens) {
+  watcher = Watcher(settings, R"({"closed_at_ms":0,"epoch":7,"format":1,"fresh_until_ms":0,"lacks_verdict":false,
+      "network":"00","owed":[],"relays":{"a1":{"reason":"offline","status":"unverified"}},"waiting":[]})");
+  see(8, well);
+  EXPECT_THAT(told(), ElementsAre("1 relay of a regained verification"));
+}
+
 TEST_F(WatcherTest, ARelaunchedNetworkCountsItsEpochsAfresh) {
   see(700, well);
   network.bytes[0] = 1;

@@ -1,0 +1,107 @@
+"""`watch` tells of every loss once, whatever happens to its own machine."""
+
+import contextlib
+import http.server
+import json
+import re
+import signal
+import subprocess
+import threading
+import unittest
+
+import fleet_test
+from known_bugs import promise
+from network import PATIENCE_S, PROGRAM, NetworkTest, attempt, need, run, until
+
+
+class WatchTest(NetworkTest):
+    start_watch = fleet_test.FleetTest.start_watch
+    watched_epoch = fleet_test.FleetTest.watched_epoch
+    messages = fleet_test.FleetTest.messages
+
+    def once(self, *options):
+        return [PROGRAM, "watch", "n5r0", "--checkpoint", self.genesis, "--once", "--format", "json", *options]
+
+    def events(self, *options):
+        return [json.loads(line)["event"] for line in run(*self.once(*options)).splitlines()]
+
+    def await_finding(self, finding):
+        csv = "/v1/epochs/latest/verdict.csv"
+        need(lambda: re.search(f"n5r0,.*,{finding},", self.machines[0].request(csv)[1].decode()), finding)
+
+    def miss_a_loss(self):
+        node, *_, victim = [self.machine(relays=2) for _ in range(5)]
+        self.launch(0, "--term-epochs", 2, "--valid-epochs", 1000, epoch_seconds=4)
+        self.await_finding("verified")
+        self.assertEqual(self.events(), [])
+        victim.stop(signal.SIGKILL)
+        self.await_finding("offline")
+        victim.start()
+        self.await_finding("verified")
+        return node
+
+    def test_a_loss_is_told_from_a_full_disk_and_keeps_its_id(self):
+        *_, victim = [self.machine(relays=2) for _ in range(5)]
+        self.launch(0, epoch_seconds=4)
+        self.await_finding("verified")
+        disk = self.folder / "disk"
+        disk.mkdir()
+        run("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk)
+        self.addCleanup(run, "umount", "--lazy", disk)
+        self.assertEqual(self.events("--state", disk), [])
+        attempt("dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k")
+        watch = self.start_watch("n5r0", "--state", disk)
+        victim.stop(signal.SIGKILL)
+        promise(until(self.messages), "the hook hears nothing")
+        watch.terminate()
+        watch.wait(PATIENCE_S)
+        run("mount", "-o", "remount,ro", disk)
+        again = attempt(*self.once("--state", disk))
+        lost, repeated = self.messages()[0], json.loads(again.stdout.splitlines()[0])
+        self.assertEqual((lost["event"], repeated["id"], again.returncode), ("lost", lost["id"], 1))
+
+    def test_a_disk_that_hangs_does_not_silence_it(self):
+        self.launch(1, "--valid-epochs", 1000, epoch_seconds=3)
+        watch = self.start_watch("n1r0")
+        hang = ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=1000s"]
+        tracer = subprocess.Popen(["strace", "-f", *hang, "-p", str(watch.pid)])
+        self.addCleanup(tracer.wait)
+        self.addCleanup(tracer.kill)
+        promise(until(lambda: "no-verdict" in [each["event"] for each in self.messages()]), "the hook hears nothing")
+
+    def test_one_look_delivers_a_backlog_of_slow_hooks_and_repeats_none(self):
+        self.miss_a_loss()
+        told = self.folder / "told"
+        hook = ["--hook", f'sleep 35; echo "$DRIFTWAY_EVENT" >> {told}']
+        self.assertEqual(attempt(*self.once(*hook)).returncode, 0)
+        run(*self.once(*hook))
+        self.assertEqual(told.read_text().split(), ["lost", "regained"])
+
+    def test_a_kill_while_it_looks_back_loses_no_message(self):
+        node = self.miss_a_loss()
+
+        class Killer(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                if re.search(r"/\d+/seal", self.path):
+                    watch.kill()
+                status, body = node.request(self.path)
+                with contextlib.suppress(ConnectionError):
+                    self.send_response(status)
+                    self.end_headers()
+                    self.wfile.write(body)
+
+        mirror = http.server.HTTPServer(("127.0.0.1", 0), Killer)
+        watch = subprocess.Popen(self.once("--from", f"127.0.0.1:{mirror.server_port}"))
+        threading.Thread(target=mirror.serve_forever, daemon=True).start()
+        self.assertEqual(watch.wait(PATIENCE_S), -signal.SIGKILL)
+        self.assertEqual(self.events(), ["lost", "regained"])
+
+    def test_a_loss_is_told_that_is_older_than_the_recent_epochs(self):
+        node = self.miss_a_loss()
+        later = node.latest() + 49
+        need(lambda: node.latest() > later, "more epochs than every node keeps", 400)
+        self.assertEqual(self.events()[:2], ["lost", "regained"])
+
+
+if __name__ == "__main__":
+    unittest.main()
