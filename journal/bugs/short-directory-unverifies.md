@@ -1,11 +1,11 @@
 # Directories that are cut short for two closes cost relays their verification
 
-Status: limit
+Status: fixed
 
 - **Known from** the project's own records. The dropped relays are not verified and do not witness until they are listed again. No standing is lost.
 - **What could be mended.** A [signed edition](../../docs/directory.md) holds the hash of its rows, so every cut of one is refused. A plain file that was cut within its last address, or just before a line end, still parsed.
   A node now refuses that too, if its earlier copies ended their last line. So of the cuts in a row of about 120 bytes, one passes where about four did.
-- **Why the rest is a limit.** Take a plain file F, and the file G that has its first rows. In one world the maintainers publish G, to ban the others. In the other they publish F, and the copies are cut to G.
+- **Why the rest was called a limit.** Take a plain file F, and the file G that has its first rows. In one world the maintainers publish G, to ban the others. In the other they publish F, and the copies are cut to G.
   Every node reads the same bytes at the same times, and the dropped relays run on in both, as banned ones would. So the log and the verdicts are the same. In the first world a banned relay must not be offered from its second close.
 - **Options that only choose the other error.**
 
@@ -17,5 +17,7 @@ Status: limit
   | Wait for more closes | The cut can last as long, and bans come later. |
   | Refuse plain files | Every network of 0.3.0 has one, and its nodes would not start. |
 
-- **Tests.** `Following.APlainFilePassesForABanOnlyIfItIsCutJustAfterALineEnd` tries every cut, and shows that those which pass are bans, byte for byte.
+- **Mended.** That argument shows only that one of the two files must be written differently. A node now refuses a plain copy that could be a cut of a longer one, unless its first line counts its rows. Earlier releases pass that line over as a title.
+- **Cost.** A ban of the last rows needs that line. Until it is added, the node keeps its last copy, and `status` and `doctor` fail with the line to add. A node's very first copy has nothing to be held against.
+- **Tests.** `Following.NoCutOfAPlainFileBansARelayAlsoAfterARestart` tries every cut. Its forerunner asserted that three of them ban.
   `Unlisted.DirectoriesThatAreCutShortForTwoClosesCostWhatABanMust` shows the cost, and that it ends.

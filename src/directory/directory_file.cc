@@ -80,10 +80,15 @@ auto column(const CsvRow& row, std::string_view name, Parse parse) {
   }
 }
 
+// A spreadsheet may put the first line in quotes.
+std::string_view from_first_word(std::string_view text, std::string_view name) {
+  text = as_text(text, name);
+  return text.substr(std::min(text.find_first_not_of(" \t\r\n\""), text.size()));
+}
+
 // From the signed line on. Empty if there is none.
 std::string_view signed_part(std::string_view text, std::string_view name) {
-  text = as_text(text, name);
-  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n\""), text.size()));
+  text = from_first_word(text, name);
   return text.starts_with(kSignedMark) ? text : std::string_view();
 }
 
@@ -119,8 +124,10 @@ DirectoryCopy parse_directory(std::string_view text, std::string_view name, cons
     if (!copy.directory.by_id.emplace(row.text("id"), listing).second) {
       throw Invalid("id {} appears twice", quoted_text(row.text("id")));
     }
+    if (!copy.edition) copy.order.emplace_back(row.text("id"));
   });
   if (copy.directory.by_id.empty()) throw Error("{} lists no relay", name);
+  copy.is_counted = from_first_word(text, name).starts_with(count_line(copy.order.size()));
   return copy;
 }
 
@@ -133,6 +140,8 @@ void refuse_future_edition(const Edition& edition, std::string_view name, WallTi
   throw Error("{} is dated {}, which is in the future: this machine's clock is wrong, or its signer's was", name,
               utc_text(edition.published_at));
 }
+
+std::string count_line(std::size_t relays) { return fmt::format("# {} relays", relays); }
 
 std::string stale_directory_words(WallTime published_at) {
   return fmt::format(

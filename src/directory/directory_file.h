@@ -25,6 +25,10 @@ struct Edition {
 struct DirectoryCopy {
   Directory directory;
   std::optional<Edition> edition;  // Empty for a plain CSV file.
+
+  // Only of a plain file:
+  std::vector<std::string> order;  // The ids, row by row.
+  bool is_counted = false;         // Its first line is the count_line of its rows.
 };
 
 // What a reader demands of a copy.
@@ -40,6 +44,8 @@ Directory read_directory_file(const std::filesystem::path& file);
 
 // Throws Error if it is dated well after `now`. To take it would shut out every edition until that date.
 void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now);
+
+std::string count_line(std::size_t relays);
 
 std::string stale_directory_words(WallTime published_at);
 

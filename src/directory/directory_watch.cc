@@ -25,6 +25,18 @@ bool has_every_row_of(const Directory& old, const Directory& fresh) {
   });
 }
 
+// A cut takes the last rows. So a relay that is missing was banned only if the file goes on to the old last row, in
+// the old order.
+bool may_have_lost_rows(const std::vector<std::string>& old_order, const DirectoryCopy& fresh) {
+  const auto is_kept = [&](const std::string& id) { return fresh.directory.by_id.contains(id); };
+  if (std::ranges::all_of(old_order, is_kept)) return false;
+  auto place = fresh.order.begin();
+  for (const std::string& id : old_order) {
+    if (is_kept(id)) place = std::find(place, fresh.order.end(), id);
+  }
+  return place == fresh.order.end() || !is_kept(old_order.back());
+}
+
 }  // namespace
 
 DirectoryWatch::DirectoryWatch(DirectoryFeed feed, Now now, const std::stop_token& stop)
@@ -55,6 +67,7 @@ void DirectoryWatch::take_spare() {
     DirectoryCopy copy = parse_directory(text, feed_.spare.string(), feed_.trust);
     directory_ = std::make_shared<const Directory>(std::move(copy.directory));
     edition_ = copy.edition;
+    order_ = std::move(copy.order);
     ended_its_line_ = ends_its_line(text);
     kept_text_ = hash_bytes("directory text", bytes_of(text));
     if (edition_) kept_start_ = through_signed_line(text);
@@ -79,6 +92,12 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
         "{} looks cut short: it drops or changes relays, and no longer ends with a line end. If it is whole, add one",
         name);
   }
+  if (!fresh.edition && !fresh.is_counted && may_have_lost_rows(order_, fresh)) {
+    throw Error(
+        "{} may be cut short: it drops relays, and does not end as it did. If it is whole, make its first line {:?}",
+        name, count_line(fresh.order.size()));
+  }
+  order_ = std::move(fresh.order);
   ended_its_line_ |= ends_its_line(text);
   if (!directory_ || fresh.directory.by_id != directory_->by_id) {
     directory_ = std::make_shared<const Directory>(std::move(fresh.directory));

@@ -43,23 +43,37 @@ struct Following : testing::Test {
                      .spare = scratch / "spare.csv"};
 };
 
-// Such a cut is the very file that bans the last relays, so no reader can refuse it.
-TEST_F(Following, APlainFilePassesForABanOnlyIfItIsCutJustAfterALineEnd) {
+std::string counted_text(int relays) { return count_line(relays) + "\n" + plain_text(relays); }
+
+TEST_F(Following, NoCutOfAPlainFileBansARelayAlsoAfterARestart) {
   feed.trust.signer.reset();
-  const std::string whole = plain_text(4);
-  for (std::size_t size = 0; size < whole.size(); ++size) {
-    DirectoryWatch watch = start_on(whole);
-    const std::string cut = whole.substr(0, size);
-    const bool is_a_ban = cut == plain_text(1) || cut == plain_text(2) || cut == plain_text(3);
-    relays_after(watch, cut);
-    ASSERT_EQ(directory_text(*watch.directory()), is_a_ban ? cut : whole) << size;
+  for (const std::string& whole : {plain_text(4), counted_text(4)}) {
+    for (std::size_t size = 0; size < whole.size(); ++size) {
+      DirectoryWatch watch = start_on(whole);
+      relays_after(watch, whole.substr(0, size));
+      ASSERT_EQ(directory_text(*watch.directory()), plain_text(4)) << size;
+      ASSERT_EQ(directory_text(*start_on(whole.substr(0, size)).directory()), plain_text(4)) << size;
+    }
   }
-  EXPECT_TRUE(whole.starts_with(plain_text(2)));
+}
+
+TEST_F(Following, APlainFileBansIfItEndsAsItDidOrCountsItsRows) {
+  feed.trust.signer.reset();
+  const auto rows = [](std::initializer_list<int> relays) {
+    std::string text = plain_text(0);
+    for (const int relay : relays) text += plain_text(relay + 1).substr(plain_text(relay).size());
+    return text;
+  };
+  DirectoryWatch watch = start_on(plain_text(5));
+  EXPECT_EQ(relays_after(watch, rows({4, 3, 2})), 5);
+  EXPECT_THAT(watch.problem(), HasSubstr("# 3 relays"));
+  EXPECT_EQ(relays_after(watch, rows({0, 1, 4, 5})), 4);
+  EXPECT_EQ(relays_after(watch, counted_text(2)), 2);
 }
 
 TEST_F(Following, AWriterThatNeverEndsItsLastLineCanBan) {
   feed.trust.signer.reset();
-  const auto unended = [](int relays) { return plain_text(relays).substr(0, plain_text(relays).size() - 1); };
+  const auto unended = [](int relays) { return counted_text(relays).substr(0, counted_text(relays).size() - 1); };
   DirectoryWatch watch = start_on(unended(4));
   EXPECT_EQ(relays_after(watch, unended(2)), 2);
 }

@@ -24,7 +24,7 @@ class Standing(OperatorTest):
         return verified(self.operators[0].wait_for(path, lambda verdict: len(verified(verdict)) == count))
 
     def publish_directory(self, listed: list[Operator]) -> None:
-        rows = ["id,key,address", *(each.directory_row for each in listed)]
+        rows = [f"# {len(listed)} relays", "id,key,address", *(each.directory_row for each in listed)]
         for each in self.operators:
             (each.folder / "directory.csv").write_text("\n".join(rows) + "\n")
 
