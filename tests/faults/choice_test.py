@@ -321,7 +321,8 @@ class ChoiceTest(MirrorsTest):
         promise(until(lambda: NOBODY in self.out.read_text(), 2), "an expired list is in force")
 
     def test_follow_refuses_when_its_consensus_runs_out_between_two_refreshes(self):
-        self.follow(self.honest, "--consensus", self.consensus(lambda _: "Exit", ends_in_s=2 - DAY_S))
+        hung = self.serve(lambda _: threading.Event().wait())
+        self.follow(hung, "--timeout", "3600", "--consensus", self.consensus(lambda _: "Exit", ends_in_s=2 - DAY_S))
         self.await_list(f"Epoch {self.last},")
         self.set_clock(3)
         self.await_list(NOBODY)
