@@ -8,6 +8,7 @@
 #include "geo/zone_map.h"
 #include "http/client/client.h"
 #include "http/client/url_text.h"
+#include "roster/listed_part.h"
 
 namespace driftway {
 namespace {
@@ -37,7 +38,7 @@ class RelayChecks {
   explicit RelayChecks(const RelayFacts& facts) : facts_(facts) {}
 
   Result listing(const RelayConfig& relay) const {
-    const Entry entry{relay.description, read_key_file(relay.key_file, facts_.config.data).public_key()};
+    Entry entry{relay.description, read_key_file(relay.key_file, facts_.config.data).public_key()};
     if (relay.leaving) return result(Mark::kOk, "it is leaving");
     if (runs_elsewhere(relay)) {
       const bool is_listed = facts_.directory && facts_.directory->lists(entry);
@@ -45,9 +46,14 @@ class RelayChecks {
                     is_listed ? "has" : "does not have");
     }
     if (!facts_.directory) return result(Mark::kWarn, "its key is fine, but there is no directory to look it up in");
+    entry.description = listed_part(entry.description, entry.key, *facts_.directory);
     if (!facts_.directory->lists(entry)) {
       return result(Mark::kFail, "the directory needs this id with key {} and address {}", to_hex(entry.key),
                     to_string(relay.description.addresses));
+    }
+    if (entry.description != relay.description) {
+      return result(Mark::kWarn, "the directory lists it only at {}, so its other address is not used",
+                    to_string(entry.description.addresses));
     }
     const std::optional<RelayIndex> index = find_relay(facts_.roster, relay.description.id);
     if (!index || facts_.roster[index->value].entry.description != entry.description ||

@@ -193,14 +193,12 @@ void keep_watching(const WatchOptions& options, WatchFolder& folder, watch::Watc
   WatchRun run(options, folder, std::move(relays));
   const client::Follower follower(options.session, clock);
   std::uint64_t seen = 0;
-  timespec pause{};
   do {
     if (const std::uint64_t changes = follower.changes();
         std::exchange(seen, changes) != changes || run.is_look_overdue()) {
       run.look([&] { return follower.snapshot(); });
     }
-    pause.tv_nsec = std::chrono::nanoseconds(run.deliver() ? kBetweenLooksAtCouriers : kBetweenLooksOfWatch).count();
-  } while (sigtimedwait(&ending.held(), nullptr, &pause) < 0);
+  } while (ending.await(run.deliver() ? kBetweenLooksAtCouriers : kBetweenLooksOfWatch) == 0);
   run.finish([] { return true; });
 }
 
@@ -223,8 +221,7 @@ void run_watch(WatchOptions options) {
   WatchRun run(options, folder, std::move(relays));
   run.look([&] { return session.refresh(); });
   const EndingSignals ending;
-  const auto is_stopped = [&, at_once = timespec{}] { return sigtimedwait(&ending.held(), nullptr, &at_once) > 0; };
-  if (!run.finish(is_stopped) || !run.is_saved()) throw CLI::RuntimeError();
+  if (!run.finish([&] { return ending.await({}) != 0; }) || !run.is_saved()) throw CLI::RuntimeError();
 }
 
 void add_telling_options(CLI::App& command, WatchOptions& options) {

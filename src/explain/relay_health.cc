@@ -1,5 +1,7 @@
 #include "explain/relay_health.h"
 
+#include "roster/listed_part.h"
+
 namespace driftway {
 namespace {
 
@@ -10,7 +12,7 @@ bool holds(const Roster& roster, const RelayHealth& relay) {
   const std::optional<RelayIndex> index = find_relay(roster, relay.description.id);
   if (!index) return false;
   const Entry& entry = roster[index->value].entry;
-  return entry.key == relay.key && entry.description.addresses == relay.description.addresses &&
+  return entry.key == relay.key && is_part_of(entry.description.addresses, relay.description.addresses) &&
          entry.description.claim == relay.description.claim;
 }
 

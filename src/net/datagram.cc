@@ -107,12 +107,17 @@ struct Socket {
       set(IPPROTO_IPV6, IPV6_RECVPKTINFO, is_wildcard);
     }
     const SocketAddress address = address_of(endpoint);
+    if (bind(descriptor, &address.any, sizeof(address)) == 0) return;
+    // Either the machine lacks the address for now, or this fails in the same way. The option serves both families.
+    set(IPPROTO_IP, IP_FREEBIND, 1);
     checked(bind(descriptor, &address.any, sizeof(address)));
+    awaits_address = true;
   }
 
   Descriptor descriptor;
   IpAddress ip;
-  bool is_wildcard;           // Only then does each packet need its own local address.
+  bool is_wildcard;  // Only then does each packet need its own local address.
+  bool awaits_address = false;
   std::uint32_t dropped = 0;  // The kernel's count, as last seen.
 };
 
@@ -128,6 +133,8 @@ class SystemSockets final : public DatagramSockets {
     sockets_.emplace_back(endpoint);
     watch(EPOLL_CTL_ADD, sockets_.back().descriptor, sockets_.size() - 1);
   }
+
+  bool awaits_every_address() const { return std::ranges::all_of(sockets_, &Socket::awaits_address); }
 
   bool send(const Datagram& datagram) override {
     const ByteView payload = datagram.payload();
@@ -235,6 +242,10 @@ std::unique_ptr<DatagramSockets> open_datagram_sockets(const std::vector<Endpoin
     } catch (const std::system_error& error) {
       throw Error("cannot listen for probes on {}: {}", to_string(endpoint), error.what());
     }
+  }
+  if (!endpoints.empty() && sockets->awaits_every_address()) {
+    throw Error("cannot listen for probes on {}: {}", to_string(endpoints.front()),
+                std::generic_category().message(EADDRNOTAVAIL));
   }
   return sockets;
 }

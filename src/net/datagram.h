@@ -50,6 +50,7 @@ class DatagramSockets {
 };
 
 // Binds one socket to each of the distinct endpoints. Throws Error naming one that cannot be bound.
+// The machine need have only one of the addresses. The others work once it has them.
 using DatagramFactory = std::function<std::unique_ptr<DatagramSockets>(const std::vector<Endpoint>&)>;
 std::unique_ptr<DatagramSockets> open_datagram_sockets(const std::vector<Endpoint>& endpoints);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "protocol/common/colluders.h"
+
 namespace driftway {
 
 Survivors::Survivors(std::vector<Survivor> all, SalvageOptions options)
@@ -131,7 +133,6 @@ void Survivors::check_against_survey(const Term& term, const std::vector<Entry>&
 
 // Colluders may hand in folders from before the last blocks, so the others alone must meet every quorum.
 std::size_t Survivors::check_heard(const CommitteeKeys& committee, Epoch epoch, std::size_t roster_size) {
-  constexpr std::size_t kColludersPercent = 15;
   std::set<PublicKey> heard;
   for (const Survivor& survivor : all_) {
     std::vector<PublicKey> its;
@@ -143,8 +144,7 @@ std::size_t Survivors::check_heard(const CommitteeKeys& committee, Epoch epoch, 
   }
   const std::size_t seats = heard.size();
   const Thresholds thresholds{committee.size()};
-  const std::size_t colluding =
-      std::min(thresholds.most_faulty(), std::max(roster_size, committee.size()) * kColludersPercent / 100);
+  const std::size_t colluding = most_colluding_seats(thresholds, std::max(roster_size, committee.size()));
   const std::size_t needed = committee.size() - thresholds.quorum() + 1 + colluding;
   if (seats < needed) {
     doubt(fmt::format(

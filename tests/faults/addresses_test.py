@@ -116,6 +116,23 @@ class AddressesTest(NetworkTest):
         promise(until(lambda: loser.latest() >= goal, 40), "it does not follow over IPv6")
         promise("3 of 3 tried accept a connection, but none over IPv4" in loser.tool("doctor").stdout, "doctor")
 
+    def test_a_member_starts_without_one_of_its_addresses_and_uses_it_once_it_is_back(self):
+        def summary():
+            return loser.get("/v1/relays").get("relays", [{}])[0].get("summary")
+
+        loser, *_ = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(5)]
+        self.launch(0, epoch_seconds=4)
+        loser.stop()
+        with loser.inside():
+            run("ip", "address", "del", "fd00:1::1/16", "dev", "eth0")
+        loser.start()
+        promise(
+            until(lambda: not loser.is_running() or loser.status().get("voting")) and loser.is_running(), "it stops"
+        )
+        need(lambda: summary() not in (None, "verified", "no verdict yet"), "a verdict on one address")
+        loser.add_address("fd00:1::1")
+        promise(until(lambda: summary() == "verified"), "the address is not used again")
+
     def change_ports(self, ports):
         for _ in ports:
             self.machine()

@@ -94,6 +94,27 @@ class Format1(unittest.TestCase):
         done = run("inherit", *settings, "--genesis", self.genesis, "--data", old_data)
         self.assertIn(f"copied {EPOCHS - 1} epochs".encode(), done)
 
+    def test_a_copy_without_its_verdict_gets_it_from_another_node(self) -> None:
+        successor = self.relaunch()
+        with contextlib.closing(sqlite3.connect(self.folder / "ben/data/log.sqlite")) as store, store:
+            erased = store.execute("DELETE FROM entries WHERE kind = ? AND epoch = ?", [VERDICTS, EPOCHS - 1])
+            self.assertEqual(erased.rowcount, 1)
+        old = {each: (self.folder / each / "data").rename(self.folder / each / "old") for each in ("ada", "ben")}
+        for member in MEMBERS:
+            shutil.copy(successor, self.folder / member / "genesis.bin")
+            settings = ("--config", self.folder / member / "node.toml")
+            run("node", *settings, "--new", "--prepare-only")
+            if member in old:
+                run("inherit", *settings, "--genesis", self.genesis, "--data", old[member])
+            node = subprocess.Popen([PROGRAM, "node", *settings])
+            self.addCleanup(node.wait)
+            self.addCleanup(node.kill)
+        copy = ("--genesis", self.genesis, "--data", self.folder / "ben/data", "--epoch", EPOCHS - 1, "--format", "csv")
+        deadline = time.monotonic() + PATIENCE_S
+        while (done := attempt("recompute", *copy)).returncode != 0 and time.monotonic() < deadline:
+            time.sleep(0.5)
+        self.assertEqual(done.stdout, (FIXTURES / "verdict.csv").read_bytes())
+
     def summaries_in(self, member: str) -> bytes:
         """Of the old epochs that its new store holds."""
         log = ("--genesis", self.genesis, "--data", self.folder / member / "data", "--format", "summary")

@@ -289,6 +289,43 @@ TEST(Membership, GoingBackToAForgottenKeyKeepsItsStandingThoughTheInterimKeyHasS
   }
 }
 
+TEST(Membership, AnOldKeyIsNeededWhileItHasTheStandingOfAnEarlierClaim) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  std::vector<HostedRelay>& relays = scene.node(3).installation.settings.relays;
+  const Description first = relays.front().description;
+  const auto reason_to_keep = [&] { return scene.node(3).view().leaving.at(relays.front().key.public_key()); };
+  relays.front().leaving = true;
+  relays.push_back({scene.simulation.population.new_key(first.id), first});
+  relays.back().description.claim = {{{'I', 'S'}}, {641, -219}};
+  scene.list(relays.back());
+  scene.node(3).restart();
+  scene.run_epochs(6);  // Until the old key has no seat.
+  EXPECT_THAT(reason_to_keep(), testing::HasSubstr("earlier claim"));
+  relays.back().description = first;
+  scene.node(3).restart();
+  scene.run_epochs(2);
+  EXPECT_TRUE(scene.enrolled(first.id)->standing.witness);
+  EXPECT_EQ(reason_to_keep(), "");
+}
+
+TEST(Membership, ARelayFollowsTheDirectoryAsThatDropsAndListsItsSecondAddress) {
+  Shape shape = seven_nodes();
+  shape.families = {kIpv4 | kIpv6};
+  Scene scene(shape);
+  scene.run_epochs(1);
+  HostedRelay listed = scene.node(3).installation.settings.relays.front();
+  const Addresses both = listed.description.addresses;
+  for (const Addresses& addresses : {both.only(kIpv4), both}) {
+    listed.description.addresses = addresses;
+    scene.list(listed);
+    scene.run_epochs(3);
+    const Relay* enrolled = scene.enrolled(listed.description.id);
+    EXPECT_EQ(enrolled->entry.description.addresses, addresses);
+    EXPECT_EQ(enrolled->unlisted, 0);
+  }
+}
+
 TEST(Membership, AJoinGetsThroughAQueueThatColludersKeepFull) {
   Scene scene({.honest_nodes = 6,
                .honest_relays = 34,

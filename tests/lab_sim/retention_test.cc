@@ -166,6 +166,23 @@ TEST(Retention, ANodeThatBecomesAnArchiveGetsTheVerdictsOfWhatItHadDropped) {
   EXPECT_EQ(node.disk.get({Table::kVerdict, {1}}), scene.node(0).disk.get({Table::kVerdict, {1}}));
 }
 
+TEST(Retention, ANodeThatBecomesAnArchiveJudgesWhatItHadSkippedButHolds) {
+  Scene scene(with_follower(4));
+  Machine& node = scene.node(3);
+  scene.run_epochs(2);
+  node.kill();
+  const Epoch skipped = scene.open_epoch() + 2;
+  scene.run_epochs(8);
+  node.start();
+  scene.run_epochs(3);
+  ASSERT_TRUE(can_check(scene, node, skipped));
+  ASSERT_FALSE(node.disk.has(Table::kVerdict, skipped));
+  node.installation.settings.archive = true;
+  node.restart();
+  scene.run_epochs(2);
+  EXPECT_EQ(node.disk.get({Table::kVerdict, skipped}), scene.node(0).disk.get({Table::kVerdict, skipped}).value());
+}
+
 // Each newcomer skips ahead before it has a relay, and so at first takes no old block.
 TEST(Retention, OldEpochsOutliveEveryNodeThatSealedThem) {
   constexpr Host kFounders = 15;

@@ -1,6 +1,7 @@
 #include "protocol/epoch/roster_changes.h"
 
 #include "protocol/epoch/held_tickets.h"
+#include "roster/listed_part.h"
 
 namespace driftway {
 namespace {
@@ -89,9 +90,13 @@ void RosterChanges::publish_requests() {
                       relay.description.id, epochs_until_eviction(context_.state.roster[index->value])));
     }
     const SecretKey* old_key = any_leaves ? predecessor_of(relay) : nullptr;
-    if (index && context_.state.roster[index->value].entry.description == relay.description && old_key == nullptr) {
-      continue;
+    const Description wanted = listed_part(relay.description, relay.key.public_key(), *local_.directory);
+    if (wanted != relay.description) {
+      outbox_.warn(
+          fmt::format("relay {:?} is enrolled only at {}, for as long as the directory lacks its other address",
+                      wanted.id, to_string(wanted.addresses)));
     }
+    if (index && context_.state.roster[index->value].entry.description == wanted && old_key == nullptr) continue;
     const Roster& roster = context_.state.roster;
     if (roster.size() >= context_.rules->changes.most_relays && !find_relay(roster, relay.description.id)) {
       outbox_.warn(
@@ -99,7 +104,7 @@ void RosterChanges::publish_requests() {
                       relay.description.id, roster.size()));
       continue;
     }
-    const Enrolment enrolment = Enrolment::of(relay.key, relay.description, local_.enrolment_salt());
+    const Enrolment enrolment = Enrolment::of(relay.key, wanted, local_.enrolment_salt());
     if (local_.directory->lists(enrolment.entry)) {
       const Scope scope = context_.scope(Purpose::kSuccession);
       request(relay.key, enrolment,
@@ -149,8 +154,21 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
   const auto awaits_standing = [&](const HostedRelay& relay) {
     return !relay.leaving && relay.description.id == leaving.description.id && predecessor_of(relay) == &leaving.key;
   };
-  return std::ranges::any_of(local_.settings.relays, awaits_standing) ? "its standing has yet to pass to the new key"
-                                                                      : "";
+  if (std::ranges::any_of(local_.settings.relays, awaits_standing))
+    return "its standing has yet to pass to the new key";
+  // A key gives only the standing of the claim that its successor makes.
+  for (const FormerRelay& former : context_.state.former) {
+    if (former.key != key || former.id != leaving.description.id || !former.standing.witness) continue;
+    const std::optional<RelayIndex> index = find_relay(context_.state.roster, former.id);
+    if (!has_successor(leaving) ||
+        (index && context_.state.roster[index->value].entry.description.claim == former.claim))
+      continue;
+    return fmt::format(
+        "it has the standing of an earlier claim for {} more epochs. Remove it only if you will not change back to "
+        "that",
+        kEpochsStandingIsKept - former.epochs_away);
+  }
+  return "";
 }
 
 std::map<PublicKey, std::string> RosterChanges::describe_leaving() const {

@@ -55,6 +55,7 @@ std::vector<Epoch> Custody::release(Epoch before) {
     if (each.epoch >= before || !each.is_confirmed()) continue;
     released.push_back(each.epoch);
     holdings.held.remove(each.epoch);
+    holdings.lacking.remove(each.epoch);
   }
   std::erase_if(surplus, [this](const Surplus& each) { return !holdings.held.has(each.epoch); });
   return released;

@@ -6,6 +6,7 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kMostVolunteers = 8;
+constexpr Epoch kPlaceOfEpochsWithoutVerdict{2};  // In Table::kCustody.
 
 }  // namespace
 
@@ -14,7 +15,21 @@ Retention::Retention(const LocalState& local, Outbox& outbox, Peers& peers, cons
       outbox_(outbox),
       peers_(peers),
       log_(log),
-      custody_(EarlierLog(local.archive, log.generation).load<Custody>(Table::kCustody).value_or(Custody{})) {}
+      custody_(EarlierLog(local.archive, log.generation).load<Custody>(Table::kCustody).value_or(Custody{})) {
+  if (log.generation == 0) missing_verdicts_.emplace(local.archive, outbox, local.settings.archive);
+  if (!log.format1) return;
+  const auto noted =
+      EarlierLog(local.archive, log.generation).load<EpochSet>(Table::kCustody, kPlaceOfEpochsWithoutVerdict);
+  if (!noted) custody_ = {};  // The account is taken afresh.
+  if (custody_.end != Epoch{0}) without_verdict_ = *noted;
+}
+
+Holdings Retention::at_least_as_good(Holdings theirs) const {
+  for (const Epoch epoch : holdings().held.shared_with(theirs.lacking)) {
+    if (!without_verdict_.has(epoch)) theirs.held.remove(epoch);
+  }
+  return theirs;
+}
 
 void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoch end) {
   const NodeSettings& settings = local_.settings;
@@ -29,12 +44,17 @@ void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoc
                                      : keepers_->shares_of(relays));
   // Whoever has the openings has the block and the state.
   const EarlierLog stored(local_.archive, log_.generation);
-  while (custody_.end < end) custody_.append(stored.get({Table::kOpenings, custody_.end}).has_value());
+  while (custody_.end < end) {
+    const bool is_held = stored.get({Table::kOpenings, custody_.end}).has_value();
+    if (is_held && log_.format1 && !stored.get({Table::kVerdict, custody_.end})) without_verdict_.add(custody_.end);
+    custody_.append(is_held);
+  }
 
   for (const Epoch epoch : custody_.release(first_kept_anyway(end))) {
     for (const Table table : {Table::kState, Table::kBlock, Table::kOpenings, Table::kVerdict}) {
       outbox_.store({key_of_filed(table, filed_under(log_.generation, epoch))});
     }
+    without_verdict_.remove(epoch);
     outbox_.count("epochs_dropped");
   }
   store_account();
@@ -49,7 +69,11 @@ void Retention::forget_answers() {
 }
 
 void Retention::store_account() {
+  for (const Epoch epoch : without_verdict_.shared_with(holdings().held)) custody_.want_better(epoch);
   outbox_.store(write_of(Table::kCustody, filed_under(log_.generation, {}), custody_));
+  if (!log_.format1) return;
+  outbox_.store(
+      write_of(Table::kCustody, filed_under(log_.generation, kPlaceOfEpochsWithoutVerdict), without_verdict_));
 }
 
 Epoch Retention::first_kept_anyway(Epoch end) const {
@@ -107,7 +131,7 @@ void Retention::on_message(LinkId link, const Message& message) {
     for (const auto& [seed, lots] : custody_.shares) listening.shares.push_back({seed, lots});
     peers_.charge(link, outbox_.send(std::span(&link, 1), listening));
   } else if (const auto* theirs = holdings_in(message); theirs != nullptr && awaited_.contains(link)) {
-    offered_.emplace(link, *theirs);
+    offered_.emplace(link, at_least_as_good(*theirs));
   } else if (theirs != nullptr) {
     take_offer(link, *theirs);
   } else if (const auto* listening = std::get_if<Listening>(&message)) {
@@ -117,11 +141,11 @@ void Retention::on_message(LinkId link, const Message& message) {
 
 // Nobody draws a node that is outside the roster, so it says unasked what it holds.
 void Retention::take_offer(LinkId link, const Holdings& theirs) {
-  if (holdings().lacking.shared_with(theirs.held).empty()) return;
+  if (useful_in(theirs).empty()) return;
   if (volunteered_.size() == kMostVolunteers) {
     volunteered_.erase(std::next(volunteered_.begin(), static_cast<int>(outbox_.random.below(kMostVolunteers))));
   }
-  volunteered_[link] = theirs.held;
+  volunteered_[link] = theirs;
 }
 
 // Whatever a node says of its addresses, it is heard only under those at which it has answered. Nor does a node confirm
@@ -153,8 +177,11 @@ bool Retention::wants(Epoch epoch) const {
 void Retention::store(const Backfill& finished) { store(finished.epoch(), finished.is_whole(), finished.writes()); }
 
 void Retention::store(Epoch epoch, bool is_whole, std::vector<Write> writes) {
+  const bool has_verdict =
+      std::ranges::any_of(writes, [](const Write& each) { return each.key.table == Table::kVerdict; });
   for (Write& write : writes) outbox_.store(std::move(write));
   if (!is_whole) return;
+  log_.format1 && !has_verdict ? without_verdict_.add(epoch) : without_verdict_.remove(epoch);
   custody_.on_fetched(epoch);
   store_account();
 }
@@ -169,6 +196,10 @@ void Retention::end_repair(const auto& finished) {
 
 void Retention::advance() {
   if (!keepers_) return;
+  if (missing_verdicts_) {
+    missing_verdicts_->advance(peers_.overlay().context().network, custody_.end,
+                               outbox_.timeouts.epoch / kMostRepairsPerEpoch);
+  }
   const bool needs_verdict = local_.settings.archive && log_.generation == 0 && repair_ && repair_->is_whole();
   if (repair_ && repair_->advance(*keepers_, needs_verdict)) end_repair(*repair_);
   if (format1_repair_ && format1_repair_->advance()) end_repair(*format1_repair_);
@@ -202,17 +233,23 @@ void Retention::ask_neighbours() {
   }
 }
 
+std::vector<Epoch> Retention::useful_in(const Holdings& theirs) const {
+  std::vector<Epoch> useful = holdings().lacking.shared_with(theirs.held);
+  std::erase_if(useful, [&](Epoch epoch) { return holdings().held.has(epoch) && theirs.lacking.has(epoch); });
+  return useful;
+}
+
 // Each neighbour has an equal chance, so one that claims everything gets no more turns for it. Volunteers cost
 // nothing, so they share one chance.
 void Retention::start_repair() {
   std::vector<std::pair<LinkId, Epoch>> offers;
-  const auto add = [&](LinkId link, const EpochSet& held) {
-    const std::vector<Epoch> useful = holdings().lacking.shared_with(held);
+  const auto add = [&](LinkId link, const Holdings& theirs) {
+    const std::vector<Epoch> useful = useful_in(theirs);
     if (!useful.empty()) offers.emplace_back(link, useful[outbox_.random.below(useful.size())]);
   };
-  for (const auto& [link, held] : volunteered_) add(link, held);
+  for (const auto& [link, theirs] : volunteered_) add(link, theirs);
   if (offers.size() > 1) offers = {offers[outbox_.random.below(offers.size())]};
-  for (const auto& [link, theirs] : offered_) add(link, theirs.held);
+  for (const auto& [link, theirs] : offered_) add(link, theirs);
   if (offers.empty()) return;
   const auto [holder, epoch] = offers[outbox_.random.below(offers.size())];
   if (log_.format1) {

@@ -1,0 +1,29 @@
+// An archive serves every verdict. But before it became one, its node may have skipped epochs and then fetched them
+// whole, without judging them. This judges those, from its own store.
+#pragma once
+
+#include "protocol/common/outbox.h"
+
+namespace driftway {
+
+class MissingVerdicts {
+ public:
+  MissingVerdicts(const Archive& archive, Outbox& outbox, bool is_archive);
+
+  // Looks at one more epoch before `end`, if its turn has come. After one that it judges, it rests for `rest`.
+  void advance(const std::shared_ptr<const Network>& network, Epoch end, Milliseconds rest);
+
+ private:
+  void judge(const std::shared_ptr<const Network>& network);
+  void move_on();
+
+  const Archive& archive_;
+  Outbox& outbox_;
+  bool is_archive_;
+  Epoch next_;
+  bool is_judging_ = false;
+  SteadyTime next_turn_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftway
