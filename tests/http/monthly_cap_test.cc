@@ -15,7 +15,7 @@ class MonthlyCapTest : public testing::Test, public Clock {
   static constexpr std::uint64_t kBytesADay = kCapBytes / 32;
   static constexpr std::size_t kFileBytes = 50'000;
 
-  Now now() const override { return {time}; }
+  Now now() const override { return {time - slow_by, SteadyTime{time.time_since_epoch()}}; }
   void restart() {
     cap = std::make_unique<MonthlyCap>(kCapBytes, *this, saved, [this](WallTime paid_at) {
       if (has_disk) saved = paid_at;
@@ -31,6 +31,7 @@ class MonthlyCapTest : public testing::Test, public Clock {
   void SetUp() override { restart(); }
 
   WallTime time{500'000h};
+  Milliseconds slow_by{};
   WallTime saved;
   bool has_disk = true;
   int saves = 0;
@@ -52,10 +53,34 @@ TEST_F(MonthlyCapTest, HoldsInEveryMonthWithDailyCrashesAndServesOnEveryDay) {
 TEST_F(MonthlyCapTest, NeitherRestartsNorAnIdleMonthNorAClockThatWasSetBackGiveMoreThanADaysWorth) {
   time += 720h;
   std::uint64_t bytes = 0;
-  for (int start = 0; start < 50; ++start, time -= 24h, restart()) bytes += take_all();
+  for (int start = 0; start < 50; ++start, slow_by += 24h, restart()) bytes += take_all();
   EXPECT_LE(bytes, kBytesADay);
   time += 3h;
   EXPECT_GT(take_all(), 0U);
+}
+
+TEST_F(MonthlyCapTest, ASlowClockThatIsPutRightGivesNothing) {
+  take_all();
+  slow_by = 48h;
+  restart();
+  slow_by = {};
+  EXPECT_EQ(take_all(), 0U);
+
+  slow_by = 48h;
+  restart();
+  time += 1min;
+  ASSERT_TRUE(cap->spend(100));
+  slow_by = {};
+  restart();
+  EXPECT_LE(take_all(), kFileBytes);
+}
+
+TEST_F(MonthlyCapTest, CanStillRefuseAfterSeveralRestarts) {
+  take_all();
+  for (int start = 0; start < 10; ++start) {
+    restart();
+    EXPECT_TRUE(cap->spend(100));
+  }
 }
 
 TEST_F(MonthlyCapTest, KeepsSomeForRefusalsAndThenSendsNothing) {

@@ -14,6 +14,7 @@ class MonthlyCap {
  public:
   // All that has been sent is paid for once the clock reaches some time. `save` must put that time on the disk, and
   // return whether it did. It is told of bytes before they are sent, about once for each hour's worth.
+  // `saved` is WallTime::max() if the record is lost.
   using Save = std::function<bool(WallTime paid_at)>;
   MonthlyCap(std::uint64_t bytes_a_month, const Clock& clock, WallTime saved, Save save);
 
@@ -33,9 +34,9 @@ class MonthlyCap {
   std::uint64_t bytes_a_month_;
   const Clock& clock_;
   Save save_;
-  WallTime read_at_;
+  Now read_at_;
   Duration debt_;  // As of then.
-  WallTime saved_;
+  WallTime saved_;  // It never goes back, so a slow clock cannot write off a debt.
 };
 
 }  // namespace driftway
