@@ -1,11 +1,28 @@
 #include "api/period.h"
 
+#include <ranges>
+
 #include "files/utc_time.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
 
 using history::EpochNote;
+
+namespace {
+
+// Wrong clocks end an epoch empty, and give it their date. It closed between the verdicts around it.
+std::vector<EpochNote> with_likely_dates(std::vector<EpochNote> notes) {
+  for (WallTime next = WallTime::max(); EpochNote & note : std::views::reverse(notes)) {
+    note.complete ? next = note.closed_at : note.closed_at = std::min(note.closed_at, next);
+  }
+  for (WallTime last = WallTime::min(); EpochNote & note : notes) {
+    note.complete ? last = note.closed_at : note.closed_at = std::max(note.closed_at, last);
+  }
+  return notes;
+}
+
+}  // namespace
 
 Epoch end_of_any_log(const Call& call) {
   constexpr std::int64_t kMostEpochsDue = 100'000;  // So that a wrong clock cannot make a period endless.
@@ -19,7 +36,7 @@ Epoch end_of_any_log(const Call& call) {
 Period::Period(const Call& call)
     : from_(bound_of(call, "from")),
       to_(bound_of(call, "to")),
-      notes_(call.sources.history->notes({{}, call.view.epoch + 1})),
+      notes_(with_likely_dates(call.sources.history->notes({{}, call.view.epoch + 1}))),
       end_of_log_(end_of_any_log(call)),
       epoch_length_(call.genesis().epoch_length),
       is_level_(call.view.caught_up) {
@@ -51,15 +68,13 @@ std::optional<Period::Bound> Period::bound_of(const Call& call, const char* name
   }
 }
 
-std::span<const EpochNote> Period::closed_by(WallTime time) const {
-  return {notes_.begin(), std::ranges::upper_bound(notes_, time, {}, &EpochNote::closed_at)};
-}
-
 // The first epoch that is known to be after the bound.
 Epoch Period::end_at(const Bound& bound) const {
   if (const auto* epoch = std::get_if<Epoch>(&bound)) return std::min(*epoch, end_of_log_ - 1) + 1;
   const WallTime time = std::get<WallTime>(bound);
-  if (const std::size_t closed = closed_by(time).size(); closed < notes_.size()) return notes_[closed].epoch;
+  const auto last =
+      std::find_if(notes_.rbegin(), notes_.rend(), [&](const EpochNote& note) { return note.closed_at <= time; });
+  if (last != notes_.rbegin()) return last.base()->epoch;
   const Epoch unknown = notes_.back().epoch + 1;
   const std::int64_t closes_since = (time - notes_.back().closed_at) / epoch_length_;
   return unknown + static_cast<std::uint32_t>(std::min<std::int64_t>(closes_since, end_of_log_.value - unknown.value));
@@ -73,8 +88,8 @@ EpochRange Period::epochs() const {
   const Epoch end = this->end();
   Epoch first = end - std::min(end.value, kUsualEpochs);
   if (const auto* time = from_ ? std::get_if<WallTime>(&*from_) : nullptr) {
-    const std::span earlier = closed_by(*time - Milliseconds{1});
-    first = earlier.empty() ? Epoch{} : earlier.back().epoch + 1;
+    const auto oldest = std::ranges::find_if(notes_, [&](const EpochNote& note) { return note.closed_at >= *time; });
+    first = oldest == notes_.begin() ? Epoch{} : std::prev(oldest)->epoch + 1;
   } else if (from_) {
     first = std::get<Epoch>(*from_);
   }

@@ -16,7 +16,8 @@ class Period {
   explicit Period(const Call& call);
 
   // Those that closed from `from` to `to`, where a date is its whole day. Epochs that the history lacks have no known
-  // time, so they are taken in wherever they might belong.
+  // time, so they are taken in wherever they might belong. Dates can go back, and all between two that fit is taken in
+  // too.
   EpochRange epochs() const;
 
   // The complete epochs whose verdicts were the newest at `from` and at `to`. By default, the last two.
@@ -30,7 +31,6 @@ class Period {
  private:
   using Bound = std::variant<Epoch, WallTime>;
   static std::optional<Bound> bound_of(const Call& call, const char* name);
-  std::span<const history::EpochNote> closed_by(WallTime time) const;
   history::EpochNote verdict_at(const Bound& bound, const char* name) const;
   history::EpochNote last_complete_before(Epoch end, const char* name) const;
   Epoch end_at(const Bound& bound) const;

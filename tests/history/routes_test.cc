@@ -90,6 +90,22 @@ TEST_F(HistoryRoutes, ADateIsItsWholeDayAndAPrintedTimeTakesInItsEpoch) {
   }
 }
 
+TEST_F(HistoryRoutes, EpochsThatWrongClocksHaveDatedHideNoOthers) {
+  const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvviivvivv"}});
+  index->add({}, [&, epoch = Epoch{}]() mutable -> std::optional<Verdict> {
+    epoch = epoch + 1;
+    if (epoch == log.end()) return std::nullopt;
+    Verdict verdict = log.verdict(epoch);
+    if (!verdict.complete) verdict.closed_at += std::chrono::days{epoch < Epoch{6} ? -1 : 1};
+    return verdict;
+  });
+  serve(log.letters);
+  EXPECT_EQ(json("history/epochs.json?from=2027-03-01T02:00:00Z")["first_epoch"], 2);
+  EXPECT_EQ(json("history/epochs.json?to=2027-03-01T02:00:00Z")["last_epoch"], 2);
+  EXPECT_EQ(json("history/epochs.json?from=2027-03-01T10:00:00Z")["first_epoch"], 10);
+  EXPECT_EQ(json("history/epochs.json?to=2027-03-01T09:00:00Z")["last_epoch"], 9);
+}
+
 TEST_F(HistoryRoutes, ADateFromBeforeTheHistoryShowsWhatIsMissing) {
   serve({{"ada", "????vv"}});
   EXPECT_EQ(json("history/epochs.json?from=2027-03-01T02:00:00Z")["epochs_missing"], 4);
