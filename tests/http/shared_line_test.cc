@@ -8,6 +8,7 @@
 
 #include "http/message.h"
 #include "http/server/response_writer.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {
@@ -351,6 +352,28 @@ TEST(SharedLine, TheNetworksOfOneIpv6SiteGainItNothing) {
     if (const auto place = line.admit(now, source, kUpdate)) line.queue(*place, network, kUpdate);
   }
   EXPECT_TRUE(line.admit(now, parse_ip("2001:db8:2::"), kUpdate));
+}
+
+// Each of the crowd asks, waits as it is told, and asks again.
+bool has_room_beside(const std::function<std::string(int)>& address_of) {
+  SharedLine line(kDefaultRate);
+  for (const auto time : {3600s, 3605s}) {
+    for (int host = 0; host < 4'000; ++host) {
+      const auto place = line.admit(SharedLine::Instant(time), parse_ip(address_of(host)), kUpdate);
+      if (place) line.queue(*place, host, kUpdate);
+    }
+  }
+  return line.admit(SharedLine::Instant(3605s), parse_ip("192.0.2.1"), kUpdate).has_value();
+}
+
+TEST(SharedLine, TheAddressesOfOneProviderLeaveRoomForOthers) {
+  EXPECT_TRUE(has_room_beside([](int host) { return fmt::format("2001:db8:{:x}::", host); }));
+  EXPECT_TRUE(has_room_beside([](int host) { return fmt::format("10.1.{}.{}", host / 256, host % 256); }));
+}
+
+TEST(SharedLine, TheAddressesOfManyProvidersLeaveRoomForOthers) {
+  KNOWN_BUG("many-providers-fill-a-lane",
+            has_room_beside([](int host) { return fmt::format("10.{}.0.{}", host % 256, host / 256); }));
 }
 
 TEST(SharedLine, TheConnectionsOfOneAddressGainItNothing) {

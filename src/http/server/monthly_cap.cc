@@ -11,7 +11,7 @@ constexpr Milliseconds kMostDebt = std::chrono::days{1};
 constexpr std::chrono::hours kDebtKeptFree{2};  // More than the next, so that it can still refuse after a restart.
 constexpr std::chrono::hours kSavedAhead{1};    // A restart loses up to this much of the allowance.
 constexpr std::chrono::minutes kSavedAheadOfRefusals{2};  // Or a few restarts would use up what is kept for them.
-constexpr std::size_t kPacketHeaderBytes = 90;  // Ethernet, IPv6 and TCP.
+constexpr std::size_t kPacketHeaderBytes = 90;            // Ethernet, IPv6 and TCP.
 constexpr std::size_t kPacketPayloadBytes = 1400;
 constexpr std::size_t kBarePacketsAConnection = 3;
 
@@ -52,7 +52,8 @@ MonthlyCap::Duration MonthlyCap::cost_of(std::size_t bytes) const {
 // Only time that has really passed pays, and no step of the wall clock.
 MonthlyCap::Duration MonthlyCap::debt() {
   const Now now = clock_.now();
-  debt_ -= std::min<Duration>(std::clamp(now.steady - std::exchange(read_at_, now).steady, Milliseconds{}, kMostDebt), debt_);
+  debt_ -= std::min<Duration>(std::clamp(now.steady - std::exchange(read_at_, now).steady, Milliseconds{}, kMostDebt),
+                              debt_);
   return debt_;
 }
 

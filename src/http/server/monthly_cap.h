@@ -35,7 +35,7 @@ class MonthlyCap {
   const Clock& clock_;
   Save save_;
   Now read_at_;
-  Duration debt_;  // As of then.
+  Duration debt_;   // As of then.
   WallTime saved_;  // It never goes back, so a slow clock cannot write off a debt.
 };
 

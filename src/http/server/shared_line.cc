@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/provider.h"
 #include "http/message.h"
 #include "http/server/client_address.h"
 
@@ -12,6 +13,7 @@ constexpr std::size_t kLaneGrowth = 4;
 // Busy lanes share the line in these parts. Most go to the first, with nearly all clients, and the last, with refusals.
 constexpr std::array<std::size_t, SharedLine::kAnswerLanes + 1> kParts{3, 1, 1, 1, 1, 1, 2};
 constexpr std::size_t kAllParts = std::accumulate(kParts.begin(), kParts.end(), 0UZ);
+constexpr std::size_t kExtraWeightOfANeighbour = 3;
 constexpr std::uint64_t kPiecesASecond = 40;  // The line never holds more than a piece, which a probe may wait behind.
 constexpr std::size_t kSmallestPieceBytes = 4 << 10;
 constexpr std::size_t kLargestPieceBytes = 64 << 10;
@@ -42,7 +44,13 @@ bool SharedLine::has_room(const Place& place, std::size_t bytes, bool may_fill) 
   const Lane& lane = lanes_.at(place.lane);
   const std::size_t parts = kParts.at(place.lane);
   const auto own = lane.queues.find(place.source);
-  const std::size_t ahead = lane.round_bytes * (1 + (own == lane.queues.end() ? 0 : own->second.size()));
+  std::size_t ahead = lane.round_bytes * (1 + (own == lane.queues.end() ? 0 : own->second.size()));
+  // One provider has thousands of addresses to give, so a crowd from there fills the lane for itself first.
+  const IpAddress provider = provider_of(place.source);
+  for (auto other = lane.queues.lower_bound(provider);
+       place.lane != kRefusalLane && other != lane.queues.end() && provider_of(other->first) == provider; ++other) {
+    if (other != own) ahead += kExtraWeightOfANeighbour * other->second.front().bytes;
+  }
   // Half a second of the line, or half of what the response takes by itself.
   std::size_t patience = std::max<std::size_t>(bytes_per_second_, bytes) / 2;
   // Even if every lane fills later, no source falls behind the slowest download that clients wait for.
