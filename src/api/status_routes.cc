@@ -1,4 +1,5 @@
 // How this node is doing.
+#include "api/memory_limit.h"
 #include "api/metrics_text.h"
 #include "api/route.h"
 #include "directory/directory_file.h"
@@ -83,6 +84,10 @@ std::vector<std::string> troubles(const Call& call) {
     found.push_back(stale_directory_words(view.directory_dates->published_at));
   if (const std::string cause = call.sources.history->problem(); !cause.empty()) {
     found.push_back("it cannot keep its history, and so raises no alarms: " + cause);
+  }
+  if (const std::size_t bytes = memory_needed_bytes(view.roster_size); bytes > call.sources.memory_bytes / 4 * 3) {
+    found.push_back(fmt::format("the network's {} relays need {} MB of its {} MB of memory: give it more",
+                                view.roster_size, bytes / std::mega::num, call.sources.memory_bytes / std::mega::num));
   }
   if (verdict_expired(call)) found.emplace_back("the network's last verdict is too old for clients to use");
   if (!view.last_complete && last_epoch_incomplete(call)) {

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/api.h"
+#include "api/memory_limit.h"
 #include "config/node_files.h"
 #include "http/server/server.h"
 #include "node/data_folder.h"
@@ -74,6 +75,7 @@ Environment system_environment(const NodeConfig& config, std::optional<Origin> o
 
 void run_node(const NodeConfig& config, Environment environment, const std::stop_token& stop) {
   Driver driver(config, environment);
+  require_memory_for(driver.view()->roster_size);
   const auto view = [&driver] { return driver.view(); };
   const HealthMonitor monitor(config, environment.network->genesis, *environment.store, view);
   const Historian historian(config.data, environment.network, *environment.store, view);
@@ -87,7 +89,8 @@ void run_node(const NodeConfig& config, Environment environment, const std::stop
                            historian.index(),
                            std::make_shared<AccountsShelf>(),
                            open_refresh_files(config),
-                           config.data};
+                           config.data,
+                           memory_limit_bytes()};
   const auto ledger_keeper =
       config.public_http.empty() ? std::jthread() : std::jthread(keep_refresh_files, std::cref(sources));
   const std::jthread sweeper(sweep_memory, std::cref(sources));

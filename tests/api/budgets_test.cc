@@ -1,6 +1,7 @@
 // What one client can take of a listener's work and memory.
 #include <gmock/gmock.h>
 
+#include "api/memory_limit.h"
 #include "tests/api/served_log.h"
 #include "tests/support/fixtures.h"
 
@@ -74,6 +75,20 @@ TEST_F(WorkRationTest, AClientHasOneJobAtATimeAndALightOneGetsTheNext) {
   log.clock.time.steady += Seconds{20};
   EXPECT_THROW(ration->admit_job(stranger(0)), HttpError);
   EXPECT_NO_THROW(ration->admit_job(stranger(1)));
+}
+
+TEST(Memory, ARosterThatOutgrowsItIsFirstATroubleAndThenRefused) {
+  ServedLog log(3);
+  ApiSources sources = log.sources();
+  sources.memory_bytes = 1'000'000'000;
+  for (const auto& [relays, is_trouble] : {std::pair(100'000, false), {130'000, true}}) {
+    log.view.roster_size = relays;
+    EXPECT_EQ(Api(sources, Audience::kLocal).answer({.target = "/v1/status"}).body->contains("of its 1000 MB"),
+              is_trouble);
+    EXPECT_NO_THROW(require_memory_for(relays, sources.memory_bytes));
+  }
+  EXPECT_THAT(failure_of([&] { require_memory_for(kMostRelays, sources.memory_bytes); }),
+              testing::HasSubstr("needs 1441 MB"));
 }
 
 RenderCache::Render body_of_size(std::size_t bytes) {

@@ -605,6 +605,10 @@ TEST(MemoryLimit, IsTheLeastOfTheGroupsAboveTheProcess) {
   root.write("proc/self/cgroup", "0::/\n");  // As in a container.
   root.write("sys/fs/cgroup/memory.max", "7000000\n");
   EXPECT_EQ(memory_limit_bytes(root / ""), 7'000'000);
+  std::filesystem::create_directories(root / "sys/fs/cgroup/memory/node");
+  root.write("proc/self/cgroup", "5:pids:/\n4:memory:/node\n");
+  root.write("sys/fs/cgroup/memory/node/memory.limit_in_bytes", "6000000\n");
+  EXPECT_EQ(memory_limit_bytes(root / ""), 6'000'000);
 }
 
 TEST_F(ExplainTest, AFailureThatPassesIsNotRemembered) {
