@@ -1,6 +1,6 @@
 # A flood of connections from many providers keeps new guests out
 
-Status: limit
+Status: open
 
 - **Known** from the project's own records.
 - **Cause.** A node turned its guests away at random and cut short its oldest handshake, and 64 sources could fill its listener before any key was shown.
@@ -10,6 +10,7 @@ Status: limit
 - **Mended later.** The newer half still turned over as fast as a flood dialled, so one from 65 providers, or from the node's own, broke every new link. Now half of it stays by lot: providers take turns, and within one its sources do. Half of the handshakes do too.
   A node without relays tries up to 64 others, and each keeps 32 guests so, or 16 beside as many relays. Against P providers it can expect 2,048 / P links that last, at any rate of dialling. In the tests with 100 providers, or 100 addresses at its own, at least 8 of 64 nodes keep it, where fewer did before.
 - **The limit.** A flood's node and an honest one that hosts no relay can send the same bytes. Swap their addresses, and the listener sees the same. So no rule keeps the honest one more often than the flood's, and P + 1 of them share the room.
+- **Not built.** A pass that a listed relay signs for a node without relays, which would tell the two apart. It needs a new message and a way to issue passes.
 - **Not built.** Giving all of the room by lot. Against a slow flood from thousands of providers an unlucky node would then get no link, where today it gets short ones. For handshakes it would shut out unlucky relays too.
 - **Tried, and not kept.** Turning away the provider that had dialled most often, in place of the one with most guests. In a unit trial of 4,000 dials, an honest node that redialled after every 20 was linked 100% of the time against 200 providers, for 89%.
   Against 1,000 or 4,000 it was 0%, for 88%: its own redials made it the worst. That variant never forgot a dial, and one that does was not built.

@@ -8,6 +8,7 @@
 #include "geo/latency_model.h"
 #include "geo/places.h"
 #include "lab/alarms/watched_play.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::history {
 namespace {
@@ -135,6 +136,16 @@ TEST_F(AlarmsTest, AMassOfJoinsOrOfNewClaimsRaisesOneAndAFewNone) {
   expect_quiet(1);
   change("many", [](Host& host) { host = {{kAustria}, kVienna}; });
   EXPECT_THAT(close(), ElementsAre("AT 50 mass-join"));
+}
+
+TEST_F(AlarmsTest, LiarsWhoTakeOverACountryAFewAtATimeRaiseOne) {
+  bool is_raised = false;
+  for (int epoch = 0; epoch < 20; ++epoch) {
+    add("liar", 2, kReykjavik);
+    change("liar", [](Host& host) { host = {host.mark, kVienna, true}; });
+    is_raised |= !close().empty();
+  }
+  KNOWN_BUG("slow-liars-raise-no-alarm", is_raised);
 }
 
 TEST_F(AlarmsTest, ACountryThatStaysDarkRaisesOneAndAnHoursOutageNone) {

@@ -6,6 +6,7 @@
 #include "protocol/sync/format1_fetch.h"
 #include "protocol/sync/ration.h"
 #include "tests/roster/founders.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -172,9 +173,9 @@ TEST_F(FloodTest, OfHandshakesFromManyProvidersDoesNotCutAllOthersShort) {
   EXPECT_GE(nodes_that_keep_the_honest([](std::uint16_t dial) { return at_provider(dial % 400); }, false), kNeighbours);
 }
 
-// A limit: each of the flood's dials is just like the honest one, so none can be kept more often than the others.
+// Each of the flood's dials is just like the honest one, so none can be kept more often than the others.
 TEST_F(FloodTest, WithEverNewProvidersLeavesANodeWithoutRelaysOnlyItsShare) {
-  EXPECT_LT(nodes_that_keep_the_honest(at_provider), 12);
+  KNOWN_BUG("connection-flood-keeps-guests-out", nodes_that_keep_the_honest(at_provider) >= 12);
 }
 
 TEST_F(PeersTest, ACrowdThatNeverGreetsDoesNotCutShortTheHandshakeOfAnotherProvider) {
