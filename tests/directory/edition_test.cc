@@ -113,6 +113,16 @@ TEST_F(Following, RefusesWhatIsNotTheMaintainersNextEditionAlsoAfterARestart) {
   EXPECT_EQ(relays_after(watch, edition_text(2, later)), 2);
 }
 
+TEST_F(Following, OneMaintainerCannotGiveAnIdAKeyThatItsOwnerNeverAskedFor) {
+  DirectoryWatch watch = start_on(edition_text(3, kNoon));
+  const Directory before = *watch.directory();
+  Directory taken = before;
+  taken.by_id.at("r1").key = maintainer().public_key();
+  const Edition next{kNetwork, kNoon + Seconds{1}, kNoon + Seconds{60}};
+  ASSERT_EQ(relays_after(watch, signed_directory_text(directory_text(taken), next, maintainer())), 3);
+  KNOWN_BUG("the-directorys-maintainer-is-trusted", watch.directory()->by_id == before.by_id);
+}
+
 TEST_F(Following, ANewKeyIsNotHeldToTheDatesOfTheOldOne) {
   start_on(edition_text(3, kNoon));
   const SecretKey successor(KeySeed{2});

@@ -36,6 +36,17 @@ TEST(Unlisted, AnOperatorThatSwapsTwoSetsNeverHasBothAsWitnesses) {
   EXPECT_EQ(witnesses_among_first(chain, 6), 3);
 }
 
+TEST(Unlisted, IdsThatWereDroppedForHalfADayLeaveRoomForTheirOperatorsNextSet) {
+  Chain chain(small_genesis(20, 4));
+  for (int epoch = 0; epoch < 12; ++epoch) close_without(chain, [](std::uint32_t relay) { return relay < 3; });
+  KNOWN_BUG("dropped-ids-swell-the-roster", chain.context->subjects().size() == 17);
+  for (int epoch = 0; epoch < 15; ++epoch) {
+    const Roster roster = chain.context->state.roster;
+    close_without(chain, [&](std::uint32_t relay) { return roster[relay].id() < description_of(3).id; });
+  }
+  EXPECT_EQ(chain.context->subjects().size(), 17);
+}
+
 TEST(Unlisted, ATownThatWasDroppedForHoursWitnessesAgainAsSoonAsItIsListed) {
   Chain chain(small_genesis(23, 4));
   for (int epoch = 0; epoch < 3; ++epoch) close_without(chain, [](std::uint32_t relay) { return relay < 3; });
