@@ -122,19 +122,39 @@ void Asker::expire(FineTime now) {
 
 // A relay was cut off unless some partner answered half of its turns: then losses at its own end are too few to account
 // for many partners' silence. A partner on this node answers without crossing the line, and so says nothing about it.
-std::vector<bool> Asker::connected_tasks() const {
-  std::vector<bool> connected(results_->relays.size());
-  for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
-    const int most = std::ranges::max(records_[pair].samples, {}, &PairRecord::Samples::answered).answered;
-    const int turns = std::clamp(records_[pair].asked, kLeastSamplesIfShort, kLeastSamples);
-    if (2 * most >= turns && !hosted_.contains(pairs_[pair].remote)) connected[pairs_[pair].task] = true;
+// That is asked of each family. But one that at most half of the partners have goes by the other, or those few could
+// excuse their own silence.
+std::vector<Families> Asker::connected_tasks() const {
+  struct Partners {
+    int all = 0;
+    std::array<int, kFamilies> by_family{};
+  };
+  std::vector<Partners> partners(results_->relays.size());
+  std::vector<Families> connected(partners.size());
+  for (std::size_t number = 0; number < pairs_.size(); ++number) {
+    const ProbePair& pair = pairs_[number];
+    if (hosted_.contains(pair.remote)) continue;
+    const PairRecord& record = records_[number];
+    const int turns = std::clamp(record.asked, kLeastSamplesIfShort, kLeastSamples);
+    ++partners[pair.task].all;
+    for (std::size_t place = 0; place < pair.endpoints.size(); ++place) {
+      const IpAddress& ip = pair.endpoints[place].ip;
+      ++partners[pair.task].by_family[ip.index()];
+      if (2 * record.samples[place].answered >= turns) connected[pair.task] |= family_of(ip);
+    }
+  }
+  for (std::size_t task = 0; task < connected.size(); ++task) {
+    for (const IpAddress& ip : {IpAddress{Ipv4{}}, IpAddress{Ipv6{}}}) {
+      const bool is_rare = 2 * partners[task].by_family[ip.index()] <= partners[task].all;
+      if (is_rare && connected[task] != 0) connected[task] |= family_of(ip);
+    }
   }
   return connected;
 }
 
 // The slowest address stands for the relay, since clients may use any. Only IPv6 may be left out, or a liar with a
 // machine at each address could choose the nearer for each partner.
-RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<bool>& connected) const {
+RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<Families>& connected) const {
   const PairRecord& record = records_[pair];
   if (record.asked < kLeastSamplesIfShort || timetable_.is_starved()) return {};
   const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least;
@@ -144,10 +164,13 @@ RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<bool>& connec
     if (family_of(pairs_[pair].endpoints[place].ip) != kIpv4 || samples.answered == 0) continue;
     return RoundTrip::over_ipv4_only(std::min(std::chrono::ceil<Microseconds>(samples.least), kSlowestOverIpv4Only));
   }
-  if (!connected[pairs_[pair].task]) return {};
+  const ByFamily<Endpoint>& endpoints = pairs_[pair].endpoints;
+  const Families needed = endpoints.size() == 1 ? family_of(endpoints.front().ip) : kIpv4;
+  if ((connected[pairs_[pair].task] & needed) == 0) return {};
   // Many NATs do not turn a packet back to where it came from. But a dead address gets no answers from outside either.
   const auto sibling = hosted_.find(pairs_[pair].remote);
-  return sibling != hosted_.end() && connected[sibling->second] ? RoundTrip::of({}) : RoundTrip{RoundTrip::kNoAnswer};
+  return sibling != hosted_.end() && (connected[sibling->second] & needed) != 0 ? RoundTrip::of({})
+                                                                                : RoundTrip{RoundTrip::kNoAnswer};
 }
 
 // In a short window, a far partner's samples could all still be on their way.
@@ -162,7 +185,7 @@ std::optional<ProbeResults> Asker::take_results(FineTime now) {
   void_open_questions();
   sent_.clear();
   shortfall_.is_starved = timetable_.is_starved();
-  const std::vector<bool> connected = connected_tasks();
+  const std::vector<Families> connected = connected_tasks();
   for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
     const std::uint32_t task = pairs_[pair].task;
     results_->relays[task].round_trips[pairs_[pair].partner] = round_trip_of(pair, connected);

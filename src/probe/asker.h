@@ -59,8 +59,8 @@ class Asker {
   FineTime ends_at() const;
   void expire(FineTime now);
   void void_question(Sent& sent);
-  std::vector<bool> connected_tasks() const;
-  RoundTrip round_trip_of(std::size_t pair, const std::vector<bool>& connected) const;
+  std::vector<Families> connected_tasks() const;
+  RoundTrip round_trip_of(std::size_t pair, const std::vector<Families>& connected) const;
 
   std::span<const ProbePair> pairs_;
   ProbeCounts& counts_;
