@@ -7,7 +7,6 @@ namespace {
 
 // A change waits behind the colluders' in the queue, and a colluding leader can leave it out.
 constexpr std::uint32_t kMostEpochsToSettle = 30;
-constexpr Seconds kMoreThanSkew{5};
 
 bool is_settled(const Machine& machine, const ReferenceLog& reference) {
   const Head head = machine.head();
@@ -21,17 +20,6 @@ bool is_settled(const Machine& machine, const ReferenceLog& reference) {
          });
 }
 
-// It then runs its planned length, whatever close it has.
-bool was_opened_by_a_slow_clock(Simulation& simulation, Time not_over_at) {
-  const Epoch last = simulation.reference.open_epoch() - 1;
-  const EpochRecord& open = simulation.reference.open();
-  return std::ranges::any_of(simulation.honest_machines(), [&](const Machine* machine) {
-    const auto sealed_at = machine->disk.load<WallTime>(Table::kSealedAt, last);
-    const Time lag = sealed_at ? kBeginning + open.opened_at - *sealed_at : Time{};
-    return lag > kMoreThanSkew && open.closes_at() + lag > not_over_at;
-  });
-}
-
 // On every epoch that is due by now. Returns how long it took.
 Time demand_agreement(Simulation& simulation) {
   const ReferenceLog& reference = simulation.reference;
@@ -40,10 +28,7 @@ Time demand_agreement(Simulation& simulation) {
   const auto agrees = [&](const Machine* machine) {
     return machine->is_running() && machine->head().epoch == reference.open_epoch() && machine->view().caught_up;
   };
-  const auto all_agree = [&] {
-    return (reference.open().closes_at() > began || was_opened_by_a_slow_clock(simulation, began)) &&
-           std::ranges::all_of(honest, agrees);
-  };
+  const auto all_agree = [&] { return simulation.close_is_due_at() > began && std::ranges::all_of(honest, agrees); };
   demand(simulation.progresses_until(all_agree, kTimeToHeal),
          "Recovery: the nodes do not agree two minutes after healing");
   simulation.timeline.note("all agree");

@@ -72,8 +72,20 @@ bool Simulation::all_sealed(Epoch epoch) {
          });
 }
 
+Time Simulation::close_is_due_at() const {
+  const EpochRecord& open = reference.open();
+  Time lag{};
+  for (const Machine& machine : machines) {
+    const auto sealed_at = machine.disk.load<WallTime>(Table::kSealedAt, reference.open_epoch() - 1);
+    if (machine.is_honest() && sealed_at) lag = std::max(lag, kBeginning + open.opened_at - *sealed_at);
+  }
+  if (lag <= kMoreThanSkew) return open.closes_at();
+  const WallTime cutoff = reference[reference.open_epoch() - 1].block->header.cutoff;
+  return open.closes_at() + std::clamp(kBeginning + open.opened_at - cutoff, Time{}, lag);
+}
+
 Time Simulation::time_to_close() const {
-  return std::clamp<Time>(reference.open().closes_at() - timeline.now(), {}, 2 * shape.epoch_length);
+  return std::clamp<Time>(close_is_due_at() - timeline.now(), {}, 2 * shape.epoch_length);
 }
 
 void Simulation::run_epochs(std::uint32_t count) {

@@ -50,6 +50,17 @@ Shape with_addresses(Shape shape, Dice dice) {
   return shape;
 }
 
+// A version after 3 may start with a committee of three quarters of the relays. Where colluders could then hold more
+// than f seats, which 15% never can, the nodes know no such version.
+Shape with_versions(Shape shape, std::uint64_t seed) {
+  if (seed % 4 == 1) return shape;
+  if (seed % 2 == 0) shape.tickets = Tickets::kAfterAnUpgrade;
+  shape.first_rules = kFirstWithTickets;
+  const std::uint32_t least_pool = (3 * (shape.honest_relays + shape.colluding_relays) + 3) / 4;
+  if (shape.colluding_relays > Thresholds{least_pool}.most_faulty()) shape.last_rules = kFirstWithTickets;
+  return shape;
+}
+
 TrickMix draw_mix(Dice& dice) {
   TrickMix mix{.chance = one_of(dice, {0.4, 0.7, 1.0})};
   const double breadth = dice.between(0.15, 0.7);
@@ -79,9 +90,7 @@ void note_every_node(Simulation& simulation) {
 
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
-  Shape shape = with_addresses(draw_shape(dice, options.seats), {seed, 'a'});
-  if (seed % 2 == 0) shape.tickets = Tickets::kAfterAnUpgrade;
-  if (seed % 4 == 3) shape.first_rules = kFirstWithTickets;
+  Shape shape = with_versions(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
   if (options.stays_on_version_2) shape.tickets = Tickets::kNever;
   Simulation simulation(shape, seed);
   const Adversary adversary(simulation, draw_mix(dice));
