@@ -138,6 +138,7 @@ void Node::handle(const Submitted& submitted) {
 }
 
 void Node::start() {
+  local_.last_attended = last_attended_epoch(local_.archive, local_.head);
   old_guard_.on_start(*context_);
   if (local_.tickets && local_.head.quarantine) erase_tickets(local_, outbox_);
   if (!local_.head.hosted) {

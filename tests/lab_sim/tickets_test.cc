@@ -191,6 +191,22 @@ TEST(Tickets, EndTheVoteOfAnImageThatWasTakenWithoutASeat) {
   }
 }
 
+TEST(Tickets, OfAnImageAreSuspendedThoughItIsRestartedInTheOneEpochThatOutdatesIt) {
+  Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  Machine& node =
+      *std::ranges::find_if(scene.simulation.machines, [](const Machine& each) { return each.view().seats.empty(); });
+  const Disk image = node.disk;
+  scene.run_epochs(2);
+  scene.faults.lose_disk(node, Loss::kRolledBack, image);
+  for (int ms = 0; ms < 20'000 && node.head().epoch == Epoch{2}; ++ms) scene.simulation.run_for(Time{1});
+  ASSERT_EQ(node.head().epoch, Epoch{3});
+  node.restart();
+  scene.simulation.run_for(Seconds{20});
+  EXPECT_TRUE(node.has_quarantine());
+}
+
 TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
   for (const std::uint32_t starts_in : {3, 4, 5}) {
     for (const bool is_clone : {false, true}) {

@@ -23,8 +23,8 @@ struct LocalState {
   std::optional<HeldTickets> tickets;  // Empty until the network's rules have them.
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
-  Epoch caught_up_in;                // The last time.
-  Epoch last_attended = head.epoch;  // Every later epoch was over before this store got there.
+  Epoch caught_up_in;   // The last time.
+  Epoch last_attended;  // Every later epoch was over before this store got there.
   KeyWatch key_watch;
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
 

@@ -3,6 +3,9 @@
 namespace driftway {
 namespace {
 
+// An epoch that the store entered while it was catching up, until it attends one.
+constexpr Key kEnteredBehind{Table::kTickets, {}, 2};
+
 std::map<PublicKey, Ticket> named_for(const HeldTickets& tickets, const State& state) {
   std::set<PublicKey> keys;
   for (const HeldTicket& held : tickets) keys.insert(held.key);
@@ -67,6 +70,7 @@ void erase_tickets(LocalState& local, Outbox& outbox) {
 }
 
 void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& left, const State& next) {
+  if (!local.caught_up_at) outbox.store({kEnteredBehind, encode(next.epoch)});
   if (next.epoch <= local.last_attended + 1) return;
   std::map<PublicKey, Epoch> drawn_in;
   const std::map<PublicKey, Ticket> named = named_for(local.tickets.value(), next);
@@ -88,6 +92,16 @@ void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& 
       "abstain until a block holds a new ticket.",
       next.epoch.value, outdated.size()));
   suspend_tickets(local, outbox, outdated);
+}
+
+void attend(LocalState& local, Outbox& outbox, Epoch epoch) {
+  if (epoch <= local.last_attended) return;
+  local.last_attended = epoch;
+  if (local.archive.get(kEnteredBehind)) outbox.store({kEnteredBehind});
+}
+
+Epoch last_attended_epoch(const Archive& archive, const Head& head) {
+  return archive.get(kEnteredBehind) == encode(head.epoch) ? head.epoch - 1 : head.epoch;
 }
 
 bool holds_ticket(const Archive& archive, const PublicKey& key, Ticket ticket) {

@@ -30,7 +30,7 @@ void TicketGuard::advance() {
     if (is_stalled && !std::exchange(has_drawn_for_the_needy_, true)) draw();
     return;
   }
-  if (!cutoff_.has_closed()) local_.last_attended = context_.epoch();
+  if (!cutoff_.has_closed()) attend(local_, outbox_, context_.epoch());
   look_for_twins();
   const bool falls_due = !renewal_is_due_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
   if (!std::exchange(has_drawn_for_the_needy_, true)) {
