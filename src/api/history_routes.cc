@@ -68,9 +68,10 @@ Sheet epochs_sheet(const Call& call) {
   Sheet sheet{
       about(period, notes.size()),
       {"epoch", "closed_at", "state", "relays", "verified", "by_other_places", "unverified", "rejected", "alarms"}};
-  for (const auto& [verified, by_other_places, unverified, rejected] :
-       call.sources.history->tallies(countries, notes)) {
-    const EpochNote& note = notes[sheet.rows.size()];
+  for (auto next = notes.begin(); const auto& [verified, by_other_places, unverified, rejected] :
+                                  call.sources.history->tallies(countries, notes)) {
+    const EpochNote& note = *next++;
+    if (!period.fits_date_of(note.epoch)) continue;
     const auto count = [&](std::uint32_t relays) { return note.complete ? Json(relays) : Json(); };
     const auto is_asked = [&](const AlarmNote& alarm) { return is_among(countries, alarm.country); };
     sheet.rows.push_back({note.epoch, utc_text(note.closed_at), note.complete ? "complete" : "incomplete",
@@ -116,6 +117,7 @@ Sheet alarms_sheet(const Call& call) {
   for (const EpochNote& note : call.sources.history->notes(asked)) {
     if (!note.alarms) continue;
     ++examined;
+    if (!period.fits_date_of(note.epoch)) continue;
     for (const AlarmNote& alarm : *note.alarms) {
       if (!is_among(countries, alarm.country)) continue;
       sheet.rows.push_back(

@@ -97,6 +97,14 @@ EpochRange Period::epochs() const {
   return {first, end};
 }
 
+bool Period::fits_date_of(Epoch epoch) const {
+  const auto note = std::ranges::lower_bound(notes_, epoch, {}, &EpochNote::epoch);
+  const auto* from = from_ ? std::get_if<WallTime>(&*from_) : nullptr;
+  const auto* to = to_ ? std::get_if<WallTime>(&*to_) : nullptr;
+  if (note == notes_.end() || note->epoch != epoch) return true;  // It has only just been added.
+  return (from == nullptr || *from <= note->closed_at) && (to == nullptr || note->closed_at <= *to);
+}
+
 EpochNote Period::last_complete_before(Epoch end, const char* name) const {
   for (Epoch epoch = end - 1; epoch != Epoch{0}; epoch = epoch - 1) {
     const auto note = std::ranges::lower_bound(notes_, epoch, {}, &EpochNote::epoch);
@@ -114,7 +122,12 @@ EpochNote Period::verdict_at(const Bound& bound, const char* name) const {
   if (epoch != nullptr && *epoch > notes_.back().epoch) {
     throw HttpError(HttpStatus::kNotFound, name, "this node's history ends with epoch {}", notes_.back().epoch.value);
   }
-  const EpochNote note = last_complete_before(end_at(bound), name);
+  EpochNote note = last_complete_before(end_at(bound), name);
+  if (const auto* time = std::get_if<WallTime>(&bound)) {  // Slow clocks may have dated that one, long after.
+    for (const EpochNote& other : notes_) {
+      if (other.complete && other.closed_at > note.closed_at && other.closed_at <= *time) note = other;
+    }
+  }
   if (epoch != nullptr && note.epoch != *epoch) {
     throw HttpError(HttpStatus::kNotFound, name,
                     "epoch {} was incomplete. The last verdict before it is that of epoch {}", epoch->value,

@@ -19,6 +19,8 @@ class Period {
   // time, so they are taken in wherever they might belong. Dates can go back, and all between two that fit is taken in
   // too.
   EpochRange epochs() const;
+  // Dates can go back, so one of those may have a date that does not fit. For an epoch that the history has.
+  bool fits_date_of(Epoch epoch) const;
 
   // The complete epochs whose verdicts were the newest at `from` and at `to`. By default, the last two.
   std::array<history::EpochNote, 2> ends() const;

@@ -91,17 +91,18 @@ TEST_F(HistoryRoutes, ADateIsItsWholeDayAndAPrintedTimeTakesInItsEpoch) {
 }
 
 TEST_F(HistoryRoutes, EpochsThatWrongClocksHaveDatedHideNoOthers) {
-  const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvviivvivv"}});
+  const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvvivvvivv"}});
   index->add({}, [&, epoch = Epoch{}]() mutable -> std::optional<Verdict> {
     epoch = epoch + 1;
     if (epoch == log.end()) return std::nullopt;
     Verdict verdict = log.verdict(epoch);
-    if (!verdict.complete) verdict.closed_at += std::chrono::days{epoch < Epoch{6} ? -1 : 1};
+    if (!verdict.complete || epoch == Epoch{5}) verdict.closed_at += std::chrono::days{epoch < Epoch{6} ? -1 : 1};
     return verdict;
   });
   serve(log.letters);
   EXPECT_EQ(json("history/epochs.json?from=2027-03-01T02:00:00Z")["first_epoch"], 2);
-  EXPECT_EQ(json("history/epochs.json?to=2027-03-01T02:00:00Z")["last_epoch"], 2);
+  EXPECT_THAT(column("history/epochs.json?from=2027-03-01&to=2027-03-01T02:00:00Z", "epoch"), ElementsAre(1, 2));
+  EXPECT_EQ(json("history/changes.json?to=2027-03-01T02:00:00Z")["last_epoch"], 2);
   EXPECT_EQ(json("history/epochs.json?from=2027-03-01T10:00:00Z")["first_epoch"], 10);
   EXPECT_EQ(json("history/epochs.json?to=2027-03-01T09:00:00Z")["last_epoch"], 9);
 }
