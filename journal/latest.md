@@ -32,6 +32,18 @@ The simulator's checker finds the old rule wrong in 3 of seeds 1 to 90.
 - A node without a seat keeps about one more link for each of its first draws that is dead, and dials up to 64 while it is in doubt.
 - A member that restarts with half of the seats up, but no quorum, waits 8 s before it says `caught_up`.
 
+## Proof
+
+The rule above [could be wrong without end](bugs/half-of-the-seats-prove-no-latest.md). It is now trusted only until 30 s after the close, and its lease adds 25 s. After that a node needs n − quorum + c + 1 seats, where c is the most that 15% of the relays can hold, up to f.
+
+| Option | Outcome |
+|---|---|
+| A larger sample, or a higher bar for it | With colluders on both sides, a cut-off side can have 48% of the ayes. No sample tells that from a stall with half of the roster up. |
+| Proof from the close on | Every node would call the roll at every close. |
+| c by the odds, say once in 10⁹ committees | It lowers the bar by about ten seats of 171, which few stalls would notice. |
+| A date in `Progress` | Released nodes close a link that brings a new field. |
+| **The roll call's signed answers, also from linked seats** | Kept. Released nodes answer them. Where the bar is a quorum they are not asked for, since such a stall has none. |
+
 ## A paused node that did not catch up
 
 Once, a node had not caught up 60 s after a pause of four epochs. It was not seen again: not in 120 runs of that case on real nodes of 0.3.0 with random offsets, ten at a time on three cores, and not in the simulator's `APausedNodeCatchesUpWheneverItResumes`, on either side of this change.

@@ -49,7 +49,8 @@ A node that has just caught up also [calls for twins](bugs/clone-votes-beside-it
 
 - An unnoticed image of a whole disk counts against f until a later ticket is logged. For a seat that covers the epoch in which it was taken and the next, however late it is restored.
   A stall or an absence lengthens this. A false `--moved` or `--new` counts likewise. [No design can do without this](bugs/cloned-node-votes-until-noticed.md).
-- A second node with the same key can take its ticket. If that node then vanishes, the seat misses an epoch.
+- A second node with the same key can take its ticket while the first is away. If that node then vanishes, the seat misses an epoch.
+- Keys without seats first had two more gaps: [old images](bugs/old-image-votes.md), and [second machines at a handover](bugs/second-machine-takes-seats.md).
 - If more than f seats lose their tickets at once, the log pauses until a store returns or the network is relaunched. With 256 seats and 567 relays or more, that is today's limit too.
   **Smaller networks lose something.** Today they copy votes, and survive three lost seats of seven. With tickets they pause. Every node sees their replacements, and can say why.
 

@@ -12,5 +12,8 @@ Status: limit
   Assumption C said that clocks agree with each other, which clocks that step together do. It now says that they are right.
 - **What follows from a wrong close in the log** is a choice, and not shown to be impossible. One epoch can last 95 minutes after clocks are put right, because senders go by a close that is within reach. Nodes probe for the earlier time in it, and a fresh verdict can look expired.
 - **Tried, and undone.** A node that had opened an epoch on time kept its close by the steady clock, if the wall clock jumped over 95 minutes ahead. That passed the test below. But in one of 600 seeds of the simulator, slow clocks had set the schedule and were put right, and the overdue epoch then stayed open beyond the two minutes in which nodes must recover. A model that tested it on real nodes also saw a false cutoff logged.
-- **Why.** A step forward looks just like slow clocks that are put right, or a machine that slept, where the epoch must be sealed within two minutes. So no rule can keep that promise and also outlast a step of two minutes. [Three earlier rounds](../wrong-clocks.md) have the other options.
-- **Test.** `Cutoff.ClocksThatAllStepForwardForMinutesCostTheEpochAsSlowOnesDoWhenPutRight` plays both worlds.
+- **Fixed at the second attempt.** A node whose clock bore the log's last cutoff out as it opened the epoch closes it no sooner than planned, by the steady clock, whatever the size or length of a step forward.
+  A step forward does look just like slow clocks that are put right. But in that world the epoch is only late, by less than its length, and it is whole. That is better than losing it in both, so it is the cost, and the simulator now times such an epoch from its real opening.
+  If the step lasts, one empty epoch of seconds follows, as after a stall.
+- **What remains.** The limit above now takes over f seats that have started since the epoch began, or whose clocks were already wrong at its opening. Those have no earlier time to go by.
+- **Tests.** `Cutoff.ClocksThatAllStepForwardForMinutesCostNoEpoch` and `ClocksThatWereAllSlowAndArePutRightCostNoEpoch`.

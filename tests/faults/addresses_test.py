@@ -3,7 +3,7 @@
 import time
 import unittest
 
-from known_bugs import promise
+from known_bugs import known_bug, promise
 from network import PEER_PORT, PROGRAM, NetworkTest, attempt, need, run, until
 
 EPOCH_S = 6
@@ -149,6 +149,11 @@ class AddressesTest(NetworkTest):
         self.change_ports([7301, 7302, 7303, 7304])
         for node in self.machines[1:]:
             node.set("seeds", ["10.0.1.1:7301"])
+        self.expect_to_resume()
+
+    @known_bug("different-new-ports-need-a-seed")
+    def test_all_move_to_different_ports_without_a_seed(self):
+        self.change_ports([7301, 7302, 7303, 7304])
         self.expect_to_resume()
 
     def test_the_largest_node_comes_back_at_another_address(self):

@@ -1,6 +1,7 @@
 // The stories of quarantine_test.cc that still apply under tickets, and that tickets_test.cc does not tell.
 #include "protocol/epoch/journal.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -261,6 +262,22 @@ TEST(LostTickets, MeanNothingToAFollower) {
   empty_disk(scene, 4);
   scene.run_epochs(1);
   EXPECT_EQ(scene.node(4).view().abstains_because, "");
+}
+
+bool goes_on_after_three_of_seven_are(Loss loss) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  for (const Host host : {0, 1, 2}) scene.faults.lose_disk(scene.node(host), loss, scene.node(host).disk);
+  scene.run_to_close(kTimeToHeal);
+  return scene.open_epoch() > Epoch{2};
+}
+
+TEST(LostTickets, OfThreeSeatsOfSevenStopNothing) {
+  KNOWN_BUG("lost-tickets-pause-small-networks", goes_on_after_three_of_seven_are(Loss::kEmptied));
+}
+
+TEST(LostTickets, OfSoundFoldersThatPassForCopiesStopNothing) {
+  KNOWN_BUG("sound-folders-pass-for-copies", goes_on_after_three_of_seven_are(Loss::kDoubted));
 }
 
 }  // namespace

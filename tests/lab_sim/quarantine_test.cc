@@ -1,5 +1,6 @@
 // The guard of networks that have yet to switch to tickets.
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -515,6 +516,24 @@ TEST(Quarantine, AFollowerHasNothingToForget) {
   empty_disk(scene, 4);
   scene.run_epochs(1);
   EXPECT_EQ(scene.node(4).view().abstains_because, "");
+}
+
+TEST(Quarantine, ADiskThatSkipsAbstainsThoughTheOtherLeftNoReport) {
+  OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  const Disk unmounted = scene.node(0).disk;
+  scene.simulation.on_results = [](Machine& node, ProbeResults& results) {
+    if (node.host == 0) results.relays.clear();
+  };
+  empty_disk(scene, 0);
+  scene.run_epochs(6);
+  scene.faults.kill(scene.node(0), kUntilHealed);
+  scene.run_epochs(1);
+  scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, unmounted);
+  scene.simulation.run_for(Seconds{20});
+  ASSERT_EQ(scene.node(0).head().epoch, scene.open_epoch());
+  KNOWN_BUG("version-2-has-no-tickets", !scene.node(0).view().voting);
 }
 
 }  // namespace

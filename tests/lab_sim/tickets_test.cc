@@ -207,6 +207,23 @@ TEST(Tickets, OfAnImageAreSuspendedThoughItIsRestartedInTheOneEpochThatOutdatesI
   EXPECT_TRUE(node.has_quarantine());
 }
 
+TEST(Tickets, StayWithASeatWhoseOperatorReportsWhileItsNodeIsOffForTerms) {
+  Scene scene({.recent_epochs = 2});
+  Machine& node = scene.node(0);
+  scene.run_epochs(2);
+  scene.faults.kill(node, kUntilHealed);
+  for (; scene.open_epoch() < Epoch{9}; scene.run_epochs(1)) {
+    scene.simulation.run_for(Seconds{10});
+    const Context& context = *scene.simulation.reference.open().context;
+    const Report report{context.epoch(), {0}, {1}, std::vector<RoundTrip>(context.schedule.partners_of({0}).size())};
+    scene.node(1).submit(encode(Signed<Report>::by(relays_on(node)[0].key, context.scope(Purpose::kReport), report)));
+  }
+  ASSERT_EQ(scene.state().roster[0].last_report, Epoch{8});
+  node.start();
+  scene.simulation.run_for(Seconds{20});
+  EXPECT_TRUE(node.view().voting);
+}
+
 TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
   for (const std::uint32_t starts_in : {3, 4, 5}) {
     for (const bool is_clone : {false, true}) {

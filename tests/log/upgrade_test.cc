@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -142,6 +143,14 @@ TEST(Upgrade, IsNotStartedWithoutAQuorumByFalseSignals) {
   ASSERT_EQ(context.state.rules, kNewestRules + 1);
   const auto runs_them = [&](const PublicKey& key) { return context.relay_with(key)->value < kUpgraded; };
   EXPECT_GE(std::ranges::count_if(context.keys, runs_them), context.thresholds.quorum());
+}
+
+TEST(Upgrade, FromVersion2IsNotStartedWithoutAQuorumByFalseSignals) {
+  constexpr std::uint32_t kUpgraded = 13;
+  Upgrading network(kSecond, kRelays);
+  ASSERT_LT(kUpgraded, network.chain.context->thresholds.quorum());
+  for (int epoch = 0; epoch < 3; ++epoch) network.close(kUpgraded + 3);
+  KNOWN_BUG("false-signals-start-version-3", network.chain.context->state.rules == kSecond);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "tests/probe/exchange.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway {
 namespace {
@@ -66,6 +67,25 @@ TEST(NotAsked, ExcusesARelayThatHearsOnlyFromItsOwnNode) {
   exchange.round_trip = Exchange::only_first_answers;
   exchange.run();
   EXPECT_EQ(exchange.results->relays[0].round_trips, (std::vector{kTrue, kNotAsked}));
+}
+
+// As after a change of its IPv4 address, until the roster has the new one.
+TEST(NotAsked, ExcusesARelayThatHearsOnlyOverIpv6) {
+  Exchange exchange = dual_stack_exchange(10);
+  exchange.round_trip = [&](const Probe&) {
+    return exchange.asked.back().family == kIpv6 ? std::optional(Milliseconds{30}) : std::nullopt;
+  };
+  exchange.run();
+  EXPECT_EQ(exchange.count(kNotAsked), 10);
+}
+
+TEST(NotAsked, IsNotWonByTheFewPartnersWhoHaveAFamily) {
+  ProbePlan plan = plan_of({0}, relays_from(1000, 10));
+  plan.tasks[0].partners.back().endpoints = {{Ipv6{}, 1}};
+  Exchange exchange(plan, plan_of(relays_from(1000, 10), {0}));
+  exchange.round_trip = Exchange::only_first_answers;
+  exchange.run();
+  EXPECT_EQ(exchange.count(kSilent), 9);
 }
 
 TEST(NotAsked, IsNotWonBySilenceOnOneFamilyEvenByAllWhoHaveIt) {
@@ -193,6 +213,7 @@ TEST(Starved, ReportsNothing) {
     exchange.run();
     EXPECT_EQ(exchange.count(kNotAsked), relays * 80);
     EXPECT_TRUE(exchange.near.prober.asker().shortfall().warning().contains("short of CPU"));
+    KNOWN_BUG("busy-machines-report-nothing", exchange.count(kTrue) > 0);
   }
 }
 

@@ -25,6 +25,15 @@ std::vector<PublicKey> keys_that_may_vote(const HeldTickets& tickets, const std:
   return {keys.begin(), keys.end()};
 }
 
+bool had_a_seat_throughout(const Archive& archive, const PublicKey& key, const Context& after, Epoch through) {
+  const Genesis& genesis = after.genesis();
+  for (Epoch term = genesis.term_start(through); term > after.epoch() + 1; term = term - genesis.term_epochs) {
+    const auto committee = archive.load<CommitteeKeys>(Table::kCommittee, term);
+    if (!committee || std::ranges::count(*committee, key) == 0) return false;
+  }
+  return std::ranges::count(after.next_keys, key) != 0;
+}
+
 }  // namespace
 
 void store_tickets(const LocalState& local, Outbox& outbox) {
@@ -77,14 +86,12 @@ void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& 
   for (const HeldTicket& held : *local.tickets) {
     if (!held.is_suspended && is_named(held, named)) drawn_in[held.key] = held.drawn_in;
   }
-  const Epoch term_end = left.genesis().term_start(left.epoch() + 1) + left.genesis().term_epochs;
   std::set<PublicKey> outdated;
   for (const Relay& relay : next.roster) {
     const PublicKey& key = relay.entry.key;
     if (!drawn_in.contains(key) || relay.last_report <= std::max(local.last_attended, drawn_in.at(key))) continue;
     // A store that ran a seat would have renewed its ticket, so that report is an outside prober's.
-    const bool had_a_seat = relay.last_report < term_end && std::ranges::count(left.next_keys, key) != 0;
-    if (!had_a_seat) outdated.insert(key);
+    if (!had_a_seat_throughout(local.archive, key, left, relay.last_report.value())) outdated.insert(key);
   }
   if (outdated.empty()) return;
   outbox.warn(fmt::format(

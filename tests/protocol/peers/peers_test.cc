@@ -288,6 +288,7 @@ TEST_F(PeersTest, WhileItProbesANodeServesLessThanAThinLineCarriesAndACrowdStarv
   }
   EXPECT_LT(served / kSeconds, 650'000);
   EXPECT_GT(to_relay, served / 3);
+  KNOWN_BUG("requests-fill-the-thinnest-lines", served / kSeconds < 250'000);  // A line of 2 Mbit/s.
 }
 
 TEST_F(PeersTest, IdleGuestsTakeNothingFromOneThatIsCatchingUp) {
