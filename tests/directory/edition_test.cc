@@ -2,6 +2,7 @@
 #include "directory/directory_watch.h"
 #include "files/patch.h"
 #include "tests/support/fixtures.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::test {
 namespace {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/log/chain.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
