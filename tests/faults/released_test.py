@@ -68,10 +68,19 @@ class Released(NetworkTest):
             self.assertEqual(len({self.get(f"{url}/v1/epochs/{each}")["verdict"] for url in self.urls}), 1)
         self.recompute(self.homes[0], "--epoch", epoch, "--format", "summary")
 
-    def check_clients_reach(self, epoch):
+    def check_clients_reach(self, epoch, *options):
         for trust in ([self.genesis, "--state", self.folder / "client-state"], [self.folder / "checkpoint"]):
             fetched = run(
-                PROGRAM, "fetch", "--checkpoint", *trust, "--from", self.urls[0], "--format", "json", env=self.back_then
+                PROGRAM,
+                "fetch",
+                "--checkpoint",
+                *trust,
+                *options,
+                "--from",
+                self.urls[0],
+                "--format",
+                "json",
+                env=self.back_then,
             )
             self.assertGreaterEqual(json.loads(fetched)["epoch"], epoch)
 
@@ -98,7 +107,7 @@ class Rule3Test(Released):
         starts = need(lambda: self.get(f"{url}/v1/status").get("upgrade"), "the notice", 240)["starts"]
         self.await_verdict(starts)
         self.assertEqual(self.get(f"{url}/v1/status")["rules"], 4)
-        self.check_clients_reach(starts)
+        self.check_clients_reach(starts, "--all")  # Here all its relays are in one room, so few claims hold.
 
     def test_a_study_of_version_3_keeps_its_standing(self):
         self.check_standing_is_kept(self.judge_study())
