@@ -202,7 +202,7 @@ void add_output_options(CLI::App& fetch, FetchOptions& options) {
 }  // namespace
 
 // The parser may have stopped early, or taken --format for the value of an option before it.
-// So --out is replaced only if it holds a list, which also shows its format.
+// So --out is replaced only if it is empty, or holds a list, which also shows its format.
 void refuse_malformed_fetch(std::span<char* const> words) {
   // A value that is followed by a stray word may be the start of a command that lacks its quotes.
   const auto value_of = [&](std::string_view option, bool must_be_whole = false) -> std::string {
@@ -223,7 +223,9 @@ void refuse_malformed_fetch(std::span<char* const> words) {
     if (!options.out.empty()) {
       if (std::string_view(words[1]) != "fetch" || !std::filesystem::is_regular_file(options.out)) return;
       check_out_is_no_input(options);
-      const auto format = format_of_list(read_file(options.out));
+      const std::string text = read_file(options.out);
+      const auto format =
+          text.empty() && prints_refusal(options.list.format) ? options.list.format : format_of_list(text);
       if (!format || (format == "ids" && options.list.format != "ids")) return;  // Any text may be ids.
       options.list.format = *format;
       options.list.keep_vanguards_of(options.out);

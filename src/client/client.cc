@@ -122,7 +122,7 @@ void Client::resume(Client saved, WallTime now) {
                       held != nullptr, held != nullptr ? held->epoch : Epoch{}, client.checkpoint().in_office_at);
   };
   if (rank(saved) > rank(*this)) std::swap(*this, saved);
-  if (saved.from_future_) note_sealed(*saved.from_future_, now);
+  if (saved.from_future_ && descends_from(saved.checkpoint())) note_sealed(*saved.from_future_, now);
   const std::vector<MirrorAddress> their_mirrors = saved.known_mirrors();
   memory_.checkpoint.mirrors = with_second_addresses(checkpoint().mirrors, their_mirrors);
   remember({.mirrors = their_mirrors});

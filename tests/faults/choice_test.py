@@ -275,6 +275,9 @@ class ChoiceTest(MirrorsTest):
         self.fetch("--fromat", "torrc", "--hpo", "entry", "--out", self.out)
         self.assertIn(f"EntryNodes {NOBODY}", self.out.read_text())
 
+        self.out.write_text("")
+        self.fetch("--format", "torrc", "--out", self.out, "--typo")
+        self.assertIn(f"ExitNodes {NOBODY}", self.out.read_text())
         self.out.write_text("my notes\n")
         for path, kind in ((self.out, "torrc"), (self.genesis, "ids")):
             before = path.read_bytes()
