@@ -30,7 +30,7 @@ RelayList fetch_once(const FetchOptions& options, std::optional<UpdateLock>& loc
     do {
       lock.reset();
       snapshot = session.refresh();
-      if (!options.out.empty()) lock.emplace(options.out);
+      if (!options.out.empty()) lock.emplace(options.out, std::stop_token(), kListLockSuffix);
     } while (lock && session.is_outdated(*snapshot));
   } catch (const client::Failure& failure) {
     if (failure.cause != client::Cause::kCheckpointTooOld) session.next_refresh();
@@ -96,7 +96,9 @@ void check_proxy_is_separate(const FetchOptions& options) {
   const bool may_be_tor = options.http.proxy.empty()
                               ? is_socks(proxy_in_environment("http")) || is_socks(proxy_in_environment("https"))
                               : is_socks(proxy_url(options.http.proxy));
-  if (!may_be_tor || options.has_separate_proxy) return;
+  const std::vector<std::string>& named = options.session.sources;
+  const bool is_exempt = options.http.proxy.empty() && !named.empty() && std::ranges::all_of(named, names_loopback);
+  if (!may_be_tor || is_exempt || options.has_separate_proxy) return;
   throw Error(
       "if the SOCKS proxy is the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
       "good. Make the proxy a second Tor that does not include the file, and say so with --separate-proxy");
@@ -204,7 +206,7 @@ void add_output_options(CLI::App& fetch, FetchOptions& options) {
 // The parser may have stopped early, or taken --format for the value of an option before it.
 // So --out is replaced only if it is empty, or holds a list, which also shows its format.
 void refuse_malformed_fetch(std::span<char* const> words) {
-  // A value that is followed by a stray word may be the start of a command that lacks its quotes.
+  // A value that is followed by a stray word may be the start of one that lacks its quotes.
   const auto value_of = [&](std::string_view option, bool must_be_whole = false) -> std::string {
     for (std::size_t place = 1; place < words.size(); ++place) {
       const std::string_view word = words[place];
@@ -219,15 +221,21 @@ void refuse_malformed_fetch(std::span<char* const> words) {
       .list = {.groups = value_of("--groups"), .consensus = value_of("--consensus"), .format = value_of("--format")},
       .out = value_of("--out"),
       .hook = value_of("--hook", true)};
+  options.list.hop = value_of("--hop").empty() ? "exit" : value_of("--hop");
+  for (const std::string_view word : words) {  // Its option may be the one that is mistyped.
+    if (const auto value = word.substr(word.find('=') + 1); client::hop_named(value)) options.list.hop = value;
+  }
   try {
     if (!options.out.empty()) {
       if (std::string_view(words[1]) != "fetch" || !std::filesystem::is_regular_file(options.out)) return;
+      if (options.out != value_of("--out", true)) return;
       check_out_is_no_input(options);
       const std::string text = read_file(options.out);
       const auto format =
           text.empty() && prints_refusal(options.list.format) ? options.list.format : format_of_list(text);
-      if (!format || (format == "ids" && options.list.format != "ids")) return;  // Any text may be ids.
+      if (!format || (format == "ids" && options.list.format != "ids")) return;  // Any words may be ids.
       options.list.format = *format;
+      if (!text.empty()) options.list.hop = hop_of_torrc(text);
       options.list.keep_vanguards_of(options.out);
     }
     KeptList file(options.list, options.out, options.hook);

@@ -59,8 +59,14 @@ void KeptList::refuse_in_place(const RelayList& refusal) {
   announce(refusal);
 }
 
+KeptList::Version KeptList::version() const {
+  std::error_code gone;
+  return {stamp_of_file(path_).front(), std::filesystem::last_write_time(path_, gone)};
+}
+
 void KeptList::announce(const RelayList& listing) {
   written_ = listing.text;
+  written_as_ = version();
   if (stamp_of_file(path_) != Stamp{}) seen_as_ = {-1};  // No file's, so the next look reads it.
   hook_.call({{"DRIFTWAY_FILE", path_},
               {"DRIFTWAY_RELAYS", std::to_string(listing.relays)},
@@ -86,12 +92,8 @@ int KeptList::await_hook(const EndingSignals& ending) {
 
 // A signal leaves the list, since systemd sends one to all that is left when a timer's command has ended.
 void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending) {
-  const auto version = [&] {  // A change of owner or mode leaves it as it is.
-    std::error_code gone;
-    return std::pair(stamp_of_file(path_).front(), std::filesystem::last_write_time(path_, gone));
-  };
-  const auto own = version();
-  if (own.first == 0) return;
+  const Version own = written_as_;
+  if (own.first == 0 || version() != own) return;
   if (daemon(/*nochdir=*/1, /*noclose=*/0) != 0) {
     throw Error("cannot start the process that withdraws the list: {}", std::generic_category().message(errno));
   }
@@ -101,7 +103,7 @@ void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending
     if (SystemClock().now().wall <= expiry) continue;
     const RelayList refusal = options_.refusal(fmt::format("the list expired at {}", utc_text(expiry)));
     try {
-      const UpdateLock lock(path_);
+      const UpdateLock lock(path_, {}, kListLockSuffix);
       if (version() == own) keep(refusal);
     } catch (const Error&) {
       if (version() == own) refuse_in_place(refusal);

@@ -7,6 +7,8 @@
 
 namespace driftway {
 
+inline constexpr const char* kListLockSuffix = ".driftway-lock";  // A user's `flock` may well hold FILE.lock.
+
 class KeptList {
  public:
   using Stamp = std::array<std::int64_t, 4>;
@@ -30,6 +32,9 @@ class KeptList {
   void withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending);
 
  private:
+  using Version = std::pair<std::int64_t, std::filesystem::file_time_type>;  // A change of owner or mode keeps it.
+
+  Version version() const;
   void announce(const RelayList& listing);
   void refuse_in_place(const RelayList& refusal);
   bool was_changed_by_another();
@@ -38,6 +43,7 @@ class KeptList {
   std::filesystem::path path_;
   Hook hook_;
   std::string written_;
+  Version written_as_;
   Stamp seen_as_{};
 };
 

@@ -1,5 +1,6 @@
 #include "cli/listing.h"
 
+#include <cstring>
 #include <deque>
 #include <fstream>
 #include <ranges>
@@ -166,7 +167,18 @@ std::optional<std::string> format_of_list(std::string_view text) {
   if (first_line.starts_with(kTorrcMark)) return "torrc";
   if (first_line.starts_with("id,address,claimed_country,")) return "csv";
   if (first_line.contains(R"("directory_size":)")) return first_line.contains(R"("features":)") ? "geojson" : "json";
-  return text.contains('\0') ? std::nullopt : std::optional("ids");
+  const bool is_words =
+      std::ranges::none_of(text, [](char each) { return each == '\0' || std::strchr(" \t,;#=", each) != nullptr; });
+  return is_words ? std::optional("ids") : std::nullopt;
+}
+
+std::string hop_of_torrc(std::string_view text) {
+  std::vector<std::string> hops;
+  for (const auto& [hop, line] :
+       {std::pair("entry", "\n/EntryNodes"), {"middle", "\n/MiddleNodes"}, {"exit", "\n/ExitNodes"}}) {
+    if (text.contains(line)) hops.emplace_back(hop);
+  }
+  return hops.size() == 1 ? hops.front() : "";
 }
 
 }  // namespace driftway

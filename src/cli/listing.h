@@ -33,5 +33,6 @@ struct ListOptions {
 };
 
 std::optional<std::string> format_of_list(std::string_view text);  // If `fetch` may have written it.
+std::string hop_of_torrc(std::string_view text);                   // As in ListOptions.
 
 }  // namespace driftway

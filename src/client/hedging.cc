@@ -1,6 +1,5 @@
 #include "client/hedging.h"
 
-#include <boost/algorithm/string/replace.hpp>
 #include <map>
 #include <ranges>
 #include <set>
@@ -245,9 +244,7 @@ class Hedging {
       if (crowds_out_others(attempt.bytes, bytes_kept())) return pass_over(source, kTooLargeForMemory);
       if (is_behind_another(source)) return set_aside(source);
       attempt.awaited = needed.path;
-      return transport_.start(
-          source, name_of(source),
-          is_held(source) ? boost::replace_first_copy(needed.path, "/latest/", "/held/") : needed.path);
+      return transport_.start(source, name_of(source), is_held(source) ? held_path(needed.path) : needed.path);
     } catch (const Error& cause) {
       return pass_over(source, cause.what());
     } catch (const std::bad_alloc&) {

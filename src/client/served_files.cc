@@ -1,6 +1,7 @@
 #include "client/served_files.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "client/table_delta.h"
 #include "roster/committee.h"
@@ -45,6 +46,11 @@ std::vector<AnyHandover> read_page(Reader reader) {
 }
 
 }  // namespace
+
+std::string held_path(std::string latest_path) {
+  boost::replace_first(latest_path, "/latest/", "/held/");
+  return latest_path;
+}
 
 std::size_t largest_bytes_of(std::string_view path) {
   if (path.starts_with("/v1/handovers")) return kHandoversAPage * kLargestHandoverBytes;

@@ -14,6 +14,7 @@ using Source = std::function<Bytes(const std::string& path)>;
 
 // A mirror's cause for not serving `latest`. It serves the newest verdict that it has as `held`.
 inline constexpr const char* kNotCaughtUp = "this node has not yet caught up with its peers";
+std::string held_path(std::string latest_path);
 
 std::size_t largest_bytes_of(std::string_view path);  // No honest file there is longer, on any network.
 

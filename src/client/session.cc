@@ -32,8 +32,7 @@ std::shared_ptr<const Snapshot> Session::saved() {
 
 std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
   has_shown_ = false;
-  const auto transport = options_.new_transport(stop);
-  if (ran_out_of_time_) transport->extend_deadline(kMoreForSlowLine);
+  const auto transport = new_transport(stop);
   reopen_files();
   if (client_.checkpoint().is_too_old(now())) replace_expired_checkpoint(*transport);
   const WallTime began_at = now();
@@ -43,19 +42,37 @@ std::shared_ptr<const Snapshot> Session::refresh(const std::stop_token& stop) {
     ask(options_.sources, *transport);
   }
   if (!client_.is_valid(now()) && options_.sources.empty()) ask_mirrors_of_other_states(*transport);
-  ran_out_of_time_ = !client_.is_valid(now()) && transport->now() >= transport->deadline();
+  if (!client_.is_valid(now())) needs_more_time_ = transport->now() >= transport->deadline();
   save(stop);
   Verdict verdict = client_.verdict(now());
-  for (bool lacks_diagnostics = options_.diagnostics; lacks_diagnostics;) {
-    verdict = download_diagnostics(client_, options_.sources, *transport);
-    save(stop);  // Another run may have shown a later verdict meanwhile.
-    lacks_diagnostics = client_.verdict(now()).epoch != verdict.epoch;
-  }
+  if (options_.diagnostics) verdict = with_diagnostics(stop);
+  needs_more_time_ = false;
   if (!client_.is_current(now())) {
     options_.notice(fmt::format("no source gave the current verdict, which was due at {}. This one is older",
                                 utc_text(client_.successor_due())));
   }
   return snapshot_of(std::move(verdict));
+}
+
+std::unique_ptr<Transport> Session::new_transport(const std::stop_token& stop) const {
+  auto transport = options_.new_transport(stop);
+  if (needs_more_time_) transport->extend_deadline(kMoreForSlowLine);
+  return transport;
+}
+
+// They have a deadline of their own, since in a stall the search for a later verdict can use up all of its time.
+Verdict Session::with_diagnostics(const std::stop_token& stop) {
+  const auto transport = new_transport(stop);
+  try {
+    while (true) {
+      Verdict verdict = download_diagnostics(client_, options_.sources, *transport);
+      save(stop);  // Another run may have shown a later verdict meanwhile.
+      if (client_.verdict(now()).epoch == verdict.epoch) return verdict;
+    }
+  } catch (const Failure&) {
+    needs_more_time_ = transport->now() >= transport->deadline();
+    throw;
+  }
 }
 
 bool Session::has_outdated(const Snapshot& snapshot) const {

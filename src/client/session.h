@@ -50,6 +50,8 @@ class Session {
 
  private:
   WallTime now() const { return clock_->now().wall; }  // Read at each step, since a sleep may come between any two.
+  std::unique_ptr<Transport> new_transport(const std::stop_token& stop) const;
+  Verdict with_diagnostics(const std::stop_token& stop);
   void reopen_files();
   void replace_expired_checkpoint(Transport& transport);
   void ask(std::span<const std::string> sources, Transport& transport);  // With none, the client's own mirrors.
@@ -63,7 +65,7 @@ class Session {
   Client client_;
   Random random_{system_entropy(), "client"};
   bool has_shown_ = false;
-  bool ran_out_of_time_ = false;  // Its last refresh did, and left it with no valid verdict.
+  bool needs_more_time_ = false;  // The last refresh ran out of it, and had nothing to show.
 };
 
 }  // namespace driftway::client

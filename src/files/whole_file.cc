@@ -109,10 +109,10 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 
 // On a file of its own: `path` is replaced, and others may lock its folder. The holder removes it, so a lock that was
 // taken on a removed file counts for nothing.
-UpdateLock::UpdateLock(const std::filesystem::path& path, const std::stop_token& stop) {
+UpdateLock::UpdateLock(const std::filesystem::path& path, const std::stop_token& stop, const char* suffix) {
   const std::optional<fs::path> target = plain_file_at(path);
   if (!target) return;
-  path_ = target->string() + ".lock";
+  path_ = target->string() + suffix;
   for (auto waited = std::chrono::milliseconds{0}; waited < kLongestLockWait; waited += kBetweenLockTries) {
     File file(std::fopen(path_.c_str(), "wxe"));
     if (!file && errno == ENOENT) {

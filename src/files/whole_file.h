@@ -29,7 +29,8 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 // for up to a minute, or until `stop`.
 class UpdateLock {
  public:
-  explicit UpdateLock(const std::filesystem::path& path, const std::stop_token& stop = {});
+  explicit UpdateLock(const std::filesystem::path& path, const std::stop_token& stop = {},
+                      const char* suffix = ".lock");
   UpdateLock(const UpdateLock&) = delete;
   UpdateLock& operator=(const UpdateLock&) = delete;
   ~UpdateLock();

@@ -269,7 +269,7 @@ class ChoiceTest(MirrorsTest):
             refusal = self.out.read_text().splitlines()
             self.assertEqual(self.fetch(*options).returncode, 0)
             self.assertGreaterEqual(self.fetch("--country", *options).returncode, 100)
-            self.assertLessEqual(set(refusal), set(self.out.read_text().splitlines()))
+            self.assertEqual(refusal, self.out.read_text().splitlines())
             self.await_call(" 0 the command line is malformed")
         self.fetch("--format", "torrc", "--hop", "entry", "--out", self.out)
         self.fetch("--fromat", "torrc", "--hpo", "entry", "--out", self.out)
@@ -279,7 +279,7 @@ class ChoiceTest(MirrorsTest):
         self.fetch("--format", "torrc", "--out", self.out, "--typo")
         self.assertIn(f"ExitNodes {NOBODY}", self.out.read_text())
         self.out.write_text("my notes\n")
-        for path, kind in ((self.out, "torrc"), (self.genesis, "ids")):
+        for path, kind in ((self.out, "torrc"), (self.out, "ids"), (self.genesis, "ids")):
             before = path.read_bytes()
             self.assertGreaterEqual(self.fetch("--format", kind, "--out", path, "--typo").returncode, 100)
             self.assertEqual(path.read_bytes(), before)
@@ -299,10 +299,16 @@ class ChoiceTest(MirrorsTest):
         self.assertEqual((process.returncode, NOBODY in self.out.read_text()), (-signal.SIGTERM, True))
 
     def test_a_single_runs_list_is_withdrawn_at_its_expiry_unless_it_is_a_record_or_was_replaced(self):
-        record, replaced, lock = self.folder / "record.csv", self.folder / "replaced", self.folder / "cron.lock"
+        record, replaced, lock = self.folder / "record.csv", self.folder / "replaced", f"{self.out}.lock"
         self.fetch("--out", record)
-        self.fetch("--format", "ids", "--out", replaced)
-        replaced.write_text("mine")
+        self.fetch(
+            "--format",
+            "ids",
+            "--out",
+            replaced,
+            "--hook",
+            f"printf mine > {replaced}.new; mv {replaced}.new {replaced}",
+        )
         command = [PROGRAM, "fetch", "--checkpoint", self.genesis, "--from", self.honest, "--format", "torrc"]
         run("flock", lock, *command, "--out", self.out, *self.hook, env=self.environment)
         run("flock", lock, "true")

@@ -67,7 +67,27 @@ class ClientFilesTest(MirrorsTest):
             else:
                 exchange.reply(self.file(exchange.path))
 
-        self.assertEqual(self.shown("--from", self.serve(answer)), self.last)
+        stalled, checkpoint = self.serve(answer), self.folder / "renewed"
+        self.assertEqual(self.shown("--from", stalled), self.last)
+        run(
+            PROGRAM,
+            "checkpoint",
+            "--genesis",
+            self.genesis,
+            "--node",
+            stalled,
+            "--out",
+            checkpoint,
+            env=self.environment,
+        )
+        self.assertIn(
+            "relay-0", run("/usr/bin/python3", ROOT / "examples/verify.py", checkpoint, stalled, env=self.environment)
+        )
+
+    def test_diagnostics_come_though_the_search_for_a_later_verdict_ran_out_of_time(self):
+        busy = [self.serve(lambda exchange: exchange.reply(b"", "Retry-After: 1", status=503)) for _ in range(12)]
+        sources = [self.mirror(self.last - 1), *busy]
+        self.assertEqual(self.shown("--diagnostics", "--timeout", 3, "--from", *sources), self.last - 1)
 
     def test_slow_diagnostics_do_not_go_back_on_a_later_run(self):
         asked, release = threading.Event(), threading.Event()
@@ -113,7 +133,7 @@ class ClientFilesTest(MirrorsTest):
     def test_a_run_that_waits_for_its_file_does_not_leave_an_older_list_than_the_state(self):
         out, state = self.folder / "out", self.folder / "state"
         fetch = ["fetch", "--checkpoint", self.genesis, "--state", state, "--format", "json", "--out", out, "--from"]
-        with ThreadPoolExecutor() as pool, out.with_suffix(".lock").open("w") as lock:
+        with ThreadPoolExecutor() as pool, out.with_suffix(".driftway-lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             first = pool.submit(self.audit, *fetch, self.mirror(self.last - 1))
             need(state.exists, "the first run's state")

@@ -72,6 +72,8 @@ class ProxiesTest(MirrorsTest):
         ):
             done = self.audit(*fetch, *options, **environment)
             self.assertEqual((done.returncode, "second Tor" in done.stderr, requests), (1, True, []))
+        own_node = ["fetch", "--checkpoint", self.genesis, "--from", self.honest, "--format", "torrc"]
+        self.assertEqual(self.audit(*own_node, all_proxy=proxy).returncode, 0)
         self.audit(*fetch, "--proxy", proxy, "--separate-proxy")
         self.assertTrue(requests)
 
