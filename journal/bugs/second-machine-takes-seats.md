@@ -7,5 +7,5 @@ Status: fixed
 - **Fix.** A store does not defend a ticket in the epoch after it took it, and the store that lost it draws at once. Any other store that lacks it draws late. A key gets its ranks an epoch before its seat, so the loser always has that epoch. Both facts are stored with the seal. A clone that gives way now does so for its keys without seats too.
 - **Not chosen.** Three ranks for every key need three times the slots, which changes how blocks are cut into pieces, and would have left version 3 unmended.
 - **Cost.** A new disk draws for its keys without seats just before the close, and no longer at once. The same block holds them.
-- **What remains.** A second machine of an older release still defends what it takes. A fresh image of a node that has no seat at all cannot be told from its original, so either may keep a key.
+- **What remains.** A second machine of an older release still defends what it takes. So does [a fresh image of a node that has no seat](clone-of-a-seatless-node-takes-its-seat.md).
 - **Tests.** `Tickets.StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts`, and `...WhenTheMachineThatItReplacedReturns`.

@@ -150,22 +150,13 @@ void Checker::check_ticket_is_held(const Machine& machine, const PublicKey& key,
   ++timeline_.counts["check: signatures under tickets"];
 }
 
-// Whether the log has no ticket for the key, or without tickets, whether the node has just skipped epochs whose states
-// would not show if the key had run elsewhere.
+// Whether the log has no ticket for the key, or the node has just skipped epochs that had no tickets.
 bool Checker::has_lost_sight_of(const PublicKey& key, const Head& head) const {
   if (head.epoch <= reference_.open_epoch() && reference_[head.epoch].context->has_tickets() &&
       !ticket_slot_of(*reference_[head.epoch].context, key)) {
     return true;
   }
-  if (!head.skipped || head.skipped->end != head.epoch) return false;
-  if (reference_[head.skipped->first].context->has_tickets()) return false;
-  if (reference_[head.epoch].context->has_tickets()) return true;  // It skipped the switch.
-  for (Epoch epoch = head.skipped->first; epoch <= head.epoch; epoch = epoch + 1) {
-    const Context& context = *reference_[epoch].context;
-    const std::optional<RelayIndex> index = context.relay_with(key);
-    if (!index || context.state.roster[index->value].arrears != 0) return true;
-  }
-  return false;
+  return head.skipped && head.skipped->end == head.epoch && !reference_[head.skipped->first].context->has_tickets();
 }
 
 void Checker::check_keys(const Machine& machine) {

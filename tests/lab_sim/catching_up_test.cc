@@ -300,9 +300,10 @@ TEST(CatchingUp, NodesOfASmallAddressFamilyDoNotVouchForEachOther) {
   scene.run_epochs(3);
   scene.simulation.run_for(Seconds{20});
   ASSERT_EQ(scene.state().roster.size(), 46);
-  ASSERT_TRUE(all_current(scene, island));
+  const auto has_withdrawn = [](const Machine* node) { return !node->view().caught_up; };
+  EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(island, has_withdrawn); }, Seconds{240}));
   scene.faults.kill(scene.node(5), kUntilHealed);
-  scene.run_to_close(Seconds{5});
+  scene.run_to_close(Seconds{16});  // The last word from before it holds for 15 s.
   for (const Machine* node : island) EXPECT_FALSE(node->view().caught_up) << node->host;
 }
 

@@ -1,6 +1,5 @@
 // The guard of networks that have yet to switch to tickets.
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -286,6 +285,7 @@ TEST(Quarantine, ANodeWhoseRelaysHadAllLeftAbstainsAfterASkip) {
   scene.run_epochs(2);
   scene.node(0).kill();
   scene.run_epochs(5);
+  scene.drop_block_everywhere(scene.node(0).head().epoch);
   scene.node(0).start();
   scene.run_epochs(2);
   EXPECT_TRUE(scene.node(0).has_quarantine());
@@ -518,7 +518,7 @@ TEST(Quarantine, AFollowerHasNothingToForget) {
   EXPECT_EQ(scene.node(4).view().abstains_because, "");
 }
 
-TEST(Quarantine, ADiskThatSkipsAbstainsThoughTheOtherLeftNoReport) {
+void expect_a_returned_disk_to_abstain(bool must_skip) {
   OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
@@ -530,10 +530,30 @@ TEST(Quarantine, ADiskThatSkipsAbstainsThoughTheOtherLeftNoReport) {
   scene.run_epochs(6);
   scene.faults.kill(scene.node(0), kUntilHealed);
   scene.run_epochs(1);
+  if (must_skip) scene.drop_block_everywhere({2});
   scene.faults.lose_disk(scene.node(0), Loss::kRolledBack, unmounted);
-  scene.simulation.run_for(Seconds{20});
+  scene.simulation.run_for(Seconds{60});
   ASSERT_EQ(scene.node(0).head().epoch, scene.open_epoch());
-  KNOWN_BUG("version-2-has-no-tickets", !scene.node(0).view().voting);
+  EXPECT_TRUE(scene.node(0).has_quarantine()) << must_skip;
+}
+
+TEST(Quarantine, ADiskThatReturnsAfterLongAbstainsThoughTheOtherLeftNoReport) {
+  for (const bool must_skip : {false, true}) expect_a_returned_disk_to_abstain(must_skip);
+}
+
+TEST(Quarantine, ASoundSeatThatWasUnlistedAndOffForLongVotesAtOnce) {
+  OnVersion2 scene({.term_epochs = 20, .recent_epochs = 2});
+  scene.run_epochs(2);
+  scene.faults.kill(scene.node(0), kUntilHealed);
+  for (Machine& machine : scene.simulation.machines) {
+    auto directory = std::make_shared<Directory>(*machine.installation.directory);
+    directory->by_id.erase(scene.node(0).installation.settings.relays.front().description.id);
+    machine.set_directory(directory);
+  }
+  scene.run_epochs(5);
+  scene.node(0).start();
+  scene.simulation.run_for(Seconds{30});
+  EXPECT_TRUE(scene.node(0).view().voting);
 }
 
 }  // namespace

@@ -63,6 +63,11 @@ struct Scene {
     senders.ask_again();
   }
 
+  // A node that has yet to seal that epoch can then only skip it.
+  void drop_block_everywhere(Epoch epoch) {
+    for (Machine& machine : simulation.machines) machine.disk.commit(std::array{Write{{Table::kBlock, epoch}}});
+  }
+
   // In the directories of the first `nodes` nodes.
   void list(const HostedRelay& relay, std::size_t nodes = SIZE_MAX) {
     for (Machine& machine : simulation.machines) {

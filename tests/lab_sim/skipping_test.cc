@@ -88,7 +88,7 @@ TEST(Skipping, TakesOverFromAReplayWhoseBlockNoPeerHas) {
   const Epoch left = scene.open_epoch();
   scene.faults.kill(scene.node(0), kUntilHealed);
   scene.run_epochs(4);
-  for (Machine& machine : scene.simulation.machines) machine.disk.commit(std::array{Write{{Table::kBlock, left}}});
+  scene.drop_block_everywhere(left);
   scene.faults.heal();
   EXPECT_TRUE(scene.simulation.run_until([&] { return is_current(scene, scene.node(0)); }, kTimeToHeal));
 }

@@ -1,5 +1,6 @@
 #include "protocol/relaunch.h"
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -242,6 +243,17 @@ TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
       }
     }
   }
+}
+
+TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
+  Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 20});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  std::vector<Machine*> originals = scene.simulation.honest_machines();
+  std::erase_if(originals, [](const Machine* each) { return each->view().voting; });
+  for (Machine* original : originals) clone_of(scene, *original, original->disk);
+  scene.run_epochs(6);
+  KNOWN_BUG("clone-of-a-seatless-node-takes-its-seat", std::ranges::none_of(originals, &Machine::has_quarantine));
 }
 
 // The disk that was there first returns after the other has run for some epochs.
@@ -499,7 +511,7 @@ TEST_F(SwitchToTickets, CostsANodeThatMustSkipItOneEpochUnlessItsOperatorVouches
   for (const Host host : {0, 1}) scene.faults.kill(scene.node(host), kUntilHealed);
   const Epoch left = scene.open_epoch();
   run_to(starts + 3);
-  for (Machine& machine : scene.simulation.machines) machine.disk.commit(std::array{Write{{Table::kBlock, left}}});
+  scene.drop_block_everywhere(left);
   for (const Host host : {0, 1}) scene.node(host).start();
   scene.simulation.run_for(Seconds{60});
   scene.faults.start_as_moved(scene.node(1));

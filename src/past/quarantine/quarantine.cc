@@ -212,7 +212,7 @@ void quarantine_keys_that_a_skip_hides(LocalState& local, Outbox& outbox, const 
   for (const HostedRelay& relay : local.settings.relays) {
     const PublicKey& key = relay.key.public_key();
     for (const Context* end : {&left, &reached}) {
-      if (!shows_reports_of(end->state, end->relay_with(key))) keys.push_back(key);
+      if (!reached.has_tickets() || !shows_reports_of(end->state, end->relay_with(key))) keys.push_back(key);
     }
   }
   begin_quarantine(local, outbox, keys);

@@ -39,8 +39,8 @@ void quarantine_new_keys(LocalState& local, Outbox& outbox, const Context& conte
 // while it was away.
 void quarantine_keys_that_reported_elsewhere(LocalState& local, Outbox& outbox, const Context& context);
 
-// The skipped blocks may have freed any key on another node. The state shows that only by the key's reports, so this
-// holds back those that lack a slot or are in arrears at either end.
+// The skipped blocks may have freed any key on another node, so this holds them all back. A skip into tickets suspends
+// them instead, unless they lack a slot or are in arrears at either end.
 void quarantine_keys_that_a_skip_hides(LocalState& local, Outbox& outbox, const Context& left, const Context& reached);
 
 // Once another node has asked for a key's release, no skipped block may free it here.

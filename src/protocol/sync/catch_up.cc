@@ -101,10 +101,10 @@ void CatchUp::look_ahead(const Context& open) {
   }
 }
 
-// A skip over the start of tickets costs a seat its vote until a block holds its first one, which in a stall is never.
-// So such a node replays up to that start, for a minute or for as long as the network's open epoch is overdue.
+// A skip over epochs without tickets costs a seat its vote until a block frees it, which in a stall is never. So such a
+// node replays those, for a minute or for as long as the network's open epoch is overdue.
 bool CatchUp::must_first_replay(const Context& destination) {
-  if (local_.tickets || !destination.has_tickets() || replay_is_stuck()) return false;
+  if (local_.tickets || replay_is_stuck()) return false;
   if (std::ranges::none_of(destination.next_keys, [this](const PublicKey& key) { return local_.may_vote_for(key); })) {
     return false;
   }

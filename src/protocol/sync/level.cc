@@ -24,12 +24,12 @@ void Level::on_stall() {
 void Level::on_new_epoch() {
   entered_at_ = outbox_.now.steady;
   entered_on_time_ = holds();
-  heard_of_epoch_at_.reset();
+  has_heard_of_epoch_ = false;
   open_until_ = look_at_ = {};
 }
 
 void Level::withdraw() {
-  heard_of_epoch_at_.reset();
+  has_heard_of_epoch_ = false;
   heard_until_ = open_until_ = takes_part_until_ = needs_proof_from_ = {};
 }
 
@@ -106,9 +106,10 @@ void Level::advance(const OpenEpoch& open) {
     if (!local_.caught_up_at && peers_agree(lately, no_further())) takes_part_until_ = now + lease();
     seems_level_ = peers_agree(lately, vouches());
     if (seems_level_) {
-      heard_of_epoch_at_ = now;
+      has_heard_of_epoch_ = true;
       if (close > now) needs_proof_from_ = now + kTimeToSeal;
-      const bool word_is_enough = now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays);
+      const bool word_is_enough =
+          close > now || (now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays));
       if (word_is_enough || has_proof(open.progress().stage, lately.since)) heard_until_ = now + lease();
       // If a quorum could answer, the epoch would be sealed as soon.
       seeks_proof_ = close <= now && seats_for_a_proof() < open.context().thresholds.quorum();
@@ -116,7 +117,7 @@ void Level::advance(const OpenEpoch& open) {
       peers_.canvass(vouches());
     }
   }
-  if (heard_of_epoch_at_) open_until_ = entered_on_time_ ? close : std::min(close, *heard_of_epoch_at_ + lease());
+  open_until_ = has_heard_of_epoch_ && entered_on_time_ ? close : SteadyTime{};
   outbox_.due(std::max(heard_until_, open_until_));
   if (is_in_doubt && (!seems_level_ || seeks_proof_)) peers_.call_roll();
   if (is_in_doubt && seems_level_ && seeks_proof_) peers_.roll_call().call_linked_seats();

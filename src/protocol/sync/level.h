@@ -52,7 +52,7 @@ class Level {
   SteadyTime stall_ended_;
   SteadyTime entered_at_;
   bool entered_on_time_ = false;  // Then the steady clock bounds the close, however slow the wall clock is.
-  std::optional<SteadyTime> heard_of_epoch_at_;
+  bool has_heard_of_epoch_ = false;
   SteadyTime heard_until_;
   SteadyTime open_until_;
   bool seems_level_ = false;  // Both are as of the last look.
