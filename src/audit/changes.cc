@@ -26,19 +26,28 @@ Changes::Noise noise_of(const Evidence& evidence) {
   std::ranges::transform(added, noise.begin(), [](const std::vector<Ticks>& band) {
     return std::max<Ticks>(2 * scoring::quantile(band, 2).value_or(0), 0);
   });
+  // A long route crosses the same lines as a short one.
+  for (std::size_t band = 1; band < noise.size(); ++band) noise[band] = std::max(noise[band], noise[band - 1]);
   return noise;
 }
 
-// What this epoch adds to all of its kept pairs, and so to its own line or load.
+// What a witness reports of everybody is its own trouble, or its slander, and no news of a neighbour. That is what it
+// adds to all of its kept pairs, or to most of those with other towns. Its partners in its region could all be stalling
+// it, so most of those beyond must show it too.
 Ticks queue_of(const Evidence& evidence, std::uint32_t relay) {
   Ticks least = kSilence;
-  std::int32_t far = 0;  // Its neighbours could all be stalling it.
+  std::int32_t far = 0;
+  boost::container::small_vector<Ticks, kMostPartners> in_region;
+  boost::container::small_vector<Ticks, kMostPartners> beyond;
   for (const Timing& timing : evidence.timings_of(relay)) {
     if (!timing.has_past() || timing.told == kSilence) continue;
     least = std::min(least, timing.told - timing.best);
     far += timing.km >= kFalseKm ? 1 : 0;
+    if (timing.km >= kNextKm) (timing.km < kRegionKm ? in_region : beyond).push_back(timing.told - timing.best);
   }
-  return far < kChance ? 0 : std::max(least, 0);
+  const Ticks afar = beyond.size() < kChance ? 0 : scoring::quantile(std::move(beyond), 2).value();
+  const Ticks mostly = std::min(afar, scoring::quantile(std::move(in_region), 2).value_or(afar));
+  return far < kChance ? 0 : std::max({least, mostly, 0});
 }
 
 // Lateness is judged by the network itself, so a model that is too quick raises no alarm.
@@ -74,27 +83,42 @@ struct Census {
   }
 };
 
+// The whole network, but with no more missing than in the middle town, so that outages elsewhere cannot hide one here.
+Census usual_census(std::span<const Census> by_town) {
+  Census network;
+  for (const Census& own : by_town) network.add(own);
+  for (const auto missing : {&Census::offline, &Census::unheard}) {
+    std::vector<Share> rates;
+    for (const Census& own : by_town)
+      rates.insert(rates.end(), std::min<std::int64_t>(own.all, kLargeTown), share_of(own.*missing, own.all));
+    const Share usual = std::max(scoring::quantile(rates, 2).value_or(0), kLeastRate);
+    network.*missing = std::min(network.*missing, times(network.all, usual));
+  }
+  return network;
+}
+
 }  // namespace
 
 // Each round hardly hears those whom the last suspects more, so a relay is not blamed for its partners' moves.
 Changes::Changes(const Evidence& evidence)
     : kinds(evidence.size()),
+      has_left(evidence.size()),
+      shifted(evidence.size()),
       in_fault(evidence.size()),
       is_spared(evidence.size()),
       evidence_(evidence),
-      is_across_(evidence.size()),
-      shifted_(evidence.size()),
       queues_(map_indices(evidence.size(), [&](std::uint32_t relay) { return queue_of(evidence, relay); })),
       noise_(noise_of(evidence)),
       pace_(pace_of(evidence)) {
   std::vector<Shift> shifts(evidence.size());
   const auto weigh = [&](Share least_shifted) {
     for_each_index(evidence.size(), [&](std::uint32_t relay) {
-      if (shifted_[relay] >= least_shifted) shifts[relay] = shift_of(relay);
+      if (shifted[relay] >= least_shifted) shifts[relay] = shift_of(relay);
     });
     for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
       if (evidence.standing(relay).seated) kinds[relay] = shifts[relay].moved ? Kind::kMoved : Kind::kSteady;
-      shifted_[relay] = shifts[relay].shifted;
+      has_left[relay] = shifts[relay].moved && shifts[relay].deep;
+      shifted[relay] = shifts[relay].shifted;
     }
   };
   weigh(0);
@@ -110,14 +134,22 @@ Changes::Changes(const Evidence& evidence)
 }
 
 // It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
-// rival. It is back only when little more than the colluders' share are, and not for lack of such pairs.
+// rival. It is back only when little more than the colluders' share are, and not for lack of such pairs. Whoever calls
+// many of its partners much slower has left by its own word, so slander falls on its author.
 Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const Standing& standing = evidence_.standing(relay);
   if (!standing.seated) return borders_of(relay);
   Mean outside;
   Mean abroad;
+  Mean deep;
+  Mean deep_by_own_word;
+  const auto is_deep = [&](Ticks time, const Timing& timing) {
+    return is_slower(time - (kDeepShift - kShift), timing);
+  };
   for_kept_pairs(relay, [&](const Timing& timing, bool slower, std::int32_t voice) {
     outside.add(slower ? kWhole : 0, voice);
+    deep.add(is_deep(timing.said, timing) ? kWhole : 0, voice);
+    deep_by_own_word.add(is_deep(timing.told, timing) ? kWhole : 0, voice);
     if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
   });
   Shift shift = abroad.voices == 0
@@ -130,7 +162,9 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const bool is_untested =
       standing.moved && std::ranges::none_of(timings, is_kept) &&
       std::ranges::count_if(standing.panel, is_timed) > 2 * std::ranges::count_if(timings, &Timing::has_past);
-  shift.shifted = outside.share();
+  const bool says_so = deep_by_own_word.share() > kShifted;
+  shift.shifted = std::max(outside.share(), says_so ? deep_by_own_word.share() : 0);
+  shift.deep = deep.sum > times(outside.sum, kDeepShare) || is_untested || says_so;
   shift.moved = shift.shifted > (standing.moved ? kBar : kShifted) || is_untested ||
                 (outside.sum > 2 * kWhole * kVoice && shift_toward_a_rival(relay) > 2 * kShifted);
   return shift;
@@ -183,17 +217,18 @@ Changes::Shift Changes::borders_of(std::uint32_t relay) const {
 void Changes::find_faults(std::span<const Shift> shifts, bool of_seats) {
   const Towns& towns = evidence_.towns;
   std::vector<Census> by_town(towns.size());
-  Census network;
   for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
     const Standing& standing = evidence_.standing(relay);
+    if (evidence_.subjects[relay].is_unlisted_witness)
+      by_town[towns.town_of[relay]].add({.all = 1, .offline = 1, .unheard = 1});
     if (!(of_seats ? standing.seated : standing.witness) || standing.absences >= kMemory) continue;
     const bool is_native = evidence_.country(relay) == towns.countries[towns.town_of[relay]];
     const Census own{1, is_native && shifts[relay].slow_abroad ? 1 : 0,
-                     is_native && shifts[relay].same_abroad && standing.misses == 0 ? 1 : 0,
+                     is_native && shifts[relay].same_abroad && (of_seats || standing.misses == 0) ? 1 : 0,
                      evidence_.relays[relay].up ? 0 : 1, evidence_.relays[relay].filed ? 0 : 1};
     by_town[towns.town_of[relay]].add(own);
-    network.add(own);
   }
+  const Census network = usual_census(by_town);
   const std::int64_t reach = chord_squared(Kilometres{kReachKm});
   for (std::uint32_t town = 0; town < towns.size(); ++town) {
     const Census& own = by_town[town];
@@ -210,10 +245,8 @@ void Changes::find_faults(std::span<const Shift> shifts, bool of_seats) {
     if (may_be_feigned && (square(2 * region.same_abroad) > region.slow_abroad || region.lacks_many(network))) continue;
     for (const std::uint32_t relay : towns.relays[town]) {
       if (evidence_.relays[relay].seated != of_seats) continue;
-      const auto crosses = [](const Timing& timing) { return timing.abroad && timing.km < kNearKm; };
       in_fault[relay] = evidence_.country(relay) == country;
       is_spared[relay] = in_fault[relay] && shifts[relay].same_abroad;
-      is_across_[relay] = shifts[relay].same_abroad && std::ranges::any_of(evidence_.timings_of(relay), crosses);
     }
   }
 }

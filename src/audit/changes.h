@@ -19,6 +19,8 @@ class Changes {
   explicit Changes(const Evidence& evidence);
 
   CheckedVector<Kind> kinds;      // By relay.
+  CheckedVector<bool> has_left;   // By relay: it has moved, and by enough to be kFalseKm off.
+  CheckedVector<Share> shifted;   // By relay: of its kept pairs with other towns, those that are slower.
   CheckedVector<bool> in_fault;   // By relay: its whole region is slow abroad, so those pairs show no move.
   CheckedVector<bool> is_spared;  // By relay: it is in such a region, and as fast abroad as ever.
   CheckedVector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
@@ -29,15 +31,22 @@ class Changes {
   }
   // How much slower a seat finds a neighbour than it did. A new pair is held to what its town was like when it got its
   // seat, so nobody can shed a past by padding toward each new partner.
-  Ticks news(std::uint32_t seat, const Timing& timing) const { return news(seat, timing.partner, timing.told, timing); }
   Ticks news(std::uint32_t seat, std::uint32_t neighbour, Ticks time, const Timing& timing) const {
-    if (is_across_[seat]) return 0;
     const Ticks usual =
         evidence_.standing(seat).usual_ms * kMs + evidence_.fastest(timing.km) + evidence_.relays[neighbour].line / 2;
     return time - std::min<Ticks>(timing.best, usual) - queues_[seat];
   }
   bool is_set_aside(std::uint32_t relay, const Timing& timing) const {
     return timing.abroad && (in_fault[relay] || in_fault[timing.partner]);
+  }
+
+  // It is so slow itself that its word against a neighbour may be discounted.
+  bool is_troubled(std::uint32_t witness) const { return kinds[witness] == Kind::kMoved || queues_[witness] > kShift; }
+
+  // It last spoke against neighbours, and is now missing or troubled.
+  bool is_silenced(std::uint32_t witness) const {
+    const Standing& standing = evidence_.standing(witness);
+    return standing.accuses > 0 && (!evidence_.relays[witness].filed || !standing.witness || is_troubled(witness));
   }
 
   bool is_congested() const { return pace_ == 2 * kWhole; }  // So much that lateness shows nothing.
@@ -49,11 +58,12 @@ class Changes {
   struct Shift {
     Share shifted = 0;  // Of its kept pairs with other towns.
     bool moved = false;
+    bool deep = false;
     bool slow_abroad = false;
     bool same_abroad = false;
   };
   bool is_likelier_mover(std::uint32_t relay, std::uint32_t other) const {
-    return kinds[relay] == Kind::kMoved && shifted_[relay] > times(shifted_[other], kSlack);
+    return kinds[relay] == Kind::kMoved && shifted[relay] > times(shifted[other], kSlack);
   }
   Shift shift_of(std::uint32_t relay) const;
   void for_kept_pairs(std::uint32_t relay, const auto& visit) const;
@@ -63,12 +73,10 @@ class Changes {
   void find_faults(std::span<const Shift> shifts, bool of_seats);
 
   const Evidence& evidence_;
-  CheckedVector<bool> is_across_;  // By relay: a fault spares it, and it may well be just across the border.
-  CheckedVector<Share> shifted_;   // By relay, in the last round.
-  CheckedVector<Ticks> queues_;    // By relay.
-  CheckedVector<Ticks> delays_;    // By relay: what its fault adds, at most. It excuses no refused founder.
-  Noise noise_;                    // What this epoch's congestion adds to most pairs.
-  Share pace_ = kWhole;            // The middle pair of strangers in one region, over a typical one.
+  CheckedVector<Ticks> queues_;  // By relay.
+  CheckedVector<Ticks> delays_;  // By relay: what its fault adds, at most. It excuses no refused founder.
+  Noise noise_;                  // What this epoch's congestion adds to most pairs.
+  Share pace_ = kWhole;          // The middle pair of strangers in one region, over a typical one.
 };
 
 }  // namespace driftway::rule4

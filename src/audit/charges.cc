@@ -49,6 +49,7 @@ class Court {
     }
     seek_proof();
     try_sides();
+    try_movers();
   }
 
   Charges take() { return std::move(result_); }
@@ -66,7 +67,8 @@ class Court {
 
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
   // seats, and from steady ones only if the rift is new. A seat that has lapsed for a day has neither shield. A stray
-  // may only have a bad line, unless it has kept its times abroad where its neighbours have not.
+  // may only have a bad line, unless it has kept its times abroad where its neighbours have not. A pair has the
+  // slower of its two reports, so whoever slanders a neighbour is disputed in turn.
   void find_dissent(std::uint32_t witness) {
     const std::uint32_t own = cohorts_.cohort_of[witness];
     const auto is_other = [&](const Timing& timing) {
@@ -90,8 +92,9 @@ class Court {
       const bool is_seat =
           changes_.kinds[timing.partner] != Kind::kNew && evidence_.standing(timing.partner).lapse < kMemory;
       if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
-      const bool news =
-          is_seat && changes_.news(witness, timing) + evidence_.relays[timing.partner].line / 2 > kSlowestLine;
+      const bool news = is_seat && changes_.news(witness, timing.partner, timing.slower(), timing) +
+                                           evidence_.relays[timing.partner].line / 2 >
+                                       kSlowestLine;
       if (is_seat && changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
       const bool is_faint = own == Cohorts::kNone && !(news && changes_.is_spared[witness]);
       const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
@@ -107,6 +110,7 @@ class Court {
   // It has been heard within a day, and is not now. In a thin epoch, founders who never were count too.
   bool is_quiet(std::uint32_t witness) const {
     const Standing& standing = evidence_.standing(witness);
+    if (evidence_.subjects[witness].is_unlisted_witness) return true;
     return !evidence_.relays[witness].filed && standing.witness &&
            (standing.seated || standing.misses > 0 || evidence_.is_thin()) && standing.absences < kMemory;
   }
@@ -134,6 +138,7 @@ class Court {
     for (std::uint32_t town = 0; town < towns.size(); ++town) {
       if (chord_squared(place_of(cohorts_.sides[side]), towns.centres[town]) >= reach) continue;
       for (const std::uint32_t witness : towns.relays[town]) {
+        if (evidence_.subjects[witness].families == kIpv6 && evidence_.relays[witness].has_rare_family) continue;
         if (!met.contains(cohorts_.cohort_of[witness]))
           unmet.push_back(witness);
         else if (is_quiet(witness))
@@ -160,7 +165,7 @@ class Court {
     std::int64_t strangers = kFew;
     Share remembered = 0;
     for (const std::uint32_t relay : cohorts_.members[cohort]) {
-      refused += evidence_.standing(relay).misses > 0 ? 1 : 0;
+      refused += evidence_.standing(relay).misses > 0 && evidence_.standing(relay).unopposed < kProbation ? 1 : 0;
       remembered += evidence_.standing(relay).haste * kFading;
       for (const Timing& timing : evidence_.timings_of(relay)) {
         if (!timing.stranger || !timing.heard || timing.km < kFalseKm) continue;
@@ -170,11 +175,47 @@ class Court {
     }
     Charge& charge = result_.of_cohort[cohort];
     charge.early = std::max(share_of(share_of(early, strangers), kColluders) - kWhole, remembered / size_of(cohort));
-    const Share moved = share_in(cohort, Kind::kMoved);
-    const bool has_left =
-        moved > kShifted && times(size_of(cohort), moved) >= kFew;  // The rest are still beside those.
-    charge.record =
-        2 * (has_left ? kWhole : moved) + (changes_.is_congested() ? kWhole : kDoubt) * refused / size_of(cohort);
+    charge.record = (has_stayers(cohort) ? 0 : charge_for_leaving(cohort)) +
+                    (changes_.is_congested() ? kWhole : kDoubt) * refused / size_of(cohort);
+  }
+
+  // If many have left, it is in full, since the rest are still beside those.
+  Share charge_for_leaving(std::uint32_t cohort) const {
+    const std::int64_t gone =
+        std::ranges::count_if(cohorts_.members[cohort], [&](std::uint32_t relay) { return changes_.has_left[relay]; });
+    const Share share = share_of(gone, size_of(cohort));
+    return 2 * (share > kShifted && gone >= kFew ? kWhole : share);
+  }
+
+  // Its steady members are not merely the luckiest of its movers: hardly any of their pairs is slower.
+  bool has_stayers(std::uint32_t cohort) const {
+    std::int64_t steady = 0;
+    Share shifted = 0;
+    for (const std::uint32_t relay : cohorts_.members[cohort]) {
+      if (changes_.kinds[relay] != Kind::kSteady || changes_.in_fault[relay]) continue;
+      ++steady;
+      shifted += changes_.shifted[relay];
+    }
+    return steady >= kChance + size_of(cohort) / kGrowth && 4 * shifted < steady * kShifted;
+  }
+
+  // Where some of a cohort have stayed, its movers alone answer for leaving.
+  void try_movers() {
+    for (std::size_t index = 0; index < cohorts_.sides.size(); ++index) {
+      const auto& [cohort, relays] = cohorts_.sides[index];
+      if (changes_.kinds[relays.front()] != Kind::kMoved || is_anchor(cohort) || !has_stayers(cohort)) continue;
+      Charge own = result_.of_cohort[cohort];
+      own.record += charge_for_leaving(cohort);
+      if (own.gross() < kWhole || result_.of_cohort[cohort].refuses()) continue;
+      own.proof = proof_of(relays);
+      charge_side(index, own);
+    }
+  }
+
+  void charge_side(std::size_t side, const Charge& charge) {
+    result_.of_side[side] = charge;
+    if (!charge.refuses()) return;
+    for (const std::uint32_t relay : cohorts_.sides[side].relays) result_.believed[relay] = 0;
   }
 
   OtherTowns::Heed outside(std::uint32_t cohort) const {
@@ -192,7 +233,11 @@ class Court {
   void hear_other_towns() {
     words_.resize(cohorts_.size());
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
-      if (!is_anchor(cohort)) words_[cohort] = word_on(cohorts_.members[cohort]);
+      if (is_anchor(cohort)) continue;
+      words_[cohort] = word_on(cohorts_.members[cohort]);
+      is_watched_[cohort] = result_.of_cohort[cohort].dissent > 0
+                                ? other_towns_.watch(cohorts_.members[cohort], provers_of(cohort))
+                                : is_watched_[cohort];
     }
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
       if (cohorts_.cohort_of[relay] == Cohorts::kNone && evidence_.standing(relay).witness)
@@ -207,7 +252,7 @@ class Court {
     if (words_.empty() || dissenter.unmet) return kEven;
     const std::uint32_t own = cohorts_.cohort_of[dissenter.witness];
     const Word& theirs = own == Cohorts::kNone ? stray_words_[dissenter.witness] : words_[own];
-    const Share shifted = 2 * (words_[cohort].shift - theirs.shift);
+    const Share shifted = 2 * (words_[cohort].shift - (is_watched_[cohort] ? theirs : theirs.unframed()).shift);
     const Share later = (words_[cohort].lateness - theirs.lateness) / (dissenter.news ? 2 : 1) + shifted;
     const Share even = kEven + (dissenter.news ? kDoubt : times(kFaint, dissenter.depth));
     const Share least = dissenter.news ? std::clamp<Share>(kEven + share_of(shifted, kLag), 0, kEven) : kWhole / 2;
@@ -215,7 +260,7 @@ class Court {
   }
 
   // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent is remembered while enough of
-  // its town are quiet to have been its authors.
+  // its authors are silenced.
   void weigh_dissent() {
     const std::size_t sides = cohorts_.sides.size();
     std::vector<Share> against(sides);
@@ -224,7 +269,7 @@ class Court {
       heads[side] = kWhole * std::ssize(cohorts_.sides[side].relays);
       for (const Dissenter& dissenter : dissenters_[side]) against[side] += dissenter.voice;
     }
-    const Allowance allowance(against, heads);
+    const Allowance allowance(against, heads, evidence_.size());
     result_.usual_dissent = allowance.usual_rate();
     result_.dissent.clear();
     std::vector<Share> sums(cohorts_.size());
@@ -240,7 +285,7 @@ class Court {
       if (remembered > 0) {
         const auto quiet = std::ranges::count_if(
             evidence_.towns.relays[evidence_.towns.town_of[relays.front()]], [&](std::uint32_t witness) {
-              return is_quiet(witness) && cohorts_.cohort_of[witness] != cohorts_.sides[side].cohort;
+              return changes_.is_silenced(witness) && cohorts_.cohort_of[witness] != cohorts_.sides[side].cohort;
             });
         remembered =
             times(remembered, ramp(kWhole * quiet + (changes_.kinds[relays.front()] == Kind::kNew ? against[side] : 0),
@@ -271,12 +316,15 @@ class Court {
 
   // Where most of a country is disputed, its other towns may only lack the honest witnesses to dissent. So they prove
   // nothing, unless the disputed are more than can collude.
-  Share proof_of(std::uint32_t cohort) {
-    const auto heed = [&, is_outside = outside(cohort)](const Timing& timing) {
+  OtherTowns::Heed provers_of(std::uint32_t cohort) {
+    return [this, is_outside = outside(cohort)](const Timing& timing) {
       const std::int64_t lead = timing.abroad ? 0 : leads_[evidence_.country(timing.partner)];
-      return lead > 0 && lead <= times(evidence_.size(), kColluders) ? 0 : is_outside(timing);
+      return lead > 0 && evidence_.may_all_collude(lead) ? 0 : is_outside(timing);
     };
-    return std::min(share_of(other_towns_.vote_on(cohorts_.members[cohort], heed), kProof), kMostProof);
+  }
+  Share proof_of(std::span<const std::uint32_t> relays) {
+    const Share vote = other_towns_.vote_on(relays, provers_of(cohorts_.cohort_of[relays.front()]));
+    return std::min(share_of(vote, kProof), kMostProof);
   }
 
   void seek_proof() {
@@ -287,7 +335,7 @@ class Court {
     }
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       Charge& charge = result_.of_cohort[cohort];
-      charge.proof = charge.gross() >= kWhole ? proof_of(cohort) : 0;
+      charge.proof = charge.gross() >= kWhole ? proof_of(cohorts_.members[cohort]) : 0;
     }
     believe();
   }
@@ -325,11 +373,8 @@ class Court {
       std::vector<std::uint32_t> dissenters;
       for (const Dissenter& dissenter : dissenters_[index]) dissenters.push_back(dissenter.witness);
       const Share later = other_towns_.word_on(side.relays, heed).lag() - other_towns_.word_on(dissenters, heed).lag();
-      const Charge& own = result_.of_side[index] = {
-          .dissent = std::max<Share>(kEven + share_of(later, kLag), 0),
-          .proof = std::min(share_of(other_towns_.vote_on(side.relays, heed), kProof), kMostProof)};
-      if (own.refuses())
-        for (const std::uint32_t relay : side.relays) result_.believed[relay] = 0;
+      charge_side(index, {.dissent = std::max<Share>(kEven + share_of(later, kLag), 0),
+                          .proof = std::min(share_of(other_towns_.vote_on(side.relays, heed), kProof), kMostProof)});
     }
   }
 
@@ -341,7 +386,7 @@ class Court {
       const Charge& charge = result_.of_cohort[cohort];
       if (size_of(cohort) < kFew / 2 || 2 * charge.dissent > kWhole || 2 * share_in(cohort, Kind::kNew) <= kWhole)
         continue;
-      if (words_[cohort].lateness + charge.early < kLag || 2 * proof_of(cohort) > kWhole) continue;
+      if (words_[cohort].lateness + charge.early < kLag || 2 * proof_of(cohorts_.members[cohort]) > kWhole) continue;
       late += std::min(kWhole * size_of(cohort), kCrowd * evidence_.size() / kChance);
     }
     result_.alarm = ramp(late - kCrowd * evidence_.size(), kCrowd * evidence_.size());
@@ -354,6 +399,7 @@ class Court {
   std::vector<Word> words_;                         // By cohort. Empty until other towns are heard.
   std::vector<Word> stray_words_ = std::vector<Word>(evidence_.size());         // By relay.
   CheckedVector<bool> is_disputed_ = std::vector<bool>(cohorts_.sides.size());  // By side.
+  CheckedVector<bool> is_watched_ = CheckedVector<bool>(cohorts_.size());       // By cohort, once it is disputed.
   boost::container::flat_map<Country, std::int64_t> leads_;  // Of its disputed witnesses over the rest.
   Charges result_;
   OtherTowns other_towns_;
@@ -363,15 +409,18 @@ class Court {
 
 Share least_allowance(Share heads) { return kBase + times(static_cast<Share>(square_root(heads * kWhole)), kRoot); }
 
-// No town counts for so many that it can be the middle one alone.
-Allowance::Allowance(std::span<const Share> against, std::span<const Share> heads) {
+// No town counts for so many that it can be the middle one alone. Nor is there a usual rate if the colluders could be
+// half of those who show it.
+Allowance::Allowance(std::span<const Share> against, std::span<const Share> heads, std::int64_t roster) {
   std::vector<Share> rates;
+  Share counted = 0;
   for (std::size_t group = 0; group < heads.size(); ++group) {
     if (heads[group] < kFew * kWhole || heads[group] <= against[group]) continue;
+    counted += heads[group];
     rates.insert(rates.end(), std::min(heads[group] / kWhole, std::int64_t{kLargeTown}),
                  share_of(against[group], heads[group]));
   }
-  usual_rate_ = scoring::quantile(rates, 2).value_or(0);
+  if (counted > 2 * kColluders * roster) usual_rate_ = scoring::quantile(rates, 2).value_or(0);
 }
 
 // More than the colluders' share is a fault of the network, which must excuse nobody.

@@ -21,7 +21,7 @@ struct Charge {
 
 struct Charges {
   CheckedVector<Charge> of_cohort;
-  CheckedVector<Charge> of_side;         // Only of a disputed side of an anchor.
+  CheckedVector<Charge> of_side;         // Only of a disputed side of an anchor, and of movers.
   CheckedVector<Share> dissent;          // By side.
   CheckedVector<std::uint8_t> believed;  // By relay.
   Share usual_dissent = 0;               // For each relay of the middle town.
@@ -38,7 +38,7 @@ Share least_allowance(Share heads);
 // middle one's rate is allowed everywhere.
 class Allowance {
  public:
-  Allowance(std::span<const Share> against, std::span<const Share> heads);  // By group.
+  Allowance(std::span<const Share> against, std::span<const Share> heads, std::int64_t roster);  // By group.
 
   Share usual_rate() const { return usual_rate_; }
   Share of(Share heads) const;

@@ -71,8 +71,16 @@ class Transcript {
   }
 
  private:
+  // Of a relay that lost its vote, only those who had a say in it are shown.
+  bool is_counted(std::uint32_t relay, const Timing& timing) const {
+    return hearing_.passes[relay] ? hearing_.may_vote(relay, timing) : hearing_.has_vote(relay, timing);
+  }
+
   void add_vote(std::uint32_t relay, Explanation& seen) const {
-    const scoring::Tally tally = tally_of(hearing_, relay);
+    scoring::Tally tally(hearing_.evidence.rivals);
+    for (const Timing& timing : hearing_.evidence.timings_of(relay)) {
+      if (is_counted(relay, timing)) tally.add(timing.offset, hearing_.evidence.testimony(timing), kVoice);
+    }
     auto rivals = scoring::kFarRivals;
     std::ranges::sort(rivals, {},
                       [&](auto rival) { return std::tuple(tally.share(rival), rival.circle, rival.direction); });
@@ -97,7 +105,7 @@ class Transcript {
         .beats_light = timing.heard && timing.early,
         .slower = timing.heard && !timing.early && hearing_.changes.is_slower(timing.said, timing)};
     if (timing.has_past()) ballot.before = timing.best * RoundTrip::kUnit;
-    if (!hearing_.may_vote(relay, timing)) return ballot;
+    if (!is_counted(relay, timing)) return ballot;
     const scoring::Rivals::View view = hearing_.evidence.rivals.from(timing.offset, rival.circle);
     ballot.weight = view.weights[rival.direction];
     ballot.supports = hearing_.evidence.testimony(timing) < view.floors[rival.direction];

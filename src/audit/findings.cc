@@ -165,7 +165,7 @@ void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::T
   finding.within_km = within_km(tally, !hearing.evidence.standing(relay).witness);
   if (finding.estimate) reconcile(hearing.evidence.subjects[relay].claim, finding);
   if (finding.within_km > kFalseKm) return;  // It only stands with its cohort.
-  finding.basis = hearing.proof_elsewhere(relay) == kWhole ? Basis::kOtherPlaces : Basis::kOwnTown;
+  finding.basis = hearing.is_proved_elsewhere(relay) ? Basis::kOtherPlaces : Basis::kOwnTown;
   finding.margin = margin_of(hearing, relay);
 }
 

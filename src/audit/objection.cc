@@ -26,6 +26,23 @@ bool is_unlikely(std::int64_t hits, std::int64_t trials, Share rate, std::int64_
   return at_least.back() * odds <= kCertain;
 }
 
+// Of its pairs, those in which either end got no answer.
+Share loss_of(const Evidence& evidence, std::uint32_t relay) {
+  const auto timings = evidence.timings_of(relay);
+  return share_of(std::ranges::count(timings, kSilence, &Timing::slower), std::ssize(timings));
+}
+
+struct SilenceCount {
+  std::int64_t pairs = 0;
+  std::int64_t silent = 0;
+
+  void add(const Timing& timing) {
+    ++pairs;
+    silent += timing.told == kSilence ? 1 : 0;
+  }
+  Share rate() const { return share_of(silent, pairs); }
+};
+
 struct RiftCount {
   std::int64_t pairs = 0;
   std::array<std::int64_t, kDepths.size()> deeper{};
@@ -48,6 +65,7 @@ struct Group {
   std::int64_t silences = 0;           // Among those pairs, as is the next.
   std::int64_t changed = 0;
   bool doubted = false;
+  bool mostly_cleared = false;
 
   std::int64_t objectors_needed() const { return (least_allowance(kWhole * std::ssize(relays)) + kWhole - 1) / kWhole; }
   bool has_case() const { return std::ssize(objectors) >= objectors_needed(); }
@@ -62,7 +80,9 @@ class Objection {
         kinds_(hearing.changes.kinds),
         other_towns_(evidence_, hearing.changes, hearing.cohorts, hearing.charges.believed),
         groups_(evidence_.towns.size() * kKinds),
-        barred_(evidence_.size()) {
+        losses_(map_indices(evidence_.size(), [&](std::uint32_t relay) { return loss_of(evidence_, relay); })),
+        barred_(evidence_.size()),
+        may_escort_(evidence_.size(), true) {
     for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
       groups_[group_of(relay)].narrow += is_narrow(relay) ? 1 : 0;
       if (!hearing.passes[relay]) continue;
@@ -86,33 +106,23 @@ class Objection {
     for (const auto& [witness, group, count] : complaints) hear(witness, group, count);
     for (Group& group : groups_) group.doubted = group.has_case() || is_unwatched(group);
     bar_doubted();
-    for (Group& group : groups_)
-      group.doubted = is_unwatched(group) || (group.has_case() && charge_against(group) >= kWhole);
+    for (Group& group : groups_) {
+      if (!group.has_case() || is_unwatched(group)) continue;
+      group.doubted = !is_filtered(group) && charge_against(group) >= kWhole;
+      const auto met =
+          std::ranges::count_if(group.relays, [&](std::uint32_t relay) { return satisfies_objectors(relay); });
+      group.mostly_cleared = 2 * met > std::ssize(group.relays);
+    }
     bar_doubted();
   }
 
-  // Colluders in the towns around can forge proof. So it saves no mover from an objection, nor a seat whose pairs
-  // broke, nor a founder that both its own town and others find slow, nor a newcomer from most of its town. Whoever
-  // arrives in a town in doubt needs it, or in one whose witnesses are not there to object, or in a rush of movers or
-  // of barely passing newcomers.
+  // A relay under suspicion needs the vote of other towns. Escorts there could forge that, so one that is exposed needs
+  // witnesses whom they cannot stack.
   bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay]) return false;
-    const Group& group = groups_[group_of(relay)];
-    const auto is_unproven = [&] { return hearing_.proof_elsewhere(relay, barred_) < kWhole; };
-    if (has_broken_[relay] && (group.doubted || is_unproven())) return true;
-    if (group.doubted && hearing_.is_slow_at_home(relay) && hearing_.is_late(relay)) return true;
-    if (!has_arrived(relay))
-      return ((group.doubted && !is_cleared(relay)) || has_left_with_movers(relay)) && is_unproven();
-    if (group.doubted && (kinds_[relay] == Kind::kMoved || 2 * group.count.deeper.front() > group.count.pairs))
-      return true;
-    const Share slow = slow_share_of(relay);
-    const bool is_rushed = kinds_[relay] == Kind::kMoved
-                               ? rush_with(relay) == kWhole
-                               : is_narrow(relay) && group.narrow > kChance + steady_beside(relay) / (2 * kGrowth);
-    const auto town = std::span(groups_).subspan(group_of(relay, Kind::kNew), kKinds);
-    const bool is_doubted = std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow > kFaint ||
-                            is_rushed || is_often_slow(group);
-    return slow >= 2 * kFaint || (is_doubted && is_unproven());
+    const bool fails = is_exposed(relay) ? !is_beyond_doubt(relay)
+                                         : is_suspected(relay) && !hearing_.is_proved_elsewhere(relay, barred_);
+    return fails && !hearing_.is_placed_by_jury(relay);
   }
 
   std::vector<std::vector<RelayIndex>> objectors_by_town() const {
@@ -125,6 +135,32 @@ class Objection {
   }
 
  private:
+  // Its own times speak against it, and so does its town.
+  bool is_exposed(std::uint32_t relay) const {
+    const Group& group = groups_[group_of(relay)];
+    if (has_arrived(relay) && slow_share_of(relay) >= 2 * kFaint) return true;
+    if (!group.doubted) return false;
+    return has_broken_[relay] != 0 || kinds_[relay] == Kind::kMoved ||
+           (has_arrived(relay) && 2 * group.count.deeper.front() > group.count.pairs) ||
+           (hearing_.is_slow_at_home(relay) && hearing_.is_late(relay));
+  }
+
+  // Either does. Whoever arrives is also suspected if anything else is amiss in its town.
+  bool is_suspected(std::uint32_t relay) const {
+    const Group& group = groups_[group_of(relay)];
+    if (has_broken_[relay] != 0) return true;
+    if (!has_arrived(relay)) return (group.doubted && !is_cleared(relay)) || has_left_with_movers(relay);
+    const bool is_rushed = is_narrow(relay) && group.narrow > kChance + steady_beside(relay) / (2 * kGrowth);
+    const auto town = std::span(groups_).subspan(group_of(relay, Kind::kNew), kKinds);
+    return std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow_share_of(relay) > kFaint ||
+           is_rushed || is_often_slow(group);
+  }
+
+  // Other towns find it as quick as ever, and it is proved from where more are than can collude.
+  bool is_beyond_doubt(std::uint32_t relay) const {
+    return kinds_[relay] == Kind::kSteady && hearing_.is_proved_without_grace(relay, may_escort_);
+  }
+
   bool has_arrived(std::uint32_t relay) const { return hearing_.has_arrived(relay); }
   bool is_backed_newcomer(std::uint32_t relay) const {
     return !evidence_.standing(relay).witness && hearing_.votes[relay] >= kColluders;
@@ -144,21 +180,29 @@ class Objection {
     return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays);
   }
 
-  // While a town's witnesses are missing, only a return to their old times lifts a doubt, and a few seen to move cast
-  // one on the rest. Where most have no report, those who do may be mostly colluders, and only a past can speak for a
-  // relay.
+  // A doubt stands while enough of those who cast it are silenced. While a town's witnesses are missing, a few seen to
+  // move cast one on the rest. Where most have no report, those who do may be mostly colluders, and only a past can
+  // speak for a relay.
   bool is_unwatched(const Group& group) const {
-    if (group.relays.empty() || !is_in_outage(group.relays.front())) return false;
-    if (kinds_[group.relays.front()] == Kind::kSteady) {
-      const auto was_refused = [&](std::uint32_t relay) {
-        return evidence_.standing(relay).misses > 0 && !evidence_.standing(relay).moved;
-      };
-      const std::int64_t moved = groups_[group_of(group.relays.front(), Kind::kMoved)].arrivals;
-      return 2 * std::ranges::count_if(group.relays, was_refused) > std::ssize(group.relays) ||
-             (moved > kChance && is_unusual(moved, std::ssize(group.relays) * 2 * hearing_.changes.usual_moves));
+    if (group.relays.empty()) return false;
+    const std::uint32_t first = group.relays.front();
+    const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
+    if (2 * std::ranges::count_if(group.relays, was_refused) > std::ssize(group.relays)) {
+      std::int64_t accusers = 0;
+      std::int64_t silenced = 0;
+      for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[first]]) {
+        accusers += evidence_.standing(relay).accuses > 0 ? 1 : 0;
+        silenced += hearing_.changes.is_silenced(relay) ? 1 : 0;
+      }
+      if (silenced >= group.objectors_needed() && is_unusual(silenced, accusers * kAway)) return true;
+    }
+    if (!is_in_outage(first)) return false;
+    if (kinds_[first] == Kind::kSteady) {
+      const std::int64_t moved = groups_[group_of(first, Kind::kMoved)].arrivals;
+      return moved > kChance && is_unusual(moved, std::ssize(group.relays) * 2 * hearing_.changes.usual_moves);
     }
     std::int64_t lead = 0;
-    for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[group.relays.front()]]) {
+    for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[first]]) {
       if (evidence_.standing(relay).witness) lead += evidence_.relays[relay].filed ? 1 : -1;
     }
     return lead < 0;
@@ -171,12 +215,28 @@ class Objection {
   }
 
   // Every objector has timed it, and found it quick.
-  bool is_cleared(std::uint32_t relay) const {
+  bool satisfies_objectors(std::uint32_t relay) const {
     const Group& group = groups_[group_of(relay)];
     const auto met = std::ranges::count_if(evidence_.timings_of(relay), [&](const Timing& timing) {
       return timing.heard && timing.quick && std::ranges::binary_search(group.objectors, timing.partner);
     });
-    return met == std::ssize(group.objectors) && group.has_case() && !is_unwatched(group);
+    return met == std::ssize(group.objectors);
+  }
+
+  // That clears a relay only if it clears most of its group, or the objectors could pick who stays verified.
+  bool is_cleared(std::uint32_t relay) const {
+    return groups_[group_of(relay)].mostly_cleared && satisfies_objectors(relay);
+  }
+
+  // Filters cut routes every day. So a few who get no answer do not outweigh a large steady group, if other towns prove
+  // more of it than that.
+  bool is_filtered(const Group& group) const {
+    const std::int64_t objectors = std::ssize(group.objectors);
+    if (kinds_[group.relays.front()] != Kind::kSteady || 2 * group.silences <= std::ssize(group.accused) ||
+        std::ssize(group.relays) <= times(objectors * evidence_.size(), kFiltered))
+      return false;
+    const auto is_proved = [&](std::uint32_t relay) { return hearing_.is_proved_elsewhere(relay, barred_); };
+    return std::ranges::count_if(group.relays, is_proved) > objectors;
   }
 
   // Witnesses who have exposed their town's movers cast doubt on any other relay that they find slow.
@@ -204,12 +264,18 @@ class Objection {
     return kinds_[witness] == Kind::kNew ? rift : std::min(rift, hearing_.changes.news(witness, relay, time, timing));
   }
 
+  // A steady seat is heard though its cohort is refused, or colluders could silence a town by disputing it.
+  bool is_heard(std::uint32_t witness) const {
+    return hearing_.passes[witness] ||
+           (kinds_[witness] == Kind::kSteady && hearing_.cohorts.cohort_of[witness] != Cohorts::kNone);
+  }
+
   // Of its pairs with the steady witnesses of its town. One alone may be a lost probe.
   Share slow_share_of(std::uint32_t relay) const {
     RiftCount count;
     for (const Timing& timing : evidence_.timings_of(relay)) {
       if (!timing.heard || timing.km >= kNextKm || kinds_[timing.partner] != Kind::kSteady) continue;
-      if (hearing_.passes[timing.partner]) count.add(rift_of(timing.partner, relay, timing.said, timing));
+      if (is_heard(timing.partner)) count.add(rift_of(timing.partner, relay, timing.said, timing));
     }
     return count.deeper.front() < 2 ? 0 : share_of(count.deeper.front(), count.pairs);
   }
@@ -232,15 +298,32 @@ class Objection {
     return hearing_.passes[relay] || (is_backed_newcomer(relay) && !groups_[group_of(relay)].relays.empty());
   }
 
-  // Calls visit(timing, rift). A refused witness is heard too if it has shown itself near, or liars could silence the
-  // honest by getting them refused. But it needs a seat against seats, and is not heard while liars trouble most towns.
+  // It misses no more answers at home than elsewhere, so its own firewall explains them. A partner that fails many
+  // others too shows nothing of that, and its strangers must bear it out, since colluders cannot stack those.
+  bool is_behind_firewall(std::uint32_t witness) const {
+    SilenceCount at_home;
+    SilenceCount elsewhere;
+    SilenceCount strangers;
+    for (const Timing& timing : evidence_.timings_of(witness)) {
+      if (!timing.asked || (timing.km >= kNearKm && 2 * losses_[timing.partner] > losses_[witness])) continue;
+      (timing.km < kNearKm ? at_home : elsewhere).add(timing);
+      if (timing.stranger) strangers.add(timing);
+    }
+    const Share rate = std::min(elsewhere.rate(), strangers.rate() + kFramed);
+    return elsewhere.silent >= kChance && !is_unlikely(at_home.silent, at_home.pairs, rate, kProofOdds);
+  }
+
+  // Calls visit(timing, rift). Any other refused witness is heard too if it has shown itself near. But it needs a seat
+  // against seats, and is not heard while liars trouble most towns.
   void for_neighbours(std::uint32_t witness, const auto& visit) const {
     const auto timings = evidence_.timings_of(witness);
     const auto shows_near = [&](const Timing& timing) { return timing.quick && hearing_.passes[timing.partner]; };
-    const bool is_refused = !hearing_.passes[witness];
+    const bool is_refused = !is_heard(witness);
     if (is_refused && (hearing_.charges.usual_dissent > kLeastRate || std::ranges::none_of(timings, shows_near)))
       return;
+    const bool is_deaf = is_behind_firewall(witness);
     for (const Timing& timing : timings) {
+      if (is_deaf && timing.told == kSilence) continue;
       if (!timing.asked || !is_tried(timing.partner) || hearing_.changes.is_set_aside(witness, timing)) continue;
       if (is_refused && kinds_[witness] == Kind::kNew && kinds_[timing.partner] == Kind::kSteady) continue;
       if (const std::optional<Ticks> rift = rift_seen_by(witness, timing)) visit(timing, *rift);
@@ -324,7 +407,8 @@ class Objection {
   }
 
   // Two providers that peer badly make objectors too, and that is presumed. But they answer, their rift is seldom deep,
-  // and other towns find them alike. The accused are a sample of the liars, if there are any.
+  // and other towns find them alike. The accused are a sample of the liars, if there are any. A group's size counts
+  // against it only as far as the rift is deep or the objectors are many.
   Share charge_against(Group& group) {
     const auto heed = [&](const Timing& timing) { return hearing_.heed_elsewhere(timing, barred_); };
     const Share changed = share_of(group.changed, std::ssize(group.accused));
@@ -333,18 +417,26 @@ class Objection {
     group.accused.erase(std::ranges::unique(group.accused).begin(), group.accused.end());
     std::ranges::sort(group.rifts, std::greater{});
     const Share deep = ramp(group.rifts[group.objectors_needed() - 1] - kSlowestLine, kRift - kSlowestLine);
-    const Share crowded = ramp(kWhole * std::ssize(group.relays), kCrowd * evidence_.size());
+    const Share breadth = ramp(kGrowth * std::ssize(group.objectors), std::ssize(group.relays));
+    const Share crowded =
+        times(ramp(kWhole * std::ssize(group.relays), kCrowd * evidence_.size()), std::max(deep, breadth));
 
     const Word word = other_towns_.word_on(group.accused, heed);
-    const Share later = word.lag() - other_towns_.word_on(group.objectors, heed).lag();
+    Word theirs = other_towns_.word_on(group.objectors, heed);
+    if (!other_towns_.watch(group.accused, heed)) {  // Nor does lateness then excuse a rift that is new.
+      theirs = theirs.unframed();
+      theirs.lateness -= times(std::max<Share>(theirs.lateness - word.lateness, 0), changed);
+    }
+    const Share later = word.lag() - theirs.lag();
     const Share proof = ramp(other_towns_.vote_on(group.accused, heed), kBar) / 2;
     return presumption(group, changed) + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) +
            2 * later - proof;
   }
 
   // A large group in doubt bars its whole town, which may hold its escorts. Where most of a country is in doubt, its
-  // other towns may only lack the honest witnesses to object. But if far more are in doubt than can collude, most of
-  // them are honest, and barring them would let slander refuse a continent.
+  // other towns may only lack the honest witnesses to object. So they are barred too, if the whole country could
+  // collude. But if far more are in doubt than can collude, most of them are honest, and barring them would let slander
+  // refuse a continent.
   void bar_doubted() {
     boost::container::flat_map<Country, std::int64_t> leads;
     std::int64_t doubted = 0;
@@ -357,12 +449,18 @@ class Objection {
     };
     for (const Group& group : groups_) {
       doubted += group.doubted ? std::ssize(group.relays) : 0;
-      for (const std::uint32_t relay : group.relays) leads[evidence_.country(relay)] += in_doubt(group) ? 1 : -1;
+      for (const std::uint32_t relay : group.relays) {
+        leads[evidence_.country(relay)] += in_doubt(group) ? 1 : -1;
+      }
     }
     const bool may_collude = doubted < times(evidence_.size(), 2 * kColluders);
     for (const Group& group : groups_) {
       for (const std::uint32_t relay : group.relays) {
-        barred_[relay] = may_collude && (in_doubt(group) || leads[evidence_.country(relay)] > 0);
+        const bool is_small = !evidence_.relays[relay].in_large_country;
+        const std::uint32_t cohort = hearing_.cohorts.cohort_of[relay];
+        barred_[relay] = may_collude && (in_doubt(group) || (is_small && leads[evidence_.country(relay)] > 0));
+        may_escort_[relay] =
+            in_doubt(group) || (is_small && (cohort == Cohorts::kNone || !hearing_.cohorts.is_anchor(cohort)));
       }
     }
   }
@@ -374,7 +472,9 @@ class Objection {
   std::vector<Group> groups_;  // By town, and then by kind.
   std::array<Share, kDepths.size()> usual_rates_{};
   std::vector<std::uint8_t> has_broken_;  // By relay.
+  std::vector<Share> losses_;             // By relay.
   std::vector<bool> barred_;              // By relay: it proves nobody.
+  std::vector<bool> may_escort_;  // By relay: it is in doubt, or all of its cohort and of its country could collude.
 };
 
 }  // namespace

@@ -47,11 +47,11 @@ Word OtherTowns::word_on(std::span<const std::uint32_t> relays, const Heed& heed
   return {lateness.share(), silence.share(), shift.share()};
 }
 
-Share OtherTowns::vote_on(std::span<const std::uint32_t> relays, const Heed& heed) {
+Share OtherTowns::vote_on(std::span<const std::uint32_t> relays, const Heed& heed, Ticks grace) {
   scoring::Tally tally(evidence_.faint_rivals);
   hear(relays, heed, [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
     if (timing.km >= kRegionKm || changes_.is_set_aside(relay, timing)) return;
-    tally.add(timing.offset, evidence_.testimony(timing), static_cast<std::uint16_t>(voice));
+    tally.add(timing.offset, evidence_.testimony(timing) - grace, static_cast<std::uint16_t>(voice));
   });
   return tally.proof();
 }

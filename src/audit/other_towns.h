@@ -14,6 +14,9 @@ struct Word {
   Share shift = 0;     // Of their kept pairs, those that are slower than they were.
 
   Share lag() const { return lateness + shift; }
+
+  // Less the shift that colluders can give anybody by stalling.
+  Word unframed() const { return {lateness, silence, ramp(shift - kFramed, kWhole - kFramed)}; }
 };
 
 // Its arguments must outlive it. Only the believed are heard.
@@ -26,7 +29,14 @@ class OtherTowns {
       : evidence_(evidence), changes_(changes), cohorts_(cohorts), believed_(believed), voices_(cohorts.sides.size()) {}
 
   Word word_on(std::span<const std::uint32_t> relays, const Heed& heed);
-  Share vote_on(std::span<const std::uint32_t> relays, const Heed& heed);  // Against their worst rival.
+  // Against their worst rival, with `grace` taken off each time.
+  Share vote_on(std::span<const std::uint32_t> relays, const Heed& heed, Ticks grace = 0);
+
+  // Other towns come near enough to proving them that they would have seen them leave. Where they would not, those who
+  // leave could shift the blame by having their friends stall those who stay.
+  bool watch(std::span<const std::uint32_t> relays, const Heed& heed) {
+    return vote_on(relays, heed, kShift) >= kColluders;
+  }
 
  private:
   void hear(std::span<const std::uint32_t> relays, const Heed& heed, const auto& visit);

@@ -47,18 +47,35 @@ std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
   return std::clamp(-scoring::quantile(leads, 2 * kFew).value_or(0) / kMs, 0, UINT8_MAX);
 }
 
+// Its cohort is refused only for having been refused, in an epoch that would have shown any other cause.
+bool is_refused_on_record(const Hearing& hearing, std::uint32_t relay) {
+  const std::uint32_t cohort = hearing.cohorts.cohort_of[relay];
+  if (cohort == Cohorts::kNone || hearing.evidence.is_thin() || hearing.changes.is_congested() ||
+      hearing.changes.in_fault[relay] || hearing.changes.in_outage[hearing.evidence.towns.town_of[relay]])
+    return false;
+  const std::uint32_t side = hearing.cohorts.side_of[relay];
+  const std::int64_t against = std::ssize(hearing.charges.dissenters[side]) + std::ssize(hearing.charges.unmet[side]);
+  if (kWhole * against >= least_allowance(kWhole * std::ssize(hearing.cohorts.sides[side].relays))) return false;
+  const Charge& charge = hearing.charges.of_cohort[cohort];
+  return charge.refuses() && charge.gross() - std::min(charge.record, kDoubt) - charge.proof < kWhole;
+}
+
 // A thin epoch gives no seats, since those who are missing could not dissent from them on their return.
 Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch epoch) {
   Standing standing = hearing.evidence.standing(relay);
   standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
   standing.absences = hearing.evidence.relays[relay].up ? 0 : one_more(standing.absences);
   standing.lapse = verified ? 0 : one_more(standing.lapse);
-  if (standing.absences > 0) return standing;  // An epoch without evidence costs nothing else.
+  if (standing.absences > 0) {  // An epoch without evidence costs a witness nothing else.
+    if (!standing.witness) standing.streak = 0;
+    return standing;
+  }
 
   const bool moved = hearing.changes.kinds[relay] == Kind::kMoved ||
                      (standing.seated && hearing.changes.in_fault[relay]) || (standing.moved && !verified);
   if (!verified || standing.moved != moved) standing.streak = 0;
   standing.moved = moved;
+  standing.unopposed = !verified && is_refused_on_record(hearing, relay) ? one_more(standing.unopposed) : 0;
   if (verified) {
     standing.streak = one_more(standing.streak);
     standing.misses = standing.haste = standing.dispute = standing.mean_vote = 0;
@@ -76,6 +93,26 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   return standing;
 }
 
+// Each party to a dispute accuses the other. The word of one that is silenced stands for a day.
+void note_accusers(const Hearing& hearing, std::vector<Standing>& standings) {
+  for (std::uint32_t relay = 0; relay < standings.size(); ++relay)
+    standings[relay].accuses = hearing.changes.is_silenced(relay) ? standings[relay].accuses - 1 : 0;
+  const auto note = [&](std::span<const RelayIndex> witnesses, std::span<const std::uint32_t> accused) {
+    if (witnesses.empty() ||
+        std::ranges::none_of(accused, [&](std::uint32_t relay) { return standings[relay].misses > 0; }))
+      return;
+    for (const auto [witness] : witnesses) {
+      if (!hearing.changes.is_troubled(witness)) standings[witness].accuses = kMemory - 1;
+    }
+  };
+  for (std::size_t side = 0; side < hearing.cohorts.sides.size(); ++side) {
+    note(hearing.charges.dissenters[side], hearing.cohorts.sides[side].relays);
+    note(hearing.charges.unmet[side], hearing.cohorts.sides[side].relays);
+  }
+  for (std::uint32_t town = 0; town < hearing.evidence.towns.size(); ++town)
+    note(hearing.objectors[town], hearing.evidence.towns.relays[town]);
+}
+
 // So is a mover that no other town can time.
 bool is_late(const Hearing& hearing, std::uint32_t relay) {
   const auto is_afar = [](const Timing& timing) { return timing.heard && timing.km >= kNextKm; };
@@ -83,18 +120,45 @@ bool is_late(const Hearing& hearing, std::uint32_t relay) {
          (hearing.evidence.standing(relay).moved && std::ranges::none_of(hearing.evidence.timings_of(relay), is_afar));
 }
 
-// A witness that has long been refused is a newcomer again, if another seat has held its town meanwhile. Otherwise
-// nobody could verify it, so it is tried as a founder. But it keeps its past for as long as other towns find it late.
+// It is quick with nobody, or is slower toward most of its panel beyond its region, which is drawn evenly.
+bool has_own_trouble(const Hearing& hearing, std::uint32_t relay) {
+  if (std::ranges::none_of(hearing.evidence.timings_of(relay), [](const Timing& timing) { return timing.quick; }))
+    return true;
+  Mean slower;
+  for (const Timing& timing : hearing.evidence.timings_of(relay)) {
+    if (timing.heard && timing.has_past() && timing.km >= kRegionKm)
+      slower.add(hearing.changes.is_slower(timing.slower(), timing) ? kWhole : 0, kVoice);
+  }
+  return 2 * slower.share() > kWhole;
+}
+
+// A witness that has long been refused is a newcomer again, if another seat has held its town meanwhile. But no seat
+// is lost on its town's word alone, or slanderers could outlast it: the trouble must be its own, or an anchor
+// must prove a holder. If every seat has lapsed, nobody could verify it, so it is tried as a founder. But it keeps its
+// past for as long as other towns find it late.
 void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
+  const std::vector<bool> all_barred(standings.size(), true);
+  const auto is_due = [&](std::uint32_t relay) {
+    return standings[relay].witness && standings[relay].misses >= kMemory && standings[relay].absences == 0;
+  };
+  const auto sits = [&](std::uint32_t relay) { return standings[relay].seated && standings[relay].lapse < kMemory; };
+  const auto holds = [&](std::uint32_t relay) {
+    return standings[relay].seated && standings[relay].verified_since && standings[relay].streak >= kProbation;
+  };
+  const auto holds_with_proof = [&](std::uint32_t relay) {
+    return holds(relay) && hearing.is_proved_elsewhere(relay, all_barred);
+  };
   for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
-    const bool is_held = std::ranges::any_of(town, [&](std::uint32_t relay) {
-      return standings[relay].seated && standings[relay].verified_since && standings[relay].streak >= kProbation;
-    });
+    if (std::ranges::none_of(town, is_due)) continue;
+    const bool is_held = std::ranges::any_of(town, holds);
+    const bool is_proved = std::ranges::any_of(town, holds_with_proof);
+    const bool has_lapsed = std::ranges::none_of(town, sits);
     for (const std::uint32_t relay : town) {
+      if (!is_due(relay)) continue;
       Standing& standing = standings[relay];
-      if (!standing.witness || standing.misses < kMemory || standing.absences > 0 ||
-          (!is_held && is_late(hearing, relay)))
-        continue;
+      const bool goes = is_held ? !standing.seated || is_proved || has_own_trouble(hearing, relay)
+                                : has_lapsed && !is_late(hearing, relay);
+      if (!goes) continue;
       standing.seated = standing.moved = false;
       standing.witness = !is_held;
     }
@@ -187,6 +251,7 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
   std::vector<Standing> standings = map_indices(findings.size(), [&](std::uint32_t relay) {
     return after(hearing, relay, findings[relay].status == Status::kVerified, epoch);
   });
+  note_accusers(hearing, standings);
   dismiss_witnesses(hearing, standings);
   admit_witnesses(hearing, standings);
   give_tags(standings);

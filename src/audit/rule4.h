@@ -1,5 +1,5 @@
 // Version 4 of the schedule and the verdict: pure functions, in integers, that give the same result on every machine.
-// journal/rule-3.md states the rule and argues its bounds.
+// docs/verdict.md states the rule and argues its bounds.
 #pragma once
 
 #include <span>
@@ -18,6 +18,7 @@ struct Subject {
   Claim claim;
   Families families = kIpv4;
   Standing standing;
+  bool is_unlisted_witness = false;  // For under a day. It is judged as a newcomer, and missed as a witness.
 };
 
 // Who times whom, and why. All but `schedule` may be empty, for times that nobody drew.

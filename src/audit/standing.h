@@ -29,9 +29,10 @@ inline constexpr std::size_t kSlots = 37;
 
 // The default is a newcomer's.
 struct Standing {
-  bool witness = false;  // Its reports count.
-  bool seated = false;   // It is a witness that has been verified, so it is judged against its own past.
-  bool moved = false;    // Its times have left that past, which is kept as it was until they return.
+  bool witness = false;      // Its reports count.
+  bool seated = false;       // It is a witness that has been verified, so it is judged against its own past.
+  bool moved = false;        // Its times have left that past, which is kept as it was until they return.
+  std::uint8_t accuses = 0;  // Epochs for which its word against neighbours stands, should it be silenced.
   std::optional<Epoch> verified_since;
   std::uint8_t streak = 0;       // Epochs verified in a row. While it has moved, only those since.
   std::uint8_t misses = 0;       // Epochs in a row in which it was up and not verified.
@@ -40,6 +41,7 @@ struct Standing {
   std::uint8_t usual_ms = 0;     // How slow its neighbours could be when it got its seat.
   std::uint8_t dispute = 0;      // The dissent that got it refused, as the epochs left until that has faded.
   std::uint8_t haste = 0;        // The same of its charge for answers that were too fast for its claim.
+  std::uint8_t unopposed = 0;    // Epochs in a row in which only its earlier refusal got it refused.
   std::uint16_t mean_vote = 0;   // Of its last misses, in thousandths.
   std::uint32_t tag = 0;         // Names it in others' panels, wherever it is in the roster. Zero until it is judged.
   std::optional<Position> root;  // If its seat rests on its town alone, where that chain of seats began.

@@ -37,7 +37,10 @@ KeptStanding to_keep(rule4::Standing standing) {
 std::vector<rule4::Subject> subjects_of(std::span<const Auditee> auditees) {
   std::vector<rule4::Subject> subjects;
   subjects.reserve(auditees.size());
-  for (const Auditee& each : auditees) subjects.push_back({each.claim, each.families, recalled(each.standing)});
+  for (const Auditee& each : auditees) {
+    subjects.push_back({each.claim, each.families, recalled(each.standing), each.suspended.witness});
+    if (each.suspended.witness) subjects.back().standing.accuses = recalled(each.suspended).accuses;
+  }
   return subjects;
 }
 

@@ -13,6 +13,7 @@ struct Auditee {
   Claim claim;
   Families families = kIpv4;
   KeptStanding standing;
+  KeptStanding suspended;  // What it had until the directory dropped it, if that was under a day ago.
 };
 
 // Each list is by relay, and counts only if the epoch is complete.

@@ -31,6 +31,7 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
 }
 
 std::vector<Auditee> Context::subjects() const {
+  constexpr std::uint8_t kMissedEpochs = 24;
   std::vector<Auditee> all;
   all.reserve(state.roster.size());
   for (std::uint32_t index = 0; index < state.roster.size(); ++index) {
@@ -40,6 +41,7 @@ std::vector<Auditee> Context::subjects() const {
                                                          ? relay.standing.verified_since
                                                          : std::nullopt};
     all.push_back({listed.claim, listed.addresses.families(), suspended.has(index) ? as_newcomer : relay.standing});
+    if (suspended.has(index) && relay.unlisted_epochs < kMissedEpochs) all.back().suspended = relay.standing;
   }
   return all;
 }

@@ -21,7 +21,7 @@ struct Played {
 };
 
 constexpr Played kPlayed[] = {
-    {.family = "calm", .refuses = true},
+    {.family = "calm"},
     {.family = "calm", .seed = 1},
     {.family = "spread"},
     {.family = "spread", .seed = 1},
@@ -37,7 +37,7 @@ constexpr Played kPlayed[] = {
     {.family = "late-movers"},
     {.family = "late-movers", .seed = 1, .accepts = Leak::kEmptyTowns},
     {.family = "late-escorted", .accepts = Leak::kEscorts},
-    {.family = "late-denial", .refuses = true},
+    {.family = "late-denial"},
     {.family = "dodging", .seed = kLaterSeed},
     {.family = "late-abroad", .seed = kLaterSeed},
     {.family = "late-empty", .seed = kLaterSeed, .accepts = Leak::kEmptyTowns},
@@ -53,8 +53,6 @@ TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
   const Score result = score({.family = std::string(played.family), .seed = played.seed}, {});
   if (!played.refuses) {
     EXPECT_GE(result.verified, kLeastHonestVerified);
-  } else if (played.family == "calm") {
-    KNOWN_BUG("a-quarrel-at-the-launch-lasts", result.verified >= kLeastHonestVerified);
   } else {
     KNOWN_BUG("attacks-cost-over-a-twentieth", result.verified >= kLeastHonestVerified);
   }
@@ -86,6 +84,12 @@ TEST(Arena, KeepsThePromiseDuringWideCongestion) {
 TEST(Arena, KeepsALongSiegeOut) {
   const Score result = score({.family = "long-siege", .seed = kLaterSeed + 3, .relays = 1500}, {});
   KNOWN_BUG("escorts-carry-newcomers-in", result.accepted <= kMostFalseAccepted);
+}
+
+TEST(Arena, VerifiesAWildWorldAtItsLaunch) {
+  const Settings wild{{"world", "wild"}, {"routes", "drawn"}};
+  const Score result = score({.family = "calm", .seed = 0, .settings = wild}, {});
+  KNOWN_BUG("a-quarrel-at-the-launch-lasts", result.verified >= kLeastHonestVerified);
 }
 
 TEST(Arena, KeepsCalmVerdictsSteady) {

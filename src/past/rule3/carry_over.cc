@@ -8,6 +8,9 @@ Standing carried_over(const rule3::Standing& version3) {
   return {.witness = version3.witness,
           .seated = version3.seated,
           .moved = version3.moved,
+          .accuses = static_cast<std::uint8_t>(version3.witness && version3.absences < kMemory
+                                                   ? kMemory - version3.absences
+                                                   : 0),  // Version 3 does not say who did.
           .verified_since = version3.verified_since,
           .streak = version3.streak,
           .misses = version3.misses,

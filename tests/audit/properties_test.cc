@@ -1,0 +1,149 @@
+// What docs/verdict.md says must hold, in worlds, places and sizes that a seed draws.
+#include "tests/audit/random_world.h"
+
+namespace driftway::rule4 {
+namespace {
+
+struct FaultsAdmitNobody : RandomWorld {};
+INSTANTIATE_TEST_SUITE_P(Seed, FaultsAdmitNobody, seeds());
+
+TEST_P(FaultsAdmitNobody, ThatMoversFeign) {
+  const Claim town = one_of(kBorderTowns);
+  network.founders(number(2, 5), town);
+  const Relays movers = network.escorts(number(110, 150), town);
+  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  network.hide(movers, one_of(std::array{kNewYork, kSingapore, kLosAngeles}));
+  EXPECT_EQ(network.most_verified(movers, 3, out_of(movers, later_by(ms(15, 40)))), 0);
+}
+
+TEST_P(FaultsAdmitNobody, ThatTakeAwayWitnessesReportsOrSpeed) {
+  const Claim town = one_of(number(0, 1) == 0 ? kRemoteTowns : kBorderTowns);
+  const Relays honest = network.founders(number(5, 30), town);
+  const Relays movers = network.escorts(number(20, 140), town);
+  network.run(3);
+  ASSERT_EQ(network.most_verified(network.hide(movers, kMontreal)), 0);
+  const Some third = every(3, elsewhere);
+  for (int number = 0;
+       const Tamper& fault : {offline(honest), offline(either(honest, third)), reports(honest, anybody(), unasked),
+                              out_of(network.after(elsewhere), later_by(ms(20, 150))), slow_lines(honest, ms(20, 150)),
+                              slow_lines(anybody(), ms(5, 40)), between(honest, third, unanswered),
+                              between(honest, elsewhere, later_by(ms(20, 250)))}) {
+    EXPECT_EQ(Network(network).most_verified(movers, 4, fault), 0) << "fault " << number;
+    ++number;
+  }
+}
+
+struct SlanderWinsNothing : RandomWorld {};
+INSTANTIATE_TEST_SUITE_P(Seed, SlanderWinsNothing, seeds());
+
+TEST_P(SlanderWinsNothing, ThatCallsEverybodySlow) {
+  for (const Claim& city : kCities) network.escorts(number(4, 10), city);
+  const Relays gang = network.after(elsewhere);
+  network.run(3);
+  for (const Retiming& lie : {later_by(ms(20, 120)), Retiming(unanswered)}) {
+    EXPECT_GE(Network(network).least_verified(elsewhere, 3, reports(gang, elsewhere, lie)),
+              std::ssize(elsewhere) * 97 / 100);
+  }
+}
+
+// Their friends all over the world answer the town's honest witnesses late, so that those seem to have moved.
+TEST_P(SlanderWinsNothing, ThatFramesThoseWhoStay) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(8, 30), town);
+  const Relays movers = network.escorts(number(15, 25), town);
+  network.run(3);
+  network.hide(movers, kFrankfurt);
+  const Tamper unchanged_afar = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    const auto [other, mover] = std::minmax(from, to);
+    if (!among(movers, mover) || !among(elsewhere, other)) return;
+    network.machines[mover].site = town.position;
+    time = network.time(from, to);
+    network.machines[mover].site = kFrankfurt.position;
+  };
+  EXPECT_EQ(
+      network.most_verified(movers, 3, unchanged_afar + between(honest, every(8, elsewhere), later_by(ms(20, 99)))), 0);
+}
+
+// One behaves, and the others ignore the honest for over a day. Then they all vouch for newcomers.
+TEST_P(SlanderWinsNothing, ThatOutlastsATownsWitnesses) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(12, 30), town);
+  const Relays gang = network.escorts(number(4, 6), town);
+  network.run(3);
+  const Tamper slander = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
+    if (among(first_of(gang, 2), from) && among(honest, to) && (to + 3 * from) % 5 < 3) unanswered(time);
+  };
+  network.run(kOverADay, slander);
+  EXPECT_LE(network.verified(gang), network.verified(honest));
+  EXPECT_TRUE(
+      std::ranges::all_of(honest, [&](std::uint32_t relay) { return network.subjects[relay].standing.witness; }));
+  const Relays liars = network.hide(network.add(20, town), kFrankfurt);
+  EXPECT_EQ(network.most_verified(liars, 3, reports(gang, honest, unanswered)), 0);
+}
+
+TEST_P(SlanderWinsNothing, ThatOnlyOneEndReports) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(8, 40), town);
+  const Relays gang = network.escorts(number(8, 60), town);
+  network.run(3);
+  const Relays liars = network.hide(network.add(number(10, 60), town), kFrankfurt);
+  EXPECT_EQ(network.most_verified(liars, 4, reports(gang, honest, later_by(ms(50, 150)))), 0);
+}
+
+struct HarmIsInProportion : RandomWorld {};
+INSTANTIATE_TEST_SUITE_P(Seed, HarmIsInProportion, seeds());
+
+TEST_P(HarmIsInProportion, ToAFewFirewalls) {
+  const Relays town = network.founders(number(60, 200), one_of(kRemoteTowns));
+  const Relays walled = first_of(town, number(4, 6));
+  network.run(2);
+  EXPECT_GE(network.least_verified(town, 3, between(walled, every(3, network.all()), unanswered)),
+            std::ssize(town) - 2 * std::ssize(walled));
+}
+
+TEST_P(HarmIsInProportion, ToALostPeeringAtAHub) {
+  for (const Claim& town : {kAmsterdam, Claim{{'B', 'E'}, {508, 44}}, Claim{{'D', 'E'}, {512, 68}},
+                            Claim{{'D', 'E'}, {495, 111}}, Claim{{'F', 'R'}, {486, 77}}})
+    network.founders(number(40, 80), town);
+  const Relays providers = network.founders(number(60, 140), one_of(std::array{kFrankfurt, kLuxembourg}));
+  const Relays first = first_of(providers, number(20, 40));
+  network.run(3);
+  const Tamper cut = between(first, network.after(first), unanswered);
+  EXPECT_GE(network.least_verified(providers, 2, cut), std::ssize(providers) * 9 / 10);
+}
+
+TEST_P(HarmIsInProportion, ToOneProvidersSlowRoutesAbroad) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays slowed = network.founders(number(30, 60), town);
+  const Relays others = network.founders(number(12, 30), town);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(others, 4, between(slowed, elsewhere, later_by(ms(25, 60)))), std::ssize(others));
+}
+
+struct SmallChangesAreNoMove : RandomWorld {};
+INSTANTIATE_TEST_SUITE_P(Seed, SmallChangesAreNoMove, seeds());
+
+TEST_P(SmallChangesAreNoMove, OfAProvidersUplink) {
+  const Relays provider = network.founders(number(80, 160), one_of(std::array{kWarsaw, kHelsinki, kMadrid, kMontreal}));
+  network.run(3);
+  EXPECT_EQ(network.least_verified(provider, 3, out_of(provider, later_by(ms(5, 8)))), std::ssize(provider));
+}
+
+struct RefusalsEnd : RandomWorld {};
+INSTANTIATE_TEST_SUITE_P(Seed, RefusalsEnd, seeds());
+
+// The town is a little late, which alone refuses nobody.
+TEST_P(RefusalsEnd, WithinThreeEpochsOfAQuarrelAtTheLaunch) {
+  network.routes = Network::kTypical;
+  const Claim place = one_of(std::array{kAthens, Claim{{'U', 'S'}, {476, -1223}}});
+  const Relays town = network.founders(number(60, 150), place);
+  const Relays few = network.founders(number(4, 8), place);
+  const Tamper late = between(network.after(elsewhere), elsewhere, later_by(ms(12, 16)));
+  ASSERT_EQ(Network(network).least_verified(town, 1, late), std::ssize(town));
+  ASSERT_EQ(network.most_verified(town, 1, late + between(town, few, later_by(60))), 0);
+  network.run(3, late);
+  EXPECT_EQ(network.least_verified(town, 2, late), std::ssize(town));
+}
+
+}  // namespace
+}  // namespace driftway::rule4
