@@ -55,6 +55,18 @@ driftway-lab run --relays 600 --nodes 5 --seats 32 --epochs 8 --epoch-seconds 30
 
 The listing was tuned on that case, so it is no unseen test. `PlayedAlarms.*` keeps it, without packets. `docs/page.png` shows its epoch 5.
 
+### `shifted` on a full line
+
+`driftway-lab run --relays 600 --nodes 5 --seats 16 --epochs 5 --warm-up-seconds 5 --family late-movers` gives one node 120 relays on 10 Mbit/s. Each row is one run.
+
+| Epoch | That node's line | Calm epochs with alarms, of three | Honest relays verified, at worst |
+|---|---|---|---|
+| 20 s | 10 Mbit/s | 3 | 74% |
+| 20 s | As the others' | 0 | 97% |
+| 60 s | 10 Mbit/s | 0 | 96% |
+
+So those alarms need both the slow line and very short epochs. Most likely the node's own probes fill the line.
+
 ## Not measured
 
 - False alarms on real packets for longer than eight epochs, or above 9,000 relays. The played cases also lack the rounding of one-byte reports.

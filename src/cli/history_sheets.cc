@@ -144,7 +144,9 @@ void print_sheet(const HistoryOptions& options, const std::string& path) {
   }
   if (!options.asked.checkpoint.empty()) tell("this is the word of the node at {}", found.node);
   tell("{}", scope_of(found));
-  if (found.is_behind) throw Error("{} is behind, so this list lacks the newest epochs: ask another node", found.node);
+  if (found.is_behind)
+    throw Error("{} is behind, or the log has stalled, so this list lacks the newest epochs: ask another node",
+                found.node);
 }
 
 }  // namespace driftway

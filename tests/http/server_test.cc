@@ -147,6 +147,29 @@ TEST(HttpServerTest, LetsGoOfAWaitingRequestWhenItsClientHangsUp) {
   EXPECT_TRUE(eventually([&] { return job.use_count() == 1; }));
 }
 
+TEST(HttpServerTest, AnswersAWaitingClientThatHasOnlyEndedItsOwnSide) {
+  const Endpoint endpoint = unused_endpoint();
+  std::promise<std::function<void()>> wake;
+  std::atomic<bool> is_ready = false;
+  const HttpServer server({endpoint}, [&](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (is_ready) return echo(request);
+    if (!std::exchange(request.pending, 1).has_value()) wake.set_value(request.wake);
+    return std::nullopt;
+  });
+  asio::io_context context;
+  asio::ip::tcp::socket client(context);
+  client.connect(to_asio(endpoint));
+  client.send(asio::buffer(std::string_view("GET /slow HTTP/1.1\r\n\r\n")));
+  client.shutdown(asio::socket_base::shutdown_send);
+  std::string reply;
+  const std::function<void()> ready = wake.get_future().get();
+  for (ErrorCode failure; !failure; is_ready = true, ready()) {
+    std::array<char, 1000> bytes{};
+    reply.append(bytes.data(), client.receive(asio::buffer(bytes), 0, failure));
+  }
+  EXPECT_THAT(reply, AllOf(StartsWith("HTTP/1.1 200 "), EndsWith("<GET /slow >")));
+}
+
 TEST(HttpServerTest, GivesUpOnAnAnswerThatIsNeverReady) {
   const Endpoint endpoint = unused_endpoint();
   const HttpServer server({endpoint}, [](const HttpRequest&) { return std::nullopt; },

@@ -44,7 +44,7 @@ export function withFiles(request: Request, ...before: Child[]): HTMLElement {
 }
 
 export function lagNotice({ behind }: Sheet<unknown>): Child[] {
-  const words = "This node is behind, so the newest epochs are missing here. Ask another node.";
+  const words = "This node is behind, or the log has stalled, so the newest epochs are missing here. Ask another node.";
   return behind ? [html("p", { class: "notice alarm" }, words)] : [];
 }
 

@@ -69,7 +69,7 @@ const wantedEpoch = (): string | undefined => currentQuery().get("epoch") ?? pro
 async function load(): Promise<void> {
   const own = visit;
   const id = currentQuery().get("relay");
-  const epoch = wantedEpoch() ?? (id !== null && progress ? "latest" : undefined);
+  const epoch = wantedEpoch() ?? (id !== null && progress ? "held" : undefined);
   if (lookBack.isAskedFor || own.loading || epoch === undefined || epoch === shown?.epoch.toString()) return;
   own.loading = true;
   try {

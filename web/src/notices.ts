@@ -36,6 +36,6 @@ export class Notices {
 
 export function linkFiles(epoch?: number): void {
   for (const link of document.querySelectorAll<HTMLAnchorElement>("footer a[href^='v1/epochs/']")) {
-    link.setAttribute("href", link.getAttribute("href")!.replace(/(?<=epochs\/)\w+/, String(epoch ?? "latest")));
+    link.setAttribute("href", link.getAttribute("href")!.replace(/(?<=epochs\/)\w+/, String(epoch ?? "held")));
   }
 }

@@ -30,7 +30,7 @@ EventLoop::Waiter::~Waiter() {
 
 void EventLoop::Waiter::wait(Readiness readiness, Instant until) {
   if (readiness != watched_) {
-    constexpr std::array<std::uint32_t, 4> kEvents{0, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
+    constexpr std::array<std::uint32_t, 5> kEvents{0, EPOLLIN, EPOLLOUT, EPOLLRDHUP, EPOLLHUP};
     epoll_event event{.events = kEvents.at(std::to_underlying(readiness)), .data = {.ptr = this}};
     int change = watched_ == Readiness::kNone ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
     if (readiness == Readiness::kNone) change = EPOLL_CTL_DEL;

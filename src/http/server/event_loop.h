@@ -19,7 +19,7 @@ class EventLoop {
   static constexpr Instant kNever = Instant::max();
   static Instant now() { return std::chrono::steady_clock::now(); }
 
-  enum class Readiness : std::uint8_t { kNone, kReadable, kWritable, kHungUp };
+  enum class Readiness : std::uint8_t { kNone, kReadable, kWritable, kEndedByPeer, kBroken };
 
   // Owns a descriptor that does not block, or waits only for times. While the loop runs, it may be destroyed only by
   // its own `resume`, or by that of one without a descriptor.

@@ -11,6 +11,8 @@ enum class HttpRefusal : std::uint8_t { kBusy, kBusyInBrief, kCapped };
 // One response's bytes, on their way into a socket.
 class ResponseWriter {
  public:
+  static constexpr std::string_view kStart = "HTTP/";  // Of every response.
+
   ResponseWriter() = default;  // With nothing to send.
   ResponseWriter(HttpResponse response, RequestReader::Style style);
 
@@ -21,6 +23,7 @@ class ResponseWriter {
   std::size_t bytes_left() const { return head_.size() + rest_.size(); }
   bool keeps_alive() const { return keeps_alive_; }
 
+  void skip_start() { head_.erase(0, kStart.size()); }
   ssize_t send(int socket, std::size_t most_bytes);  // Returns as send(2) does.
 
  private:

@@ -80,28 +80,40 @@ void Session::parse() {
 void Session::answer() {
   if (std::optional<HttpResponse> response = shared_.handler(request_.value())) return respond(std::move(*response));
   deadline_ = EventLoop::kNever;
-  then(&Session::await_answer, Readiness::kHungUp, still_since_ + shared_.limits.answer_timeout);
+  then(&Session::await_answer, sign_of_leaving(), still_since_ + shared_.limits.answer_timeout);
 }
 
-// Nobody should work for a client that has gone. One that has only ended its own side looks the same.
+// Nobody should work for a client that has gone. One that has only ended its own side looks the same, until it is sent
+// something: only the first then resets the connection.
 void Session::await_answer() {
-  if (pollfd socket{.fd = descriptor(), .events = POLLRDHUP}; poll(&socket, 1, 0) > 0) return close();
+  pollfd socket{.fd = descriptor(), .events = POLLRDHUP};
+  poll(&socket, 1, 0);
+  if ((socket.revents & (POLLHUP | POLLERR)) != 0) return close();
+  if (socket.revents != 0 && !std::exchange(has_begun_response_, true)) {
+    constexpr std::string_view kStart = ResponseWriter::kStart;
+    if (cap_ != nullptr && !cap_->spend(kStart.size())) return close();
+    if (::send(descriptor(), kStart.data(), kStart.size(), MSG_NOSIGNAL) != std::ssize(kStart)) return close();
+  }
   if (now() < still_since_ + shared_.limits.answer_timeout) return answer();
   respond(response_of(HttpError(HttpStatus::kUnavailable, "node", "busy")));
 }
 
 void Session::wake() {
-  if (step_ == &Session::await_answer) wait(Readiness::kHungUp, now());
+  if (step_ == &Session::await_answer) wait(sign_of_leaving(), now());
 }
 
 void Session::respond(HttpResponse response) {
   request_.reset();
   const bool allows_other_origins = response.allows_other_origins;
   const HttpRefusal when_busy = response.is_refused_tersely ? HttpRefusal::kBusyInBrief : HttpRefusal::kBusy;
-  writer_ = ResponseWriter(std::move(response), reader_.style());
+  const auto write = [&, sent = std::exchange(has_begun_response_, false)](ResponseWriter writer) {
+    writer_ = std::move(writer);
+    if (sent) writer_.skip_start();
+  };
+  write(ResponseWriter(std::move(response), reader_.style()));
   if (cap_ != nullptr && !cap_->admits(writer_.bytes_left())) {
     ++shared_.capped;
-    writer_ = ResponseWriter::refusal(HttpRefusal::kCapped, allows_other_origins, reader_.style());
+    write(ResponseWriter::refusal(HttpRefusal::kCapped, allows_other_origins, reader_.style()));
   }
   close_after(shared_.limits.response_timeout);
   if (!is_limited_) {
@@ -111,7 +123,7 @@ void Session::respond(HttpResponse response) {
   place_ = shared_.line.admit(now(), client_, writer_.bytes_left());
   if (!place_) {
     ++shared_.deferred;
-    writer_ = ResponseWriter::refusal(when_busy, allows_other_origins, reader_.style());
+    write(ResponseWriter::refusal(when_busy, allows_other_origins, reader_.style()));
     place_ = shared_.line.admit_refusal(client_, writer_.bytes_left());
     if (!place_) return close();
   }

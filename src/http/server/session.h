@@ -40,6 +40,7 @@ class Session final : public EventLoop::Waiter {
   void then(Step step, Readiness readiness, EventLoop::Instant until = EventLoop::kNever);
   void close_after(std::chrono::nanoseconds time) { deadline_ = EventLoop::now() + time; }
   void release();
+  Readiness sign_of_leaving() const { return has_begun_response_ ? Readiness::kBroken : Readiness::kEndedByPeer; }
 
   Sessions& shared_;
   ConnectionCensus::Ticket ticket_;
@@ -55,6 +56,7 @@ class Session final : public EventLoop::Waiter {
   bool stream_has_ended_ = false;
   std::optional<HttpRequest> request_;
 
+  bool has_begun_response_ = false;  // With ResponseWriter::kStart, before it has one.
   ResponseWriter writer_;
   std::optional<SharedLine::Place> place_;
   std::size_t turn_bytes_ = 0;          // That it may still send before it queues again.
