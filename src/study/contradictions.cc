@@ -12,6 +12,21 @@ constexpr std::size_t kLeastUntrustedAccusers = 3;
 // Among so many, one is often misplaced by too little for any other time to show it.
 constexpr std::size_t kWitnessesForEachAccuser = 200;
 
+Microseconds least_time_between(const auto& witness, const auto& claim) {
+  return fibre_time(distance(witness, claim) - kHonestlyOffKm);
+}
+
+// Probes are misplaced one by one, so a town whose probes agree is believed.
+bool has_its_town_behind_it(const PlacedPing& accuser, std::span<const PlacedPing> pings, Position claim) {
+  std::size_t accusing = 0;
+  std::size_t others = 0;
+  for (const PlacedPing& ping : pings) {
+    if (distance(ping.from, accuser.from).value > kHonestlyOffKm) continue;
+    ++(ping.time < least_time_between(ping.from, claim) ? accusing : others);
+  }
+  return accusing >= 2 * (others + 1);
+}
+
 }  // namespace
 
 std::size_t conflicts_of(const PlacedPing& ping, std::span<const PlacedPing> others) {
@@ -29,7 +44,7 @@ std::vector<Pair> pairs_beating_light(const StudyRoster& roster, const Schedule&
     for (std::uint32_t entry = schedule.first[witness]; entry < schedule.first[witness + 1]; ++entry) {
       if (!times[entry].answered()) continue;
       const std::uint32_t host = schedule.partners[entry].value;
-      const Microseconds light = fibre_time(distance(points[witness], points[host]) - kHonestlyOffKm);
+      const Microseconds light = least_time_between(points[witness], points[host]);
       const bool is_denied = replies[entry].answered() && replies[entry].time() >= light;
       if (times[entry].time() < light && !is_denied) pairs.push_back({witness, host});
     }
@@ -57,9 +72,12 @@ std::vector<Pair> contradictions_among(std::vector<Pair> pairs, std::span<const 
     for (std::uint32_t entry = schedule.first[pair.b]; entry < schedule.first[pair.b + 1]; ++entry) {
       if (heard[entry].answered() && counts(schedule.partners[entry].value)) pings.push_back(ping_in(entry));
     }
-    if (accusers[pair.b] <= pings.size() / kWitnessesForEachAccuser) return true;
-    return accusers[pair.b] <= most_misplaced(pings.size()) &&
-           conflicts_of(ping_in(entry_of(schedule, {pair.b}, {pair.a}).value()), pings) > accusers[pair.b];
+    const PlacedPing accuser = ping_in(entry_of(schedule, {pair.b}, {pair.a}).value());
+    if (accusers[pair.b] > most_misplaced(pings.size()) ||
+        has_its_town_behind_it(accuser, pings, roster.claims[pair.b].position))
+      return false;
+    return accusers[pair.b] <= pings.size() / kWitnessesForEachAccuser ||
+           conflicts_of(accuser, pings) > accusers[pair.b];
   };
   std::erase_if(pairs, [&](Pair pair) {
     return !counts(pair.a) || verified_accused[pair.a] >= accusers[pair.b] ||

@@ -154,6 +154,12 @@ class Atlas(unittest.TestCase):
             (row,) = self.judge(trusted=PROBES, roster=roster, rtts=pings)
             self.assertEqual(row["status"], "verified")
 
+    def test_the_few_probes_of_one_town_get_an_anycast_claim_rejected(self):
+        roster = f"id,country,lat,lon\n{TARGET},DE,50.1,8.7\n".encode()
+        trusted = [each for each in PROBES if each["country_code"] != "BR" or each["id"] < 6030]
+        (row,) = self.judge(trusted=trusted, roster=roster, rtts=pings_to(TOWNS[0]) + pings_to(TOWNS[9])[9:30:10])
+        self.assertEqual(row["status"], "rejected")
+
     def test_an_anycast_target_is_given_no_place(self):
         pings = pings_to(TOWNS[0]) + pings_to(TOWNS[7]) + pings_to(TOWNS[1], "192.0.2.2")
         anycast, other = self.judge(trusted=PROBES, rtts=pings)
