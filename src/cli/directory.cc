@@ -130,6 +130,7 @@ void run_directory(const DirectoryOptions& options) {
   if (!key) {
     ListedRows rows;
     for (const auto& relay : draft.relays) rows.push_back(cells_of_relay(relay));
+    if (options.format == "csv") write_output(count_line(rows.size()) + "\n");  // So that a node can tell a cut.
     return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft));
   }
   const Edition edition{network->id, published_at, published_at + options.valid_epochs * network->genesis.epoch_length};

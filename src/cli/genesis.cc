@@ -2,6 +2,7 @@
 #include "base/loopback.h"
 #include "cli/doubts.h"
 #include "cli/operator_commands.h"
+#include "client/checkpoint.h"
 #include "config/founding.h"
 #include "config/node_files.h"
 #include "explain/relay_health.h"
@@ -81,6 +82,10 @@ void run_genesis(const GenesisOptions& options) {
   if (!options.model.empty()) genesis.audit.model = read_model(options.model);
   genesis.founders = founders_of(options, doubts);
   genesis.check();
+  if (genesis.term_epochs * genesis.epoch_length > client::kLongestTrust) {
+    doubts.add(fmt::format("with a term of over {} days, there are times when no node has a checkpoint for new ones",
+                           client::kLongestTrust.count()));
+  }
   if (options.first_close.empty()) {
     const WallTime now = SystemClock().now().wall;
     genesis.first_close = now - now.time_since_epoch() % genesis.epoch_length + 2 * genesis.epoch_length;

@@ -255,10 +255,12 @@ void run_init(const InitOptions& options) {
   std::vector<Description> relays;
   std::vector<NodeConfig> configs;
   std::vector<MissingKey> missing;
+  std::set<fs::path> key_files;
   for (const NodePlan& plan : plans) {
     configs.push_back(fs::exists(plan.folder / "node.toml") ? existing_config(options, plan)
                                                             : config_of(options, plan));
     std::ranges::move(descriptions_in(configs.back().relays), std::back_inserter(relays));
+    for (const RelayConfig& relay : plan.relays) key_files.insert(relay.key_file);
     if (fs::exists(plan.folder / "node.toml") || !options.key.empty()) continue;
     for (const RelayConfig& relay : plan.relays) {
       if (!fs::exists(plan.folder / relay.key_file))
@@ -267,7 +269,7 @@ void run_init(const InitOptions& options) {
   }
   Doubts doubts;
   doubts.check_addresses(relays);
-  if (!options.fleet.empty() && options.machine.empty()) find_on_other_machines(missing, options.folder);
+  if (!options.fleet.empty() && options.machine.empty()) find_on_other_machines(missing, options.folder, key_files);
   doubts.check_new_keys(listed_already(missing, options.directory));
   if (!options.restore) doubts.settle(options.force);  // The roster has those addresses already.
   WrittenNodes written;

@@ -8,23 +8,47 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void require_given_up(const fs::path& machine, const MissingKey& key) {
-  const fs::path settings = machine / "node.toml";
-  if (!fs::exists(settings)) return;
-  const NodeConfig config = read_config(fs::absolute(settings));
-  if (std::ranges::none_of(config.relays, [&](const RelayConfig& each) { return each.description.id == key.id; }))
-    return;
-  throw Error(
-      "relay {:?} now belongs in {}, but {} still has it, with its key. Rename that folder if the machine was "
-      "renamed. Otherwise take the relay out of that file, or remove the file",
-      key.id, key.folder.string(), settings.string());
+// A file that nothing names may be the relay's present key, and the one with its name a key that it has retired.
+void require_given_up(const fs::path& machine, const MissingKey& key, std::set<fs::path> named) {
+  const fs::path settings = fs::absolute(machine / "node.toml");
+  const NodeConfig config = fs::exists(settings) ? read_config(settings) : NodeConfig{};
+  for (const RelayConfig& relay : config.relays) {
+    named.insert(relay.key_file.lexically_proximate(settings.parent_path()));
+    if (relay.description.id != key.id) continue;
+    throw Error(
+        "relay {:?} now belongs in {}, but {} still has it, with its key. Rename that folder if the machine was "
+        "renamed. Otherwise take the relay out of that file, or remove the file",
+        key.id, key.folder.string(), settings.string());
+  }
+  for (const fs::path& file : files_that_may_be_keys(machine)) {
+    if (named.contains(file)) continue;
+    throw Error("the key of relay {:?} may be {} or {}. Move the one that the directory lists to {}", key.id,
+                (machine / key.file).string(), (machine / file).string(), (key.folder / key.file).string());
+  }
 }
 
 }  // namespace
 
 SecretKey fresh_key() { return SecretKey(KeySeed{system_entropy().bytes}); }
 
-void find_on_other_machines(std::span<MissingKey> missing, const fs::path& fleet_folder) {
+std::vector<fs::path> files_that_may_be_keys(const fs::path& folder) {
+  constexpr std::size_t kDigits = 64;
+  constexpr std::size_t kMostThatAnEditorAdds = 8;
+  std::vector<fs::path> files;
+  for (const fs::path place : {"", "keys"}) {
+    std::error_code absent;
+    for (const auto& entry : fs::directory_iterator(folder / place, absent)) {
+      const std::uintmax_t size = entry.file_size(absent);
+      if (entry.path().extension() == ".key" || (size >= kDigits && size <= kDigits + kMostThatAnEditorAdds)) {
+        files.push_back(place / entry.path().filename());
+      }
+    }
+  }
+  return files;
+}
+
+void find_on_other_machines(std::span<MissingKey> missing, const fs::path& fleet_folder,
+                            const std::set<fs::path>& key_files) {
   std::map<fs::path, std::vector<fs::path>> machines_with;
   std::error_code absent;
   for (const fs::path& machine : fs::directory_iterator(fleet_folder, absent)) {
@@ -34,7 +58,7 @@ void find_on_other_machines(std::span<MissingKey> missing, const fs::path& fleet
   }
   for (MissingKey& key : missing) {
     for (const fs::path& machine : machines_with[key.file]) {
-      require_given_up(machine, key);
+      require_given_up(machine, key, key_files);
       const fs::path other = std::exchange(key.found_at, machine / key.file);
       if (other.empty() || read_key_file(other).public_key() == read_key_file(key.found_at).public_key()) continue;
       throw Error("{} and {} are different keys. Move the one that the directory lists to {}", other.string(),

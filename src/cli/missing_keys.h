@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <span>
 
 #include "config/node_files.h"
@@ -17,9 +18,13 @@ struct MissingKey {
   std::filesystem::path found_at;  // Empty if it has to be made.
 };
 
+// In a node's folder and its keys/, and relative to the first. `keygen` takes any name.
+std::vector<std::filesystem::path> files_that_may_be_keys(const std::filesystem::path& folder);
+
 // Looks in the folders of the fleet's other machines, as after a relay has moved. Throws Error if one of those still
-// hosts the relay, or if they have different keys for it.
-void find_on_other_machines(std::span<MissingKey> missing, const std::filesystem::path& fleet_folder);
+// hosts the relay, or if it is not sure which file is its key. `key_files` are those of all the fleet's relays.
+void find_on_other_machines(std::span<MissingKey> missing, const std::filesystem::path& fleet_folder,
+                            const std::set<std::filesystem::path>& key_files);
 
 // The ids that would get a new key, although their node's copy of the directory lists them. It may have no copy yet.
 std::vector<std::string> listed_already(std::span<const MissingKey> missing, const std::filesystem::path& directory);

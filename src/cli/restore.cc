@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/client_options.h"
+#include "cli/missing_keys.h"
 #include "cli/newest_seals.h"
 #include "config/node_files.h"
 #include "files/utc_time.h"
@@ -11,27 +12,20 @@ namespace driftway {
 namespace {
 
 constexpr std::size_t kSeedsOfRestoredNode = 8;
-constexpr std::size_t kKeyDigits = 64;  // An editor may add a byte order mark, and line ends.
-constexpr int kWaitsForGenesis = 5;     // It has every founder, so it may be megabytes long.
+constexpr int kWaitsForGenesis = 5;  // It has every founder, so it may be megabytes long.
 
 using KeyFiles = std::map<PublicKey, std::filesystem::path>;
 
-// `keygen` takes any name. A file that is not named like a key is passed over if it cannot be read as one.
+// A file that is not named like a key is passed over if it cannot be read as one.
 KeyFiles key_files_in(const std::filesystem::path& folder) {
   KeyFiles files;
-  for (const std::filesystem::path place : {"", "keys"}) {
-    std::error_code absent;
-    for (const auto& entry : std::filesystem::directory_iterator(folder / place, absent)) {
-      const std::filesystem::path name = place / entry.path().filename();
-      if (name.extension() == ".key") {
-        files[read_key_file(entry).public_key()] = name;
-      } else if (const std::uintmax_t size = entry.file_size(absent); size >= kKeyDigits && size <= kKeyDigits + 8) {
-        try {
-          files.try_emplace(read_key_file(entry).public_key(), name);
-        } catch (const Error& cause) {
-          tell("passed over what may be a key: {}", cause.what());
-        }
-      }
+  for (const std::filesystem::path& file : files_that_may_be_keys(folder)) {
+    try {
+      std::filesystem::path& chosen = files[read_key_file(folder / file).public_key()];
+      if (chosen.extension() != ".key") chosen = file;
+    } catch (const Error& cause) {
+      if (file.extension() == ".key") throw;
+      tell("passed over what may be a key: {}", cause.what());
     }
   }
   if (files.empty())

@@ -15,6 +15,7 @@ namespace {
 constexpr Milliseconds kBetweenLooksOfWatch{200};
 constexpr Milliseconds kBetweenLooksAtCouriers{2};
 constexpr Seconds kLongestDelivery{65};  // A hook is ended after a minute. A webhook has --timeout more.
+constexpr Seconds kLongestWaitForRefresh{40};
 
 struct WatchOptions {
   std::vector<std::string> relays;
@@ -82,8 +83,17 @@ class WatchRun {
     if (is_news && is_saved_) missed_.note_committee({watcher_.memory().epoch});
   }
 
-  // A refresh that never ends, as on a disk that hangs, must not keep that from being told.
-  bool is_look_overdue() const { return watcher_.has_gone_stale(by_steady_clock()) && shown_; }
+  // A refresh that never ends, as on a disk that hangs, must not keep that from being told. But after a pause of this
+  // process, the refresh needs its chance first.
+  bool is_look_overdue() {
+    const SteadyTime now = clock_.now().steady;
+    if (!shown_ || !watcher_.has_gone_stale(by_steady_clock())) {
+      found_stale_at_.reset();
+    } else if (!found_stale_at_) {
+      found_stale_at_ = now;
+    }
+    return found_stale_at_ && now >= *found_stale_at_ + kLongestWaitForRefresh;
+  }
   bool is_saved() const { return is_saved_; }
 
   // Moves every channel's messages on, without waiting. Returns whether any is still on its way.
@@ -173,6 +183,7 @@ class WatchRun {
 
   SystemClock clock_;
   Now last_news_at_ = clock_.now();
+  std::optional<SteadyTime> found_stale_at_;
   WatchFolder& folder_;
   std::filesystem::path file_;  // Empty for a test, which may run beside the real watch.
   bool is_saved_ = true;

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "files/content.h"
 #include "files/csv_records.h"
@@ -92,6 +93,12 @@ std::string_view signed_part(std::string_view text, std::string_view name) {
   return text.starts_with(kSignedMark) ? text : std::string_view();
 }
 
+std::optional<std::size_t> stated_count_of(std::string_view text) {
+  const std::vector<std::string> words = words_in(text.substr(0, first_line_size(text)), kBetweenFields);
+  if (words.size() < 3 || words[0] != "#" || words[2] != "relays") return std::nullopt;
+  return parse_number<std::size_t>(words[1]);
+}
+
 }  // namespace
 
 std::optional<Edition> edition_of(std::string_view text, std::string_view name, const DirectoryTrust& trust) {
@@ -127,12 +134,20 @@ DirectoryCopy parse_directory(std::string_view text, std::string_view name, cons
     if (!copy.edition) copy.order.emplace_back(row.text("id"));
   });
   if (copy.directory.by_id.empty()) throw Error("{} lists no relay", name);
-  copy.is_counted = from_first_word(text, name).starts_with(count_line(copy.order.size()));
+  copy.stated_count = stated_count_of(from_first_word(text, name));
   return copy;
 }
 
 Directory read_directory_file(const std::filesystem::path& file) {
-  return parse_directory(read_file(file), file.string()).directory;
+  DirectoryCopy copy = parse_directory(read_file(file), file.string());
+  refuse_fewer_than_stated(copy, file.string());
+  return std::move(copy.directory);
+}
+
+void refuse_fewer_than_stated(const DirectoryCopy& copy, std::string_view name) {
+  if (copy.stated_count <= copy.directory.by_id.size()) return;
+  throw Error("{} is cut short: its first line says {} relays, and it lists {}", name, *copy.stated_count,
+              copy.directory.by_id.size());
 }
 
 void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now) {

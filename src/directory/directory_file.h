@@ -27,8 +27,8 @@ struct DirectoryCopy {
   std::optional<Edition> edition;  // Empty for a plain CSV file.
 
   // Only of a plain file:
-  std::vector<std::string> order;  // The ids, row by row.
-  bool is_counted = false;         // Its first line is the count_line of its rows.
+  std::vector<std::string> order;           // The ids, row by row.
+  std::optional<std::size_t> stated_count;  // By a count_line at its start.
 };
 
 // What a reader demands of a copy.
@@ -59,5 +59,7 @@ std::string signed_directory_text(std::string_view csv, Edition edition, const S
 
 // The maintainer's note to itself in that line, which is not signed: the time of the Tor list that it was made from.
 std::optional<WallTime> source_time_of(std::string_view text, std::string_view name);
+
+void refuse_fewer_than_stated(const DirectoryCopy& copy, std::string_view name);  // Throws Error.
 
 }  // namespace driftway

@@ -16,6 +16,10 @@ std::string through_signed_line(std::string_view text) {
   return std::string(text.substr(0, mark + first_line_size(text.substr(mark))));
 }
 
+std::string patch_url(std::string url) {
+  return url.insert(std::min(url.find_first_of("?#"), url.size()), kPatchSuffix);
+}
+
 bool ends_its_line(std::string_view text) { return text.ends_with('\n') || text.ends_with('\r'); }
 
 bool has_every_row_of(const Directory& old, const Directory& fresh) {
@@ -80,6 +84,7 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
   const Digest hash = hash_bytes("directory text", bytes_of(text));
   if (hash == kept_text_) return;
   DirectoryCopy fresh = parse_directory(text, name, feed_.trust);
+  refuse_fewer_than_stated(fresh, name);
   if (feed_.trust.signer && fresh.edition && fresh.edition != edition_) {
     refuse_future_edition(*fresh.edition, name, now);
     if (edition_ && fresh.edition->published_at <= edition_->published_at) {
@@ -92,7 +97,7 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
         "{} looks cut short: it drops or changes relays, and no longer ends with a line end. If it is whole, add one",
         name);
   }
-  if (!fresh.edition && !fresh.is_counted && may_have_lost_rows(order_, fresh)) {
+  if (!fresh.edition && fresh.stated_count != fresh.order.size() && may_have_lost_rows(order_, fresh)) {
     throw Error(
         "{} may be cut short: it drops relays, and does not end as it did. If it is whole, make its first line {:?}",
         name, count_line(fresh.order.size()));
@@ -130,7 +135,7 @@ bool DirectoryWatch::keep_up_cheaply(WallTime now, const std::stop_token& stop) 
   try {
     const std::string last = read_file(feed_.spare);
     const std::string patch =
-        download_start(feed_.url.with_secret() + kPatchSuffix, last.size(), feed_.download_mbit, stop);
+        download_start(patch_url(feed_.url.with_secret()), last.size(), feed_.download_mbit, stop);
     take(text_of(apply_patch(bytes_of(patch), bytes_of(last), 2 * last.size())), feed_.url.shown(), now);
   } catch (const Error&) {
     return false;  // The server has no patch, or this node has missed an edition.

@@ -42,6 +42,7 @@ class RosterEdit {
     const std::optional<KeptStanding> given =
         succession ? reclaim(former_, entry.description, succession->old_key) : std::nullopt;
     relay->standing = given.value_or(own.value_or(KeptStanding{}));
+    if (succession && rules_.passes_on_earlier_claims) pass_on(former_, relay->id(), succession->old_key, entry.key);
     taken_.erase(relay->entry.key);
     taken_.insert(entry.key);
     relay->entry = entry;

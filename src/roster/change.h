@@ -44,6 +44,7 @@ struct ChangeRules {
   decltype(&driftway::remember) remember = driftway::remember;
   ListingRules listing = ListingRules::current();
   std::size_t most_relays = kMostRelays;
+  bool passes_on_earlier_claims = true;  // From version 4 on.
 };
 
 // What a block does to the roster, once its close is noted: it applies the checked changes in

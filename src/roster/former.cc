@@ -45,6 +45,21 @@ std::optional<KeptStanding> reclaim(FormerRelays& former, const Description& rel
   return standing;
 }
 
+void pass_on(FormerRelays& former, const std::string& id, const PublicKey& from, const PublicKey& to) {
+  if (from == to) return;
+  FormerRelays of_id;
+  std::ranges::copy_if(former, std::back_inserter(of_id), [&](const FormerRelay& each) { return each.id == id; });
+  std::erase_if(former, [&](const FormerRelay& each) {
+    if (each.id != id) return false;
+    const Description claimed{.id = id, .claim = each.claim};
+    const std::optional<KeptStanding> own = remembered(of_id, claimed, to);
+    return own && remembered(of_id, claimed, from) && each.key == (own->witness ? from : to);
+  });
+  for (FormerRelay& each : former) {
+    if (each.id == id && each.key == from) each.key = to;
+  }
+}
+
 void age(FormerRelays& former) {
   for (FormerRelay& each : former) {
     ++each.epochs_away;

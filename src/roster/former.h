@@ -29,6 +29,10 @@ std::optional<KeptStanding> remembered(const FormerRelays& former, const Descrip
 // Takes that out.
 std::optional<KeptStanding> reclaim(FormerRelays& former, const Description& relay, const PublicKey& key);
 
+// Gives `to` all that `from` has under that id. For a claim that both have, `to` keeps its own only if that is a
+// witness's.
+void pass_on(FormerRelays& former, const std::string& id, const PublicKey& from, const PublicKey& to);
+
 // One epoch passes. Forgets what is too old, and the oldest of too many, for one id or in all.
 void age(FormerRelays& former);
 

@@ -88,6 +88,14 @@ Claim place_of_probe(const json::object& probe) {
   return make_claim(country, *latitude, *longitude);
 }
 
+// Atlas goes on listing the last address of a probe that is gone, though another host may have it by now.
+bool is_gone(const json::object& probe) {
+  const json::object* status = field_of(probe, {"status"}).if_object();
+  const std::string_view name =
+      string_in(status != nullptr ? field_of(*status, {"name"}) : field_of(probe, {"status_name"}));
+  return name == "Abandoned" || name == "Written Off" || !field_of(probe, {"date_decommissioned"}).is_null();
+}
+
 }  // namespace
 
 void parse_atlas_pings(std::string_view text, std::string_view name, const Notice& notice,
@@ -136,7 +144,7 @@ std::vector<AtlasProbe> parse_atlas_probes(std::string_view text, std::string_vi
     }
     for (const std::string_view key : {"address_v4", "address_v6", "ip_v4", "ip_v6", "fqdn"}) {
       const std::string_view alias = string_in(field_of(probe, {key}));
-      if (!alias.empty()) probes.back().aliases.emplace_back(alias);
+      if (!alias.empty() && (key == "fqdn" || !is_gone(probe))) probes.back().aliases.emplace_back(alias);
     }
   };
   double promised = 0;

@@ -36,10 +36,7 @@ std::string_view advice_on(client::Cause cause) {
 
 Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::move(settings)) {
   try {
-    if (saved.empty()) return;
-    const auto fields = nlohmann::json::parse(saved);
-    fields.get_to(memory_);
-    memory_.posted = fields.value("posted", memory_.posted);  // Older states lack it.
+    if (!saved.empty()) nlohmann::json::parse(saved).get_to(memory_);
   } catch (const nlohmann::json::exception&) {
     throw Invalid("it is damaged, or is not a state of watch");
   }
@@ -48,11 +45,7 @@ Watcher::Watcher(Settings settings, std::string_view saved) : settings_(std::mov
   std::erase_if(memory_.waiting, [&](const Change& each) { return !memory_.relays.contains(each.id); });
 }
 
-std::string Watcher::saved() const {
-  nlohmann::json fields = memory_;
-  fields["posted"] = memory_.posted;
-  return fields.dump() + "\n";
-}
+std::string Watcher::saved() const { return nlohmann::json(memory_).dump() + "\n"; }
 
 // A relay is expected to be verified, so one that is new to the watch and is not makes a change, which is due at once.
 // So are the changes of a machine whose relays now all stand alike, unless it has just lost them for several reasons.
@@ -139,11 +132,12 @@ void Watcher::post_changes(std::vector<Change> changes, WallTime now) {
   if (!changes.empty()) post(has_loss ? kLost : kRegained, now, "", std::move(changes));
 }
 
-// Its id leaves out the time, so that a message which could not be saved gets the same one when it is made again.
+// A change that could not be saved keeps its id when it is found again. But without a record, only the time tells one
+// lack of a verdict from the next.
 void Watcher::post(std::string event, WallTime now, std::string note, std::vector<Change> changes) {
   Message message{.event = std::move(event), .epoch = memory_.epoch, .relays = std::move(changes)};
-  const std::int64_t serial = message.event == kTest ? now.time_since_epoch().count() : memory_.posted++;
-  const std::string named = fmt::format("{} {} {} {}", serial, memory_.network, settings_.relays, message.csv());
+  const std::int64_t made_at = message.relays.empty() ? now.time_since_epoch().count() : 0;
+  const std::string named = fmt::format("{} {} {} {}", made_at, memory_.network, settings_.relays, message.csv());
   message.id = to_hex(hash_bytes("watch message", bytes_of(named))).substr(0, kMessageIdDigits);
   message.time = utc_text(now);
   message.note = std::move(note);

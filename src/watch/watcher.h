@@ -41,7 +41,6 @@ class Watcher {
     std::map<std::string, Condition> relays;
     std::vector<Change> waiting;
     std::vector<Owed> owed;
-    std::int64_t posted = 0;  // Messages, ever.
   };
 
   // `saved` is empty at first. Throws Invalid if it is not what the method of that name gave.

@@ -72,6 +72,14 @@ TEST_F(Following, APlainFileBansIfItEndsAsItDidOrCountsItsRows) {
   EXPECT_EQ(relays_after(watch, counted_text(2)), 2);
 }
 
+TEST_F(Following, APlainFileWithFewerRowsThanItCountsIsRefusedThoughItEndsAsItDid) {
+  feed.trust.signer.reset();
+  DirectoryWatch watch = start_on(plain_text(5));
+  const std::string without_the_first = plain_text(0) + plain_text(5).substr(plain_text(1).size());
+  EXPECT_EQ(relays_after(watch, count_line(5) + "\n" + without_the_first), 5);
+  EXPECT_THAT(watch.problem(), HasSubstr("says 5 relays, and it lists 4"));
+}
+
 TEST_F(Following, AWriterThatNeverEndsItsLastLineCanBan) {
   feed.trust.signer.reset();
   const auto unended = [](int relays) { return counted_text(relays).substr(0, counted_text(relays).size() - 1); };

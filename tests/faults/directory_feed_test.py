@@ -185,6 +185,33 @@ class DirectoryFeedTest(NetworkTest):
         self.assertTrue(until(lambda: node.status()["directory_published_ms"] > second))
         self.assertGreater(time.monotonic() - began, 0.7 * 8 * len(rows) / 40e6)
 
+    def test_a_url_is_used_as_given_on_a_server_that_refuses_ranges(self):
+        asked, published = [], self.published
+
+        class Strict(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                asked.append(self.path)
+                status = 416 if "Range" in self.headers else 200 if self.path in paths else 404
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(published.read_bytes() if status == 200 else b"")
+
+        paths = {"/feed/": self.tor_relay(), "/directory.csv?token=1": self.tor_relay()}
+        self.make_genesis(epoch_seconds=3, first_close_in=3600)
+        self.publish("--valid-epochs", 1000)
+        threading.Thread(target=http.server.HTTPServer(("10.0.0.1", 8080), Strict).serve_forever, daemon=True).start()
+        for path, node in paths.items():
+            node.set("directory", f"http://10.0.0.1:8080{path}")
+            node.start("--new")
+            first = need(lambda node=node: node.status().get("directory_published_ms"), "the start")
+        self.publish("--valid-epochs", 1000)
+        self.assertTrue(until(lambda: all(node.status()["directory_published_ms"] > first for node in paths.values())))
+        self.assertIn("/directory.csv.patch?token=1", asked)
+
+    def test_a_printed_directory_counts_its_relays(self):
+        (self.folder / "plain.csv").write_text(f"id,key,address\nada,{self.signer},192.0.2.1\n")
+        self.assertRegex(run(PROGRAM, "directory", "--directory", self.folder / "plain.csv"), "^# 1 relays\nid,key")
+
     def test_a_server_that_trickles_is_named_after_an_epoch(self):
         node = self.tor_relay()
         self.make_genesis(epoch_seconds=3, first_close_in=3600)

@@ -69,6 +69,16 @@ class WatchTest(NetworkTest):
         self.addCleanup(tracer.kill)
         promise(until(lambda: "no-verdict" in [each["event"] for each in self.messages()]), "the hook hears nothing")
 
+    def test_a_pause_of_its_own_raises_no_alarm(self):
+        (node,) = self.launch(1, "--valid-epochs", 1000)
+        watch = self.start_watch("n1r0")
+        watch.send_signal(signal.SIGSTOP)  # Just after a refresh, so that none is cut off.
+        later = self.watched_epoch() + 3
+        need(lambda: node.latest() >= later, "its verdict to go stale")
+        watch.send_signal(signal.SIGCONT)
+        need(lambda: self.watched_epoch() > later, "its next verdicts")
+        self.assertNotIn("no-verdict", [each["event"] for each in self.messages()])
+
     def test_one_look_delivers_a_backlog_of_slow_hooks_and_repeats_none(self):
         self.miss_a_loss()
         told = self.folder / "told"

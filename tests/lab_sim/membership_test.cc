@@ -289,8 +289,26 @@ TEST(Membership, GoingBackToAForgottenKeyKeepsItsStandingThoughTheInterimKeyHasS
   }
 }
 
-TEST(Membership, AnOldKeyIsNeededWhileItHasTheStandingOfAnEarlierClaim) {
+TEST(Membership, ANewKeyGetsTheStandingOfAnEarlierClaimToo) {
   Scene scene(seven_nodes());
+  scene.run_epochs(1);
+  std::vector<HostedRelay>& relays = scene.node(3).installation.settings.relays;
+  const Description first = relays.front().description;
+  relays.front().leaving = true;
+  relays.push_back({scene.simulation.population.new_key(first.id), first});
+  relays.back().description.claim = {{{'I', 'S'}}, {641, -219}};
+  scene.list(relays.back());
+  scene.node(3).restart();
+  scene.run_epochs(6);  // Until the old key has no seat.
+  relays.erase(relays.begin());
+  relays.back().description = first;
+  scene.node(3).restart();
+  scene.run_epochs(2);
+  EXPECT_TRUE(scene.enrolled(first.id)->standing.witness);
+}
+
+TEST(Membership, AnOldKeyIsNeededWhileItHasTheStandingOfAnEarlierClaim) {
+  Scene scene(on_version_2(seven_nodes()));
   scene.run_epochs(1);
   std::vector<HostedRelay>& relays = scene.node(3).installation.settings.relays;
   const Description first = relays.front().description;

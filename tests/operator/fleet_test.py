@@ -41,6 +41,9 @@ class Fleet(OperatorTest):
         renamed = ("c,r1,", "b,r2,", "b,r3,")
         self.assertIn("still has it", failure(*init, *self.inventory(*renamed)))
         (self.folder / "a/node.toml").unlink()
+        run("keygen", self.folder / "a/keys/successor")
+        self.assertIn("Move the one that the directory lists", failure(*init, *self.inventory(*renamed)))
+        (self.folder / "a/keys/successor").unlink()
         self.assertEqual(keys(*renamed), first)
 
     def test_a_listed_relay_gets_no_new_key_unasked(self) -> None:

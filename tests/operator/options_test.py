@@ -115,6 +115,12 @@ class Options(OperatorTest):
         self.assertEqual(run("genesis", *reversed(requests), *options), first)
         self.genesis.unlink()
 
+    def test_genesis_questions_a_term_that_outlasts_its_checkpoint(self) -> None:
+        request = self.enlist("ada", "--network", "trial").folder / "request.csv"
+        command = ["genesis", request, "--network", "trial", "--seed", SEED, "--out", self.genesis, "--term-epochs"]
+        self.assertIn("a term of over 30 days", failure(*command, 721))
+        run(*command, 720)
+
     def test_genesis_questions_addresses_that_cannot_be_meant(self) -> None:
         claim = ["--network", "trial", "--country", "DE", "--lat", 50.1, "--lon", 8.7, "--force"]
         addresses = {"ada": "192.0.2.1", "twin": "192.0.2.1", "private": "10.0.0.5", "local": "127.0.0.2"}

@@ -64,6 +64,16 @@ TEST_F(Changes, StandingSurvivesANewPortAndWaitsToBeVerifiedAtANewAddress) {
 
 TEST_F(Changes, TheOldKeyGivesItsStandingOnceAndOnlyForItsIdAndClaim) {
   EXPECT_EQ(enrol(8, description_of(8), 1), KeptStanding{});
+  EXPECT_EQ(enrol(7, relay, 0), KeptStanding{});
+  EXPECT_EQ(enrol(7, with_other_claim(relay), 1), KeptStanding{});
+  EXPECT_EQ(enrol(7, relay), earned);
+  EXPECT_EQ(enrol(6, relay, 1), KeptStanding{});
+  EXPECT_EQ(enrol(1, relay), KeptStanding{});
+}
+
+TEST_F(Changes, BeforeVersion4TheOldKeyMustSignForEachClaim) {
+  rules.passes_on_earlier_claims = false;
+  EXPECT_EQ(enrol(8, description_of(8), 1), KeptStanding{});
   EXPECT_EQ(enrol(7, with_other_claim(relay), 1), KeptStanding{});
   EXPECT_EQ(enrol(7, relay, 0), KeptStanding{});
   EXPECT_EQ(enrol(7, relay, 1), earned);

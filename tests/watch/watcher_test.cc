@@ -141,24 +141,17 @@ TEST_F(WatcherTest, AClockThatIsBehindIsToldAtOnceAndOnlyAVerdictEndsThat) {
   EXPECT_THAT(last.text(), HasSubstr("clock"));
   const std::string first = last.id;
   see(5, well);
-  watcher.check_freshness(client::Cause::kWrongClock, WallTime{kHour});
+  watcher.check_freshness(client::Cause::kWrongClock, WallTime{2 * kHour});
   EXPECT_THAT(told(), ElementsAre("Fresh verdicts are back", "No fresh verdict can be had"));
   EXPECT_NE(last.id, first);
 }
 
-TEST_F(WatcherTest, AMessageThatWasNeverSavedIsMadeAgainWithTheSameId) {
+TEST_F(WatcherTest, TwoOutagesHaveDifferentIdsThoughNeitherWasSaved) {
   see(1, well);
   Watcher after_a_restart(settings, watcher.saved());
   watcher.check_freshness(client::Cause::kNoVerdict, WallTime{4 * kHour});
-  after_a_restart.check_freshness(client::Cause::kNoVerdict, WallTime{5 * kHour});
-  EXPECT_EQ(after_a_restart.next_for("hook")->id, watcher.next_for("hook")->id);
-}
-
-TEST_F(WatcherTest, AStateWithoutACountOfMessagesOpens) {
-  watcher = Watcher(settings, R"({"closed_at_ms":0,"epoch":7,"format":1,"fresh_until_ms":0,"lacks_verdict":false,
-      "network":"00","owed":[],"relays":{"a1":{"reason":"offline","status":"unverified"}},"waiting":[]})");
-  see(8, well);
-  EXPECT_THAT(told(), ElementsAre("1 relay of a regained verification"));
+  after_a_restart.check_freshness(client::Cause::kNoVerdict, WallTime{9 * kHour});
+  EXPECT_NE(after_a_restart.next_for("hook")->id, watcher.next_for("hook")->id);
 }
 
 TEST_F(WatcherTest, ARelaunchedNetworkCountsItsEpochsAfresh) {

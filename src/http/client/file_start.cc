@@ -9,6 +9,7 @@ namespace driftway {
 std::string download_start(const Url& url, std::size_t enough_bytes, std::uint32_t mbit, const std::stop_token& stop) {
   constexpr int kBetweenLooksMs = 100;
   constexpr long kPartialContent = 206;
+  constexpr long kRangeNotSatisfiable = 416;
   HttpTransfer transfer(kDefaultSourcePatience);
   CURL* handle = transfer.prepare(url, "", HttpTransfer::Clock::now() + HttpTransfer::kLongestDownload);
   curl_easy_setopt(handle, CURLOPT_MAX_RECV_SPEED_LARGE, curl_off_t{mbit} * 1'000'000 / 8);
@@ -27,6 +28,8 @@ std::string download_start(const Url& url, std::size_t enough_bytes, std::uint32
     if (const CURLMsg* ended = curl_multi_info_read(multi.get(), &count)) {
       const long status = transfer.status(ended->data.result);
       if (status == std::to_underlying(HttpStatus::kOk) || status == kPartialContent) return std::move(transfer.body());
+      if (status == kRangeNotSatisfiable && enough_bytes != kWholeFile)
+        return download_start(url, kWholeFile, mbit, stop);
       throw Error("{}", transfer.cause());
     }
     if (transfer.body().size() >= enough_bytes) return std::move(transfer.body());

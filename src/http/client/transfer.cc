@@ -54,7 +54,7 @@ HttpTransfer::HttpTransfer(Milliseconds patience, std::string proxy) : patience_
 CURL* HttpTransfer::prepare(const Url& base, std::string_view path, Clock::time_point deadline,
                             std::size_t largest_bytes) {
   std::string_view root = base.with_secret();
-  if (root.ends_with('/')) root.remove_suffix(1);
+  if (root.ends_with('/') && path.starts_with('/')) root.remove_suffix(1);
   url_ = fmt::format("{}{}", root, path);
   body_.clear();
   largest_bytes_ = largest_bytes;

@@ -43,6 +43,7 @@ Rules third_rules() {
                  const Measurements& measurements, Epoch epoch) {
                 return rule3::explain(parameters.model, kSubjectsOfRule3(auditees), draw, measurements, epoch);
               },
+          .changes = {.passes_on_earlier_claims = false},
           .has_tickets = true};
 }
 
@@ -66,7 +67,9 @@ Rules with_old_rule(auto old_judge, auto old_explain) {
               },
           .draw_committee = rule2::draw_committee,
           .draws_for_new_rules = false,
-          .changes = {.listing = rule2::listing_rules(), .most_relays = format2::kMostRelays},
+          .changes = {.listing = rule2::listing_rules(),
+                      .most_relays = format2::kMostRelays,
+                      .passes_on_earlier_claims = false},
           .expire_stated =
               [](Roster& roster, const Roster& before, Epoch epoch) {
                 expire_stated(roster, before, epoch);

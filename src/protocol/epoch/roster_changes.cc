@@ -156,7 +156,7 @@ std::string RosterChanges::reason_to_keep(const HostedRelay& leaving) const {
   };
   if (std::ranges::any_of(local_.settings.relays, awaits_standing))
     return "its standing has yet to pass to the new key";
-  // A key gives only the standing of the claim that its successor makes.
+  // Before version 4, a key gives only the standing of the claim that its successor makes.
   for (const FormerRelay& former : context_.state.former) {
     if (former.key != key || former.id != leaving.description.id || !former.standing.witness) continue;
     const std::optional<RelayIndex> index = find_relay(context_.state.roster, former.id);

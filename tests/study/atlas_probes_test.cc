@@ -1,0 +1,25 @@
+#include <gmock/gmock.h>
+
+#include "study/atlas.h"
+
+namespace driftway {
+namespace {
+
+std::vector<std::string> aliases_of_probe_with(std::string_view fields) {
+  const std::string probe = fmt::format(
+      R"({{"id":1,"latitude":50.1,"longitude":8.7,"country_code":"DE","address_v4":"192.0.2.1",{}}})", fields);
+  return parse_atlas_probes(probe, "probes.json", [](const auto& /*notice*/) {}).at(0).aliases;
+}
+
+TEST(AtlasProbes, ThatAreGoneKeepNoAddress) {
+  for (const char* gone : {R"("status":{"id":3,"name":"Abandoned"})", R"("status":3,"status_name":"Abandoned")",
+                           R"("date_decommissioned":"2020-01-01")"}) {
+    EXPECT_THAT(aliases_of_probe_with(gone), testing::IsEmpty()) << gone;
+  }
+  for (const char* there : {R"("status":{"id":2,"name":"Disconnected"})", R"("date_decommissioned":null)"}) {
+    EXPECT_THAT(aliases_of_probe_with(there), testing::ElementsAre("192.0.2.1")) << there;
+  }
+}
+
+}  // namespace
+}  // namespace driftway
