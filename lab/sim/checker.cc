@@ -22,6 +22,17 @@ Bitmap named_by_more_than_f(const std::vector<Part>& lists, Bitmap List::* field
   return named;
 }
 
+// A store that was away cannot tell that report from another store's. Only nodes sign short ones.
+bool was_last_reported_by_a_sender(const ReferenceLog& reference, const PublicKey& key, Epoch before) {
+  const Context& context = *reference[before].context;
+  const std::optional<RelayIndex> relay = context.relay_with(key);
+  const std::optional<Epoch> last = relay ? context.state.roster[relay->value].last_report : std::nullopt;
+  if (!last || !context.has_tickets()) return false;
+  const std::optional<RelayIndex> then = reference[*last].context->relay_with(key);
+  return then &&
+         !body_of<Report>(find_part(reference[*last].block->body[Section::kReports], then->value)->bytes).is_short;
+}
+
 std::string name_of(Topic topic) {
   if (topic.kind == Kind::kList) return "list";
   if (topic.kind == Kind::kProposal) return "proposal";
@@ -164,7 +175,8 @@ void Checker::check_keys(const Machine& machine) {
     return amnesia_[relay.key.public_key()].has_forgotten;
   });
   for (const PublicKey& key : std::exchange(free_keys_[machine.host], machine.head().hosted.value())) {
-    demand(has_forgotten || !machine.holds_back(key) || has_lost_sight_of(key, machine.head()),
+    demand(has_forgotten || !machine.holds_back(key) || has_lost_sight_of(key, machine.head()) ||
+               was_last_reported_by_a_sender(reference_, key, machine.head().epoch),
            "Abstention: node {} has lost nothing, and yet believes that it has", machine.host);
   }
   const auto stored = machine.disk.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});

@@ -120,7 +120,7 @@ BUGS = [
     ),
     Bug("one-peer-asked-only", "protocol/peers/gossip.cc", "lapsed_.push_back(request);", ""),
     Bug("word-never-expires", "protocol/sync/catch_up.h", " && level_.holds()", ""),
-    Bug("openings-unchecked", "protocol/epoch/sealer.cc", " || !verify_opening(sharing, *sum, seat, opening)", ""),
+    Bug("openings-unchecked", "protocol/epoch/sealer.cc", "= verify_opening(sharing, *sum, seat, opening)", "= true"),
     Bug("speculation-on-other-bytes", "protocol/epoch/speculation.cc", "pooled[section] == expected && ", ""),
     # Last, because nearly everything is compiled again.
     Bug("quorum-one-too-small", "roster/committee.h", "(seats + most_faulty()) / 2 + 1", "(seats + most_faulty()) / 2"),
@@ -150,7 +150,7 @@ BUGS_FOR_SCENARIOS = [
         "return usual_if(renewal_is_due_ && ticket_slot_of(context_, key) < context_.keys.size());",
     ),
     Bug("only-seats-draw", GUARD, "renewal_is_due_ || moves_.has_lost(key)", "false"),
-    Bug("taker-defends", GUARD, "= !moves_.has_taken(key);", "= true;"),
+    Bug("taker-defends", GUARD, "return moves_.has_taken(key) &&", "return false &&"),
     Bug("reports-date-no-store", HELD, "outdated.insert(key);", ";"),
     Bug("leaver-has-no-slot", GUARD, "if (!ticket_slot_of(context_, key))", "if (!context_.relay_with(key))"),
     Bug("no-replacement", GUARD, "? TicketRank::kReplacement", "? TicketRank::kUsual"),

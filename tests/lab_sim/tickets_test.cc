@@ -14,6 +14,11 @@ bool holds_any_seat_back(const Machine& machine) { return !machine.view().abstai
 
 void doubt(Scene& scene, Machine& machine) { scene.faults.lose_disk(machine, Loss::kDoubted, machine.disk); }
 
+Machine& first_without_a_seat(Scene& scene) {
+  return *std::ranges::find_if(scene.simulation.machines,
+                               [](const Machine& node) { return node.view().seats.empty(); });
+}
+
 // As an image of its whole disk, on another machine.
 Machine& clone_of(Scene& scene, Machine& original, const Disk& image) {
   Installation copy = original.installation;
@@ -196,14 +201,30 @@ TEST(Tickets, OfAnImageAreSuspendedThoughItIsRestartedInTheOneEpochThatOutdatesI
   Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
   scene.run_epochs(2);
   scene.simulation.run_for(Seconds{10});
-  Machine& node =
-      *std::ranges::find_if(scene.simulation.machines, [](const Machine& each) { return each.view().seats.empty(); });
+  Machine& node = first_without_a_seat(scene);
   const Disk image = node.disk;
   scene.run_epochs(2);
   scene.faults.lose_disk(node, Loss::kRolledBack, image);
   for (int ms = 0; ms < 20'000 && node.head().epoch == Epoch{2}; ++ms) scene.simulation.run_for(Time{1});
   ASSERT_EQ(node.head().epoch, Epoch{3});
   node.restart();
+  scene.simulation.run_for(Seconds{20});
+  EXPECT_TRUE(node.has_quarantine());
+}
+
+TEST(Tickets, OfAnImageAreSuspendedByTheReportOfItsOwnEpoch) {
+  Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  Machine& node = first_without_a_seat(scene);
+  const Disk image = node.disk;
+  scene.run_to_close(Seconds{-1});
+  node.kill();
+  scene.run_epochs(1);
+  node.start();
+  scene.simulation.run_for(Seconds{20});
+  EXPECT_FALSE(node.has_quarantine());
+  scene.faults.lose_disk(node, Loss::kRolledBack, image);
   scene.simulation.run_for(Seconds{20});
   EXPECT_TRUE(node.has_quarantine());
 }
@@ -241,6 +262,24 @@ TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
         scene.simulation.run_for(Seconds{20});
         ASSERT_EQ(first.view().abstains_because, "") << scene.open_epoch().value;
       }
+    }
+  }
+}
+
+TEST(Tickets, StayWithANewDiskThoughASecondMachineStartsJustAfterItHasTakenThem) {
+  for (const std::uint32_t lost_in : {3, 4}) {
+    Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 13});
+    scene.run_epochs(lost_in);
+    scene.simulation.run_for(Seconds{10});
+    Machine& node = *std::ranges::min_element(scene.simulation.machines, {},
+                                              [](const Machine& each) { return each.view().seats.size(); });
+    scene.faults.lose_disk(node, Loss::kEmptied, {});
+    scene.run_epochs(1);
+    scene.faults.lose_disk(clone_of(scene, node, node.disk), Loss::kEmptied, {});
+    for (int epoch = 0; epoch < 8; ++epoch) {
+      scene.run_epochs(1);
+      scene.simulation.run_for(Seconds{20});
+      ASSERT_EQ(node.view().abstains_because, "") << lost_in << ", in epoch " << scene.open_epoch().value;
     }
   }
 }
@@ -417,8 +456,7 @@ TEST(Tickets, OfAnImageAndItsOriginalDifferThoughBothDrawInOneEpoch) {
 TEST(Tickets, AreDrawnAtOnceByARelayWithoutASeatThatHasLostItsDisk) {
   Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
   scene.run_epochs(2);
-  Machine& node =
-      *std::ranges::find_if(scene.simulation.machines, [](const Machine& each) { return each.view().seats.empty(); });
+  Machine& node = first_without_a_seat(scene);
   scene.faults.lose_disk(node, Loss::kEmptied, {});
   scene.run_epochs(1);
   EXPECT_FALSE(node.has_quarantine());

@@ -24,7 +24,7 @@ struct LocalState {
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
   Epoch caught_up_in;   // The last time.
-  Epoch last_attended;  // Every later epoch was over before this store got there.
+  Epoch last_attended;  // In which this store reported, or this run was level before the close.
   KeyWatch key_watch;
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
 

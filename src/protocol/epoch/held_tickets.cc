@@ -1,10 +1,9 @@
 #include "protocol/epoch/held_tickets.h"
 
+#include "protocol/epoch/journal.h"
+
 namespace driftway {
 namespace {
-
-// An epoch that the store entered while it was catching up, until it attends one.
-constexpr Key kEnteredBehind{Table::kTickets, {}, 2};
 
 std::map<PublicKey, Ticket> named_for(const HeldTickets& tickets, const State& state) {
   std::set<PublicKey> keys;
@@ -79,7 +78,6 @@ void erase_tickets(LocalState& local, Outbox& outbox) {
 }
 
 void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& left, const State& next) {
-  if (!local.caught_up_at) outbox.store({kEnteredBehind, encode(next.epoch)});
   if (next.epoch <= local.last_attended + 1) return;
   std::map<PublicKey, Epoch> drawn_in;
   const std::map<PublicKey, Ticket> named = named_for(local.tickets.value(), next);
@@ -101,14 +99,9 @@ void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& 
   suspend_tickets(local, outbox, outdated);
 }
 
-void attend(LocalState& local, Outbox& outbox, Epoch epoch) {
-  if (epoch <= local.last_attended) return;
-  local.last_attended = epoch;
-  if (local.archive.get(kEnteredBehind)) outbox.store({kEnteredBehind});
-}
-
 Epoch last_attended_epoch(const Archive& archive, const Head& head) {
-  return archive.get(kEnteredBehind) == encode(head.epoch) ? head.epoch - 1 : head.epoch;
+  const bool has_reports = !read_journal(archive, head.epoch).items.held({Kind::kReport}).empty();
+  return has_reports || head.epoch == Epoch{0} ? head.epoch : head.epoch - 1;
 }
 
 bool holds_ticket(const Archive& archive, const PublicKey& key, Ticket ticket) {

@@ -33,7 +33,6 @@ void erase_tickets(LocalState& local, Outbox& outbox);
 // In the commit that moves the head from `left` to `next`, by a seal or a skip. A key without a seat renews no ticket,
 // so its reports date the store instead: one from an epoch that the store missed shows that it may be an image.
 void suspend_outdated_tickets(LocalState& local, Outbox& outbox, const Context& left, const State& next);
-void attend(LocalState& local, Outbox& outbox, Epoch epoch);  // The store is level in it before its close, or measures.
 Epoch last_attended_epoch(const Archive& archive, const Head& head);  // At a start.
 
 // Whether the folder holds that ticket, and has not suspended it. One that has none yet counts as holding blank ones.

@@ -147,7 +147,7 @@ void OpenEpoch::on_message(LinkId link, const Message& message) {
 }
 
 void OpenEpoch::on_results(const ProbeResults& results) {
-  attend(local_, outbox_, results.epoch);
+  local_.last_attended = std::max(local_.last_attended, results.epoch);
   reporter_.on_results(results);
 }
 

@@ -8,6 +8,11 @@ constexpr int kCallsForTwins = 4;  // One can fail on a colluder, or on a node t
 constexpr Topic kTickets{Kind::kNonce};
 constexpr Key kTicketMoves{Table::kTickets, {}, 1};
 
+// A ticket by which a store takes a key back begins as the named one does, so that the taker can tell it from a third
+// store's.
+constexpr std::uint64_t kEchoedBits = std::uint64_t{0xffff} << 48;
+Ticket echoing(Ticket named, Ticket random) { return {(named.value & kEchoedBits) | (random.value & ~kEchoedBits)}; }
+
 }  // namespace
 
 TicketGuard::TicketGuard(const Context& context, const Roles& roles, LocalState& local, Outbox& outbox,
@@ -30,7 +35,7 @@ void TicketGuard::advance() {
     if (is_stalled && !std::exchange(has_drawn_for_the_needy_, true)) draw();
     return;
   }
-  if (!cutoff_.has_closed()) attend(local_, outbox_, context_.epoch());
+  if (!cutoff_.has_closed()) local_.last_attended = context_.epoch();
   look_for_twins();
   const bool falls_due = !renewal_is_due_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
   if (!std::exchange(has_drawn_for_the_needy_, true)) {
@@ -76,17 +81,26 @@ void TicketGuard::give_way(const Bitmap& seats) {
   has_drawn_for_the_needy_ = false;
 }
 
+Ticket TicketGuard::named_for(const PublicKey& key) const {
+  const std::vector<Ticket>& named = context_.state.tickets;
+  return named.empty() ? kBlankTicket : named[ticket_slot_of(context_, key).value()];
+}
+
+bool TicketGuard::yields_to(const Part& ticket) const {
+  const PublicKey& key = signer_of_ticket(context_, ticket.slot);
+  const auto drawn = body_of<Ticket>(ticket.bytes);
+  return moves_.has_taken(key) && drawn == echoing(named_for(key), drawn);
+}
+
 std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool has_a_twin) const {
   const auto usual_if = [](bool draws) { return draws ? std::optional(TicketRank::kUsual) : std::nullopt; };
   const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
   if (!local_.may_vote_for(key)) {
     return replacement ? TicketRank::kReplacement : usual_if(renewal_is_due_ || moves_.has_lost(key));
   }
-  const bool defends_it = !moves_.has_taken(key);
-  if (defends_it && replacement && pool_.held(kTickets).has(*replacement)) return TicketRank::kReclaim;
-  const std::vector<Ticket>& named = context_.state.tickets;
-  const bool is_blank = named.empty() || named[ticket_slot_of(context_, key).value()] == kBlankTicket;
-  if (is_blank || (defends_it && has_a_twin)) return TicketRank::kUsual;
+  const Part* rival = replacement ? pool_.find(kTickets, *replacement) : nullptr;
+  if (rival != nullptr && !yields_to(*rival)) return TicketRank::kReclaim;
+  if (named_for(key) == kBlankTicket || (has_a_twin && !moves_.has_taken(key))) return TicketRank::kUsual;
   if (replacement) return usual_if(renewal_is_due_);
   const bool has_reported = pool_.held({Kind::kReport}).has(context_.relay_with(key).value().value);
   return usual_if(renewal_is_due_ && !has_reported && !cutoff_.opened_too_late());
@@ -111,7 +125,8 @@ void TicketGuard::draw() {
     if (!rank) continue;
     const std::uint32_t slot = ticket_slot_of(context_, key, *rank).value();
     if (filled.has(slot)) continue;
-    const Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
+    Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
+    if (moves_.has_lost(key)) ticket = echoing(named_for(key), ticket);
     drawn.emplace(key, ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, slot, ticket));
   }
@@ -131,7 +146,7 @@ bool TicketGuard::objects_to(const Block& valid_block) {
   });
 }
 
-void TicketGuard::on_sealed(const Block& /*block*/, const State& next) {
+void TicketGuard::on_sealed(const Block& block, const State& next) {
   suspend_outdated_tickets(local_, outbox_, context_, next);
   const std::vector<PublicKey> before = local_.head.hosted.value();
   keep_named_tickets(local_, outbox_, next);
@@ -140,8 +155,11 @@ void TicketGuard::on_sealed(const Block& /*block*/, const State& next) {
   Moves moves{next.epoch};
   std::ranges::set_difference(after, before, std::back_inserter(moves.taken));
   std::ranges::set_difference(before, after, std::back_inserter(moves.lost));
-  const auto is_settled = [this](const PublicKey& key) {
-    return moves_.has_taken(key) || moves_.has_lost(key) || ticket_slot_of(context_, key, TicketRank::kReplacement);
+  const auto is_settled = [&](const PublicKey& key) {
+    const std::optional<std::uint32_t> slot = ticket_slot_of(context_, key);
+    const Part* logged = slot ? find_part(block.body[Section::kNonces], *slot) : nullptr;
+    return logged == nullptr || yields_to(*logged) || moves_.has_lost(key) ||
+           ticket_slot_of(context_, key, TicketRank::kReplacement);
   };
   std::erase_if(moves.taken, is_settled);
   std::erase_if(moves.lost, is_settled);

@@ -21,8 +21,8 @@ namespace driftway {
 // an epoch.
 //
 // A key without a seat has one slot, so the same exchange takes two epochs. A store that lacks the ticket draws late.
-// If that *takes* it from a store that runs, the loser draws at once in the next epoch, in which the taker does not
-// defend it. A key gets its ranks an epoch before its seat, so the seat begins with the store that had it first.
+// If that *takes* it from a store that runs, the loser draws at once in the next epoch, and the taker yields to that
+// one ticket. A key gets its ranks an epoch before its seat, so the seat begins with the store that had it first.
 //
 // When old disks end a pause, the other seats have long since listed, so a block is valid without those reclaims. But
 // it then needs the old disks' votes, and a store that has reclaimed a seat objects to a block that leaves any out.
@@ -53,6 +53,8 @@ class TicketGuard final : public VoteGuard {
   void look_for_twins();
   void give_way(const Bitmap& seats);
   void draw();
+  Ticket named_for(const PublicKey& key) const;
+  bool yields_to(const Part& ticket) const;
   std::optional<TicketRank> rank_to_draw(const PublicKey& key, bool has_a_twin) const;
   Bitmap seats_without_tickets() const;
 
