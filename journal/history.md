@@ -67,6 +67,8 @@ The listing was tuned on that case, so it is no unseen test. `PlayedAlarms.*` ke
 
 So those alarms need both the slow line and very short epochs. Most likely the node's own probes fill the line.
 
+Six calm weeks of 2,000 relays once raised no alarm, and now raise 11 `shifted`. That sign's code is the same, so the lab's worlds or the schedule have changed. We have not found which.
+
 ## Not measured
 
 - False alarms on real packets for longer than eight epochs, or above 9,000 relays. The played cases also lack the rounding of one-byte reports.
