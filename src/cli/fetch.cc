@@ -57,7 +57,9 @@ void refuse(const FetchOptions& options, KeptList& file, const char* cause) {
 // A run whose hook fails, or that is ended, as by `timeout` while its mirrors hang, has failed like any other.
 void fetch_into(KeptList& file, const FetchOptions& options, std::optional<EndingSignals>& ending) {
   std::optional<UpdateLock> lock;
-  const bool is_restriction = prints_refusal(options.list.format) || !options.hook.empty();
+  // Any other file may be a record, such as a dated one that the hook uploads, and to withdraw that would lose it.
+  const bool is_restriction =
+      prints_refusal(options.list.format) || (!options.hook.empty() && std::filesystem::exists(options.out));
   if (options.out.empty() && !is_restriction) return write_output(fetch_once(options, lock).text);
 
   const EndingSignals& signals = ending.emplace();
@@ -78,7 +80,7 @@ void fetch_into(KeptList& file, const FetchOptions& options, std::optional<Endin
     signals.end_by(signal);
   }
   if (!file.finish()) throw Error("--hook failed, so {} allows no relay", options.out.string());
-  if (is_restriction) file.withdraw_at(listing.valid_until, ending);  // Any other file may be kept as a record.
+  if (is_restriction) file.withdraw_at(listing.valid_until, ending);
 }
 
 void check_out_is_no_input(const FetchOptions& options) {

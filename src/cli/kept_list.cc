@@ -18,6 +18,7 @@ constexpr Milliseconds kBetweenLooksAtList{250};
 constexpr Seconds kBetweenTriesToList{10};
 constexpr Milliseconds kBetweenLooksAtSignals{5};
 constexpr Seconds kBetweenLooksAtExpiry{1};
+constexpr std::chrono::hours kLongestRepeating{1};
 
 // Changes when a plain file is written, replaced or removed.
 KeptList::Stamp stamp_of_file(const std::filesystem::path& path) {
@@ -109,7 +110,12 @@ void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending
       if (version() == own) refuse_in_place(refusal);
     }
   }
-  std::_Exit(finish() ? EXIT_SUCCESS : EXIT_FAILURE);  // The threads that `exit` would wait for were not forked.
+  // Nobody sees this hook fail, so it is repeated as under --follow.
+  for (Seconds left = kLongestRepeating; left > Seconds{} && !finish() && version() == written_as_;
+       left -= kBetweenLooksAtExpiry) {
+    std::this_thread::sleep_for(kBetweenLooksAtExpiry);
+  }
+  std::_Exit(EXIT_SUCCESS);  // The threads that `exit` would wait for were not forked.
 }
 
 void KeptList::follow(client::SessionOptions session) {

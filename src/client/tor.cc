@@ -72,7 +72,7 @@ std::map<std::size_t, std::vector<const TorRouter*>> candidates_of(const Choice&
 }
 
 // Each relay has a lot that lasts, so a change of the list replaces only the vanguards that it must. An address may
-// have no router, and so is not relied on: with no fingerprint among the names, all serve.
+// have no router, and so is not relied on: with too few fingerprints among the names, all serve.
 std::set<std::string> vanguards_among(const Weights& names, const VanguardDraw& draw) {
   constexpr std::uint64_t kLots = std::uint64_t{1} << 53;
   std::set<std::pair<double, std::string>> by_lot;
@@ -83,7 +83,7 @@ std::set<std::string> vanguards_among(const Weights& names, const VanguardDraw& 
                   fmt::format("{} {}", name, (draw.time.time_since_epoch() + offset) / kLongestAsVanguard));
     by_lot.emplace(-std::log(static_cast<double>(random.below(kLots) + 1) / kLots) / std::max(weight, 1U), name);
   }
-  if (by_lot.empty()) return {std::views::keys(names).begin(), std::views::keys(names).end()};
+  if (by_lot.size() < kVanguards) return {std::views::keys(names).begin(), std::views::keys(names).end()};
   std::set<std::string> vanguards;
   for (const auto& [lot, name] : std::views::take(by_lot, kVanguards)) vanguards.insert(name);
   return vanguards;

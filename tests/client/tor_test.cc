@@ -92,6 +92,13 @@ TEST_F(TorChoice, NamesMiddlesForOnionCircuitsTooAndNeverALoneEntry) {
             fmt::format("/EntryNodes\nEntryNodes ${},${}\n", fingerprint('0'), fingerprint('A')));
 }
 
+TEST_F(TorChoice, MakesNoLoneVanguardOfTheOneFingerprintAmongAddresses) {
+  add_relay(fingerprint('A'), "192.0.2.1");
+  add_relay("other", "192.0.2.2");
+  EXPECT_THAT(torrc_for(Hop::kMiddle, verdict.relays),
+              HasSubstr(fmt::format("HSLayer2Nodes ${},192.0.2.2\n", fingerprint('A'))));
+}
+
 TEST_F(TorChoice, KeepsFourVanguardsForDaysWhileTheListChanges) {
   for (int relay = 1; relay <= 200; ++relay) add_relay(fmt::format("{:040X}", relay), "192.0.2.1");
   const auto vanguards = [&](const VanguardDraw& draw) {

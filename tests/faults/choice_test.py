@@ -300,7 +300,7 @@ class ChoiceTest(MirrorsTest):
 
     def test_a_single_runs_list_is_withdrawn_at_its_expiry_unless_it_is_a_record_or_was_replaced(self):
         record, replaced, lock = self.folder / "record.csv", self.folder / "replaced", f"{self.out}.lock"
-        self.fetch("--out", record)
+        self.fetch("--out", record, "--hook", "true")
         self.fetch(
             "--format",
             "ids",
@@ -319,6 +319,13 @@ class ChoiceTest(MirrorsTest):
         self.assertIn(NOBODY, self.out.read_text())
         need(lambda: not running_fetches(), "the end of what fetch left running")
         self.assertEqual(("0" * 40 in record.read_text(), replaced.read_text()), (False, "mine"))
+
+    def test_a_list_that_runs_renew_for_a_hook_is_withdrawn_though_that_fails_once(self):
+        fails_once = f'[ "$DRIFTWAY_REFUSAL" ] && mkdir {self.folder}/first && exit 1; {self.hook[1]}'
+        for _ in range(2):
+            self.assertEqual(self.fetch("--format", "json", "--out", self.out, "--hook", fails_once).returncode, 0)
+        self.set_clock(DAY_S)
+        self.await_call(" 0 the list expired")
 
     @known_bug("a-list-outlives-its-keeper")
     def test_a_list_is_withdrawn_though_no_process_is_left_to_do_it(self):
