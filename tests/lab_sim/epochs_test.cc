@@ -122,14 +122,21 @@ TEST(Checkpoints, ANewNodeStopsRatherThanFollowALogWithAnotherCommittee) {
 TEST(Epochs, WhereBlocksAreLargeANodeSkipsAheadAfterAFewEpochs) {
   Scene scene({.honest_nodes = 2, .honest_relays = 30'000, .term_epochs = 100});
   scene.simulation.on_results = [](Machine&, ProbeResults& results) { results.relays.clear(); };
-  scene.run_epochs(9);
+  scene.run_epochs(1);
+  // Only the seats run on, or each block would hold a ticket in place of each report.
+  const CommitteeKeys seats = keys_of(scene.state().committee);
+  for (Machine& node : scene.simulation.machines) {
+    std::erase_if(node.installation.settings.relays,
+                  [&](const HostedRelay& relay) { return std::ranges::count(seats, relay.key.public_key()) == 0; });
+    node.restart();
+  }
+  scene.run_epochs(8);
   Machine& late = scene.simulation.add_machine(scene.simulation.population.empty_node());
   late.start();
   scene.simulation.run_for(Seconds{30});
   EXPECT_EQ(late.head().epoch, Epoch{9});
   EXPECT_LT(late.disk.count(Table::kVerdict), 9);
-  // Each block holds 2.3 MB of tickets, which peers that are probing serve at their ration.
-  EXPECT_TRUE(scene.simulation.run_until([&] { return late.disk.count(Table::kBlock) == 9; }, Seconds{35}));
+  EXPECT_EQ(late.disk.count(Table::kBlock), 9);
 }
 
 TEST(Epochs, AStateAndABlockThatAreLargerThanAMessageArriveInPages) {
