@@ -17,7 +17,8 @@ Status: fixed
   | Wait for more closes | The cut can last as long, and bans come later. |
   | Refuse plain files | Every network of 0.3.0 has one, and its nodes would not start. |
 
-- **Mended.** That argument shows only that one of the two files must be written differently. A node now refuses a plain copy that could be a cut of a longer one, unless its first line counts its rows. Earlier releases pass that line over as a title.
-- **Cost.** A ban of the last rows needs that line. Until it is added, the node keeps its last copy, and `status` and `doctor` fail with the line to add. A node's very first copy has nothing to be held against.
-- **Tests.** `Following.NoCutOfAPlainFileBansARelayAlsoAfterARestart` tries every cut. Its forerunner asserted that three of them ban.
+- **Mended.** That argument shows only that one of the two files must be written differently. A node now refuses a plain copy that could be a cut of a longer one, unless it ends with an empty line and has no other among its rows. `directory` prints that line.
+- **Tried first.** A first line that counted the rows. A model that tested it found that a wrong count was not refused, and that `directory` printed none. Printing one broke programs that read that CSV.
+- **Cost.** A ban of the last rows needs that line. Until it is added, the node keeps its last copy, and `status` and `doctor` fail and say what to add. A node's very first copy has nothing to be held against. If a writer has never marked its end, a cut that takes only rows which it has just moved there still passes for their ban.
+- **Tests.** `Following.NoCutOfAPlainFileBansARelayAlsoAfterARestart` tries every cut, and `Following.AWriterThatHasMarkedItsEndMustDoSoToBan` a moved row. The first one's forerunner asserted that three of them ban.
   `Unlisted.DirectoriesThatAreCutShortForTwoClosesCostWhatABanMust` shows the cost, and that it ends.

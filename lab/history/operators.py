@@ -27,9 +27,7 @@ class Operators:
         self.cluster = cluster
         self.settings = [tomllib.loads((cluster.home(node) / "node.toml").read_text()) for node in cluster.nodes]
         with (cluster.home(0) / "directory.csv").open() as file:
-            self.directory = {
-                row["id"]: row for row in csv.DictReader(line for line in file if not line.startswith("#"))
-            }
+            self.directory = {row["id"]: row for row in csv.DictReader(file)}
         self.edited: list[tuple[int, Table]] = []
         self.ports_taken: Counter[tuple[int, int]] = Counter()
         ports = [[table["probe_port"] for table in each["relay"]] for each in self.settings]
@@ -72,14 +70,10 @@ class Operators:
         self.edit(node, table, address=self.cluster.spare_addresses[node])
 
     def write_directories(self, rows: int | None = None) -> None:
-        lines = [
-            f"# {len(self.directory)} relays",
-            "id,key,address",
-            *("{id},{key},{address}".format(**row) for row in self.directory.values()),
-        ]
+        lines = ["id,key,address", *("{id},{key},{address}".format(**row) for row in self.directory.values())]
         for node in self.cluster.nodes:
             draft = self.cluster.home(node) / "directory.new"
-            draft.write_text("\n".join(lines[: rows and rows + 1]) + "\n")
+            draft.write_text("\n".join(lines[: rows and rows + 1]) + ("\n\n" if rows is None else "\n"))
             draft.rename(draft.with_suffix(".csv"))
 
     def write_settings(self, node: int) -> None:

@@ -122,6 +122,7 @@ void run_directory(const DirectoryOptions& options) {
   const Draft draft = draft_of(options, network ? network->genesis.name : options.network, basis, now);
   for (const std::string& cause : draft.skipped) tell("skipped {}", cause);
   for (const std::string& note : draft.notes) tell("{}", note);
+  if (key && draft.misdated != basis.misdated) write_file_atomically(misdated_file, misdated_text(draft.misdated));
   if (draft.relays.empty()) throw Error("the directory would list no relay, so nothing was written");
   Doubts doubts;
   for (const std::string& doubt : draft.doubts) doubts.add(doubt);
@@ -130,12 +131,11 @@ void run_directory(const DirectoryOptions& options) {
   if (!key) {
     ListedRows rows;
     for (const auto& relay : draft.relays) rows.push_back(cells_of_relay(relay));
-    if (options.format == "csv") write_output(count_line(rows.size()) + "\n");  // So that a node can tell a cut.
-    return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft));
+    const char* end_mark = options.format == "csv" ? "\n" : "";  // So that a node can tell a ban from a cut.
+    return write_output(listed_rows_as(options.format, rows, kListedColumns.size() - 1, draft) + end_mark);
   }
   const Edition edition{network->id, published_at, published_at + options.valid_epochs * network->genesis.epoch_length};
   const std::string next = signed_directory_text(edition_rows(draft.relays), edition, *key, draft.source_time);
-  if (draft.misdated != basis.misdated) write_file_atomically(misdated_file, misdated_text(draft.misdated));
   if (!text.empty()) {
     write_file_atomically(options.out.string() + kPatchSuffix, text_of(make_patch(bytes_of(next), bytes_of(text))));
   }

@@ -83,7 +83,9 @@ Survey survey_network(const SurveyOptions& options, const SealFormat& format, co
     const std::string name = Url(found.source).shown();
     if (found.sealed) survey.final_blocks.push_back({name, found.sealed->epoch, found.sealed->block});
     if (found.decided) survey.final_blocks.push_back({name, found.decided->epoch, found.decided->hash()});
-    if (found.serves_network) serving.merge(nodes.at(found.source));
+    for (auto& [endpoint, keys] : nodes.at(found.source)) {
+      if (found.serves_network) serving[endpoint].merge(keys);
+    }
     if (found.serves_network || found.sealed) {
       ++answers;
     } else if (std::ranges::count(options.mirrors, found.source) != 0) {

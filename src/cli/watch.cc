@@ -158,6 +158,7 @@ class WatchRun {
       missed_.between({seen.epoch}, newest, [&](const Verdict& verdict) {
         watcher_.see(verdict, fresh_until, now);
         save();
+        deliver();
       });
     }
   }

@@ -93,10 +93,19 @@ std::string_view signed_part(std::string_view text, std::string_view name) {
   return text.starts_with(kSignedMark) ? text : std::string_view();
 }
 
-std::optional<std::size_t> stated_count_of(std::string_view text) {
-  const std::vector<std::string> words = words_in(text.substr(0, first_line_size(text)), kBetweenFields);
-  if (words.size() < 3 || words[0] != "#" || words[2] != "relays") return std::nullopt;
-  return parse_number<std::size_t>(words[1]);
+EmptyLines empty_lines_in(std::string_view text, std::size_t rows) {
+  std::size_t in_last_block = 0;
+  bool ends_empty = false;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, first_line_size(text));
+    text.remove_prefix(line.size());
+    const bool is_empty = line.find_first_not_of(" \t\r\n") == std::string_view::npos;
+    if (is_empty && !line.ends_with('\n') && !line.ends_with('\r')) break;  // It may be the start of a row.
+    if (!is_empty) in_last_block = ends_empty ? 1 : in_last_block + 1;
+    ends_empty = is_empty;
+  }
+  if (in_last_block <= rows) return EmptyLines::kAmongRows;
+  return ends_empty ? EmptyLines::kOnlyAtEnd : EmptyLines::kNone;
 }
 
 }  // namespace
@@ -134,20 +143,12 @@ DirectoryCopy parse_directory(std::string_view text, std::string_view name, cons
     if (!copy.edition) copy.order.emplace_back(row.text("id"));
   });
   if (copy.directory.by_id.empty()) throw Error("{} lists no relay", name);
-  copy.stated_count = stated_count_of(from_first_word(text, name));
+  if (!copy.edition) copy.empty_lines = empty_lines_in(text, copy.order.size());
   return copy;
 }
 
 Directory read_directory_file(const std::filesystem::path& file) {
-  DirectoryCopy copy = parse_directory(read_file(file), file.string());
-  refuse_fewer_than_stated(copy, file.string());
-  return std::move(copy.directory);
-}
-
-void refuse_fewer_than_stated(const DirectoryCopy& copy, std::string_view name) {
-  if (copy.stated_count <= copy.directory.by_id.size()) return;
-  throw Error("{} is cut short: its first line says {} relays, and it lists {}", name, *copy.stated_count,
-              copy.directory.by_id.size());
+  return parse_directory(read_file(file), file.string()).directory;
 }
 
 void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now) {
@@ -155,8 +156,6 @@ void refuse_future_edition(const Edition& edition, std::string_view name, WallTi
   throw Error("{} is dated {}, which is in the future: this machine's clock is wrong, or its signer's was", name,
               utc_text(edition.published_at));
 }
-
-std::string count_line(std::size_t relays) { return fmt::format("# {} relays", relays); }
 
 std::string stale_directory_words(WallTime published_at) {
   return fmt::format(

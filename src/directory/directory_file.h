@@ -22,13 +22,16 @@ struct Edition {
   bool operator==(const Edition&) const = default;
 };
 
+// Below the header. A plain file shows that it is whole by one at its end, which readers of CSV pass over.
+enum class EmptyLines : std::uint8_t { kNone, kOnlyAtEnd, kAmongRows };
+
 struct DirectoryCopy {
   Directory directory;
   std::optional<Edition> edition;  // Empty for a plain CSV file.
 
   // Only of a plain file:
   std::vector<std::string> order;           // The ids, row by row.
-  std::optional<std::size_t> stated_count;  // By a count_line at its start.
+  EmptyLines empty_lines{};
 };
 
 // What a reader demands of a copy.
@@ -45,7 +48,6 @@ Directory read_directory_file(const std::filesystem::path& file);
 // Throws Error if it is dated well after `now`. To take it would shut out every edition until that date.
 void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now);
 
-std::string count_line(std::size_t relays);
 
 std::string stale_directory_words(WallTime published_at);
 
@@ -59,7 +61,5 @@ std::string signed_directory_text(std::string_view csv, Edition edition, const S
 
 // The maintainer's note to itself in that line, which is not signed: the time of the Tor list that it was made from.
 std::optional<WallTime> source_time_of(std::string_view text, std::string_view name);
-
-void refuse_fewer_than_stated(const DirectoryCopy& copy, std::string_view name);  // Throws Error.
 
 }  // namespace driftway

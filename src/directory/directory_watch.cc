@@ -29,11 +29,13 @@ bool has_every_row_of(const Directory& old, const Directory& fresh) {
   });
 }
 
-// A cut takes the last rows. So a relay that is missing was banned only if the file goes on to the old last row, in
-// the old order.
-bool may_have_lost_rows(const std::vector<std::string>& old_order, const DirectoryCopy& fresh) {
+// A cut takes the last rows. So a relay that is missing was banned only if the file marks its end. If its writer has
+// never done that, it must go on to the old last row, in the old order.
+bool may_have_lost_rows(const std::vector<std::string>& old_order, EmptyLines before, const DirectoryCopy& fresh) {
   const auto is_kept = [&](const std::string& id) { return fresh.directory.by_id.contains(id); };
   if (std::ranges::all_of(old_order, is_kept)) return false;
+  if (fresh.empty_lines == EmptyLines::kOnlyAtEnd && before != EmptyLines::kAmongRows) return false;
+  if (before == EmptyLines::kOnlyAtEnd) return true;
   auto place = fresh.order.begin();
   for (const std::string& id : old_order) {
     if (is_kept(id)) place = std::find(place, fresh.order.end(), id);
@@ -72,6 +74,7 @@ void DirectoryWatch::take_spare() {
     directory_ = std::make_shared<const Directory>(std::move(copy.directory));
     edition_ = copy.edition;
     order_ = std::move(copy.order);
+    empty_lines_ = copy.empty_lines;
     ended_its_line_ = ends_its_line(text);
     kept_text_ = hash_bytes("directory text", bytes_of(text));
     if (edition_) kept_start_ = through_signed_line(text);
@@ -84,7 +87,6 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
   const Digest hash = hash_bytes("directory text", bytes_of(text));
   if (hash == kept_text_) return;
   DirectoryCopy fresh = parse_directory(text, name, feed_.trust);
-  refuse_fewer_than_stated(fresh, name);
   if (feed_.trust.signer && fresh.edition && fresh.edition != edition_) {
     refuse_future_edition(*fresh.edition, name, now);
     if (edition_ && fresh.edition->published_at <= edition_->published_at) {
@@ -97,11 +99,13 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
         "{} looks cut short: it drops or changes relays, and no longer ends with a line end. If it is whole, add one",
         name);
   }
-  if (!fresh.edition && fresh.stated_count != fresh.order.size() && may_have_lost_rows(order_, fresh)) {
-    throw Error(
-        "{} may be cut short: it drops relays, and does not end as it did. If it is whole, make its first line {:?}",
-        name, count_line(fresh.order.size()));
+  if (!fresh.edition && may_have_lost_rows(order_, empty_lines_, fresh)) {
+    throw Error("{} may be cut short: it drops relays, and does not end as it did. If it is whole, {}", name,
+                empty_lines_ == EmptyLines::kAmongRows
+                    ? "first give the node a copy that drops none, and has an empty line only at its end"
+                    : "end it with an empty line, and leave none among its rows");
   }
+  if (fresh.empty_lines != EmptyLines::kNone || empty_lines_ == EmptyLines::kAmongRows) empty_lines_ = fresh.empty_lines;
   order_ = std::move(fresh.order);
   ended_its_line_ |= ends_its_line(text);
   if (!directory_ || fresh.directory.by_id != directory_->by_id) {

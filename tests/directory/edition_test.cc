@@ -44,11 +44,11 @@ struct Following : testing::Test {
                      .spare = scratch / "spare.csv"};
 };
 
-std::string counted_text(int relays) { return count_line(relays) + "\n" + plain_text(relays); }
+std::string marked_text(int relays) { return plain_text(relays) + "\n"; }
 
 TEST_F(Following, NoCutOfAPlainFileBansARelayAlsoAfterARestart) {
   feed.trust.signer.reset();
-  for (const std::string& whole : {plain_text(4), counted_text(4)}) {
+  for (const std::string& whole : {plain_text(4), marked_text(4), marked_text(2) + plain_text(4).substr(plain_text(2).size())}) {
     for (std::size_t size = 0; size < whole.size(); ++size) {
       DirectoryWatch watch = start_on(whole);
       relays_after(watch, whole.substr(0, size));
@@ -58,7 +58,7 @@ TEST_F(Following, NoCutOfAPlainFileBansARelayAlsoAfterARestart) {
   }
 }
 
-TEST_F(Following, APlainFileBansIfItEndsAsItDidOrCountsItsRows) {
+TEST_F(Following, APlainFileBansIfItEndsAsItDidOrMarksItsEnd) {
   feed.trust.signer.reset();
   const auto rows = [](std::initializer_list<int> relays) {
     std::string text = plain_text(0);
@@ -67,24 +67,26 @@ TEST_F(Following, APlainFileBansIfItEndsAsItDidOrCountsItsRows) {
   };
   DirectoryWatch watch = start_on(plain_text(5));
   EXPECT_EQ(relays_after(watch, rows({4, 3, 2})), 5);
-  EXPECT_THAT(watch.problem(), HasSubstr("# 3 relays"));
+  EXPECT_THAT(watch.problem(), HasSubstr("end it with an empty line"));
   EXPECT_EQ(relays_after(watch, rows({0, 1, 4, 5})), 4);
-  EXPECT_EQ(relays_after(watch, counted_text(2)), 2);
+  EXPECT_EQ(relays_after(watch, marked_text(2)), 2);
 }
 
-TEST_F(Following, APlainFileWithFewerRowsThanItCountsIsRefusedThoughItEndsAsItDid) {
+std::string without_first_row(int relays) { return plain_text(0) + plain_text(relays).substr(plain_text(1).size()); }
+
+TEST_F(Following, AWriterThatHasMarkedItsEndMustDoSoToBan) {
   feed.trust.signer.reset();
-  DirectoryWatch watch = start_on(plain_text(5));
-  const std::string without_the_first = plain_text(0) + plain_text(5).substr(plain_text(1).size());
-  EXPECT_EQ(relays_after(watch, count_line(5) + "\n" + without_the_first), 5);
-  EXPECT_THAT(watch.problem(), HasSubstr("says 5 relays, and it lists 4"));
+  start_on(marked_text(5));
+  DirectoryWatch watch = start_on(without_first_row(5));  // As if that row had been moved to the end, and cut off.
+  EXPECT_EQ(watch.directory()->by_id.size(), 5);
+  EXPECT_EQ(relays_after(watch, without_first_row(5) + "\r\n"), 4);
 }
 
 TEST_F(Following, AWriterThatNeverEndsItsLastLineCanBan) {
   feed.trust.signer.reset();
-  const auto unended = [](int relays) { return counted_text(relays).substr(0, counted_text(relays).size() - 1); };
-  DirectoryWatch watch = start_on(unended(4));
-  EXPECT_EQ(relays_after(watch, unended(2)), 2);
+  const auto unended = [](const std::string& text) { return text.substr(0, text.size() - 1); };
+  DirectoryWatch watch = start_on(unended(plain_text(4)));
+  EXPECT_EQ(relays_after(watch, unended(without_first_row(4))), 3);
 }
 
 TEST_F(Following, NoCutOfAnEditionIsAShorterDirectoryEvenWithoutAKey) {

@@ -208,9 +208,9 @@ class DirectoryFeedTest(NetworkTest):
         self.assertTrue(until(lambda: all(node.status()["directory_published_ms"] > first for node in paths.values())))
         self.assertIn("/directory.csv.patch?token=1", asked)
 
-    def test_a_printed_directory_counts_its_relays(self):
+    def test_a_printed_directory_marks_its_end(self):
         (self.folder / "plain.csv").write_text(f"id,key,address\nada,{self.signer},192.0.2.1\n")
-        self.assertRegex(run(PROGRAM, "directory", "--directory", self.folder / "plain.csv"), "^# 1 relays\nid,key")
+        self.assertRegex(run(PROGRAM, "directory", "--directory", self.folder / "plain.csv"), "^id,key,address\nada,.*\n\n$")
 
     def test_a_server_that_trickles_is_named_after_an_epoch(self):
         node = self.tor_relay()
@@ -310,6 +310,8 @@ class DirectoryFeedTest(NetworkTest):
         self.init(self.folder / "abandoned", self.routers[0], "--network", "trial")
         with hours_ahead(8):
             (self.requests / "abandoned").write_text(self.request(self.folder / "abandoned", owner).stdout)
+        refused = self.publish(text=consensus(strangers(1)))
+        self.assertEqual((refused.returncode, self.published.with_suffix(".csv.misdated").exists()), (1, True))
         self.assertIn("wrong clock", self.publish().stderr)
         before = self.listed()
         with hours_ahead(9):

@@ -228,7 +228,7 @@ class NetworkTest(unittest.TestCase):
     def publish_directory(self) -> None:
         rows = ["id,key,address", *(row for machine in self.machines for row in machine.directory_rows)]
         for machine in self.machines:
-            (machine.folder / "directory.new").write_text("\n".join([f"# {len(rows) - 1} relays", *rows, ""]))
+            (machine.folder / "directory.new").write_text("\n".join(rows) + "\n\n")
             (machine.folder / "directory.new").rename(machine.folder / "directory.csv")
 
     def make_genesis(self, *options: object, epoch_seconds: int = 6, first_close_in: float = 3) -> None:

@@ -24,9 +24,9 @@ class Standing(OperatorTest):
         return verified(self.operators[0].wait_for(path, lambda verdict: len(verified(verdict)) == count))
 
     def publish_directory(self, listed: list[Operator]) -> None:
-        rows = [f"# {len(listed)} relays", "id,key,address", *(each.directory_row for each in listed)]
+        rows = ["id,key,address", *(each.directory_row for each in listed)]
         for each in self.operators:
-            (each.folder / "directory.csv").write_text("\n".join(rows) + "\n")
+            (each.folder / "directory.csv").write_text("\n".join(rows) + "\n\n")
 
     def test_a_directory_that_is_cut_short_for_a_while(self) -> None:
         self.start_verified(9)
