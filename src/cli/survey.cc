@@ -40,13 +40,13 @@ std::map<std::string, KeysByPeerEndpoint> nodes_to_survey(const std::vector<Entr
 }
 
 // A client keeps no certificate. But it has checked one, and a false file can only make the relaunch refuse.
-void note_client(const client::Client& saved, const std::string& file, Survey& survey) {
+void note_client(const client::Client& saved, const std::string& file, OutsideEvidence& survey) {
   const Epoch term_start = saved.checkpoint().term_start;
   if (const Statement* held = saved.statement()) survey.final_blocks.push_back({file, held->epoch, held->block});
   if (term_start != Epoch{0}) survey.final_blocks.push_back({file, term_start - 1});
 }
 
-void note_clients(const SurveyOptions& options, const NetworkId& network, Survey& survey) {
+void note_clients(const SurveyOptions& options, const NetworkId& network, OutsideEvidence& survey) {
   for (const std::string& file : options.checkpoints) {
     const client::Client saved = client::read_client_file(file);
     if (saved.checkpoint().network != network) throw Error("{} is of another network than the genesis", file);
@@ -67,9 +67,9 @@ void note_clients(const SurveyOptions& options, const NetworkId& network, Survey
 
 }  // namespace
 
-Survey survey_network(const SurveyOptions& options, const SealFormat& format, const Directory& directory,
-                      const Term& term, const std::vector<Entry>& relays) {
-  Survey survey;
+OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& format, const Directory& directory,
+                               const Term& term, const std::vector<Entry>& relays) {
+  OutsideEvidence survey;
   note_clients(options, term.network, survey);
   std::map<std::string, KeysByPeerEndpoint> nodes = nodes_to_survey(relays, directory);
   for (const std::string& mirror : options.mirrors) nodes[mirror];

@@ -14,7 +14,7 @@ struct SurveyOptions {
 };
 
 // `term` and `relays` are the newest that the folders hold.
-Survey survey_network(const SurveyOptions& options, const SealFormat& format, const Directory& directory,
-                      const Term& term, const std::vector<Entry>& relays);
+OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& format, const Directory& directory,
+                               const Term& term, const std::vector<Entry>& relays);
 
 }  // namespace driftway

@@ -30,7 +30,7 @@ struct DirectoryCopy {
   std::optional<Edition> edition;  // Empty for a plain CSV file.
 
   // Only of a plain file:
-  std::vector<std::string> order;           // The ids, row by row.
+  std::vector<std::string> order;  // The ids, row by row.
   EmptyLines empty_lines{};
 };
 
@@ -47,7 +47,6 @@ Directory read_directory_file(const std::filesystem::path& file);
 
 // Throws Error if it is dated well after `now`. To take it would shut out every edition until that date.
 void refuse_future_edition(const Edition& edition, std::string_view name, WallTime now);
-
 
 std::string stale_directory_words(WallTime published_at);
 

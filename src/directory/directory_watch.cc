@@ -105,7 +105,8 @@ void DirectoryWatch::take(std::string_view text, const std::string& name, WallTi
                     ? "first give the node a copy that drops none, and has an empty line only at its end"
                     : "end it with an empty line, and leave none among its rows");
   }
-  if (fresh.empty_lines != EmptyLines::kNone || empty_lines_ == EmptyLines::kAmongRows) empty_lines_ = fresh.empty_lines;
+  if (fresh.empty_lines != EmptyLines::kNone || empty_lines_ == EmptyLines::kAmongRows)
+    empty_lines_ = fresh.empty_lines;
   order_ = std::move(fresh.order);
   ended_its_line_ |= ends_its_line(text);
   if (!directory_ || fresh.directory.by_id != directory_->by_id) {

@@ -117,15 +117,15 @@ void Survivors::take_keys(std::string_view cause, const std::function<std::vecto
 
 void Survivors::check_against_survey(const Term& term, const std::vector<Entry>& relays, Epoch stalled,
                                      const std::optional<Digest>& kept) {
-  Survey survey = options_.survey(term, relays);
+  OutsideEvidence survey = options_.survey(term, relays);
   for (const auto& [key, endpoint] : survey.running_keys) {
     for (Survivor& survivor : all_) take(survivor, key, "is still running at " + to_string(endpoint));
   }
-  std::erase_if(survey.final_blocks, [&](const Survey::FinalBlock& shown) {
+  std::erase_if(survey.final_blocks, [&](const OutsideEvidence::FinalBlock& shown) {
     return shown.epoch < stalled || (shown.epoch == stalled && kept && shown.hash.value_or(*kept) == kept);
   });
   if (survey.final_blocks.empty()) return;
-  const auto newest = std::ranges::max_element(survey.final_blocks, {}, &Survey::FinalBlock::epoch);
+  const auto newest = std::ranges::max_element(survey.final_blocks, {}, &OutsideEvidence::FinalBlock::epoch);
   last_missing_ = newest->epoch;
   doubt(fmt::format("{} shows that epoch {} is final, but these folders stop in epoch {} without that block",
                     newest->shown_by, newest->epoch.value, stalled.value));

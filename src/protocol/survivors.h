@@ -20,7 +20,7 @@ struct OldFolder {  // Of a stopped node.
 };
 
 // What others than the folders show.
-struct Survey {
+struct OutsideEvidence {
   struct FinalBlock {
     std::string shown_by;
     Epoch epoch;
@@ -36,7 +36,9 @@ struct SalvageOptions {
   std::optional<Epoch> accept_loss_from;     // Goes on in spite of doubts, if they begin with this epoch.
   std::optional<Epoch> accept_loss_through;  // Likewise if others show final blocks, none of them after this epoch.
   // From the folders' newest committee, and their newest roster with that committee's relays.
-  std::function<Survey(const Term&, const std::vector<Entry>&)> survey = [](const auto&...) { return Survey{}; };
+  std::function<OutsideEvidence(const Term&, const std::vector<Entry>&)> survey = [](const auto&...) {
+    return OutsideEvidence{};
+  };
   std::function<void(const std::string&)> tell = [](const std::string& /*about_a_folder*/) {};
 };
 

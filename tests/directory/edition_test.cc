@@ -48,7 +48,8 @@ std::string marked_text(int relays) { return plain_text(relays) + "\n"; }
 
 TEST_F(Following, NoCutOfAPlainFileBansARelayAlsoAfterARestart) {
   feed.trust.signer.reset();
-  for (const std::string& whole : {plain_text(4), marked_text(4), marked_text(2) + plain_text(4).substr(plain_text(2).size())}) {
+  for (const std::string& whole :
+       {plain_text(4), marked_text(4), marked_text(2) + plain_text(4).substr(plain_text(2).size())}) {
     for (std::size_t size = 0; size < whole.size(); ++size) {
       DirectoryWatch watch = start_on(whole);
       relays_after(watch, whole.substr(0, size));

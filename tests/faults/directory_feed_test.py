@@ -210,7 +210,9 @@ class DirectoryFeedTest(NetworkTest):
 
     def test_a_printed_directory_marks_its_end(self):
         (self.folder / "plain.csv").write_text(f"id,key,address\nada,{self.signer},192.0.2.1\n")
-        self.assertRegex(run(PROGRAM, "directory", "--directory", self.folder / "plain.csv"), "^id,key,address\nada,.*\n\n$")
+        self.assertRegex(
+            run(PROGRAM, "directory", "--directory", self.folder / "plain.csv"), "^id,key,address\nada,.*\n\n$"
+        )
 
     def test_a_server_that_trickles_is_named_after_an_epoch(self):
         node = self.tor_relay()

@@ -64,7 +64,7 @@ class RelaunchTest : public ::testing::Test {
 
   Salvage salvaged(const SalvageOptions& options = {}) const { return salvage(chain.network, folders(), options); }
 
-  static SalvageOptions surveying(const Survey& survey) {
+  static SalvageOptions surveying(const OutsideEvidence& survey) {
     return {.survey = [survey](const Term&, const std::vector<Entry>&) { return survey; }};
   }
 
