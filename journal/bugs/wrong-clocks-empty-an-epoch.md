@@ -14,6 +14,7 @@ Status: limit
 - **Tried, and undone.** A node that had opened an epoch on time kept its close by the steady clock, if the wall clock jumped over 95 minutes ahead. That passed the test below. But in one of 600 seeds of the simulator, slow clocks had set the schedule and were put right, and the overdue epoch then stayed open beyond the two minutes in which nodes must recover. A model that tested it on real nodes also saw a false cutoff logged.
 - **Fixed at the second attempt.** A node whose clock bore the log's last cutoff out as it opened the epoch closes it no sooner than planned, by the steady clock, whatever the size or length of a step forward.
   A step forward does look just like slow clocks that are put right. But in that world the epoch is only late, by less than its length, and it is whole. That is better than losing it in both, so it is the cost, and the simulator now times such an epoch from its real opening.
+  A model found that this at first cost a lone node its report, if it booted with the time of its shutdown. So reports aim at the earlier of the two closes (`Cutoff.ANodeThatBootsWithTheTimeOfItsShutdownStillReports`).
   If the step lasts, one empty epoch of seconds follows, as after a stall.
 - **What remains.** The limit above now takes over f seats that have started since the epoch began, or whose clocks were already wrong at its opening. Those have no earlier time to go by.
 - **Tests.** `Cutoff.ClocksThatAllStepForwardForMinutesCostNoEpoch` and `ClocksThatWereAllSlowAndArePutRightCostNoEpoch`.

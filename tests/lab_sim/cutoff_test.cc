@@ -316,6 +316,18 @@ TEST(Cutoff, ClocksThatWereAllSlowAndArePutRightCostNoEpoch) {
   EXPECT_TRUE(scene.last_sealed().statement->complete);
 }
 
+// Its clock is as slow as its start is late, so it seems to have opened the epoch on time.
+TEST(Cutoff, ANodeThatBootsWithTheTimeOfItsShutdownStillReports) {
+  Scene scene({.epoch_length = std::chrono::hours{1}});
+  scene.run_epochs(2);
+  scene.node(0).kill();
+  scene.simulation.run_for(Seconds{1200});
+  scene.faults.step_clock(scene.node(0), Seconds{-1200}, Seconds{1});
+  scene.node(0).start();
+  scene.run_epochs(1);
+  EXPECT_EQ(scene.last_sealed().block->header.reports, 4);
+}
+
 TEST(Cutoff, NodesThatStartInTurnWithFastClocksDoNotAddUpToAQuorum) {
   Scene scene({.epoch_length = std::chrono::hours{1}});
   scene.run_epochs(2);

@@ -86,7 +86,11 @@ WallTime Cutoff::time_to_state() const {
   return clock_is_slow || (clock_is_fast_ && now > close) ? close : now;
 }
 
-SteadyTime Cutoff::expected_close() const { return std::min(announced_close(), latest_close_); }
+// A step forward may have put this one clock right, so the node gets ready for that close too, unless it is past.
+SteadyTime Cutoff::expected_close() const {
+  const SteadyTime close = std::min(announced_close(), latest_close_);
+  return close_by_wall_clock() > outbox_.now.steady ? std::min(close, close_by_wall_clock()) : close;
+}
 
 Milliseconds Cutoff::reach() const { return longest_length(context_) + outbox_.timeouts.grace; }
 

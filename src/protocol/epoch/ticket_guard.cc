@@ -8,8 +8,8 @@ constexpr int kCallsForTwins = 4;  // One can fail on a colluder, or on a node t
 constexpr Topic kTickets{Kind::kNonce};
 constexpr Key kTicketMoves{Table::kTickets, {}, 1};
 
-// A ticket by which a store takes a key back begins as the named one does, so that the taker can tell it from a third
-// store's.
+// The ticket of a store that lacks the named one begins as that does, unless the store has just lost it. So a taker can
+// tell a third store's ticket from the loser's, even if the loser runs an older release.
 constexpr std::uint64_t kEchoedBits = std::uint64_t{0xffff} << 48;
 Ticket echoing(Ticket named, Ticket random) { return {(named.value & kEchoedBits) | (random.value & ~kEchoedBits)}; }
 
@@ -89,7 +89,7 @@ Ticket TicketGuard::named_for(const PublicKey& key) const {
 bool TicketGuard::yields_to(const Part& ticket) const {
   const PublicKey& key = signer_of_ticket(context_, ticket.slot);
   const auto drawn = body_of<Ticket>(ticket.bytes);
-  return moves_.has_taken(key) && drawn == echoing(named_for(key), drawn);
+  return moves_.has_taken(key) && drawn != echoing(named_for(key), drawn);
 }
 
 std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool has_a_twin) const {
@@ -126,7 +126,7 @@ void TicketGuard::draw() {
     const std::uint32_t slot = ticket_slot_of(context_, key, *rank).value();
     if (filled.has(slot)) continue;
     Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
-    if (moves_.has_lost(key)) ticket = echoing(named_for(key), ticket);
+    if (!local_.may_vote_for(key) && !moves_.has_lost(key)) ticket = echoing(named_for(key), ticket);
     drawn.emplace(key, ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, slot, ticket));
   }
