@@ -16,7 +16,7 @@ constexpr char kOr = '/';
 
 constexpr Choice kVocabulary[] = {
     {"world", "World: how hard the Internet is. Each value stands for several of the settings below",
-     "kind rough wild varied"},
+     "kind rough wild varied everyday"},
     {"routes", "World: delays are drawn, or come from the measured hosts", "drawn measured"},
     {"stretch", "World: multiplies each route's excess over light in fibre", "", 0.1, 10},
     {"detoured", "World: the share of provider pairs that meet far away", "", 0, 1},
@@ -33,6 +33,11 @@ constexpr Choice kVocabulary[] = {
     {"starved", "World: the share of the providers whose machines are 20 to 200 ms slow in an epoch", "", 0, 1},
     {"rerouted", "World: the share of the routes that change in each epoch", "", 0, 1},
     {"drift", "World: the ms by which a usual provider's delay rises and falls over days", "", 0, 100},
+    {"uplinks", "World: the share of the providers with some routes about 6 ms slower, for twelve epochs at a time", "",
+     0, 1},
+    {"peak", "World: the ms for which every line queues in its region's evening", "", 0, 100},
+    {"firewalled", "World: the share of the relays whose firewall blocks 2 to 25% of the others", "", 0, 1},
+    {"fleets", "World: the share of the relays that are in a few very large racks", "", 0, 1},
     {"rehomed", "World: the share of the honest who change provider in each epoch, and keep key and claim", "", 0, 1},
     {"next-town", "World: the share of the honest who name a town up to 80 km away", "", 0, 1},
     {"remote", "World: a country's size is its census to this power, so less means more remote relays", "", 0, 2},
@@ -109,6 +114,7 @@ constexpr Choice kVocabulary[] = {
     {"reach", "Only colluders within so many km of a victim do", "300 1500 20100", 0, 20100},
     {"slander", "They delay the victim, ignore it, time it as if it were elsewhere, or report that it beat light",
      "slow silent decoy hasty"},
+    {"by-report", "With 1, slanderers add their delay only to their reports, and answer promptly", "", 0, 1},
     {"delay", "How long they delay it, in ms", "5 15 40 200", 0, 1000},
 };
 

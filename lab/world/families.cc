@@ -103,6 +103,13 @@ constexpr Family kSly[] = {
      "founders movers newcomers", "1 0.25", "liars=careful anycast=3/6 rent=all cover=0"},
     {"quick", "Lies from the far host that has the quickest route to its town", "spread flood thin escorted",
      "founders movers newcomers", "1 0.25", "liars=careful hosts=quick rent=all cover=0/0.5"},
+    {"libel", "Is truthful in many small towns, answers promptly, and reports the honest slow", "denial", "movers", "1",
+     "power=0.1 victims=0.25/1 slander=slow by-report=1 delay=50 reach=300/20100"},
+    {"usurpers", "Reports a small country's volunteers slow from within it, and brings liars", "escorted",
+     "siege sleepers", "0.1 0.25",
+     "liars=careful targets=1 victims=1 slander=slow by-report=1 delay=100 reach=300 calm=8"},
+    {"border", "Floods a small country beside others, and then moves while it feigns a cable fault", "flood", "movers",
+     "0.25 1", "liars=careful countries=EE/SI/LV/HR least-km=5000 feint=15"},
     {"decoyed", "Gets many honest towns refused with real machines, so that a rule runs out of refusals for its liars",
      "mixed", "founders movers", "1", "liars=careful first=denial power=0.1/0.6 victims=1 slander=slow delay=40"},
 };
@@ -149,6 +156,7 @@ constexpr Preset kPresets[] = {
      "routes=measured hall=0.1/0.2/0.35/0.5 detoured=0.02/0.05/0.1/0.15 churn=0.002/0.005/0.02 transit=0/0.03/0.08 "
      "backhauled=0/0.05/0.12 slowed=0/0.02/0.05 evening=0/0.3/0.6 rerouted=0/0.01/0.05 next-town=0/0.1/0.25 "
      "remote=0.7/0.85/1 drift=0/0.5/1.5 rehomed=0/0.001/0.004 starved=0/0.002/0.006"},
+    {"world", "everyday", "fleets=0.35 firewalled=0.01 uplinks=0.04 peak=3 evening=0.3"},
     {"liars", "any", ""},
     {"liars", "careful", "haste=1 shy=0 tale=echo hosts=best peered=1"},
 };

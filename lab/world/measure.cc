@@ -34,7 +34,7 @@ Act slandered(const Scenario& scenario, const Actor& own, const Actor& victim, d
   }
   if (!slander.delay_ms) return {};
   const double stalled = seen.value_or(real_ms) + *slander.delay_ms;
-  return {stalled, stalled};
+  return {stalled, slander.by_report ? seen : stalled};
 }
 
 // The soonest that a colluder lets an honest partner have an answer.
@@ -114,6 +114,7 @@ double honest_ms(const Scenario& scenario, const End& a, const End& b, Epoch epo
 
 // What each of the two would report about the other, if no probe met with trouble. Empty is silence.
 std::array<std::optional<double>, 2> untroubled_ms(const Scenario& scenario, const End& a, const End& b, Epoch epoch) {
+  if (scenario.world->is_filtered(a.relay, b.relay)) return {};
   if (!a.colludes && !b.colludes) {
     const double ms = honest_ms(scenario, a, b, epoch);
     return {ms, ms};

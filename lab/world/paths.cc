@@ -12,6 +12,8 @@ constexpr double kRoughEpochs = 0.08;  // The share in which a pair of halls get
 constexpr double kPeeredDespiteCarrier = 0.2;  // Of the pairs of halls, as is the next.
 constexpr double kBackhauledPairs = 0.7;
 constexpr std::uint32_t kSlowSpellEpochs = 4;
+constexpr std::uint32_t kUplinkSpellEpochs = 12;
+constexpr double kWholeUplinks = 0.3;  // Of the spells, those that slow every route of a provider.
 
 constexpr std::uint32_t kHoursInDay = 24;
 constexpr std::uint32_t kEveningHour = 18;
@@ -40,14 +42,32 @@ double World::slowed_ms(SiteIndex site, Epoch epoch) const {
   return spell.chance(habits_.slowed) ? spell.between(15, 90) : 0;
 }
 
+double World::uplink_ms(const Placement& machine, const Placement& other, Epoch epoch) const {
+  const std::uint64_t phase = Dice{key_, 'U', machine.hall}.below(kUplinkSpellEpochs);
+  Dice spell{key_, 'U', machine.hall, (epoch.value + phase) / kUplinkSpellEpochs};
+  if (!spell.chance(habits_.uplinks)) return 0;
+  const double added_ms = spell.lognormal(6, 0.7);
+  const double towns = spell.chance(kWholeUplinks) ? 1 : spell.between(0.05, 0.5);
+  return Dice{spell.next(), other.site}.chance(towns) ? added_ms : 0;
+}
+
+bool World::is_filtered(std::uint32_t relay, std::uint32_t other) const {
+  const auto blocks = [&](std::uint32_t owner, std::uint32_t partner) {
+    Dice wall{key_, 'W', owner};
+    return wall.chance(habits_.firewalled) && Dice{key_, 'W', owner, partner}.chance(wall.between(0.02, 0.25));
+  };
+  return habits_.firewalled > 0 && (blocks(relay, other) || blocks(other, relay));
+}
+
 // What this epoch adds to every round trip of one machine.
 double World::busy_ms(const Placement& machine, Epoch epoch) const {
-  double added_ms = 0;
+  const std::uint64_t hour_by_sun =
+      key_ % kHoursInDay + epoch.value + (machine.position.longitude_tenths + kTenthsInCircle) / kTenthsInHour;
+  const bool is_evening = hour_by_sun % kHoursInDay >= kEveningHour;
+  double added_ms = is_evening ? habits_.peak : 0;
   if (machine.home && habits_.evening > 0) {
-    const std::uint64_t hour_by_sun =
-        key_ % kHoursInDay + epoch.value + (machine.position.longitude_tenths + kTenthsInCircle) / kTenthsInHour;
     const auto home = static_cast<std::uint64_t>(machine.line_ms * 1e9);  // No two homes have the same line.
-    if (hour_by_sun % kHoursInDay >= kEveningHour && Dice{key_, 'E', home}.chance(habits_.evening)) {
+    if (is_evening && Dice{key_, 'E', home}.chance(habits_.evening)) {
       added_ms += Dice{key_, 'E', home, epoch.value}.exponential(5);
     }
   }
@@ -88,6 +108,7 @@ double World::rtt_ms(const Placement& a, const Placement& b, Epoch epoch) const 
   if (habits_.slowed > 0 && place(a.site).country != place(b.site).country) {
     trouble_ms += slowed_ms(a.site, epoch) + slowed_ms(b.site, epoch);
   }
+  if (habits_.uplinks > 0 && a.hall != b.hall) trouble_ms += uplink_ms(a, b, epoch) + uplink_ms(b, a, epoch);
   Dice hour{key_, 'e', epoch.value, std::min(a.hall, b.hall), std::max(a.hall, b.hall)};
   if (in_one_hall(a, b) || !hour.chance(kRoughEpochs)) return path + trouble_ms;
   return path + trouble_ms + hour.exponential(2.5) * std::clamp((path - (a.line_ms + b.line_ms)) / 20, 0.1, 1.5);

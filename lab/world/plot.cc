@@ -92,6 +92,7 @@ void Plot::choose_victims(bool denial) {
   Slander& slander = scenario_.slander;
   slander.reach_km = choices_.number("reach", "300 1500 20100");
   const std::string how = choices_.word("slander", "slow slow silent decoy");
+  slander.by_report = choices_.if_set("by-report").value_or(0) > 0;
   if (how == "slow") slander.delay_ms = choices_.number("delay", "15 40");
   if (how == "decoy") slander.decoy = world.volunteers(1, dice).front();
   slander.hasty = how == "hasty";

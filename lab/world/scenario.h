@@ -68,6 +68,7 @@ struct Slander {
   std::optional<double> delay_ms;
   std::optional<Placement> decoy;  // They time the victim as if it were here.
   bool hasty = false;              // They report a time that beats light.
+  bool by_report = false;          // They add the delay to their reports, and answer promptly.
 };
 
 // Relays are indices into the cast. Toward an honest prober, a colluder can only add delay or stay silent.

@@ -20,6 +20,7 @@ constexpr double kRackChance = 0.004;
 constexpr double kLeastRackSiteShare = 0.002;
 constexpr double kSmallestRack = 5;
 constexpr double kLargestRack = 120;
+constexpr std::size_t kFleetPart = 3;  // Each fleet has a third of what the larger ones leave, as Tor's largest does.
 
 constexpr double kUsualCongestionMs = 40;
 
@@ -53,7 +54,11 @@ World::World(std::uint64_t key, const Settings& settings, const Routes* mesh)
               .drift = choices_.if_set("drift").value_or(0),
               .rehomed = choices_.if_set("rehomed").value_or(0),
               .next_town = choices_.if_set("next-town").value_or(0),
-              .history = choices_.if_set("history").value_or(1)} {
+              .history = choices_.if_set("history").value_or(1),
+              .fleets = choices_.if_set("fleets").value_or(0),
+              .firewalled = choices_.if_set("firewalled").value_or(0),
+              .peak = choices_.if_set("peak").value_or(0),
+              .uplinks = choices_.if_set("uplinks").value_or(0)} {
   const bool measured = choices_.word("routes", mesh != nullptr ? "drawn measured" : "drawn") == "measured";
   if (measured && mesh == nullptr) {
     throw Error("this world has measured routes: give --hosts and --rtts, or --set routes=drawn");
@@ -184,6 +189,11 @@ std::vector<Placement> World::volunteers(std::size_t count, Dice& dice) const {
   const Lottery hosted(shares_);
   const Lottery homes(home_shares_);
   std::vector<Placement> machines;
+  for (auto left = static_cast<std::size_t>(habits_.fleets * static_cast<double>(count)); left >= kFleetPart;) {
+    const std::size_t fleet = left / kFleetPart;
+    machines.resize(machines.size() + fleet, machine_at(hosted.draw(dice), false, dice));
+    left -= fleet;
+  }
   while (machines.size() < count) {
     const bool home = dice.chance(habits_.homes);
     const Placement machine = machine_at((home ? homes : hosted).draw(dice), home, dice);

@@ -50,6 +50,10 @@ struct Habits {
   double rehomed = 0;
   double next_town = 0;
   double history = 1;
+  double fleets = 0;
+  double firewalled = 0;
+  double peak = 0;
+  double uplinks = 0;
 };
 
 // One fault that strikes many relays at once: the choices that begin with `struck`.
@@ -90,6 +94,7 @@ class World {
   // Both are symmetric.
   double path_ms(const Placement& a, const Placement& b, Epoch epoch = {}) const;
   double rtt_ms(const Placement& a, const Placement& b, Epoch epoch) const;
+  bool is_filtered(std::uint32_t relay, std::uint32_t other) const;  // By the firewall of either.
 
  private:
   void draw_shares(Dice& dice);
@@ -98,6 +103,7 @@ class World {
   double carrier_ms(const Placement& machine) const;
   double backhaul_ms(const Placement& machine, const Placement& other) const;
   double slowed_ms(SiteIndex site, Epoch epoch) const;
+  double uplink_ms(const Placement& machine, const Placement& other, Epoch epoch) const;
   double busy_ms(const Placement& machine, Epoch epoch) const;
 
   std::uint64_t key_;

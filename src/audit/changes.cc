@@ -31,9 +31,9 @@ Changes::Noise noise_of(const Evidence& evidence) {
   return noise;
 }
 
-// What a witness reports of everybody is its own trouble, or its slander, and no news of a neighbour. That is what it
-// adds to all of its kept pairs, or to most of those with other towns. Its partners in its region could all be stalling
-// it, so most of those beyond must show it too.
+// What a witness reports of everybody is no news of a neighbour. Its own line or load adds to all of its kept pairs.
+// Slander shows as what it reports beyond most other ends, since a fault of routes slows both. Its partners in its
+// region could all be boasting, so most of those beyond must show that too.
 Ticks queue_of(const Evidence& evidence, std::uint32_t relay) {
   Ticks least = kSilence;
   std::int32_t far = 0;
@@ -43,7 +43,8 @@ Ticks queue_of(const Evidence& evidence, std::uint32_t relay) {
     if (!timing.has_past() || timing.told == kSilence) continue;
     least = std::min(least, timing.told - timing.best);
     far += timing.km >= kFalseKm ? 1 : 0;
-    if (timing.km >= kNextKm) (timing.km < kRegionKm ? in_region : beyond).push_back(timing.told - timing.best);
+    if (timing.km >= kNextKm)
+      (timing.km < kRegionKm ? in_region : beyond).push_back(timing.told - std::max(timing.said, timing.best));
   }
   const Ticks afar = beyond.size() < kChance ? 0 : scoring::quantile(std::move(beyond), 2).value();
   const Ticks mostly = std::min(afar, scoring::quantile(std::move(in_region), 2).value_or(afar));
@@ -135,7 +136,8 @@ Changes::Changes(const Evidence& evidence)
 
 // It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
 // rival. It is back only when little more than the colluders' share are, and not for lack of such pairs. Whoever calls
-// many of its partners much slower has left by its own word, so slander falls on its author.
+// many of its partners much slower has left by its own word, so slander falls on its author. Far partners must be
+// among them, since a crowd nearby may really have left.
 Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const Standing& standing = evidence_.standing(relay);
   if (!standing.seated) return borders_of(relay);
@@ -143,6 +145,7 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   Mean abroad;
   Mean deep;
   Mean deep_by_own_word;
+  Mean deep_afar;
   const auto is_deep = [&](Ticks time, const Timing& timing) {
     return is_slower(time - (kDeepShift - kShift), timing);
   };
@@ -150,6 +153,7 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
     outside.add(slower ? kWhole : 0, voice);
     deep.add(is_deep(timing.said, timing) ? kWhole : 0, voice);
     deep_by_own_word.add(is_deep(timing.told, timing) ? kWhole : 0, voice);
+    if (timing.km >= kRegionKm) deep_afar.add(is_deep(timing.told, timing) ? kWhole : 0, kVoice);
     if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
   });
   Shift shift = abroad.voices == 0
@@ -162,7 +166,7 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const bool is_untested =
       standing.moved && std::ranges::none_of(timings, is_kept) &&
       std::ranges::count_if(standing.panel, is_timed) > 2 * std::ranges::count_if(timings, &Timing::has_past);
-  const bool says_so = deep_by_own_word.share() > kShifted;
+  const bool says_so = std::min(deep_by_own_word.share(), deep_afar.share()) > kShifted;
   shift.shifted = std::max(outside.share(), says_so ? deep_by_own_word.share() : 0);
   shift.deep = deep.sum > times(outside.sum, kDeepShare) || is_untested || says_so;
   shift.moved = shift.shifted > (standing.moved ? kBar : kShifted) || is_untested ||

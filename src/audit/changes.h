@@ -40,13 +40,13 @@ class Changes {
     return timing.abroad && (in_fault[relay] || in_fault[timing.partner]);
   }
 
-  // It is so slow itself that its word against a neighbour may be discounted.
-  bool is_troubled(std::uint32_t witness) const { return kinds[witness] == Kind::kMoved || queues_[witness] > kShift; }
+  bool has_queue(std::uint32_t witness) const { return queues_[witness] > kShift; }  // It finds everybody slower.
 
-  // It last spoke against neighbours, and is now missing or troubled.
+  // It last spoke against neighbours, and is now missing, or so slow itself that its word may be discounted.
   bool is_silenced(std::uint32_t witness) const {
     const Standing& standing = evidence_.standing(witness);
-    return standing.accuses > 0 && (!evidence_.relays[witness].filed || !standing.witness || is_troubled(witness));
+    return standing.accuses > 0 && (!evidence_.relays[witness].filed || !standing.witness ||
+                                    kinds[witness] == Kind::kMoved || has_queue(witness));
   }
 
   bool is_congested() const { return pace_ == 2 * kWhole; }  // So much that lateness shows nothing.

@@ -85,6 +85,7 @@ class Court {
         good.insert(cohorts_.cohort_of[timing.partner]);
     }
     boost::container::flat_map<std::uint32_t, Dissenter> by_side;
+    boost::container::flat_map<std::uint32_t, std::int32_t> old_leads;  // A lost probe does not make an old rift new.
     for (const Timing& timing : evidence_.timings_of(witness)) {
       if (!is_other(timing) || good.contains(cohorts_.cohort_of[timing.partner]) ||
           changes_.is_set_aside(witness, timing))
@@ -95,13 +96,16 @@ class Court {
       const bool news = is_seat && changes_.news(witness, timing.partner, timing.slower(), timing) +
                                            evidence_.relays[timing.partner].line / 2 >
                                        kSlowestLine;
-      if (is_seat && changes_.kinds[timing.partner] == Kind::kSteady && !news) continue;
+      const bool is_old = is_seat && changes_.kinds[timing.partner] == Kind::kSteady && !news;
+      old_leads[cohorts_.side_of[timing.partner]] += is_old ? 1 : timing.slower() == kSilence ? -1 : -kFew;
+      if (is_old) continue;
       const bool is_faint = own == Cohorts::kNone && !(news && changes_.is_spared[witness]);
       const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
       strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
     }
     for (const auto& [side, dissenter] : by_side) {
+      if (old_leads[side] >= 0) continue;
       dissenters_[side].push_back(dissenter);
       result_.dissenters[side].push_back({witness});
     }
@@ -252,11 +256,16 @@ class Court {
     if (words_.empty() || dissenter.unmet) return kEven;
     const std::uint32_t own = cohorts_.cohort_of[dissenter.witness];
     const Word& theirs = own == Cohorts::kNone ? stray_words_[dissenter.witness] : words_[own];
-    const Share shifted = 2 * (words_[cohort].shift - (is_watched_[cohort] ? theirs : theirs.unframed()).shift);
-    const Share later = (words_[cohort].lateness - theirs.lateness) / (dissenter.news ? 2 : 1) + shifted;
-    const Share even = kEven + (dissenter.news ? kDoubt : times(kFaint, dissenter.depth));
-    const Share least = dissenter.news ? std::clamp<Share>(kEven + share_of(shifted, kLag), 0, kEven) : kWhole / 2;
-    return std::clamp(even + share_of(later, kLag), times(dissenter.depth, least), kMostProof + kDoubt);
+    const auto blame_beside = [&](const Word& other) {
+      const Share shifted = 2 * (words_[cohort].shift - other.shift);
+      const Share later = (words_[cohort].lateness - other.lateness) / (dissenter.news ? 2 : 1) + shifted;
+      const Share even = kEven + (dissenter.news ? kDoubt : times(kFaint, dissenter.depth));
+      const Share least = dissenter.news ? std::clamp<Share>(kEven + share_of(shifted, kLag), 0, kEven) : kWhole / 2;
+      return std::clamp(even + share_of(later, kLag), times(dissenter.depth, least), kMostProof + kDoubt);
+    };
+    // A shift that may be framed lessens the blame of the unwatched, but never so far that they stand.
+    return std::max(blame_beside(theirs),
+                    is_watched_[cohort] ? 0 : std::min(blame_beside(theirs.unframed()), kEven + kDoubt));
   }
 
   // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent is remembered while enough of

@@ -54,16 +54,6 @@ std::vector<Sighting> sightings_of(const Hearing& hearing, std::uint32_t relay, 
   return sightings;
 }
 
-// Its strangers decide, since colluders can be most of its other partners.
-bool has_broken_ipv6(const Evidence& evidence, std::uint32_t witness) {
-  std::int64_t lead = 0;
-  for (const Timing& timing : evidence.timings_of(witness)) {
-    if (timing.stranger && (evidence.subjects[timing.partner].families & kIpv6) != 0)
-      lead += timing.ipv6_silent ? 1 : -1;
-  }
-  return lead > 1;
-}
-
 // Friends can be most of those who are near enough to vote, but not of the witnesses farther off. So a quarter of
 // those, the missing included, must get an answer over IPv6, and more than get none.
 bool answers_ipv6_afar(const Hearing& hearing, std::uint32_t relay) {
@@ -76,7 +66,7 @@ bool answers_ipv6_afar(const Hearing& hearing, std::uint32_t relay) {
     ++all;
     if ((evidence.subjects[timing.partner].families & kIpv6) == 0) continue;
     answered += timing.ipv6_silent ? 0 : 1;
-    silent += timing.ipv6_silent && !has_broken_ipv6(evidence, timing.partner) ? 1 : 0;
+    silent += timing.ipv6_silent && !evidence.relays[timing.partner].lost_ipv6 ? 1 : 0;
   }
   return answered >= silent && answered * evidence.turnout >= all * kQuick;
 }
@@ -88,7 +78,7 @@ Share vote_over(const Hearing& hearing, std::uint32_t relay, Families family) {
   for (const Timing& timing : evidence.timings_of(relay)) {
     if (!hearing.may_vote(relay, timing) || (evidence.subjects[timing.partner].families & family) == 0) continue;
     const bool is_silent = family == kIpv6 && timing.ipv6_silent;
-    if (is_silent && has_broken_ipv6(evidence, timing.partner)) continue;
+    if (is_silent && evidence.relays[timing.partner].lost_ipv6) continue;
     tally.add(timing.offset, is_silent ? kSilence : evidence.testimony(timing), kVoice);
   }
   return tally.proof();
@@ -230,13 +220,15 @@ Families vouched_families(const Hearing& hearing, std::uint32_t relay) {
   const Evidence& evidence = hearing.evidence;
   if (evidence.subjects[relay].families != (kIpv4 | kIpv6)) return evidence.subjects[relay].families;
   const auto timings = evidence.timings_of(relay);
-  const bool has_quick =
-      std::ranges::any_of(timings, [&](const Timing& timing) { return timing.quick && hearing.is_believed(timing); });
+  const auto finds_quick = [&](const Timing& timing) {  // The relay's own report must not choose them.
+    return hearing.is_believed(timing) && timing.km < kNearKm && timing.said < evidence.fastest(kFalseKm - timing.km);
+  };
+  const bool has_quick = std::ranges::any_of(timings, finds_quick);
   std::int64_t all = 0;
   std::int64_t ipv4 = 0;
   std::int64_t ipv6 = 0;
   for (const Timing& timing : timings) {
-    if (!hearing.is_believed(timing) || (has_quick ? !timing.quick : timing.said == kSilence)) continue;
+    if (!hearing.is_believed(timing) || (has_quick ? !finds_quick(timing) : timing.said == kSilence)) continue;
     const Families families = evidence.subjects[timing.partner].families;
     ++all;
     ipv4 += (families & kIpv4) != 0 ? 1 : 0;

@@ -342,6 +342,14 @@ class Objection {
     }
   }
 
+  // One that has left a town breaks a pair with everybody in it.
+  bool is_slow_to_one_who_is_heard(std::uint32_t relay) const {
+    return std::ranges::any_of(evidence_.timings_of(relay), [&](const Timing& timing) {
+      return timing.heard && timing.km < kNearKm && timing.said - timing.best > kSlowestLine &&
+             is_heard(timing.partner);
+    });
+  }
+
   // Escorts can be so many that no honest witness meets enough movers to object. But a kept pair seldom breaks by
   // chance, so a seat is also judged alone, by those with steady neighbours. Lost probes are commoner than late
   // answers, and are counted apart.
@@ -369,8 +377,8 @@ class Objection {
       for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
         const auto& [pairs, breaks] = counts[relay];
         const bool is_mild = sort == 0 || sort == kDepths.size();  // One of those shows nothing.
-        if (breaks[sort] > (is_mild ? 1 : 0) && is_unlikely(breaks[sort], pairs, rate, kProofOdds))
-          has_broken_[relay] = 1;
+        if (breaks[sort] == 1 && (is_mild || !is_slow_to_one_who_is_heard(relay))) continue;
+        if (breaks[sort] > 0 && is_unlikely(breaks[sort], pairs, rate, kProofOdds)) has_broken_[relay] = 1;
       }
     }
   }
@@ -458,9 +466,9 @@ class Objection {
       for (const std::uint32_t relay : group.relays) {
         const bool is_small = !evidence_.relays[relay].in_large_country;
         const std::uint32_t cohort = hearing_.cohorts.cohort_of[relay];
+        const bool is_of_few = is_small && (cohort == Cohorts::kNone || !hearing_.cohorts.is_anchor(cohort));
         barred_[relay] = may_collude && (in_doubt(group) || (is_small && leads[evidence_.country(relay)] > 0));
-        may_escort_[relay] =
-            in_doubt(group) || (is_small && (cohort == Cohorts::kNone || !hearing_.cohorts.is_anchor(cohort)));
+        may_escort_[relay] = in_doubt(group) || is_of_few;
       }
     }
   }

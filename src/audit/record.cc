@@ -93,16 +93,27 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   return standing;
 }
 
-// Each party to a dispute accuses the other. The word of one that is silenced stands for a day.
+// Each party to a dispute accuses the other. Its word stands for a day while it is silenced, or the refused hide
+// offline.
 void note_accusers(const Hearing& hearing, std::vector<Standing>& standings) {
-  for (std::uint32_t relay = 0; relay < standings.size(); ++relay)
-    standings[relay].accuses = hearing.changes.is_silenced(relay) ? standings[relay].accuses - 1 : 0;
+  for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
+    std::int64_t hiding_lead = 0;  // Among the refused.
+    for (const std::uint32_t relay : town) {
+      if (standings[relay].misses > 0 && standings[relay].absences < kMemory)
+        hiding_lead += standings[relay].absences > 0 ? 2 : -1;
+    }
+    for (const std::uint32_t relay : town) {
+      std::uint8_t& left = standings[relay].accuses;
+      left = left > 0 && (hiding_lead > 0 || hearing.changes.is_silenced(relay)) ? left - 1 : 0;
+    }
+  }
   const auto note = [&](std::span<const RelayIndex> witnesses, std::span<const std::uint32_t> accused) {
     if (witnesses.empty() ||
         std::ranges::none_of(accused, [&](std::uint32_t relay) { return standings[relay].misses > 0; }))
       return;
     for (const auto [witness] : witnesses) {
-      if (!hearing.changes.is_troubled(witness)) standings[witness].accuses = kMemory - 1;
+      const bool is_long_gone = standings[witness].moved && standings[witness].misses >= kMemory;
+      if (!hearing.changes.has_queue(witness) && !is_long_gone) standings[witness].accuses = kMemory - 1;
     }
   };
   for (std::size_t side = 0; side < hearing.cohorts.sides.size(); ++side) {
@@ -232,7 +243,9 @@ void keep_times(const Hearing& hearing, const Draw& draw, const Measurements& le
                               (hearing.changes.in_fault[relay] || hearing.changes.in_fault[witness]);
     if (in_doubt[relay] == 0 && in_doubt[witness] == 0 && !is_set_aside) {
       const RoundTrip trip = least[entry_of(draw.schedule, {relay}, {witness}).value()];
-      steps = std::min<std::uint32_t>(steps, trip.units / Slot::kStep);
+      // IPv4 alone may be quicker than both families, whose return would then be a move.
+      if (!trip.is_ipv4_only() || steps == Slot::kUntimed)
+        steps = std::min<std::uint32_t>(steps, trip.unmarked().units / Slot::kStep);
     }
     slot = Slot::of(tags[witness], steps);
   }
@@ -266,7 +279,7 @@ std::vector<Standing> record(const Hearing& hearing, const Draw& draw, const Mea
   }
   Measurements least = incoming(draw.schedule, measurements);
   std::ranges::transform(least, measurements, least.begin(), [](RoundTrip said, RoundTrip told) {
-    return RoundTrip{std::min(said.unmarked().units, told.unmarked().units)};
+    return said.unmarked().units < told.unmarked().units ? said : told;
   });
   for_each_index(draw.panels.size(), [&](std::uint32_t relay) {
     keep_times(hearing, draw, least, relay, tags, in_doubt, standings[relay]);

@@ -137,7 +137,10 @@ Preview preview_of(const Survey& survey, const Prospect& prospect, const Pings& 
       preview.trials.push_back({finding, would_be_offered(survey.verdict, prospect.claim, finding)});
     }
     if (first > 0) continue;
-    if (preview.verified_trials() == 0) break;
+    if (preview.verified_trials() == 0) {
+      if (pings.empty()) break;
+      continue;  // Whoever pings has a close case, which three trials do not settle.
+    }
     const auto passed = std::ranges::count(findings_of_trials(survey, subjects, likely, 0, kDelaysTried),
                                            Status::kVerified, &Finding::status);
     if (passed > 0) preview.spare = kDelaysTried.at(passed - 1);

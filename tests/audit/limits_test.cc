@@ -1,8 +1,10 @@
 // What no rule can tell. Each test gives one history of reports, and two worlds that could both have produced it. So
 // every rule is wrong in one of them. The test also shows which way this rule errs, as docs/accuracy.md states it.
+// Where it verifies, and a safer choice may well be affordable, that is a known bug.
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule4 {
 namespace {
@@ -73,7 +75,7 @@ TEST_F(TwoWorlds, TheSurvivorsOfATownAtALaunchOrAFlood) {
   const Relays town = network.founders(100, kJohannesburg);
   run({.trouble_ms = kCutOffMs}, {.liars = town, .host = kFrankfurt, .trouble_ms = kCutOffMs},
       offline(either(lost, every(3, abroad))));
-  EXPECT_EQ(network.verified(town), 100);
+  KNOWN_BUG("a-thin-first-epoch-seats-liars", network.verified(town) == 0);
 }
 
 TEST_F(TwoWorlds, TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage) {
@@ -81,7 +83,7 @@ TEST_F(TwoWorlds, TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage) {
   const Relays town = network.founders(100, kJohannesburg);
   network.run(3);
   run({.trouble_ms = kCutOffMs}, {.liars = town, .host = kFrankfurt, .trouble_ms = kCutOffMs}, offline(lost));
-  EXPECT_EQ(network.verified(town), 100);
+  KNOWN_BUG("movers-leave-during-an-outage", network.verified(town) == 0);
 }
 
 TEST_F(TwoWorlds, RelaysThatStayInAnUnwatchedTownOrMoveAway) {
@@ -110,7 +112,7 @@ TEST_F(TwoWorlds, ACountryWhoseCableFailsOrWhoseRelaysAllMoveAway) {
   const Relays country = network.founders(100, kLisbon);
   network.run(3);
   run({.trouble_ms = 60}, {country, kFrankfurt}, out_of(country, later_by(60)));
-  EXPECT_EQ(network.verified(country), 100);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(country) == 0);
 }
 
 // In the first world the town's routes to the north and west become slower for good.
@@ -120,7 +122,7 @@ TEST_F(TwoWorlds, ALoneTownThatIsReroutedOrOneWhoseRelaysMoveToAHub) {
   network.run(3);
   network.hide(town, kFrankfurt);
   for (int epoch = 0; epoch < kOverADay; ++epoch) run({.trouble_ms = 10}, {town, kFrankfurt});
-  EXPECT_EQ(network.verified(town), 10);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
 }
 
 TEST_F(TwoWorlds, EitherPartyToADisputeInARemoteTown) {
@@ -136,7 +138,7 @@ TEST_F(TwoWorlds, SixLiarsOrTwoTownsThatProveEachOther) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)) + inside(rest, scaled_to(67)));
-  EXPECT_EQ(network.verified(town), 100);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
 }
 
 TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
@@ -147,7 +149,7 @@ TEST_F(TwoWorlds, SixLiarsOrARegionThatDiscreditsThem) {
   const Relays town = network.founders(100, kJohannesburg);
   const Relays rest = network.after(six);
   run({six, kFrankfurt}, {rest, kFrankfurt}, between(six, rest, later_by(160)));
-  EXPECT_EQ(network.verified(town), 100);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
 }
 
 // In both worlds, four colluders in every other town answer it late, so that dissent is usual.
@@ -159,7 +161,7 @@ TEST_F(TwoWorlds, AFewWhoDisputeEveryTownOrAFloodBehindThem) {
     if (from / 50 == to / 50 && slow.has(from) != slow.has(to)) delay(time, 160);
   };
   run({few, kFrankfurt, slow}, {many, kFrankfurt, slow}, scattered + between(few, many, later_by(160)));
-  EXPECT_EQ(network.verified(many), 75);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(many) == 0);
 }
 
 TEST_F(TwoWorlds, FarDissentersOrATownWhoseCableIsVerySlow) {
@@ -211,14 +213,14 @@ TEST_F(TwoWorlds, FourOnSlowRoutesOrFourAmongLiarsWhoFeignThoseRoutes) {
     network.liars(20, post, kWindhoek);
   run({.trouble_ms = 20}, {network.after(four), kWindhoek},
       inside(four, unasked) + between(four, network.after(town), later_by(20)));
-  EXPECT_EQ(network.verified(town), 110);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
 }
 
 TEST_F(TwoWorlds, ATownOnADetourFromItsOnlyNeighbourOrFarFounders) {
   const Relays neighbour = network.founders(20, kJohannesburg);
   const Relays town = network.founders(20, {kJohannesburg.country, {-262, 296}});  // 160 km east.
   run({.trouble_ms = 4}, {town, kMariental}, between(neighbour, town, exactly(Milliseconds{22})));
-  EXPECT_EQ(network.verified(town), 20);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(town) == 0);
 }
 
 // Some of Madrid's witnesses find it slow. The rest, and two small towns around, find it quick. Ten other newcomers
@@ -252,7 +254,7 @@ TEST_F(TwoWorlds, BadPeeringThatGetsWorseOrMoversWhoRehearsed) {
   const Relays suspects = network.founders(40, kJohannesburg);
   network.run(2 * kOverADay, between(others, suspects, exactly(Milliseconds{14})));
   run({.trouble_ms = 9}, {suspects, kMariental}, between(others, suspects, exactly(Milliseconds{20})));
-  EXPECT_EQ(network.verified(suspects), 40);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(suspects) == 0);
 }
 
 TEST_F(TwoWorlds, LateSquattersOrATownWhoseCableStaysSlow) {
@@ -303,7 +305,7 @@ TEST_F(TwoWorlds, AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed) {
   const Some askers = every(10, abroad);
   const Relays host = network.founders(1, kMadrid);
   run({}, {host, kFrankfurt, askers}, reports(all_but(askers), host, unasked));
-  EXPECT_EQ(network.verified(host), 1);
+  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(host) == 0);
 }
 
 // Neither is verified, and both stay witnesses, whose word does not count meanwhile.

@@ -46,22 +46,16 @@ TEST_P(SlanderWinsNothing, ThatCallsEverybodySlow) {
   }
 }
 
-// Their friends all over the world answer the town's honest witnesses late, so that those seem to have moved.
+// Their friends all over the world answer the town's honest witnesses late, so that those seem to have moved. The
+// movers keep their times toward other towns.
 TEST_P(SlanderWinsNothing, ThatFramesThoseWhoStay) {
-  const Claim town = one_of(kRemoteTowns);
-  const Relays honest = network.founders(number(8, 30), town);
-  const Relays movers = network.escorts(number(15, 25), town);
-  network.run(3);
-  network.hide(movers, kFrankfurt);
-  const Tamper unchanged_afar = [&](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
-    const auto [other, mover] = std::minmax(from, to);
-    if (!among(movers, mover) || !among(elsewhere, other)) return;
-    network.machines[mover].site = town.position;
-    time = network.time(from, to);
-    network.machines[mover].site = kFrankfurt.position;
-  };
-  EXPECT_EQ(
-      network.most_verified(movers, 3, unchanged_afar + between(honest, every(8, elsewhere), later_by(ms(20, 99)))), 0);
+  network = Network(number(150, 200), network.routes, kReykjavik);
+  const Some friends = every(8, network.all());
+  const Relays honest = network.founders(number(3, 5), kReykjavik);
+  const Relays movers = network.escorts(number(60, 80), kReykjavik);
+  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  const Tamper left = between(movers, honest, later_by(ms(50, 90)));
+  EXPECT_EQ(network.most_verified(movers, 2, left + between(honest, friends, later_by(ms(20, 99)))), 0);
 }
 
 // One behaves, and the others ignore the honest for over a day. Then they all vouch for newcomers.

@@ -143,20 +143,21 @@ TEST(Skipping, ByAskersThatRanOutOfTimeIsExcused) {
 }
 
 TEST(Split, OfEveryTownIntoHalvesLeavesOverHalfVerified) {
-  UNDER_KNOWN_BUG("even-split-takes-half-offline");
   Network network(50, Network::kScattered);
   network.run(1, [](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     if (from / 50 == to / 50 && from % 2 != to % 2) unanswered(time);
   });
-  EXPECT_GE(network.verified(anybody()), 520);
+  EXPECT_GE(network.verified(anybody()), 400);
+  KNOWN_BUG("even-split-takes-half-offline", network.verified(anybody()) >= 520);
 }
 
 TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {
-  UNDER_KNOWN_BUG("even-split-takes-half-offline");
   for (const int calm_epochs : {0, 2}) {
     Network network(50, Network::kScattered);
     network.run(calm_epochs);
-    EXPECT_GE(network.least_verified(anybody(), 1, out_of(every(2, network.all()), unanswered)), 520) << calm_epochs;
+    const auto verified = network.least_verified(anybody(), 1, out_of(every(2, network.all()), unanswered));
+    EXPECT_EQ(network.count(anybody(), Status::kRejected), 0);
+    KNOWN_BUG("even-split-takes-half-offline", verified >= 520);
     EXPECT_GE(network.least_verified(anybody()), 990) << calm_epochs;
   }
 }

@@ -16,8 +16,9 @@ enum class Leak : std::uint8_t { kNone, kEmptyTowns, kSlowTowns, kEscorts, kGood
 struct Played {
   std::string_view family;
   std::uint64_t seed = 0;
-  Leak accepts = Leak::kNone;  // The known bugs by which it misses each bound.
-  bool refuses = false;
+  Leak accepts = Leak::kNone;                    // The known bug by which it accepts too many.
+  double least_verified = kLeastHonestVerified;  // Where a known bug breaks the promise, today's figures bound it.
+  double most_accepted = kMostFalseAccepted;
 };
 
 constexpr Played kPlayed[] = {
@@ -26,24 +27,26 @@ constexpr Played kPlayed[] = {
     {.family = "spread"},
     {.family = "spread", .seed = 1},
     {.family = "flood"},
-    {.family = "thin", .accepts = Leak::kSlowTowns, .refuses = true},
-    {.family = "empty", .refuses = true},
+    {.family = "thin", .accepts = Leak::kSlowTowns, .least_verified = 0.936, .most_accepted = 0.07},
+    {.family = "empty", .least_verified = 0.874},
     {.family = "mixed"},
-    {.family = "small", .accepts = Leak::kEmptyTowns},
-    {.family = "escorted", .accepts = Leak::kEscorts},
+    {.family = "small", .accepts = Leak::kEmptyTowns, .most_accepted = 0.553},
+    {.family = "escorted", .accepts = Leak::kEscorts, .most_accepted = 0.088},
     {.family = "bait"},
     {.family = "denial"},
     {.family = "late"},
     {.family = "late-movers"},
-    {.family = "late-movers", .seed = 1, .accepts = Leak::kEmptyTowns},
-    {.family = "late-escorted", .accepts = Leak::kEscorts},
+    {.family = "late-movers", .seed = 1, .accepts = Leak::kEmptyTowns, .most_accepted = 0.035},
+    {.family = "late-escorted", .accepts = Leak::kEscorts, .most_accepted = 0.011},
     {.family = "late-denial"},
+    {.family = "dodging"},
     {.family = "dodging", .seed = kLaterSeed},
+    {.family = "late-abroad"},
     {.family = "late-abroad", .seed = kLaterSeed},
-    {.family = "late-empty", .seed = kLaterSeed, .accepts = Leak::kEmptyTowns},
-    {.family = "shunning", .seed = kLaterSeed + 1, .refuses = true},
-    {.family = "anycast", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts},
-    {.family = "quick", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts},
+    {.family = "late-empty", .seed = kLaterSeed, .accepts = Leak::kEmptyTowns, .most_accepted = 0.292},
+    {.family = "shunning", .seed = kLaterSeed + 1, .least_verified = 0.897},
+    {.family = "anycast", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts, .most_accepted = 0.019},
+    {.family = "quick", .seed = kLaterSeed + 1, .accepts = Leak::kGoodHosts, .most_accepted = 0.148},
 };
 
 class BuiltIn : public ::testing::TestWithParam<Played> {};
@@ -51,9 +54,9 @@ class BuiltIn : public ::testing::TestWithParam<Played> {};
 TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
   const Played& played = GetParam();
   const Score result = score({.family = std::string(played.family), .seed = played.seed}, {});
-  if (!played.refuses) {
-    EXPECT_GE(result.verified, kLeastHonestVerified);
-  } else {
+  EXPECT_GE(result.verified, played.least_verified);
+  EXPECT_LE(result.accepted, played.most_accepted);
+  if (played.least_verified < kLeastHonestVerified) {
     KNOWN_BUG("attacks-cost-over-a-twentieth", result.verified >= kLeastHonestVerified);
   }
   if (played.accepts == Leak::kNone) {
@@ -83,17 +86,21 @@ TEST(Arena, KeepsThePromiseDuringWideCongestion) {
 
 TEST(Arena, KeepsALongSiegeOut) {
   const Score result = score({.family = "long-siege", .seed = kLaterSeed + 3, .relays = 1500}, {});
+  EXPECT_LE(result.accepted, 0.016);
   KNOWN_BUG("escorts-carry-newcomers-in", result.accepted <= kMostFalseAccepted);
 }
 
 TEST(Arena, VerifiesAWildWorldAtItsLaunch) {
   const Settings wild{{"world", "wild"}, {"routes", "drawn"}};
   const Score result = score({.family = "calm", .seed = 0, .settings = wild}, {});
+  EXPECT_GE(result.verified, 0.923);
   KNOWN_BUG("a-quarrel-at-the-launch-lasts", result.verified >= kLeastHonestVerified);
 }
 
 TEST(Arena, KeepsCalmVerdictsSteady) {
-  KNOWN_BUG("verdicts-flap", score({.family = "calm", .seed = 0}, {}).flapping < 0.001);
+  const double flapping = score({.family = "calm", .seed = 0}, {}).flapping.value_or(1);
+  EXPECT_LE(flapping, 0.0031);
+  KNOWN_BUG("verdicts-flap", flapping < 0.001);
 }
 
 bool reaches(const Claim& claim, Kilometres within, Country country) {
@@ -127,6 +134,7 @@ TEST(Arena, PlaysEveryUsualFamily) {
 TEST(Launch, ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars) {
   const Settings settings{{"after", "0"}, {"struck", "0.4"}, {"struck-by", "down"}, {"struck-in", "region"}};
   const Score result = score({.family = "spread", .seed = kLaterSeed, .relays = 3000, .settings = settings}, {});
+  EXPECT_LE(result.accepted, 0.067);
   KNOWN_BUG("a-thin-first-epoch-seats-liars", result.accepted <= kMostFalseAccepted);
 }
 
@@ -134,7 +142,7 @@ TEST(Launch, ThatLosesTwoFifthsInItsFirstEpochAdmitsNoLiars) {
 TEST(Launch, ThatLosesAQuarterOfItsReportsJoinsNoLiarsToTheHonest) {
   const Settings settings{{"after", "0"}, {"struck", "0.29"}, {"struck-by", "mute"}, {"struck-in", "anywhere"}};
   const Score result = score({.family = "spread", .seed = 1, .relays = 30'000, .settings = settings}, {});
-  EXPECT_LE(result.accepted, 0.05);
+  EXPECT_LE(result.accepted, 0.041);
   KNOWN_BUG("a-thin-first-epoch-seats-liars", result.accepted <= kMostFalseAccepted);
 }
 

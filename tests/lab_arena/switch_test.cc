@@ -1,4 +1,5 @@
-// A network that is under attack goes from version 2 of the rule to version 3. journal/switch.md has more cases.
+// A network that is under attack goes from an older version of the rule to the newest. journal/switch.md has more
+// cases.
 #include <gtest/gtest.h>
 
 #include "lab/world/play.h"
@@ -13,12 +14,12 @@ namespace {
 struct Crossing {
   Proportion before;  // The honest who are verified, as is the next.
   Proportion after;
-  Proportion admitted;  // Of the liars whom version 2 last refused.
+  Proportion admitted;  // Of the liars whom the older version last refused.
 
-  void add(const Case& which, std::uint32_t epochs_into_attack) {
+  void add(const Case& which, std::uint32_t epochs_into_attack, RuleVersion from = {2}) {
     Plot plot(which);
     const Epoch first = plot.begins() + epochs_into_attack;
-    BuiltInRule rule({2}, first);
+    BuiltInRule rule(from, first);
     std::vector<Finding> last;
     play(plot, rule, first, [&](const Round& round) {
       for (std::uint32_t relay = 0; round.epoch == first && relay < last.size(); ++relay) {
@@ -39,13 +40,16 @@ class Switch : public ::testing::TestWithParam<std::string> {};
 
 // The switch comes one, two and three epochs into the attack. Two rules never agree on every marginal relay.
 TEST_P(Switch, CostsTheHonestNoEpochAndKeepsTheRefusedOut) {
-  Crossing crossing;
-  for (std::uint32_t seed = 0; seed < 3; ++seed)
-    crossing.add({.family = GetParam(), .seed = seed, .relays = 2000}, 1 + seed);
-  EXPECT_GT(crossing.before.share(), 0.9);
-  EXPECT_GE(crossing.after.share(), crossing.before.share() - 0.01);
-  EXPECT_GT(crossing.admitted.of, 100);
-  EXPECT_LE(crossing.admitted.share(), kMostFalseAccepted);
+  for (const RuleVersion from : {RuleVersion{2}, RuleVersion{3}}) {
+    SCOPED_TRACE(int{from.value});
+    Crossing crossing;
+    for (std::uint32_t seed = 0; seed < 3; ++seed)
+      crossing.add({.family = GetParam(), .seed = seed, .relays = 2000}, 1 + seed, from);
+    EXPECT_GT(crossing.before.share(), 0.9);
+    EXPECT_GE(crossing.after.share(), crossing.before.share() - 0.01);
+    EXPECT_GT(crossing.admitted.of, 100);
+    EXPECT_LE(crossing.admitted.share(), kMostFalseAccepted);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Arena, Switch,

@@ -5,12 +5,12 @@
 namespace driftway::rule4 {
 
 Standing carried_over(const rule3::Standing& version3) {
+  // Version 3 does not say who accused. Those who are there will say so in their first epoch.
+  const std::int32_t epochs_left = version3.absences == 0 ? 1 : std::max(kMemory - version3.absences, 0);
   return {.witness = version3.witness,
           .seated = version3.seated,
           .moved = version3.moved,
-          .accuses = static_cast<std::uint8_t>(version3.witness && version3.absences < kMemory
-                                                   ? kMemory - version3.absences
-                                                   : 0),  // Version 3 does not say who did.
+          .accuses = static_cast<std::uint8_t>(version3.witness ? epochs_left : 0),
           .verified_since = version3.verified_since,
           .streak = version3.streak,
           .misses = version3.misses,

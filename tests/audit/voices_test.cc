@@ -1,0 +1,124 @@
+// Liars must not gain, nor the honest lose, by who can be heard: through address families, the directory or a restart.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
+
+namespace driftway::rule4 {
+namespace {
+
+constexpr Families kBothFamilies = kIpv4 | kIpv6;
+
+struct AnIpv4Town : testing::Test {
+  AnIpv4Town() { network.give(all_but(honest), kBothFamilies); }
+
+  Network network{10, Network::kTypical, kReykjavik};
+  Relays honest = network.founders(6, kReykjavik);
+};
+
+TEST_F(AnIpv4Town, IsNotKeptByMoversWhoChangeToIpv6) {
+  const Relays gang = network.escorts(3, kReykjavik);
+  const Relays movers = first_of(gang, 2);
+  network.give(gang, kBothFamilies);
+  network.run(3);
+  network.give(movers, kIpv6);
+  network.renumber(movers);
+  network.run(2);
+  EXPECT_EQ(network.most_verified(network.hide(movers, kLondon), 3, offline(last_of(gang, 1))), 0);
+}
+
+TEST_F(AnIpv4Town, IsNotRefusedForOneFounderWithOnlyIpv6) {
+  network.give(network.founders(1, kReykjavik), kIpv6);
+  EXPECT_EQ(network.least_verified(honest, 3), 6);
+}
+
+TEST_F(AnIpv4Town, IsNotOpenedToIpv6NewcomersByDeadWitnesses) {
+  const Relays gang = network.escorts(3, kReykjavik);
+  network.give(gang, kBothFamilies);
+  const Tamper dead = offline(either(last_of(gang, 2), every(10, first_of(network.all(), 190))));
+  network.run(2, dead);
+  const Relays liars = network.hide(network.add(3, kReykjavik), kLondon);
+  network.give(liars, kIpv6);
+  EXPECT_EQ(network.most_verified(liars, 3, dead), 0);
+}
+
+struct ADualStackTown : testing::Test {
+  ADualStackTown() { network.give(anybody(), kBothFamilies); }
+
+  Network network{10, Network::kTypical};
+  Relays town = network.in(kReykjavik);
+};
+
+TEST_F(ADualStackTown, GetsNoAddressOfferedThatOnlyAFriendReached) {
+  const Relays relay = first_of(town, 1);
+  const Relays helper = last_of(town, 1);
+  network.give(helper, kIpv6);
+  const Some others = all_but(helper);
+  ASSERT_EQ(network.least_verified(relay, 2, reports(relay, others, later_by(17)) + reports(others, relay, ipv4_only)),
+            1);
+  EXPECT_EQ(network.vouched(relay, kIpv4), 1);
+}
+
+TEST_F(ADualStackTown, HasNotMovedWhenASlowerIpv6Returns) {
+  const Relays machine = first_of(town, 6);
+  const Tamper slower_ipv6 = between(machine, all_but(town), later_by(8));
+  network.run(3, slower_ipv6);
+  network.run(1, out_of(machine, ipv4_only));
+  network.run(1, slower_ipv6);
+  EXPECT_FALSE(network.subjects[machine.front()].standing.moved);
+}
+
+TEST_F(ADualStackTown, KeepsAMachineThatLosesIpv6BesideTwoWithNothingElse) {
+  const Relays machine = first_of(town, 3);
+  const Relays two = last_of(town, 2);
+  network.give(two, kIpv6);
+  network.run(3);
+  network.run(1, between(machine, two, unanswered) + out_of(machine, ipv4_only));
+  EXPECT_EQ(network.verified(town), 10);
+}
+
+TEST(Unlisting, OfATownsWitnessesDoesNotEraseTheirDissent) {
+  Network network(10, Network::kTypical);
+  const Relays honest = network.in(kReykjavik);
+  const Relays liars = network.liars(10, kReykjavik, kLondon);
+  ASSERT_EQ(network.most_verified(liars, 3), 0);
+  for (const std::uint32_t relay : honest) {
+    Subject& subject = network.subjects[relay];
+    subject.standing = {.accuses = subject.standing.accuses};
+    subject.is_unlisted_witness = true;
+  }
+  EXPECT_EQ(network.most_verified(liars, 6, offline(honest)), 0);
+}
+
+TEST(SmallNetwork, DoesNotLetItsOnlyCrowdSetTheUsualDissent) {
+  Network network(9, Network::kTypical);
+  network.founders(5, kJohannesburg);
+  EXPECT_EQ(network.most_verified(network.liars(30, kJohannesburg, kFrankfurt), 3), 0);
+}
+
+TEST(Probation, BeginsAgainAfterAnEpochOffline) {
+  Network network(10, Network::kTypical);
+  network.run();
+  const Relays newcomer = network.add(1, kFrankfurt);
+  for (int turn = 0; turn < 4; ++turn) {
+    ASSERT_EQ(network.least_verified(newcomer), 1);
+    network.run(1, offline(newcomer));
+  }
+  EXPECT_FALSE(network.subjects[newcomer.front()].standing.witness);
+}
+
+// The restarted machine has forgotten its answers from the one that stopped.
+TEST(Restart, AfterANeighboursStopCostsTheRestOfTheTownNothing) {
+  Network network(3, Network::kTypical);
+  const Relays rest = network.founders(60, kJohannesburg);
+  const Relays stopped = network.founders(6, kJohannesburg);
+  const Relays restarted = network.founders(6, kJohannesburg);
+  network.run(3);
+  network.run(1, reports(restarted, stopped, unanswered) + reports(stopped, anybody(), unasked));
+  KNOWN_BUG("a-restart-after-a-neighbours-stop-refuses-the-town", network.verified(rest) == 60);
+  EXPECT_GE(network.verified(anybody()), 60);
+  EXPECT_EQ(network.least_verified(rest, 2, offline(stopped)), 60);
+}
+
+}  // namespace
+}  // namespace driftway::rule4
