@@ -18,6 +18,7 @@ It judged by reading, and planted no bug to try them.
 | `Cutoff.ClocksThatAllStepForward…` | It asserted the loss, and now asserts that there is none. Three others restart their nodes to get the early close that they start from. |
 | `SwitchToTickets.CostsANodeThatMustSkipIt…`, `Quarantine.ANodeWhoseRelaysHadAllLeft…` | They take a block away to force the skip. The assertions are the same. |
 | `faults.two_releases`, `faults.released`, `tests/outside` | They name the new releases, and excuse the last one from less. A relay that changes its key may be unlisted. |
+| `RelaunchTest`, `operator.fleet_test`, `files_test` | Five stores for the new bar, an address for each machine, and a type. Another model checked these three. |
 | `Arena/BuiltIn` | Two worlds are no longer excused. |
 
 ## Looser

@@ -123,6 +123,7 @@ class AddressesTest(NetworkTest):
         loser, *_ = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(5)]
         self.launch(0, epoch_seconds=4)
         loser.stop()
+        loser.edit("probe_listen =", "# probe_listen =")  # A wildcard would bind without the address.
         with loser.inside():
             run("ip", "address", "del", "fd00:1::1/16", "dev", "eth0")
         loser.start()
