@@ -1,0 +1,8 @@
+# Colluders who added 50 ms to their reports refused half of the honest
+
+Status: fixed
+
+- **Found by a model.** Under 45% were verified after six epochs.
+- **Cause.** A false report made its victim seem to have moved, and cost its author nothing.
+- **Fix, in version 4.** Whoever calls many partners slower has left by its own word. What it reports beyond most other ends is taken off its news, and a report that calls most partners silent is none.
+- **Test.** `SlanderWinsNothing.ThatCallsEverybodySlow`

@@ -1,0 +1,77 @@
+# Version 4 of the rule
+
+A model did this. Pairs are % verified / % accepted, as means of worst epochs. [accuracy.md](../docs/accuracy.md) has the final figures.
+
+## The problem
+
+Models that tested version 3 found that a few witnesses could decide for a thousand relays, at no cost to themselves. The arena had none of their worlds.
+[verdict.md](../docs/verdict.md#what-the-rule-aims-at) states the properties that version 4 aims at. The property tests then found three more ways in:
+[framing](bugs/framing-excuses-movers.md), [slander by report alone](bugs/slander-hands-over-a-town.md), and [a slow hour of the honest](bugs/a-slow-hour-of-the-honest-lifts-a-refusal.md).
+
+**Version 4 mends those cases, and hardly moves the means of the older families.** Founders decide those, and their trial is nearly unchanged.
+
+## The first attempt
+
+These are [switches](rule-4/first-switches.patch), each alone on top of the base, on three seeds from 100. *Ringed* is % accepted of ringed movers.
+
+| Switch | Gain | Report | Cost | Kept |
+|---|---|---|---|---|
+| Base: a witness's own loss, and no bar on a large country | An ordinary day's worst hour: 89.0 to 97.2 | 94.03 / 1.52 | Ringed 11.3 | Yes |
+| Only deep movers charge a cohort | A slower route: 0 to 33 of 150 | 94.04 / 1.52 | | Yes |
+| A refusal's charge ends | 24 epochs lost to 4 | 94.03 / 1.52 | | Yes |
+| Strict proof saves broken pairs | A lost peering: 91.3 to 99.6 | 94.03 / 1.51 | | Only from anchors and large countries |
+| Absence by the middle town | `blackout`: 7.4 accepted to 5.5 | 94.00 / 1.53 | | Yes |
+| Over three are not across a border | A feigned fault: 158 liars to 0 | 94.03 / 1.52 | Leaves three open | No: nobody is |
+| Noise grows with distance | An evening: 81.2 to 99.6 | 94.04 / 1.51 | | Yes |
+| Moved by its own word | Slow reports: 40 to 84 | 94.00 / 1.50 | | With far pairs |
+| No rush of movers | 5 ms: 94.2 to 98.2 | | Ringed 12.8 | Yes |
+| Pairs with one town weigh √n | A slower route | | One case 0.2 to 97 | No |
+| One town cannot bar its country | Five stallers: 600 lost to 83 | 94.15 / 2.06 | | No |
+
+The base had admitted liars who ignore their near partners. By reading, their silence toward a witness in another town made it look firewalled.
+So a partner that fails many others now shows nothing of a witness's loss. The workload that showed this was not at hand, so that is unconfirmed.
+
+## The second
+
+We tagged each wrong verdict with the step that decided it, and tried [more switches](rule-4/second-switches.patch) on four to twelve seeds from 100. So few seeds show only large effects.
+
+| Option | Result | Kept |
+|---|---|---|
+| A shallow shift is no move at all | Calm wild worlds 94.2 to 92.9, and `rehearsed` 0.6 accepted to 4.1. The group of movers shields the steady from their trouble. | No |
+| Take a relay's even gain off its shift | Calm the same, `rehearsed` 3.9, `late-empty` 19.3 to 21.0 | No |
+| Both, and no move for those placed from abroad | One case of the second generator 70.7 to 76.3, with the costs above | No |
+| Shallow movers stand with their cohort | The 5 ms cost nobody. `late-empty` 19.3 to 19.4. | Yes |
+| Every town in an outage needs proof | `blackout` 97.4 / 1.23 to 96.8 / 1.11, and calm wild worlds 94.2 to 92.4 | No |
+| Mutual dissent, refused seats heard, and no excuse by the first 30% of a shift, together | `late-movers` 94.0 to 92.9, `rehearsed` 94.6 to 91.8, `late-escorted` 1.85 accepted to 1.21 | Yes |
+| That excuse stays where other towns watch | `late-movers` 92.4 to 92.9, `rehearsed` 88.6 to 89.3 | Yes |
+| A shift toward near towns excuses too | 0.1 more | No |
+| Size counts only with a deep or wide objection | Calm wild worlds 92.8 to 94.9 | Yes |
+| At most half of a witness's silences are its own | `framing` 97.5 to 96.3 | No |
+| Small countries stay barred though 30% are in doubt | One `late-denial` 96.1 to 86.4 | No |
+
+## What our own mends broke
+
+Another model attacked the first version 4, and found five faults that version 3 lacks. Its scripts show them mended, but the suite has no test of them yet.
+
+| Fault | Mend |
+|---|---|
+| A crowd of movers made their witnesses "leave by their own word", and 600 stayed verified. | Far pairs must show it too. |
+| A cable fault passed for the witnesses' own delay, and hid movers. | Only what the other ends do not report is taken off. That cost one calm wild case two points. |
+| An hour offline, or 6 ms of slander, wiped the memory of accusers. | It is kept while the refused hide, and movers are noted too. |
+| One mover broke a pair with all of its town. | One refused stray's break counts for nothing. Two movers [still refuse a remote town](bugs/a-restart-after-a-neighbours-stop-refuses-the-town.md). |
+| The switch made every witness an accuser for a day. | For one epoch. |
+
+## What is left
+
+On the tuning seeds, before the second attempt, these points of the honest were lost:
+
+| Cause | Kind | Wild | Second generator, seed 1 |
+|---|---|---|---|
+| Founders refused for dissent | 1.1 | 2.2 | 3.3 |
+| Founders refused as odd | 0.7 | 1.4 | Under 0.2 |
+| Lines of 15 ms or more | 0.9 | 1.5 | 7.6 |
+| Honest relays taken for movers, on good lines | Under 0.1 | Under 0.2 | About 4 |
+
+The last row is why version 3 fell under version 2 there. Congestion slows some of a provider's links abroad, so hundreds have moved at once. A new route within the town then puts them all in doubt, or nobody is left to vote.
+We traced that on seed 1 of the second generator and compared options on five of its cases, so it is no longer wholly unseen.
+Nearly all accepted liars are founders, or movers from towns with no honest witness. The next gain is in the founders' trial.
