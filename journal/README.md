@@ -103,6 +103,7 @@ Each describes the code of its day.
 - [rule-3-review](rule-3-review.md): A model's attempts on version 3's bound, and its review of the tests and limits.
 - [review](review.md): A model's review of the protocol.
 - [changed-tests](changed-tests.md): Whether each changed test is as strict as before.
+- [mends-undone](mends-undone.md): Which test fails when a mend of the server, the API or the history is undone.
 - [trimming](trimming.md): A search for code to delete.
 - [faults](faults.md): The faults of release 0.1.0, and their tests.
 - [first-release](first-release.md): The figures of release 0.1.0.

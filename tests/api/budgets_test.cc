@@ -77,6 +77,15 @@ TEST_F(WorkRationTest, AClientHasOneJobAtATimeAndALightOneGetsTheNext) {
   EXPECT_NO_THROW(ration->admit_job(stranger(1)));
 }
 
+TEST_F(WorkRationTest, ManyClientsTogetherHaveOnlyAFewJobs) {
+  const auto ration = std::make_shared<WorkRation>(log.clock, log.clock.cpu_time());
+  std::array<std::shared_ptr<void>, WorkRation::kMostJobs> places;
+  for (int client = 0; std::shared_ptr<void> & place : places) place = ration->admit_job(stranger(++client));
+  EXPECT_THROW(ration->admit_job(stranger(0)), HttpError);
+  places.front().reset();
+  EXPECT_NO_THROW(ration->admit_job(stranger(0)));
+}
+
 TEST(Memory, ARosterThatOutgrowsItIsFirstATroubleAndThenRefused) {
   ServedLog log(3);
   ApiSources sources = log.sources();

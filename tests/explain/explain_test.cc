@@ -540,6 +540,21 @@ TEST_F(ExplainTest, APreviewAndAnOldScheduleShareTheShelfWithTheAccounts) {
   }
 }
 
+TEST_F(ExplainTest, ARequestThatWaitsKeepsItsEpochThoughAnotherCloses) {
+  const Epoch asked = view.last_complete.value();
+  const HttpRequest waiting{.target = path(kHostileId)};
+  Api api(ApiSources{chain.network, chain.archive, clock,
+                     [this, is_first = std::make_shared<std::atomic<bool>>(true)] {
+                       NodeView seen = view;
+                       if (is_first->exchange(false)) seen.last_complete = *view.last_complete - 1;
+                       return std::make_shared<const NodeView>(seen);
+                     }},
+          Audience::kLocal);
+  close();
+  ASSERT_FALSE(api.try_answer(waiting));
+  EXPECT_EQ(Json::parse(*api.answer(waiting).body).at("epoch"), asked.value);
+}
+
 TEST_F(ExplainTest, APreviewThatFailedIsNotKeptAsAnAnswer) {
   const HttpRequest preview{.target = "/v1/epochs/1/preview?lat=50&lon=8"};
   auto block = chain.archive.values.extract({Table::kBlock, {1}});

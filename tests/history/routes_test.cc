@@ -107,6 +107,23 @@ TEST_F(HistoryRoutes, EpochsThatWrongClocksHaveDatedHideNoOthers) {
   EXPECT_EQ(json("history/epochs.json?to=2027-03-01T09:00:00Z")["last_epoch"], 9);
 }
 
+TEST_F(HistoryRoutes, AMisdatedEpochGoesByItsNeighboursIfItIsIncompleteAndElseByItsOwnDate) {
+  const MadeUpLog log(MadeUpLog::Letters{{"ada", "vvvivvvivv"}});
+  index->add({}, [&, epoch = Epoch{}]() mutable -> std::optional<Verdict> {
+    epoch = epoch + 1;
+    if (epoch == log.end()) return std::nullopt;
+    Verdict verdict = log.verdict(epoch);
+    if (!verdict.complete || epoch == Epoch{6}) verdict.closed_at += std::chrono::days{epoch < Epoch{7} ? -1 : 1};
+    return verdict;
+  });
+  serve(log.letters);
+  EXPECT_THAT(column("history/epochs.json?from=2027-03-01&to=2027-03-01", "epoch"),
+              ElementsAre(1, 2, 3, 4, 5, 7, 8, 9, 10));
+  const history::Alarm alarm{{{'I', 'S'}}, {{"ada", {641, -219}}}};
+  for (const Epoch epoch : {Epoch{2}, Epoch{3}, Epoch{6}}) index->add_alarms(epoch, {alarm});
+  EXPECT_THAT(column("history/alarms.json?from=2027-03-01&to=2027-03-01T02:00:00Z", "epoch"), ElementsAre(2));
+}
+
 TEST_F(HistoryRoutes, ADateFromBeforeTheHistoryShowsWhatIsMissing) {
   serve({{"ada", "????vv"}});
   EXPECT_EQ(json("history/epochs.json?from=2027-03-01T02:00:00Z")["epochs_missing"], 4);
@@ -190,6 +207,26 @@ TEST_F(HistoryRoutes, ANodeThatIsCutOffCountsTheEpochsThatWereDueAsMissing) {
   }
   EXPECT_THAT(column("history/relay.json?relay=ada", "status"), ElementsAre("verified", "not-kept"));
   EXPECT_EQ(api.answer({.target = "/v1/history/alarms.csv"}).headers.get("Driftway-Behind"), "true");
+}
+
+TEST_F(HistoryRoutes, ANodeThatHasHeardOfALaterEpochIsBehindThoughNoneIsDueByItsClock) {
+  serve({{"ada", "vvv"}});
+  node.view.caught_up = false;
+  node.view.closes_at = node.clock.time.wall + Seconds{1};
+  node.view.newest_heard = node.view.epoch + 1;
+  EXPECT_EQ(json("history/alarms.json")["behind"], true);
+}
+
+TEST_F(HistoryRoutes, AnAlarmWhoseRelaysWereLostIsNotAnEmptyList) {
+  auto store = std::make_unique<MemoryArchive>();
+  MemoryArchive& kept = *store;
+  index = std::make_shared<history::Index>(std::move(store));
+  serve({{"ada", "vvv"}});
+  index->add_alarms({3}, {history::Alarm{{{'I', 'S'}}, {{"ada", {641, -219}}}}});
+  const auto ask = [&] { return Api(sources(), Audience::kPublic).answer({.target = "/v1/epochs/3/alarms.json"}); };
+  EXPECT_EQ(ask().status, HttpStatus::kOk);
+  std::erase_if(kept.values, [](const auto& entry) { return entry.first.epoch == Epoch{3}; });
+  EXPECT_THAT(*ask().body, HasSubstr("does not keep the alarms' relays"));
 }
 
 TEST_F(HistoryRoutes, AHistoryThatIsStuckIsBehindAndATrouble) {

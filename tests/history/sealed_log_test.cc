@@ -101,6 +101,22 @@ TEST_F(SealedLog, TheMoversAreOneRefusedGroupWhichThoseWhoStayedDispute) {
   EXPECT_EQ(by_role["dissenter"], ids(kMovers, kIslanders));
 }
 
+TEST_F(SealedLog, TheGroupsThatACutOffNodeHoldsSayThatTheyAreBehind) {
+  clock.time.wall = view.closes_at + std::chrono::days{1};
+  EXPECT_EQ(answer("/v1/epochs/held/groups.json").at("behind"), false);
+  view.caught_up = false;
+  EXPECT_EQ(answer("/v1/epochs/held/groups.json").at("behind"), true);
+  EXPECT_EQ(answer("/v1/epochs/4/groups.json").at("behind"), false);
+}
+
+TEST_F(SealedLog, ALogThatCannotBeReadIsNotBlamedOnTheHistory) {
+  struct Failing final : Archive {
+    std::optional<Bytes> get(const Key& /*key*/) const override { throw Error("the disk has failed"); }
+  };
+  history::Index index;
+  EXPECT_THROW(update_index(index, chain.network, Failing(), view.epoch), history::LogUnreadable);
+}
+
 TEST_F(SealedLog, GroupsThatAreTooManyForOneAnswerComeInPages) {
   const std::string route = "/v1/epochs/4/groups.json";
   const Json all = answer(route).at("rows");

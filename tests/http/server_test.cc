@@ -288,6 +288,15 @@ TEST(HttpServerTest, AClientAtItsBoundDisplacesAnIdleConnectionOfItsOwn) {
   EXPECT_THAT(echoing.exchange("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 200 "));
 }
 
+TEST(HttpServerTest, AClientAtItsBoundNeverDisplacesADownloadOfItsOwn) {
+  const EchoServer echoing({.connections = {.most = 8, .most_per_source = 1, .exempts_loopback = false}});
+  const RawClient busy(echoing.endpoint);
+  busy.send("GET /first HTTP/1.1\r\n\r\nGET /large HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(eventually([&] { return echoing.server.counters().at("http_requests") == 2; }));
+  EXPECT_EQ(RawClient(echoing.endpoint).read_until_closed(), "");
+  EXPECT_GT(busy.read_until_closed().size(), kLargeBytes);
+}
+
 TEST(HttpServerTest, TellsTheHandlerWhoAsksAndTakesAnIpv6SiteForOneClient) {
   EXPECT_EQ(client_of(parse_ip("2001:db8:1:ffff::1")), client_of(parse_ip("2001:db8:1::2")));
   EXPECT_NE(client_of(parse_ip("2001:db8:1::")), client_of(parse_ip("2001:db8:2::")));
