@@ -284,6 +284,22 @@ TEST(Tickets, StayWithANewDiskThoughASecondMachineStartsJustAfterItHasTakenThem)
   }
 }
 
+TEST(Tickets, StayWithARunningNodeBesideTwoOtherMachines) {
+  Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 10});
+  scene.run_epochs(3);
+  Machine& first = scene.node(0);
+  for (int other = 0; other < 2; ++other)
+    scene.faults.lose_disk(clone_of(scene, first, first.disk), Loss::kEmptied, {});
+  first.extra_sync_time = Seconds{2};
+  bool has_kept_them = true;
+  for (int epoch = 0; epoch < 12; ++epoch) {
+    scene.run_epochs(1);
+    scene.simulation.run_for(Seconds{20});
+    has_kept_them &= first.view().abstains_because.empty();
+  }
+  KNOWN_BUG("two-extra-machines-take-seats", has_kept_them);
+}
+
 TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
   Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 20});
   scene.run_epochs(2);
