@@ -51,7 +51,7 @@ We tagged each wrong verdict with the step that decided it, and tried [more swit
 
 ## What our own mends broke
 
-Another model attacked the first version 4, and found five faults that version 3 lacks. Its scripts show them mended, but the suite has no test of them yet.
+Another model attacked the first version 4, and found five faults that version 3 lacks. Its scripts show them mended. The suite tests only the third and fourth, in `Movers.*`.
 
 | Fault | Mend |
 |---|---|
@@ -59,7 +59,7 @@ Another model attacked the first version 4, and found five faults that version 3
 | A cable fault passed for the witnesses' own delay, and hid movers. | Only what the other ends do not report is taken off. That cost one calm wild case two points. |
 | An hour offline, or 6 ms of slander, wiped the memory of accusers. | It is kept while the refused hide, and movers are noted too. |
 | One mover broke a pair with all of its town. | One refused stray's break counts for nothing. Two movers [still refuse a remote town](bugs/a-restart-after-a-neighbours-stop-refuses-the-town.md). |
-| The switch made every witness an accuser for a day. | For one epoch. |
+| The switch made every witness an accuser for a day. | For one epoch. Slanderers can still add 5 ms to their own reports, pass for silenced, and so prolong a refusal. |
 
 ## What is left
 
@@ -75,3 +75,5 @@ On the tuning seeds, before the second attempt, these points of the honest were 
 The last row is why version 3 fell under version 2 there. Congestion slows some of a provider's links abroad, so hundreds have moved at once. A new route within the town then puts them all in doubt, or nobody is left to vote.
 We traced that on seed 1 of the second generator and compared options on five of its cases, so it is no longer wholly unseen.
 Nearly all accepted liars are founders, or movers from towns with no honest witness. The next gain is in the founders' trial.
+
+Nine ordinary days on routes fitted to real ones, on unseen seeds, verified at least 96.8% in every hour.

@@ -6,3 +6,4 @@ Status: fixed
 - **Cause.** A false report made its victim seem to have moved, and cost its author nothing.
 - **Fix, in version 4.** Whoever calls many partners slower has left by its own word. What it reports beyond most other ends is taken off its news, and a report that calls most partners silent is none.
 - **Test.** `SlanderWinsNothing.ThatCallsEverybodySlow`
+- **Left.** In one of three worlds only 94.9% are verified, which is [still too few](attacks-cost-over-a-twentieth.md).

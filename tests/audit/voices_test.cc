@@ -90,6 +90,33 @@ TEST(Unlisting, OfATownsWitnessesDoesNotEraseTheirDissent) {
   EXPECT_EQ(network.most_verified(liars, 6, offline(honest)), 0);
 }
 
+TEST(Movers, WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad) {
+  Network network(50, Network::kTypical, kMadrid);
+  network.founders(10, kMadrid);
+  const Relays movers = network.escorts(150, kLisbon);
+  ASSERT_EQ(network.least_verified(movers, 3), 150);
+  KNOWN_BUG("thinly-watched-towns-are-taken", network.most_verified(network.hide(movers, kFrankfurt), 3) == 0);
+  EXPECT_EQ(network.proven(movers), 0);
+}
+
+TEST(Movers, DoNotWipeTheirAccusersWordByAnHourOffline) {
+  Network network(20, Network::kTypical);
+  const Relays honest = network.founders(8, kJohannesburg);
+  const Relays movers = network.escorts(30, kJohannesburg);
+  network.run(3);
+  ASSERT_EQ(network.most_verified(movers, 2, between(movers, honest, later_by(160))), 0);
+  network.run(1, offline(movers));
+  EXPECT_EQ(network.most_verified(movers, 2, offline(honest)), 0);
+}
+
+TEST(Movers, OneAloneDoesNotCostItsTownItsVerdicts) {
+  Network network(20, Network::kTypical);
+  const Relays honest = network.founders(15, kJohannesburg);
+  const Relays mover = network.escorts(1, kJohannesburg);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(honest, 2, between(mover, honest, later_by(160))), 15);
+}
+
 TEST(SmallNetwork, DoesNotLetItsOnlyCrowdSetTheUsualDissent) {
   Network network(9, Network::kTypical);
   network.founders(5, kJohannesburg);
