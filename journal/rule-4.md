@@ -51,7 +51,7 @@ We tagged each wrong verdict with the step that decided it, and tried [more swit
 
 ## What our own mends broke
 
-Another model attacked the first version 4, and found five faults that version 3 lacks. Its scripts show them mended. The suite tests only the third and fourth, in `Movers.*`.
+Another model attacked the first version 4, and found five faults that version 3 lacks. Its scripts show them mended. `Movers.*` tests the first four.
 
 | Fault | Mend |
 |---|---|

@@ -99,6 +99,26 @@ TEST(Movers, WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad) {
   EXPECT_EQ(network.proven(movers), 0);
 }
 
+TEST(Movers, WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem) {
+  Network network;
+  const Relays movers = network.escorts(120, kSeville);
+  ASSERT_EQ(network.least_verified(movers, 3), 120);
+  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 3,
+                                  reports(movers, network.in(kMadrid), exactly(Milliseconds{8}))),
+            0);
+}
+
+TEST(Movers, AreNotHiddenByAFaultOfTheirTownsCable) {
+  Network network(30, Network::kTypical);
+  const Relays abroad = network.all();
+  const Relays honest = network.founders(20, kJohannesburg);
+  const Relays movers = network.escorts(30, kJohannesburg);
+  const Tamper fault = between(network.after(abroad), abroad, later_by(40));
+  network.run(3);
+  ASSERT_EQ(network.least_verified(movers, 1, fault), 30);
+  EXPECT_EQ(network.most_verified(movers, 3, fault + between(honest, movers, later_by(45))), 0);
+}
+
 TEST(Movers, DoNotWipeTheirAccusersWordByAnHourOffline) {
   Network network(20, Network::kTypical);
   const Relays honest = network.founders(8, kJohannesburg);
