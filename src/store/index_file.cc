@@ -86,10 +86,10 @@ class IndexFile final : public Store {
       try {
         write_indexed(connection, writes);
       } catch (const Error&) {
-        stamps_ = stamps();
+        note_sizes();
         throw;
       }
-      stamps_ = stamps();
+      note_sizes();
     });
   }
 
@@ -131,6 +131,12 @@ class IndexFile final : public Store {
       return std::pair(found.st_ino, found.st_size);
     };
     return {stamp_of(name_), stamp_of(name_ + "-wal")};
+  }
+
+  // Not the inodes, since a file may have lost its name during the write.
+  void note_sizes() {
+    const Stamps now = stamps();
+    for (std::size_t file = 0; file < now.size(); ++file) stamps_.at(file).second = now.at(file).second;
   }
 
   void open() const {

@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <sodium.h>
+
+#include <thread>
 
 #include "base/random.h"
 #include "files/whole_file.h"
@@ -78,6 +81,30 @@ TEST(Index, GivesBackEveryVerdictWhateverTheOrderAndTheInterruptions) {
   std::string runs;
   std::ranges::unique_copy(letters["cy"], std::back_inserter(runs));
   EXPECT_EQ(index.stretches("cy", {{1}, whole.end()}).size(), runs.size());
+}
+
+TEST(IndexFile, IsMadeAgainIfItIsDeletedDuringACommit) {
+  const Scratch folder;
+  const std::filesystem::path file = folder / "history";
+  const auto store = open_index_file(file);
+  store->commit({});
+  std::vector<Write> writes;
+  for (std::uint32_t epoch = 0; epoch < 200; ++epoch) {
+    Bytes value(50'000);
+    randombytes_buf(value.data(), value.size());
+    writes.push_back({{Table::kVerdict, {epoch}}, std::move(value)});
+  }
+  {
+    const std::jthread deleting([&](const std::stop_token& stop) {
+      while (!stop.stop_requested() && std::filesystem::file_size(folder / "history-wal") < 100'000)
+        std::this_thread::yield();
+      std::filesystem::remove(file);
+    });
+    store->commit(writes);
+  }
+  EXPECT_THROW(store->compact(), Error);
+  EXPECT_TRUE(exists(file));
+  EXPECT_EQ(store->get(writes.back().key), writes.back().value);
 }
 
 TEST(IndexFile, IsKeptOverARestartAndMadeAnewIfAnyPartIsDamaged) {
