@@ -65,14 +65,9 @@ void check_may_vouch(std::span<const Url> nodes, const std::string& proxy) {
       kLongestTrust.count(), kLeastVouchingHosts, named.hosts().size());
 }
 
-Reply download_patiently(Transport& transport, const Url& node, std::string path) {
+Reply download_patiently(Transport& transport, const Url& node, const std::string& path) {
   const SteadyTime last_try = transport.now() + kLongestBusy;
   Reply reply = transport.get(node.with_secret(), path);
-  if (reply.failure.contains(kNotCaughtUp) ||
-      reply.cause_is_lost) {  // In a stall. A checkpoint has its seal's own date.
-    path = held_path(path);
-    reply = transport.get(node.with_secret(), path);
-  }
   while (reply.retry_after && transport.now() + *reply.retry_after <= last_try) {
     transport.wait(transport.now() + *reply.retry_after);
     reply = transport.get(node.with_secret(), path);
@@ -90,6 +85,9 @@ Shown shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, Wal
   std::optional<Checkpoint> outgoing;
   const Source source = [&](const std::string& path) {
     Reply reply = download_patiently(transport, node, path);
+    // A node that has not caught up by now is in a stall. A checkpoint has its seal's own date.
+    if (reply.failure.contains(kNotCaughtUp) || reply.cause_is_lost)
+      reply = download_patiently(transport, node, held_path(path));
     senders.push_back(reply.sender);
     return std::move(reply).required();
   };

@@ -84,6 +84,20 @@ class ClientFilesTest(MirrorsTest):
             "relay-0", run("/usr/bin/python3", ROOT / "examples/verify.py", checkpoint, stalled, env=self.environment)
         )
 
+    def test_a_checkpoint_waits_for_a_node_that_is_catching_up(self):
+        asked = []
+
+        def answer(exchange):
+            asked.append(exchange.path)
+            if len(asked) == 1:
+                exchange.reply(b"<h1>Service Unavailable</h1>", "Retry-After: 1", status=503)
+            else:
+                exchange.reply(self.file(exchange.path.replace("latest", "held")))
+
+        files = ["--genesis", self.genesis, "--out", self.folder / "renewed"]
+        self.assertEqual(self.audit("checkpoint", *files, "--node", self.serve(answer)).returncode, 0)
+        self.assertNotIn("held", " ".join(asked))
+
     def test_diagnostics_come_though_the_search_for_a_later_verdict_ran_out_of_time(self):
         busy = [self.serve(lambda exchange: exchange.reply(b"", "Retry-After: 1", status=503)) for _ in range(12)]
         sources = [self.mirror(self.last - 1), *busy]
