@@ -336,6 +336,13 @@ class ChoiceTest(MirrorsTest):
         self.set_clock(DAY_S)
         promise(until(lambda: NOBODY in self.out.read_text(), 2), "an expired list is in force")
 
+    @known_bug("a-list-outlives-its-keeper")
+    def test_a_list_is_withdrawn_though_its_own_hook_has_edited_it(self):
+        self.fetch("--format", "torrc", "--out", self.out, "--hook", 'echo "StrictNodes 1" >>"$DRIFTWAY_FILE"')
+        self.assertNotIn(NOBODY, self.out.read_text())
+        self.set_clock(DAY_S)
+        promise(until(lambda: NOBODY in self.out.read_text(), 3), "an expired list is in force")
+
     def test_follow_refuses_when_its_consensus_runs_out_between_two_refreshes(self):
         hung = self.serve(lambda _: threading.Event().wait())
         self.follow(hung, "--timeout", "3600", "--consensus", self.consensus(lambda _: "Exit", ends_in_s=2 - DAY_S))

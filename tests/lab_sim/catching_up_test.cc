@@ -1,5 +1,6 @@
 // Many nodes behind at once: none may call an old verdict the latest, and none may be left waiting.
 #include "tests/lab_sim/scene.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -278,13 +279,16 @@ TEST(CatchingUp, ANodeThatWasSuspendedAsksItsPeersAgain) {
   EXPECT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().caught_up; }, kTimeToHeal));
 }
 
-TEST(CatchingUp, NodesOfASmallAddressFamilyDoNotVouchForEachOther) {
-  Scene scene({.honest_nodes = 6,
-               .honest_relays = 30,
-               .seats = 16,
-               .families = {kIpv4, kIpv4, kIpv4, kIpv4, kIpv4, kIpv4 | kIpv6},
-               .term_epochs = 100,
-               .most_changes = 16});
+Shape with_one_bridge() {
+  return {.honest_nodes = 6,
+          .honest_relays = 30,
+          .seats = 16,
+          .families = {kIpv4, kIpv4, kIpv4, kIpv4, kIpv4, kIpv4 | kIpv6},
+          .term_epochs = 100,
+          .most_changes = 16};
+}
+
+std::vector<Machine*> add_ipv6_island(Scene& scene) {
   std::vector<Machine*> island;
   while (island.size() < 4) {
     Machine& node = *island.emplace_back(&scene.simulation.add_machine(scene.simulation.population.empty_node(kIpv6)));
@@ -299,6 +303,29 @@ TEST(CatchingUp, NodesOfASmallAddressFamilyDoNotVouchForEachOther) {
   }
   scene.run_epochs(3);
   scene.simulation.run_for(Seconds{20});
+  return island;
+}
+
+TEST(CatchingUp, ASmallAddressFamilyDoesNotVouchForANodeThatRestartedOnASlowClock) {
+  Scene scene(with_one_bridge());
+  const std::vector<Machine*> island = add_ipv6_island(scene);
+  Machine& node = *island.front();
+  scene.run_to_close(Seconds{-15});
+  node.kill();
+  scene.faults.step_clock(node, -with_one_bridge().epoch_length, kUntilHealed);
+  node.start();
+  scene.run_to_close(Seconds{-3});
+  ASSERT_TRUE(node.view().caught_up);
+  scene.faults.kill(scene.node(5), kUntilHealed);
+  scene.run_to_close(Seconds{30});
+  KNOWN_BUG("slow-clock-on-an-ipv6-island-serves-old-latest", !node.view().caught_up);
+  scene.simulation.run_for(with_one_bridge().epoch_length);
+  EXPECT_FALSE(node.view().caught_up);
+}
+
+TEST(CatchingUp, NodesOfASmallAddressFamilyDoNotVouchForEachOther) {
+  Scene scene(with_one_bridge());
+  const std::vector<Machine*> island = add_ipv6_island(scene);
   ASSERT_EQ(scene.state().roster.size(), 46);
   const auto has_withdrawn = [](const Machine* node) { return !node->view().caught_up; };
   EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(island, has_withdrawn); }, Seconds{240}));
