@@ -100,12 +100,12 @@ TEST(Movers, WhoAreACrowdAreRefusedOnTheWordOfASmallTownAbroad) {
 }
 
 TEST(Movers, WhoAreACrowdDoNotDiscreditTheWitnessesWhoReportThem) {
-  Network network;
-  const Relays movers = network.escorts(120, kSeville);
-  ASSERT_EQ(network.least_verified(movers, 3), 120);
-  EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 3,
-                                  reports(movers, network.in(kMadrid), exactly(Milliseconds{8}))),
-            0);
+  Network network(50, {0, 100}, kMadrid);
+  const Relays witnesses = network.founders(10, kMadrid);
+  const Relays movers = network.escorts(150, kLisbon);
+  ASSERT_EQ(network.least_verified(movers, 3), 150);
+  network.hide(movers, kFrankfurt);
+  EXPECT_EQ(network.most_verified(movers, 2, reports(movers, witnesses, exactly(Milliseconds{9}))), 0);
 }
 
 TEST(Movers, AreNotHiddenByAFaultOfTheirTownsCable) {
