@@ -137,6 +137,16 @@ TEST(Movers, OneAloneDoesNotCostItsTownItsVerdicts) {
   EXPECT_EQ(network.least_verified(honest, 2, between(mover, honest, later_by(160))), 15);
 }
 
+TEST(NewAddress, HasNoVoiceUntilItIsVerified) {
+  Network network(20, Network::kTypical);
+  const Relays honest = network.founders(5, kJohannesburg);
+  const Relays movers = network.escorts(2, kJohannesburg);
+  network.run(3);
+  network.renumber(network.hide(movers, kFrankfurt));
+  ASSERT_EQ(network.most_verified(movers, 2), 0);
+  KNOWN_BUG("a-new-address-keeps-its-voice", network.verified(honest) == 5);
+}
+
 TEST(SmallNetwork, DoesNotLetItsOnlyCrowdSetTheUsualDissent) {
   Network network(9, Network::kTypical);
   network.founders(5, kJohannesburg);
