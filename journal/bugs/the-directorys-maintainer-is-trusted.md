@@ -4,5 +4,9 @@ Status: open
 
 - **Found by** a model, by reading. Whoever signs or supplies the directory can unlist honest relays, put its own keys under their ids, or list over 15% of its own.
 - **Cause.** A node follows one source. Only the maintainer checks requests and Tor's list, and an edition carries neither.
-- **Not yet tried.** Editions could carry each relay's endorsement, so that nodes check keys themselves, at about 1 KB a row. Nodes could follow several maintainers, and list what most of them do.
+- **Why a follower cannot tell.** Take two worlds. In one, 2,000 volunteers join and 2,000 others go offline. In the other, the maintainer adds 2,000 relays of its own and leaves out 2,000 honest ones, whose Tors it says have stopped while their nodes run on. The editions and all probes are the same in both, and the first must be followed.
+  Endorsements in the edition would not help, since the maintainer can endorse its own relays, and a missing row has none to check. A limit on the rate of change would only delay both worlds alike. So a node needs a second source.
+- **Mended in part.** A Tor relay has one already: its own consensus. [The manual](../../docs/directory.md#trust-no-maintainer) now has a node make its own editions from that, with requests from sites that it need not trust. It takes no new code.
+  `faults.directory_feed.a_node_that_makes_its_own_editions_is_not_swayed_by_a_site_of_requests` shows it, and passes on the last release too.
+- **Left.** It is a job in cron that each operator must set up, and the package does not. Networks whose relays are not Tor's have no second source. Following several maintainers, and listing what most of them do, would serve those. It was not built.
 - **Test.** `Following.OneMaintainerCannotGiveAnIdAKeyThatItsOwnerNeverAskedFor`, which is expected to fail.

@@ -282,6 +282,33 @@ class DirectoryFeedTest(NetworkTest):
         self.assertEqual(self.publish().returncode, 0)
         self.assertEqual(self.listed(), before | {router.fingerprint: second_key})
 
+    def test_a_node_that_makes_its_own_editions_is_not_swayed_by_a_site_of_requests(self):
+        node, other = self.tor_relay(), self.tor_relay(founder=False)
+        self.make_genesis(epoch_seconds=3)
+        self.publish()
+        node.set("directory", str(self.published))
+        node.start("--new")
+        held = need(lambda: node.status().get("directory_published_ms"), "the start")
+        before = self.listed()
+
+        # The site drops a request, asks for that relay's id, and adds a relay of its own that Tor lacks.
+        site = self.folder / "site"
+        site.mkdir()
+        (self.requests / other.name).unlink()
+        invented = self.tor_relay(founder=False)
+        self.routers.pop()
+        endorsed = (self.requests / invented.name).rename(site / "invented").read_text()
+        self.init(self.folder / "taken", self.routers[1], "--network", "trial")
+        header, row = (self.folder / "taken/request.csv").read_text().splitlines()
+        (site / "taken").write_text(f"{header},endorsement\n{row},{endorsed.split(',')[-1]}")
+        newcomer = self.tor_relay(founder=False)
+        (self.requests / newcomer.name).rename(site / "newcomer")
+
+        self.assertEqual(self.publish("--requests", site).returncode, 0)
+        self.assertEqual(self.listed(), before | {self.routers[-1].fingerprint: mock.ANY})
+        self.assertTrue(until(lambda: node.status()["directory_published_ms"] > held))
+        self.assertTrue(until(lambda: "now lists 3 relays" in node.log.read_text()))
+
     def test_an_older_or_future_list_of_tors_makes_no_edition(self):
         for _ in range(2):
             self.tor_relay()
