@@ -36,4 +36,4 @@ The figures here are computed. Only the first row's loser was built.
 A close that drops over a fifth of the listed relays is let pass once. If that is a real ban, the banned witness for one more epoch. If colluders swap sets at such a close, both of their sets do.
 
 An operator that lists a new set every 11 epochs keeps two more sets in the roster, and so has 36% of it. Those neither witness, nor get seats, nor have a say on new rules.
-They are still drawn as neighbours and keepers, and count in whether an epoch is complete. Version 2 allowed about as many.
+Under version 3 they are still drawn as neighbours and keepers, and count in whether an epoch is complete. Version 2 allowed about as many. [Version 4 mends that](bugs/dropped-ids-swell-the-roster.md).

@@ -19,6 +19,7 @@ struct Subject {
   Families families = kIpv4;
   Standing standing;
   bool is_unlisted_witness = false;  // For under a day. It is judged as a newcomer, and missed as a witness.
+  bool is_replaced = false;          // It is unlisted, and another has taken its room in the directory.
 };
 
 // Who times whom, and why. All but `schedule` may be empty, for times that nobody drew.

@@ -40,6 +40,7 @@ std::vector<rule4::Subject> subjects_of(std::span<const Auditee> auditees) {
   for (const Auditee& each : auditees) {
     subjects.push_back({each.claim, each.families, recalled(each.standing), each.suspended.witness});
     if (each.suspended.witness) subjects.back().standing.accuses = recalled(each.suspended).accuses;
+    subjects.back().is_replaced = each.is_replaced;
   }
   return subjects;
 }

@@ -14,6 +14,7 @@ struct Auditee {
   Families families = kIpv4;
   KeptStanding standing;
   KeptStanding suspended;  // What it had until the directory dropped it, if that was under a day ago.
+  bool is_replaced = false;
 };
 
 // Each list is by relay, and counts only if the epoch is complete.

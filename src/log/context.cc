@@ -15,6 +15,8 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
       state_hash(state.hash()),
       rules(network->rules.find(state.rules)),
       suspended(rules != nullptr ? rules->changes.listing.suspended_relays(state.roster) : Bitmap{}),
+      replaced(rules != nullptr && rules->ignores_replaced_relays ? replaced_relays(state.roster, state.beacon)
+                                                                  : Bitmap{}),
       keys(keys_of(state.committee)),
       thresholds{keys.size()},
       sharing{network->id, state.epoch, {}, static_cast<std::uint32_t>(thresholds.one_honest())},
@@ -22,7 +24,10 @@ Context::Context(std::shared_ptr<const Network> its_network, State its_state)
       next_keys(keys_of(next_committee_of(*network, state))),
       next_committee(committee_hash(next_keys)) {
   for (const Entry& member : state.committee) sharing.recipients.push_back(member.sharing_key);
-  for (std::uint32_t relay = 0; relay < state.roster.size(); ++relay) by_key.push_back({relay});
+  for (std::uint32_t relay = 0; relay < state.roster.size(); ++relay) {
+    by_key.push_back({relay});
+    if (!replaced.has(relay)) peers.push_back({relay});
+  }
   std::ranges::sort(by_key, {}, [this](RelayIndex relay) -> auto& { return state.roster[relay.value].entry.key; });
   if (takes_reports()) {
     schedule_failure = rule_failure_of([&] { draw = rules->draw_schedule(genesis().audit, subjects(), state.beacon); });
@@ -42,6 +47,7 @@ std::vector<Auditee> Context::subjects() const {
                                                          : std::nullopt};
     all.push_back({listed.claim, listed.addresses.families(), suspended.has(index) ? as_newcomer : relay.standing});
     if (suspended.has(index) && relay.unlisted_epochs < kMissedEpochs) all.back().suspended = relay.standing;
+    all.back().is_replaced = replaced.has(index);
   }
   return all;
 }

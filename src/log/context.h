@@ -41,6 +41,8 @@ struct Context {
   Digest state_hash;
   const Rules* rules;  // Null if this program is too old for the epoch.
   Bitmap suspended;    // By the rules, if it knows them.
+  Bitmap replaced;  // Likewise. They are not drawn as peers, and count neither among keepers nor toward completeness.
+  std::vector<RelayIndex> peers;  // All others.
   Draw draw;
   const Schedule& schedule = draw.schedule;     // Has no pairs if the epoch takes no reports, or if it failed.
   std::optional<std::string> schedule_failure;  // See rule_failure_of.

@@ -24,6 +24,7 @@ struct Rules {
   decltype(&driftway::upgrade_after) upgrade_after = driftway::upgrade_after;
   // From version 3 on. No later one may turn it off: see journal/tickets.md.
   bool has_tickets = false;
+  bool ignores_replaced_relays = false;  // From version 4 on: see Context::replaced.
 };
 
 // The versions that a program knows, from 1 up.

@@ -17,7 +17,7 @@ class Guest final : private LinkHandler {
  public:
   Guest(const std::shared_ptr<const Context>& recent, const Archive& archive, Epoch epoch)
       : own_{recent->epoch()},
-        keepers_(recent->state.roster, usual_log_bytes(*recent)),
+        keepers_(*recent),
         outbox_(Timeouts(recent->genesis().epoch_length), system_entropy()),
         peers_(outbox_, settings_, recent),
         backfill_(outbox_, peers_, archive, epoch, true) {}

@@ -6,23 +6,13 @@
 namespace driftway {
 namespace {
 
-constexpr int kClosesLookedBack = kClosesKept - kSteadyCloses;
-
 std::vector<const Relay*> all_of(const Roster& roster) {
   std::vector<const Relay*> all(roster.size());
   std::ranges::transform(roster, all.begin(), [](const Relay& relay) { return &relay; });
   return all;
 }
 
-// Of the most that were lately steady at once, since directories that are cut short can leave very few.
-std::size_t least_pool(const Roster& roster) {
-  std::size_t most = 0;
-  for (int ago = 0; ago <= kClosesLookedBack; ++ago) {
-    most = std::max<std::size_t>(
-        most, std::ranges::count_if(roster, [&](const Relay& relay) { return is_steady(relay, ago); }));
-  }
-  return (3 * most + 3) / 4;
-}
+std::size_t least_pool(const Roster& roster) { return (3 * most_steady_at_once(roster) + 3) / 4; }
 
 enum class Fitness : std::uint8_t { kNew, kWasSteady, kSteady, kFit };
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/random.h"
+
 namespace driftway {
 namespace {
 
@@ -14,7 +16,7 @@ bool misses_one_at_most(std::uint64_t missed, int closes_ago) {
 }
 
 bool has_a_steady_spell(std::uint64_t missed) {
-  for (int ago = 0; ago + kSteadyCloses <= kClosesKept; ++ago) {
+  for (int ago = 0; ago <= kClosesLookedBack; ++ago) {
     if (misses_one_at_most(missed, ago)) return true;
   }
   return false;
@@ -79,6 +81,27 @@ int epochs_until_eviction(const Relay& relay) {
 }
 
 bool is_steady(const Relay& relay, int closes_ago) { return misses_one_at_most(missed_closes(relay), closes_ago); }
+
+std::size_t most_steady_at_once(const Roster& roster) {
+  std::size_t most = 0;
+  for (int ago = 0; ago <= kClosesLookedBack; ++ago) {
+    most = std::max<std::size_t>(
+        most, std::ranges::count_if(roster, [&](const Relay& relay) { return is_steady(relay, ago); }));
+  }
+  return most;
+}
+
+Bitmap replaced_relays(const Roster& roster, const Digest& beacon) {
+  std::vector<std::uint32_t> unlisted;
+  for (std::uint32_t relay = 0; relay < roster.size(); ++relay) {
+    if (!is_listed(roster[relay])) unlisted.push_back(relay);
+  }
+  Random(beacon, "replaced").shuffle(unlisted);
+  unlisted.resize(std::min(unlisted.size(), roster.size() - most_steady_at_once(roster)));
+  Bitmap replaced;
+  for (const std::uint32_t relay : unlisted) replaced.add(relay);
+  return replaced.count() == roster.size() ? Bitmap{} : replaced;
+}
 
 ListingRules ListingRules::current() {
   return {driftway::note_close, driftway::note_new_listing, driftway::is_due_for_eviction,

@@ -11,12 +11,20 @@ namespace driftway {
 // A day of hourly epochs, in which to notice and mend a bad directory. Only being steady again starts it anew.
 inline constexpr int kUnlistedEpochsUntilEviction = 24;
 inline constexpr int kSteadyCloses = 12;
+inline constexpr int kClosesLookedBack = kClosesKept - kSteadyCloses;
 
 bool is_listed(const Relay& relay);             // At the last close.
 int epochs_until_eviction(const Relay& relay);  // If it is never listed again.
 
-// Listed at 11 of the 12 closes that ended so many closes ago, which may be up to kClosesKept - kSteadyCloses.
+// Listed at 11 of the 12 closes that ended so many closes ago, which may be up to kClosesLookedBack.
 bool is_steady(const Relay& relay, int closes_ago = 0);
+
+// The size of the network, which neither a bad directory nor an operator that changes its ids can sway.
+std::size_t most_steady_at_once(const Roster& roster);  // In the last day.
+
+// The unlisted relays whose room others have taken. As many of the unlisted as leave the network its size are spared,
+// by lot, so that an outage or a bad directory cannot leave it to the colluders.
+Bitmap replaced_relays(const Roster& roster, const Digest& beacon);
 
 struct SavedReport {
   Epoch epoch;

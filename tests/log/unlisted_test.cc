@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/log/chain.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::testing {
 namespace {
@@ -37,10 +36,10 @@ TEST(Unlisted, AnOperatorThatSwapsTwoSetsNeverHasBothAsWitnesses) {
   EXPECT_EQ(witnesses_among_first(chain, 6), 3);
 }
 
-TEST(Unlisted, IdsThatWereDroppedForHalfADayLeaveRoomForTheirOperatorsNextSet) {
+TEST(Unlisted, IdsThatWereDroppedLeaveTheRosterAfterADay) {
   Chain chain(small_genesis(20, 4));
   for (int epoch = 0; epoch < 12; ++epoch) close_without(chain, [](std::uint32_t relay) { return relay < 3; });
-  KNOWN_BUG("dropped-ids-swell-the-roster", chain.context->subjects().size() == 17);
+  EXPECT_EQ(chain.context->subjects().size(), 20);
   for (int epoch = 0; epoch < 15; ++epoch) {
     const Roster roster = chain.context->state.roster;
     close_without(chain, [&](std::uint32_t relay) { return roster[relay].id() < description_of(3).id; });

@@ -88,7 +88,7 @@ Contact Overlay::contact_of(const Description& logged) const {
 std::vector<RelayIndex> Overlay::draw(const PublicKey& key) const {
   Random random(hash_of("overlay", context_->state.beacon, key), "links");
   std::vector<RelayIndex> drawn(kDraws);
-  for (RelayIndex& relay : drawn) relay.value = static_cast<std::uint32_t>(random.below(context_->state.roster.size()));
+  for (RelayIndex& relay : drawn) relay = context_->peers[random.below(context_->peers.size())];
   return drawn;
 }
 

@@ -126,7 +126,7 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   state_sync_.reset();
   if (destination->epoch() <= head.epoch) return nullptr;
   if (local_.settings.archive) {
-    keepers_ahead_.emplace(destination->state.roster, usual_log_bytes(*destination));
+    keepers_ahead_.emplace(*destination);
     return nullptr;
   }
 

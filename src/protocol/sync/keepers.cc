@@ -47,7 +47,8 @@ bool Share::has(Epoch epoch) const {
 }
 
 // The seed is a relay's id, which the directory fixes: an operator could try ports or keys until it drew some epoch.
-Keepers::Keepers(const Roster& roster, std::size_t log_bytes) : relays_(roster.size()), log_bytes_(log_bytes) {
+Keepers::Keepers(const Roster& roster, std::size_t log_bytes, std::size_t replaced_relays)
+    : relays_(roster.size() - replaced_relays), log_bytes_(log_bytes) {
   for (const Relay& relay : roster) {
     const Description& description = relay.entry.description;
     const std::size_t site =

@@ -27,7 +27,9 @@ struct Share {
 
 class Keepers {
  public:
-  Keepers(const Roster& roster, std::size_t log_bytes);
+  Keepers(const Roster& roster, std::size_t log_bytes, std::size_t replaced_relays = 0);
+  explicit Keepers(const Context& context, std::uint32_t earlier_epochs = 0)
+      : Keepers(context.state.roster, usual_log_bytes(context, earlier_epochs), context.replaced.count()) {}
 
   // What the node of these relays keeps: one share for each of its addresses that the roster has. In a
   // network with too few nodes to confirm anything, every node keeps everything.

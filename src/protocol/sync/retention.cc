@@ -33,7 +33,7 @@ Holdings Retention::at_least_as_good(Holdings theirs) const {
 
 void Retention::enter(const Context& context, std::uint32_t earlier_epochs, Epoch end) {
   const NodeSettings& settings = local_.settings;
-  keepers_.emplace(context.state.roster, usual_log_bytes(context, earlier_epochs));
+  keepers_.emplace(context, earlier_epochs);
   std::vector<Description> relays;  // As the roster has them, which is how others work out its shares.
   for (const auto& [relay, key] : peers_.overlay().roles().relays) {
     relays.push_back(context.state.roster[relay.value].entry.description);
