@@ -8,6 +8,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
+import tomllib
+
 
 class Install(unittest.TestCase):
     def test_a_prefix_that_is_given_only_at_install(self) -> None:
@@ -18,6 +20,10 @@ class Install(unittest.TestCase):
         program = prefix / "bin/driftway-audit"
         unit = (prefix / "lib/systemd/system/driftway-audit.service").read_text()
         self.assertIn(f'\nExecStart="{program}" node ', unit)
+        relay = ["--id", "a", "--address", "192.0.2.1", "--country", "IS", "--lat", "64.1", "--lon", "-21.9"]
+        subprocess.run([program, "init", "--dir", folder / "etc", *relay], check=True)
+        data = Path("/etc/driftway-audit", tomllib.loads((folder / "etc/node.toml").read_text())["data"])
+        self.assertIn(f"\nReadWritePaths=-{data}\n", unit)
         self.assertRegex((prefix / "share/man/man1/driftway-audit.1").read_text(), r"(?s)\.SS fetch.*not\\-in")
 
         script = (
