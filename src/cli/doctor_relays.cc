@@ -47,6 +47,13 @@ class RelayChecks {
     }
     if (!facts_.directory) return result(Mark::kWarn, "its key is fine, but there is no directory to look it up in");
     entry.description = listed_part(entry.description, entry.key, *facts_.directory);
+    const auto row = facts_.directory->by_id.find(relay.description.id);
+    if (row != facts_.directory->by_id.end() && row->second.key != entry.key) {
+      return result(Mark::kFail,
+                    "it is listed with the key {}. If that is your newer one, give it a [[relay]] and mark this one "
+                    "`leaving`. Otherwise the directory needs this id with key {} and address {}",
+                    to_hex(row->second.key), to_hex(entry.key), to_string(relay.description.addresses));
+    }
     if (!facts_.directory->lists(entry)) {
       return result(Mark::kFail, "the directory needs this id with key {} and address {}", to_hex(entry.key),
                     to_string(relay.description.addresses));
@@ -54,6 +61,10 @@ class RelayChecks {
     if (entry.description != relay.description) {
       return result(Mark::kWarn, "the directory lists it only at {}, so its other address is not used",
                     to_string(entry.description.addresses));
+    }
+    if (row->second.addresses != entry.description.addresses) {
+      return result(Mark::kWarn, "the directory lists it at {}. Give `address` both, or clients are offered only one",
+                    to_string(row->second.addresses));
     }
     const std::optional<RelayIndex> index = find_relay(facts_.roster, relay.description.id);
     if (!index || facts_.roster[index->value].entry.description != entry.description ||

@@ -145,14 +145,7 @@ NodeConfig config_of(const InitOptions& options, const NodePlan& plan) {
   if (plan.restored) config.checkpoint = plan.restored->checkpoint;
   if (plan.restored) config.seeds = plan.restored->seeds;
   if (plan.restored && logged_mirror_port != public_port && public_port != 0) config.mirror_port = logged_mirror_port;
-  if (!options.directory_key.empty()) {
-    config.directory_key = parse_option("--directory-key", [&] { return from_hex<PublicKey>(options.directory_key); });
-  }
-  if (parse_option("--directory", [&] { return is_directory_url(options.directory, config.directory_key); })) {
-    config.directory_url = options.directory;
-  } else {
-    config.directory = options.directory;
-  }
+  set_directory(config, options);
   if (options.local_http_port != 0) config.local_http = {{parse_ip("127.0.0.1"), options.local_http_port}};
   config.relays = plan.relays;
   for (RelayConfig& relay : config.relays) {

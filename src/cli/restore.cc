@@ -5,6 +5,7 @@
 #include "cli/client_options.h"
 #include "cli/missing_keys.h"
 #include "cli/newest_seals.h"
+#include "cli/restored_relays.h"
 #include "config/node_files.h"
 #include "files/utc_time.h"
 
@@ -13,8 +14,6 @@ namespace {
 
 constexpr std::size_t kSeedsOfRestoredNode = 8;
 constexpr int kWaitsForGenesis = 5;  // It has every founder, so it may be megabytes long.
-
-using KeyFiles = std::map<PublicKey, std::filesystem::path>;
 
 // A file that is not named like a key is passed over if it cannot be read as one.
 KeyFiles key_files_in(const std::filesystem::path& folder) {
@@ -75,32 +74,21 @@ SealedFiles files_behind(const Statement& statement, std::span<const std::string
   return std::move(*files);
 }
 
-// A key that has left the roster keeps its seat until the term ends, and the committee needs its votes.
-std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state) {
-  std::vector<RelayConfig> relays;
-  for (const Relay& relay : state.roster) {
-    if (const auto key = keys.extract(relay.entry.key)) relays.push_back({relay.entry.description, key.mapped()});
+// Empty if the operator has yet to put the file in place.
+Directory directory_for(const InitOptions& options, const NetworkId& network) {
+  NodeConfig config;
+  set_directory(config, options);
+  if (config.directory_url.empty() && !std::filesystem::exists(options.folder / config.directory)) return {};
+  const DirectoryFeed feed{.file = config.directory_url.empty() ? options.folder / config.directory : "",
+                           .url = config.directory_url,
+                           .trust = {network, config.directory_key},
+                           .writes_spare = false};
+  try {
+    return *DirectoryWatch(feed, SystemClock().now()).directory();
+  } catch (const Error& cause) {
+    tell("going by the roster alone: {}", cause.what());
+    return {};
   }
-  // A node names its mirror by its first relay.
-  std::ranges::stable_partition(relays, [](const RelayConfig& relay) { return relay.description.mirror_port != 0; });
-  for (const Entry& seat : state.committee) {
-    const auto key = keys.extract(seat.key);
-    if (!key) continue;
-    Description description = relays.empty() ? seat.description : relays.front().description;  // It may have moved.
-    if (!relays.empty()) description.mirror_port = 0;
-    description.id = seat.description.id;
-    description.claim = seat.description.claim;
-    relays.push_back({.description = description, .key_file = key.mapped(), .leaving = true});
-    tell("the key {} has left the roster but still has a seat, so it is kept as `leaving`", key.mapped().string());
-  }
-  if (relays.empty()) {
-    throw Error(
-        "the roster of epoch {} has none of these keys. If they have left it, give --relays in place of --restore: "
-        "that keeps the keys too",
-        state.epoch.value);
-  }
-  for (const auto& [key, file] : keys) tell("the roster does not have the key {}, so it is left out", file.string());
-  return relays;
 }
 
 // Other nodes, at addresses of a family that this one has.
@@ -122,6 +110,17 @@ std::vector<Endpoint> draw_seeds(std::span<const RelayConfig> hosted, const Rost
 
 }  // namespace
 
+void set_directory(NodeConfig& config, const InitOptions& options) {
+  if (!options.directory_key.empty()) {
+    config.directory_key = parse_option("--directory-key", [&] { return from_hex<PublicKey>(options.directory_key); });
+  }
+  if (parse_option("--directory", [&] { return is_directory_url(options.directory, config.directory_key); })) {
+    config.directory_url = options.directory;
+  } else {
+    config.directory = options.directory;
+  }
+}
+
 Restored restored_from_keys(const InitOptions& options) {
   KeyFiles keys = key_files_in(options.folder);
   const WallTime now = SystemClock().now().wall;
@@ -138,9 +137,10 @@ Restored restored_from_keys(const InitOptions& options) {
   std::ranges::transform(seals, std::back_inserter(sources), &NewestSeal::source);
   const SealedFiles files = files_behind(statement, sources);
   // A node does not vote until its checkpoint's epoch is sealed, and the open epoch may be waiting for its vote.
-  Restored restored{.relays = relays_with(std::move(keys), files.state),
-                    .genesis = std::string(text_of(files.genesis)),
-                    .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
+  Restored restored{
+      .relays = relays_with(std::move(keys), files.state, directory_for(options, statement.network), options.force),
+      .genesis = std::string(text_of(files.genesis)),
+      .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
   restored.seeds = draw_seeds(restored.relays, files.state.roster, random);
   return restored;
 }

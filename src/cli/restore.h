@@ -13,6 +13,8 @@ struct Restored {
   std::vector<Endpoint> seeds;  // A few other nodes, since the founders may all have moved.
 };
 
+void set_directory(NodeConfig& config, const InitOptions& options);
+
 // Finds the keys of `options.folder` in the newest roster. It trusts only `options.checkpoint`, and no source. Throws
 // Error.
 Restored restored_from_keys(const InitOptions& options);

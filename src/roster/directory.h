@@ -7,6 +7,8 @@
 
 namespace driftway {
 
+inline bool is_part_of(const Addresses& part, const Addresses& whole) { return whole.only(part.families()) == part; }
+
 struct Listing {
   PublicKey key;
   Addresses addresses;
@@ -18,9 +20,11 @@ struct Listing {
 struct Directory {
   std::map<std::string, Listing> by_id;
 
+  // A row may have an address that the entry lacks. That one is not audited, and clients are not offered it.
   bool lists(const Entry& entry) const {
     const auto found = by_id.find(entry.description.id);
-    return found != by_id.end() && found->second == Listing{entry.key, entry.description.addresses};
+    return found != by_id.end() && found->second.key == entry.key &&
+           is_part_of(entry.description.addresses, found->second.addresses);
   }
 };
 

@@ -4,8 +4,6 @@
 
 namespace driftway {
 
-inline bool is_part_of(const Addresses& part, const Addresses& whole) { return whole.only(part.families()) == part; }
-
 // What a node asks to have in the roster. A directory may drop one of a relay's two addresses while that is out of
 // reach, and the relay then goes on at the other.
 inline Description listed_part(Description relay, const PublicKey& key, const Directory& directory) {

@@ -72,6 +72,58 @@ class RestoreTest(NetworkTest):
         node.start("--recover")
         promise(until(lambda: node.status().get("voting")), "its seat does not vote")
 
+    def test_a_change_of_key_that_was_under_way_is_restored(self):
+        other, *_, node = self.launch(4, epoch_seconds=3)
+        node.stop(signal.SIGKILL)
+        new_key = run(PROGRAM, "keygen", node.folder / "keys/new.key").strip()
+        node.directory_rows = [f"n4r0,{new_key},{node.addresses[0]}"]
+        self.publish_directory()
+        self.assertIn(f"listed with the key {new_key}", node.tool("doctor").stdout)
+        relays = self.restore(node, "--from", other.url)["relay"]
+        self.assertEqual(
+            {each["key"]: each["leaving"] for each in relays}, {"keys/new.key": False, "keys/n4r0.key": True}
+        )
+        node.start("--recover")
+        self.assertTrue(until(lambda: bytes.fromhex(new_key) in other.request(f"/v1/epochs/{other.epoch()}/state")[1]))
+
+    def test_the_key_of_another_machines_relay_is_not_run_twice(self):
+        source, other, _, node = self.launch(4, epoch_seconds=3)
+        node.stop(signal.SIGKILL)
+        shutil.copy(other.folder / "keys/n2r0.key", node.folder / "keys")
+        self.assertEqual([each["id"] for each in self.restore(node, "--from", source.url)["relay"]], ["n4r0"])
+
+        def refusal():
+            node.config.unlink(missing_ok=True)
+            with node.inside():
+                done = attempt(PROGRAM, "init", "--restore", "--dir", node.folder, "--checkpoint", self.genesis)
+            self.assertEqual((done.returncode, node.config.exists()), (1, False))
+            return done.stderr
+
+        own = (node.folder / "keys/n4r0.key").rename(self.folder / "own")
+        self.assertIn('still answers for "n2r0"', refusal())
+        own.rename(node.folder / "keys/n4r0.key")
+        other.stop()
+        self.assertIn('not those of "keys/n2r0.key"', refusal())
+
+    def test_a_relay_stays_listed_when_the_directory_has_an_address_that_the_roster_had_lost(self):
+        node = self.machine(addresses=["10.0.{k}.1 fd00:{k}::1"])
+        _, other, *_ = self.launch(3, epoch_seconds=3)
+
+        def mentions():  # The committee keeps the entry that it was drawn with.
+            state = other.request(f"/v1/epochs/{other.epoch()}/state")[1]
+            return state.count(socket.inet_pton(socket.AF_INET6, "fd00:1::1"))
+
+        both = node.directory_rows
+        node.directory_rows = [both[0].split()[0]]
+        self.publish_directory()
+        need(lambda: mentions() == 1, "the roster to lose the address")
+        node.stop()
+        self.assertEqual(self.restore(node, "--from", other.url)["relay"][0]["address"], "10.0.1.1")
+        node.directory_rows = both
+        self.publish_directory()
+        self.assertRegex(node.tool("doctor").stdout, "warn .*Give `address` both")
+        self.assertEqual(self.restore(node, "--from", other.url)["relay"][0]["address"], "10.0.1.1 fd00:1::1")
+
     def test_a_machine_behind_a_proxy_leaves_that_its_port(self):
         node = self.machine()
         node.set("mirror_port", 8080)

@@ -110,6 +110,10 @@ TEST(Directory, ListsAnEntryOnlyWithItsKeyAndAddress) {
   const Directory directory{{{entry.description.id, {entry.key, entry.description.addresses}}}};
   EXPECT_TRUE(directory.lists(entry));
   EXPECT_FALSE(directory.lists(roster[1].entry));
+  Directory wider = directory;
+  wider.by_id.at(entry.description.id).addresses =
+      parse_addresses(to_string(entry.description.addresses) + " 2001:db8::1");
+  EXPECT_TRUE(wider.lists(entry));
   entry.description.addresses = roster[1].entry.description.addresses;
   EXPECT_FALSE(directory.lists(entry));
 }
