@@ -371,6 +371,26 @@ TEST(SharedLine, TheAddressesOfOneProviderLeaveRoomForOthers) {
   EXPECT_TRUE(has_room_beside([](int host) { return fmt::format("10.1.{}.{}", host / 256, host % 256); }));
 }
 
+// Of the clients in the last minute of ten. The crowd has 1,000 addresses at each provider, and asks for three times
+// the line.
+double share_served_beside(std::uint32_t providers) {
+  Mirror mirror;
+  for (std::uint32_t each = 0; each < 84'000; ++each) {
+    const std::uint32_t address = each % providers + (each / providers % 1'000 << 16U);
+    mirror.add({.files = {kUpdate}, .address = address}, each * 1'000ms / 140);
+  }
+  std::vector<const Mirror::Visit*> clients;
+  clients.reserve(100);
+  for (int each = 0; each < 100; ++each) clients.push_back(&mirror.add({{kUpdate}}, 530s + each * 601ms));
+  mirror.run(600s);
+  return static_cast<double>(std::ranges::count_if(clients, [](auto* client) { return client->took.has_value(); })) /
+         100;
+}
+
+TEST(SharedLine, ThousandsOfAddressesAtDozensOfProvidersMoveOutOfTheClientsLane) {
+  for (const std::uint32_t providers : {4, 32}) EXPECT_GE(share_served_beside(providers), 0.99) << providers;
+}
+
 TEST(SharedLine, TheAddressesOfManyProvidersLeaveRoomForOthers) {
   KNOWN_BUG("many-providers-fill-a-lane",
             has_room_beside([](int host) { return fmt::format("10.{}.0.{}", host % 256, host / 256); }));

@@ -14,6 +14,7 @@ constexpr std::size_t kLaneGrowth = 4;
 constexpr std::array<std::size_t, SharedLine::kAnswerLanes + 1> kParts{3, 1, 1, 1, 1, 1, 2};
 constexpr std::size_t kAllParts = std::accumulate(kParts.begin(), kParts.end(), 0UZ);
 constexpr std::size_t kExtraWeightOfANeighbour = 3;
+constexpr std::size_t kAddressesAProvider = 64;  // More in one provider earn it no more time in the early lanes.
 constexpr std::uint64_t kPiecesASecond = 40;  // The line never holds more than a piece, which a probe may wait behind.
 constexpr std::size_t kSmallestPieceBytes = 4 << 10;
 constexpr std::size_t kLargestPieceBytes = 64 << 10;
@@ -24,8 +25,9 @@ constexpr std::chrono::milliseconds kMostSaved{5};  // Makes up for timers that 
 std::optional<SharedLine::Place> SharedLine::admit(Instant now, const IpAddress& address, std::size_t bytes) {
   const IpAddress source = client_of(address);
   const std::size_t had = use_.bytes_of(now, source);
+  const std::size_t counted = std::max(had, providers_use_.bytes_of(now, provider_of(source)));
   Place place{source};
-  for (std::size_t end = kFirstLaneBytes; had + bytes > end && place.lane + 1 < kAnswerLanes; end *= kLaneGrowth) {
+  for (std::size_t end = kFirstLaneBytes; counted + bytes > end && place.lane + 1 < kAnswerLanes; end *= kLaneGrowth) {
     ++place.lane;
   }
   const bool continues_refresh = had != 0 && bytes <= kFirstLaneBytes;
@@ -103,7 +105,10 @@ std::optional<SharedLine::Turn> SharedLine::take_turn(Instant now) {
   progress_ = std::exchange(lane.progress, lane.progress + turn.bytes / kParts.at(place.lane));
   free_at_ =
       std::max(free_at_, now - kMostSaved) + std::chrono::nanoseconds(turn.bytes * std::nano::den / bytes_per_second_);
-  if (place.lane != kRefusalLane) use_.add(now, place.source, turn.bytes);
+  if (place.lane != kRefusalLane) {
+    use_.add(now, place.source, turn.bytes);
+    providers_use_.add(now, provider_of(place.source), turn.bytes / kAddressesAProvider);
+  }
   return turn;
 }
 

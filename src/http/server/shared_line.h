@@ -37,7 +37,8 @@ class SharedLine {
     std::size_t bytes;  // That it may send now. For more it must queue again.
   };
 
-  explicit SharedLine(std::uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second), use_(bytes_per_second) {}
+  explicit SharedLine(std::uint64_t bytes_per_second)
+      : bytes_per_second_(bytes_per_second), use_(bytes_per_second), providers_use_(bytes_per_second) {}
 
   // Each is empty if there is no room. A place holds until the response ends, but takes room only while it queues, so
   // a client that reads slowly keeps nobody out.
@@ -67,6 +68,7 @@ class SharedLine {
 
   std::uint64_t bytes_per_second_;
   RecentUse use_;
+  RecentUse providers_use_;  // Divided by the addresses that a provider counts as.
   RecentRefusals refusals_;
   std::array<Lane, kAnswerLanes + 1> lanes_;
   std::uint64_t progress_ = 0;  // Of the lane that went last. An idle lane saves up nothing.
