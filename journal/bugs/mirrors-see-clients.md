@@ -15,4 +15,13 @@ Status: limit
 | Any number | 15% | 98.0% | 102.4 |
 
 - The table also does not say which node hosts a relay. No mirror is trusted for a verdict, so the share decides only what colluders see and how long they delay.
+- **Tried next,** with [the real client](../mirrors/kept_order.txt): each keeps its order of the mirrors, as Tor keeps its guards. This is the share of 300 hourly clients that 15% of the mirrors see in a day.
+
+| | All mirrors answer | 5% of requests fail | 15% fail | One verdict is late |
+|---|---|---|---|---|
+| A fresh draw, as built | 99% | 99% | 99% | 100% |
+| A kept order | 12% | 22% | 29% | 100% |
+
+- **Why that fails.** A late verdict looks just like mirrors that withhold it. A client that asks on is seen by the colluders. One that does not can be kept without a verdict by its own few mirrors, which makes them a trusted authority.
+  So the first stall shows them every client, and meanwhile one mirror would see all of a client's visits. It is not kept.
 - **The test** is `Mirrors.WithAFairShareOfTheDrawStillSeeNearlyEveryClientInADay`.

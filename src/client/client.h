@@ -47,7 +47,11 @@ class Client {
 
   // Whether its last round of the sources left it without the current verdict. That is not saved.
   bool is_retrying() const { return is_retrying_; }
-  void note_refresh(WallTime ended_at) { is_retrying_ = !is_current(ended_at); }
+  bool was_crowded_out() const { return was_crowded_out_; }  // And most sources that replied in it were busy.
+  void note_refresh(WallTime ended_at, bool were_most_busy = false) {
+    is_retrying_ = !is_current(ended_at);
+    was_crowded_out_ = is_retrying_ && were_most_busy;
+  }
 
   WallTime successor_due() const;  // Of the verdict held, which there must be.
   // Whether it holds a valid verdict whose successor is not due, so that no source can have a later one.
@@ -85,6 +89,7 @@ class Client {
   Past past_;
   std::optional<Statement> from_future_;
   bool is_retrying_ = false;
+  bool was_crowded_out_ = false;
 };
 
 // Asks `source` for handovers until `checkpoint` is the committee of `epoch`, and returns as Checkpoint::follow does.

@@ -12,6 +12,7 @@ constexpr std::size_t kHedgesBeforeSlowing = 12;  // By then the client's own li
 constexpr std::size_t kMostSlowings = 6;
 constexpr std::size_t kHedgesAThinning = 4;
 constexpr std::size_t kTrickleDivisor = 8;
+constexpr int kPartOfTimeAsLeader = 4;
 constexpr int kWaitsABusyReply = 3;
 constexpr int kMostWaitsWhenCrowded = 10;
 constexpr int kLateWakeDivisor = 4;
@@ -123,6 +124,7 @@ class Hedging {
   // A busy source shows that sound ones are slow too, and a second copy of a file would only take another's turn.
   Milliseconds hedge_wait() const {
     const int for_crowding = std::min(1 + kWaitsABusyReply * busy_replies_, kMostWaitsWhenCrowded);
+    if (was_thinned_ && has_no_leader()) return usual_wait_;
     return usual_wait_ * std::max(for_crowding, 1 << std::min(hedges_ / kHedgesBeforeSlowing, kMostSlowings));
   }
 
@@ -144,6 +146,15 @@ class Hedging {
     });
   }
 
+  // A download that states no size may be endless junk. Once such ones have led for a good part of the time, none is
+  // worth beginning another anew for, and all share the line to the end.
+  bool has_no_leader() const {
+    return transport_.now() >= lead_ends_at() &&
+           std::ranges::all_of(std::views::keys(attempts_),
+                               [&](std::size_t source) { return transport_.bytes_left(source) == SIZE_MAX; });
+  }
+  SteadyTime lead_ends_at() const { return began_at_ + (errand_.deadline - began_at_) / kPartOfTimeAsLeader; }
+
   // If two downloads move and neither ends, the client's own line is the likely cause, so the one that is farthest from
   // its end makes way for a while. What is left may be junk: the other gets another turn, and turns grow longer until
   // one is long enough. A source that trickles cannot hold the lead by saying that little is left.
@@ -154,7 +165,7 @@ class Hedging {
       const std::size_t before = std::exchange(attempt.progress_last_seen, progress);
       if (progress > before) moved[source] = progress - before;
     }
-    if (moved.size() < 2) return false;
+    if (moved.size() < 2 || has_no_leader()) return false;
     const std::size_t most = std::ranges::max(std::views::values(moved));
     const std::size_t behind = std::ranges::min(std::views::keys(moved), {}, [&](std::size_t source) {
       return std::tuple(moved[source] * kTrickleDivisor >= most, SIZE_MAX - transport_.bytes_left(source),
@@ -164,6 +175,7 @@ class Hedging {
     attempts_.erase(behind);
     queue_.emplace(began_at_, behind);
     hedges_ += kHedgesAThinning;
+    was_thinned_ = true;
     return true;
   }
 
@@ -302,6 +314,7 @@ class Hedging {
   int busy_replies_ = 0;
   Milliseconds back_off_{};
   bool has_excused_ = false;
+  bool was_thinned_ = false;
   bool is_done_ = false;
   std::vector<Problem> problems_;
 };

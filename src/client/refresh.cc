@@ -18,23 +18,27 @@ class Search {
   // A brief one ends once a few sources were busy or had nothing.
   std::vector<Problem> run(std::span<const std::string> sources, bool is_brief) {
     client_.checkpoint().check_age(began_);  // No source is to blame for that.
-    const Errand errand{
-        .run =
-            [this, plan = std::optional<Plan>()](const Source& source) mutable {
-              if (!plan) plan = {next_approach(), now()};
-              ask(source, *plan);
-            },
-        .waits = waits_for_file(),
-        .takes_held = true,
-        .deadline = transport_.deadline(),
-        .has_fallback =
-            [this] {
-              return (has_answer_ && client_.statement()->epoch >= latest_proven_) || client_.has_slow_clock(now());
-            },
-        .has_asked_enough =
-            [&](int busy_replies) { return is_brief && busy_replies + useless_answers_ >= kMostUselessAnswers; }};
+    int busy = 0;
+    const Errand errand{.run =
+                            [this, plan = std::optional<Plan>()](const Source& source) mutable {
+                              if (!plan) plan = {next_approach(), now()};
+                              ask(source, *plan);
+                            },
+                        .waits = waits_for_file(),
+                        .takes_held = true,
+                        .deadline = transport_.deadline(),
+                        .has_fallback =
+                            [this] {
+                              return (has_answer_ && client_.statement()->epoch >= latest_proven_) ||
+                                     client_.has_slow_clock(now());
+                            },
+                        .has_asked_enough =
+                            [&](int busy_replies) {
+                              busy = busy_replies;
+                              return is_brief && busy + useless_answers_ >= kMostUselessAnswers;
+                            }};
     std::vector<Problem> problems = ask_in_turn(sources, transport_, errand);
-    client_.note_refresh(now());
+    client_.note_refresh(now(), busy > useless_answers_);
     return problems;
   }
 
@@ -127,8 +131,10 @@ WallTime next_refresh(const Client& client, WallTime now, Random& random) {
   const WallTime due = client.successor_due();
   const WallTime last_safe = client.statement()->valid_until - pause;
   if (now < due) return between(due + pause, std::clamp(last_safe, due + kPausesAfterLag * pause, due + epoch - pause));
-  // While the network is stalled, every refresh asks all its sources, so they must not come much more often.
-  return last_safe <= soon ? between(now + pause, soon) : between(soon, std::min(now + epoch, last_safe));
+  // While the network is stalled, every refresh asks all its sources, so they must not come much more often. But a
+  // crowd passes in minutes.
+  return last_safe <= soon || client.was_crowded_out() ? between(now + pause, soon)
+                                                       : between(soon, std::min(now + epoch, last_safe));
 }
 
 }  // namespace driftway::client

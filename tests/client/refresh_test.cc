@@ -82,6 +82,7 @@ class SimulatedTransport : public client::Transport {
 };
 
 // The client's own line is the bottleneck. A bundle has the size of a real one, and "junk" sources never end theirs.
+// That of a "twin" is wrong only at its end.
 class SharedLine : public client::Transport {
  public:
   static constexpr std::size_t kBundleBytes = 290'000;
@@ -94,6 +95,7 @@ class SharedLine : public client::Transport {
     const std::size_t size = path.ends_with("/refresh/new") ? kBundleBytes : 1;
     ++started;
     running_[id] = {.size = source == "junk" ? SIZE_MAX : size, .file = mirror_(path)};
+    if (source == "twin" && !path.ends_with("/statement")) running_[id].file.push_back(0);
   }
   void cancel(std::size_t id) override { running_.erase(id); }
   std::size_t bytes_received(std::size_t id) const override { return running_.at(id).received; }
@@ -112,9 +114,7 @@ class SharedLine : public client::Transport {
   }
   SteadyTime now() const override { return now_; }
   Milliseconds usual_wait() const override { return 400ms; }
-  Milliseconds patience() const override { return timeout; }
 
-  Milliseconds timeout = kPatience;
   bool tells_sizes = false;
   bool junk_seems_to_end = false;
   std::size_t bytes_a_step = kBytesAStep;
@@ -255,18 +255,22 @@ TEST_F(RefreshTest, OnASlowLineItsLastSourcesDoNotShareItToTheEnd) {
 TEST_F(RefreshTest, OnASlowLineJunkThatLeadsDoesNotCrowdOutTheOnlyHonestSource) {
   client = Client::open(encode(chain.network->genesis));
   SharedLine line(at(7));
-  line.timeout = 900s / client::kStallsARefresh;
   client::refresh(client, std::vector<std::string>{"junk", "honest", "junk", "junk"}, line, now);
-  ASSERT_NE(client.statement(), nullptr);
-  EXPECT_LT(line.now(), SteadyTime{15min});
+  EXPECT_TRUE(client.is_valid(now));
 }
 
-TEST_F(RefreshTest, OnASlowLineJunkDoesNotUseUpTheDefaultTime) {
-  client = Client::open(encode(chain.network->genesis));
-  SharedLine line(at(7));
-  client::refresh(client, std::vector<std::string>{"junk", "honest", "junk", "junk"}, line, now);
-  EXPECT_LE(line.now(), SteadyTime{4min});
-  KNOWN_BUG("junk-uses-up-a-slow-line", client.is_valid(now));
+TEST_F(RefreshTest, OnASlowLineJunkOfTheTrueSizeDoesNotUseUpTheDefaultTime) {
+  const auto gets_past = [&](std::size_t twins) {
+    client = Client::open(encode(chain.network->genesis));
+    SharedLine line(at(7));
+    line.tells_sizes = true;
+    std::vector<std::string> sources(twins, "twin");
+    sources.emplace_back("honest");
+    client::refresh(client, sources, line, now);
+    return client.is_valid(now);
+  };
+  EXPECT_TRUE(gets_past(3));
+  KNOWN_BUG("junk-uses-up-a-slow-line", gets_past(20));
 }
 
 TEST_F(RefreshTest, OnASlowLineJunkWithAHeadStartLosesTheLeadToASourceThatTellsItsSize) {
@@ -364,6 +368,20 @@ TEST_F(RefreshTest, SlowsDownAndGivesUpWhenAllAreBusy) {
   }
   EXPECT_LE(transport.elapsed - transport.asked.back().second, 8100ms);
   EXPECT_EQ(transport.elapsed, 4min);
+}
+
+TEST_F(RefreshTest, ComesBackInMinutesIfACrowdKeptItOutButNotIfTheNetworkHasStalled) {
+  Random random({}, "test");
+  const auto longest_pause = [&] {
+    Milliseconds longest{};
+    for (int draw = 0; draw < 200; ++draw) longest = std::max(longest, client::next_refresh(client, now, random) - now);
+    return longest;
+  };
+  const Server busy{.mirror = at(7), .busy_until = 1h};
+  problems_with({busy, {at(6)}, busy});
+  EXPECT_LE(longest_pause(), 5min);
+  problems_with({{at(6)}, busy, {at(6)}});
+  EXPECT_GT(longest_pause(), 50min);
 }
 
 TEST_F(RefreshTest, EndsAtOneDeadlineHoweverManyFilesItsSourcesDrawOut) {
