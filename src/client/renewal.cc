@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "client/hedging.h"
 #include "http/client/url_text.h"
 
 namespace driftway::client {
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Seconds kLongestBusy{60};
 constexpr std::chrono::days kMostBackdating{1};  // It comes off the time for which the checkpoint is trusted.
+constexpr std::chrono::days kMostOverstay{1};    // Wrong clocks may date a seal after its term's last.
 
 // Whoever has one name has all those below it. Under a suffix such as co.uk, this errs on the safe side.
 std::string_view domain_of(std::string_view host) {
@@ -38,6 +40,7 @@ class Vouchers {
     has_own_ = has_own_ || is_own;
   }
 
+  bool has_own() const { return has_own_; }
   bool suffice() const { return has_own_ || hosts_.size() >= kLeastVouchingHosts; }
   const std::vector<std::string>& hosts() const { return hosts_; }
 
@@ -78,11 +81,13 @@ Reply download_patiently(Transport& transport, const Url& node, const std::strin
 struct Shown {
   Checkpoint current;
   std::optional<Checkpoint> outgoing;  // The earliest before it whose last verdict is still valid.
+  std::vector<Digest> succession;      // The ids of all its committees, from the start to the current one.
 };
 
 Shown shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, WallTime now, Vouchers& vouchers) {
   std::vector<Sender> senders;
   std::optional<Checkpoint> outgoing;
+  std::vector<Digest> succession;
   const Source source = [&](const std::string& path) {
     Reply reply = download_patiently(transport, node, path);
     // A node that has not caught up by now is in a stall. A checkpoint has its seal's own date.
@@ -94,10 +99,11 @@ Shown shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, Wal
   try {
     const auto bundle = bundle_at(source, "/v1/epochs/latest/bundle");
     require(bundle.seal.statement.network == checkpoint.network, "it is of another network");
-    follow_to(checkpoint, bundle.seal.statement.epoch, source, [&](const Checkpoint& left, const Statement& last) {
-      if (outgoing || !is_valid(last, now) || last.closed_at < now - kMostBackdating) return;
-      outgoing.emplace(left).in_office_at = std::min(last.closed_at, now);
-    });
+    succession =
+        follow_to(checkpoint, bundle.seal.statement.epoch, source, [&](const Checkpoint& left, const Statement& last) {
+          if (outgoing || !is_valid(last, now) || last.closed_at < now - kMostBackdating) return;
+          outgoing.emplace(left).in_office_at = std::min(last.closed_at, now);
+        });
     checkpoint.renew(bundle.seal, now);
     check_clock(bundle.seal.statement, now);
     require(!checkpoint.is_too_old(now), "its latest verdict is too old to trust");
@@ -106,7 +112,47 @@ Shown shown_by(const Url& node, Checkpoint checkpoint, Transport& transport, Wal
     throw Error("{} gives no checkpoint: {}", node, cause.what());
   }
   vouchers.add(node, senders);
-  return {std::move(checkpoint), std::move(outgoing)};
+  succession.push_back(checkpoint.committee_id());
+  return {std::move(checkpoint), std::move(outgoing), std::move(succession)};
+}
+
+// Whether the source has signed handovers to a committee that is not in `vouched`, or shows that its last one had left
+// office before the date that it has there. Either takes a quorum's keys, so nobody can make that up against a true
+// history whose keys are safe.
+bool contradicts(const Source& source, Checkpoint followed, const Shown& vouched) {
+  const Checkpoint& last = vouched.current;
+  const auto is_rival = [&](const Checkpoint& committee) {
+    return committee.term_start <= last.term_start &&
+           std::ranges::count(vouched.succession, committee.committee_id()) == 0;
+  };
+  bool does = false;
+  try {
+    follow_to(followed, last.term_start + last.term_epochs, source,
+              [&](const Checkpoint& left, const Statement& final) {
+                does = does || is_rival(left) ||
+                       (left.term_start == last.term_start && final.closed_at < last.in_office_at - kMostOverstay);
+              });
+  } catch (const Error&) {
+    return does || is_rival(followed);  // As far as it has led. The last term has no handover yet.
+  }
+  return does;
+}
+
+// The hosts that vouch may all be a forger's. But it did not choose the mirrors that the old file names, and one honest
+// one among those is enough to expose it.
+void check_against_old_mirrors(const Checkpoint& start, const Shown& vouched, Transport& transport) {
+  Random random(system_entropy(), "renewal");
+  bool is_contradicted = false;
+  const auto ask = [&](const Source& source) {
+    is_contradicted = contradicts(source, start, vouched);
+    require(is_contradicted, "it shows no other history");
+  };
+  ask_in_turn(draw_mirrors(start.mirrors, random), transport,
+              {.run = ask, .deadline = transport.deadline(), .has_fallback = [] { return true; }});
+  if (!is_contradicted) return;
+  throw Error(
+      "a mirror that the old file names shows another signed history than these nodes do. So old keys have leaked, and "
+      "one of the two is forged. Ask your own node, or get a checkpoint from whoever supplied this program");
 }
 
 }  // namespace
@@ -116,9 +162,11 @@ Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& 
   if (nodes.empty()) throw Error("no node is named");
   if (start.is_too_old(now)) check_may_vouch(nodes, proxy);
   Vouchers vouchers(proxy);
-  auto [first, outgoing] = shown_by(nodes.front(), start, transport, now, vouchers);
+  const Shown vouched = shown_by(nodes.front(), start, transport, now, vouchers);
+  Checkpoint first = vouched.current;
+  std::optional<Checkpoint> outgoing = vouched.outgoing;
   for (const Url& node : nodes.subspan(1)) {
-    const auto [other, its_outgoing] = shown_by(node, start, transport, now, vouchers);
+    const auto [other, its_outgoing, its_succession] = shown_by(node, start, transport, now, vouchers);
     if (other.term_start != first.term_start || other.committee != first.committee) {
       throw Error(
           "{} and {} show different committees, from epochs {} and {}. Unless one has just taken over, one of the two "
@@ -142,6 +190,7 @@ Renewal renewed(const Checkpoint& start, std::span<const Url> nodes, Transport& 
         kLeastVouchingHosts, vouchers.hosts().size(), vouchers.hosts().empty() ? "" : ": ",
         fmt::join(vouchers.hosts(), " and "));
   }
+  if (!vouchers.has_own()) check_against_old_mirrors(start, vouched, transport);
   return {std::move(first), vouchers.hosts()};
 }
 

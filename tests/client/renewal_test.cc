@@ -23,7 +23,7 @@ class Web : public client::BlockingTransport {
   }
   std::optional<client::Reply> wait(SteadyTime until) override {
     std::optional<client::Reply> reply = BlockingTransport::wait(until);
-    reply->sender = sender_;
+    if (reply) reply->sender = sender_;
     return reply;
   }
 
@@ -42,8 +42,11 @@ class RenewalTest : public ::testing::Test {
   }
 
   // A node with "lags" in its name shows an earlier committee, as one that holds only that one's keys would.
+  // One with "forges" in it, or at port 82, shows `forged`.
   std::string outcome(const std::vector<Url>& nodes, const std::string& proxy = "") {
     Web transport([&](const std::string& node, const std::string& path) {
+      if (node.contains(":81")) throw Error("it is gone");
+      if (node.contains("forges") || node.contains(":82")) return Mirror(forged, forged.context->epoch() - 1)(path);
       return Mirror(chain, {node.contains("lags") ? 3U : 7U})(path);
     });
     transport.senders = senders;
@@ -56,6 +59,7 @@ class RenewalTest : public ::testing::Test {
 
   std::map<std::string, client::Sender> senders;
   Chain chain{small_genesis(30, 4)};
+  Chain forged{small_genesis(30, 4)};
   WallTime now = chain.network->genesis.first_close + 12h;
   client::Checkpoint start = client::Checkpoint::of(*chain.network);
 };
@@ -122,6 +126,57 @@ TEST_F(RenewalTest, NamesInOneDomainCountOnce) {
 TEST_F(RenewalTest, ASlowClockDoesNotMakeAnOldCommitteeYoung) {
   now -= std::chrono::days{40};
   EXPECT_THAT(outcome({"http://a.test"}), HasSubstr("clock"));
+}
+
+class ForgedRenewalTest : public RenewalTest {
+ protected:
+  ForgedRenewalTest() {
+    for (int block = 0; block < 20; ++block) {  // One is honest, and the others are gone or the forger's.
+      start.mirrors.push_back({parse_addresses(fmt::format("10.0.{}.1", block)),
+                               static_cast<std::uint16_t>(block == 0 ? 80 : 81 + block % 2)});
+    }
+  }
+
+  // With another beacon, and so other committees.
+  void forge(int epochs) {
+    Random random({}, "forger");
+    while (epochs-- > 0) {
+      Body body = forged.body();
+      body[Section::kDealings].front() =
+          forged.sign(forged.seat_key(0), Purpose::kDealing, 0, deal(forged.context->sharing, {0}, random));
+      forged.close(std::move(body));
+    }
+  }
+
+  const std::vector<Url> forgers{"https://a-forges.test", "https://b-forges.test", "https://c-forges.test"};
+};
+
+TEST_F(ForgedRenewalTest, OneHonestMirrorOfTheOldFileExposesThreeHostsWhateverTheLengthOfTheirHistory) {
+  for (const int more_epochs : {3, 4, 6}) {
+    forge(more_epochs);
+    EXPECT_THAT(outcome(forgers), HasSubstr("another signed history"));
+  }
+}
+
+TEST_F(ForgedRenewalTest, OrHostsThatKeepAnOldCommitteeInOffice) {
+  now += std::chrono::days{20};
+  for (int epoch = 0; epoch < 2; ++epoch)
+    forged.close(forged.body([&](std::uint32_t /*seat*/, List& list) { list.time = now; }));
+  EXPECT_THAT(outcome(forgers), HasSubstr("another signed history"));
+}
+
+TEST_F(ForgedRenewalTest, MirrorsThatAreGoneOrLagStopNothingAndNoneOverrulesOnesOwnNode) {
+  for (int epoch = 0; epoch < 3; ++epoch) forged.close();
+  EXPECT_EQ(outcome({"https://a.test", "https://b.test", "https://c.test"}), "from 6");
+  forge(5);
+  EXPECT_EQ(outcome({"http://127.0.0.1:7401"}), "from 6");
+}
+
+// A limit: the client then gets the very bytes that it would if that history were true.
+TEST_F(ForgedRenewalTest, PassesIfNoHonestPartyCanBeReached) {
+  forge(8);
+  start.mirrors.erase(start.mirrors.begin());
+  EXPECT_EQ(outcome(forgers), "from 6");
 }
 
 TEST_F(RenewalTest, OneDissentingNodeStopsIt) {

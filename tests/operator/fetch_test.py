@@ -61,6 +61,7 @@ class Fetch(OperatorTest):
         for founder in founders:
             founder.start("--new")
         self.node = founders[0]
+        self.mirror_hosts = {founder.public_url.removeprefix("http://").partition(":")[0] for founder in founders}
         for founder in founders:
             founder.wait_for("/v1/status", lambda status: status["last_complete"])
         self.fetch = ["fetch", "--checkpoint", self.genesis, "--no-state", "--all"]
@@ -165,7 +166,7 @@ class Fetch(OperatorTest):
             self.assertIn(b"just taken over", done.stderr)
             self.assertLess(time.monotonic(), deadline)
         self.assertIn(b"the word of a.onion and b.onion and c.onion", done.stderr)
-        self.assertEqual(set(asked), {"a.onion", "b.onion", "c.onion"})
+        self.assertEqual(set(asked), {"a.onion", "b.onion", "c.onion"} | self.mirror_hosts)
         self.assertIn(b"\nada,", run("fetch", "--checkpoint", fresh, "--state", old, "--all"))
 
     def uses_proxies(self) -> None:
