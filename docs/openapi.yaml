@@ -398,7 +398,7 @@ components:
       schema: {type: string, pattern: "^([0-9]+|latest|held)$"}
   responses:
     Error:
-      description: Any status from 400 up.
+      description: Any status from 400 up. Only the 429 of a busy line, for `refresh` and `statement`, has no body.
       content:
         application/json:
           schema:

@@ -11,6 +11,9 @@ Status: open
 | `HSLayer3Nodes` with the list | Spare circuits get four hops, and the unlisted one is the fourth of five. |
 | `CircuitsAvailableTimeout 1` | It still happened. |
 | `__DisablePredictedCircuits 1` | No hop was unlisted. But Tor's start stayed at 75% until a stream came, which stalls whatever waits for it. |
+| For each router, a `NodeFamily` of it and the vanguards | No hop was unlisted in 57 circuits, against one in 48 without it. But a vanguard can then be in no circuit to an exit, so a list of four carried nothing. It also needs a line for every router of the network. |
 
-- `ExcludeNodes` with all other routers was not tried, since it restricts the entry and the exit too.
+- **Why no other option helps,** by a reading of Tor's source. `choose_good_exit_server` holds a spare's last hop only to `ExcludeNodes`, which restricts the entry and the exit too.
+  `circuit_find_to_cannibalize` heeds only that and families. And only `__DisablePredictedCircuits` stops `circuit_predict_and_launch_new`, which also builds the circuit that ends Tor's start.
+  So the manual names that option, for users who wait for no start. A whole mend is for Tor to hold that hop to `MiddleNodes`.
 - **Tests.** `faults.tor.no_third_hop_of_an_onion_circuit_leaves_the_middle_list`, which is expected to fail.

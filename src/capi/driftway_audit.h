@@ -77,7 +77,7 @@ typedef struct {
   double radius_km;
   int64_t verified_since_epoch; /* Or -1. */
   uint16_t margin;
-  uint16_t within_km; /* It is no farther from its claim. 20015 if nothing is proven, 0 unless verified. */
+  uint16_t within_km; /* Its witnesses rule out places beyond this. 20015 if they do not, 0 unless verified. */
   const char* basis;  /* From the strongest: "proven", "other-places", "own-town" or "none". */
   driftway_router router;
 } driftway_relay;

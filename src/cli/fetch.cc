@@ -40,32 +40,15 @@ RelayList fetch_once(const FetchOptions& options, std::optional<UpdateLock>& loc
   return options.list.list(*snapshot, selection, clock.now().wall);
 }
 
-bool prints_refusal(std::string_view format) { return format == "ids" || format == "torrc"; }
-
-// Whatever goes wrong, neither the file of an earlier run nor an empty output may be left to stand for a list.
-void refuse(const FetchOptions& options, KeptList& file, const char* cause) {
-  const RelayList refusal = options.list.refusal(cause);
-  try {
-    if (!options.out.empty()) file.keep(refusal);
-    if (options.out.empty() && prints_refusal(options.list.format)) write_output(refusal.text);
-  } catch (const Error& failure) {
-    if (std::string_view(failure.what()) != cause) tell("{}", failure.what());
-  }
-  file.finish();
-}
-
 // A run whose hook fails, or that is ended, as by `timeout` while its mirrors hang, has failed like any other.
 void fetch_into(KeptList& file, const FetchOptions& options, std::optional<EndingSignals>& ending) {
   std::optional<UpdateLock> lock;
   // Any other file may be a record, such as a dated one that the hook uploads, and to withdraw that would lose it.
-  const bool is_restriction =
-      prints_refusal(options.list.format) || (!options.hook.empty() && std::filesystem::exists(options.out));
+  const bool is_restriction = options.list.is_bare() || (!options.hook.empty() && std::filesystem::exists(options.out));
   if (options.out.empty() && !is_restriction) return write_output(fetch_once(options, lock).text);
 
   const EndingSignals& signals = ending.emplace();
-  const auto refuse_at = [&](int signal) {
-    refuse(options, file, fmt::format("fetch was ended by signal {}", signal).c_str());
-  };
+  const auto refuse_at = [&](int signal) { file.refuse(fmt::format("fetch was ended by signal {}", signal).c_str()); };
   std::optional watcher = signals.watch(refuse_at);
   const RelayList listing = fetch_once(options, lock);
   watcher.reset();
@@ -93,7 +76,7 @@ void check_out_is_no_input(const FetchOptions& options) {
   }
 }
 
-// Nothing that a SOCKS proxy says shows which torrc it reads, so only the user can tell.
+// For where no TorGate can serve. Nothing that a SOCKS proxy says shows which torrc it reads, so the user must tell.
 void check_proxy_is_separate(const FetchOptions& options) {
   const bool may_be_tor = options.http.proxy.empty()
                               ? is_socks(proxy_in_environment("http")) || is_socks(proxy_in_environment("https"))
@@ -103,7 +86,22 @@ void check_proxy_is_separate(const FetchOptions& options) {
   if (!may_be_tor || is_exempt || options.has_separate_proxy) return;
   throw Error(
       "if the SOCKS proxy is the Tor that reads this torrc, the first refusal would cut fetch off from the mirrors for "
-      "good. Make the proxy a second Tor that does not include the file, and say so with --separate-proxy");
+      "good. Only --follow, for the exit hop and with a --proxy at 127.0.0.1, can get past that. Otherwise make the "
+      "proxy a "
+      "second Tor that does not include the file, and say so with --separate-proxy");
+}
+
+// Only for exits: without a limit on its other hops, Tor would carry its own onion services over any relay.
+std::unique_ptr<TorGate> add_gate(FetchOptions& options) {
+  const std::optional<Endpoint> proxy = TorGate::endpoint_of(options.http.proxy);
+  if (!proxy || !options.follow || options.list.hop != "exit" || options.has_separate_proxy) return nullptr;
+  auto gate = std::make_unique<TorGate>(*proxy);
+  options.list.has_gate = true;
+  options.session.new_transport = [http = options.http, &gate = *gate](std::stop_token stop) {
+    return make_http_transport(Seconds{http.timeout_s}, http.proxy, std::move(stop),
+                               gate.is_open() ? TorGate::kOwnAddress : "");
+  };
+  return gate;
 }
 
 void run_fetch(FetchOptions options) {
@@ -111,17 +109,21 @@ void run_fetch(FetchOptions options) {
   const bool is_torrc = options.list.format == "torrc";
   if (is_torrc && options.list.hop.empty()) options.list.hop = "exit";
   check_out_is_no_input(options);
-  if (is_torrc) options.list.keep_vanguards_of(options.out);
+  if (is_torrc) {
+    options.list.torrc_hops = {client::hop_named(options.list.hop).value()};
+    options.list.keep_vanguards_of(options.out);
+  }
+  const std::unique_ptr<TorGate> gate = is_torrc ? add_gate(options) : nullptr;
   KeptList file(options.list, options.out, options.hook);
   std::optional<EndingSignals> ending;
   try {
     if (!options.list.hop.empty() && !is_torrc && options.list.consensus.empty()) {
       throw Error("--hop needs --format torrc or --consensus");
     }
-    if (is_torrc) check_proxy_is_separate(options);
-    options.follow ? file.follow(options.session) : fetch_into(file, options, ending);
+    if (is_torrc && !gate) check_proxy_is_separate(options);
+    options.follow ? file.follow(options.session, gate.get()) : fetch_into(file, options, ending);
   } catch (const std::exception& error) {
-    refuse(options, file, error.what());
+    file.refuse(error.what());
     if (client::cause_of(error) != client::Cause::kTooFewRelays) throw;
     tell("{}", error.what());
     throw CLI::RuntimeError(std::to_underlying(client::Cause::kTooFewRelays));
@@ -204,48 +206,6 @@ void add_output_options(CLI::App& fetch, FetchOptions& options) {
 }
 
 }  // namespace
-
-// The parser may have stopped early, or taken --format for the value of an option before it.
-// So --out is replaced only if it is empty, or holds a list, which also shows its format.
-void refuse_malformed_fetch(std::span<char* const> words) {
-  // A value that is followed by a stray word may be the start of one that lacks its quotes.
-  const auto value_of = [&](std::string_view option, bool must_be_whole = false) -> std::string {
-    for (std::size_t place = 1; place < words.size(); ++place) {
-      const std::string_view word = words[place];
-      if (must_be_whole && place + 1 < words.size() && !std::string_view(words[place + 1]).starts_with("--")) continue;
-      if (word.starts_with(fmt::format("{}=", option))) return std::string(word.substr(option.size() + 1));
-      if (words[place - 1] == option) return std::string(word);
-    }
-    return "";
-  };
-  FetchOptions options{
-      .session = {.checkpoint = value_of("--checkpoint"), .state = value_of("--state")},
-      .list = {.groups = value_of("--groups"), .consensus = value_of("--consensus"), .format = value_of("--format")},
-      .out = value_of("--out"),
-      .hook = value_of("--hook", true)};
-  options.list.hop = value_of("--hop").empty() ? "exit" : value_of("--hop");
-  for (const std::string_view word : words) {  // Its option may be the one that is mistyped.
-    if (const auto value = word.substr(word.find('=') + 1); client::hop_named(value)) options.list.hop = value;
-  }
-  try {
-    if (!options.out.empty()) {
-      if (std::string_view(words[1]) != "fetch" || !std::filesystem::is_regular_file(options.out)) return;
-      if (options.out != value_of("--out", true)) return;
-      check_out_is_no_input(options);
-      const std::string text = read_file(options.out);
-      const auto format =
-          text.empty() && prints_refusal(options.list.format) ? options.list.format : format_of_list(text);
-      if (!format || (format == "ids" && options.list.format != "ids")) return;  // Any words may be ids.
-      options.list.format = *format;
-      if (!text.empty()) options.list.hop = hop_of_torrc(text);
-      options.list.keep_vanguards_of(options.out);
-    }
-    KeptList file(options.list, options.out, options.hook);
-    refuse(options, file, "the command line is malformed");
-  } catch (const std::runtime_error& failure) {
-    tell("{}", failure.what());
-  }
-}
 
 void add_fetch_command(CLI::App& program) {
   const auto options = std::make_shared<FetchOptions>();

@@ -48,6 +48,17 @@ void KeptList::keep(const RelayList& listing) {
   announce(listing);
 }
 
+void KeptList::refuse(const char* cause) {
+  const RelayList refusal = options_.refusal(cause);
+  try {
+    if (!path_.empty()) keep(refusal);
+    if (path_.empty() && options_.is_bare()) write_output(refusal.text);
+  } catch (const Error& failure) {
+    if (std::string_view(failure.what()) != cause) tell("{}", failure.what());
+  }
+  finish();
+}
+
 void KeptList::refuse_in_place(const RelayList& refusal) {
   struct stat entry{};
   std::error_code failure;
@@ -65,9 +76,32 @@ KeptList::Version KeptList::version() const {
   return {stamp_of_file(path_).front(), std::filesystem::last_write_time(path_, gone)};
 }
 
+// Returns false if there is no file, or another run has claimed it too.
+bool KeptList::claim_file() {
+  claim_.emplace(path_);
+  written_as_ = version();
+  return written_as_.first != 0 && !claim_->is_shared();
+}
+
+// A script may add to the list after the run, or rewrite a torrc, whose first line names its verdict.
+bool KeptList::still_holds_list() {
+  if (version() == written_as_) return true;
+  try {
+    const UpdateLock lock(path_, {}, kListLockSuffix);  // A run holds it until it has claimed what it wrote.
+    if (version().first == 0) return false;
+    const std::string text = read_file(path_);
+    const bool is_same_list = format_of_list(written_) == "torrc"
+                                  ? text.contains(written_.substr(0, written_.find('\n')))
+                                  : version().first == written_as_.first && text.contains(written_);
+    return is_same_list && claim_file();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 void KeptList::announce(const RelayList& listing) {
   written_ = listing.text;
-  written_as_ = version();
+  claim_file();
   if (stamp_of_file(path_) != Stamp{}) seen_as_ = {-1};  // No file's, so the next look reads it.
   hook_.call({{"DRIFTWAY_FILE", path_},
               {"DRIFTWAY_RELAYS", std::to_string(listing.relays)},
@@ -93,21 +127,28 @@ int KeptList::await_hook(const EndingSignals& ending) {
 
 // A signal leaves the list, since systemd sends one to all that is left when a timer's command has ended.
 void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending) {
-  const Version own = written_as_;
-  if (own.first == 0 || version() != own) return;
+  if (written_as_.first == 0) return;
+  if (version() != written_as_) {
+    const UpdateLock lock(path_, {}, kListLockSuffix);
+    if (!claim_file()) return;
+    written_ = read_file(path_);
+  }
   if (daemon(/*nochdir=*/1, /*noclose=*/0) != 0) {
     throw Error("cannot start the process that withdraws the list: {}", std::generic_category().message(errno));
   }
-  closefrom(STDERR_FILENO + 1);  // The caller's locks and pipes.
+  // The caller's locks and pipes.
+  const int claimed = std::max(claim_.value().descriptor(), STDERR_FILENO);
+  for (int each = STDERR_FILENO + 1; each < claimed; ++each) close(each);
+  closefrom(claimed + 1);
   ending.reset();
-  for (; version() == own; std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
+  const RelayList refusal = options_.refusal(fmt::format("the list expired at {}", utc_text(expiry)));
+  for (; written_ != refusal.text && still_holds_list(); std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
     if (SystemClock().now().wall <= expiry) continue;
-    const RelayList refusal = options_.refusal(fmt::format("the list expired at {}", utc_text(expiry)));
     try {
       const UpdateLock lock(path_, {}, kListLockSuffix);
-      if (version() == own) keep(refusal);
+      if (version() == written_as_) keep(refusal);
     } catch (const Error&) {
-      if (version() == own) refuse_in_place(refusal);
+      if (version() == written_as_) refuse_in_place(refusal);
     }
   }
   // Nobody sees this hook fail, so it is repeated as under --follow.
@@ -118,7 +159,7 @@ void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending
   std::_Exit(EXIT_SUCCESS);  // The threads that `exit` would wait for were not forked.
 }
 
-void KeptList::follow(client::SessionOptions session) {
+void KeptList::follow(client::SessionOptions session, TorGate* gate) {
   for (const int stray : {SIGHUP, SIGUSR1, SIGUSR2}) std::signal(stray, SIG_IGN);
   const EndingSignals ending;
   log_to_standard_error();  // So that a log which nobody reads cannot keep the list from expiring.
@@ -132,10 +173,13 @@ void KeptList::follow(client::SessionOptions session) {
         selection = options_.selection();
         groups_read = groups;
       }
-      return options_.list(*follower.snapshot(), selection, clock.now().wall);
+      RelayList listing = options_.list(*follower.snapshot(), selection, clock.now().wall);
+      if (gate != nullptr) gate->shut();
+      return listing;
     } catch (const std::exception& cause) {
       tell("{} allows no relay: {}", path_.string(), cause.what());
-      return options_.refusal(cause.what());
+      return gate != nullptr && gate->is_open() ? refusal_behind_open_gate(cause.what())
+                                                : options_.refusal(cause.what());
     }
   };
   const auto inputs = [&] {
@@ -146,7 +190,12 @@ void KeptList::follow(client::SessionOptions session) {
   SteadyTime next_restoring{};  // A hook that edits the file, or a second follower, must not make this spin.
   SteadyTime retry_at = SteadyTime::max();
   WallTime expiry = WallTime::max();
+  bool is_refusing = false;
   do {
+    if (gate != nullptr && is_refusing && gate->opens(clock.now().steady)) {
+      tell("the proxy now turns all other programs away, so it gets its exits back for the next refresh");
+      retry_at = clock.now().steady;
+    }
     if (was_changed_by_another()) {
       tell("another program has changed or removed {}, so it will be written again", path_.string());
       retry_at = std::max(clock.now().steady, next_restoring);
@@ -158,6 +207,7 @@ void KeptList::follow(client::SessionOptions session) {
       retry_at = SteadyTime::max();
       const RelayList listing = latest();
       expiry = listing.valid_until;
+      is_refusing = !listing.epoch;
       try {
         keep(listing);
       } catch (const std::exception& cause) {

@@ -3,7 +3,9 @@
 
 #include "cli/ending_signals.h"
 #include "cli/hook.h"
+#include "cli/list_claim.h"
 #include "cli/listing.h"
+#include "cli/tor_gate.h"
 
 namespace driftway {
 
@@ -20,21 +22,28 @@ class KeptList {
   // list must not outlive its verdict, so it is then made a refusal where it lies, which a full disk allows.
   void keep(const RelayList& listing);
 
+  // Whatever has gone wrong, neither the file of an earlier run nor an empty output may be left to stand for a list.
+  // Without a path, this writes to standard output. It waits for the hook, and only tells of a failure.
+  void refuse(const char* cause);
+
   // Keeps the session's latest verdict listed, and a refusal while there is none, until a signal ends it. Nobody will
-  // see to its expiry after that, so it leaves a refusal.
-  void follow(client::SessionOptions session);
+  // see to its expiry after that, so it leaves a refusal. `gate` may be null.
+  void follow(client::SessionOptions session, TorGate* gate);
 
   bool finish() { return hook_.finish(); }      // Waits for the hook, and returns whether it succeeded.
   int await_hook(const EndingSignals& ending);  // Returns 0, or the signal at which it ended the hook.
 
   // Exits with status 0, and leaves a process that replaces the list by a refusal at its expiry. That process ends as
-  // soon as the file is another, or is gone. Returns at once if it is no plain file.
+  // soon as the file no longer holds the list. What the hook has made of it counts as the list.
+  // Returns at once if it is no plain file, or a later run has taken it over.
   void withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending);
 
  private:
   using Version = std::pair<std::int64_t, std::filesystem::file_time_type>;  // A change of owner or mode keeps it.
 
   Version version() const;
+  bool claim_file();
+  bool still_holds_list();
   void announce(const RelayList& listing);
   void refuse_in_place(const RelayList& refusal);
   bool was_changed_by_another();
@@ -44,6 +53,7 @@ class KeptList {
   Hook hook_;
   std::string written_;
   Version written_as_;
+  std::optional<ListClaim> claim_;
   Stamp seen_as_{};
 };
 

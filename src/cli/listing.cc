@@ -7,6 +7,7 @@
 
 #include "api/verdict_text.h"
 #include "cli/operator_commands.h"
+#include "cli/tor_gate.h"
 #include "files/csv_writer.h"
 #include "files/utc_time.h"
 #include "geo/zone_map.h"
@@ -93,8 +94,7 @@ std::string listed_as(const ListOptions& options, const Verdict& chosen, const R
   if (options.format == "torrc") {
     std::string text = fmt::format("{} {}\n", kTorrcMark, comment);
     const client::VanguardDraw draw{options.vanguard_secret, chosen.closed_at};
-    for (const client::Hop hop : {client::Hop::kEntry, client::Hop::kMiddle, client::Hop::kExit}) {
-      if (client::hop_named(options.hop).value_or(hop) != hop) continue;
+    for (const client::Hop hop : options.torrc_hops) {
       if (hop == client::Hop::kMiddle) text += fmt::format("{}{}\n", kSecretMark, to_hex(draw.secret));
       text += client::torrc_for(hop, chosen.relays, routers, draw);
     }
@@ -158,7 +158,14 @@ RelayList ListOptions::refusal(std::string cause) const {
   for (const Audited& relay : nobody.relays) {
     if (!consensus.empty()) routers.push_back(&absent.emplace_back("nobody", relay.id));
   }
-  return {.text = listed_as(*this, nobody, routers, "It could choose no relay, so this allows none."),
+  return {.text = listed_as(*this, nobody, routers, "It could choose no relay, so this allows none.") +
+                  (has_gate ? TorGate::shutting_lines() : ""),
+          .refusal = std::move(cause)};
+}
+
+RelayList refusal_behind_open_gate(std::string cause) {
+  return {.text = fmt::format("{} It could choose no relay, so Tor serves only fetch itself.\n{}", kTorrcMark,
+                              TorGate::opening_lines()),
           .refusal = std::move(cause)};
 }
 
@@ -172,13 +179,12 @@ std::optional<std::string> format_of_list(std::string_view text) {
   return is_words ? std::optional("ids") : std::nullopt;
 }
 
-std::string hop_of_torrc(std::string_view text) {
-  std::vector<std::string> hops;
-  for (const auto& [hop, line] :
-       {std::pair("entry", "\n/EntryNodes"), {"middle", "\n/MiddleNodes"}, {"exit", "\n/ExitNodes"}}) {
-    if (text.contains(line)) hops.emplace_back(hop);
-  }
-  return hops.size() == 1 ? hops.front() : "";
+std::set<client::Hop> hops_of_torrc(std::string_view text) {
+  std::set<client::Hop> hops;
+  if (text.contains("\n/EntryNodes")) hops.insert(client::Hop::kEntry);
+  if (text.contains("\n/MiddleNodes")) hops.insert(client::Hop::kMiddle);
+  if (text.contains("\n/ExitNodes")) hops.insert(client::Hop::kExit);
+  return hops;
 }
 
 }  // namespace driftway

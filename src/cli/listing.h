@@ -1,6 +1,8 @@
 // What `fetch` writes: the relays of a verdict that pass its options, in one of its formats.
 #pragma once
 
+#include <set>
+
 #include "client/selection.h"
 #include "client/session.h"
 
@@ -18,8 +20,10 @@ struct ListOptions {
   client::Settings filter_settings;  // But for the next three.
   std::filesystem::path groups;
   std::filesystem::path consensus;
-  std::string hop;  // Empty: any. A torrc then restricts all three.
+  std::string hop;  // Empty: any.
   std::string format = "csv";
+  std::set<client::Hop> torrc_hops;  // One, unless a malformed command line leaves it in doubt.
+  bool has_gate = false;             // See TorGate.
   Digest vanguard_secret = system_entropy();
 
   void keep_vanguards_of(const std::filesystem::path& torrc);  // If an earlier run wrote it, with its secret.
@@ -30,9 +34,13 @@ struct ListOptions {
   // also if there are too few relays.
   RelayList list(const client::Snapshot& snapshot, const client::Selection& parsed, WallTime now) const;
   RelayList refusal(std::string cause) const;  // It lists only relays that do not exist.
+
+  bool is_bare() const { return format == "ids" || format == "torrc"; }  // So its reader may take no text for no limit.
 };
 
+RelayList refusal_behind_open_gate(std::string cause);
+
 std::optional<std::string> format_of_list(std::string_view text);  // If `fetch` may have written it.
-std::string hop_of_torrc(std::string_view text);                   // As in ListOptions.
+std::set<client::Hop> hops_of_torrc(std::string_view text);
 
 }  // namespace driftway

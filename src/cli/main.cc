@@ -62,6 +62,16 @@ std::string parse_failure(const CLI::App* command, const CLI::Error& error) {
   return names.empty() ? message : fmt::format("{}The subcommands are {}.\n", message, fmt::join(names, ", "));
 }
 
+// CLI11 would take `-hop` for `-h`, and succeed with its help where a list should be.
+void parse(CLI::App& program, std::span<char*> words) try {
+  program.parse(static_cast<int>(words.size()), words.data());
+} catch (const CLI::CallForHelp&) {
+  for (const std::string word : words) {
+    if (word.starts_with("-h") && word != "-h" && word != "-help") throw CLI::ExtrasError({word});
+  }
+  throw;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -96,10 +106,11 @@ int main(int argc, char** argv) {
 
   driftway::loop_threads = usable_cores();
   try {
-    program.parse(argc, argv);
+    parse(program, words);
   } catch (const CLI::ParseError& error) {
     const bool is_malformed = error.get_exit_code() >= std::to_underlying(CLI::ExitCodes::IncorrectConstruction);
-    if (is_malformed) driftway::refuse_malformed_fetch(words);
+    const bool may_be_fetch = program.get_subcommands().empty() || program.get_subcommands()[0]->check_name("fetch");
+    if (is_malformed && may_be_fetch) driftway::refuse_malformed_fetch(words);
     return program.exit(error);
   } catch (const std::bad_alloc&) {
     std::fputs("driftway-audit: out of memory. Free some, or raise this process's limit\n", stderr);

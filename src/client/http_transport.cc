@@ -94,11 +94,12 @@ client::Reply reply_of(std::size_t id, HttpTransfer& transfer, CURLcode result) 
 
 class HttpTransport : public client::Transport {
  public:
-  HttpTransport(Milliseconds patience, std::string proxy, std::stop_token stop)
-      : patience_(patience), proxy_(std::move(proxy)), stop_(std::move(stop)) {}
+  HttpTransport(Milliseconds patience, std::string proxy, std::stop_token stop, std::string own_address)
+      : patience_(patience), proxy_(std::move(proxy)), own_address_(std::move(own_address)), stop_(std::move(stop)) {}
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
     HttpTransfer& transfer = transfers_.try_emplace(id, patience_, proxy_).first->second;
+    if (!own_address_.empty()) curl_easy_setopt(transfer.handle(), CURLOPT_INTERFACE, ("host!" + own_address_).c_str());
     transfer.check_growth_by([this](std::size_t bytes) {
       std::size_t of_all = 0;
       for (auto& [other, running] : transfers_) of_all += running.body().size();
@@ -156,6 +157,7 @@ class HttpTransport : public client::Transport {
 
   Milliseconds patience_;
   std::string proxy_;
+  std::string own_address_;
   std::stop_token stop_;
   CurlUse use_;
   std::stop_token exit_ = use_.until_exit();
@@ -165,8 +167,9 @@ class HttpTransport : public client::Transport {
 
 }  // namespace
 
-std::unique_ptr<client::Transport> make_http_transport(Milliseconds patience, std::string proxy, std::stop_token stop) {
-  return std::make_unique<HttpTransport>(patience, std::move(proxy), std::move(stop));
+std::unique_ptr<client::Transport> make_http_transport(Milliseconds patience, std::string proxy, std::stop_token stop,
+                                                       std::string own_address) {
+  return std::make_unique<HttpTransport>(patience, std::move(proxy), std::move(stop), std::move(own_address));
 }
 
 void prepare_http_for_exit() { CurlUse::prepare(); }

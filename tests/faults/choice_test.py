@@ -284,6 +284,33 @@ class ChoiceTest(MirrorsTest):
             self.assertGreaterEqual(self.fetch("--format", kind, "--out", path, "--typo").returncode, 100)
             self.assertEqual(path.read_bytes(), before)
 
+    def test_a_malformed_command_line_refuses_the_hop_that_is_meant(self):
+        for words, hops in (
+            ("--format torrc --hop entry --hook exit 0", ["Entry"]),
+            ("--format torrc --state entry --typo", ["Exit"]),
+            ("--format torrc --hop Middle", ["Middle"]),
+            ("--fromat torrc -hop entry", ["Entry"]),
+            ("--format torrc -hook true", ["Exit"]),
+            ("--format torrc --hpo entry", ["Entry", "Exit"]),
+        ):
+            printed = self.fetch(*words.split()).stdout
+            self.assertEqual([hop for hop in ("Entry", "Middle", "Exit") if f"{hop}Nodes {NOBODY}" in printed], hops)
+
+    def test_a_malformed_command_line_withdraws_a_list_in_force_wherever_it_is_named(self):
+        for kind in ("torrc", "ids"):
+            for words in (
+                ["fetch", "--out", self.out, "-country", "IS"],
+                ["fetch", "--out", self.out, "IS"],
+                ["fetch", "--out", self.folder / "other", "--out", self.out],
+                ["fetch", f"--output={self.out}"],
+                ["fetch", "--fromat", kind, "--out", self.out],
+                ["fecth", "--out", self.out],
+            ):
+                self.fetch("--format", kind, "--out", self.out, *self.hook)
+                self.assertGreaterEqual(self.audit(*words, *self.hook, "stray").returncode, 100)
+                self.assertIn("F" * 40, self.out.read_text(), words)
+                self.await_call(" 0 the command line is malformed")
+
     def test_a_single_run_whose_hook_fails_or_is_ended_leaves_a_refusal(self):
         options = ["--format", "torrc", "--out", self.out, "--hook"]
         self.assertEqual(self.fetch(*options, f"{self.hook[1]}; false").returncode, 1)
@@ -336,12 +363,26 @@ class ChoiceTest(MirrorsTest):
         self.set_clock(DAY_S)
         promise(until(lambda: NOBODY in self.out.read_text(), 2), "an expired list is in force")
 
-    @known_bug("a-list-outlives-its-keeper")
-    def test_a_list_is_withdrawn_though_its_own_hook_has_edited_it(self):
-        self.fetch("--format", "torrc", "--out", self.out, "--hook", 'echo "StrictNodes 1" >>"$DRIFTWAY_FILE"')
-        self.assertNotIn(NOBODY, self.out.read_text())
+    def test_a_list_is_withdrawn_though_its_hook_or_a_script_has_edited_it(self):
+        appends, rewrites = 'echo "StrictNodes 1" >>"$DRIFTWAY_FILE"', 'sed -i "1a #" "$DRIFTWAY_FILE"'
+        cases = [(kind, hook, "true") for kind in ("torrc", "ids") for hook in (appends, rewrites)]
+        cases += [(kind, "true", after) for kind in ("torrc", "ids") for after in (appends, 'touch "$DRIFTWAY_FILE"')]
+        cases += [("torrc", "true", rewrites)]
+        for place, (kind, hook, after) in enumerate(cases):
+            path = self.folder / f"list{place}"
+            self.assertEqual(self.fetch("--format", kind, "--out", path, "--hook", hook).returncode, 0)
+            run("sh", "-c", after, env=os.environ | {"DRIFTWAY_FILE": str(path)})
+            self.assertNotIn("F" * 40, path.read_text())
         self.set_clock(DAY_S)
-        promise(until(lambda: NOBODY in self.out.read_text(), 3), "an expired list is in force")
+        need(lambda: not running_fetches(), "the end of what fetch left running")
+        for place, case in enumerate(cases):
+            self.assertIn("F" * 40, (self.folder / f"list{place}").read_text(), case)
+
+    def test_only_the_last_run_keeps_a_list(self):
+        for kind, hook in (("ids", "true"), ("torrc", "true"), ("torrc", 'echo >>"$DRIFTWAY_FILE"')):
+            for _ in range(3):
+                self.fetch("--format", kind, "--out", self.out, "--hook", hook)
+            need(lambda: len(running_fetches()) == 1, "one keeper")
 
     def test_follow_refuses_when_its_consensus_runs_out_between_two_refreshes(self):
         hung = self.serve(lambda _: threading.Event().wait())

@@ -67,7 +67,8 @@ class ProxiesTest(MirrorsTest):
         fetch = ["fetch", "--checkpoint", self.genesis, "--from", "mirror.test", "--format", "torrc"]
         for options, environment in (
             (["--proxy", proxy], {}),
-            (["--proxy", "127.0.0.1:9050", "--follow", "--out", self.folder / "out"], {}),
+            (["--proxy", "127.0.0.1:9050", "--follow", "--hop", "entry", "--out", self.folder / "out"], {}),
+            (["--proxy", "[::1]:9050", "--follow", "--out", self.folder / "out"], {}),
             ([], {"all_proxy": proxy}),
         ):
             done = self.audit(*fetch, *options, **environment)

@@ -1,15 +1,20 @@
 """Real Tors, on a private network, keep each hop of each kind of circuit among the relays of a fragment."""
 
+import contextlib
 import csv
+import re
 import shutil
 import signal
+import socket
+import struct
+import subprocess
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from known_bugs import known_bug, promise
 from mirrors import MirrorsTest
-from network import need
+from network import PROGRAM, need, until
 from private_tor import PrivateTor
 
 STREAMS = 8
@@ -83,6 +88,69 @@ class TorTest(MirrorsTest):
         tors = [(*case[:2], *self.tor_with(*case, settings=self.service(case[0]))) for case in cases]
         with ThreadPoolExecutor(len(tors)) as pool:
             list(pool.map(lambda each: self.check(*each), tors))
+
+    def test_a_follower_behind_the_tor_that_it_restricts_recovers_and_lets_nobody_else_out(self):
+        out, unix_port, latest = self.folder / "exits.conf", self.folder / "socks", [self.last - 1]
+        out.write_text("")
+        ports = f"SocksPort unix:{unix_port} WorldWritable\nSocksPort [::1]:9000\n"
+        tor = self.network.client("own", f"{ports}SocksPolicy accept 127.0.0.1\n%include {out}\n")
+        tor.reach("127.0.0.1", self.port, "")
+        mirror = self.serve(lambda asked: asked.reply(self.file(asked.path.replace("latest", str(latest[0])))))
+        command = [
+            PROGRAM,
+            "fetch",
+            "--follow",
+            "--checkpoint",
+            self.genesis,
+            "--from",
+            mirror,
+            "--any-evidence",
+            "--no-state",
+        ]
+        command += ["--proxy", f"localhost:{tor.socks_port}", "--country", "NL", "--format", "torrc", "--out", out]
+        follower = subprocess.Popen([*command, "--hook", f"kill -HUP {tor.process.pid}"], env=self.environment)
+        self.addCleanup(follower.wait)
+        self.addCleanup(follower.kill)
+        need(lambda: "Epoch" in out.read_text(), "the first list", 240)
+
+        site = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        site.setblocking(False)
+
+        def leave_streams_waiting():
+            for family, port in (
+                (socket.AF_INET, ("127.0.0.1", tor.socks_port)),
+                (socket.AF_INET6, ("::1", 9000)),
+                (socket.AF_UNIX, str(unix_port)),
+            ):
+                stream = self.enterContext(socket.socket(family))
+                with contextlib.suppress(ConnectionError):
+                    stream.connect(port)
+                    stream.sendall(b"\4\1" + struct.pack(">H", site.getsockname()[1]) + b"\x7f\0\0\1\0")
+
+        def tor_has(line):
+            return line in tor.ask("GETINFO config-text")
+
+        need(lambda: tor_has("ExitNodes 127."), "Tor to take the list")
+        tor.ask(f"SETCONF ExitNodes={'A' * 40}")  # So that these still wait for a circuit at the refusal.
+        leave_streams_waiting()
+        self.set_clock(5.5 * self.epoch_s)  # Only the last verdict is still valid.
+        need(lambda: tor_has("F" * 40), "the refusal")
+        leave_streams_waiting()
+        need(lambda: tor_has("SocksTimeout"), "Tor's exits to return")
+        leave_streams_waiting()
+        time.sleep(3)
+
+        latest[0] = self.last
+        need(lambda: f"Epoch {self.last}," in out.read_text() and tor_has("ExitNodes 127."), "the next list", 240)
+        self.assertRaises(BlockingIOError, site.accept)
+        for user in range(STREAMS):
+            self.assertTrue(until(lambda user=user: tor.reaches("127.0.0.1", self.port, str(user)), 60))
+        listed = out.read_text().split()[-1].split(",")
+        exits = re.findall(
+            r"\$(\w{40})\S* [^$]*SOCKS_USERNAME=\"\d", tor.ask("GETINFO circuit-status").replace(",$", " $")
+        )
+        self.assertGreaterEqual(len(exits), STREAMS)
+        self.assertLessEqual({self.network.address_of[each] for each in exits}, set(listed))
 
     @known_bug("tor-extends-spare-circuits")
     def test_no_third_hop_of_an_onion_circuit_leaves_the_middle_list(self):

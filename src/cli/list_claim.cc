@@ -1,0 +1,33 @@
+#include "cli/list_claim.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <limits>
+
+namespace driftway {
+namespace {
+
+struct flock claim_lock(short type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = std::numeric_limits<off_t>::max() - 1, .l_len = 1};
+}
+
+}  // namespace
+
+ListClaim::ListClaim(const std::filesystem::path& path) {
+  if (std::error_code absent; !std::filesystem::is_regular_file(path, absent)) return;
+  descriptor_ = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  struct flock lock = claim_lock(F_RDLCK);
+  fcntl(descriptor_, F_OFD_SETLK, &lock);
+}
+
+ListClaim::~ListClaim() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+bool ListClaim::is_shared() const {
+  struct flock lock = claim_lock(F_WRLCK);
+  return fcntl(descriptor_, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_RDLCK && lock.l_len == 1;
+}
+
+}  // namespace driftway

@@ -1,0 +1,23 @@
+// A mark on a list's file, by which a process shows that it will see to the list's expiry.
+#pragma once
+
+#include <filesystem>
+
+namespace driftway {
+
+// The mark is a lock far past the file's end, so it stops no reader, writer or `flock`, and ends with its process.
+class ListClaim {
+ public:
+  explicit ListClaim(const std::filesystem::path& path);  // It has nothing unless that is a plain file.
+  ListClaim(const ListClaim&) = delete;
+  ListClaim& operator=(const ListClaim&) = delete;
+  ~ListClaim();
+
+  bool is_shared() const;  // With another claim.
+  int descriptor() const { return descriptor_; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+}  // namespace driftway
