@@ -8,7 +8,7 @@ Known from the project's own records.
 |---|---|
 | No test noticed a doubled wait. | `Timeouts.OfAnHourlyNetworkAreTheseAtMost` does. No benchmark has a leader that lists and then stays silent. |
 | The fuzzer's withdrawn expectations | [Restored](altered-store-stops-the-node-uncleanly.md), which a second model confirmed by reading. |
-| The `peer` fuzzer is shallow. SQLite's file, the HTTP parser and the C interface's arguments are not fuzzed. | Unchanged. |
+| The `peer` fuzzer is shallow. SQLite's file, the HTTP parser and the C interface's arguments are not fuzzed. | The HTTP parser now is, which found [one fault](an-empty-chunked-body-aborts-a-debug-build.md). The rest is unchanged. |
 | No full sweep has run since the referee counts lists, and it counts none for enrolments, evictions or lateness. | The sweep is part of the last check. The rest is unchanged. |
 | The models are not tied to the code, and leave out lists, gossip and clocks. | Unchanged. |
 | Never run on real processes | Two builds, new rules, and flapping at 9,000 relays now have scenarios. Lying leaders, dealers and openers have none. On one machine, partitions' times are exact. |

@@ -3,6 +3,7 @@
 
 #include "api/route.h"
 #include "history/indexing.h"
+#include "http/server/request_reader.h"
 #include "net/framing.h"
 #include "probe/prober.h"
 #include "store/stored_value.h"
@@ -100,6 +101,46 @@ std::vector<Bytes> probe_seeds() {
   return std::vector(1, input);
 }
 
+// A refusal ends them, as an empty one.
+std::vector<std::string> requests_in(std::string_view stream, std::size_t piece) {
+  HttpLimits limits;
+  limits.header_bytes = 200;
+  limits.body_bytes = 100;
+  RequestReader reader(limits);
+  std::vector<std::string> requests;
+  try {
+    for (std::size_t at = 0; at < stream.size(); at += piece) {
+      reader.add(stream.substr(at, piece));
+      while (const std::optional<HttpRequest> request = reader.next(at + piece >= stream.size())) {
+        expect(request->body.size() <= limits.body_bytes && request->target.size() <= limits.header_bytes,
+               "a request is over its limits");
+        requests.push_back(fmt::format("{} {} {} {}", request->method, request->target, request->host, request->body));
+      }
+      reader.take_continue();
+    }
+  } catch (const HttpError&) {
+    requests.emplace_back();
+  }
+  return requests;
+}
+
+void run_http_stream(ByteView input) {
+  const std::size_t piece = 1 + take_head<std::uint8_t>(input);
+  const std::vector<std::string> requests = requests_in(text_of(input), piece);
+  expect(requests == requests_in(text_of(input), input.size()), "the requests depend on how the stream is cut");
+  require(!requests.empty() && !requests.back().empty(), "it was refused");
+}
+
+std::vector<Bytes> http_stream_seeds() {
+  constexpr std::string_view kStream =
+      "GET /v1/genesis HTTP/1.1\r\nHost: a\r\nIf-None-Match: \"b\"\r\n\r\n"
+      "POST /v1/reports HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\nabc"
+      "POST /v1/reports HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;x=y\r\nab\r\n0\r\nA: b\r\n\r\n"
+      "POST /v1/reports HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
+      "HEAD / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n";
+  return {with_head(std::uint8_t{0}, bytes_of(kStream)), with_head(std::uint8_t{6}, bytes_of(kStream))};
+}
+
 class StillClock final : public Clock {
  public:
   Now now() const override { return History::get().lives.back().events.back().now; }
@@ -169,6 +210,7 @@ void add_wire_targets(Targets& targets) {
   targets.push_back({"frames", frame_seeds, run_frames});
   targets.push_back({"stored_value", stored_value_seeds, run_stored_value});
   targets.push_back({"probes", probe_seeds, run_probes});
+  targets.push_back({"http_stream", http_stream_seeds, run_http_stream});
   targets.push_back({"http", http_seeds, run_http});
 }
 

@@ -1,0 +1,19 @@
+# What the mends cost the hourly epoch
+
+Each comparison is against 6fb40cba, on a machine that ran nothing else, with three runs of each in turn.
+
+```sh
+driftway-lab run --relays 3000 --nodes 16 --epochs 1 --epoch-seconds 30 --warm-up-seconds 5 --deadline-seconds 30 --family spread
+```
+
+## With the first version 4
+
+| Run | Figure | 6fb40cba | With the mends |
+|---|---|---|---|
+| 3,000 relays, 16 nodes | The slowest node served after | 518 to 531 ms | 569 to 573 ms |
+| | Verified | 97.0, 96.8, 97.2% | 95.3, 97.2, 95.8% |
+| | CPU | | The same |
+| 9,000 relays, 100 nodes | Verified | 64, 69, 96% | 62, 87, 93% |
+| | CPU | | 7% more |
+
+The second run was short of CPU, and five of its six runs missed the promise. [Late probes](bugs/busy-machines-report-nothing.md) are the likely cause. Its waits were not kept.
