@@ -105,3 +105,32 @@ That leaves two limits.
 - A node that starts in the last seconds leaves partners unasked. Whatever the rate and the fewest turns, some start is too late for them. It says "not asked", which is true.
 
 Under the bar, times can still be too long: with 12 turns, for at most 3% of the pairs by over 2 ms, if the delays are independent. The rule must bear that anyway, as it does a busy line.
+
+## Running first
+
+Real-time priority lost above because it starved the thread that agreed on the keys, and a node answered nobody until it had them all. So each pair now gets its key with its first packet, on the probe thread.
+
+These are single runs of `driftway-lab run --family spread --seats 16 --relays 900 --nodes 12 --uneven --epochs 2`, on three cores beside six busy loops, each in a session of its own.
+Compilers shared those cores too, so the load differed between runs. Figures are by epoch. Without packets, seed 2 verifies 96.8 and 96.6%.
+
+| Build | Epoch | Seed | Verified | Excess at 99%, ms | A node's CPU |
+|---|---|---|---|---|---|
+| Before | 20 s | 2 | Incomplete, 89.2% | | |
+| Before, with the lab's line holding no packet for under 0.5 ms | 20 s | 2 | 76.8, 76.7% | | |
+| Turns of 0.1 ms on the core, alone | 20 s | 2 | 65.6, 90.0% | | |
+| Real-time priority, alone | 20 s | 2 | **27.5, 67.5%** | 1.1, 1.7 | 3.4 s |
+| **Both, a budget, and keys at the first packet** | 20 s | 2 | 93.0, 93.7% | 4.7, 0.8 | 2.2 s |
+| Before | 40 s | 2 | 93.3, 93.7% | 15, 9.1 | 2.6 s |
+| **After** | 40 s | 2 | 96.3, 95.9% | 0.54, 0.50 | 4.7 s |
+| Before | 40 s | 1 | 96.2, 95.4% | 14, 16 | 2.6 s |
+| **After** | 40 s | 1 | 96.7, 95.9% | 0.51, 0.47 | 4.5 s |
+| Before, with no privilege | 40 s | 2 | 89.7, 90.7% | 20, 16 | 2.8 s |
+| **After,** with no privilege | 40 s | 2 | 92.0, 92.8% | 17, 9.1 | 2.5 s |
+
+Epochs of 40 s here need half as much again of each core as 9,000 relays do of 32 cores in 60 s. They are too short for extra turns, which were measured only on a fake clock:
+where 85% of the answers wait, 12 turns leave 14% of the pairs long by calculation, and the extra ones under 2%.
+
+Two designs were dropped without being built.
+
+- **Answer in the kernel,** with eBPF. A volunteer would have to give the node `CAP_BPF` and `CAP_NET_ADMIN`, and it would not help a virtual machine that is kept waiting.
+- **Time the kernel's own answers,** to a ping or a TCP handshake. Those bear no key, so a provider's proxy near the asker would give them for a far liar.

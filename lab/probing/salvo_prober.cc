@@ -1,6 +1,6 @@
 #include "lab/probing/salvo_prober.h"
 
-#include "node/probe_service.h"
+#include "node/precedence.h"
 #include "probe/prober.h"
 
 namespace driftway {
@@ -22,7 +22,7 @@ ProbeResults probe_in_salvos(const ProbePlan& plan, std::span<const SecretKey> k
   }
 
   std::vector<std::pair<const ProbePair*, FineTime>> sent;  // By serial.
-  raise_thread_priority();
+  Precedence precedence;
   Arrivals arrivals;
   for (int salvo = 0; now() < plan.ends;) {
     const FineTime due = salvo < kLeastSamples ? plan.starts + Seconds{salvo} : plan.ends;
@@ -36,10 +36,11 @@ ProbeResults probe_in_salvos(const ProbePlan& plan, std::span<const SecretKey> k
                        .serial = static_cast<std::uint32_t>(sent.size())};
         random.fill(question.nonce.bytes);
         sent.emplace_back(&pair, now());
-        send({pair.host, pair.endpoints.front(), seal(question, pair.key)});
+        send({pair.host, pair.endpoints.front(), seal(question, *pair.key)});
       }
     }
     sockets.receive(due, arrivals);
+    precedence.keep_to_budget(now());
     for (const Arrival& arrival : arrivals.list) {
       const std::optional<Probe> probe = peek(arrival.datagram.payload());
       if (probe && probe->kind == Probe::kAnswer && probe->serial < sent.size()) {

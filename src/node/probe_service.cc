@@ -1,19 +1,18 @@
 #include "node/probe_service.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <mutex>
 #include <thread>
 
 #include "node/channel.h"
+#include "node/precedence.h"
 #include "probe/prober.h"
 
 namespace driftway {
 namespace {
 
 constexpr int kQuestionsPerTurn = 8;  // Then the questions that have come get their answers.
-constexpr int kNiceness = -10;
 
 FineTime fine_now() { return std::chrono::steady_clock::now(); }
 
@@ -24,8 +23,6 @@ std::vector<SecretKey> keys_of(const std::vector<ProbeHost>& hosts) {
 }
 
 }  // namespace
-
-void raise_thread_priority() { setpriority(PRIO_PROCESS, 0, kNiceness); }
 
 class ProbeService::Loop {
  public:
@@ -78,11 +75,11 @@ class ProbeService::Loop {
     }
   }
 
-  // Seconds of work on a large node, during which the last plan's partners are still answered.
+  // Some work on a large node, during which the last plan's partners are still answered.
   void prepare(const ProbePlan& plan, const std::stop_token& stop) {
-    std::vector<ProbePair> pairs = pairer_.pairs_of(plan, stop);
     if (stop.stop_requested()) return;
-    auto prober = std::make_unique<Prober>(plan, std::move(pairs), pacing_, fine_now(), system_entropy(), counts_);
+    auto prober = std::make_unique<Prober>(plan, pairer_.keyless_pairs_of(plan), pacing_, fine_now(), system_entropy(),
+                                           counts_, &pairer_);
     const std::scoped_lock lock(prepared_mutex_);
     if (stop.stop_requested()) return;
     prepared_ = std::move(prober);
@@ -91,10 +88,11 @@ class ProbeService::Loop {
 
   void run(const std::stop_token& stop) {
     const std::stop_callback on_stop(stop, [this] { sockets_->wake(); });
-    raise_thread_priority();
+    Precedence precedence;
     Arrivals arrivals;
     while (!stop.stop_requested()) {
       sockets_->receive(prober_->asker().wake_at(), arrivals);
+      precedence.keep_to_budget(fine_now());
       take_new_plan();
       if (arrivals.clock_stepped) {
         counts_.add(ProbeEvent::kClockStep);
@@ -149,7 +147,7 @@ class ProbeService::Loop {
 
   Deliver deliver_;
   Pacing pacing_;
-  Pairer pairer_;  // For the preparer.
+  Pairer pairer_;
   std::vector<SocketByFamily> sockets_of_host_;
   std::vector<Endpoint> endpoints_;  // By socket.
   std::unique_ptr<DatagramSockets> sockets_;

@@ -19,10 +19,6 @@ struct ProbeHost {
   std::vector<Endpoint> endpoints;
 };
 
-// Lets the calling thread run ahead of ordinary ones, if the process may (CAP_SYS_NICE, or systemd's LimitNICE=-10).
-// An answer that waits for a busy core makes its relay look further away.
-void raise_thread_priority();
-
 class ProbeService {
  public:
   using Deliver = std::function<void(ProbeResults)>;  // Called on the service's thread. Must not block.

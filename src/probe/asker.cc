@@ -81,9 +81,7 @@ void Asker::answered(std::uint32_t pair, const Probe& answer, Families family, F
     return;
   }
   sent.open = false;
-  PairRecord::Samples& samples = records_[pair].samples[sent.endpoint];
-  ++samples.answered;
-  samples.least = std::min(samples.least, at - sent.at);
+  records_[pair].samples[sent.endpoint].add(at - sent.at);
   ++shortfall_.answered;
   counts_.add(ProbeEvent::kQuestionAnswered);
 }
@@ -157,12 +155,12 @@ std::vector<Families> Asker::connected_tasks() const {
 RoundTrip Asker::round_trip_of(std::size_t pair, const std::vector<Families>& connected) const {
   const PairRecord& record = records_[pair];
   if (record.asked < kLeastSamplesIfShort || timetable_.is_starved()) return {};
-  const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least;
+  const Nanoseconds slowest = std::ranges::max(record.samples, {}, &PairRecord::Samples::least).least();
   if (slowest != Nanoseconds::max()) return RoundTrip::of(std::chrono::ceil<Microseconds>(slowest));
   for (std::size_t place = 0; marks_ipv4_only_ && place < record.samples.size(); ++place) {
     const PairRecord::Samples& samples = record.samples[place];
     if (family_of(pairs_[pair].endpoints[place].ip) != kIpv4 || samples.answered == 0) continue;
-    return RoundTrip::over_ipv4_only(std::min(std::chrono::ceil<Microseconds>(samples.least), kSlowestOverIpv4Only));
+    return RoundTrip::over_ipv4_only(std::min(std::chrono::ceil<Microseconds>(samples.least()), kSlowestOverIpv4Only));
   }
   const ByFamily<Endpoint>& endpoints = pairs_[pair].endpoints;
   const Families needed = endpoints.size() == 1 ? family_of(endpoints.front().ip) : kIpv4;

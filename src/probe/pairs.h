@@ -3,7 +3,6 @@
 #include <boost/container/static_vector.hpp>
 #include <map>
 #include <span>
-#include <stop_token>
 #include <vector>
 
 #include "probe/packet.h"
@@ -23,31 +22,30 @@ struct ProbePair {
   RelayIndex local;
   RelayIndex remote;
   ByFamily<Endpoint> endpoints;  // The partner's.
-  ProbeKey key;
+  std::optional<ProbeKey> key;   // Empty until it is needed.
+  PublicKey partner_key;
 };
 
-// Agreeing on a secret is slow, and no partner is answered until it is done. So it remembers those of recent plans.
+// Agreeing on a secret takes as long as all of a pair's packets. So it remembers those of recent plans.
 class Pairer {
  public:
   static constexpr std::size_t kMostRemembered = 1 << 15;  // About 4 MB.
 
   explicit Pairer(std::span<const SecretKey> hosts) : hosts_(hosts.begin(), hosts.end()) {}
 
-  // The plan's pairs with their keys: keep it off the thread that answers. It leaves out a task whose key is not a
-  // host's, and gives up early on `stop`. A partner with whom there is no secret is asked, and cannot answer.
-  std::vector<ProbePair> pairs_of(const ProbePlan& plan, const std::stop_token& stop = {});
+  // It leaves out a task whose key is not a host's. Unlike the rest, for any thread.
+  std::vector<ProbePair> keyless_pairs_of(const ProbePlan& plan) const;
+
+  // A partner with whom there is no secret is asked, and cannot answer.
+  ProbeKey key_for(const ProbePair& pair, const NetworkId& network, Epoch epoch);
 
   std::size_t remembered() const { return secrets_.size(); }
 
  private:
-  std::optional<Digest> secret_of(std::uint32_t host, const PublicKey& partner);
-
   std::vector<SecretKey> hosts_;
   std::map<std::pair<std::uint32_t, PublicKey>, std::optional<Digest>> secrets_;
 };
 
-inline std::vector<ProbePair> pairs_of(const ProbePlan& plan, std::span<const SecretKey> hosts) {
-  return Pairer(hosts).pairs_of(plan);
-}
+std::vector<ProbePair> pairs_of(const ProbePlan& plan, std::span<const SecretKey> hosts);  // With their keys.
 
 }  // namespace driftway

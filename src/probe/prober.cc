@@ -12,8 +12,10 @@ std::uint64_t both(RelayIndex local, RelayIndex remote) { return std::uint64_t{l
 }  // namespace
 
 Prober::Prober(const ProbePlan& plan, std::vector<ProbePair> pairs, const Pacing& pacing, FineTime now,
-               const Digest& entropy, ProbeCounts& counts)
-    : epoch_(plan.epoch),
+               const Digest& entropy, ProbeCounts& counts, Pairer* pairer)
+    : pairer_(pairer),
+      network_(plan.network),
+      epoch_(plan.epoch),
       pairs_(std::move(pairs)),
       counts_(counts),
       answered_nonces_(pairs_.size()),
@@ -52,7 +54,7 @@ std::optional<OutgoingProbe> Prober::receive(ByteView packet, Families family, F
   const std::optional<std::uint32_t> found = pair_of(*probe);
   if (!found) return drop(ProbeEvent::kStranger);
   const std::uint32_t pair = *found;
-  if (!is_sealed_with(packet, pairs_[pair].key)) return drop(ProbeEvent::kForged);
+  if (!is_sealed_with(packet, key_of(pair))) return drop(ProbeEvent::kForged);
   const ByFamily<Endpoint>& endpoints = pairs_[pair].endpoints;
   const auto to = std::ranges::find(endpoints, family, [](const Endpoint& each) { return family_of(each.ip); });
   if (to == endpoints.end()) return drop(ProbeEvent::kStranger);
@@ -81,8 +83,14 @@ std::optional<OutgoingProbe> Prober::next_question(FineTime now) {
   return address(question->pair, question->to, question->probe);
 }
 
-OutgoingProbe Prober::address(std::uint32_t pair, const Endpoint& to, const Probe& probe) const {
-  return {pairs_[pair].host, to, seal(probe, pairs_[pair].key)};
+OutgoingProbe Prober::address(std::uint32_t pair, const Endpoint& to, const Probe& probe) {
+  return {pairs_[pair].host, to, seal(probe, key_of(pair))};
+}
+
+const ProbeKey& Prober::key_of(std::uint32_t pair) {
+  std::optional<ProbeKey>& key = pairs_[pair].key;
+  if (!key) key = pairer_->key_for(pairs_[pair], network_, epoch_);
+  return *key;
 }
 
 }  // namespace driftway

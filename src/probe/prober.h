@@ -24,9 +24,10 @@ struct OutgoingProbe {
 
 class Prober {
  public:
-  // `pairs` are pairs_of(plan). `entropy` is secret and fresh. `counts` outlives the prober.
+  // `entropy` is secret and fresh. Pairs without a key get it from `pairer` with their first packet, so that no partner
+  // waits for the keys of all the others. That and `counts` outlive the prober.
   Prober(const ProbePlan& plan, std::vector<ProbePair> pairs, const Pacing& pacing, FineTime now, const Digest& entropy,
-         ProbeCounts& counts);
+         ProbeCounts& counts, Pairer* pairer = nullptr);
   Prober(const Prober&) = delete;
   Prober& operator=(const Prober&) = delete;
 
@@ -46,8 +47,11 @@ class Prober {
 
   std::optional<std::uint32_t> pair_of(const Probe& probe) const;
   std::optional<OutgoingProbe> answer(std::uint32_t pair, const Endpoint& to, Probe question);
-  OutgoingProbe address(std::uint32_t pair, const Endpoint& to, const Probe& probe) const;
+  OutgoingProbe address(std::uint32_t pair, const Endpoint& to, const Probe& probe);
+  const ProbeKey& key_of(std::uint32_t pair);
 
+  Pairer* pairer_;
+  NetworkId network_;
   Epoch epoch_;
   std::vector<ProbePair> pairs_;
   ProbeCounts& counts_;

@@ -33,8 +33,7 @@ std::string Shortfall::warning() const {
   if (is_starved) {
     parts.emplace_back(
         "was so short of CPU that its answers were late. It reports no times, and its relays may go unverified. Give "
-        "it "
-        "more CPU, or allow it niceness -10");
+        "it more CPU, or allow it real-time priority, as systemd's LimitRTPRIO=1 does");
   } else if ((left_out + hurried) * kPairsPerLeftOut > pairs) {
     parts.push_back(
         fmt::format("left {} of its relays' {} partners unasked, and timed {} in haste, in the {:.1f} s that it had, "

@@ -5,6 +5,8 @@ namespace {
 
 constexpr int kBookedPercent = 85;  // Of a rate limit. Random times need the rest as slack.
 constexpr int kRoundsInHand = (kProbeRounds - kLeastSamples) / 2;  // The time that the spare rounds take.
+constexpr int kRatePerExtraQuestion = 8;
+constexpr Milliseconds kWidestAgreement{1};
 
 Nanoseconds time_for(std::int64_t questions, std::uint32_t per_second) {
   return questions * Nanoseconds{Seconds{1}} * 100 / (std::int64_t{kBookedPercent} * per_second);
@@ -15,6 +17,17 @@ Nanoseconds usual_round_of(const Timetable::Window& window) {
 }
 
 }  // namespace
+
+void PairRecord::Samples::add(Nanoseconds time) {
+  ++answered;
+  for (Nanoseconds& kept : quickest) {
+    if (time < kept) std::swap(time, kept);
+  }
+}
+
+bool PairRecord::Samples::disagree() const {
+  return answered >= std::ssize(quickest) && quickest.back() - quickest.front() > kWidestAgreement;
+}
 
 Pacing Timetable::pacing_for(std::span<const ProbePair> pairs, const Window& window) {
   const auto rate_for = [round = std::max(usual_round_of(window), Nanoseconds{1})](std::int64_t questions) {
@@ -59,6 +72,7 @@ Timetable::Timetable(std::span<const ProbePair> pairs, const Window& window, con
     first.push_back({.round_ends = window.starts, .pair = pair, .task = task, .questions = questions});
   }
   pairs_ = std::ssize(first);
+  extra_round_ = std::max(usual_round_ * kRoundsInHand / kExtraTurns, shortest_round_ * kRatePerExtraQuestion);
   for (const Turn& turn : first) book(turn, 0, window.starts);
 }
 
@@ -71,7 +85,8 @@ Nanoseconds Timetable::round_for(int lacking, FineTime starts, FineTime limit) c
 // A round never starts in the past, so a time that is shared is one at which nothing has been sent yet.
 FineTime Timetable::time_in_round(const Turn& turn, int asked) {
   const FineTime starts = turn.round_ends - turn.round;
-  FineTime& shared = batch_times_[asked][batches_[asked].by_pair[turn.pair]];
+  const int round = asked % kProbeRounds;
+  FineTime& shared = batch_times_[round][batches_[round].by_pair[turn.pair]];
   if (shared < starts || shared >= turn.round_ends) shared = starts + Nanoseconds{random_.below(turn.round.count())};
   return shared;
 }
@@ -84,11 +99,25 @@ void Timetable::book(Turn turn, int asked, FineTime now) {
   const FineTime limit = has_lost_time ? window_.overtime_ends : window_.ends;
   turn.round = std::max(lacking > 0 ? round_for(lacking, starts, limit) : std::min(turn.round, usual_round_ / 2),
                         shortest_round_);
-  if (asked == kProbeRounds || starts + std::max(kLeastSamplesIfShort - asked, 1) * turn.round > limit) {
+  if (asked >= kProbeRounds || starts + std::max(kLeastSamplesIfShort - asked, 1) * turn.round > limit) {
     if (asked < kLeastSamplesIfShort) shortest_round_ -= shortest_round_ / pairs_--;
     return;
   }
   turn.round_ends = starts + turn.round;
+  turn.due = time_in_round(turn, asked);
+  queue(turn, turn.due);
+}
+
+// In a short window an extra round would be longer than a spare one, so there are none.
+bool Timetable::wants_extra_turn(const PairRecord& record, int asked) const {
+  return asked >= kLeastSamples && asked < kLeastSamples + kExtraTurns && extra_round_ < usual_round_ / 2 &&
+         std::ranges::any_of(record.samples, &PairRecord::Samples::disagree);
+}
+
+void Timetable::book_extra(Turn turn, int asked, FineTime now) {
+  turn.round = extra_round_;
+  turn.round_ends = std::max(turn.round_ends, now) + turn.round;
+  if (turn.round_ends > window_.ends) return;
   turn.due = time_in_round(turn, asked);
   queue(turn, turn.due);
 }
@@ -123,7 +152,8 @@ std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairR
     const Turn turn = draw_next();
     const PairRecord& record = records[turn.pair];
     RateLimit& relay_limit = relay_limits_[turn.task];
-    if (std::ranges::all_of(record.samples, [](const auto& each) { return each.answered >= kLeastSamples; })) continue;
+    const auto has_enough = [](const PairRecord::Samples& each) { return each.answered >= kLeastSamples; };
+    if (std::ranges::all_of(record.samples, has_enough) && !wants_extra_turn(record, record.asked)) continue;
     if (now - turn.due > kLongestDelay) {
       counts_.add(ProbeEvent::kBurstSkipped);
       book(turn, record.asked, now);
@@ -136,7 +166,8 @@ std::optional<std::uint32_t> Timetable::take(FineTime now, std::span<const PairR
     relay_limit.take(now, turn.questions);
     machine_limit_.take(now, turn.questions);
     if (machine_limit_.allows_at() > now) resumes_at_ = machine_limit_.allows_at(batch_size_);
-    book(turn, record.asked + 1, now);
+    const int asked = record.asked + 1;
+    wants_extra_turn(record, asked) ? book_extra(turn, asked, now) : book(turn, asked, now);
     return turn.pair;
   }
   return std::nullopt;

@@ -3,7 +3,8 @@
 // A pair's time is cut into rounds, and it gets one turn in each, at a private random time: one question to each of
 // the partner's addresses. A pair's turns go singly, since samples that are close in time are late together. The
 // regular rounds give a pair its samples. The spare rounds are half as long, and are used only by pairs that still lack
-// answers.
+// answers. A pair whose quickest answers disagree has probably had none that did not wait for a core or a line. It gets
+// extra turns in that time instead, as far as the node has rate to spare.
 //
 // The pairs of a batch share that time, and nothing else: each is booked, limited, skipped and dropped by itself.
 //
@@ -29,6 +30,7 @@ inline constexpr int kLeastSamples = 12;
 inline constexpr int kLeastSamplesIfShort =
     4;  // Of time. The quickest of so few is a little longer, but better than none.
 inline constexpr int kProbeRounds = 16;
+inline constexpr int kExtraTurns = 32;
 
 inline constexpr Milliseconds kLongestDelay{250};  // Anything later than this is a pause, not a busy moment.
 inline constexpr Milliseconds kLongestHold{2};     // An answer that waits this long looks 200 km farther off.
@@ -39,7 +41,11 @@ static_assert(kLargestBatch * kFamilies <= kMachineClump);
 struct PairRecord {
   struct Samples {
     int answered = 0;
-    Nanoseconds least = Nanoseconds::max();
+    std::array<Nanoseconds, 3> quickest{Nanoseconds::max(), Nanoseconds::max(), Nanoseconds::max()};  // In order.
+
+    void add(Nanoseconds time);
+    Nanoseconds least() const { return quickest.front(); }
+    bool disagree() const;
   };
 
   int asked = 0;              // Turns.
@@ -83,12 +89,15 @@ class Timetable {
   Nanoseconds round_for(int lacking, FineTime starts, FineTime limit) const;
   FineTime time_in_round(const Turn& turn, int asked);
   void book(Turn turn, int asked, FineTime now);
+  bool wants_extra_turn(const PairRecord& record, int asked) const;
+  void book_extra(Turn turn, int asked, FineTime now);
   void queue(const Turn& turn, FineTime at);
   Turn draw_next();
   void count_held_turns(FineTime now);
 
   Window window_;
   Nanoseconds usual_round_;
+  Nanoseconds extra_round_{};
   Nanoseconds shortest_round_{1};  // In which the rate limits let every pair have a question,
   std::int64_t pairs_ = 0;         // of those that have not been given up.
   FineTime looked_at_;

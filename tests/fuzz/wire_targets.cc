@@ -52,8 +52,9 @@ std::vector<Bytes> stored_value_seeds() {
 }
 
 struct ProbeSite {
-  ProbePlan plan = plan_for({0}, {1, 2}, SteadyTime{Seconds{1}}, Seconds{10},
-                            [](std::uint32_t /*relay*/) { return Endpoint{Ipv4{{127, 0, 0, 1}}, 7001}; });
+  ProbePlan plan = plan_for({0}, {1, 2}, SteadyTime{Seconds{1}}, Seconds{10}, [](std::uint32_t /*relay*/) {
+    return Endpoint{Ipv4{{127, 0, 0, 1}}, 7001};
+  });
   std::vector<ProbePair> pairs = pairs_of(plan, std::array{key_of(0)});
 };
 
@@ -76,7 +77,7 @@ std::vector<Probe> run_probes(ByteView input) {
     while (const auto question = prober.next_question(now)) questions.push_back(peek(question->bytes).value());
     if (const std::optional<Probe> probe = peek(packet); probe && forged) {
       const bool is_first = std::max(probe->asker, probe->answerer) == site.pairs[0].remote;
-      std::ranges::copy(seal(*probe, site.pairs[is_first ? 0 : 1].key), packet.begin());
+      std::ranges::copy(seal(*probe, *site.pairs[is_first ? 0 : 1].key), packet.begin());
     }
     prober.expect(packet);
     const std::optional<OutgoingProbe> answer = prober.receive(packet, kIpv4, now);

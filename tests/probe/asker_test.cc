@@ -59,6 +59,35 @@ TEST(Asker, MakesUpForALostPacketInASpareRound) {
   EXPECT_EQ(exchange.near.counts.of(ProbeEvent::kQuestionAnswered), 12);
 }
 
+Exchange hourly_exchange(std::size_t partners) {
+  return {plan_for({0}, relays_from(1000, partners), kStart, Seconds{3240}, made_up_endpoint),
+          plan_for(relays_from(1000, partners), {0}, kStart, {}, made_up_endpoint)};
+}
+
+// With 12 turns, a seventh of these partners would look far away.
+TEST(Asker, GoesOnAskingPartnersWhoseAnswersMostlyWait) {
+  Exchange exchange = hourly_exchange(400);
+  Random random(Digest{}, "waits");
+  exchange.round_trip = [&](const Probe&) {
+    return Milliseconds{30} + Microseconds{random.below(100) < 15 ? 0 : 2'000 + random.below(50'000)};
+  };
+  exchange.run();
+  EXPECT_GE(exchange.count(kTrue), 392);
+  EXPECT_LE(exchange.results_at, kStart + Seconds{3240});
+}
+
+TEST(Asker, APartnerWhoseAnswersNeverAgreeGetsOnlySoManyTurnsAndTakesNoneFromOthers) {
+  Exchange exchange = hourly_exchange(2);
+  std::map<std::uint32_t, int> turns;
+  exchange.round_trip = [&](const Probe& probe) {
+    const int turn = ++turns[probe.answerer.value];
+    return Milliseconds{probe.answerer.value == 1000 ? 30 : 30 + 2 * turn};
+  };
+  exchange.run();
+  EXPECT_EQ(turns[1000], kLeastSamples);
+  EXPECT_EQ(turns[1001], kLeastSamples + kExtraTurns);
+}
+
 TEST(Asker, CallsAPartnerSilentAfterAskingInEveryRound) {
   Exchange exchange(1, 10);
   exchange.round_trip = Exchange::only_first_answers;

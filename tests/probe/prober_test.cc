@@ -151,11 +151,27 @@ TEST(Pairs, LeaveOutRelaysThatAreNotHostedAndNoPartner) {
 TEST(Pairs, RememberSecretsButTakeEachEpochsOwnKeys) {
   const std::vector hosts{key_of(1), key_of(2)};
   Pairer pairer(hosts);
-  pairer.pairs_of(plan_for({1, 2}, {3, 4}, kStart, Seconds{60}, made_up_endpoint));
+  const ProbePlan first = plan_for({1, 2}, {3, 4}, kStart, Seconds{60}, made_up_endpoint);
+  for (const ProbePair& pair : pairer.keyless_pairs_of(first)) pairer.key_for(pair, first.network, first.epoch);
   ProbePlan next = plan_for({2, 1}, {5, 4}, kStart, Seconds{60}, made_up_endpoint);
   next.epoch = next.epoch + 1;
-  EXPECT_TRUE(std::ranges::equal(pairer.pairs_of(next), pairs_of(next, hosts), {}, &ProbePair::key, &ProbePair::key));
+  for (const ProbePair& pair : pairs_of(next, hosts))
+    EXPECT_EQ(pairer.key_for(pair, next.network, next.epoch), pair.key);
   EXPECT_EQ(pairer.remembered(), 6);
+}
+
+TEST(Pairs, APartnerIsAnsweredBeforeTheOthersHaveKeys) {
+  const ProbePlan plan = plan_for({1}, relays_from(2, 80), kStart, {}, made_up_endpoint);
+  Pairer pairer(std::vector{key_of(1)});
+  ProbeCounts counts;
+  Prober answerer(plan, pairer.keyless_pairs_of(plan), {}, kStart, {}, counts, &pairer);
+  TestNode asker(plan_for({2}, {1}, kStart, Seconds{60}, made_up_endpoint));
+  FineTime now = kStart;
+  const ProbeBytes question = asker.first_question(now).bytes;
+  EXPECT_FALSE(answerer.receive(seal(*peek(question), {}), kIpv4, now));
+  asker.prober.receive(answerer.receive(question, kIpv4, now).value().bytes, kIpv4, now + Milliseconds{1});
+  EXPECT_EQ(asker.counts.of(ProbeEvent::kQuestionAnswered), 1);
+  EXPECT_EQ(pairer.remembered(), 1);
 }
 
 TEST(Pairs, RememberOnlySoMany) {
@@ -165,7 +181,7 @@ TEST(Pairs, RememberOnlySoMany) {
         {.key = {hash_of("test-junk", each).bytes}, .endpoints = {made_up_endpoint(each)}});
   }
   Pairer pairer(std::vector{key_of(1)});
-  pairer.pairs_of(plan);
+  for (const ProbePair& pair : pairer.keyless_pairs_of(plan)) pairer.key_for(pair, plan.network, plan.epoch);
   EXPECT_LE(pairer.remembered(), Pairer::kMostRemembered);
 }
 
