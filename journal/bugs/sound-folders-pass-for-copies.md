@@ -1,7 +1,11 @@
-# Sound folders pass for copies, and over f of them pause the log
+# Sound folders passed for copies, and over f of them paused the log
 
-Status: open
+Status: fixed
 
-- **Known** from the project's own records: a [remount that renumbers inodes](remount-makes-own-folder-a-copy.md), or `chown -R` on a file system without birth times. `--moved` ends the pause.
-- **Why no mend was built.** After either, the folder has the same bytes, with other inodes or times of change. So has a backup that was restored in place, and that one must not vote. An inode's generation number could tell the `chown` apart on some file systems. That was not tried.
-- **Test.** `LostTickets.OfSoundFoldersThatPassForCopiesStopNothing`.
+- **Known** from the project's own records.
+- **How it showed.** After a [remount that renumbers inodes](remount-makes-own-folder-a-copy.md), or `chown -R` on a file system without birth times.
+- **Cause.** The stamp had to match in every inode and time.
+- **Fix.** A note beside it has signs of which any one is enough: the files' birth times, or without those their times of change, or their inodes' generations. A copy can keep none of them. Times alone had been rejected because some file systems report the time of the last write for both. The stamp is now dated 1970, so those show.
+- **Cost.** A few system calls a commit, and without birth times a second rename.
+- **Left.** A file system that keeps none of these signs gives the node nothing by which to tell its folder from a restored one. A folder gets its note at its first start with this release.
+- **Tests.** `RenumberedStore.*` and `StoreTest.NewPermissionsMakeNoCopyWithoutBirthTimes`, which replace `statx`.

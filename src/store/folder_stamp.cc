@@ -1,39 +1,27 @@
 #include "store/folder_stamp.h"
 
-#include <sys/stat.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 
+#include "base/hash.h"
 #include "files/system_call.h"
+#include "store/file_marks.h"
 
 namespace driftway {
 namespace {
 
 namespace fs = std::filesystem;
+using store::identity_of;
+using store::identity_of_constant;
 
 constexpr const char* kDraft = "draft";
 constexpr const char* kAnchor = "anchor";
+constexpr std::string_view kNote = "note";
+constexpr std::size_t kSignDigits = 24;
 
-// All zeros if there is no such file.
-struct statx look_at(const fs::path& file) {
-  struct statx found{};
-  const bool exists = statx(AT_FDCWD, file.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &found) == 0;
-  expect(exists || errno == ENOENT, "look at", file);
-  if ((found.stx_mask & STATX_BTIME) == 0) found.stx_btime = {};
-  return found;
-}
-
-// The device's number is left out, since a reboot may change it.
-std::string identity_of(const fs::path& file) {
-  const struct statx found = look_at(file);
-  return fmt::format("{}-{}.{}", found.stx_ino, found.stx_btime.tv_sec, found.stx_btime.tv_nsec);
-}
-
-// A new file may get a deleted one's inode. Without birth times, only the time of the last change tells them apart.
-std::string identity_of_constant(const fs::path& file) {
-  const struct statx found = look_at(file);
-  if ((found.stx_mask & STATX_BTIME) != 0) return identity_of(file);
-  return fmt::format("{}-{}.{}", found.stx_ino, found.stx_ctime.tv_sec, found.stx_ctime.tv_nsec);
+std::vector<fs::path> files_in(const fs::path& folder) {
+  return fs::exists(folder) ? std::vector<fs::path>(fs::directory_iterator(folder), {}) : std::vector<fs::path>{};
 }
 
 void open_and_sync(const fs::path& path, int flags) { expect(fsync(open_path(path, flags)) == 0, "sync", path); }
@@ -41,27 +29,34 @@ void open_and_sync(const fs::path& path, int flags) { expect(fsync(open_path(pat
 }  // namespace
 
 void FolderStamp::find(std::uint64_t commits) {
-  for (const fs::path& file : fs::exists(subfolder_) ? fs::directory_iterator(subfolder_) : fs::directory_iterator()) {
+  const std::vector<fs::path> files = files_in(subfolder_);
+  for (const fs::path& file : files) {
+    if (file.filename().native().starts_with(kNote)) note_ = file;
+  }
+  for (const fs::path& file : files) {
     const std::string name = file.filename();
     std::uint64_t stamped = 0;
     if (std::from_chars(name.data(), name.data() + name.size(), stamped).ec != std::errc{}) continue;
     // Release 0.3.0 named more files, before the store and after it.
     const bool fits = name.starts_with(name_for(file, stamped)) && name.contains(end_of_name());
-    if (stamped > commits || !fits) return own_.reset();
+    if (stamped > commits || !(fits || is_noted(file, stamped))) return own_.reset();
     own_ = file;
   }
 }
 
 void FolderStamp::set(std::uint64_t commits) {
   if (!own_) {
+    note_.reset();
     fs::remove_all(subfolder_);
     fs::create_directory(subfolder_);
     open_and_sync(subfolder_ / kAnchor, O_WRONLY | O_CREAT);
     open_and_sync(own_.emplace(subfolder_ / kDraft), O_WRONLY | O_CREAT);
   }
+  if (!is_synced_) store::try_to_backdate(*own_);
   const fs::path renamed = subfolder_ / (name_for(*own_, commits) + end_of_name());
   expect(std::rename(own_->c_str(), renamed.c_str()) == 0, "rename", *own_);
   own_ = renamed;
+  renew_note();
   if (std::exchange(is_synced_, true)) return;
   for (const fs::path& folder : {subfolder_, subfolder_.parent_path()}) open_and_sync(folder, O_RDONLY | O_DIRECTORY);
 }
@@ -73,6 +68,41 @@ void FolderStamp::change_id(std::uint64_t store_id) {
 
 std::string FolderStamp::name_for(const fs::path& file, std::uint64_t commits) const {
   return fmt::format("{}-{}-{}_{}_", commits, store_.id, identity_of(file), identity_of_constant(subfolder_ / kAnchor));
+}
+
+// A remount may change every inode, and a new owner every time of change. Each of these outlasts one of the two.
+std::vector<std::string> FolderStamp::signs_of(const fs::path& file) const {
+  std::vector<std::string> signs;
+  const auto add = [&](const auto&... marks) {
+    if ((marks && ...)) signs.push_back(to_hex(hash_of("stamp", *marks...)).substr(0, kSignDigits));
+  };
+  const fs::path anchor = subfolder_ / kAnchor;
+  if (store::is_backdated(file)) {
+    add(store::birth_time_of(file), store::birth_time_of(anchor), store::birth_time_of(store_.file));
+    if (signs.empty()) add(store::change_time_of(file), store::change_time_of(anchor));
+  }
+  add(store::inode_generation_of(file), store::inode_generation_of(anchor));
+  return signs;
+}
+
+bool FolderStamp::is_noted(const fs::path& file, std::uint64_t commits) const {
+  const std::string name = file.filename();
+  const std::string start = fmt::format("{}-{}-", commits, store_.id);
+  const bool is_renumbered = !name.starts_with(start + identity_of(file) + "_");
+  if (!note_ || !name.starts_with(start) || !(is_renumbered || name.contains(end_of_name()))) return false;
+  return std::ranges::any_of(signs_of(file),
+                             [&](const auto& sign) { return note_->filename().native().contains(sign); });
+}
+
+void FolderStamp::renew_note() {
+  const fs::path note = subfolder_ / fmt::format("{}-{}", kNote, fmt::join(signs_of(*own_), "-"));
+  if (note_ == note) return;
+  if (note_) {
+    expect(std::rename(note_->c_str(), note.c_str()) == 0, "rename", *note_);
+  } else {
+    open_path(note, O_WRONLY | O_CREAT);
+  }
+  note_ = note;
 }
 
 std::string FolderStamp::end_of_name() const { return fmt::format("_{}_", identity_of(store_.file)); }

@@ -4,14 +4,18 @@
 // birth times, which a copy cannot keep, of itself, of a file beside it and of the store. A backup that is written over
 // the folder in place therefore brings its stamp as a new file, or else leaves a stamp that is ahead of the store.
 //
-// It errs both ways. A snapshot of the whole file system keeps inodes, and passes. A file system that numbers its
-// inodes anew at each mount fails, so a stamp that does not vouch is a doubt and no proof.
+// A sound folder's inodes can change too, or without birth times a new owner can make it look like a copy. So the name
+// of a third file, the note, has other signs by which the same files are known.
+//
+// It errs both ways. A snapshot of the whole file system passes. One that keeps neither inodes nor exact times of its
+// own fails, so a stamp that does not vouch is a doubt and no proof.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace driftway {
 
@@ -37,10 +41,14 @@ class FolderStamp {
  private:
   std::string name_for(const std::filesystem::path& file, std::uint64_t commits) const;
   std::string end_of_name() const;
+  std::vector<std::string> signs_of(const std::filesystem::path& file) const;
+  bool is_noted(const std::filesystem::path& file, std::uint64_t commits) const;
+  void renew_note();
 
   std::filesystem::path subfolder_;
   StampedStore store_;
   std::optional<std::filesystem::path> own_;
+  std::optional<std::filesystem::path> note_;
   bool is_synced_ = false;
 };
 

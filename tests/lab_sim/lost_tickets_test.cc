@@ -276,9 +276,5 @@ TEST(LostTickets, OfThreeSeatsOfSevenStopNothing) {
   KNOWN_BUG("lost-tickets-pause-small-networks", goes_on_after_three_of_seven_are(Loss::kEmptied));
 }
 
-TEST(LostTickets, OfSoundFoldersThatPassForCopiesStopNothing) {
-  KNOWN_BUG("sound-folders-pass-for-copies", goes_on_after_three_of_seven_are(Loss::kDoubted));
-}
-
 }  // namespace
 }  // namespace driftway::sim

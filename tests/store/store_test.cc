@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "store/commit_mark.h"
+#include "store/file_marks.h"
 #include "store/sqlite.h"
 #include "store/sqlite_store.h"
 #include "store/stored_value.h"
@@ -21,6 +22,7 @@ namespace {
 std::function<bool(const std::string& path)> on_sync;  // Returns false to fail it.
 // Then there are no birth times, and each new file gets the inode of the one whose place it takes.
 bool is_old_file_system = false;
+std::function<void(struct statx&)> on_look;
 
 int observed_sync(int descriptor) {
   if (on_sync && !on_sync(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)))) {
@@ -42,6 +44,7 @@ extern "C" int statx(int folder, const char* path, int flags, unsigned mask, str
     found->stx_mask &= ~STATX_BTIME;
     found->stx_btime = {};
   }
+  if (result == 0 && on_look) on_look(*found);
   return result;
 }
 
@@ -61,7 +64,7 @@ Bytes noise(std::size_t size) {
 }
 
 std::string identity_of(const fs::path& file) {
-  struct statx found{};
+  struct statx found {};
   statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &found);
   return fmt::format("_{}-{}.{}", found.stx_ino, found.stx_btime.tv_sec, found.stx_btime.tv_nsec);
 }
@@ -81,6 +84,7 @@ class StoreTest : public testing::Test {
   StoreTest() { create_store(folder, std::array{Write{kFirst, noise(20'000)}}); }
   ~StoreTest() override {
     on_sync = nullptr;
+    on_look = nullptr;
     is_old_file_system = false;
     replace_call<void>(nullptr, nullptr);
   }
@@ -459,6 +463,64 @@ TEST_F(StoreTest, ARestoreIsNoticedWithoutBirthTimes) {
   EXPECT_THROW(open_store(folder), Copied);
 }
 
+enum class Times : std::uint8_t { kAll, kNoBirths, kOnlyOfWrites };
+
+class RenumberedStore : public StoreTest, public testing::WithParamInterface<Times> {
+ protected:
+  RenumberedStore() {
+    on_look = [this](struct statx& found) {
+      found.stx_ino += mounts;
+      if (GetParam() == Times::kNoBirths) found.stx_mask &= ~STATX_BTIME;
+      if (GetParam() == Times::kOnlyOfWrites) found.stx_btime = found.stx_ctime = found.stx_mtime;
+    };
+    put(*open_copy(folder), kSecond, Bytes{1});
+    let_time_pass();
+  }
+
+  // As `rsync -a --inplace --delete`, which leaves a file alone if it looks the same.
+  static void mirror(const fs::path& from, const fs::path& to) {
+    fs::create_directories(to / "stamp");
+    for (const fs::path& each : fs::directory_iterator(to / "stamp")) {
+      if (!fs::exists(from / "stamp" / each.filename())) fs::remove(each);
+    }
+    for (const fs::directory_entry& each : fs::recursive_directory_iterator(from)) {
+      const fs::path copy = to / each.path().lexically_relative(from);
+      if (each.is_directory() || (fs::exists(copy) && fs::last_write_time(copy) == each.last_write_time())) continue;
+      fs::copy_file(each, copy, fs::copy_options::overwrite_existing);
+      fs::last_write_time(copy, each.last_write_time());
+    }
+  }
+
+  std::uint64_t mounts = 0;
+};
+
+TEST_P(RenumberedStore, IsNoCopyIfItsFileSystemKeepsTimesOfItsOwn) {
+  for (mounts = 1; mounts < 4; ++mounts) {
+    EXPECT_EQ(may_be_a_copy(folder), GetParam() == Times::kOnlyOfWrites);
+    put(*open_copy(folder), kSecond, Bytes{2});
+  }
+}
+
+TEST_P(RenumberedStore, HidesNoCopyAndNoRestore) {
+  mirror(folder, scratch / "backup");
+  EXPECT_THROW(open_store(scratch / "backup"), Copied);
+  put(*open_copy(folder), kSecond, Bytes{2});
+  mirror(scratch / "backup", folder);
+  mounts = 1 << 30;
+  EXPECT_THROW(open_store(folder), Copied);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RenumberedStore, testing::Values(Times::kAll, Times::kNoBirths, Times::kOnlyOfWrites));
+
+TEST_F(StoreTest, NewPermissionsMakeNoCopyWithoutBirthTimes) {
+  if (!store::inode_generation_of(stamp_in(folder))) GTEST_SKIP() << "this file system counts no generations";
+  is_old_file_system = true;
+  put(*open_copy(folder), kSecond, Bytes{1});
+  let_time_pass();
+  for (const fs::path& each : fs::recursive_directory_iterator(folder)) fs::permissions(each, fs::perms::owner_all);
+  EXPECT_FALSE(may_be_a_copy(folder));
+}
+
 // A power cut may leave the stamp as far behind as the backup.
 TEST_F(StoreTest, AReplacedStoreIsNoticedThoughTheStampIsNotAhead) {
   put(*open_store(folder), kSecond, Bytes{1});
@@ -649,7 +711,9 @@ TEST_F(StoreTest, AFullDiskFailsTheWholeCommitAndLosesNothing) {
   };
   auto store = open_store(folder);
   replace_call("pwrite64", write_or_fail);
-  EXPECT_THAT(failure_of([&] { store->commit(std::array{Write{kFirst}, Write{kSecond, noise(1 << 20)}}); }),
+  EXPECT_THAT(failure_of([&] {
+                store->commit(std::array{Write{kFirst}, Write{kSecond, noise(1 << 20)}});
+              }),
               HasSubstr("the disk is full"));
   store.reset();
   replace_call<void>("pwrite64", nullptr);
