@@ -10,10 +10,7 @@
 namespace driftway {
 namespace {
 
-constexpr std::size_t kMostSealSearchesAtOnce = 256;
 constexpr std::size_t kLargestSealFileBytes = 4 << 20;  // A page of the largest committees' handovers fits.
-constexpr Seconds kSealSourcePatience{10};
-constexpr Seconds kLongestSealSearch{60};
 
 class SealSearch {
  public:
@@ -48,17 +45,11 @@ class SealSearch {
 
   Epoch first_unproven() const { return found_.sealed ? found_.sealed->epoch + 1 : term_.start; }
 
-  void note(const Term& signers, const Statement& statement) {
-    if (found_.sealed && found_.sealed->epoch >= statement.epoch) return;
-    found_.sealed = statement;
-    found_.committee = committee_hash(signers.committee);
-  }
-
   void follow_handovers() {
     for (std::optional<Epoch> asked; asked != term_.start;) {
       asked = term_.start;
       const auto page = get(fmt::format("/v1/handovers?from={}", asked->value));
-      if (page) format_.follow(term_, bytes_of(*page), std::bind_front(&SealSearch::note, this));
+      if (page) format_.follow(term_, bytes_of(*page), std::bind_front(&NewestSeal::note, &found_));
     }
   }
 
@@ -71,7 +62,7 @@ class SealSearch {
     found_.serves_network = true;
     const auto sealed = start.get<Epoch>();
     if (sealed >= term_.end()) follow_handovers();  // A term has ended meanwhile.
-    if (sealed >= term_.start) note(term_, format_.statement_of(term_, bytes_of(*file)));
+    if (sealed >= term_.start) found_.note(term_, format_.statement_of(term_, bytes_of(*file)));
     return true;
   }
 
@@ -83,7 +74,7 @@ class SealSearch {
     const AggregateSeal seal = decode<client::RefreshFile>(bytes_of(*file)).seal;
     if (seal.statement.epoch < term_.start) return;
     seal.check(term_.network, term_.committee);
-    note(term_, seal.statement);
+    found_.note(term_, seal.statement);
   }
 
   // Those of incomplete epochs. Old epochs are rationed, so it takes growing steps.
@@ -111,6 +102,12 @@ class SealSearch {
 };
 
 }  // namespace
+
+void NewestSeal::note(const Term& signers, const Statement& checked) {
+  if (sealed && sealed->epoch >= checked.epoch) return;
+  sealed = checked;
+  committee = committee_hash(signers.committee);
+}
 
 std::vector<NewestSeal> newest_seals(std::span<const std::string> sources, const Term& trusted,
                                      const SealFormat& format) {

@@ -6,6 +6,10 @@
 
 namespace driftway {
 
+inline constexpr std::size_t kMostSealSearchesAtOnce = 256;
+inline constexpr Seconds kSealSourcePatience{10};
+inline constexpr Seconds kLongestSealSearch{60};
+
 struct NewestSeal {
   std::string source;
   std::optional<Statement> sealed;  // Checked, and of the trusted term or a later one.
@@ -13,6 +17,8 @@ struct NewestSeal {
   std::optional<Header> decided;    // A final block after that, which has no seal yet. Also checked.
   bool serves_network = false;      // Only its own word.
   std::string problem;              // Why it has shown no more.
+
+  void note(const Term& signers, const Statement& checked);
 };
 
 // Asks all of the sources, side by side, for at most a minute each. It believes only what follows from `trusted`.

@@ -11,6 +11,7 @@
 #include "files/whole_file.h"
 #include "node/data_folder.h"
 #include "node/descriptors.h"
+#include "node/folder_owners.h"
 #include "past/format1_tools/door.h"
 #include "store/sqlite_store.h"
 
@@ -66,6 +67,7 @@ std::pair<Genesis, Salvage> salvage_folders(const RelaunchOptions& options, cons
   for (const std::string& folder : options.data) {
     check_network_of(stores.emplace_back(folder, format), folder, old ? id_of(*old) : network->id);
     folders.push_back({folder, &stores.back(), has_lost_commits(folder, format)});
+    if (!old) folders.back().owners = owners_of_folder(folder, network->id);
   }
   SalvageOptions terms{.directory = &directory, .tell = [](const std::string& line) { tell("{}", line); }};
   if (options.accept_loss_from) terms.accept_loss_from = Epoch{*options.accept_loss_from};

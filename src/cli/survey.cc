@@ -4,6 +4,7 @@
 
 #include "cli/newest_seals.h"
 #include "cli/operator_commands.h"
+#include "cli/peer_seals.h"
 #include "client/client_files.h"
 #include "net/reach.h"
 
@@ -65,6 +66,28 @@ void note_clients(const SurveyOptions& options, const NetworkId& network, Outsid
   }
 }
 
+void note_final_blocks(const NewestSeal& found, const std::string& name, OutsideEvidence& survey) {
+  if (found.sealed) survey.final_blocks.push_back({name, found.sealed->epoch, found.sealed->block});
+  if (found.decided) survey.final_blocks.push_back({name, found.decided->epoch, found.decided->hash()});
+}
+
+void note_peers(const std::map<std::string, KeysByPeerEndpoint>& nodes, const Term& term, OutsideEvidence& survey) {
+  KeysByPeerEndpoint keys_at;
+  for (const KeysByPeerEndpoint& node : std::views::values(nodes)) {
+    for (const auto& [endpoint, keys] : node) keys_at[endpoint].insert(keys.begin(), keys.end());
+  }
+  const auto endpoints = std::views::keys(keys_at);
+  const std::vector<Endpoint> peers(endpoints.begin(), endpoints.end());
+  const std::vector<NewestSeal> found = newest_seals_of_peers(peers, term);
+  for (std::size_t each = 0; each < peers.size(); ++each) {
+    if (!found[each].serves_network) continue;
+    note_final_blocks(found[each], "the node at " + found[each].source, survey);
+    for (const PublicKey& key : keys_at.at(peers[each])) survey.running_keys.emplace(key, peers[each]);
+  }
+  tell("{} of {} peer ports still answer for it", std::ranges::count_if(found, &NewestSeal::serves_network),
+       peers.size());
+}
+
 }  // namespace
 
 OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& format, const Directory& directory,
@@ -81,10 +104,9 @@ OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& f
   KeysByPeerEndpoint serving;
   for (const NewestSeal& found : newest_seals(sources, term, format)) {
     const std::string name = Url(found.source).shown();
-    if (found.sealed) survey.final_blocks.push_back({name, found.sealed->epoch, found.sealed->block});
-    if (found.decided) survey.final_blocks.push_back({name, found.decided->epoch, found.decided->hash()});
-    for (auto& [endpoint, keys] : nodes.at(found.source)) {
-      if (found.serves_network) serving[endpoint].merge(keys);
+    note_final_blocks(found, name, survey);
+    for (const auto& [endpoint, keys] : nodes.at(found.source)) {
+      if (found.serves_network) serving[endpoint].insert(keys.begin(), keys.end());
     }
     if (found.serves_network || found.sealed) {
       ++answers;
@@ -98,6 +120,7 @@ OutsideEvidence survey_network(const SurveyOptions& options, const SealFormat& f
   for (const Endpoint& endpoint : reachable({endpoints.begin(), endpoints.end()})) {
     for (const PublicKey& key : serving.at(endpoint)) survey.running_keys.emplace(key, endpoint);
   }
+  note_peers(nodes, term, survey);
   return survey;
 }
 

@@ -37,6 +37,14 @@ Survivors::Survivors(std::vector<Survivor> all, SalvageOptions options)
   }
   for (Survivor& survivor : all_) {
     if (survivor.has_lost_commits) silence(survivor, "it may have lost its last writes");
+    if (!survivor.owners) continue;
+    const auto is_unproven = [&](const PublicKey& key) { return !survivor.owners->contains(key); };
+    if (const std::size_t unproven = std::erase_if(survivor.keys, is_unproven); unproven != 0) {
+      options_.tell(
+          fmt::format("{} does not speak for the {} of its keys that have not signed it. If an earlier release "
+                      "wrote it, its operator must run `node --prepare-only` on the original",
+                      survivor.name, unproven));
+    }
   }
 }
 

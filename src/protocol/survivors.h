@@ -17,6 +17,7 @@ struct OldFolder {  // Of a stopped node.
   std::string name;
   const Archive* store = nullptr;
   bool has_lost_commits = false;
+  std::optional<std::set<PublicKey>> owners;  // The keys that have signed it. Empty for a format without that.
 };
 
 // What others than the folders show.
