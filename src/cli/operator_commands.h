@@ -101,6 +101,8 @@ struct LogOptions {
   std::string epoch = "latest";
   std::filesystem::path out;
   std::string format = "bytes";
+  std::string checkpoint;
+  Url via;
 };
 void run_recompute(const LogOptions& options);
 void run_export(const LogOptions& options);

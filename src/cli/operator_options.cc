@@ -17,8 +17,9 @@ struct Command {
       : app(program.add_subcommand(name, summary)->group(group)->callback([run, held = options] { run(*held); })) {}
 
   CLI::Option* option(const char* name, std::filesystem::path& path, const char* type, const char* help) const {
-    return app->add_option_function<std::string>(
-                  name, [&path](const std::string& text) { path = text; }, help)
+    return app
+        ->add_option_function<std::string>(
+            name, [&path](const std::string& text) { path = text; }, help)
         ->type_name(type)
         ->default_str(path.string());
   }
@@ -124,8 +125,9 @@ void add_node(CLI::App& program) {
       ->excludes("--config", "--node");
   std::string& format = status.options->format;
   status.option("--format", format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));
-  status.app->add_flag_callback(
-                "--json", [&format] { format = "json"; }, "The same as --format json")
+  status.app
+      ->add_flag_callback(
+          "--json", [&format] { format = "json"; }, "The same as --format json")
       ->excludes("--format");
 
   const Command doctor(program, kOperators, "doctor", "Check the node, and say why a relay is not verified",
@@ -143,8 +145,9 @@ void add_explain(CLI::App& program) {
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
   explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
   explain.option("--format", options.format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));
-  explain.app->add_flag_callback(
-                 "--json", [&options] { options.format = "json"; }, "The same as --format json")
+  explain.app
+      ->add_flag_callback(
+          "--json", [&options] { options.format = "json"; }, "The same as --format json")
       ->excludes("--format");
   add_explained_study_options(*explain.app, options.study);
 }
@@ -223,8 +226,7 @@ void add_directory(CLI::App& program) {
 
 void add_log_options(const Command<LogOptions>& command) {
   LogOptions& options = *command.options;
-  command.option("--genesis", options.genesis, "FILE", "The network's genesis file, the only thing trusted")
-      ->required();
+  command.option("--genesis", options.genesis, "FILE", "The network's genesis file, which is trusted")->required();
   command.option("--data", options.data, "DIR", "A node's data folder, or a copy of one");
   command.option("--node", options.node, "URL", "Any node's HTTP address, instead of --data")->excludes("--data");
   command.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
@@ -236,6 +238,10 @@ void add_auditing(CLI::App& program) {
   add_log_options(recompute);
   recompute.option("--file", recompute.options->file, "FILE", "Output of export, instead of --data")
       ->excludes("--data", "--node");
+  recompute.option("--checkpoint", recompute.options->checkpoint, "EPOCH:HASH",
+                   "A recent committee, as a node that you trust has logged it");
+  recompute.option("--via", recompute.options->via, "URL", "A node with the epochs from this one to the checkpoint")
+      ->needs("--checkpoint");
   recompute.option("--out", recompute.options->out, "FILE", "Write the verdict here, and not to standard output");
   recompute.option("--format", recompute.options->format, "", "Of the verdict")
       ->check(CLI::IsMember({"bytes", "csv", "json", "geojson", "summary"}));

@@ -3,12 +3,15 @@
 
 #include "api/remote_archive.h"
 #include "api/verdict_text.h"
+#include "base/clock.h"
 #include "base/quoted_text.h"
 #include "cli/checked_export.h"
 #include "cli/operator_commands.h"
+#include "client/checkpoint.h"
 #include "config/node_files.h"
 #include "files/content.h"
 #include "files/whole_file.h"
+#include "node/anchored_log.h"
 #include "node/data_folder.h"
 #include "node/epoch_export.h"
 #include "node/inherit.h"
@@ -148,6 +151,20 @@ void recompute_format1(const LogOptions& options, const format1::Network& networ
   });
 }
 
+std::optional<TrustedCommittee> checkpoint_of(const LogOptions& options, const Genesis& genesis) {
+  if (!options.checkpoint.empty()) {
+    if (!options.file.empty() && options.via.empty()) throw Error("--checkpoint with --file needs --via");
+    return parse_option("--checkpoint", [&] {
+      return parse_trusted_committee(options.checkpoint.substr(0, options.checkpoint.find(' ')));
+    });
+  }
+  if (SystemClock().now().wall > genesis.first_close + client::kLongestTrust) {
+    tell("this trusts committees of over {} days ago, whose keys may have leaked. To rule that out, give --checkpoint",
+         client::kLongestTrust.count());
+  }
+  return std::nullopt;
+}
+
 // Each returns the summary of the file that it has written.
 std::string export_format1(const LogOptions& options, const format1::Network& network) {
   const Source source = open_folder(options, id_of(network), format1::kFormat);
@@ -169,16 +186,23 @@ std::string export_current(const LogOptions& options, const std::shared_ptr<cons
 void run_recompute(const LogOptions& options) {
   if (options.data.empty() && options.file.empty() && options.node.empty())
     throw Error("recompute needs --data or --file, or --node");
-  if (const auto old = read_format1_genesis_file(options.genesis)) return recompute_format1(options, *old);
+  if (const auto old = read_format1_genesis_file(options.genesis)) {
+    if (!options.checkpoint.empty()) throw Error("a log of format 1 has no checkpoints");
+    return recompute_format1(options, *old);
+  }
   const std::shared_ptr<const Network> network = read_genesis_file(options.genesis);
+  const std::optional<TrustedCommittee> trusted = checkpoint_of(options, network->genesis);
   Outcome outcome;
+  Source source;
   if (options.file.empty()) {
-    const Source source = open_source(options, network);
+    source = open_source(options, network);
     outcome = recompute(network, *source.archive, source.epoch, show_progress);
   } else {
     outcome =
         check_file(options, network->id, [&](ByteView file) { return recompute(network, decode<EpochExport>(file)); });
   }
+  if (!options.via.empty()) source.archive = std::make_unique<RemoteArchive>(options.via, network->genesis.term_epochs);
+  if (trusted) check_against_checkpoint(*network, *source.archive, *trusted, outcome.statement);
   write_result(options, summary_of(outcome.statement), [&] {
     return options.format == "bytes" ? std::string(text_of(outcome.verdict))
                                      : verdict_as(options.format, decode<Verdict>(outcome.verdict));

@@ -1,8 +1,10 @@
 import datetime
+import re
+import shutil
 import unittest
 
 from known_bugs import promise
-from network import NetworkTest
+from network import PROGRAM, NetworkTest, attempt, need, run
 
 
 class OldGenesisTest(NetworkTest):
@@ -28,6 +30,33 @@ class OldGenesisTest(NetworkTest):
 
         node.config.write_text(node.config.read_text().replace("ab" * 32, f"{'ab' * 32} {datetime.date.today()}"))
         self.assertEqual(node.tool("node", "--prepare-only").returncode, 0)
+
+    def test_recompute_holds_a_log_that_leaked_keys_have_signed_against_a_checkpoint(self):
+        def recompute(*source):
+            options = ["--genesis", self.genesis, "--format", "summary", "--epoch", 1]
+            return attempt(PROGRAM, "recompute", *options, *source)
+
+        def exported(name):
+            run(PROGRAM, "export", "--genesis", self.genesis, "--node", node.url, "--epoch", 1, "--out", self.folder / name)
+            return self.folder / name
+
+        (node,) = self.launch(1, "--term-epochs", 2, epoch_seconds=3)
+        forged = exported("forged")
+        node.stop()
+        shutil.rmtree(node.data)
+        node.log.unlink()
+        node.start("--new")
+        logged = need(lambda: re.search(r'checkpoint = "(4:.*)"', node.log.read_text()), "a checkpoint")
+        checkpoint = ["--checkpoint", logged[1]]
+
+        self.assertEqual(recompute("--file", forged).returncode, 0)
+        done = recompute("--file", forged, *checkpoint, "--via", node.url)
+        promise(done.returncode == 1 and "another block" in done.stderr and not done.stdout, done.stderr)
+        for source in (["--file", exported("true"), "--via", node.url], ["--node", node.url], ["--data", node.data]):
+            done = recompute(*source, *checkpoint)
+            promise(done.returncode == 0, done.stderr)
+        done = recompute("--data", node.data, "--checkpoint", f"4:{'ab' * 32}")
+        promise(done.returncode == 1 and "another committee" in done.stderr, done.stderr)
 
 
 if __name__ == "__main__":
