@@ -36,12 +36,12 @@ void MissedVerdicts::note_committee(Epoch seen) {
   folder_.write(kSeenCommitteeFile, std::string(text_of(client::Client(*trusted_).saved())));
 }
 
-void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
-                             const std::function<void(const Verdict&)>& take) {
+void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest, const Take& after_gap, const Take& take) {
   const Epoch end = newest.verdict.epoch;
   if (end <= seen + 1) return;
   const std::uint32_t missed = end.value - seen.value - 1;
   std::uint32_t unseen = missed;
+  Epoch whole_up_to = seen + 1;  // From the last verdict taken.
   Random random(system_entropy(), "missed verdicts");
   const std::optional<client::Client> saved = client_saved_in(session_.state);
   const auto former = saved ? saved->known_mirrors() : std::vector<client::MirrorAddress>{};  // A bad hour names none.
@@ -58,6 +58,7 @@ void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
     const auto get = [&](const client::Source& source) {
       verdict = client::past_verdict(*trusted_, epoch, source, clock_.now().wall);
       --unseen;
+      if (epoch == whole_up_to) whole_up_to = epoch + 1;
       deadline = next_deadline();
     };
     // Drawn for each epoch, since a mirror rations its old ones.
@@ -67,16 +68,18 @@ void MissedVerdicts::between(Epoch seen, const client::Snapshot& newest,
     const std::vector<client::Problem> problems =
         client::ask_in_turn(sources, *session_.new_transport({}), {.run = get});
     if (verdict) {
+      if (std::exchange(whole_up_to, epoch + 1) <= epoch) after_gap(*verdict);
       take(*verdict);
     } else if (!problems.empty()) {
       session_.notice(fmt::format("for epoch {}, passed over {}: {}", epoch.value, problems.front().source,
                                   problems.front().cause));
     }
   }
+  if (whole_up_to < end) after_gap(newest.verdict);
   if (unseen == 0) return;
-  session_.notice(
-      fmt::format("{} of the verdicts between epochs {} and {} cannot be had, so a loss in them is not told", unseen,
-                  seen.value, end.value));
+  session_.notice(fmt::format(
+      "{} of the verdicts between epochs {} and {} cannot be had, so a loss in them is told without its reason", unseen,
+      seen.value, end.value));
 }
 
 }  // namespace driftway

@@ -12,8 +12,10 @@ class MissedVerdicts {
  public:
   MissedVerdicts(client::SessionOptions session, WatchFolder& folder);
 
-  // Gives `take` the checked verdicts between the two, in order. Those that cannot be had are named in a notice.
-  void between(Epoch seen, const client::Snapshot& newest, const std::function<void(const Verdict&)>& take);
+  // Gives `take` the checked verdicts between the two, in order. Those that cannot be had are counted in a notice, and
+  // the verdict that follows any, which may be the newest, first goes to `after_gap`.
+  using Take = std::function<void(const Verdict&)>;
+  void between(Epoch seen, const client::Snapshot& newest, const Take& after_gap, const Take& take);
 
   // To be called before the session refreshes, and once each verdict is saved as seen.
   void note_committee(Epoch seen);

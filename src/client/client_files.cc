@@ -107,6 +107,7 @@ void ClientFiles::resume(Client& client, WallTime now) {
   try {
     if (fs::exists(state_)) client.resume(read_client_file(state_), now);
   } catch (const std::runtime_error& cause) {
+    if (is_disposable_) return notice_(fmt::format("going on without {}: {}", state_.string(), cause.what()));
     if (!is_default_) throw;
     doubt_ = cause.what();
   }

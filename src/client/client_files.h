@@ -17,10 +17,13 @@ using Notice = std::function<void(const std::string&)>;  // Takes what a user sh
 class ClientFiles {
  public:
   // Either path may be empty. With no `state`, one in the user's state folder is kept if `keeps_default`.
-  ClientFiles(std::filesystem::path checkpoint, std::filesystem::path state, bool keeps_default, Notice notice)
+  // A state that `is_disposable` is replaced if it is damaged or does not go with the checkpoint, as after a relaunch.
+  ClientFiles(std::filesystem::path checkpoint, std::filesystem::path state, bool keeps_default, Notice notice,
+              bool is_disposable = false)
       : checkpoint_(std::move(checkpoint)),
         state_(std::move(state)),
         is_default_(keeps_default && state_.empty()),
+        is_disposable_(is_disposable),
         notice_(std::move(notice)) {}
 
   Client open(WallTime now);
@@ -47,6 +50,7 @@ class ClientFiles {
   std::filesystem::path checkpoint_;
   std::filesystem::path state_;
   bool is_default_;
+  bool is_disposable_;
   Notice notice_;
   std::optional<Checkpoint> start_;
   std::string doubt_;  // Why an earlier run may have shown a later verdict.

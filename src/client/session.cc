@@ -17,7 +17,7 @@ constexpr int kEarlyPausesAnEpoch = 30;  // It leaves one of these for sealing.
 Session::Session(SessionOptions options, const Clock& clock)
     : options_(std::move(options)),
       clock_(&clock),
-      files_(options_.checkpoint, options_.state, options_.keeps_default_state, options_.notice),
+      files_(options_.checkpoint, options_.state, options_.keeps_default_state, options_.notice, !options_.must_save),
       client_(failing_as(Cause::kBadFile, [&] { return files_.open(now()); })) {}
 
 std::shared_ptr<const Snapshot> Session::saved() {

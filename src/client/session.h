@@ -22,7 +22,7 @@ struct SessionOptions {
   bool keeps_default_state = true;
   std::vector<std::string> sources;  // None: the mirrors that the network names.
   bool diagnostics = false;
-  bool must_save = true;  // If not, a state that cannot be saved is only a notice. The caller must refuse rollbacks.
+  bool must_save = true;  // If not, a state that cannot be used or saved is a notice. The caller must refuse rollbacks.
   bool refreshes_early = false;  // In the first fifth of an epoch. Mirrors could not serve all clients then.
   std::function<std::unique_ptr<Transport>(std::stop_token)> new_transport;
   Notice notice = [](const std::string&) {};

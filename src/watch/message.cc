@@ -69,9 +69,11 @@ std::string Message::text() const {
     if (shown == 0) break;
     named += shown;
     const std::string finding = first->status + (first->reason == first->status ? "" : " (" + first->reason + ")");
-    text += fmt::format("\n{}{}{}: {} from epoch {}, which closed at {}\n  {:?}\n", first->machine,
-                        first->machine.empty() ? "" : ", ", relays_counted(ids.size()), finding, first->epoch,
-                        first->time, fmt::join(std::span(ids).first(shown), ", "));
+    const std::string when = first->reason == kMissed
+                                 ? fmt::format("up to epoch {}", first->epoch)
+                                 : fmt::format("from epoch {}, which closed at {}", first->epoch, first->time);
+    text += fmt::format("\n{}{}{}: {} {}\n  {:?}\n", first->machine, first->machine.empty() ? "" : ", ",
+                        relays_counted(ids.size()), finding, when, fmt::join(std::span(ids).first(shown), ", "));
   }
   if (named < relays.size()) text += fmt::format("\nThe message's JSON names {} more.\n", relays.size() - named);
   if (event == kLost) text += "\nFor the evidence, run: driftway-audit explain RELAY --epoch N --checkpoint FILE\n";

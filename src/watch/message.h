@@ -12,6 +12,8 @@ inline constexpr const char* kRegained = "regained";
 inline constexpr const char* kNoVerdict = "no-verdict";
 inline constexpr const char* kVerdictAgain = "verdict-again";
 inline constexpr const char* kTest = "test";
+// The reason of a loss that only a later verdict shows. Its epoch is then its last, and its time that verdict's.
+inline constexpr const char* kMissed = "in-a-missed-verdict";
 
 // One relay has lost or regained its verification.
 struct Change {

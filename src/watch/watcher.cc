@@ -15,11 +15,15 @@ namespace {
 
 constexpr std::size_t kMessageIdDigits = 20;
 
-Condition condition_in(const Verdict& verdict, const std::string& id) {
+const Finding* finding_in(const Verdict& verdict, const std::string& id) {
   const auto row = std::ranges::lower_bound(verdict.relays, id, {}, &Audited::id);
-  if (row == verdict.relays.end() || row->id != id) return {"not-enrolled", "not-enrolled"};
-  const Finding& finding = verdict.findings[row - verdict.relays.begin()];
-  return {std::string(to_string(finding.status)), std::string(to_string(finding.reason))};
+  return row == verdict.relays.end() || row->id != id ? nullptr : &verdict.findings[row - verdict.relays.begin()];
+}
+
+Condition condition_in(const Verdict& verdict, const std::string& id) {
+  const Finding* finding = finding_in(verdict, id);
+  if (finding == nullptr) return {"not-enrolled", "not-enrolled"};
+  return {std::string(to_string(finding->status)), std::string(to_string(finding->reason))};
 }
 
 std::string event_towards(const Condition& condition) { return condition.status == "verified" ? kRegained : kLost; }
@@ -69,6 +73,17 @@ std::vector<Change> Watcher::note_changes(const Verdict& verdict, bool is_news, 
     if (are_alike || settings_.tells_at_once) due_machines.insert(machine);
   }
   return changes;
+}
+
+void Watcher::infer_losses_before(const Verdict& verdict) {
+  const Condition lost{"unverified", kMissed};
+  for (auto& [id, known] : memory_.relays) {
+    const Finding* finding = finding_in(verdict, id);
+    if (known.status != "verified" || finding == nullptr || finding->since <= Epoch{memory_.epoch + 1}) continue;
+    known = lost;
+    memory_.waiting.push_back({id, settings_.relays.at(id), kLost, lost.status, lost.reason, finding->since->value - 1,
+                               utc_text(verdict.closed_at)});
+  }
 }
 
 void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {

@@ -51,6 +51,8 @@ class Watcher {
 
   // Takes a checked verdict. One that was seen before tells only of relays that were not watched then.
   void see(const Verdict& verdict, WallTime fresh_until, WallTime now);
+  // Before `see`, if some verdicts since the last one cannot be had. A relay's unbroken run shows a loss in those.
+  void infer_losses_before(const Verdict& verdict);
   // To follow each try for a verdict, whatever came of it. `cause` is why there is none, if so.
   void check_freshness(client::Cause cause, WallTime now);
   bool has_gone_stale(WallTime now) const;  // And that has yet to be told.

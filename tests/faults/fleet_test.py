@@ -166,7 +166,8 @@ class FleetTest(NetworkTest):
         for state in states[1:]:
             mirror.file = state.name
             done = attempt(*once, "--state", state, "--from", f"127.0.0.1:{mirror.server_port}")
-            self.assertEqual(done.stdout, "")
+            lost, regained = (each for line in done.stdout.splitlines() for each in json.loads(line)["relays"])
+            self.assertEqual((lost["reason"], regained["event"]), ("in-a-missed-verdict", "regained"))
             self.assertIn("cannot be had", done.stderr)
 
     def test_missed_verdicts_are_fetched_though_the_newest_verifies_no_mirror(self):

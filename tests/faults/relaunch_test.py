@@ -74,6 +74,40 @@ class RelaunchTest(NetworkTest):
         shutil.move(state, self.folder / ".local/state/driftway-audit")
         promise(is_refused(), "this user's own client has a later seal")
 
+    def test_a_node_without_a_mirror_shows_a_later_seal(self):
+        first, *others = nodes = self.launch(4, "--term-epochs", 2, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+        stale = [shutil.copytree(node.data, node.folder / "stale") for node in others]
+        stopped_in = int(re.search(r"epoch (\d+)", self.relaunch(stale).stdout)[1])
+        first.set("public_http", "127.0.0.1:7401")
+        for node in nodes:
+            node.start()
+        need(lambda: first.epoch() > stopped_in + 2, "another committee's seal")
+        for node in others:
+            node.stop()
+        done = self.relaunch(stale)
+        promise(done.returncode == 1 and "10.0.1.1:7400 shows that epoch" in done.stderr, done.stderr)
+
+    def test_a_folder_speaks_only_for_the_keys_that_signed_it(self):
+        colluder, *others = nodes = self.launch(4, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+        # All that the others' stores hold is public, so it can make up the like.
+        made_up = [shutil.copytree(colluder.data, node.folder / "made-up") for node in others]
+        for node, folder in zip(others, made_up, strict=True):
+            for file in node.data.glob("log.sqlite*"):
+                shutil.copy(file, folder)
+        done = self.relaunch([colluder.data, *made_up])
+        promise(done.returncode == 1 and "these stores hold 1 seats" in done.stderr, done.stderr)
+
+        for node in others:
+            (node.data / "owners").unlink()
+        promise("--prepare-only" in self.relaunch([node.data for node in others]).stderr, "no way out is named")
+        for node in others:
+            node.tool("node", "--prepare-only")
+        promise(self.relaunch([node.data for node in others]).returncode == 0, "an older folder cannot be signed")
+
     def test_a_copy_of_a_running_members_folder_speaks_for_no_seat(self):
         node, *others = self.launch(2, epoch_seconds=3)
         for each in (node, *others):
@@ -123,6 +157,17 @@ class RelaunchTest(NetworkTest):
             node.data.rename(node.folder / name)
             assert node.tool("node", "--new", "--prepare-only").returncode == 0
         return old_genesis
+
+    def test_watch_follows_a_relaunch_with_the_state_that_it_has(self):
+        nodes = self.launch(4, epoch_seconds=3)
+        once = [PROGRAM, "watch", "n1r0", "--checkpoint", self.genesis, "--once", "--from", nodes[0].url]
+        run(*once)
+        self.move_over(nodes, "first")
+        for node in nodes:
+            node.start()
+        need(lambda: nodes[0].latest() >= 1, "the new network's verdict")
+        done = attempt(*once)
+        promise(done.returncode == 0 and "of the 1 watched" in done.stderr, done.stderr)
 
     def test_old_blocks_outlive_two_relaunches_and_every_folder_that_held_them(self):
         def verdict_in(node, genesis):

@@ -102,7 +102,8 @@ def watch(log: Sealed) -> None:
                 expect("watch: losses and returns alternate", each["event"] == ("lost", "regained")[place % 2], story)
                 if each["epoch"] in log.statements:
                     row = log.verdicts.get(each["epoch"], {}).get(relay, {"reason": "not-enrolled", "status": None})
-                    holds = row["reason"] == each["reason"] and (row["status"] == "verified") == (place % 2 == 1)
+                    is_inferred = each["reason"] == "in-a-missed-verdict" and each["epoch"] in admitted
+                    holds = (is_inferred or row["reason"] == each["reason"]) and (row["status"] == "verified") == (place % 2 == 1)
                     expect("watch: it tells what the verdict says", holds, story)
             is_verified = [log.verdicts[epoch].get(relay, {}).get("status") == "verified" for epoch in settled]
             for place, epoch in list(enumerate(settled))[2:]:

@@ -56,6 +56,21 @@ TEST_F(WatcherTest, AWholeMachineIsToldAtOnceAndOnlyOnce) {
   EXPECT_THAT(told(), ElementsAre("2 relays of a regained verification"));
 }
 
+TEST_F(WatcherTest, ARunThatBeganAmongVerdictsThatCannotBeHadShowsALoss) {
+  see(1, {kSupported, kSupported, kOffline, kOffline});
+  told();
+  Verdict verdict{.network = network, .epoch = {9}, .complete = true};
+  for (const auto& [id, since] : std::map<std::string, std::uint32_t>{{"a1", 1}, {"a2", 5}, {"b1", 5}, {"b2", 5}}) {
+    verdict.relays.push_back({.id = id});
+    verdict.findings.push_back({.status = Status::kVerified, .reason = kSupported, .since = Epoch{since}});
+  }
+  watcher.infer_losses_before(verdict);
+  watcher.see(verdict, {}, {});
+  EXPECT_THAT(told(),
+              ElementsAre("1 relay of a lost verification (in-a-missed-verdict), and 3 relays regained verification"));
+  EXPECT_THAT(last.text(), HasSubstr("up to epoch 4\n  \"a2\""));
+}
+
 TEST_F(WatcherTest, AMachineThatGoesAndReturnsWithinEpochsMakesOneMessageEachWay) {
   see(1, well);
   see(2, {kInconclusive, kSupported, kSupported, kSupported});
