@@ -9,6 +9,8 @@ Status: open
 - **Cost.** One provider gets 819 of the 1,024 connections at most.
 - **Mended later.** The newer half still turned over as fast as a flood dialled, so one from 65 providers, or from the node's own, broke every new link. Now half of it stays by lot: providers take turns, and within one its sources do. Half of the handshakes do too.
   A node without relays tries up to 64 others, and each keeps 32 guests so, or 16 beside as many relays. Against P providers it can expect 2,048 / P links that last, at any rate of dialling. In the tests with 100 providers, or 100 addresses at its own, at least 8 of 64 nodes keep it, where fewer did before.
+- **Mended again.** It no longer stops at those 64, but goes through the roster and keeps the nodes that keep it. Among N nodes it can find 32 N / P links that last. Where one node in a hundred keeps it, it has eight within ten minutes.
+  That lets it follow the log, but not call a verdict `latest` on its sample's word, and the lots are drawn anew in each epoch. The flood's own relays can also be its eight neighbours, and tell it nothing.
 - **The limit.** A flood's node and an honest one that hosts no relay can send the same bytes. Swap their addresses, and the listener sees the same. So no rule keeps the honest one more often than the flood's, and P + 1 of them share the room.
 - **Not built.** A pass that a listed relay signs for a node without relays, which would tell the two apart. It needs a new message and a way to issue passes.
 - **Not built.** Giving all of the room by lot. Against a slow flood from thousands of providers an unlucky node would then get no link, where today it gets short ones. For handshakes it would shut out unlucky relays too.

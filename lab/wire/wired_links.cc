@@ -42,6 +42,7 @@ class WiredLinks final : public Links, private LinkHandler {
     });
   }
 
+  void also_listen(std::vector<Endpoint> endpoints) override { real_->also_listen(std::move(endpoints)); }
   void close(LinkId link) override { real_->close(link); }
   void consumed(LinkId link) override { real_->consumed(link); }
   std::map<std::string, std::uint64_t> counters() const override { return real_->counters(); }

@@ -30,19 +30,39 @@ asio::ip::tcp::acceptor listen_on(asio::io_context& context, const Endpoint& end
 Acceptor::Acceptor(asio::io_context& context, const std::vector<Endpoint>& listen, ConnectionLimits limits,
                    Handler handler)
     : context_(context), census_(limits), handler_(std::move(handler)) {
-  for (const Endpoint& endpoint : listen) ports_.push_back({listen_on(context, endpoint), asio::steady_timer(context)});
-  for (Port& port : ports_) accept_next(port);
+  for (const Endpoint& endpoint : listen) ports_.push_back(open(endpoint));
+  for (const auto& port : ports_) accept_next(port);
 }
 
-void Acceptor::accept_next(Port& port) {
-  port.socket.async_accept(context_.get_executor(), [this, &port](ErrorCode failure, TcpSocket socket) {
-    if (!failure) {
-      admit(std::move(socket));
-      return accept_next(port);
+std::shared_ptr<Acceptor::Port> Acceptor::open(const Endpoint& endpoint) {
+  return std::make_shared<Port>(Port{listen_on(context_, endpoint), asio::steady_timer(context_)});
+}
+
+void Acceptor::also_listen(const std::vector<Endpoint>& endpoints) {
+  std::erase_if(further_ports_, [&](const auto& port) { return std::ranges::count(endpoints, port.first) == 0; });
+  for (const Endpoint& endpoint : endpoints) {
+    try {
+      if (!further_ports_.contains(endpoint))
+        accept_next(further_ports_.emplace(endpoint, open(endpoint)).first->second);
+    } catch (const Error&) {  // Another program has it.
     }
-    port.pause.expires_after(kPauseAfterFailedAccept);
-    port.pause.async_wait([this, &port](ErrorCode) { accept_next(port); });
-  });
+  }
+}
+
+// A port closes once its owner lets go of it.
+void Acceptor::accept_next(const std::shared_ptr<Port>& port) {
+  if (!port) return;
+  port->socket.async_accept(context_.get_executor(),
+                            [this, weak = std::weak_ptr(port)](ErrorCode failure, TcpSocket socket) {
+                              const std::shared_ptr<Port> still_open = weak.lock();
+                              if (!still_open) return;
+                              if (!failure) {
+                                admit(std::move(socket));
+                                return accept_next(still_open);
+                              }
+                              still_open->pause.expires_after(kPauseAfterFailedAccept);
+                              still_open->pause.async_wait([this, weak](ErrorCode) { accept_next(weak.lock()); });
+                            });
 }
 
 void Acceptor::admit(TcpSocket socket) {

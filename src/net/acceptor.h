@@ -6,7 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
-#include <list>
+#include <map>
 
 #include "base/address.h"
 #include "base/numbers.h"
@@ -34,6 +34,8 @@ class Acceptor {
   // Throws Error if it cannot listen.
   Acceptor(asio::io_context& context, const std::vector<Endpoint>& listen, ConnectionLimits limits, Handler handler);
 
+  void also_listen(const std::vector<Endpoint>& endpoints);  // As Links::also_listen.
+
   std::uint64_t refused() const { return refused_; }  // From any thread.
 
  private:
@@ -42,13 +44,15 @@ class Acceptor {
     asio::steady_timer pause;
   };
 
-  void accept_next(Port& port);
+  std::shared_ptr<Port> open(const Endpoint& endpoint);
+  void accept_next(const std::shared_ptr<Port>& port);
   void admit(TcpSocket socket);
 
   asio::io_context& context_;
   ConnectionCensus census_;
   Handler handler_;
-  std::list<Port> ports_;
+  std::vector<std::shared_ptr<Port>> ports_;
+  std::map<Endpoint, std::shared_ptr<Port>> further_ports_;
   std::atomic<std::uint64_t> refused_ = 0;
 };
 

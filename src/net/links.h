@@ -30,6 +30,9 @@ class Links {
   virtual void start(LinkHandler& handler) = 0;  // Begins to listen. Throws Error if it cannot.
   virtual void stop() = 0;                       // The handler is not called once this returns.
 
+  // Replaces those of the last call. One that is taken is passed over, and tried again at the next.
+  virtual void also_listen(std::vector<Endpoint> endpoints) = 0;
+
   virtual void dial(const Endpoint& remote) = 0;  // Ends in `opened` or `dial_failed` within seconds.
   virtual void send(LinkId link, std::shared_ptr<const Bytes> message) = 0;
   virtual void close(LinkId link) = 0;  // Drops what is still queued.

@@ -72,6 +72,9 @@ class TcpLinks final : public Links {
     if (thread_.joinable()) thread_.join();
   }
 
+  void also_listen(std::vector<Endpoint> endpoints) override {
+    asio::post(context_, [this, wanted = std::move(endpoints)] { acceptor_->also_listen(wanted); });
+  }
   void dial(const Endpoint& remote) override {
     asio::post(context_, [this, remote] { connect(remote); });
   }

@@ -60,10 +60,13 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
       }) {
   NodeSettings settings = settings_of(config);
   std::vector<ProbeHost> hosts;
+  std::vector<PublicKey> keys;
   hosts.reserve(config.relays.size());
   for (std::size_t index = 0; index < config.relays.size(); ++index) {
     hosts.push_back({settings.relays[index].key, config.probe_sockets(config.relays[index])});
+    keys.push_back(hosts.back().key.public_key());
   }
+  former_port_ = {config.peer_listen, std::move(keys)};
   probes_.emplace(
       std::move(hosts), environment.datagrams,
       [this](ProbeResults results) {
@@ -122,6 +125,7 @@ void Driver::run(const std::stop_token& stop) {
     if (now >= poll_at) {
       poll_at = now + kPoll;
       check_directory();
+      check_former_port();
     }
     if (now >= view_due_at_) publish_view();
   }
@@ -219,6 +223,16 @@ void Driver::check_directory() {
   if (directory_.directory == before.directory) return;
   spdlog::info("the directory now lists {} relays", directory_.directory->by_id.size());
   step(DirectoryChanged{directory_.directory});
+}
+
+void Driver::check_former_port() {
+  std::vector<Endpoint> endpoints = former_port_.endpoints(*view(), environment_.clock->now());
+  if (!std::exchange(listens_at_former_port_, !endpoints.empty())) {
+    if (endpoints.empty()) return;
+    spdlog::info("peers still dial port {}: listening there too if it is free, until the log has the new one",
+                 endpoints.front().port);
+  }
+  environment_.links->also_listen(std::move(endpoints));
 }
 
 Driver::Snapshot Driver::take_snapshot() const {

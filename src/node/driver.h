@@ -11,6 +11,7 @@
 #include "node/channel.h"
 #include "node/committer.h"
 #include "node/directory_thread.h"
+#include "node/former_port.h"
 #include "node/guest_lane.h"
 #include "node/node.h"
 #include "node/probe_service.h"
@@ -56,6 +57,7 @@ class Driver final : private LinkHandler {
   void end_commit();
   void log_probe_warning();
   void check_directory();
+  void check_former_port();
   Snapshot take_snapshot() const;
   void publish_view();
 
@@ -63,6 +65,8 @@ class Driver final : private LinkHandler {
   bool has_begun_ = false;
   DirectoryThread directory_thread_;
   DirectoryThread::Reading directory_;  // As the protocol and the log were last told.
+  FormerPort former_port_;
+  bool listens_at_former_port_ = false;
   CommitQueue commits_;
   std::future<void> commit_;  // The one under way.
   std::unique_ptr<Protocol> protocol_;

@@ -3,7 +3,7 @@
 import time
 import unittest
 
-from known_bugs import known_bug, promise
+from known_bugs import promise
 from network import PEER_PORT, PROGRAM, NetworkTest, attempt, need, run, until
 
 EPOCH_S = 6
@@ -152,10 +152,14 @@ class AddressesTest(NetworkTest):
             node.set("seeds", ["10.0.1.1:7301"])
         self.expect_to_resume()
 
-    @known_bug("different-new-ports-need-a-seed")
     def test_all_move_to_different_ports_without_a_seed(self):
+        def is_free(node):
+            with node.inside():
+                return not run("ss", "-Hltn", "sport", f":{PEER_PORT}")
+
         self.change_ports([7301, 7302, 7303, 7304])
         self.expect_to_resume()
+        promise(until(lambda: all(map(is_free, self.machines))), "a node keeps its former port")
 
     def test_the_largest_node_comes_back_at_another_address(self):
         mover, *_ = [self.machine(relays) for relays in (3, 1, 1, 1)]

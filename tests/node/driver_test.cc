@@ -49,6 +49,7 @@ struct RecordingLinks final : Links {
   explicit RecordingLinks(Record& its_record) : record(its_record) {}
   void start(LinkHandler& its_handler) override { handler = &its_handler; }
   void stop() override {}
+  void also_listen(std::vector<Endpoint> /*endpoints*/) override {}
   void dial(const Endpoint& /*remote*/) override { record.add("dial"); }
   void send(LinkId /*link*/, std::shared_ptr<const Bytes> /*message*/) override { record.add("send"); }
   void close(LinkId /*link*/) override { record.add("close"); }

@@ -70,7 +70,13 @@ std::vector<const Contact*> Neighbours::chosen() const {
   return contacts;
 }
 
-bool Neighbours::have_all_failed() const { return std::ranges::none_of(weigh(), &Neighbour::counts); }
+std::set<Contact> Neighbours::in_use() const {
+  std::set<Contact> contacts;
+  for (const Neighbour& neighbour : weigh()) {
+    if (neighbour.counts) contacts.insert(*neighbour.contact);
+  }
+  return contacts;
+}
 
 bool Neighbours::most(const std::function<bool(LinkId)>& holds) const {
   std::size_t linked = 0;

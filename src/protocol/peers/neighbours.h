@@ -19,7 +19,7 @@ class Neighbours {
   void leave_epoch();  // Before the overlay is drawn anew.
 
   std::vector<const Contact*> chosen() const;
-  bool have_all_failed() const;  // Each has been tried, and cannot be reached or knows no better than this node.
+  std::set<Contact> in_use() const;  // Without those that cannot be reached, or know no better than this node.
 
   // Whether it holds for a working link to at least half of the neighbours that have one, by weight.
   bool most(const std::function<bool(LinkId)>& holds) const;

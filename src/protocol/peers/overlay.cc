@@ -45,10 +45,11 @@ void Overlay::set_directory(std::shared_ptr<const Directory> directory) {
   }
 }
 
-void Overlay::take_next_spares() {
+void Overlay::take_next_spares(const std::set<Contact>& in_use) {
   const Roster& roster = context_->state.roster;
   std::set<Contact> known(draws_.begin(), draws_.end());
-  spares_.clear();
+  std::erase_if(spares_, [&](const Contact& spare) { return !in_use.contains(spare); });
+  known.insert(spares_.begin(), spares_.end());
   for (std::size_t left = roster.size(); left > 0 && spares_.size() < kDraws; --left) {
     const Contact contact = contact_of(roster[next_spare_++ % roster.size()].entry.description);
     if (!contact.empty() && is_likely(contact) && known.insert(contact).second) spares_.push_back(contact);

@@ -20,9 +20,9 @@ class Overlay {
   void set_directory(std::shared_ptr<const Directory> directory);
   const std::shared_ptr<const Directory>& directory() const { return directory_; }
 
-  // For a node that can reach none of its draws: replaces the spares with the next relays of the roster, so that each
-  // is tried in the end.
-  void take_next_spares();
+  // For a node whose draws fail it: replaces the spares, but for those `in_use`, with the next relays of the roster, so
+  // that each is tried in the end.
+  void take_next_spares(const std::set<Contact>& in_use);
 
   const Context& context() const { return *context_; }
   const Roles& roles() const { return roles_; }

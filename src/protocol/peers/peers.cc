@@ -153,6 +153,14 @@ bool Peers::begin_to_use_go_betweens(Stage own) {
   return true;
 }
 
+// A node without relays is a guest everywhere. In a flood only a few nodes keep it, by lot, so it tries them all.
+void Peers::look_further() {
+  const std::set<Contact> in_use = neighbours_.in_use();
+  if (in_use.size() >= (settings_.relays.empty() ? kNeighbours : 1)) return;
+  overlay_.take_next_spares(in_use);
+  next_spares_at_ = outbox_.now.steady + outbox_.timeouts.longest_redial;
+}
+
 void Peers::maintain() {
   const SteadyTime now = outbox_.now.steady;
   maintain_at_ = now + outbox_.timeouts.announce * 2;
@@ -161,10 +169,7 @@ void Peers::maintain() {
   make_room();
   close(handshake_.duplicates());
   handshake_.forget_the_gone();
-  if (now >= next_spares_at_ && neighbours_.have_all_failed()) {
-    overlay_.take_next_spares();
-    next_spares_at_ = now + outbox_.timeouts.longest_redial;
-  }
+  if (now >= next_spares_at_) look_further();
   const std::set<Endpoint> wanted = link_plan_.choose_endpoints();
   link_plan_.dial(wanted);
 

@@ -83,6 +83,7 @@ class Peers {
   void on_progress(LinkId link, Peer& peer, const Progress& progress);
   void close(const std::vector<LinkId>& links);
   void make_room();
+  void look_further();
   void maintain();
   void tell(LinkId link, Peer& peer);
 

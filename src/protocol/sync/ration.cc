@@ -6,6 +6,10 @@ namespace {
 constexpr std::size_t kMostWaitingForALink = 2;
 constexpr std::size_t kLargestWaitingBytes = 16'000;
 constexpr Milliseconds kBetweenTurns{50};
+// A rest must outlast all that the links may have queued, and end before the regular rounds of probes do.
+constexpr int kRestPercent = 33;  // Of an epoch.
+constexpr int kPossibleRests = 3;
+constexpr int kPercentBetweenRests = 22;
 
 }  // namespace
 
@@ -14,7 +18,25 @@ bool Ration::applies(bool for_deciding) const {
   return peers_.is_probing() || (is_deciding && !for_deciding);
 }
 
+bool Ration::is_resting() const {
+  const Milliseconds rested = outbox_.now.wall - rests_from_;
+  return !at_rest_.available(outbox_.now.steady) && peers_.is_probing() && rested >= Milliseconds{} &&
+         rested < outbox_.timeouts.epoch * kRestPercent / 100;
+}
+
+void Ration::spend(std::size_t bytes) {
+  const SteadyTime now = outbox_.now.steady;
+  allowance_.spend(now, bytes);
+  if (at_rest_.available(now)) at_rest_.spend(now, bytes);
+  const State& open = peers_.overlay().context().state;
+  if (at_rest_.available(now) || std::exchange(rest_drawn_in_, open.epoch) == open.epoch) return;
+  const Timeouts& timeouts = outbox_.timeouts;
+  const int percent_left = 100 - kPercentBetweenRests * static_cast<int>(outbox_.random.below(kPossibleRests));
+  rests_from_ = open.closes_at - timeouts.epoch * percent_left / 100 + timeouts.before_probing;
+}
+
 bool Ration::hold(LinkId link, const Message& request) {
+  if (is_resting()) return false;
   Bytes bytes = encode(request);
   if (bytes.size() > kLargestWaitingBytes) return false;
   std::deque<Bytes>& queue = waiting_[link];
@@ -26,7 +48,7 @@ bool Ration::hold(LinkId link, const Message& request) {
 // Each kind of peer has an equal chance, so a crowd of one kind takes nothing from the others.
 std::optional<std::pair<LinkId, Message>> Ration::next() {
   if (waiting_.empty()) return std::nullopt;
-  if (applies() && !allowance_.available(outbox_.now.steady)) {
+  if (applies() && !has_allowance()) {
     outbox_.due(outbox_.now.steady + kBetweenTurns);
     return std::nullopt;
   }

@@ -1,6 +1,10 @@
 // Bounds what all peers together get of the stored log while that could do harm: as the node probes, since a full line
 // spoils its times, and as it decides a block, since votes wait while the store is read. Requests wait their turn, so
 // whoever asks most often gets no more for it.
+//
+// A node does not know its line, which even the ration may fill. But a time is the quickest of many, so it is enough
+// that the line is free for a few of them. A node that is much in demand therefore rests for a part of each epoch, and
+// sends its peers elsewhere. Each draws its own part, so others are serving meanwhile.
 #pragma once
 
 #include <deque>
@@ -15,19 +19,27 @@ class Ration {
 
   // `for_deciding`: the request is for the open epoch's block or certificates.
   bool applies(bool for_deciding = false) const;
-  bool has_room() const { return waiting_.empty() && allowance_.available(outbox_.now.steady); }
-  void spend(std::size_t bytes) { allowance_.spend(outbox_.now.steady, bytes); }
+  bool has_room() const { return waiting_.empty() && has_allowance(); }
+  void spend(std::size_t bytes);
 
   bool hold(LinkId link, const Message& request);    // False if there is no room for it.
   std::optional<std::pair<LinkId, Message>> next();  // One whose turn has come.
 
  private:
-  static constexpr std::size_t kBytesPerSecond = 600'000;  // Half of the thinnest line.
+  static constexpr std::size_t kBytesPerSecond = 600'000;  // Half of a 10 Mbit/s line.
   static constexpr Seconds kBurst{20};                     // A few epochs, for a node that is catching up.
+  static constexpr std::size_t kBytesPerSecondAtRest = 20'000;
+  static constexpr Seconds kBurstAtRest{600};
+
+  bool has_allowance() const { return allowance_.available(outbox_.now.steady) && !is_resting(); }
+  bool is_resting() const;
 
   Outbox& outbox_;
   const Peers& peers_;
   Allowance allowance_{kBytesPerSecond, kBurst};
+  Allowance at_rest_{kBytesPerSecondAtRest, kBurstAtRest};
+  std::optional<Epoch> rest_drawn_in_;
+  WallTime rests_from_;
   std::map<LinkId, std::deque<Bytes>> waiting_;
 };
 

@@ -178,6 +178,28 @@ TEST_F(FloodTest, WithEverNewProvidersLeavesANodeWithoutRelaysOnlyItsShare) {
   KNOWN_BUG("connection-flood-keeps-guests-out", nodes_that_keep_the_honest(at_provider) >= 12);
 }
 
+// As in a fast flood of every node from 3,200 providers.
+TEST_F(FloodTest, ThatOneNodeInAHundredWithstandsLeavesANodeWithoutRelaysItsNeighbours) {
+  std::set<Endpoint> keeping;
+  for (std::uint32_t relay = 0; relay < kRelays; relay += 100)
+    keeping.insert(*description_of(relay).peer_endpoint(kIpv4));
+  const NodeSettings without_relays;
+  Peers guest(outbox, without_relays, context);
+  for (int second = 0; second < 600; ++second) {
+    outbox.begin({{}, outbox.now.steady + Seconds{1}});
+    guest.advance({});
+    for (const Endpoint& endpoint : outbox.end().dials) {
+      const LinkId link{++links_used};
+      guest.on_opened({link, endpoint});
+      guest.on_message(link, Hello{.network = context->network->id, .session = link.value});
+      guest.on_message(link, Progress{});
+      if (!keeping.contains(endpoint)) guest.on_closed(link);
+    }
+    for (const auto& [link, peer] : guest.all()) guest.on_message(link, Progress{});
+  }
+  EXPECT_GE(guest.all().size(), kNeighbours);
+}
+
 TEST_F(PeersTest, ACrowdThatNeverGreetsDoesNotCutShortTheHandshakeOfAnotherProvider) {
   peers.on_opened({.link = {0}, .from = parse_ip("192.0.2.1")});
   for (std::uint64_t guest = 1; guest < 600; ++guest) peers.on_opened({.link = {guest}});
@@ -288,7 +310,35 @@ TEST_F(PeersTest, WhileItProbesANodeServesLessThanAThinLineCarriesAndACrowdStarv
   }
   EXPECT_LT(served / kSeconds, 650'000);
   EXPECT_GT(to_relay, served / 3);
-  KNOWN_BUG("requests-fill-the-thinnest-lines", served / kSeconds < 250'000);  // A line of 2 Mbit/s.
+}
+
+// Each pair has a turn in every four minutes. The line has 2 Mbit/s, of which a flood of gossip takes its ration.
+TEST_F(PeersTest, PeersThatKeepAskingLeaveEvenAThinLineFreeForSomeOfEachPairsTurns) {
+  constexpr std::size_t kLeftASecond = 150'000;
+  constexpr std::size_t kMostQueued = 64 << 20;
+  for (std::uint64_t guest = 0; guest < 10; ++guest) dial_in({guest}, {});
+  Ration ration(outbox, peers);
+  std::set<int> quarters_with_a_free_line;
+  for (std::uint32_t epoch = 1; epoch <= 12; ++epoch) {
+    State state = context->state;
+    state.epoch = {epoch};
+    state.closes_at = outbox.now.wall + std::chrono::hours{1};
+    peers.enter(std::make_shared<const Context>(network, std::move(state)));
+    std::size_t queued = kMostQueued;
+    int free_seconds = 0;
+    for (int second = 0; second < 3600; ++second) {
+      outbox.begin({outbox.now.wall + Seconds{1}, outbox.now.steady + Seconds{1}});
+      for (const auto& [link, peer] : peers.all()) ration.hold(link, GetState{});
+      while (ration.next()) {
+        if (ration.applies()) ration.spend(kPageBytes);
+        queued = std::min(queued + kPageBytes, kMostQueued);
+      }
+      if (queued == 0 && ++free_seconds == 1) quarters_with_a_free_line.insert(second / 900);
+      queued -= std::min(queued, kLeftASecond);
+    }
+    EXPECT_GT(free_seconds, 2 * 240);
+  }
+  EXPECT_GT(quarters_with_a_free_line.size(), 1);
 }
 
 TEST_F(PeersTest, IdleGuestsTakeNothingFromOneThatIsCatchingUp) {
