@@ -17,9 +17,8 @@ struct Command {
       : app(program.add_subcommand(name, summary)->group(group)->callback([run, held = options] { run(*held); })) {}
 
   CLI::Option* option(const char* name, std::filesystem::path& path, const char* type, const char* help) const {
-    return app
-        ->add_option_function<std::string>(
-            name, [&path](const std::string& text) { path = text; }, help)
+    return app->add_option_function<std::string>(
+                  name, [&path](const std::string& text) { path = text; }, help)
         ->type_name(type)
         ->default_str(path.string());
   }
@@ -125,9 +124,8 @@ void add_node(CLI::App& program) {
       ->excludes("--config", "--node");
   std::string& format = status.options->format;
   status.option("--format", format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));
-  status.app
-      ->add_flag_callback(
-          "--json", [&format] { format = "json"; }, "The same as --format json")
+  status.app->add_flag_callback(
+                "--json", [&format] { format = "json"; }, "The same as --format json")
       ->excludes("--format");
 
   const Command doctor(program, kOperators, "doctor", "Check the node, and say why a relay is not verified",
@@ -145,9 +143,8 @@ void add_explain(CLI::App& program) {
   explain.option("--epoch", options.epoch, "N", "A number, or latest for the last complete epoch");
   explain.app->add_flag("--all", options.all, "List every partner, and not only the weightiest");
   explain.option("--format", options.format, "", "Of what is printed")->check(CLI::IsMember({"text", "csv", "json"}));
-  explain.app
-      ->add_flag_callback(
-          "--json", [&options] { options.format = "json"; }, "The same as --format json")
+  explain.app->add_flag_callback(
+                 "--json", [&options] { options.format = "json"; }, "The same as --format json")
       ->excludes("--format");
   add_explained_study_options(*explain.app, options.study);
 }

@@ -44,7 +44,8 @@ void Acceptor::also_listen(const std::vector<Endpoint>& endpoints) {
     try {
       if (!further_ports_.contains(endpoint))
         accept_next(further_ports_.emplace(endpoint, open(endpoint)).first->second);
-    } catch (const Error&) {  // Another program has it.
+    } catch (const Error&) {
+      continue;  // Another program has it.
     }
   }
 }

@@ -13,7 +13,7 @@ namespace {
 
 // All zeros if there is no such file.
 struct statx look_at(const std::filesystem::path& file) {
-  struct statx found {};
+  struct statx found{};
   const bool exists = statx(AT_FDCWD, file.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &found) == 0;
   expect(exists || errno == ENOENT, "look at", file);
   if ((found.stx_mask & STATX_BTIME) == 0) found.stx_btime = {};

@@ -37,7 +37,18 @@ class OldGenesisTest(NetworkTest):
             return attempt(PROGRAM, "recompute", *options, *source)
 
         def exported(name):
-            run(PROGRAM, "export", "--genesis", self.genesis, "--node", node.url, "--epoch", 1, "--out", self.folder / name)
+            run(
+                PROGRAM,
+                "export",
+                "--genesis",
+                self.genesis,
+                "--node",
+                node.url,
+                "--epoch",
+                1,
+                "--out",
+                self.folder / name,
+            )
             return self.folder / name
 
         (node,) = self.launch(1, "--term-epochs", 2, epoch_seconds=3)

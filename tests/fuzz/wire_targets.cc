@@ -52,9 +52,8 @@ std::vector<Bytes> stored_value_seeds() {
 }
 
 struct ProbeSite {
-  ProbePlan plan = plan_for({0}, {1, 2}, SteadyTime{Seconds{1}}, Seconds{10}, [](std::uint32_t /*relay*/) {
-    return Endpoint{Ipv4{{127, 0, 0, 1}}, 7001};
-  });
+  ProbePlan plan = plan_for({0}, {1, 2}, SteadyTime{Seconds{1}}, Seconds{10},
+                            [](std::uint32_t /*relay*/) { return Endpoint{Ipv4{{127, 0, 0, 1}}, 7001}; });
   std::vector<ProbePair> pairs = pairs_of(plan, std::array{key_of(0)});
 };
 

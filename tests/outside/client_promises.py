@@ -103,7 +103,9 @@ def watch(log: Sealed) -> None:
                 if each["epoch"] in log.statements:
                     row = log.verdicts.get(each["epoch"], {}).get(relay, {"reason": "not-enrolled", "status": None})
                     is_inferred = each["reason"] == "in-a-missed-verdict" and each["epoch"] in admitted
-                    holds = (is_inferred or row["reason"] == each["reason"]) and (row["status"] == "verified") == (place % 2 == 1)
+                    holds = (is_inferred or row["reason"] == each["reason"]) and (row["status"] == "verified") == (
+                        place % 2 == 1
+                    )
                     expect("watch: it tells what the verdict says", holds, story)
             is_verified = [log.verdicts[epoch].get(relay, {}).get("status") == "verified" for epoch in settled]
             for place, epoch in list(enumerate(settled))[2:]:

@@ -64,7 +64,7 @@ Bytes noise(std::size_t size) {
 }
 
 std::string identity_of(const fs::path& file) {
-  struct statx found {};
+  struct statx found{};
   statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &found);
   return fmt::format("_{}-{}.{}", found.stx_ino, found.stx_btime.tv_sec, found.stx_btime.tv_nsec);
 }
@@ -711,9 +711,7 @@ TEST_F(StoreTest, AFullDiskFailsTheWholeCommitAndLosesNothing) {
   };
   auto store = open_store(folder);
   replace_call("pwrite64", write_or_fail);
-  EXPECT_THAT(failure_of([&] {
-                store->commit(std::array{Write{kFirst}, Write{kSecond, noise(1 << 20)}});
-              }),
+  EXPECT_THAT(failure_of([&] { store->commit(std::array{Write{kFirst}, Write{kSecond, noise(1 << 20)}}); }),
               HasSubstr("the disk is full"));
   store.reset();
   replace_call<void>("pwrite64", nullptr);
