@@ -557,7 +557,7 @@ components:
               epoch: *whole
               closed_at: *utcTime
               claimed_country: {type: string}
-              signs: &signs {type: string, description: "Any of beats-light, shifted, mass-join and went-dark, with spaces between them."}
+              signs: &signs {type: string, description: "Any of beats-light, shifted, mass-join, went-dark and doubted, with spaces between them."}
               relays: *whole
     AlarmedRelays:
       type: object

@@ -67,7 +67,7 @@ HttpResponse describe_epoch(const Call& call) {
       summary["scheduled_by"] = previous->statement.beacon;
     }
   }
-  return seal ? call.brief(json_response(summary)) : json_response(summary);
+  return seal ? call.brief_if_numbered(json_response(summary)) : json_response(summary);
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ HttpResponse explanation(const Call& call) {
   }
   // There is no end to the ids that can be asked for, so none is current. The history shrinks as epochs are dropped.
   const std::string name = fmt::format("explanation {} {} {}", epoch.value, call.sources.history->revision(), id);
-  return call.brief(call.cached(name, false, [&] { return render(call, epoch, id); }));
+  return call.brief_if_numbered(call.cached(name, false, [&] { return render(call, epoch, id); }));
 }
 
 }  // namespace

@@ -157,7 +157,7 @@ HttpResponse preview_route(const Call& call) {
   const Epoch epoch = call.epoch();
   const std::string name = fmt::format("preview {} {}", to_hex(encode(epoch, prospect.claim, prospect.line.count())),
                                        pings.empty() ? "" : to_hex(hash_of("pings", std::string(call.text("ping")))));
-  return call.brief(call.cached(name, false, [&] {
+  return call.brief_if_numbered(call.cached(name, false, [&] {
     return *call.worked_out<HttpResponse>(name, [&] { return preview_work(call, epoch, prospect, pings); });
   }));
 }

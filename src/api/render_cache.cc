@@ -15,8 +15,10 @@ constexpr std::size_t kLargeBytes = 64 << 10;  // Less is cheaper to copy than t
 constexpr std::size_t kLargestInMemoryBytes = 2 << 20;
 constexpr std::size_t kSharesOfTheRoomLeft = 8;
 
+// A cache may keep its old headers after a 304, and some say what the body lacks.
 HttpResponse tagged(HttpResponse response) {
-  const Digest tag = hash_bytes("entity tag", bytes_of(*response.body));
+  const Digest tag = hash_of("entity tag", hash_bytes("entity", bytes_of(*response.body)),
+                             hash_bytes("headers", bytes_of(response.headers.lines())));
   response.headers.set("ETag", fmt::format("\"{}\"", to_hex(ByteView(tag.bytes).first(kTagBytes))));
   return response;
 }

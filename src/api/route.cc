@@ -97,6 +97,12 @@ HttpResponse Call::brief(HttpResponse response) const {
   return response;
 }
 
+HttpResponse Call::brief_if_numbered(HttpResponse response) const {
+  if (parameters.contains("epoch") && parse_number<std::uint32_t>(text("epoch"))) return brief(std::move(response));
+  response.headers.set("Cache-Control", "no-cache, max-age=0");
+  return response;
+}
+
 HttpResponse binary_response(ByteView bytes) { return response_of(kBinaryType, std::string(text_of(bytes))); }
 
 }  // namespace driftway

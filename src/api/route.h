@@ -55,6 +55,9 @@ struct Call {
 
   // Sets Cache-Control. Nothing is cached for long, since a relaunch gives every URL to another network.
   HttpResponse brief(HttpResponse response) const;
+  // For an answer that is only this node's word. Unless it is about a numbered epoch, no cache may serve it unasked,
+  // since that would go on saying that all is well after the node has died.
+  HttpResponse brief_if_numbered(HttpResponse response) const;
 };
 
 struct Route {

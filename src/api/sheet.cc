@@ -66,7 +66,7 @@ void add_sheet_routes(Routes& routes, const std::string& path, const std::functi
       return call.cached(name, false, [&] {
         const Sheet sheet = make(call);
         check_length(call, sheet.rows.size());
-        return call.brief(as_text(call, sheet));
+        return call.brief_if_numbered(as_text(call, sheet));
       });
     };
     routes.push_back({"GET", path + form.first, Audience::kPublic, handle, query});

@@ -16,8 +16,9 @@ struct NodesSheet {
   Json sheet;
   std::uint64_t epochs_missing = 0;
   bool is_behind = false;
+  bool may_be_behind = false;  // It is, or its period does not say.
 
-  auto lack() const { return std::pair(is_behind, epochs_missing); }  // The newest epochs matter most.
+  auto lack() const { return std::tuple(is_behind, may_be_behind, epochs_missing); }  // The newest epochs matter most.
 };
 
 std::string query_text(const HistoryOptions& options) {
@@ -40,7 +41,8 @@ NodesSheet sheet_from(const Url& node, const std::string& target) {
   }
   const auto missing = sheet.value("epochs_missing", std::uint64_t{});
   const bool is_behind = sheet.value("behind", Json()) == true;
-  return {node, std::move(sheet), missing, is_behind};
+  const bool may_be_behind = is_behind || (sheet.contains("last_epoch") && !sheet.contains("behind"));
+  return {node, std::move(sheet), missing, is_behind, may_be_behind};
 }
 
 NodesSheet fullest_sheet(const std::vector<Url>& nodes, const std::string& target) {
@@ -49,7 +51,7 @@ NodesSheet fullest_sheet(const std::vector<Url>& nodes, const std::string& targe
     try {
       NodesSheet found = sheet_from(node, target);
       if (!best || found.lack() < best->lack()) best = std::move(found);
-      if (!best->is_behind && best->epochs_missing == 0) break;
+      if (!best->may_be_behind && best->epochs_missing == 0) break;
     } catch (const Error& failure) {
       if (nodes.size() == 1) throw;
       tell("{}", failure.what());

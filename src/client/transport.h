@@ -82,10 +82,13 @@ class BlockingTransport : public Transport {
       : get_(std::move(get)), patience_(patience) {}
 
   void start(std::size_t id, const std::string& source, const std::string& path) override {
+    const SteadyTime began = now();
     try {
       reply_ = {.id = id, .file = get_(source, path)};
     } catch (const Error& cause) {
-      reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = true, .may_lack_file = true};
+      // A source that was silent for long would be so for each other file too, and use up the others' time.
+      const bool may_be_refusal = now() - began < patience_ / 4;
+      reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = may_be_refusal, .may_lack_file = may_be_refusal};
     }
   }
   void cancel(std::size_t /*id*/) override { reply_.reset(); }

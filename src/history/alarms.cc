@@ -20,6 +20,7 @@ constexpr Bar kOddTimesBar{8, 25};
 constexpr Bar kJoinsBar{20, 50};
 constexpr std::int64_t kJoinsPerThousandOfRoster = 12;  // On top, since a large network has large honest operators.
 constexpr Bar kTakeoverBar{20, 500};
+constexpr Bar kNetworkDoubtBar{20, 50};  // More than the honest relays that the rule may fail in all.
 constexpr Bar kDarkBar{3, 500};
 constexpr std::size_t kDarkEpochs = 2;  // A provider's outage often lasts one.
 
@@ -54,10 +55,19 @@ std::vector<bool> have_arrived(const Roll& roll, const Roll& last) {
   return arrived;
 }
 
+bool is_absent(Reason reason) { return reason == Reason::kOffline || reason == Reason::kUnlisted; }
+
 std::vector<bool> verified_in(const Roll& roll) {
   std::vector<bool> verified;
   for (const Marked& each : roll) verified.push_back(each.mark.is_verified());
   return verified;
+}
+
+// By relay: it answers and is listed, and yet is not verified.
+std::vector<bool> doubted_in(const Roll& roll) {
+  std::vector<bool> doubted;
+  for (const auto& [id, mark] : roll) doubted.push_back(!mark.is_verified() && !is_absent(mark.reason));
+  return doubted;
 }
 
 // By relay of `earlier`: it was verified there, and is offline, unlisted or gone in each of `rolls`.
@@ -65,8 +75,7 @@ std::vector<bool> have_gone_dark(const Roll& earlier, std::span<const Roll* cons
   std::vector<bool> dark = verified_in(earlier);
   for (const Roll* later : rolls) {
     for (std::size_t row = 0; const std::optional<RelayIndex> place : places_in(*later, earlier)) {
-      const Reason reason = place ? (*later)[place->value].mark.reason : Reason::kUnlisted;
-      if (reason != Reason::kOffline && reason != Reason::kUnlisted) dark[row] = false;
+      if (place && !is_absent((*later)[place->value].mark.reason)) dark[row] = false;
       ++row;
     }
   }
@@ -97,6 +106,14 @@ class Raised {
     });
   }
 
+  void keep(Sign sign, const std::vector<Alarm>& earlier) {
+    for (const Alarm& alarm : earlier) {
+      for (const auto& [id, claimed, signs] : alarm.relays) {
+        if (signs.has(sign)) add(sign, id, {alarm.country, claimed});
+      }
+    }
+  }
+
   std::vector<Alarm> alarms() const {
     std::vector<Alarm> all;
     for (const auto& [name, relay] : listed_) {
@@ -106,23 +123,112 @@ class Raised {
     return all;
   }
 
- private:
   void list(Sign sign, const Roll& roll, const std::vector<bool>& showing, const auto& is_alarming) {
     for (std::size_t row = 0; row < roll.size(); ++row) {
       const auto& [id, mark] = roll[row];
       if (!showing[row] || std::ranges::none_of(areas_of(mark.claim), is_alarming)) continue;
-      const Alarm::Listed relay{id, mark.claim.position};
-      listed_.try_emplace({mark.claim.country, id}, relay).first->second.signs.add(sign);
+      add(sign, id, mark.claim);
     }
+  }
+
+ private:
+  void add(Sign sign, const std::string& id, const Claim& claim) {
+    listed_.try_emplace({claim.country, id}, Alarm::Listed{id, claim.position}).first->second.signs.add(sign);
   }
 
   std::map<std::pair<Country, std::string>, Alarm::Listed> listed_;
 };
 
+// Liars whom the rule refuses add up, however slowly they come to one country, or however thinly they spread over all.
+// Either is raised only if it held in no earlier epoch of the window.
+class Doubts {
+ public:
+  explicit Doubts(std::span<const Roll* const> rolls) : rolls_(rolls) {
+    for (const Roll* roll : rolls) {
+      totals_.push_back(std::ranges::count(doubted_.emplace_back(doubted_in(*roll)), true));
+      ByCountry& counts = counts_.emplace_back();
+      for (std::size_t row = 0; row < roll->size(); ++row) {
+        Count& count = counts[(*roll)[row].mark.claim.country];
+        ++count.relays;
+        count.doubted += doubted_.back()[row] ? 1 : 0;
+      }
+    }
+  }
+
+  void raise_in_countries(Raised& raised) {
+    raised.list(Sign::kDoubted, *rolls_.front(), doubted_.front(), [&](const Area& area) {
+      const auto holds = [&](ByCountry& counts) {
+        return kTakeoverBar.is_met(counts[area.first].doubted, counts[area.first].relays);
+      };
+      return holds(counts_.front()) && std::ranges::count_if(counts_, holds) == 1;
+    });
+  }
+
+  // It names only the countries with at least the mean rise, or each would have an alarm for a relay or two.
+  void raise_in_network(Raised& raised) {
+    for (std::size_t back = 0; back + 1 < rolls_.size(); ++back) {
+      const bool has_risen =
+          kNetworkDoubtBar.is_met(totals_[back] - totals_[calmest_before(back)], std::ssize(*rolls_[back]));
+      if (has_risen != (back == 0)) return;
+    }
+    const std::size_t calmest = calmest_before(0);
+    std::map<Country, std::int64_t> rises;
+    std::int64_t sum = 0;
+    for (const auto& [country, count] : counts_.front()) {
+      if (const auto rise = count.doubted - counts_[calmest][country].doubted; rise > 0) sum += rises[country] = rise;
+    }
+    std::vector<bool> newly = doubted_.front();
+    for (std::size_t row = 0; const std::optional<RelayIndex> place : places_in(*rolls_[calmest], *rolls_.front())) {
+      if (place && doubted_[calmest][place->value]) newly[row] = false;
+      ++row;
+    }
+    const std::int64_t countries = std::ssize(rises);
+    raised.list(Sign::kDoubted, *rolls_.front(), newly,
+                [&](const Area& area) { return rises[area.first] * countries >= sum; });
+  }
+
+ private:
+  struct Count {
+    std::int64_t relays = 0;
+    std::int64_t doubted = 0;
+  };
+  using ByCountry = std::map<Country, Count>;
+
+  std::size_t calmest_before(std::size_t back) const {
+    const auto earlier = std::span(totals_).subspan(back + 1);
+    return back + 1 + (std::ranges::min_element(earlier) - earlier.begin());
+  }
+
+  std::span<const Roll* const> rolls_;  // The rest are in step with these.
+  std::vector<std::vector<bool>> doubted_;
+  std::vector<std::int64_t> totals_;
+  std::vector<ByCountry> counts_;
+};
+
+Raised signs_in_rolls(std::span<const Roll* const> rolls) {
+  Raised raised;
+  if (rolls.size() < 2) return raised;
+  const Roll& roll = *rolls.front();
+  const std::vector<bool> arrived = have_arrived(roll, *rolls[1]);
+  const Bar bar{kJoinsBar.relays + std::ssize(roll) * kJoinsPerThousandOfRoster / 1000, kJoinsBar.per_thousand};
+  raised.where_many(Sign::kMassJoin, bar, roll, {arrived, arrived});
+  raised.where_most(Sign::kMassJoin, kTakeoverBar, roll, arrived, std::vector(roll.size(), true));
+  for (std::size_t back = kDarkEpochs; back < rolls.size(); ++back) {
+    const Roll& earlier = *rolls[back];
+    raised.where_most(Sign::kWentDark, kDarkBar, earlier, have_gone_dark(earlier, rolls.first(kDarkEpochs)),
+                      verified_in(earlier),
+                      count_by_area(earlier, have_gone_dark(earlier, rolls.subspan(1, kDarkEpochs))));
+  }
+  Doubts doubts(rolls);
+  doubts.raise_in_countries(raised);
+  doubts.raise_in_network(raised);
+  return raised;
+}
+
 }  // namespace
 
 std::string_view to_string(Sign sign) {
-  constexpr std::array kNames{"beats-light", "shifted", "mass-join", "went-dark"};
+  constexpr std::array kNames{"beats-light", "shifted", "mass-join", "went-dark", "doubted"};
   return kNames.at(std::to_underlying(sign));
 }
 
@@ -144,25 +250,21 @@ std::vector<Alarm> alarms_of(const AlarmWindow& window) {
   const std::span rolls = window.rolls;
   const Roll& roll = *rolls.front();
   const Timings& timings = *window.timings.front();
-  Raised raised;
+  Raised raised = signs_in_rolls(rolls);
   std::map<Area, std::int64_t> fast_before;  // They have had their alarm.
   if (rolls.size() > 1) {
     const Roll& last = *rolls[1];
     const Timings& last_timings = *window.timings.at(1);
     fast_before = count_by_area(last, beat_light(last, last_timings).plainly);
     raised.where_many(Sign::kShifted, kOddTimesBar, roll, have_shifted(roll, timings, last, last_timings));
-    const std::vector<bool> arrived = have_arrived(roll, last);
-    const Bar bar{kJoinsBar.relays + std::ssize(roll) * kJoinsPerThousandOfRoster / 1000, kJoinsBar.per_thousand};
-    raised.where_many(Sign::kMassJoin, bar, roll, {arrived, arrived});
-    raised.where_most(Sign::kMassJoin, kTakeoverBar, roll, arrived, std::vector(roll.size(), true));
   }
   raised.where_many(Sign::kBeatsLight, kOddTimesBar, roll, beat_light(roll, timings), std::move(fast_before));
-  for (std::size_t back = kDarkEpochs; back < rolls.size(); ++back) {
-    const Roll& earlier = *rolls[back];
-    raised.where_most(Sign::kWentDark, kDarkBar, earlier, have_gone_dark(earlier, rolls.first(kDarkEpochs)),
-                      verified_in(earlier),
-                      count_by_area(earlier, have_gone_dark(earlier, rolls.subspan(1, kDarkEpochs))));
-  }
+  return raised.alarms();
+}
+
+std::vector<Alarm> revised_alarms(std::span<const Roll* const> rolls, const std::vector<Alarm>& earlier) {
+  Raised raised = signs_in_rolls(rolls);
+  for (const Sign timed : {Sign::kBeatsLight, Sign::kShifted}) raised.keep(timed, earlier);
   return raised.alarms();
 }
 

@@ -9,7 +9,7 @@
 
 namespace driftway::history {
 
-enum class Sign : std::uint8_t { kBeatsLight, kShifted, kMassJoin, kWentDark, kLast = kWentDark };
+enum class Sign : std::uint8_t { kBeatsLight, kShifted, kMassJoin, kWentDark, kDoubted, kLast = kDoubted };
 std::string_view to_string(Sign sign);
 
 struct Signs {
@@ -53,5 +53,11 @@ struct AlarmWindow {
 };
 
 std::vector<Alarm> alarms_of(const AlarmWindow& window);  // By country.
+
+// It goes up with any change to the signs that are read from rolls, so that nodes examine their past again.
+inline constexpr std::uint32_t kSignsVersion = 1;
+
+// The same as alarms_of, for an epoch in which an earlier version found `earlier`. Its timings may be long gone.
+std::vector<Alarm> revised_alarms(std::span<const Roll* const> rolls, const std::vector<Alarm>& earlier);
 
 }  // namespace driftway::history

@@ -12,6 +12,7 @@ constexpr std::uint32_t kNotesSlot = 0;
 constexpr std::uint32_t kAlarmsSlot = 1;
 constexpr std::uint32_t kFirstShelfSlot = 2;
 constexpr std::uint32_t kShelves = 64;
+constexpr std::uint32_t kExaminedSlot = kFirstShelfSlot + kShelves + kSignsVersion;
 constexpr std::uint32_t kFirstTalliesSlot = 1 << 16;
 constexpr Country kEverywhere{};
 constexpr std::size_t kMostAlarmedEpochsInMemory = 48;
@@ -180,6 +181,14 @@ std::optional<EpochNote> Index::note(Epoch epoch) const {
   return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
+std::set<Epoch> Index::examined_by_this_version(Epoch end) const {
+  std::set<Epoch> found;
+  for (Epoch volume; volume < end; volume = volume + kVolumeEpochs) {
+    for (const Epoch epoch : filed<std::vector<Epoch>>(*store_, volume, kExaminedSlot)) found.insert(epoch);
+  }
+  return found;
+}
+
 std::vector<Tally> Index::tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs) const {
   std::vector<Tally> sums(epochs.size());
   for (const Country country : countries.empty() ? std::set{kEverywhere} : countries) {
@@ -269,15 +278,19 @@ void Index::add_alarms(Epoch epoch, const std::vector<Alarm>& raised) {
   auto of_volume = filed<Notes>(*store_, volume_of(epoch), kNotesSlot);
   const auto own = std::ranges::find(of_volume, epoch, &EpochNote::epoch);
   require(own != of_volume.end(), "the history has no note of the alarms' epoch");
+  const bool is_revision = own->alarms.has_value();
   std::vector<AlarmNote>& noted = own->alarms.emplace();
   for (const Alarm& alarm : raised) {
     noted.push_back({alarm.country, alarm.signs(), static_cast<std::uint32_t>(alarm.relays.size())});
   }
-  std::vector<Write> writes{filing(volume_of(epoch), kNotesSlot, of_volume)};
-  if (!raised.empty()) writes.push_back(filing(epoch, kAlarmsSlot, raised));
+  auto examined = filed<std::vector<Epoch>>(*store_, volume_of(epoch), kExaminedSlot);
+  examined.push_back(epoch);
+  std::vector<Write> writes{filing(volume_of(epoch), kNotesSlot, of_volume),
+                            filing(volume_of(epoch), kExaminedSlot, examined)};
+  if (raised != alarms(epoch)) writes.push_back(filing(epoch, kAlarmsSlot, raised));
   store_->commit(writes);
   ++revision_;
-  if (raised.empty()) return;
+  if (raised.empty() || is_revision) return;
   const std::scoped_lock lock(mutex_);
   alarms_since_start_[epoch] = noted;
   if (alarms_since_start_.size() > kMostAlarmedEpochsInMemory) alarms_since_start_.erase(alarms_since_start_.begin());

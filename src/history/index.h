@@ -62,6 +62,7 @@ class Index {
 
   std::vector<EpochNote> notes(EpochRange epochs) const;  // Ascending, of those that are here.
   std::optional<EpochNote> note(Epoch epoch) const;
+  std::set<Epoch> examined_by_this_version(Epoch end) const;  // See kSignsVersion.
 
   // These three are for epochs that have a note. With no country, the tallies are of all relays.
   std::vector<Tally> tallies(const std::set<Country>& countries, std::span<const EpochNote> epochs) const;

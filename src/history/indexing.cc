@@ -85,7 +85,6 @@ class Examiner {
       : index_(index), network_(network), archive_(archive), at_hand_(at_hand), timings_(at_hand.newest_timings) {}
 
   std::optional<std::vector<Alarm>> alarms_in(std::span<const Epoch> epochs) {
-    rolls_.erase(rolls_.upper_bound(epochs.front()), rolls_.end());
     timings_.erase(timings_.upper_bound(epochs.front()), timings_.end());
     AlarmWindow window;
     for (const Epoch epoch : epochs.first(std::min<std::size_t>(epochs.size(), 2))) {
@@ -97,10 +96,7 @@ class Examiner {
       auto& newest = at_hand_.newest_timings;
       if (newest.lower_bound(epoch) == newest.end()) newest = {{epoch, timings}};
     }
-    for (const Epoch epoch : epochs) {
-      if (!rolls_.contains(epoch)) rolls_[epoch] = index_.roll(epoch);
-      window.rolls.push_back(&rolls_[epoch]);
-    }
+    window.rolls = rolls_of(epochs);
     for (std::size_t back = 0; back < window.timings.size(); ++back) {
       require(window.timings[back]->schedule.first.size() == window.rolls[back]->size() + 1,
               "the history does not have the relays of the stored roster");
@@ -108,7 +104,24 @@ class Examiner {
     return alarms_of(window);
   }
 
+  // For an epoch that an earlier version has examined. Empty if the relays of its alarms are lost.
+  std::optional<std::vector<Alarm>> revised(std::span<const Epoch> epochs, std::size_t alarms_noted) {
+    const std::vector<Alarm> earlier = index_.alarms(epochs.front());
+    if (earlier.size() < alarms_noted) return std::nullopt;
+    return revised_alarms(rolls_of(epochs), earlier);
+  }
+
  private:
+  std::vector<const Roll*> rolls_of(std::span<const Epoch> epochs) {
+    rolls_.erase(rolls_.upper_bound(epochs.front()), rolls_.end());
+    std::vector<const Roll*> rolls;
+    for (const Epoch epoch : epochs) {
+      if (!rolls_.contains(epoch)) rolls_[epoch] = index_.roll(epoch);
+      rolls.push_back(&rolls_[epoch]);
+    }
+    return rolls;
+  }
+
   const Index& index_;
   const std::shared_ptr<const Network>& network_;
   const Archive& archive_;
@@ -134,10 +147,13 @@ bool update_index(Index& index, const std::shared_ptr<const Network>& network, c
   if (!add_verdicts(index, log, end, may_go_on)) return false;
   AtHand nothing;
   Examiner examiner(index, network, log, at_hand == nullptr ? nothing : *at_hand);
+  const std::set<Epoch> examined = index.examined_by_this_version(end);
   for (std::vector<EpochNote> notes = index.notes({{}, end}); !notes.empty(); notes.pop_back()) {
-    if (notes.back().alarms) continue;
+    if (!notes.back().complete || examined.contains(notes.back().epoch)) continue;
     const std::vector<Epoch> epochs = window_epochs(notes);
-    const std::optional<std::vector<Alarm>> alarms = epochs.empty() ? std::nullopt : examiner.alarms_in(epochs);
+    if (epochs.empty()) continue;
+    const auto& earlier = notes.back().alarms;
+    const auto alarms = earlier ? examiner.revised(epochs, earlier->size()) : examiner.alarms_in(epochs);
     if (!alarms) continue;
     index.add_alarms(epochs.front(), *alarms);
     if (!may_go_on()) return false;

@@ -394,6 +394,23 @@ TEST_F(RefreshTest, EndsAtOneDeadlineHoweverManyFilesItsSourcesDrawOut) {
   }
 }
 
+TEST_F(RefreshTest, WithTheCallersOwnDownloadsASilentSourceCostsOneWait) {
+  struct Timed : client::BlockingTransport {
+    using BlockingTransport::BlockingTransport;
+    SteadyTime now() const override { return time; }
+    SteadyTime time;
+  };
+  Timed own([&](const std::string& source, const std::string& path) {
+    if (source == "sound") return at(7)(path);
+    own.time += kPatience;
+    throw Error("it timed out");
+  });
+  std::vector<std::string> sources(client::kStallsARefresh - 1, "silent");
+  sources.emplace_back("sound");
+  client::refresh(client, sources, own, now);
+  EXPECT_EQ(held(), 7U);
+}
+
 TEST_F(RefreshTest, SlowSourcesDoNotKeepBackAVerdictThatANodeHolds) {
   for (const std::size_t slow_ones : {1, 47}) {
     client = Client::open(encode(chain.network->genesis));

@@ -209,6 +209,17 @@ TEST_F(HistoryRoutes, ANodeThatIsCutOffCountsTheEpochsThatWereDueAsMissing) {
   EXPECT_EQ(api.answer({.target = "/v1/history/alarms.csv"}).headers.get("Driftway-Behind"), "true");
 }
 
+TEST_F(HistoryRoutes, NoCacheCanGoOnSayingThatTheNodeIsLevel) {
+  serve({{"ada", "vvv"}});
+  const HttpResponse level = api.answer({.target = "/v1/history/alarms.csv"});
+  EXPECT_THAT(std::string(level.headers.get("Cache-Control")), StartsWith("no-cache"));
+  node.view.caught_up = false;
+  node.view.closes_at = node.clock.time.wall - Seconds{1};
+  const HttpResponse behind = api.answer({.target = "/v1/history/alarms.csv"});
+  EXPECT_EQ(*behind.body, *level.body);
+  EXPECT_NE(behind.headers.get("ETag"), level.headers.get("ETag"));
+}
+
 TEST_F(HistoryRoutes, ANodeThatHasHeardOfALaterEpochIsBehindThoughNoneIsDueByItsClock) {
   serve({{"ada", "vvv"}});
   node.view.caught_up = false;

@@ -6,6 +6,7 @@
 #include "history/indexing.h"
 #include "http/json.h"
 #include "tests/api/served_log.h"
+#include "tests/history/made_up_log.h"
 #include "tests/log/chain.h"
 
 namespace driftway::test {
@@ -81,6 +82,29 @@ TEST_F(SealedLog, AMoveIsOneAlarmThatListsTheMoversAndNotTheirNeighbours) {
   for (const Json alarm = answer("/v1/epochs/4/alarms.json"); const Json& row : alarm.at("rows"))
     listed.push_back(row["id"]);
   EXPECT_EQ(listed, ids(0, kMovers));
+}
+
+TEST(History, ThatAnEarlierVersionExaminedGetsThisOnesAlarmsThoughItsEpochsAreGone) {
+  MadeUpLog::Letters letters;
+  for (int relay = 0; relay < 8; ++relay) letters[std::to_string(relay)] = relay < 4 ? "vvuuuu" : "vvvuuu";
+  auto store = std::make_unique<MemoryArchive>();
+  auto& values = store->values;
+  history::Index index(std::move(store));
+  MadeUpLog(letters).update(index);
+  const auto before = values;
+  history::Alarm timed{{{'D', 'E'}}, {{"7", {501, 87}}}};
+  timed.relays[0].signs.add(history::Sign::kShifted);
+  for (std::uint32_t epoch = 1; epoch <= 6; ++epoch) index.add_alarms({epoch}, std::vector(epoch == 2 ? 1 : 0, timed));
+  std::erase_if(values, [&](const auto& each) { return each.first.epoch == Epoch{0} && !before.contains(each.first); });
+
+  MadeUpLog(MadeUpLog::Letters{{"0", "??????"}}).update(index);
+  EXPECT_EQ(index.alarms({2}), std::vector{timed});
+  ASSERT_EQ(index.alarms({5}).size(), 1);
+  EXPECT_EQ(index.alarms({5})[0].signs().text(), "went-dark");
+  EXPECT_FALSE(index.alarms_since_start().contains({5}));
+  const std::uint64_t revision = index.revision();
+  MadeUpLog(letters).update(index);
+  EXPECT_EQ(index.revision(), revision);
 }
 
 TEST_F(SealedLog, ANodeThatLacksAnEpochDoesNotGuessAtTheAlarmsThatDependOnIt) {

@@ -101,6 +101,7 @@ class History(OperatorTest):
 
     def test_of_several_nodes_the_fullest_answers_and_none_can_write_to_the_terminal(self) -> None:
         answers = {
+            "unsure": {"epochs_missing": 0, "last_epoch": 3, "rows": []},  # It does not say whether it is behind.
             "young": {"epochs_missing": 9, "rows": [{"id": "young"}]},
             "odd": {"rows": [1]},
             "old": {"epochs_missing": 2, "rows": [{"id": "old\x1b[2J"}]},

@@ -16,6 +16,7 @@ const SIGNS = new Map([
   ["shifted", "Round trips changed together, and unevenly from country to country, as they do when machines move."],
   ["mass-join", "Many relays began to claim one place in one epoch."],
   ["went-dark", "Most of the country's verified relays have been offline or gone for two epochs."],
+  ["doubted", "Most of the country's relays answer but are not verified, or far more of the network's than lately."],
 ]);
 
 function listed(request: Request, { network, rows }: Sheet<AlarmedRelay>, epoch: number): Child[] {
