@@ -25,7 +25,7 @@ Nobody had tried to break the bound as the manual finally worded it. Nobody had 
 | Padding toward each new partner sheds no past. | 160 ms, also from the first epoch on, to raise what the town finds usual | It holds. |
 | Nobody redraws a panel until it is lucky. | Answering only in lucky epochs | [Broken](bugs/newcomers-wait-offline-for-luck.md) |
 | The cost is near linear. | Tiny cohorts; a town for each colluder | [Memory is quadratic](bugs/hostile-rosters-take-quadratic-memory.md). At 30,000 relays the time less than doubled. |
-| Every machine gives the same bytes. | Reading for overflow, order of evaluation and shared writes | Nothing was found below 65,536 witnesses in one town, where a 32-bit machine's odds would overflow. |
+| Every machine gives the same bytes. | Reading for overflow, order of evaluation and shared writes | Nothing was found below 65,536 witnesses in one town, where a 32-bit machine's odds would overflow. That shift was widened to 64 bits before the release. |
 
 So the 0.28% of ringed movers who were [once proven](proven-tier.md) break neither the theorem nor its assumption. That was one liar of 350, which the measured rate gives in one epoch of ten.
 

@@ -84,7 +84,7 @@ The first design let a list name any number of requests, and had the block cut t
 So a leader asks for what it lacks from members whose lists name it. From the fourth view on it prefers the lists that name least of what has not come. A member has each request that it names on its disk.
 
 Eight bytes of tag are enough. To take an honest id, a leader needs a second preimage within the epoch, and only while that id has a request waiting.
-An operator can find a collision for its own id, and so enrol an address that the directory lacks. That entry is unlisted from its next close on.
+An operator can find a collision for its own id, and so enrol an address that the directory lacks. That entry is unlisted from its next close on. [Version 4 has longer tags](bugs/a-tags-collision-enrols-an-unlisted-address.md).
 
 ## Listed in 11 of the last 12
 

@@ -32,6 +32,7 @@ struct Context {
   Seat leader(View view) const { return {leader_order[view.value % leader_order.size()]}; }
   bool takes_reports() const { return state.epoch != Epoch{0} && rules != nullptr; }
   bool has_tickets() const { return rules != nullptr && rules->has_tickets; }
+  bool has_short_tags() const { return rules != nullptr && rules->has_short_tags; }
   bool has_old_form() const { return !has_tickets(); }  // Of its block, as under versions 1 and 2 of the rules.
   std::vector<Auditee> subjects() const;
   std::optional<RelayIndex> relay_with(const PublicKey& key) const;

@@ -24,7 +24,10 @@ std::uint32_t change_slot(const Context& context, std::string_view id) {
 
 ChangeName name_of(const Context& context, const Change& change) {
   const Digest tag = hash_of("change-tag", context.state.beacon, listing_needed(change, context.state.roster));
-  return {change_slot(context, change.id()), Reader(tag.bytes).get<std::uint64_t>()};
+  ChangeName name{change_slot(context, change.id())};
+  Reader(tag.bytes).get_all(name.tag, name.rest_of_tag);
+  if (context.has_short_tags()) name.rest_of_tag = 0;
+  return name;
 }
 
 ChangeQuota ChangeQuota::of(std::uint32_t most_changes, std::size_t relays) {

@@ -10,6 +10,7 @@ namespace driftway {
 struct ChangeName {
   std::uint32_t slot = 0;
   std::uint64_t tag = 0;
+  std::uint64_t rest_of_tag = 0;  // Zero under rules with short tags.
 
   auto operator<=>(const ChangeName&) const = default;
 };
@@ -26,6 +27,7 @@ struct List {
   // Under versions 1 and 2 of the rules, and only then, in place of `changes`. Ascending: what waiting enrolments need,
   // and the member's directory has.
   std::optional<std::vector<Digest>> listings;
+  bool has_short_tags = false;  // As the rules say.
 
   void write(Writer& writer) const;
   static List read(Reader& reader);

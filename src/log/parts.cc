@@ -30,7 +30,8 @@ void check_list(const Context& context, const Part& part) {
   require(std::max(list.reports.bound(), list.listed.bound()) <= context.state.roster.size() &&
               list.nonces.bound() <= nonce_slots(context),
           "the list names a relay outside the roster");
-  require(list.listings.has_value() == context.has_old_form(), "the list has the form of other rules");
+  require(list.listings.has_value() == context.has_old_form() && list.has_short_tags == context.has_short_tags(),
+          "the list has the form of other rules");
   if (list.listings) return check_old_list(context, list);
   const std::vector<ChangeName>& names = list.changes;
   require(std::ranges::adjacent_find(names, std::greater_equal{}, &ChangeName::slot) == names.end() &&

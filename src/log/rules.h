@@ -25,6 +25,8 @@ struct Rules {
   // From version 3 on. No later one may turn it off: see journal/tickets.md.
   bool has_tickets = false;
   bool ignores_replaced_relays = false;  // From version 4 on: see Context::replaced.
+  bool has_short_tags =
+      false;  // Only version 3 names a change by 8 bytes, among which its sender can find a collision.
 };
 
 // The versions that a program knows, from 1 up.

@@ -53,6 +53,7 @@ class Chain {
     }
     for (std::uint32_t seat = 0; seat < context->thresholds.quorum(); ++seat) {
       List list{context->state.closes_at, slots_of(made[Section::kReports]), {}, first_slots(relays), relays};
+      list.has_short_tags = context->has_short_tags();
       if (edit) edit(seat, list);
       if (context->has_old_form() && !list.listings) list.listings.emplace();
       made[Section::kLists].push_back(sign(seat_key(seat), Purpose::kList, seat, list));

@@ -46,7 +46,7 @@ TEST(Forms, OneByteHoldsEveryRoundTripClosely) {
 }
 
 TEST(Forms, AListHasEachSetAsRunsOrBitsWhicheverIsShorter) {
-  const List list{WallTime{Milliseconds{1}}, set_of({0, 2, 4, 9}), {{5, 6}}, first_slots(100), 100, true, {}};
+  const List list{WallTime{Milliseconds{1}}, set_of({0, 2, 4, 9}), {{5, 6}}, first_slots(100), 100, true, {}, {}, true};
   const std::string hex =
       "01000000000000008000"
       "01021502"
@@ -129,6 +129,44 @@ TEST(DueChanges, AListHasOneQuotaForJoinsAndAnotherForTheRoster) {
   EXPECT_THROW(check({{20, 1}, {20, 2}}), Invalid);
   EXPECT_EQ(ChangeQuota::of(128, 9000).of_joins, 562);
   EXPECT_EQ(ChangeQuota::of(128, kMostRelays - 1).of_joins, 1);
+}
+
+TEST(Forms, AListHasEachNameAsAStepAndSixteenBytes) {
+  const List list{.changes = {{5, 6, 7}, {305, 8, 9}}};
+  const std::string hex =
+      "00000000000000008100010001000100"
+      "02"
+      "0506000000000000000700000000000000"
+      "ac0208000000000000000900000000000000"
+      "0000000000";
+  EXPECT_EQ(to_hex(encode(list)), hex);
+  EXPECT_EQ(decode<List>(from_hex(hex)).changes, list.changes);
+  EXPECT_THROW(decode<List>(encode(List{.changes = {{5}, {4}}})), Invalid);
+}
+
+// An operator can find two entries whose tags begin alike with 2^32 hashes, and have the directory list one of them.
+TEST(DueChanges, ACollisionInEightBytesEnrolsNothingThatTheDirectoryLacks) {
+  const Chain chain(small_genesis(20, 7));
+  const Change unlisted{Enrolment::of(key_of(25), description_of(3))};
+  const Digest hash =
+      hash_of("change-tag", chain.context->state.beacon, listing_needed(unlisted, chain.context->state.roster));
+  const Body body = chain.body_with({chain.change(key_of(25), unlisted)}, 0, [&](std::uint32_t, List& list) {
+    list.changes = {{change_slot(*chain.context, unlisted.id()), Reader(hash.bytes).get<std::uint64_t>()}};
+  });
+  EXPECT_THAT([&] { check_block(*chain.context, make_block(*chain.context, body)); },
+              ThrowsMessage<Invalid>(HasSubstr("directories do not list")));
+}
+
+TEST(DueChanges, EachVersionTakesOnlyListsWithItsOwnTags) {
+  for (const RuleVersion version : {RuleVersion{3}, RuleVersion{4}}) {
+    const Chain chain(small_genesis(4, 4, version));
+    const auto check = [&](bool has_short_tags) {
+      check_part(*chain.context, Section::kLists,
+                 chain.sign(chain.seat_key(0), Purpose::kList, 0, List{.has_short_tags = has_short_tags}));
+    };
+    EXPECT_NO_THROW(check(version == RuleVersion{3}));
+    EXPECT_THROW(check(version != RuleVersion{3}), Invalid);
+  }
 }
 
 }  // namespace

@@ -17,7 +17,10 @@ const Bitmap kTickets = every_other_of(kMostRelays + 3 * kMostSeats);
 const Bitmap kChanges = every_other_of(kMostRelays + kChangeSlots);
 
 Part longest_list(std::uint32_t seat) {
-  const std::vector<ChangeName> changes(kMostRelays / 32 + kMostRelays / 16);
+  std::vector<ChangeName> changes(kMostRelays / 32 + kMostRelays / 16);
+  for (std::uint32_t slot = 0; ChangeName & name : changes) {  // With as many steps of two bytes as there can be.
+    name.slot = slot += slot < kMostRelays + kChangeSlots ? 128 : 1;
+  }
   return {seat,
           encode(List{.reports = kRelays, .changes = changes, .listed = kRelays, .nonces = kTickets}, Signature{})};
 }

@@ -44,7 +44,8 @@ Rules third_rules() {
                 return rule3::explain(parameters.model, kSubjectsOfRule3(auditees), draw, measurements, epoch);
               },
           .changes = {.passes_on_earlier_claims = false},
-          .has_tickets = true};
+          .has_tickets = true,
+          .has_short_tags = true};
 }
 
 Rules with_old_rule(auto old_judge, auto old_explain) {
