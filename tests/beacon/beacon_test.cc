@@ -93,10 +93,16 @@ TEST(Beacon, WorksInLargeCommittees) {
   for (const std::uint32_t seats : {10, 33, 64, 255, 256, 1024}) expect_first_and_last_seats_agree(seats);
 }
 
-// Takes minutes: run it with --gtest_also_run_disabled_tests.
-TEST(Beacon, DISABLED_WorksAtEverySize) {
-  for (std::uint32_t seats = 1; seats <= kMaxRecipients; ++seats) expect_first_and_last_seats_agree(seats);
+constexpr std::uint32_t kSlices = 16;  // Which run side by side.
+class BeaconSizes : public ::testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(BeaconSizes, AllWork) {
+  for (std::uint32_t seats = GetParam(); seats <= kMaxRecipients; seats += kSlices) {
+    expect_first_and_last_seats_agree(seats);
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(From, BeaconSizes, ::testing::Range(1U, kSlices + 1), ::testing::PrintToStringParamName());
 
 TEST(Beacon, TheOrderOfDealingsDoesNotMatter) {
   std::vector<Dealing> dealings = TestCommittee(7).dealings(3);
