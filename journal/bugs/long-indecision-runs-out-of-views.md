@@ -8,4 +8,4 @@ Status: fixed
   Colluders may show its notarization later. A leader that lacks the block then passes over the view, which its nullification justifies. The models have too few views to reach this.
 - **Cost.** A leader of the last release would insist on that block, and lose its view.
 - **Tests.** `Candidates.DoNotPileUpWhileAnEpochStaysUndecided`, `Consensus.KeepsABlockUntilItsViewIsOldAndNullified` and `Consensus.ALeaderPassesOverANotarizedBlockThatWasGivenUp`. A build that keeps blocks for 0 views, and not 16, passed the simulator's seeds 1 to 200.
-- **Untested.** These tests still pass if `Voter::advance` never drops a block.
+  `Colluders.WhoKeepAnEpochUndecidedPileUpNoBlocks` runs whole nodes through 100 views.

@@ -9,4 +9,4 @@ Status: fixed
 - **Cost.** Such a network seals 8 s later. In a real stall every node follows the votes until the seal, and checks the proposed blocks. A colluding member can bring that about in any epoch that is still unsealed 8 s after its close.
   Nodes of release 0.2.0 neither are nor use go-betweens. It was not run with hundreds of nodes.
 - **Tests.** `Addresses.MembersOfTwoFamiliesSealThroughANodeWithoutASeat`, which was the expected failure, its two neighbours, and `test_two_families_with_only_a_follower_that_has_both` on real nodes.
-- **Untested.** The three in the simulator still pass if a node that does not vote never fetches the proposed block.
+  `Addresses.AGoBetweenHandsOnTheProposedBlock` demands that no view is lost.

@@ -1,8 +1,9 @@
 # Two extra machines can still take a few seats from a running node
 
-Status: open
+Status: fixed
 
 - **Found by** a model that tested [the mend for second machines](second-machine-takes-seats.md) on real nodes.
-- **Likely cause.** In a term's last epoch, the loser and the third machine race for the one slot of a replacement. If the third wins, the taker reclaims the seat.
-- **No mend was tried.**
+- **Cause.** In a term's last epoch, the loser and the third machine raced for the one slot of a replacement. If the third won, the taker reclaimed the seat.
+- **Fix.** For an incoming seat, a store that has not just lost the ticket waits a minute before it draws a replacement.
+- **What remains.** After a stall the epoch closes at once, so nobody can wait, and the three race as before. No seat votes twice.
 - **Test.** `Tickets.StayWithARunningNodeBesideTwoOtherMachines`.

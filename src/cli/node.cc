@@ -75,6 +75,7 @@ void run_node_command(const NodeOptions& options) {
   if (options.is_new) origin = Origin::kNew;
   if (options.recover) origin = Origin::kRecovered;
   if (options.moved) origin = Origin::kMoved;
+  if (options.never_restored) origin = Origin::kVouched;
   if (options.prepare_only) {
     allow_many_descriptors();
     trusted_environment(config, origin);

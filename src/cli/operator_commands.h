@@ -89,6 +89,7 @@ struct NodeOptions {
   bool is_new = false;
   bool recover = false;
   bool moved = false;
+  bool never_restored = false;
   bool prepare_only = false;
 };
 void run_node_command(const NodeOptions& options);

@@ -112,7 +112,11 @@ void add_node(CLI::App& program) {
           ->excludes(is_new);
   node.app
       ->add_flag("--moved", node.options->moved,
-                 "Vote at once: the folder was moved or remounted, never restored, and no other copy will run")
+                 "The folder of a stopped node was copied here, and the original deleted")
+      ->excludes(is_new, recover);
+  node.app
+      ->add_flag("--never-restored", node.options->never_restored,
+                 "End a doubt and vote at once: the folder never came from a backup, and no copy of it has run or will")
       ->excludes(is_new, recover);
   node.app->add_flag("--prepare-only", node.options->prepare_only,
                      "Stop once the store is ready, for a service to run");

@@ -49,7 +49,7 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys) try {
   if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
   const bool existed = store_exists(folder);
-  if (!existed && (!origin || origin == Origin::kMoved)) {
+  if (!existed && origin != Origin::kNew && origin != Origin::kRecovered) {
     throw Error(
         "{} holds no store. If this node's keys have never run on this genesis, as after a relaunch, start it once "
         "with --new. "

@@ -10,13 +10,14 @@ namespace driftway {
 
 inline constexpr std::string_view kWhatADoubtCosts =
     "Its keys do not vote until the log has freed them, which takes an epoch or two. Should the log be waiting for "
-    "them, start the node once with --moved, but only if the folder was never restored, its keys have not run "
+    "them, start the node once with --never-restored, but only if that is true of the folder, its keys have not run "
     "elsewhere since, and no copy of it will run";
 
 // Opens a node's store. With no `origin` it must be there already: a node that made one over a lost one would forget
 // its votes. kNew makes one for `keys`, and refuses if there is one. kRecovered makes one or takes what is there,
 // setting a damaged one aside, and the node then abstains until its lost votes cannot matter. kMoved takes a copy
-// as it is. A folder that may be a copy, and has no `origin`, is opened as kDoubted.
+// as it is, and kVouched also ends every doubt. A folder that may be a copy, and has no `origin`, is opened as
+// kDoubted.
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys = {});
 

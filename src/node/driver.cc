@@ -82,10 +82,12 @@ Driver::Driver(const NodeConfig& config, Environment& environment)
   add_counters([this] { return probes_->counters(); });
   add_counters([this] { return environment_.links->counters(); });
   for (std::uint32_t worker = 0; worker < config.worker_threads; ++worker) {
-    workers_.emplace_back([this, threads = config.worker_threads](const std::stop_token& stop) {
-      loop_threads = threads;
-      work(stop);
-    });
+    for (Channel<Job>* queue : {&jobs_, &judgings_}) {
+      workers_.emplace_back([this, queue, threads = config.worker_threads](const std::stop_token& stop) {
+        loop_threads = threads;
+        work(*queue, stop);
+      });
+    }
   }
 }
 
@@ -164,7 +166,7 @@ std::optional<Admission> Driver::step(Event event) {
   advance_commits();
 
   for (const Endpoint& remote : effects.dials) environment_.links->dial(remote);
-  for (Job& job : effects.jobs) jobs_.send(std::move(job));
+  for (Job& job : effects.jobs) (job.judges ? judgings_ : jobs_).send(std::move(job));
   if (effects.probe_plan) probes_->start(std::move(*effects.probe_plan));
   for (const std::string& notice : effects.notices) spdlog::info("{}", notice);
   for (const std::string& warning : effects.warnings) spdlog::warn("{}", warning);
@@ -195,8 +197,8 @@ void Driver::end_commit() {
   publish_view();
 }
 
-void Driver::work(const std::stop_token& stop) {
-  while (std::optional<Job> job = jobs_.receive(stop)) {
+void Driver::work(Channel<Job>& queue, const std::stop_token& stop) {
+  while (std::optional<Job> job = queue.receive(stop)) {
     std::exception_ptr cause;
     try {
       post((*job)());

@@ -49,7 +49,7 @@ class Driver final : private LinkHandler {
 
   void post(Event event);
   void post_from(LinkId link, Task task);
-  void work(const std::stop_token& stop);
+  void work(Channel<Job>& queue, const std::stop_token& stop);
   std::optional<Admission> step(Event event);
   void end_stall();
   bool may_be_overtaken(const NodeView& view) const;
@@ -77,6 +77,7 @@ class Driver final : private LinkHandler {
   Channel<Task> inbox_;
   GuestLane guests_;
   Channel<Job> jobs_;
+  Channel<Job> judgings_;
   std::atomic<std::size_t> waiting_submissions_ = 0;
   std::atomic<bool> has_stopped_ = false;
 

@@ -50,7 +50,12 @@ struct Send {
 };
 
 // Slow work that shares nothing mutable, to run on any thread. Jobs may finish in any order.
-using Job = std::function<Finished()>;
+struct Job {
+  std::function<Finished()> work;
+  bool judges = false;  // That takes seconds, and a vote may need any other job. So none of those waits behind it.
+
+  Finished operator()() const { return work(); }
+};
 
 struct Admission {
   enum class Kind : std::uint8_t {

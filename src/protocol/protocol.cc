@@ -265,12 +265,12 @@ std::vector<Write> prepare_store(const Network& network, const Archive& archive,
     }
     std::ranges::sort(*head.hosted);
   }
-  if (origin != Origin::kRecovered && archive.get({Table::kTickets})) {
+  if ((origin == Origin::kDoubted || origin == Origin::kVouched) && archive.get({Table::kTickets})) {
     writes.push_back(set_tickets_suspended(archive, head, origin == Origin::kDoubted));
-  } else if (origin != Origin::kNew) {
-    if (origin == Origin::kMoved) revive_suspended_keys(archive, head);
+  } else if (origin != Origin::kNew && origin != Origin::kMoved) {
+    if (origin == Origin::kVouched) revive_suspended_keys(archive, head);
     writes.push_back(origin == Origin::kDoubted ? suspend_free_keys(archive, head) : Write{kSuspendedKeys});
-    if (origin != Origin::kMoved) head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
+    if (origin != Origin::kVouched) head.quarantine = Quarantine{Random(entropy, "nonce").digest()};
   }
   writes.push_back(write_of(Table::kHead, {}, head));
   return writes;

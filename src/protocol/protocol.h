@@ -22,8 +22,9 @@ class Protocol {
 enum class Origin : std::uint8_t {
   kNew,        // These keys have never voted.
   kRecovered,  // They may have, and the votes are lost.
-  kMoved,      // The store is a copy that has all of their votes, and the only one that will run.
-  kDoubted,    // The store may be such a copy, or a backup. It counts as kRecovered, until kMoved follows.
+  kMoved,      // The store is a whole copy of the last one, and takes its place. Any doubt about that one stays.
+  kDoubted,    // The store may be such a copy, or a backup. It counts as kRecovered, until kVouched follows.
+  kVouched,    // It has every vote that these keys cast under its tickets, whatever doubt it has come under.
 };
 
 // What to commit to an empty store, or to one that was restored or copied.

@@ -41,6 +41,19 @@ std::vector<const Relay*> pool_of(const std::vector<const Relay*>& relays, Epoch
   return pool;
 }
 
+std::vector<const Relay*> usual_pool(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
+  return pool_of(all_of(roster), epoch, std::max<std::size_t>(seats, least_pool(roster)), beacon);
+}
+
+// Empty if too few do.
+std::vector<const Relay*> pool_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
+                                          const Digest& beacon) {
+  std::vector<const Relay*> ready = all_of(roster);
+  std::erase_if(ready, [&](const Relay* relay) { return relay->last_signal < version || !is_steady(*relay); });
+  const std::size_t least = least_pool(roster);
+  return ready.size() < least ? std::vector<const Relay*>{} : pool_of(ready, epoch, least, beacon);
+}
+
 }  // namespace
 
 CommitteeKeys keys_of(const Committee& committee) {
@@ -63,17 +76,23 @@ Committee first_committee(const Roster& founders, std::uint32_t seats, const Dig
 }
 
 Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats, const Digest& beacon) {
-  return seat_from(pool_of(all_of(roster), epoch, std::max<std::size_t>(seats, least_pool(roster)), beacon), seats,
-                   beacon);
+  return seat_from(usual_pool(roster, epoch, seats, beacon), seats, beacon);
 }
 
 std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
                                                    std::uint32_t seats, const Digest& beacon) {
-  std::vector<const Relay*> ready = all_of(roster);
-  std::erase_if(ready, [&](const Relay* relay) { return relay->last_signal < version || !is_steady(*relay); });
-  const std::size_t least = least_pool(roster);
-  if (ready.empty() || ready.size() < least) return std::nullopt;
-  return seat_from(pool_of(ready, epoch, least, beacon), seats, beacon);
+  std::vector<const Relay*> pool = pool_that_knows(version, roster, epoch, beacon);
+  return pool.empty() ? std::nullopt : std::optional(seat_from(std::move(pool), seats, beacon));
+}
+
+bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats) {
+  std::vector<const Relay*> usual = usual_pool(roster, epoch, seats, {});
+  const std::vector<const Relay*> knowing = pool_that_knows(version, roster, epoch, {});
+  std::ranges::sort(usual, {}, &Relay::last_report);
+  // By the median, since nobody reports in the epoch after a stall.
+  const auto is_dead = [&](const Relay* relay) { return relay->last_report < usual[usual.size() / 2]->last_report; };
+  return std::ranges::count_if(knowing, is_dead) * std::int64_t{std::ssize(usual)} >
+         std::ranges::count_if(usual, is_dead) * std::int64_t{std::ssize(knowing)};
 }
 
 }  // namespace driftway

@@ -52,7 +52,7 @@ class StoreTest(NetworkTest):
             node.set("data", "elsewhere")
 
         for node in nodes:
-            promise("--moved" in node.tool("doctor").stdout, "doctor does not name the doubt")
+            promise("--never-restored" in node.tool("doctor").stdout, "doctor does not name the doubt")
         restored.start()
         for node in others:
             promise(node.tool("node", "--moved", "--prepare-only").returncode == 0, "the move is refused")
@@ -74,12 +74,12 @@ class StoreTest(NetworkTest):
             shutil.copytree(node.data, node.folder / "remounted")
             node.set("data", "remounted")
             node.start()
-        advice = until(lambda: all("--moved" in node.status().get("waits_because", "") for node in nodes))
+        advice = until(lambda: all("--never-restored" in node.status().get("waits_because", "") for node in nodes))
         promise(advice, "the nodes do not start, or do not say what the log waits for")
         paused = nodes[0].epoch()
         for node in nodes[1:]:
             node.stop()
-            node.start("--moved")
+            node.start("--never-restored")
         voting = until(lambda: all(node.epoch() > paused and node.status().get("voting") for node in nodes))
         promise(voting, "the nodes do not vote again")
 

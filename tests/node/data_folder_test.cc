@@ -76,7 +76,8 @@ TEST(DataFolder, ACopyStartsButVotesOnlyOnItsOperatorsWord) {
   EXPECT_FALSE(is_quarantined_after(Origin::kMoved, keys));
 
   EXPECT_TRUE(is_quarantined_after({}, keys));
-  const Head revived = open_data_folder(copy, network, Origin::kMoved, keys)->load<Head>(Table::kHead).value();
+  EXPECT_TRUE(open_data_folder(copy, network, Origin::kMoved, keys)->load<Head>(Table::kHead)->quarantine);
+  const Head revived = open_data_folder(copy, network, Origin::kVouched, keys)->load<Head>(Table::kHead).value();
   EXPECT_FALSE(revived.quarantine);
   EXPECT_THAT(revived.hosted.value(), testing::ElementsAreArray(keys));
 }

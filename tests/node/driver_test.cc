@@ -239,6 +239,18 @@ TEST_F(DriverTest, RunsJobsElsewhereAndResumesThemOnItsOwnThread) {
   EXPECT_TRUE(record.await("resumed at home"));
 }
 
+TEST_F(DriverTest, NoOtherJobWaitsBehindJudgings) {
+  start([&, has_begun = false](Now, const Event&, Effects& effects) mutable {
+    if (std::exchange(has_begun, true)) return;
+    const auto judge = [&] {
+      return Finished{[&, was_passed = record.await("checked")] { record.add(was_passed ? "passed" : "waited"); }};
+    };
+    effects.jobs.assign(8, {judge, true});
+    effects.jobs.emplace_back([&] { return Finished{[&] { record.add("checked"); }}; });
+  });
+  EXPECT_TRUE(record.await("passed"));
+}
+
 TEST_F(DriverTest, AJobThatThrowsStopsTheNode) {
   prepare(
       [](Now, const Event&, Effects& effects) { effects.jobs.emplace_back([]() -> Finished { throw Error("bug"); }); });

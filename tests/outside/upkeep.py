@@ -160,7 +160,7 @@ def kill_leaders(net: Nodes, dice: Random) -> None:
 
 
 def copy_many_folders(net: Nodes, dice: Random) -> None:
-    """Over f seats are moved with no flag, so the log pauses. They then get --moved, one by one."""
+    """Over f seats are moved with no flag, so the log pauses. They are then vouched for, one by one."""
     nodes = sorted(net.hosts, key=lambda node: -len(node.seen.get("seats", [])))[: dice.choice([5, 8, 99])]
 
     def move(node: Node) -> None:
@@ -177,7 +177,7 @@ def copy_many_folders(net: Nodes, dice: Random) -> None:
         time.sleep(dice.uniform(0.5, 3) * net.shape.epoch_s)
         for node in dice.sample(nodes, len(nodes)):
             node.stop(signal.SIGTERM)
-            node.start("--moved")
+            node.start("--never-restored" if node.program != net.released else "--moved")
             time.sleep(dice.uniform(0, 2))
 
 

@@ -112,7 +112,7 @@ std::string QuarantineGuard::reason_to_pause() const {
                      need() == Need::kCopies
                          ? "so every other seat must be up"
                          : "too many to go on without risking a fork: the log is paused until a relaunch, unless nodes "
-                           "whose sound folders were taken for copies are started with --moved");
+                           "whose sound folders were taken for copies are started with --never-restored");
 }
 
 void QuarantineGuard::hold_every_key_back() {

@@ -23,8 +23,9 @@ struct LocalState {
   std::optional<HeldTickets> tickets;  // Empty until the network's rules have them.
   ChangeQueue waiting_changes;
   std::optional<SteadyTime> caught_up_at;
-  Epoch caught_up_in;   // The last time.
-  Epoch last_attended;  // In which this store reported, or this run was level before the close.
+  Epoch caught_up_in;                        // The last time.
+  std::set<Ticket> drawn_since_catching_up;  // In the first epochs.
+  Epoch last_attended;                       // In which this store reported, or this run was level before the close.
   KeyWatch key_watch;
   std::string incomplete_because;  // Of the last epoch, if this run sealed it.
 

@@ -49,6 +49,11 @@ class Outbox {
       }
     });
   }
+  template <typename Work, typename Then>
+  void run_judging(const Lifetime& owner, Work work, const Then& then) {
+    run(owner, std::move(work), then);
+    effects.jobs.back().judges = true;
+  }
 
   const Timeouts timeouts;
   Random random;

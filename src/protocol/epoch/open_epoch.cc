@@ -233,6 +233,12 @@ void OpenEpoch::dispatch_arrivals() {
       if (item == nullptr) continue;
       if (topic == Topic{Kind::kDealing}) dealer_.on_dealing({slot});
       if (topic.kind == Kind::kList) on_expanded(expander_.on_pooled(*item));
+      // An outside prober's report, or after a restart it would pass for one that was made while the store was away.
+      if (topic.kind == Kind::kReport && stage_ == Stage::kOpen && roles_.relays.contains({slot})) {
+        Bitmap own;
+        own.add(slot);
+        journal_.keep_pooled(Section::kReports, own);
+      }
       voter_.on_item(topic, *item);
       sealer_.on_item(topic, *item);
     }

@@ -30,6 +30,16 @@ bool is_meagre(const Context& context, const ProbeResults& results) {
   return 100 * asked < bars.least_asked_percent * partners || 100 * answered < bars.least_answered_percent * partners;
 }
 
+// These reports are the last before the draw for new rules. If that would seat the dead in place of living relays that
+// have yet to upgrade, it could stall the log for good. So the node takes its signal back, and the notice begins again.
+RuleVersion rules_to_signal(const Context& context) {
+  const State& state = context.state;
+  const bool is_rash = context.rules->draws_for_new_rules && state.upgrade &&
+                       state.upgrade->starts == state.epoch + 2 &&
+                       would_seat_more_dead(state.upgrade->version, state.roster, state.epoch, context.genesis().seats);
+  return is_rash ? state.rules : context.network->rules.newest();
+}
+
 }  // namespace
 
 SteadyTime Reporter::reports_due() const { return cutoff_.expected_close() - outbox_.timeouts.report_slack; }
@@ -46,16 +56,27 @@ SteadyTime Reporter::probing_ends() const {
 // The clock may have been wrong before the step or after it. A plan that ends too soon is the safer mistake, because
 // meagre results are measured again.
 void Reporter::plan_again_if_the_clock_stepped() {
-  if (!signed_.empty() || reports_due() <= outbox_.now.steady + outbox_.timeouts.before_probing) return;
-  if (planned_->ends <= planned_->starts) return plan(std::min(probing_ends(), end_of_ample_window()));
+  if (!signed_.empty() || cutoff_.expected_close() <= outbox_.now.steady) return;
+  const bool has_time = reports_due() > outbox_.now.steady + outbox_.timeouts.before_probing;
+  if (planned_->ends <= planned_->starts) {
+    if (has_time && !has_every_report()) plan(std::min(probing_ends(), end_of_ample_window()));
+    return;
+  }
   const Milliseconds slack = outbox_.timeouts.report_slack;
   if (planned_->ends <= reports_due() + slack / 2 && planned_->ends + planned_->overtime <= reports_due() + slack)
     return;
-  // A new plan drops the samples so far. Seven eighths of a window hold enough of them.
+  // A new plan drops the samples so far. Seven eighths of a window hold enough of them, and half are better than no
+  // report, as when a virtual machine resumes just before the close.
   const Milliseconds window = planned_->ends - planned_->starts;
-  const bool is_worth_keeping =
-      outbox_.now.steady >= planned_->starts + window / 2 && reports_due() >= planned_->starts + 7 * window / 8;
-  is_worth_keeping ? shorten_plan() : plan(probing_ends());
+  const SteadyTime enough_at = planned_->starts + (has_time ? 7 * window / 8 : window / 2);
+  if (outbox_.now.steady >= planned_->starts + window / 2 && reports_due() >= enough_at) return shorten_plan();
+  if (has_time) plan(probing_ends());
+}
+
+// From before a restart, or from an outside prober.
+bool Reporter::has_every_report() const {
+  return std::ranges::all_of(roles_.relays,
+                             [this](const auto& own) { return pool_.held(kReports).has(own.first.value); });
 }
 
 ProbePlan Reporter::plan_of(SteadyTime starts, SteadyTime ends) const {
@@ -77,9 +98,7 @@ void Reporter::shorten_plan() {
 void Reporter::plan(SteadyTime ends) {
   ProbePlan plan = plan_of(outbox_.now.steady + outbox_.timeouts.before_probing, ends);
   planned_ = {plan.starts, plan.ends};
-  const bool all_reported = std::ranges::all_of(  // Before a restart.
-      plan.tasks, [this](const ProbeTask& task) { return pool_.held(kReports).has(task.relay.value); });
-  if (all_reported || plan.ends < plan.starts) plan.ends = plan.starts;
+  if (has_every_report() || plan.ends < plan.starts) plan.ends = plan.starts;
   plan.overtime = std::clamp(reports_due() - plan.ends, Milliseconds{}, outbox_.timeouts.report_release);
   planned_->overtime = plan.overtime;
   outbox_.effects.probe_plan = std::move(plan);
@@ -99,10 +118,11 @@ void Reporter::on_results(const ProbeResults& results) {
 bool Reporter::others_are_reporting() const { return 3 * pool_.held(kReports).count() > context_.state.roster.size(); }
 
 void Reporter::sign(const ProbeResults& results) {
+  const RuleVersion signal = rules_to_signal(context_);
   std::vector<Part> reports;
   for (const auto& [relay, round_trips] : results.relays) {
     if (pool_.held(kReports).has(relay.value) || signed_.has(relay.value)) continue;
-    const Report report{results.epoch, relay, context_.network->rules.newest(), round_trips, !context_.has_old_form()};
+    const Report report{results.epoch, relay, signal, round_trips, !context_.has_old_form()};
     reports.push_back(publisher_.sign(*roles_.relays.at(relay), Purpose::kReport, relay.value, report));
     signed_.add(relay.value);
     const Milliseconds wait(outbox_.random.below(outbox_.timeouts.report_release.count()));

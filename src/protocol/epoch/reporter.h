@@ -34,6 +34,7 @@ class Reporter {
   SteadyTime probing_ends() const;
 
   SteadyTime end_of_ample_window() const;  // That is planned now.
+  bool has_every_report() const;
   void sign(const ProbeResults& results);
   void plan(SteadyTime ends);
   void shorten_plan();

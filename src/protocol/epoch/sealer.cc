@@ -24,7 +24,7 @@ void Sealer::begin(std::shared_ptr<const Block> final_block, const Precomputed& 
         return opened;
       },
       [this](const Opened& opened) { on_opened(opened); });
-  outbox_.run(
+  outbox_.run_judging(
       lifetime_, [ruling = precomputed.ruling] { return ruling.get(); },
       [this, judged = precomputed.judgement](Ruling ruling) {
         outbox_.note_step("judged");

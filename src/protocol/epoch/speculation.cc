@@ -85,13 +85,15 @@ Body Speculation::begin_body(Section section, const Bitmap& slots) {
 
 template <typename Result>
 void Speculation::start(const std::shared_future<Result>& work) {
-  outbox_.run(
-      lifetime_,
-      [work] {
-        work.wait();
-        return true;
-      },
-      [](bool /*done*/) {});
+  const auto wait = [work] {
+    work.wait();
+    return true;
+  };
+  if constexpr (std::is_same_v<Result, EncryptedShares>) {
+    outbox_.run(lifetime_, wait, [](bool /*done*/) {});
+  } else {
+    outbox_.run_judging(lifetime_, wait, [](bool /*done*/) {});
+  }
 }
 
 void Speculation::prepare(const std::shared_ptr<const Block>& block, const BySection<Bitmap>& pooled) {

@@ -5,6 +5,8 @@ namespace {
 
 constexpr int kCallsForTwins = 4;  // One can fail on a colluder, or on a node that has yet to enter the epoch.
 
+// After it has caught up. By then it has vied with its original for a report's slot, and one has drawn in answer.
+constexpr std::uint32_t kEpochsToTellAnImage = 2;
 constexpr Topic kTickets{Kind::kNonce};
 constexpr Key kTicketMoves{Table::kTickets, {}, 1};
 
@@ -32,12 +34,13 @@ void TicketGuard::advance() {
     // In a stall the node may never get level, and the others must still learn why its seats are silent.
     const bool is_stalled =
         !held_back_.empty() && cutoff_.has_closed() && outbox_.due(cutoff_.opened_at() + outbox_.timeouts.silence);
-    if (is_stalled && !std::exchange(has_drawn_for_the_needy_, true)) draw();
+    if (!is_stalled || std::exchange(has_drawn_for_the_needy_, true)) return;
+    turn_ = std::max(turn_, Turn::kNewStores);
+    draw();
     return;
   }
   if (!cutoff_.has_closed()) local_.last_attended = context_.epoch();
   look_for_twins();
-  const bool falls_due = !renewal_is_due_ && outbox_.due(cutoff_.expected_close() - outbox_.timeouts.report_slack);
   if (!std::exchange(has_drawn_for_the_needy_, true)) {
     if (!held_back_.empty()) {
       outbox_.warn(
@@ -46,9 +49,21 @@ void TicketGuard::advance() {
     }
     draw();
   }
-  renewal_is_due_ |= falls_due;
+  const Turn last = std::exchange(turn_, std::max(turn_, turn_now()));
   const auto is_filled = [&](std::uint32_t slot) { return pool_.held(kTickets).has(slot); };
-  if (falls_due || std::ranges::any_of(reclaim_if_filled_, is_filled)) draw();
+  if (turn_ != last || std::ranges::any_of(reclaim_if_filled_, is_filled)) draw();
+}
+
+TicketGuard::Turn TicketGuard::turn_now() const {
+  const Timeouts& timeouts = outbox_.timeouts;
+  const SteadyTime renewals = cutoff_.expected_close() - timeouts.report_slack;
+  if (outbox_.due(renewals)) return outbox_.due(renewals + timeouts.report_slack / 4) ? Turn::kImages : Turn::kRenewals;
+  return outbox_.due(cutoff_.opened_at() + timeouts.silence) ? Turn::kNewStores : Turn::kAtOnce;
+}
+
+bool TicketGuard::may_be_an_image(const PublicKey& key) const {
+  return context_.epoch() <= local_.caught_up_in + kEpochsToTellAnImage &&
+         !local_.drawn_since_catching_up.contains(named_for(key));
 }
 
 void TicketGuard::look_for_twins() {
@@ -87,23 +102,31 @@ Ticket TicketGuard::named_for(const PublicKey& key) const {
 }
 
 bool TicketGuard::yields_to(const Part& ticket) const {
-  const PublicKey& key = signer_of_ticket(context_, ticket.slot);
+  return moves_.has_taken(signer_of_ticket(context_, ticket.slot)) && !is_a_new_stores(ticket);
+}
+
+bool TicketGuard::is_a_new_stores(const Part& ticket) const {
   const auto drawn = body_of<Ticket>(ticket.bytes);
-  return moves_.has_taken(key) && drawn != echoing(named_for(key), drawn);
+  return drawn == echoing(named_for(signer_of_ticket(context_, ticket.slot)), drawn);
 }
 
 std::optional<TicketRank> TicketGuard::rank_to_draw(const PublicKey& key, bool has_a_twin) const {
   const auto usual_if = [](bool draws) { return draws ? std::optional(TicketRank::kUsual) : std::nullopt; };
   const std::optional<std::uint32_t> replacement = ticket_slot_of(context_, key, TicketRank::kReplacement);
+  const bool is_incoming = replacement && std::ranges::count(context_.keys, key) == 0;
   if (!local_.may_vote_for(key)) {
-    return replacement ? TicketRank::kReplacement : usual_if(renewal_is_due_ || moves_.has_lost(key));
+    if (!replacement) return usual_if(turn_ >= Turn::kRenewals || moves_.has_lost(key));
+    const bool waits = is_incoming && turn_ < Turn::kNewStores && !moves_.has_lost(key);
+    return waits ? std::nullopt : std::optional(TicketRank::kReplacement);
   }
   const Part* rival = replacement ? pool_.find(kTickets, *replacement) : nullptr;
   if (rival != nullptr && !yields_to(*rival)) return TicketRank::kReclaim;
-  if (named_for(key) == kBlankTicket || (has_a_twin && !moves_.has_taken(key))) return TicketRank::kUsual;
-  if (replacement) return usual_if(renewal_is_due_);
+  if (named_for(key) == kBlankTicket) return TicketRank::kUsual;
+  if (is_incoming && may_be_an_image(key)) return usual_if(turn_ >= Turn::kImages);
+  if (has_a_twin && !moves_.has_taken(key)) return TicketRank::kUsual;
+  if (replacement) return usual_if(turn_ >= Turn::kRenewals);
   const bool has_reported = pool_.held({Kind::kReport}).has(context_.relay_with(key).value().value);
-  return usual_if(renewal_is_due_ && !has_reported && !cutoff_.opened_too_late());
+  return usual_if(turn_ >= Turn::kRenewals && !has_reported && !cutoff_.opened_too_late());
 }
 
 void TicketGuard::draw() {
@@ -128,6 +151,7 @@ void TicketGuard::draw() {
     Ticket ticket = with_rank(Reader(local_.fresh_entropy().bytes).get<Ticket>(), *rank);
     if (!local_.may_vote_for(key) && !moves_.has_lost(key)) ticket = echoing(named_for(key), ticket);
     drawn.emplace(key, ticket);
+    if (context_.epoch() < local_.caught_up_in + kEpochsToTellAnImage) local_.drawn_since_catching_up.insert(ticket);
     parts.push_back(publisher_.sign(relay.key, Purpose::kNonce, slot, ticket));
   }
   hold_tickets(local_, outbox_, drawn);
@@ -153,16 +177,23 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
   const std::vector<PublicKey>& after = local_.head.hosted.value();
 
   Moves moves{next.epoch};
-  std::ranges::set_difference(after, before, std::back_inserter(moves.taken));
+  std::ranges::copy_if(after, std::back_inserter(moves.taken), [&](const PublicKey& key) {
+    return !std::ranges::binary_search(before, key) || (may_be_an_image(key) && named_for(key) != kBlankTicket);
+  });
   std::ranges::set_difference(before, after, std::back_inserter(moves.lost));
-  const auto is_settled = [&](const PublicKey& key) {
+  const auto logged_for = [&](const PublicKey& key) {
     const std::optional<std::uint32_t> slot = ticket_slot_of(context_, key);
-    const Part* logged = slot ? find_part(block.body[Section::kNonces], *slot) : nullptr;
+    return slot ? find_part(block.body[Section::kNonces], *slot) : nullptr;
+  };
+  const auto is_settled = [&](const PublicKey& key) {
+    const Part* logged = logged_for(key);
     return logged == nullptr || yields_to(*logged) || moves_.has_lost(key) ||
            ticket_slot_of(context_, key, TicketRank::kReplacement);
   };
   std::erase_if(moves.taken, is_settled);
-  std::erase_if(moves.lost, is_settled);
+  std::erase_if(moves.lost, [&](const PublicKey& key) {
+    return is_settled(key) || (may_be_an_image(key) && !is_a_new_stores(*logged_for(key)));
+  });
   if (!moves.taken.empty() || !moves.lost.empty()) outbox_.store({kTicketMoves, encode(moves)});
 }
 
@@ -191,20 +222,21 @@ std::string TicketGuard::reason_to_pause() const {
   if (seats - lacking.count() < quorum) {
     return fmt::format(
         "{} of the {} seats lack their tickets, too many to go on without risking a fork: the log is paused until a "
-        "relaunch, unless their old disks return, or sound folders that were taken for copies are started with --moved",
+        "relaunch, unless their old disks return, or sound folders that were taken for copies are started with "
+        "--never-restored",
         lacking.count(), seats);
   }
   const std::size_t heard = (pool_.held({Kind::kList}) - lacking).count();
   if (lacking.empty() || !roles_.is_member() || heard >= quorum) return {};
   return fmt::format(
       "this node has heard from {} of the {} seats, and it takes {}. {} more lack their tickets{}. Start the silent "
-      "seats' nodes, bring back old disks, or start sound folders that were taken for copies with --moved",
+      "seats' nodes, bring back old disks, or start sound folders that were taken for copies with --never-restored",
       heard, seats, quorum, lacking.count(), held_back_.empty() ? "" : ", its own among them");
 }
 
 std::string TicketGuard::why_seats_are_held_back() const {
   return "wait until a block holds a new ticket. Should the log pause for want of them, it takes their old disks, "
-         "--moved if the folder is sound, or a relaunch";
+         "--never-restored if the folder is sound, or a relaunch";
 }
 
 }  // namespace driftway

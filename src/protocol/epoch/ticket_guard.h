@@ -23,6 +23,9 @@ namespace driftway {
 // A key without a seat has one slot, so the same exchange takes two epochs. A store that lacks the ticket draws late.
 // If that *takes* it from a store that runs, the loser draws at once in the next epoch, and the taker yields to that
 // one ticket. A key gets its ranks an epoch before its seat, so the seat begins with the store that had it first.
+// For that, the loser's replacement must be the first: any other store waits a minute with that of an incoming seat.
+// A store that has just caught up may be an image, so whatever it draws for such a key counts as taken, it takes
+// back nothing from another holder, and it renews an incoming seat's ticket last.
 //
 // When old disks end a pause, the other seats have long since listed, so a block is valid without those reclaims. But
 // it then needs the old disks' votes, and a store that has reclaimed a seat objects to a block that leaves any out.
@@ -38,6 +41,9 @@ class TicketGuard final : public VoteGuard {
   void on_sealed(const Block& block, const State& next) override;
 
  private:
+  // A slot keeps its first ticket, so of the stores that could fill it, the one with the best right draws first.
+  enum class Turn : std::uint8_t { kAtOnce, kNewStores, kRenewals, kImages };
+
   // The keys without ranks whose tickets the block before `epoch` moved to this store, or from it.
   struct Moves {
     Epoch epoch;
@@ -50,11 +56,14 @@ class TicketGuard final : public VoteGuard {
 
   void hold_every_key_back() override;
   std::string why_seats_are_held_back() const override;
+  Turn turn_now() const;
+  bool may_be_an_image(const PublicKey& key) const;
   void look_for_twins();
   void give_way(const Bitmap& seats);
   void draw();
   Ticket named_for(const PublicKey& key) const;
   bool yields_to(const Part& ticket) const;
+  bool is_a_new_stores(const Part& ticket) const;
   std::optional<TicketRank> rank_to_draw(const PublicKey& key, bool has_a_twin) const;
   Bitmap seats_without_tickets() const;
 
@@ -69,7 +78,7 @@ class TicketGuard final : public VoteGuard {
   Bitmap demanded_reclaims_;
   bool awaits_twins_ = false;
   bool has_drawn_for_the_needy_ = false;
-  bool renewal_is_due_ = false;
+  Turn turn_ = Turn::kAtOnce;
 };
 
 }  // namespace driftway

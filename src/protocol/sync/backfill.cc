@@ -77,7 +77,7 @@ void Backfill::on_sealed(LinkId link, const Sealed& sealed) {
 // A program that lacks the epoch's rules has halted anyway.
 void Backfill::judge() {
   checking_ = true;
-  outbox_.run(
+  outbox_.run_judging(
       lifetime_,
       [network = peers_.overlay().context().network, state = state_.bytes(),
        record = Record{*decision_, block_->body, sealed_->openings, sealed_->seal}]() mutable {

@@ -57,6 +57,7 @@ void CatchUp::confirm(const OpenEpoch& open) {
   if (local_.caught_up_at || !level_.allows_taking_part() || !has_passed_checkpoint(local_)) return;
   local_.caught_up_at = outbox_.now.steady;
   local_.caught_up_in = context.epoch();
+  local_.drawn_since_catching_up.clear();
   outbox_.notice(fmt::format("caught up with the network at epoch {}", context.epoch().value));
 }
 

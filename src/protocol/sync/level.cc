@@ -67,12 +67,19 @@ bool Level::seats_agree(const Lately& lately, const Peers::Claim& counts) const 
          outbox_.due(std::max(awake_since_, entered_at_) + kRequestsToProveALead * outbox_.timeouts.request);
 }
 
-bool Level::peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat, Among among) const {
+bool Level::peers_say(Lately lately, const Peers::Claim& as_seats, const Peers::Claim& as_draws, Among among) const {
   lately.since = std::max(lately.since, outbox_.now.steady - usual_age());
-  const auto agrees = [&, claim = vouches()](const Peer& peer) {
-    return peer.has_spoken(lately) && claim(*peer.progress);
+  const auto agrees = [&](const Peer& peer) { return peer.has_spoken(lately) && as_draws(*peer.progress); };
+  return seats_agree(lately, as_seats) || (heeds_draws() && peers_.neighbours().sample_says(agrees, among));
+}
+
+// A node that did not see the epoch begin knows the close only by its wall clock, which may be slow.
+bool Level::is_before_close(const OpenEpoch& open, const Lately& lately) const {
+  if (open.closes_by() <= outbox_.now.steady) return false;
+  const Peers::Claim has_it_open = [is_level = vouches(), epoch = open.context().epoch()](const Progress& theirs) {
+    return is_level(theirs) && !theirs.has_reached(epoch, Stage::kClosed);
   };
-  return seats_agree(lately, counts_for_a_seat) || (heeds_draws() && peers_.neighbours().sample_says(agrees, among));
+  return entered_on_time_ || peers_say(lately, has_it_open, has_it_open, Among::kOwnFamilies);
 }
 
 std::size_t Level::seats_for_a_proof() const {
@@ -107,12 +114,14 @@ void Level::advance(const OpenEpoch& open) {
     seems_level_ = peers_agree(lately, vouches());
     if (seems_level_) {
       has_heard_of_epoch_ = true;
-      if (close > now) needs_proof_from_ = now + kTimeToSeal;
+      const bool is_open = is_before_close(open, lately);
+      if (is_open) needs_proof_from_ = now + kTimeToSeal;
       const bool word_is_enough =
-          close > now || (now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays));
+          is_open || (now < needs_proof_from_ && peers_agree(lately, vouches(), Among::kAllRelays));
       if (word_is_enough || has_proof(open.progress().stage, lately.since)) heard_until_ = now + lease();
-      // If a quorum could answer, the epoch would be sealed as soon.
-      seeks_proof_ = close <= now && seats_for_a_proof() < open.context().thresholds.quorum();
+      // Few stalls have a quorum that could answer, so one is called only if it is in sight, as when a seal is slow.
+      const std::size_t quorum = open.context().thresholds.quorum();
+      seeks_proof_ = !is_open && (seats_for_a_proof() < quorum || peers_.quorum_says(vouches(), lately.since));
     } else if (is_in_doubt && heeds_draws() && peers_.newest_heard() <= epoch) {
       peers_.canvass(vouches());
     }

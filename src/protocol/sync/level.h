@@ -39,7 +39,11 @@ class Level {
   std::size_t remembering_seats() const;
   bool heeds_draws() const;
   bool seats_agree(const Lately& lately, const Peers::Claim& counts) const;
-  bool peers_agree(Lately lately, const Peers::Claim& counts_for_a_seat, Among among = Among::kOwnFamilies) const;
+  bool peers_say(Lately lately, const Peers::Claim& as_seats, const Peers::Claim& as_draws, Among among) const;
+  bool peers_agree(const Lately& lately, const Peers::Claim& as_seats, Among among = Among::kOwnFamilies) const {
+    return peers_say(lately, as_seats, vouches(), among);
+  }
+  bool is_before_close(const OpenEpoch& open, const Lately& lately) const;
   std::size_t seats_for_a_proof() const;
   bool has_proof(Stage own, SteadyTime since) const;
   Milliseconds usual_age() const { return 3 * outbox_.timeouts.heartbeat / 2; }  // Of a peer's last word, at most.

@@ -1,5 +1,7 @@
 #include "protocol/sync/missing_verdicts.h"
 
+#include <expected>
+
 #include "log/replay.h"
 
 namespace driftway {
@@ -36,14 +38,22 @@ void MissingVerdicts::advance(const std::shared_ptr<const Network>& network, Epo
 void MissingVerdicts::judge(const std::shared_ptr<const Network>& network) {
   const std::optional<Bytes> state = archive_.get({Table::kState, next_});
   if (!state) return;
-  outbox_.run(
+  outbox_.run_judging(
       lifetime_,
-      [network, state, record = load_record(archive_, next_)]() mutable {
-        return replay(Context(network, decode<State>(*state)), std::move(record)).verdict;
+      [network, state, record = load_record(archive_, next_)]() mutable -> std::expected<Bytes, std::string> {
+        try {
+          return replay(Context(network, decode<State>(*state)), std::move(record)).verdict;
+        } catch (const std::runtime_error& damage) {
+          return std::unexpected(damage.what());
+        }
       },
-      [this](Bytes verdict) {
+      [this](std::expected<Bytes, std::string> verdict) {
         is_judging_ = false;
-        outbox_.store({{Table::kVerdict, next_}, std::move(verdict)});
+        if (verdict) {
+          outbox_.store({{Table::kVerdict, next_}, std::move(*verdict)});
+        } else {
+          outbox_.warn(fmt::format("the stored epoch {} does not recompute: {}", next_.value, verdict.error()));
+        }
         move_on();
       });
   is_judging_ = true;
