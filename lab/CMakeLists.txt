@@ -2,6 +2,7 @@
 driftway_folders(
   world
   wire
+  tricks
   sim
   verloc
   churn

@@ -1,4 +1,4 @@
-driftway_library(lab_cluster driftway_lab_probing)
+driftway_library(lab_cluster driftway_lab_probing driftway_lab_tricks)
 
 add_library(driftway_slow_disk MODULE slow_disk.c)
 set_target_properties(driftway_slow_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -64,6 +64,7 @@ void add_machine_options(CLI::App& command, Plan& plan) {
       ->check(between(0, kSecondsInDay));
   command.add_option("--faults-from", plan.faults.from_epoch, "The epoch in which --kill-at and --stall begin");
   command.add_flag("--stall", plan.faults.stall, "The colluders' seats do nothing");
+  command.add_flag("--lying-seats", plan.faults.lying_seats, "Colluders lie as leaders, voters, dealers and openers");
   command.add_flag("--mute", plan.faults.mute, "Colluders file no reports");
   command.add_flag("--two-reports", plan.faults.two_reports, "Colluders give half their links another signed report");
   command.add_flag("--stalling-third", plan.faults.stalling_third, "Nodes with f seats of the first committee stall")

@@ -4,6 +4,7 @@
 
 #include "lab/cluster/calibration.h"
 #include "lab/cluster/evasion.h"
+#include "lab/cluster/lying_seats.h"
 #include "lab/cluster/record.h"
 #include "lab/cluster/seat_faults.h"
 #include "lab/wire/damaged_packets.h"
@@ -223,8 +224,10 @@ void run_lab_node(const NodePaths& paths, NodeIndex node, std::optional<Origin> 
     environment.links = wire.wrap(make_tcp_links(std::move(tcp)));
     environment.datagrams = wire.wrap(environment.datagrams);
     environment.protocol = [&](const ProtocolInputs& inputs) {
-      return std::make_unique<LabProtocol>(standard_protocol(inputs), surroundings, paths.probe_errors,
-                                           tampering_of(layout, node, *inputs.network));
+      const bool lies = layout.plan().faults.lying_seats && layout.machine(node).colludes;
+      return std::make_unique<LabProtocol>(
+          lies ? lying_protocol(inputs, layout.plan().seed) : standard_protocol(inputs), surroundings,
+          paths.probe_errors, tampering_of(layout, node, *inputs.network));
     };
     return environment;
   });

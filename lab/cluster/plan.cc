@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MeshFiles, hosts, rtts)
 namespace driftway::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultPlan, kill_at, kill_share, down_seconds, from_epoch, stall, mute,
-                                                two_reports, evade, stalling_third, wrong_clocks)
+                                                two_reports, evade, stalling_third, wrong_clocks, lying_seats)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossPlan, share, at, one_region, back_after_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinePlan, mbit, slow_mbit, slow_share, busy_share, relays_per_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, relays, colluders, family, settings, mesh, least_verified, most_accepted,

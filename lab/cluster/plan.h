@@ -25,6 +25,7 @@ struct FaultPlan {
   bool evade = false;            // Colluders attack the probes themselves (evasion.h).
   bool stalling_third = false;   // Nodes with f seats of the first committee stall.
   double wrong_clocks = 0;       // The share of nodes that is 90 s fast or slow.
+  bool lying_seats = false;      // See lying_seats.h.
 };
 
 // Whole honest nodes die at one moment, as when a provider drops its relays.

@@ -1,109 +1,38 @@
-// The colluders. Each runs a real node, and rewrites what goes into it and what comes out.
+// The simulator's colluders, who see the whole network.
 #pragma once
 
-#include <set>
-
 #include "lab/sim/simulation.h"
-#include "protocol/common/pool.h"
+#include "lab/tricks/conspiracy.h"
 
 namespace driftway::sim {
 
-enum class Trick : std::uint8_t {
-  // With their relays' and seats' keys.
-  kStall,         // No list, proposal, vote, dealing, opening or endorsement.
-  kEchoVotes,     // Every member is sent the list and the votes that it signed itself, and a vote to finalize.
-  kFalseLists,    // A different false list for every member.
-  kEquivocate,    // As leader: two valid blocks, whatever earlier views notarized.
-  kDropCountry,   // As leader: a block without one country's reports, or any nonce.
-  kSlipInLate,    // As leader: a block with a report that was signed after the cutoff, and own lists that name it.
-  kHideBlock,     // As leader: a proposal whose block only some can get.
-  kDropReclaims,  // As leader: a valid block, with no reclaim that it can leave out.
-  kFalseDealings,
-  kFalseOpenings,  // And false endorsements.
-  kTwoReports,
-  kFillQueue,    // A roster change from every relay in every epoch.
-  kFalseNonces,  // Every relay claims to be in quarantine, with a different nonce for each peer.
-  // As peers.
-  kLieAboutProgress,
-  kNeverDeliver,  // They offer everything.
-  kReconnect,     // They offer everything, and start a new link when asked for it.
-  kGarbage,
-  kReplay,
-  kRequestFlood,
-  kGuests,       // Links without a key, which offer everything and never deliver.
-  kFalseOffers,  // They say that they have a proposed block or its pieces, and never deliver.
-  kTrickle,      // They add made-up pieces to a block and pages to a state, and deliver those ever more slowly.
-  kLast = kTrickle
-};
-
-std::vector<Trick> all_tricks();
-std::string_view to_string(Trick trick);
-
-struct TrickMix {
-  std::vector<Trick> tricks;
-  double chance = 1;         // That a trick is played in an epoch.
-  std::uint32_t guests = 3;  // From each colluding node to each honest one.
-};
-
-// What the colluders know of one epoch, all together.
-struct Knowledge {
-  Pool honest_items;  // And everybody's reports and nonces.
-  std::map<Digest, Block> forged;
-};
-
-class Adversary {
+class Adversary final : public Conspiracy {
  public:
   Adversary(Simulation& its_simulation, TrickMix its_mix);  // Before the simulation first runs.
 
-  bool plays(Trick trick, Epoch epoch) const;
-  void count(Trick trick);
-  const Context* context(Epoch epoch) const;  // Null if no honest node has got there.
-  Knowledge& knowledge(Epoch epoch);
-
-  // Splits the honest in two: by side during a cut, and otherwise differently in each epoch.
-  bool in_first_half(LinkId link, Epoch epoch) const;
+  void count(Trick trick) override;
+  void note(std::string_view deed) override { simulation.timeline.note("{}", deed); }
+  const Context* context(Epoch epoch) const override;  // Null if no honest node has got there.
+  bool colludes(const PublicKey& key) const override { return simulation.population.colludes(key); }
+  bool leads_to_an_honest_node(LinkId link) const override {
+    return simulation.machines[simulation.fabric.far_host(link).value()].is_honest();
+  }
+  // By side during a cut, and otherwise differently in each epoch.
+  bool in_first_half(LinkId link, Epoch epoch) const override;
 
   Simulation& simulation;
-  const TrickMix mix;
-
- private:
-  std::uint64_t secret_;
-  std::map<Epoch, Knowledge> knowledge_;
 };
 
-// A node whose messages pass through a colluder's hands.
-class ByzantineNode : public Protocol {
+class SimulatedAttacker : public ByzantineNode {
  public:
-  ByzantineNode(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner)
-      : adversary_(adversary), machine_(machine), dice_(adversary.simulation.timeline.dice), inner_(std::move(inner)) {}
-
-  Effects step(Now now, Event event) final;
-  NodeView view() const final { return inner_->view(); }
+  SimulatedAttacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner)
+      : ByzantineNode(adversary, std::move(inner)), adversary_(adversary), machine_(machine) {}
 
  protected:
-  // Each returns whether its argument goes on its way.
-  virtual bool on_event(Event& event) = 0;
-  virtual bool on_incoming(LinkId link, const Message& message) = 0;
-  virtual bool on_outgoing(LinkId link, Message& message) = 0;
-
-  void send(LinkId link, const Message& message) { send_bytes(link, encode(message)); }
-  void send_bytes(LinkId link, Bytes bytes);
-  void send_after(Time delay, LinkId link, const Message& message);
-
   Adversary& adversary_;
   Machine& machine_;
-  Dice& dice_;
-  std::vector<Endpoint> dials_;
-  std::vector<LinkId> closes_;
-
- private:
-  std::unique_ptr<Protocol> inner_;
-  std::vector<Send> sends_;
-  SteadyTime now_;
-  std::multimap<SteadyTime, Send> held_back_;
 };
 
-std::unique_ptr<Protocol> make_key_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
 std::unique_ptr<Protocol> make_piece_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
 std::unique_ptr<Protocol> make_peer_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner);
 

@@ -23,14 +23,16 @@ Bitmap named_by_more_than_f(const std::vector<Part>& lists, Bitmap List::* field
 }
 
 // A store that was away cannot tell that report from another store's. Only nodes sign short ones.
-bool was_last_reported_by_a_sender(const ReferenceLog& reference, const PublicKey& key, Epoch before) {
-  const Context& context = *reference[before].context;
-  const std::optional<RelayIndex> relay = context.relay_with(key);
-  const std::optional<Epoch> last = relay ? context.state.roster[relay->value].last_report : std::nullopt;
-  if (!last || !context.has_tickets()) return false;
+std::optional<Epoch> last_report_if_a_senders(const ReferenceLog& reference, const PublicKey& key,
+                                              const Machine& machine) {
+  const Roster roster = machine.disk.load<State>(Table::kState, machine.head().epoch).value().roster;
+  const auto relay = std::ranges::find(roster, key, [](const Relay& each) { return each.entry.key; });
+  const std::optional<Epoch> last = relay != roster.end() ? relay->last_report : std::nullopt;
+  if (!last || !reference[*last].context->has_tickets() || !reference[*last].block) return std::nullopt;
   const std::optional<RelayIndex> then = reference[*last].context->relay_with(key);
-  return then &&
-         !body_of<Report>(find_part(reference[*last].block->body[Section::kReports], then->value)->bytes).is_short;
+  if (!then) return std::nullopt;
+  const Part& report = *find_part(reference[*last].block->body[Section::kReports], then->value);
+  return body_of<Report>(report.bytes).is_short ? std::nullopt : last;
 }
 
 std::string name_of(Topic topic) {
@@ -120,6 +122,7 @@ void Checker::on_commit(const Machine& honest, std::span<const Write> writes) {
     const Items& items = kept.emplace_back(std::get<Items>(std::move(record)));
     for (const Part& part : items.parts) epochs_[epoch].items_synced[honest.host].add(items.topic, part);
     const Context& context = *reference_[epoch].context;
+    if (items.topic.kind == Kind::kReport) last_attended_[honest.host] = epoch;
     if (items.topic.kind != Kind::kNonce || context.has_tickets()) continue;
     for (const Part& part : items.parts) {
       const PublicKey& key = context.state.roster[part.slot].entry.key;
@@ -148,6 +151,11 @@ void Checker::note_tickets(const Machine& machine, std::span<const Write> writes
   }
 }
 
+bool Checker::has_lost_ticket(const Machine& machine, const PublicKey& key) {
+  const Ticket named = named_tickets(reference_.open().context->state, {key}).at(key);
+  return named == kBlankTicket ? amnesia_[key].has_forgotten : !tickets_[machine.host].drawn.contains(named);
+}
+
 // By the log and the faults, and not by what the node believes.
 void Checker::check_ticket_is_held(const Machine& machine, const PublicKey& key, Epoch epoch) {
   const Ticket named = named_tickets(reference_[epoch].context->state, {key}).at(key);
@@ -162,11 +170,10 @@ void Checker::check_ticket_is_held(const Machine& machine, const PublicKey& key,
 }
 
 // Whether the log has no ticket for the key, or the node has just skipped epochs that had no tickets.
-bool Checker::has_lost_sight_of(const PublicKey& key, const Head& head) const {
-  if (head.epoch <= reference_.open_epoch() && reference_[head.epoch].context->has_tickets() &&
-      !ticket_slot_of(*reference_[head.epoch].context, key)) {
-    return true;
-  }
+bool Checker::has_lost_sight_of(const PublicKey& key, const Machine& machine) const {
+  const Head head = machine.head();
+  const auto state = machine.disk.load<State>(Table::kState, head.epoch).value();
+  if (machine.disk.get({Table::kTickets}) && named_tickets(state, {key}).empty()) return true;
   return head.skipped && head.skipped->end == head.epoch && !reference_[head.skipped->first].context->has_tickets();
 }
 
@@ -175,8 +182,8 @@ void Checker::check_keys(const Machine& machine) {
     return amnesia_[relay.key.public_key()].has_forgotten;
   });
   for (const PublicKey& key : std::exchange(free_keys_[machine.host], machine.head().hosted.value())) {
-    demand(has_forgotten || !machine.holds_back(key) || has_lost_sight_of(key, machine.head()) ||
-               was_last_reported_by_a_sender(reference_, key, machine.head().epoch),
+    demand(has_forgotten || !machine.holds_back(key) || has_lost_sight_of(key, machine) ||
+               last_report_if_a_senders(reference_, key, machine) > last_attended_[machine.host],
            "Abstention: node {} has lost nothing, and yet believes that it has", machine.host);
   }
   const auto stored = machine.disk.load<QuarantinedKeys>(Table::kQuarantine).value_or(QuarantinedKeys{});

@@ -29,7 +29,8 @@ class Checker {
   void on_clone(const Machine& original, const Machine& clone);  // Both count against f, as after a rollback.
   void on_rollback(const Machine& machine);  // It cannot know what it signed so far, and counts against f instead.
 
-  std::vector<Part> inbox(Host member, Epoch epoch) const;  // The reports that it held at its cutoff.
+  std::vector<Part> inbox(Host member, Epoch epoch) const;             // The reports that it held at its cutoff.
+  bool has_lost_ticket(const Machine& machine, const PublicKey& key);  // By a fault, and whatever the node believes.
 
  private:
   struct Signatures {
@@ -69,7 +70,7 @@ class Checker {
   void on_signed(const Machine& machine, const Items& items, const Part& part);
   void check_lock(const Machine& machine, Epoch epoch, const Vote& vote);
   const PublicKey& signer_of(const Items& items, std::uint32_t slot) const;
-  bool has_lost_sight_of(const PublicKey& key, const Head& head) const;
+  bool has_lost_sight_of(const PublicKey& key, const Machine& machine) const;
   void check_keys(const Machine& machine);
   bool is_in_quarantine(const PublicKey& key, Epoch epoch);
   void check_echo(const Machine& machine, Epoch epoch, const Vote& vote);
@@ -84,6 +85,7 @@ class Checker {
   std::map<PublicKey, Amnesia> amnesia_;
   std::map<Host, std::vector<PublicKey>> free_keys_;
   std::map<Host, TicketsOfAHost> tickets_;
+  std::map<Host, Epoch> last_attended_;  // Of which it has synced a report.
   std::set<Ticket> every_ticket_;
 };
 

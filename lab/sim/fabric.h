@@ -49,6 +49,7 @@ class Fabric {
   const Cut& cut() const { return cut_; }
   std::optional<Host> reach(Host from, const IpAddress& ip) const;  // Whoever would answer there.
   std::optional<Host> far_host(LinkId link) const;
+  std::vector<std::uint64_t> open_ends_of(Host host) const;  // The ids of its links.
 
  private:
   using Passed = std::function<void(Time)>;  // Told in advance when the last byte will be through.
@@ -83,7 +84,6 @@ class Fabric {
   void pass(Lane& lane, std::uint64_t to, std::size_t bytes, Passed passed);
   void feed(Lane& lane);
   void drain(std::uint64_t id);
-  std::vector<std::uint64_t> open_ends_of(Host host) const;
 
   Timeline& timeline_;
   Deliver deliver_;

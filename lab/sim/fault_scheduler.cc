@@ -171,7 +171,7 @@ void FaultScheduler::remount_many() {
     if (dice_.chance(0.4) || is_recovering(*machine) || !machine->disk.has(Table::kTickets, {})) continue;
     faults_.lose_disk(*machine, Loss::kDoubted, machine->disk);
     faults_.lag(draw_duration(), [this, machine] {
-      if (!forgetful_.contains(machine->host)) faults_.start_as_moved(*machine);
+      if (!forgetful_.contains(machine->host)) faults_.vouch_for(*machine);
     });
   }
 }

@@ -115,11 +115,11 @@ void Faults::lose_disk(Machine& machine, Loss loss, const Disk& backup) {
   down_for(name, machine, timeline_.draw({}, Seconds{3}));
 }
 
-void Faults::start_as_moved(Machine& machine) {
+void Faults::vouch_for(Machine& machine) {
   simulation_.disturb({});
   machine.kill();
   timeline_.note("node {} is vouched for", machine.host);
-  machine.prepare(Origin::kMoved);
+  machine.prepare(Origin::kVouched);
   simulation_.checker.on_revival(machine);
   machine.start();
 }

@@ -22,7 +22,7 @@ class Faults {
   void fill_disk(Machine& machine, Time duration);
   void cut_all_power(Time duration);
   void lose_disk(Machine& machine, Loss loss, const Disk& backup);
-  void start_as_moved(Machine& machine);
+  void vouch_for(Machine& machine);
   void take_in(Machine& old_node, std::size_t index, Machine& taker, Time old_node_is_down_for);  // By the manual.
 
   // Each colluding node gets a twin on every other side.

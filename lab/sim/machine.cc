@@ -12,8 +12,6 @@ constexpr Time kUsualSyncTime{10};
 
 }  // namespace
 
-Digest draw_digest(Dice& dice) { return hash_of("simulation", dice.next()); }
-
 Machine::Machine(Host its_host, Installation its_installation, Timeline& timeline, Fabric& fabric,
                  Surroundings& surroundings)
     : host(its_host),
@@ -126,7 +124,7 @@ std::optional<Admission> Machine::step(Event event) {
   Effects effects;
   try {
     const Time now = timeline_.now();
-    effects = protocol_->step({kBeginning + now + clock_error, kSteadyBeginning + now}, std::move(event));
+    effects = protocol_->step({kBeginning + now + clock_error, kSteadyBeginning + now - steady_lag}, std::move(event));
   } catch (const Violation&) {
     throw;
   } catch (const std::exception& failure) {
@@ -217,18 +215,25 @@ void Machine::send(const std::vector<Send>& sends) {
 void Machine::act(Effects& effects) {
   for (const Endpoint& endpoint : effects.dials) fabric_.dial(host, endpoint);
   for (Job& job : effects.jobs) {
-    later(timeline_.now() + timeline_.draw({}, kUsualJobTime + extra_job_time),
-          [this, job = std::move(job)] { deliver(job()); });
+    const Time takes = timeline_.draw({}, kUsualJobTime + extra_job_time) + (job.judges ? extra_judging_time : Time{});
+    later(timeline_.now() + takes, [this, job = std::move(job)] { deliver(job()); });
   }
   if (std::optional<ProbePlan>& plan = effects.probe_plan) {
     probing_ = plan->epoch;
     const bool loses_time = extra_job_time > Time{};
-    const Time ends = plan->ends + (loses_time ? plan->overtime : Milliseconds{}) - kSteadyBeginning;
-    later(ends, [this, number = ++plans_, plan = std::move(*plan)] {
-      if (number == plans_ && plan.starts < plan.ends) deliver(surroundings_.probe(*this, plan));
-    });
+    const SteadyTime ends = plan->ends + (loses_time ? plan->overtime : Milliseconds{});
+    end_probing_at(ends, std::move(*plan));
   }
-  wake_at(effects.wake_at - kSteadyBeginning);
+  wake_at(true_time_of(effects.wake_at));
+}
+
+Time Machine::true_time_of(SteadyTime time) const { return time - kSteadyBeginning + steady_lag; }
+
+void Machine::end_probing_at(SteadyTime ends, ProbePlan plan) {
+  later(true_time_of(ends), [this, ends, number = ++plans_, plan = std::move(plan)] {
+    if (number != plans_ || plan.starts >= plan.ends) return;
+    true_time_of(ends) > timeline_.now() ? end_probing_at(ends, plan) : deliver(surroundings_.probe(*this, plan));
+  });
 }
 
 // An alarm that rings too early is set again, which is cheaper than one alarm for every step.

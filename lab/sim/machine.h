@@ -3,6 +3,7 @@
 
 #include "lab/sim/disk.h"
 #include "lab/sim/fabric.h"
+#include "lab/tricks/draw_digest.h"
 #include "protocol/commit_queue.h"
 
 namespace driftway::sim {
@@ -75,6 +76,8 @@ class Machine {
   bool disk_is_full = false;
   std::optional<Trap> trap;
   Milliseconds clock_error{};
+  Time steady_lag{};  // For which the steady clock has stood still.
+  Time extra_judging_time{};
   Time extra_job_time{};
   Time extra_sync_time{};  // Of every commit.
 
@@ -96,6 +99,8 @@ class Machine {
   void make_known(std::uint64_t last_step);
   void send(const std::vector<Send>& sends);
   void act(Effects& effects);
+  Time true_time_of(SteadyTime time) const;
+  void end_probing_at(SteadyTime ends, ProbePlan plan);
   void wake_at(Time time);
 
   Timeline& timeline_;
@@ -115,7 +120,5 @@ class Machine {
   std::uint64_t plans_ = 0;
   std::uint64_t invalid_messages_ = 0;
 };
-
-Digest draw_digest(Dice& dice);
 
 }  // namespace driftway::sim

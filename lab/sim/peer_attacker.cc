@@ -14,9 +14,9 @@ Bitmap first_slots(std::size_t count) {
   return slots;
 }
 
-class PeerAttacker final : public ByzantineNode {
+class PeerAttacker final : public SimulatedAttacker {
  public:
-  using ByzantineNode::ByzantineNode;
+  using SimulatedAttacker::SimulatedAttacker;
 
  private:
   bool on_event(Event& event) override;

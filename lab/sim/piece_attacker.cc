@@ -19,9 +19,9 @@ std::map<std::uint32_t, Part> made_up_pieces() {
   return pieces;
 }
 
-class PieceAttacker final : public ByzantineNode {
+class PieceAttacker final : public SimulatedAttacker {
  public:
-  using ByzantineNode::ByzantineNode;
+  using SimulatedAttacker::SimulatedAttacker;
 
  private:
   bool on_event(Event& /*event*/) override { return true; }

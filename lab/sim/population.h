@@ -29,7 +29,6 @@ struct Shape {
   bool real_audit = false;
   Tickets tickets = Tickets::kFromGenesis;
   RuleVersion first_rules = kNewestRules;  // If it has tickets from genesis.
-  RuleVersion last_rules = kNewestRules;   // That its nodes know, if it ever has tickets.
   std::uint32_t most_newcomers = 64;
 
   std::string describe() const;

@@ -55,7 +55,9 @@ bool Simulation::progresses_until(const std::function<bool()>& holds, Time at_mo
   const Context& context = *reference.open().context;
   const std::vector<Machine*> honest = honest_machines();
   const std::size_t seats = std::ranges::count_if(context.keys, [&](const PublicKey& key) {
-    return std::ranges::any_of(honest, [&](const Machine* machine) { return machine->holds_back(key); });
+    return std::ranges::any_of(honest, [&](const Machine* machine) {
+      return machine->holds_back(key) && (!context.has_tickets() || checker.has_lost_ticket(*machine, key));
+    });
   });
   if (!are_too_many_in_quarantine(seats, context)) return false;
   for (const Machine* machine : honest) {
@@ -74,11 +76,16 @@ bool Simulation::all_sealed(Epoch epoch) {
 
 Time Simulation::close_is_due_at() const {
   const EpochRecord& open = reference.open();
-  Time lag{};
+  std::vector<Time> lags;  // Of the honest seats' clocks, as their nodes opened the epoch.
   for (const Machine& machine : machines) {
+    if (!machine.is_honest()) continue;
     const auto sealed_at = machine.disk.load<WallTime>(Table::kSealedAt, reference.open_epoch() - 1);
-    if (machine.is_honest() && sealed_at) lag = std::max(lag, kBeginning + open.opened_at - *sealed_at);
+    const auto votes = [&](const PublicKey& key) { return machine.hosts(key) && !machine.holds_back(key); };
+    lags.insert(lags.end(), std::ranges::count_if(open.context->keys, votes),
+                sealed_at ? kBeginning + open.opened_at - *sealed_at : Time{});
   }
+  std::ranges::sort(lags);
+  const Time lag = lags.empty() ? Time{} : lags[std::min(lags.size(), open.context->thresholds.quorum()) - 1];
   if (lag <= kMoreThanSkew) return open.closes_at();
   const WallTime cutoff = reference[reference.open_epoch() - 1].block->header.cutoff;
   return open.closes_at() + std::clamp(kBeginning + open.opened_at - cutoff, Time{}, lag);

@@ -28,7 +28,8 @@ class Simulation final : private Surroundings {
   // Like `run_until`, for what is owed unless the log must pause. Throws Paused if it must.
   bool progresses_until(const std::function<bool()>& holds, Time at_most);
 
-  // The open epoch's logged close, unless a slow clock opened it: it then runs its planned length.
+  // The open epoch's logged close, unless no quorum opened it on clocks that were not slow: it then runs its planned
+  // length.
   Time close_is_due_at() const;
   // Whatever close wrong clocks have put into the log, the open epoch may not take more than two lengths from now.
   Time time_to_close() const;

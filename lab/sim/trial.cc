@@ -16,6 +16,12 @@ Value one_of(Dice& dice, std::initializer_list<Value> values) {
   return values.begin()[dice.below(values.size())];
 }
 
+Shape with_epochs_of(Shape shape, Seconds length) {
+  shape.epoch_length = length;
+  shape.deadline = std::max(length / 6, kTimeToHeal);
+  return shape;
+}
+
 // Colluders hold no more than f relays, so that no draw can give them more than f seats.
 Shape draw_shape(Dice& dice, std::uint32_t seats) {
   Shape shape{.seats = seats != 0 ? seats : one_of(dice, {4U, 4U, 4U, 5U, 6U, 7U, 7U, 7U, 10U, 13U})};
@@ -34,8 +40,7 @@ Shape draw_shape(Dice& dice, std::uint32_t seats) {
   shape.colluding_nodes = std::min(shape.colluding_relays, 1 + dice.below(3));
   shape.followers = dice.chance(0.25) ? 1 : 0;
   if (dice.chance(0.1)) shape.families = {kIpv6, kIpv4 | kIpv6};
-  shape.epoch_length = Seconds(dice.chance(0.02) ? 3600 : one_of(dice, {150, 240, 240}));
-  shape.deadline = std::max(shape.epoch_length / 6, kTimeToHeal);
+  shape = with_epochs_of(shape, Seconds(dice.chance(0.02) ? 3600 : one_of(dice, {150, 240, 240})));
   shape.term_epochs = 2 + dice.below(4);
   shape.recent_epochs = dice.chance(0.4) ? 2 + dice.below(3) : shape.recent_epochs;
   shape.most_changes = 2 + dice.below(4);
@@ -50,15 +55,26 @@ Shape with_addresses(Shape shape, Dice dice) {
   return shape;
 }
 
-// A version after 3 may start with a committee of three quarters of the relays. Where colluders could then hold more
-// than f seats, which 15% never can, the nodes know no such version.
 Shape with_versions(Shape shape, std::uint64_t seed) {
   if (seed % 4 == 1) return shape;
   if (seed % 2 == 0) shape.tickets = Tickets::kAfterAnUpgrade;
   shape.first_rules = kFirstWithTickets;
-  const std::uint32_t least_pool = (3 * (shape.honest_relays + shape.colluding_relays) + 3) / 4;
-  if (shape.colluding_relays > Thresholds{least_pool}.most_faulty()) shape.last_rules = kFirstWithTickets;
   return shape;
+}
+
+// A version after 3 may start with a committee of three quarters of the relays. Colluders in f seats of a full one,
+// who are far over 15%, can then have more than f.
+bool has_had_a_captured_committee(const Simulation& simulation) {
+  const auto colludes = [&](const PublicKey& key) { return simulation.population.colludes(key); };
+  for (Epoch epoch{1}; epoch <= simulation.reference.open_epoch(); epoch = epoch + 1) {
+    const Context& context = *simulation.reference[epoch].context;
+    if (context.state.rules != simulation.reference[epoch - 1].context->state.rules &&
+        100 * simulation.shape.colluding_relays > 15 * context.state.roster.size() &&
+        std::cmp_greater(std::ranges::count_if(context.keys, colludes), context.thresholds.most_faulty())) {
+      return true;
+    }
+  }
+  return false;
 }
 
 TrickMix draw_mix(Dice& dice) {
@@ -91,6 +107,7 @@ void note_every_node(Simulation& simulation) {
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   Dice dice{seed, 's'};
   Shape shape = with_versions(with_addresses(draw_shape(dice, options.seats), {seed, 'a'}), seed);
+  if (options.is_hourly) shape = with_epochs_of(shape, std::chrono::hours{1});
   if (options.stays_on_version_2) shape.tickets = Tickets::kNever;
   Simulation simulation(shape, seed);
   const Adversary adversary(simulation, draw_mix(dice));
@@ -112,7 +129,11 @@ TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
   } catch (const Paused&) {
     ++simulation.timeline.counts["seeds: paused, with too many seats that may not vote"];
   } catch (const Violation& violation) {
-    result.violation = violation.what();
+    if (has_had_a_captured_committee(simulation)) {
+      ++simulation.timeline.counts["seeds: ended with colluders in over f seats, after a switch"];
+    } else {
+      result.violation = violation.what();
+    }
     note_every_node(simulation);
   }
   result.trace = simulation.timeline.trace(options.trace_lines);

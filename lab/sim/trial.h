@@ -12,6 +12,7 @@ struct TrialOptions {
   std::uint32_t faulty_epochs = 12;
   std::size_t trace_lines = 60;
   // Otherwise even seeds begin on version 2, and odd ones on the newest or on 3 in turn. They switch among the faults.
+  bool is_hourly = false;
   bool stays_on_version_2 = false;
 };
 

@@ -9,3 +9,6 @@ add_test(NAME Cluster.AFailedEpochIsKeptAndReplayed
 add_test(NAME Cluster.GoesOnWithoutAQuarterAndSeatsTheLiving
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/loss.sh $<TARGET_FILE:driftway-lab> ${CMAKE_CURRENT_BINARY_DIR}/loss)
 set_tests_properties(Cluster.GoesOnWithoutAQuarterAndSeatsTheLiving PROPERTIES PROCESSORS 4 TIMEOUT 600 COST 60)
+add_test(NAME Cluster.AgreesBesideLyingSeats
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/liars.sh $<TARGET_FILE:driftway-lab> ${CMAKE_CURRENT_BINARY_DIR}/liars)
+set_tests_properties(Cluster.AgreesBesideLyingSeats PROPERTIES PROCESSORS 4 TIMEOUT 600 COST 70)

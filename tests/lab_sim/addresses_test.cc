@@ -85,6 +85,15 @@ TEST(Addresses, AGoBetweenCarriesWholeEpochs) {
   expect_a_seal_soon(scene);
 }
 
+// Otherwise views pass until a leader of the other half happens to make the same block.
+TEST(Addresses, AGoBetweenHandsOnTheProposedBlock) {
+  Scene scene({.families = {kIpv4, kIpv6}});
+  scene.simulation.disturb(kUntilHealed);
+  scene.simulation.add_machine(scene.simulation.population.empty_node(kIpv4 | kIpv6)).start();
+  scene.run_epochs(3);
+  for (const Epoch epoch : {Epoch{1}, Epoch{2}}) EXPECT_EQ(scene.decided_in(epoch), View{0});
+}
+
 TEST(Addresses, NobodyIsAGoBetweenWhileMembersCanLink) {
   Scene scene({.followers = 1});
   scene.node(0).kill();

@@ -318,9 +318,20 @@ TEST(CatchingUp, ASmallAddressFamilyDoesNotVouchForANodeThatRestartedOnASlowCloc
   ASSERT_TRUE(node.view().caught_up);
   scene.faults.kill(scene.node(5), kUntilHealed);
   scene.run_to_close(Seconds{30});
-  KNOWN_BUG("slow-clock-on-an-ipv6-island-serves-old-latest", !node.view().caught_up);
-  scene.simulation.run_for(with_one_bridge().epoch_length);
-  EXPECT_FALSE(node.view().caught_up);
+  EXPECT_FALSE(scene.simulation.run_until([&] { return node.view().caught_up; }, 2 * with_one_bridge().epoch_length));
+}
+
+// Colluders could hold f seats, so the proof takes a quorum. All are up, but none gets through its checks.
+TEST(CatchingUp, MembersStayLevelThroughASlowDecision) {
+  Scene scene({.honest_nodes = 7, .honest_relays = 70, .seats = 7, .epoch_length = Seconds{600}, .term_epochs = 100});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  for (Machine& node : scene.simulation.machines) scene.faults.slow_jobs(node, std::chrono::hours{9}, kUntilHealed);
+  scene.run_to_close();
+  const auto has_withdrawn = [](const Machine& node) { return !node.view().seats.empty() && !node.view().caught_up; };
+  EXPECT_FALSE(scene.simulation.run_until([&] { return std::ranges::any_of(scene.simulation.machines, has_withdrawn); },
+                                          Seconds{300}));
+  EXPECT_EQ(scene.open_epoch(), Epoch{2});
 }
 
 TEST(CatchingUp, NodesOfASmallAddressFamilyDoNotVouchForEachOther) {

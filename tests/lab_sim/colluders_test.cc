@@ -1,4 +1,5 @@
 #include "lab/sim/completeness.h"
+#include "protocol/epoch/journal.h"
 #include "tests/lab_sim/scene.h"
 
 namespace driftway::sim {
@@ -171,6 +172,35 @@ TEST(DivergentInputs, JudgingFromOwnInboxesWouldDisagreeAndTheLogDoesNot) {
     if (from_inboxes.size() > 1) ++epochs_in_dispute;
   }
   EXPECT_GE(epochs_in_dispute, 2);
+}
+
+class NeverNotarizes final : public ByzantineNode {
+ public:
+  using ByzantineNode::ByzantineNode;
+
+ private:
+  bool on_event(Event& /*event*/) override { return true; }
+  bool on_incoming(LinkId /*link*/, const Message& message) override { return !is_for_a_block(message); }
+  bool on_outgoing(LinkId /*link*/, Message& message) override { return !is_for_a_block(message); }
+  static bool is_for_a_block(const Message& message) {
+    const auto* items = std::get_if<Items>(&message);
+    return items != nullptr && items->topic.kind == Kind::kNotarizeVote;
+  }
+};
+
+// The quorum needs the colluder, who proposes a new block in each of its views, and votes only to nullify.
+TEST(Colluders, WhoKeepAnEpochUndecidedPileUpNoBlocks) {
+  Scene scene({.honest_nodes = 3, .honest_relays = 3, .colluding_nodes = 1, .colluding_relays = 1},
+              {{Trick::kEchoVotes, Trick::kDropReclaims}});
+  scene.simulation.corruption = [&](Machine& machine, std::unique_ptr<Protocol> honest) {
+    return std::make_unique<NeverNotarizes>(
+        scene.adversary, make_key_attacker(scene.adversary, machine.installation.settings, std::move(honest)));
+  };
+  scene.simulation.run_for(Seconds{1});
+  scene.faults.kill(scene.node(2), kUntilHealed);
+  ASSERT_TRUE(scene.simulation.run_until([&] { return scene.node(0).view().view > View{100}; }, std::chrono::hours{3}));
+  EXPECT_GT(scene.node(0).view().counters["blocks_dropped"], 0);
+  EXPECT_LE(read_journal(scene.node(0).disk, {0}).blocks.size(), Consensus::kViewsABlockIsKept + 1);
 }
 
 }  // namespace

@@ -392,5 +392,40 @@ TEST(Cutoff, AnEpochThatOpensAfterItsCloseSavesNothingThatIsGossipedThen) {
   EXPECT_EQ(late.block->header.reports, 0);
 }
 
+// All its clocks stand still, and then its wall clock is put right.
+TEST(Cutoff, AVirtualMachineThatWasPausedReportsInTime) {
+  using std::chrono::minutes;
+  for (const auto& [from, length] :
+       {std::pair{5, 2}, {5, 4}, {5, 15}, {5, 45}, {25, 28}, {35, 4}, {35, 15}, {45, 12}, {50, 8}}) {
+    Scene scene({.honest_nodes = 5, .honest_relays = 5, .epoch_length = Seconds{3600}});
+    scene.run_epochs(1);
+    scene.run_to_close(minutes{from - 60});
+    scene.faults.pause(scene.node(0), minutes{length});
+    scene.node(0).steady_lag = minutes{length};
+    scene.run_epochs(1);
+    EXPECT_EQ(scene.last_sealed().block->header.reports, 5) << length << " minutes from minute " << from;
+  }
+}
+
+// Node 0 has started on a slow clock, and would give the close up on a quorum's word.
+TEST(Cutoff, IsNotGivenUpForAnotherEpochsFarClose) {
+  Scene scene({});
+  scene.run_epochs(2);
+  Machine& node = scene.node(0);
+  node.kill();
+  scene.faults.step_clock(node, -std::chrono::days{1}, kUntilHealed);
+  node.start();
+  scene.simulation.run_for(Seconds{20});
+  const auto stage_after_word_of = [&](Epoch epoch) {
+    const Message word = Progress{.epoch = epoch, .member = true, .close_is_out_of_reach = true};
+    for (const std::uint64_t link : scene.simulation.fabric.open_ends_of(node.host)) {
+      node.deliver(Received{{link}, encode(word)});
+    }
+    return node.view().stage;
+  };
+  EXPECT_EQ(stage_after_word_of({1}), Stage::kOpen);
+  EXPECT_EQ(stage_after_word_of({2}), Stage::kClosed);
+}
+
 }  // namespace
 }  // namespace driftway::sim

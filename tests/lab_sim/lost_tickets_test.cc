@@ -160,8 +160,9 @@ TEST(LostTickets, AreNamedBesideSeatsThatAreDownAndNoLongerOnceTheyAreRevived) {
   for (const Host host : {0, 1, 2}) scene.node(host).kill();
   scene.faults.lose_disk(scene.node(3), Loss::kDoubted, scene.node(3).disk);
   scene.run_to_close(Seconds{60});
-  EXPECT_THAT(scene.node(6).view().waits_because, testing::ContainsRegex("from 3 of the 7 .* 1 more lack.*--moved"));
-  scene.faults.start_as_moved(scene.node(3));
+  EXPECT_THAT(scene.node(6).view().waits_because,
+              testing::ContainsRegex("from 3 of the 7 .* 1 more lack.*--never-restored"));
+  scene.faults.vouch_for(scene.node(3));
   scene.simulation.run_for(Seconds{60});
   EXPECT_EQ(scene.node(6).view().waits_because, "this node has heard from 4 of the 7 seats, and it takes 5");
 }
@@ -229,7 +230,7 @@ TEST(LostTickets, AreNotRevivedInADoubtedFolderOnceAnotherDiskHasRun) {
     scene.faults.lose_disk(node, Loss::kRolledBack, unmounted);
     scene.faults.lose_disk(node, Loss::kDoubted, node.disk);
     ASSERT_TRUE(scene.simulation.run_until([&] { return node.is_up() && node.view().caught_up; }, Seconds{30}));
-    scene.faults.start_as_moved(node);
+    scene.faults.vouch_for(node);
     scene.simulation.run_for(Seconds{5});
     EXPECT_TRUE(node.has_quarantine()) << recent_epochs;
   }
@@ -242,7 +243,7 @@ TEST(LostTickets, OfAKeyThatWasTakenInAreNotRevivedWithTheNodesOwn) {
   scene.faults.take_in(scene.node(0), 0, node, {});
   scene.simulation.run_for(Seconds{10});
   scene.faults.lose_disk(node, Loss::kDoubted, node.disk);
-  scene.faults.start_as_moved(node);
+  scene.faults.vouch_for(node);
   scene.simulation.run_for(Seconds{5});
   EXPECT_FALSE(node.holds_back(node.installation.settings.relays.front().key.public_key()));
   EXPECT_TRUE(node.holds_back(node.installation.settings.relays.back().key.public_key()));

@@ -416,9 +416,9 @@ void doubt_folder(Scene& scene, Machine& machine) {
   machine.start();
 }
 
-void start_as_moved(Scene& scene, Machine& machine) {
+void vouch_for(Scene& scene, Machine& machine) {
   machine.kill();
-  machine.prepare(Origin::kMoved);
+  machine.prepare(Origin::kVouched);
   scene.simulation.checker.on_revival(machine);
   machine.start();
 }
@@ -434,7 +434,7 @@ TEST(Doubt, CostsANodeItsVotesForAnEpoch) {
   EXPECT_TRUE(scene.node(2).view().voting);
 }
 
-TEST(Doubt, OnEveryNodeAtAnyMomentOfTheVotingPausesTheLogUntilTheyAreStartedAsMoved) {
+TEST(Doubt, OnEveryNodeAtAnyMomentOfTheVotingPausesTheLogUntilTheyAreVouchedFor) {
   OnVersion2 scene(seven_nodes());
   for (Time offset{-100}; offset < Time{400}; offset += Time{50}) {
     scene.run_epochs(1);
@@ -444,8 +444,8 @@ TEST(Doubt, OnEveryNodeAtAnyMomentOfTheVotingPausesTheLogUntilTheyAreStartedAsMo
       scene.simulation.run_for(Seconds{300});
     }
     const Epoch paused = scene.open_epoch();
-    ASSERT_THAT(scene.node(0).view().waits_because, testing::HasSubstr("--moved"));
-    for (Machine& machine : scene.simulation.machines) start_as_moved(scene, machine);
+    ASSERT_THAT(scene.node(0).view().waits_because, testing::HasSubstr("--never-restored"));
+    for (Machine& machine : scene.simulation.machines) vouch_for(scene, machine);
     scene.simulation.run_for(Seconds{60});
     ASSERT_GT(scene.open_epoch(), paused);
     for (Machine& machine : scene.simulation.machines) ASSERT_FALSE(machine.has_quarantine());
@@ -461,14 +461,14 @@ TEST(Doubt, LetsNoKeyBeRevivedThatWasInQuarantineForAnotherCause) {
   const PublicKey taken_in = node.installation.settings.relays.back().key.public_key();
   scene.simulation.run_for(Seconds{10});
   doubt_folder(scene, node);
-  start_as_moved(scene, node);
+  vouch_for(scene, node);
   EXPECT_FALSE(node.holds_back(own));
   EXPECT_TRUE(node.holds_back(taken_in));
 
   doubt_folder(scene, node);
   node.kill();
   node.prepare(Origin::kRecovered);
-  start_as_moved(scene, node);
+  vouch_for(scene, node);
   EXPECT_TRUE(node.holds_back(own));
 }
 
@@ -489,7 +489,7 @@ TEST(Doubt, LetsNoKeyBeRevivedThatWasSeenToRunElsewhere) {
     scene.simulation.checker.on_rollback(node);
     doubt_folder(scene, node);
     ASSERT_TRUE(scene.simulation.run_until([&] { return node.view().caught_up; }, Seconds{30}));
-    start_as_moved(scene, node);
+    vouch_for(scene, node);
     scene.simulation.run_for(Seconds{5});
     EXPECT_TRUE(node.has_quarantine()) << recent_epochs;
   }
@@ -506,7 +506,7 @@ TEST(Doubt, IsForgottenOnceTheLogHasFreedTheKey) {
   Head head = node.head();
   head.hosted->clear();  // As on meeting a signature from elsewhere.
   node.disk.commit(std::array{write_of(Table::kHead, {}, head)});
-  node.prepare(Origin::kMoved);
+  node.prepare(Origin::kVouched);
   EXPECT_TRUE(node.has_quarantine());
 }
 

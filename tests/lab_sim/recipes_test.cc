@@ -89,7 +89,7 @@ TEST(TakeIn, ItEndsAStallAtAnyMomentOfTheVotingOnceTheFolderFollows) {
     taker.disk = folder;
     scene.simulation.checker.on_clone(scene.node(0), taker);
     scene.faults.lose_disk(taker, Loss::kDoubted, taker.disk);
-    scene.faults.start_as_moved(taker);
+    scene.faults.vouch_for(taker);
     EXPECT_NO_THROW(scene.run_epochs(3));
   }
   EXPECT_EQ(stalls, 10);

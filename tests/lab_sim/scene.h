@@ -53,6 +53,15 @@ struct Scene {
   }
   Verdict verdict(Epoch epoch) { return node(0).disk.load<Verdict>(Table::kVerdict, epoch).value(); }
 
+  // The views at the start of that epoch that colluders lead. No more may be lost.
+  std::uint32_t views_led_by_colluders(Epoch epoch) const {
+    const Context& context = *record(epoch).context;
+    std::uint32_t views = 0;
+    while (simulation.population.colludes(context.keys[context.leader({views}).value])) ++views;
+    return views;
+  }
+  View decided_in(Epoch epoch) { return node(0).disk.load<Decision>(Table::kDecision, epoch).value().view; }
+
   void run_epochs(std::uint32_t count) { simulation.run_epochs(count); }
   void run_to_close(Time offset = {}) {
     simulation.run_for(simulation.reference.open().closes_at() + offset - simulation.timeline.now());

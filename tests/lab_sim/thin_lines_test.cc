@@ -49,13 +49,16 @@ TEST(FalseOffers, DoNotKeepMembersFromAskingTheLeader) {
               {{Trick::kTwoReports, Trick::kFalseOffers}});
   scene.run_epochs(1);
   // A colluder who leads hides its block, which costs a view by design. The offers differ in odd and even epochs.
+  const Timeouts timeouts(Seconds{240});
   std::array<int, 2> honestly_led{};
-  while (honestly_led[0] < 1 || honestly_led[1] < 2) {
+  for (int others = 0; honestly_led[0] < 1 || honestly_led[1] < 2 || others < 1;) {
     scene.run_epochs(1);
     const Context& context = *scene.last_sealed().context;
-    if (scene.simulation.population.colludes(context.keys[context.leader({}).value])) continue;
-    ++honestly_led.at(context.epoch().value % 2);
-    EXPECT_LT(slowest_seal(scene, context.epoch()), Seconds{3});
+    const std::uint32_t lost = scene.views_led_by_colluders(context.epoch());
+    ++(lost == 0 ? honestly_led.at(context.epoch().value % 2) : others);
+    EXPECT_LE(scene.decided_in(context.epoch()).value, lost);
+    EXPECT_LT(slowest_seal(scene, context.epoch()),
+              Seconds{3} + lost * (timeouts.view_timeout({lost}) + timeouts.request));
   }
 }
 

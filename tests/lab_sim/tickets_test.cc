@@ -1,6 +1,5 @@
 #include "protocol/relaunch.h"
 #include "tests/lab_sim/scene.h"
-#include "tests/support/known_bug.h"
 
 namespace driftway::sim {
 namespace {
@@ -246,6 +245,21 @@ TEST(Tickets, StayWithASeatWhoseOperatorReportsWhileItsNodeIsOffForTerms) {
   EXPECT_TRUE(node.view().voting);
 }
 
+TEST(Tickets, StayWithANodeWithAnOutsideProberThatIsOffOverTheClose) {
+  Scene scene({.honest_nodes = 6, .honest_relays = 6, .term_epochs = 20});
+  scene.run_epochs(2);
+  Machine& node = first_without_a_seat(scene);
+  std::vector<Bytes> reports;
+  scene.withhold_reports(node.host, reports);
+  scene.run_to_close(Seconds{-20});
+  node.submit(reports.at(0));
+  scene.run_to_close(Seconds{-2});
+  scene.faults.kill(node, Seconds{10});
+  scene.simulation.run_for(Seconds{30});
+  ASSERT_EQ(node.head().epoch, Epoch{3});
+  EXPECT_FALSE(node.has_quarantine());
+}
+
 TEST(Tickets, StayWithARunningNodeAtEveryHandoverWheneverASecondMachineStarts) {
   for (const std::uint32_t starts_in : {3, 4, 5}) {
     for (const bool is_clone : {false, true}) {
@@ -285,19 +299,21 @@ TEST(Tickets, StayWithANewDiskThoughASecondMachineStartsJustAfterItHasTakenThem)
 }
 
 TEST(Tickets, StayWithARunningNodeBesideTwoOtherMachines) {
-  Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 10});
-  scene.run_epochs(3);
-  Machine& first = scene.node(0);
-  for (int other = 0; other < 2; ++other)
-    scene.faults.lose_disk(clone_of(scene, first, first.disk), Loss::kEmptied, {});
-  first.extra_sync_time = Seconds{2};
-  bool has_kept_them = true;
-  for (int epoch = 0; epoch < 12; ++epoch) {
-    scene.run_epochs(1);
-    scene.simulation.run_for(Seconds{20});
-    has_kept_them &= first.view().abstains_because.empty();
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Scene scene({.honest_nodes = 4, .honest_relays = 32, .seats = 10}, {}, seed);
+    scene.run_epochs(3 + (seed - 1) % 3);
+    Machine& first = scene.node(0);
+    for (int other = 0; other < 2; ++other)
+      scene.faults.lose_disk(clone_of(scene, first, first.disk), Loss::kEmptied, {});
+    first.extra_sync_time = Seconds{2};
+    bool has_kept_them = true;
+    for (int epoch = 0; epoch < 12; ++epoch) {
+      scene.run_epochs(1);
+      scene.simulation.run_for(Seconds{20});
+      has_kept_them &= first.view().abstains_because.empty();
+    }
+    EXPECT_TRUE(has_kept_them) << "seed " << seed;
   }
-  KNOWN_BUG("two-extra-machines-take-seats", has_kept_them);
 }
 
 TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
@@ -307,8 +323,33 @@ TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
   std::vector<Machine*> originals = scene.simulation.honest_machines();
   std::erase_if(originals, [](const Machine* each) { return each->view().voting; });
   for (Machine* original : originals) clone_of(scene, *original, original->disk);
-  scene.run_epochs(6);
-  KNOWN_BUG("clone-of-a-seatless-node-takes-its-seat", std::ranges::none_of(originals, &Machine::has_quarantine));
+  // Any second machine can have the ticket of a key without a seat for one epoch, which keeps both alarms raised.
+  std::map<Host, bool> lacked_it;
+  for (int epoch = 0; epoch < 12; ++epoch) {
+    scene.run_epochs(1);
+    for (const Machine* each : originals) {
+      const bool lacks_it = each->has_quarantine();
+      EXPECT_FALSE(std::exchange(lacked_it[each->host], lacks_it) && lacks_it) << each->host << " in " << epoch;
+    }
+  }
+}
+
+// In each epoch of a term, before the reports and after them.
+TEST(Tickets, GiveNoLaterSeatToAnImageOfARunningNodeWithoutSeats) {
+  for (std::uint32_t seed = 0; seed < 9; ++seed) {
+    Scene scene({.honest_nodes = 10, .honest_relays = 10}, {}, seed);
+    scene.run_epochs(3 + seed % 3);
+    scene.run_to_close(Seconds{std::array{-100, -20, -5}.at(seed / 3)});
+    std::vector<Machine*> originals = scene.simulation.honest_machines();
+    std::erase_if(originals, [](const Machine* each) { return each->view().voting; });
+    for (Machine* original : originals) clone_of(scene, *original, original->disk);
+    for (int epoch = 0; epoch < 8; ++epoch) {
+      scene.run_epochs(1);
+      scene.simulation.run_for(Seconds{20});
+      ASSERT_TRUE(std::ranges::none_of(originals, [](const Machine* each) { return holds_any_seat_back(*each); }))
+          << "seed " << seed << ", epoch " << scene.open_epoch().value;
+    }
+  }
 }
 
 // The disk that was there first returns after the other has run for some epochs.
@@ -380,7 +421,7 @@ TEST(Tickets, MoveWithTheirFolderAndEndAStallAtAnyMomentOfTheVoting) {
     scene.simulation.run_for(Seconds{20});
     Machine& successor = clone_of(scene, scene.node(0), scene.node(0).disk);
     doubt(scene, successor);
-    scene.faults.start_as_moved(successor);
+    scene.faults.vouch_for(successor);
     EXPECT_NO_THROW(scene.run_epochs(2));
   }
 }
@@ -409,7 +450,7 @@ TEST(Tickets, LetOneOfTwoMachinesVoteAndAlarmBothWithinTwoEpochs) {
   }
 }
 
-TEST(Tickets, InDoubtEverywherePauseTheLogUntilTheNodesAreStartedAsMoved) {
+TEST(Tickets, InDoubtEverywherePauseTheLogUntilTheNodesAreVouchedFor) {
   Scene scene(seven_nodes());
   for (Time offset{-100}; offset < Time{400}; offset += Time{100}) {
     scene.run_epochs(1);
@@ -417,11 +458,31 @@ TEST(Tickets, InDoubtEverywherePauseTheLogUntilTheNodesAreStartedAsMoved) {
     for (Machine& machine : scene.simulation.machines) doubt(scene, machine);
     scene.simulation.run_for(Seconds{600});
     const Epoch paused = scene.open_epoch();
-    ASSERT_THAT(scene.node(0).view().abstains_because, HasSubstr("--moved"));
-    for (Machine& machine : scene.simulation.machines) scene.faults.start_as_moved(machine);
+    ASSERT_THAT(scene.node(0).view().abstains_because, HasSubstr("--never-restored"));
+    for (Machine& machine : scene.simulation.machines) scene.faults.vouch_for(machine);
     scene.simulation.run_for(Seconds{60});
     ASSERT_GT(scene.open_epoch(), paused);
   }
+}
+
+TEST(Tickets, OfARestoredBackupStaySuspendedWhenItIsMoved) {
+  Scene scene({});
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  const std::array backups{scene.node(0).disk, scene.node(1).disk};
+  scene.faults.kill(scene.node(3), kUntilHealed);
+  scene.run_epochs(1);
+  scene.faults.kill(scene.node(2), kUntilHealed);
+  for (const Host host : {0, 1}) scene.faults.lose_disk(scene.node(host), Loss::kDoubted, backups.at(host));
+  scene.node(3).start();
+  scene.simulation.run_for(Seconds{30});
+  for (const Host host : {0, 1}) {
+    scene.node(host).kill();
+    scene.node(host).prepare(Origin::kMoved);
+    scene.node(host).start();
+  }
+  scene.simulation.run_for(Seconds{60});
+  EXPECT_EQ(scene.node(3).head().epoch, Epoch{2});
 }
 
 TEST(Tickets, ThatWereErasedAreNotRevived) {
@@ -431,7 +492,7 @@ TEST(Tickets, ThatWereErasedAreNotRevived) {
   doubt(scene, node);
   node.kill();
   node.prepare(Origin::kRecovered);
-  node.prepare(Origin::kMoved);
+  node.prepare(Origin::kVouched);
   node.start();
   scene.run_to_close(Seconds{-1});
   EXPECT_FALSE(node.view().voting);
@@ -568,7 +629,7 @@ TEST_F(SwitchToTickets, CostsANodeThatMustSkipItOneEpochUnlessItsOperatorVouches
   scene.drop_block_everywhere(left);
   for (const Host host : {0, 1}) scene.node(host).start();
   scene.simulation.run_for(Seconds{60});
-  scene.faults.start_as_moved(scene.node(1));
+  scene.faults.vouch_for(scene.node(1));
   scene.run_to_close(Seconds{-1});
   EXPECT_FALSE(scene.node(0).view().voting);
   EXPECT_TRUE(scene.node(1).view().voting);

@@ -19,6 +19,11 @@ TEST_P(Seed, KeepsEveryPromiseOnVersion2) {
   EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
 }
 
+TEST_P(Seed, KeepsEveryPromiseWithHourlyEpochs) {
+  const TrialResult result = run_trial(GetParam(), {.faulty_epochs = 3, .is_hourly = true});
+  EXPECT_EQ(result.violation, std::nullopt) << result.trace << result.setting;
+}
+
 INSTANTIATE_TEST_SUITE_P(Fixed, Seed, testing::Range(1, 13), testing::PrintToStringParamName());
 
 TEST(Trial, ASeedReplaysExactly) {

@@ -32,6 +32,15 @@ TEST(Wait, AMemberJudgesASpoiledBlockOnceAndBeforeItIsDecided) {
   }
 }
 
+TEST(Wait, NoVoteWaitsForAJudging) {
+  Scene scene(five_and_two_colluders(), {{Trick::kTwoReports}});
+  scene.run_epochs(1);
+  for (Machine& node : scene.simulation.machines) node.extra_judging_time = Seconds{40};
+  scene.run_to_close(Seconds{10});
+  EXPECT_TRUE(scene.record({1}).decided);
+  EXPECT_FALSE(scene.record({1}).statement);
+}
+
 TEST(Wait, LeadersThatSentNoListArePassedOverWithoutATimeoutEach) {
   Scene scene({.honest_nodes = 13, .honest_relays = 13, .seats = 13, .epoch_length = Seconds{240}});
   scene.run_epochs(1);
@@ -93,12 +102,14 @@ TEST(Wait, WithheldDealingsHoldUpNoHonestLeader) {
                .seats = 121,
                .epoch_length = Seconds{16}},
               {{Trick::kStall, Trick::kNeverDeliver}});
-  for (int honestly_led = 0; honestly_led < 4;) {
+  for (int honestly_led = 0, others = 0; honestly_led < 4 || others < 1;) {
     scene.run_epochs(1);
     const Context& context = *scene.last_sealed().context;
-    if (scene.simulation.population.colludes(context.keys[context.leader({}).value])) continue;
-    ++honestly_led;
-    EXPECT_LT(sealed_at(scene.node(1), context.epoch()) - context.state.closes_at, Seconds{2});
+    const std::uint32_t lost = scene.views_led_by_colluders(context.epoch());
+    ++(lost == 0 ? honestly_led : others);
+    EXPECT_EQ(scene.decided_in(context.epoch()).value, lost);
+    EXPECT_LT(sealed_at(scene.node(1), context.epoch()) - context.state.closes_at,
+              Seconds{2} + lost * Timeouts(Seconds{16}).hedge);
   }
 }
 

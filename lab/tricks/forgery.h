@@ -1,7 +1,7 @@
 // What colluders can make with their own keys and the honest items that they have seen.
 #pragma once
 
-#include "lab/sim/adversary.h"
+#include "lab/tricks/conspiracy.h"
 #include "protocol/common/roles.h"
 
 namespace driftway::sim {

@@ -1,6 +1,6 @@
 // The tricks that need a relay's or a seat's key. They answer each peer in its own terms, so they go on even when the
 // node inside has noticed its own double signatures and abstains.
-#include "lab/sim/forgery.h"
+#include "lab/tricks/forgery.h"
 #include "protocol/common/pieces.h"
 
 namespace driftway::sim {
@@ -11,7 +11,8 @@ constexpr std::array kLeadersTricks{Trick::kEquivocate, Trick::kDropCountry,  Tr
 
 class KeyAttacker final : public ByzantineNode {
  public:
-  using ByzantineNode::ByzantineNode;
+  KeyAttacker(Conspiracy& conspiracy, NodeSettings settings, std::unique_ptr<Protocol> inner)
+      : ByzantineNode(conspiracy, std::move(inner)), settings_(std::move(settings)) {}
 
  private:
   struct Contact {
@@ -26,7 +27,7 @@ class KeyAttacker final : public ByzantineNode {
   bool on_incoming(LinkId link, const Message& message) override;
   bool on_outgoing(LinkId link, Message& message) override;
 
-  bool plays(Trick trick, Epoch epoch) const { return adversary_.plays(trick, epoch); }
+  bool plays(Trick trick, Epoch epoch) const { return conspiracy_.plays(trick, epoch); }
   void play(Trick trick, LinkId link, const Items& items);
   Forger* forger(Epoch epoch);  // Null unless the epoch is the newest that this node has met.
   std::optional<Trick> leaders_trick(Epoch epoch, View view) const;
@@ -37,6 +38,7 @@ class KeyAttacker final : public ByzantineNode {
   bool serve(LinkId link, const Message& request);
   bool withholds(const Items& items, const Part& part);
 
+  const NodeSettings settings_;
   std::map<LinkId, Contact> contacts_;
   Epoch epoch_;
   std::optional<Forger> forger_;
@@ -44,10 +46,10 @@ class KeyAttacker final : public ByzantineNode {
 };
 
 Forger* KeyAttacker::forger(Epoch epoch) {
-  const Context* context = adversary_.context(epoch);
+  const Context* context = conspiracy_.context(epoch);
   if (context == nullptr || epoch < epoch_) return nullptr;
   if (!forger_ || epoch != epoch_) {
-    forger_.emplace(*context, machine_.installation.settings, dice_);
+    forger_.emplace(*context, settings_, dice_);
     epoch_ = epoch;
     proposals_.clear();
   }
@@ -56,7 +58,7 @@ Forger* KeyAttacker::forger(Epoch epoch) {
 
 void KeyAttacker::play(Trick trick, LinkId link, const Items& items) {
   if (items.parts.empty()) return;
-  adversary_.count(trick);
+  conspiracy_.count(trick);
   knowledge(items);
   send(link, items);
 }
@@ -82,7 +84,7 @@ bool KeyAttacker::on_incoming(LinkId link, const Message& message) {
 }
 
 void KeyAttacker::greet(LinkId link, Epoch epoch) {
-  const bool first_half = adversary_.in_first_half(link, epoch);
+  const bool first_half = conspiracy_.in_first_half(link, epoch);
   if (plays(Trick::kFalseDealings, epoch)) play(Trick::kFalseDealings, link, forger_->dealings(first_half));
   // False offers bite only if hardly any member holds just the leader's reports.
   const bool is_fast = plays(Trick::kFalseOffers, epoch) ? dice_.chance(0.5) : first_half;
@@ -92,13 +94,13 @@ void KeyAttacker::greet(LinkId link, Epoch epoch) {
 }
 
 void KeyAttacker::knowledge(const Items& items) {
-  const Context* context = adversary_.context(items.epoch);
+  const Context* context = conspiracy_.context(items.epoch);
   const Kind kind = items.topic.kind;
   if (context == nullptr || kind > Kind::kNonce || kind == Kind::kChange) return;
   for (const Part& part : items.parts) {
     const bool is_by_seat = kind == Kind::kDealing || kind == Kind::kList;
-    if (is_by_seat && adversary_.simulation.population.colludes(context->keys[part.slot])) continue;
-    adversary_.knowledge(items.epoch).honest_items.add(items.topic, part);
+    if (is_by_seat && conspiracy_.colludes(context->keys[part.slot])) continue;
+    conspiracy_.knowledge(items.epoch).honest_items.add(items.topic, part);
   }
 }
 
@@ -135,20 +137,20 @@ std::optional<Trick> KeyAttacker::leaders_trick(Epoch epoch, View view) const {
 void KeyAttacker::propose(LinkId link, Contact& contact) {
   if (!contact.theirs || contact.theirs->epoch != epoch_ || !contact.theirs->member) return;
   const View view = contact.theirs->view;
-  const auto leader = forger_->roles.seats.find(adversary_.context(epoch_)->leader(view));
+  const auto leader = forger_->roles.seats.find(conspiracy_.context(epoch_)->leader(view));
   const std::optional<Trick> trick = leaders_trick(epoch_, view);
   if (leader == forger_->roles.seats.end() || !trick || contact.proposed_in == std::pair(epoch_, view)) return;
 
-  const bool second = trick == Trick::kEquivocate && !adversary_.in_first_half(link, epoch_);
+  const bool second = trick == Trick::kEquivocate && !conspiracy_.in_first_half(link, epoch_);
   if (!proposals_.contains({view, second})) {
-    Knowledge& knowledge = adversary_.knowledge(epoch_);
+    Knowledge& knowledge = conspiracy_.knowledge(epoch_);
     std::optional<Block> block = forger_->block(knowledge.honest_items, *trick, 2 * view.value + (second ? 1 : 0));
     if (!block) return;
     const Digest hash = proposals_[{view, second}] = block->header.hash();
     knowledge.forged.emplace(hash, std::move(*block));
-    adversary_.count(*trick);
-    adversary_.simulation.timeline.note("colluder {} leads view {} of epoch {}: {} {}", machine_.host, view.value,
-                                        epoch_.value, to_string(*trick), to_hex(hash).substr(0, 6));
+    conspiracy_.count(*trick);
+    conspiracy_.note(fmt::format("a colluder leads view {} of epoch {}: {} {}", view.value, epoch_.value,
+                                 to_string(*trick), to_hex(hash).substr(0, 6)));
   }
   const Digest hash = proposals_.at({view, second});
   contact.proposed_in = {epoch_, view};
@@ -164,9 +166,9 @@ bool KeyAttacker::serve(LinkId link, const Message& request) {
                     asked.block.bytes;
                     asked.epoch;
                   }) {
-      const std::map<Digest, Block>& forged = adversary_.knowledge(epoch_).forged;
+      const std::map<Digest, Block>& forged = conspiracy_.knowledge(epoch_).forged;
       if (!forged.contains(asked.block)) return false;
-      if (plays(Trick::kHideBlock, epoch_) && adversary_.in_first_half(link, epoch_)) return true;
+      if (plays(Trick::kHideBlock, epoch_) && conspiracy_.in_first_half(link, epoch_)) return true;
       const Block& block = forged.at(asked.block);
       const PiecedBlock pieced(std::make_shared<const Block>(block));
       if constexpr (std::same_as<Request, GetOutline>) send(link, Outline::of(block));
@@ -188,15 +190,15 @@ bool KeyAttacker::serve(LinkId link, const Message& request) {
 bool KeyAttacker::withholds(const Items& items, const Part& part) {
   const Kind kind = items.topic.kind;
   const Epoch epoch = items.epoch;
-  const Context* context = adversary_.context(epoch);
+  const Context* context = conspiracy_.context(epoch);
   if (context == nullptr || kind == Kind::kReport || kind == Kind::kChange || kind == Kind::kNonce ||
       kind == Kind::kNotarization || kind == Kind::kNullification) {
     return false;
   }
   const std::uint32_t seat = kind == Kind::kProposal ? context->leader({part.slot}).value : part.slot;
-  if (!adversary_.simulation.population.colludes(context->keys[seat])) return false;
+  if (!conspiracy_.colludes(context->keys[seat])) return false;
   if (plays(Trick::kStall, epoch)) {
-    adversary_.count(Trick::kStall);
+    conspiracy_.count(Trick::kStall);
     return true;
   }
   if (kind == Kind::kProposal) return leaders_trick(epoch, {part.slot}).has_value();
@@ -223,8 +225,9 @@ bool KeyAttacker::on_outgoing(LinkId link, Message& message) {
 
 }  // namespace
 
-std::unique_ptr<Protocol> make_key_attacker(Adversary& adversary, Machine& machine, std::unique_ptr<Protocol> inner) {
-  return std::make_unique<KeyAttacker>(adversary, machine, std::move(inner));
+std::unique_ptr<Protocol> make_key_attacker(Conspiracy& conspiracy, NodeSettings settings,
+                                            std::unique_ptr<Protocol> inner) {
+  return std::make_unique<KeyAttacker>(conspiracy, std::move(settings), std::move(inner));
 }
 
 }  // namespace driftway::sim

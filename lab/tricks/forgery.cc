@@ -1,4 +1,4 @@
-#include "lab/sim/forgery.h"
+#include "lab/tricks/forgery.h"
 
 #include "log/inclusion.h"
 #include "log/tickets.h"

@@ -1,0 +1,1 @@
+driftway_library(lab_tricks driftway_protocol driftway_lab_world)
