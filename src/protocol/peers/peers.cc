@@ -156,7 +156,9 @@ bool Peers::begin_to_use_go_betweens(Stage own) {
 // A node without relays is a guest everywhere. In a flood only a few nodes keep it, by lot, so it tries them all.
 void Peers::look_further() {
   const std::set<Contact> in_use = neighbours_.in_use();
-  if (in_use.size() >= (settings_.relays.empty() ? kNeighbours : 1)) return;
+  const bool is_turned_away =
+      settings_.relays.empty() && in_use.size() < std::min(kNeighbours, neighbours_.chosen().size());
+  if (!in_use.empty() && !is_turned_away) return;
   overlay_.take_next_spares(in_use);
   next_spares_at_ = outbox_.now.steady + outbox_.timeouts.longest_redial;
 }

@@ -29,7 +29,7 @@ class Ration {
   static constexpr std::size_t kBytesPerSecond = 600'000;  // Half of a 10 Mbit/s line.
   static constexpr Seconds kBurst{20};                     // A few epochs, for a node that is catching up.
   static constexpr std::size_t kBytesPerSecondAtRest = 20'000;
-  static constexpr Seconds kBurstAtRest{600};
+  static constexpr Seconds kBurstAtRest{3200};  // As much as the links can queue.
 
   bool has_allowance() const { return allowance_.available(outbox_.now.steady) && !is_resting(); }
   bool is_resting() const;
