@@ -92,7 +92,7 @@ void run_directory(const DirectoryOptions& options) {
   if (key) lock.emplace(options.out);
   const WallTime now = SystemClock().now().wall;
   WallTime published_at = now;
-  const std::filesystem::path misdated_file = options.out.string() + ".misdated";
+  const std::filesystem::path misdated_file = options.out.parent_path() / "misdated-requests.csv";
   DraftBasis basis;
   if (key) basis.misdated = read_misdated(misdated_file);
   std::string text;  // Of the last edition.

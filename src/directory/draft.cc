@@ -49,8 +49,9 @@ Draft draft_from_tor(const TorConsensus& source, std::span<const EndorsedRequest
   ListedRelays wishes = basis.last;
   for (const auto& [id, asked] : requests) {
     const std::pair dated(id, utc_text(asked.endorsed_at.value()));
-    if (asked.endorsed_at > now + kMostAhead) draft.misdated.insert(dated);
-    if (draft.misdated.contains(dated)) {
+    // If Tor's list is ahead too, this machine's clock may be the wrong one, so the request is not held to it later.
+    if (asked.endorsed_at > std::max(now, source.valid_after) + kMostAhead) draft.misdated.insert(dated);
+    if (asked.endorsed_at > now + kMostAhead || draft.misdated.contains(dated)) {
       draft.skipped.push_back(
           fmt::format("a request for {}: it was seen before its date, {}, so it was endorsed under a wrong clock",
                       quoted_text(id), dated.second));

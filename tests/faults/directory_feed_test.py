@@ -86,6 +86,11 @@ class DirectoryFeedTest(NetworkTest):
             PROGRAM, "directory", f"--{kind.__name__}", source, "--requests", self.requests, *signing, *options
         )
 
+    def hours_ahead(self, hours):
+        (self.folder / "clock").write_bytes(struct.pack("q", hours * 3600 * 10**9))
+        shim = str(PROGRAMS / "libdriftway_clock_shift.so")
+        return mock.patch.dict(os.environ, LD_PRELOAD=shim, CLOCK_SHIFT_FILE=str(self.folder / "clock"))
+
     def listed(self):
         return {row["id"]: row["key"] for row in csv.DictReader(self.published.read_text().splitlines()[1:])}
 
@@ -329,23 +334,29 @@ class DirectoryFeedTest(NetworkTest):
         self.assertEqual(len(self.listed()), 1)
 
     def test_a_request_from_a_fast_clock_does_not_come_due(self):
-        def hours_ahead(hours):
-            (self.folder / "clock").write_bytes(struct.pack("q", hours * 3600 * 10**9))
-            shim = str(PROGRAMS / "libdriftway_clock_shift.so")
-            return mock.patch.dict(os.environ, LD_PRELOAD=shim, CLOCK_SHIFT_FILE=str(self.folder / "clock"))
-
         owner = self.tor_relay()
         self.make_genesis()
         self.init(self.folder / "abandoned", self.routers[0], "--network", "trial")
-        with hours_ahead(8):
+        with self.hours_ahead(8):
             (self.requests / "abandoned").write_text(self.request(self.folder / "abandoned", owner).stdout)
         refused = self.publish(text=consensus(strangers(1)))
-        self.assertEqual((refused.returncode, self.published.with_suffix(".csv.misdated").exists()), (1, True))
+        self.assertEqual((refused.returncode, self.published.with_name("misdated-requests.csv").exists()), (1, True))
         self.assertIn("wrong clock", self.publish().stderr)
         before = self.listed()
-        with hours_ahead(9):
+        with self.hours_ahead(9):
             self.assertEqual(self.publish().returncode, 0)
         self.assertEqual(self.listed(), before)
+        self.published = self.published.with_name("under-a-new-key.csv")
+        with self.hours_ahead(9):
+            self.assertEqual(self.publish().returncode, 0)
+        self.assertEqual(self.listed(), before)
+
+    def test_a_run_under_a_slow_clock_bans_no_request(self):
+        self.tor_relay()
+        self.make_genesis()
+        with self.hours_ahead(-5):
+            self.assertEqual(self.publish(text=consensus(self.routers, hours_old=0)).returncode, 1)
+        self.assertEqual(self.publish().stdout.count("added"), 1)
 
     def test_both_formats_give_one_directory_and_no_part_of_either_passes_for_it(self):
         for _ in range(4):
