@@ -47,11 +47,12 @@ def beacons(log: Sealed) -> None:
 
 def same_everywhere(log: Sealed) -> None:
     for route, field in (("/partners", "partners"), ("/alarms.json", "rows"), ("/groups.json", "rows")):
-        first: dict[str, Any] = {}
+        first: dict[tuple[str, bool], Any] = {}
         for _, exchange in answers(log, route):
+            release = route == "/alarms.json" and exchange.is_released  # Each release has its own alarms.
             told = parsed(exchange.body)[field]
             promise = f"Identical: every node tells the same {route[1:].removesuffix('.json')}"
-            log.results.expect(promise, first.setdefault(exchange.path, told) == told, str(exchange))
+            log.results.expect(promise, first.setdefault((exchange.path, release), told) == told, str(exchange))
 
 
 def text_verdicts(log: Sealed) -> None:
