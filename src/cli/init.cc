@@ -176,6 +176,18 @@ NodeConfig existing_config(const InitOptions& options, const NodePlan& plan) {
               has_usual_keys ? ", or remove it to have it made again with the same keys" : "");
 }
 
+// --id and --relays name their keys differently, and a change of key brings a third name.
+void check_for_keys_by_other_names(const NodePlan& plan, Doubts& doubts) {
+  if (std::ranges::any_of(plan.relays, [&](const auto& relay) { return fs::exists(plan.folder / relay.key_file); }))
+    return;
+  for (const fs::path& file : files_that_may_be_keys(plan.folder)) {
+    if (!plan.is_for_this_machine || (file != "relay.key" && !file.has_parent_path())) continue;
+    doubts.add(
+        fmt::format("{} would not be used, and a new key has no standing. If it is a relay's, rename it, as to {}",
+                    (plan.folder / file).string(), plan.relays.front().key_file.string()));
+  }
+}
+
 struct WrittenNodes {
   std::map<fs::path, SecretKey> new_keys;
   Directory rows;
@@ -249,6 +261,7 @@ void run_init(const InitOptions& options) {
   std::vector<NodeConfig> configs;
   std::vector<MissingKey> missing;
   std::set<fs::path> key_files;
+  Doubts doubts;
   for (const NodePlan& plan : plans) {
     configs.push_back(fs::exists(plan.folder / "node.toml") ? existing_config(options, plan)
                                                             : config_of(options, plan));
@@ -259,8 +272,8 @@ void run_init(const InitOptions& options) {
       if (!fs::exists(plan.folder / relay.key_file))
         missing.push_back({relay.description.id, plan.folder, relay.key_file});
     }
+    check_for_keys_by_other_names(plan, doubts);
   }
-  Doubts doubts;
   doubts.check_addresses(relays);
   if (!options.fleet.empty() && options.machine.empty()) find_on_other_machines(missing, options.folder, key_files);
   doubts.check_new_keys(listed_already(missing, options.directory));

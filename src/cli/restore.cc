@@ -138,7 +138,7 @@ Restored restored_from_keys(const InitOptions& options) {
   const SealedFiles files = files_behind(statement, sources);
   // A node does not vote until its checkpoint's epoch is sealed, and the open epoch may be waiting for its vote.
   Restored restored{
-      .relays = relays_with(std::move(keys), files.state, directory_for(options, statement.network), options.force),
+      .relays = relays_with(std::move(keys), files.state, directory_for(options, statement.network), options),
       .genesis = std::string(text_of(files.genesis)),
       .checkpoint = {statement.epoch, seals.front().committee, std::min(statement.closed_at, now)}};
   restored.seeds = draw_seeds(restored.relays, files.state.roster, random);

@@ -1,8 +1,9 @@
 #include "cli/restored_relays.h"
 
+#include <ranges>
+
 #include "cli/bindings.h"
 #include "cli/doubts.h"
-#include "cli/operator_commands.h"
 #include "explain/relay_health.h"
 #include "net/reach.h"
 
@@ -76,6 +77,25 @@ void add_listed_changes(std::vector<RelayConfig>& relays, KeyFiles& keys, const 
   std::ranges::move(replaced, std::back_inserter(relays));
 }
 
+// A machine that stays dead for a day has its relays evicted. One that left beside others that stay did so on purpose,
+// unless it is listed.
+void add_evicted(std::vector<RelayConfig>& relays, KeyFiles& keys, const State& state, const Directory& directory,
+                 std::uint16_t port) {
+  const bool have_all_left = relays.empty();
+  const Description sibling =
+      have_all_left ? Description{.probe_port = port, .peer_port = port} : relays.front().description;
+  std::set<std::string> ids;
+  for (const FormerRelay& former : std::views::reverse(state.former)) {
+    if (find_relay(state.roster, former.id) || !ids.insert(former.id).second) continue;
+    const Description description{former.id, former.addresses, sibling.probe_port, sibling.peer_port, former.claim};
+    if (!have_all_left && !directory.lists({description, former.key})) continue;
+    if (const auto key = keys.extract(former.key)) {
+      relays.push_back({description, key.mapped()});
+      tell("relay {:?} has left the roster. It joins again, with its standing, once the directory lists it", former.id);
+    }
+  }
+}
+
 // A key that has left the roster keeps its seat until the term ends, and the committee needs its votes.
 void add_seat(std::vector<RelayConfig>& relays, const Entry& seat, const std::filesystem::path& key_file) {
   Description description = relays.empty() ? seat.description : relays.front().description;  // It may have moved.
@@ -88,14 +108,16 @@ void add_seat(std::vector<RelayConfig>& relays, const Entry& seat, const std::fi
 
 }  // namespace
 
-std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state, const Directory& directory, bool force) {
+std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state, const Directory& directory,
+                                     const InitOptions& options) {
   std::vector<RelayConfig> relays;
   for (const Relay& relay : state.roster) {
     if (const auto key = keys.extract(relay.entry.key)) relays.push_back({relay.entry.description, key.mapped()});
   }
-  const std::set<std::string> moved = take_out_moved(relays, force);
+  const std::set<std::string> moved = take_out_moved(relays, options.force);
   // A node names its mirror by its first relay.
   std::ranges::stable_partition(relays, [](const RelayConfig& relay) { return relay.description.mirror_port != 0; });
+  add_evicted(relays, keys, state, directory, options.port);
   // A key with a seat is older than the roster's, whatever a stale directory says.
   for (const Entry& seat : state.committee) {
     if (moved.contains(seat.description.id)) continue;
@@ -104,8 +126,8 @@ std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state, const Di
   add_listed_changes(relays, keys, directory);
   if (relays.empty()) {
     throw Error(
-        "the roster of epoch {} has none of these keys. If they have left it, give --relays in place of --restore: "
-        "that keeps the keys too",
+        "the roster of epoch {} has none of these keys. Give --id and --key in place of --restore, or name each file "
+        "keys/ID.key and give --relays",
         state.epoch.value);
   }
   for (const auto& [key, file] : keys) {

@@ -124,6 +124,25 @@ class RestoreTest(NetworkTest):
         self.assertRegex(node.tool("doctor").stdout, "warn .*Give `address` both")
         self.assertEqual(self.restore(node, "--from", other.url)["relay"][0]["address"], "10.0.1.1 fd00:1::1")
 
+    def test_a_relay_that_was_evicted_is_restored_with_its_key(self):
+        other, *_, node = self.launch(4, "--term-epochs", 1000, epoch_seconds=3)
+        node.stop()
+        before = self.restore(node, "--from", other.url)["relay"]
+        node.edit("leaving = false", "leaving = true")  # The log keeps the same of it, a day sooner.
+        node.start()
+        need(lambda: other.status().get("roster_size") == 3, "it to leave")
+        node.stop()
+        self.assertEqual(self.restore(node, "--from", other.url)["relay"], before)
+
+    def test_no_key_is_made_beside_one_of_another_name(self):
+        init = [PROGRAM, "init", "--dir", self.folder / "node"]
+        run(*init, "--id", "ada", "--address", "192.0.2.1", "--country", "IS", "--lat", 64.1, "--lon", -21.9)
+        (self.folder / "node/node.toml").unlink()
+        (self.folder / "relays.csv").write_text("id,address,country,lat,lon\nada,192.0.2.1,IS,64.1,-21.9\n")
+        done = attempt(*init, "--relays", self.folder / "relays.csv")
+        self.assertEqual((done.returncode, (self.folder / "node/keys").exists()), (1, False))
+        self.assertRegex(done.stderr, "relay.key would not be used.*keys/ada.key")
+
     def test_a_machine_behind_a_proxy_leaves_that_its_port(self):
         node = self.machine()
         node.set("mirror_port", 8080)
