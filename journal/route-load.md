@@ -18,6 +18,9 @@ A model measured whether strangers can take more than a mirror allows: 5 Mbit/s,
 Memory peaked at 317 MB. The last row was [a bug](bugs/two-epochs-in-turn-pass-the-ration.md). Its 51 was a fresh node's first run, with the one free judging, and its 31 the next.
 No longer run was made, and the rule changed in between, so the mend's own gain is not known. It has a price: that load got 2 and 3 answers, for 7 and 40.
 
+Later runs of 120 s each, after all such work had moved to one worker, took 25% of a core for explanations, 28% for those of two epochs, and 26% with previews. That includes refusing about 400 requests a second.
+Memory peaked at 296 MB, and the previews added nothing to that.
+
 That node had no peers. So all routes were also loaded for 52 s on one of five live nodes with 20 relays each, at 26% of a core and 4.99 Mbit/s.
 Its relays all stayed verified, and all its round trips stayed at the least that a report can state. It voted 10 to 16 ms after the close, for 13 to 17 ms before. Probes and votes were not measured in a large network.
 

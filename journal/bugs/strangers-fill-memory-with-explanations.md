@@ -7,5 +7,4 @@ Status: fixed
 - **Fix.** The listeners share one shelf. It holds one epoch of a large network, and frees it after five idle minutes. The same four requests now leave 234 MB, with a peak of 298 MB. Of that gain, 110 MB comes from trimming the heap before each epoch is made.
   A stranger gets no explanation or preview that would take over a quarter of the machine's memory.
 - **Cost.** Above 10,000 relays, a question about an old epoch has the latest one judged again when it is next asked for.
-- **Limit.** The node reads the machine's memory, and not a container's limit. A preview's memory comes on top of the shelf's while it runs.
 - **Tests.** `ExplainTest.AccountsThatNobodyUsesAreFreed`, `ASecondEpochIsHeldOnlyIfThereIsRoom` and `StrangersCannotFillASmallMachine`

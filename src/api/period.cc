@@ -106,7 +106,8 @@ bool Period::fits_date_of(Epoch epoch) const {
 }
 
 EpochNote Period::last_complete_before(Epoch end, const char* name) const {
-  for (Epoch epoch = end - 1; epoch != Epoch{0}; epoch = epoch - 1) {
+  // For any epochs after the history's last, `is_behind` speaks.
+  for (Epoch epoch = std::min(end - 1, notes_.back().epoch); epoch != Epoch{0}; epoch = epoch - 1) {
     const auto note = std::ranges::lower_bound(notes_, epoch, {}, &EpochNote::epoch);
     if (note->epoch != epoch) {
       throw HttpError(HttpStatus::kNotFound, name, "this node's history lacks epoch {}: ask an archive node",

@@ -35,6 +35,17 @@ bool file_holds(const std::filesystem::path& path, std::string_view text) {
   }
 }
 
+// What a script has added may matter, as a line for Tor's bridges does. In a torrc, a refusal voids the lines before
+// it.
+RelayList in_place_of(const std::string& list, std::string edited, RelayList refusal) {
+  if (const std::size_t place = edited.find(list); place != std::string::npos) {
+    refusal.text = edited.replace(place, list.size(), refusal.text);
+  } else {
+    refusal.text = edited + "\n" + refusal.text;
+  }
+  return refusal;
+}
+
 }  // namespace
 
 void KeptList::keep(const RelayList& listing) {
@@ -142,11 +153,13 @@ void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending
   closefrom(claimed + 1);
   ending.reset();
   const RelayList refusal = options_.refusal(fmt::format("the list expired at {}", utc_text(expiry)));
-  for (; written_ != refusal.text && still_holds_list(); std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
+  for (const std::string list = written_; written_ == list && still_holds_list();
+       std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
     if (SystemClock().now().wall <= expiry) continue;
+    if (list == refusal.text) break;  // The hook has made it so.
     try {
       const UpdateLock lock(path_, {}, kListLockSuffix);
-      if (version() == written_as_) keep(refusal);
+      if (version() == written_as_) keep(in_place_of(list, read_file(path_), refusal));
     } catch (const Error&) {
       if (version() == written_as_) refuse_in_place(refusal);
     }

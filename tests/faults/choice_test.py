@@ -376,7 +376,9 @@ class ChoiceTest(MirrorsTest):
         self.set_clock(DAY_S)
         need(lambda: not running_fetches(), "the end of what fetch left running")
         for place, case in enumerate(cases):
-            self.assertIn("F" * 40, (self.folder / f"list{place}").read_text(), case)
+            text = (self.folder / f"list{place}").read_text()
+            self.assertEqual(("F" * 40 in text, text.count("StrictNodes")), (True, case.count(appends)), case)
+            self.assertNotRegex(text.rpartition("/ExitNodes")[2], r"relay-|127\.")
 
     def test_only_the_last_run_keeps_a_list(self):
         for kind, hook in (("ids", "true"), ("torrc", "true"), ("torrc", 'echo >>"$DRIFTWAY_FILE"')):

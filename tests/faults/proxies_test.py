@@ -62,6 +62,22 @@ class ProxiesTest(MirrorsTest):
         self.shown("--from", "http://mirror.test")
         self.assertTrue(queries)
 
+    def test_no_redirect_takes_such_a_name_to_the_resolver(self):
+        queries, asked = self.resolver(), []
+        self.proxy()
+        run("ip", "address", "add", "192.0.2.9", "dev", "lo")
+
+        def redirect(exchange):
+            asked.append(exchange.path)
+            exchange.reply(b"", f"Location: https://{ONION if '//' in exchange.path else 'moved.test'}/", status=301)
+
+        server = self.serve(redirect, "192.0.2.9")
+        queries.clear()  # It has looked up its own name.
+        for environment in ({"https_proxy": "socks5://127.0.0.1:9050"}, {"http_proxy": server}):
+            asked.clear()
+            self.shown("--from", server, **environment)
+            self.assertEqual((bool(asked), queries), (True, []), environment)
+
     def test_a_torrc_is_not_fetched_through_what_may_be_the_tor_that_reads_it(self):
         requests, proxy = self.proxy(), "socks5h://127.0.0.1:9050"
         fetch = ["fetch", "--checkpoint", self.genesis, "--from", "mirror.test", "--format", "torrc"]

@@ -205,6 +205,9 @@ TEST_F(HistoryRoutes, ANodeThatIsCutOffCountsTheEpochsThatWereDueAsMissing) {
   for (const char* list : {"epochs", "alarms", "changes"}) {
     EXPECT_EQ(json(fmt::format("history/{}.json", list))["behind"], true) << list;
   }
+  const Json until_today = json("history/changes.json?to=2027-03-01");
+  EXPECT_EQ(until_today.at("last_epoch"), 3);
+  EXPECT_EQ(until_today.at("behind"), true);
   EXPECT_THAT(column("history/relay.json?relay=ada", "status"), ElementsAre("verified", "not-kept"));
   EXPECT_EQ(api.answer({.target = "/v1/history/alarms.csv"}).headers.get("Driftway-Behind"), "true");
 }

@@ -80,7 +80,11 @@ void HttpTransfer::follow_environment(bool is_exempt) {
   const bool is_proxied_onion = !proxy.empty() && names_onion(url_.with_secret());
   curl_easy_setopt(curl, CURLOPT_PROXY, is_exempt ? "" : is_socks(proxy) ? proxy_url(proxy).c_str() : nullptr);
   curl_easy_setopt(curl, CURLOPT_NOPROXY, is_proxied_onion ? "" : nullptr);
-  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_FUNCTION, proxy.empty() ? refuse_onion : nullptr);
+  // After a redirect, libcurl takes that variable as it is written.
+  const std::string next_proxy = is_socks(proxy) ? proxy_url(proxy) : proxy_in_environment("https");
+  if (is_socks(next_proxy) && next_proxy != proxy_url(next_proxy)) curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 0L);
+  const bool may_resolve = proxy.empty() || (next_proxy.empty() && !is_proxied_onion);
+  curl_easy_setopt(curl, CURLOPT_RESOLVER_START_FUNCTION, may_resolve ? refuse_onion : nullptr);
   curl_easy_setopt(curl, CURLOPT_RESOLVER_START_DATA, this);
 }
 
