@@ -5,5 +5,6 @@ Status: fixed
 - **Found by** a model that tested [the mend for second machines](second-machine-takes-seats.md) on real nodes.
 - **Cause.** In a term's last epoch, the loser and the third machine raced for the one slot of a replacement. If the third won, the taker reclaimed the seat.
 - **Fix.** For an incoming seat, a store that has not just lost the ticket waits a minute before it draws a replacement.
+- **Also.** Loser and taker knew their parts for one epoch only. On an overloaded machine the loser's ticket missed that block, and a single second machine kept its keys for good. They now remember for eight epochs, the loser only while it stays caught up (`Tickets.ComeBackToARunningNodeThoughItsFirstDrawMissesTheBlock`).
 - **What remains.** After a stall the epoch closes at once, so nobody can wait, and the three race as before. No seat votes twice.
 - **Test.** `Tickets.StayWithARunningNodeBesideTwoOtherMachines`.

@@ -334,6 +334,21 @@ TEST(Tickets, StayWithANodeWithoutSeatsBesideItsFreshImage) {
   }
 }
 
+TEST(Tickets, ComeBackToARunningNodeThoughItsFirstDrawMissesTheBlock) {
+  Scene scene({.honest_nodes = 12, .honest_relays = 12, .term_epochs = 20});
+  scene.run_epochs(3);
+  Machine& first = first_without_a_seat(scene);
+  scene.faults.lose_disk(clone_of(scene, first, first.disk), Loss::kEmptied, {});
+  while (!first.has_quarantine()) scene.run_epochs(1);
+  scene.faults.partition({{{first.host, 1}}, true}, scene.simulation.shape.epoch_length + Seconds{5});
+  scene.run_epochs(1);
+  ASSERT_TRUE(first.has_quarantine());
+  for (bool lacked_it = true; scene.open_epoch() < Epoch{15};) {
+    scene.run_epochs(1);
+    EXPECT_FALSE(std::exchange(lacked_it, first.has_quarantine()) && first.has_quarantine());
+  }
+}
+
 // In each epoch of a term, before the reports and after them.
 TEST(Tickets, GiveNoLaterSeatToAnImageOfARunningNodeWithoutSeats) {
   for (std::uint32_t seed = 0; seed < 9; ++seed) {

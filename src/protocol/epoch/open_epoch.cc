@@ -207,6 +207,7 @@ void OpenEpoch::submit(const Part& report) {
   // do.
   if (stage_ >= Stage::kDecided || (cutoff_.has_closed() && cutoff_.is_confirmed())) return;
   pool_.add({Kind::kReport}, report);
+  if (roles_.relays.contains({report.slot})) outbox_.commit(Urgency::kBeforeSends);
   reporter_.watch({report.slot});
 }
 

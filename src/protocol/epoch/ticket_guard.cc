@@ -8,7 +8,8 @@ constexpr int kCallsForTwins = 4;  // One can fail on a colluder, or on a node t
 // After it has caught up. By then it has vied with its original for a report's slot, and one has drawn in answer.
 constexpr std::uint32_t kEpochsToTellAnImage = 2;
 constexpr Topic kTickets{Kind::kNonce};
-constexpr Key kTicketMoves{Table::kTickets, {}, 1};
+constexpr Key kTicketMoves{Table::kTickets, {}, 2};
+constexpr std::uint32_t kEpochsAMoveIsKept = 8;
 
 // The ticket of a store that lacks the named one begins as that does, unless the store has just lost it. So a taker can
 // tell a third store's ticket from the loser's, even if the loser runs an older release.
@@ -174,26 +175,26 @@ void TicketGuard::on_sealed(const Block& block, const State& next) {
   suspend_outdated_tickets(local_, outbox_, context_, next);
   const std::vector<PublicKey> before = local_.head.hosted.value();
   keep_named_tickets(local_, outbox_, next);
-  const std::vector<PublicKey>& after = local_.head.hosted.value();
-
-  Moves moves{next.epoch};
-  std::ranges::copy_if(after, std::back_inserter(moves.taken), [&](const PublicKey& key) {
-    return !std::ranges::binary_search(before, key) || (may_be_an_image(key) && named_for(key) != kBlankTicket);
+  Moves moves{next.epoch, moves_.taken, moves_.lost};
+  const auto is_old = [&](const Move& move) { return move.made_in + kEpochsAMoveIsKept < next.epoch; };
+  std::erase_if(moves.taken, [&](const Move& move) { return is_old(move) || !local_.may_vote_for(move.key); });
+  // A store that was away has been replaced.
+  std::erase_if(moves.lost, [&](const Move& move) {
+    return is_old(move) || local_.may_vote_for(move.key) || !local_.caught_up_at;
   });
-  std::ranges::set_difference(before, after, std::back_inserter(moves.lost));
-  const auto logged_for = [&](const PublicKey& key) {
-    const std::optional<std::uint32_t> slot = ticket_slot_of(context_, key);
-    return slot ? find_part(block.body[Section::kNonces], *slot) : nullptr;
-  };
-  const auto is_settled = [&](const PublicKey& key) {
-    const Part* logged = logged_for(key);
-    return logged == nullptr || yields_to(*logged) || moves_.has_lost(key) ||
-           ticket_slot_of(context_, key, TicketRank::kReplacement);
-  };
-  std::erase_if(moves.taken, is_settled);
-  std::erase_if(moves.lost, [&](const PublicKey& key) {
-    return is_settled(key) || (may_be_an_image(key) && !is_a_new_stores(*logged_for(key)));
-  });
+  for (const auto& [relay, secret] : roles_.relays) {
+    const PublicKey& key = secret->public_key();
+    const Part* logged = find_part(block.body[Section::kNonces], ticket_slot_of(context_, key).value());
+    if (logged == nullptr || yields_to(*logged) || moves_.has_lost(key) ||
+        ticket_slot_of(context_, key, TicketRank::kReplacement)) {
+      continue;
+    }
+    const bool had_it = std::ranges::binary_search(before, key);
+    const bool gives_way = may_be_an_image(key) && named_for(key) != kBlankTicket && !is_a_new_stores(*logged);
+    if (local_.may_vote_for(key) && (!had_it || gives_way)) moves.taken.push_back({key, context_.epoch()});
+    if (!local_.may_vote_for(key) && had_it && !gives_way) moves.lost.push_back({key, context_.epoch()});
+  }
+  for (std::vector<Move>* each : {&moves.taken, &moves.lost}) std::ranges::sort(*each, {}, &Move::key);
   if (!moves.taken.empty() || !moves.lost.empty()) outbox_.store({kTicketMoves, encode(moves)});
 }
 

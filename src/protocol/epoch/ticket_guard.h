@@ -22,10 +22,11 @@ namespace driftway {
 //
 // A key without a seat has one slot, so the same exchange takes two epochs. A store that lacks the ticket draws late.
 // If that *takes* it from a store that runs, the loser draws at once in the next epoch, and the taker yields to that
-// one ticket. A key gets its ranks an epoch before its seat, so the seat begins with the store that had it first.
-// For that, the loser's replacement must be the first: any other store waits a minute with that of an incoming seat.
-// A store that has just caught up may be an image, so whatever it draws for such a key counts as taken, it takes
-// back nothing from another holder, and it renews an incoming seat's ticket last.
+// one ticket. Both remember it for some epochs, in case that ticket misses its block. A key gets its ranks an epoch
+// before its seat, so the seat begins with the store that had it first. For that, the loser's replacement must be the
+// first: any other store waits a minute with that of an incoming seat. A store that has just caught up may be an image,
+// so whatever it draws for such a key counts as taken, it takes back nothing from another holder, and it renews an
+// incoming seat's ticket last.
 //
 // When old disks end a pause, the other seats have long since listed, so a block is valid without those reclaims. But
 // it then needs the old disks' votes, and a store that has reclaimed a seat objects to a block that leaves any out.
@@ -44,14 +45,18 @@ class TicketGuard final : public VoteGuard {
   // A slot keeps its first ticket, so of the stores that could fill it, the one with the best right draws first.
   enum class Turn : std::uint8_t { kAtOnce, kNewStores, kRenewals, kImages };
 
-  // The keys without ranks whose tickets the block before `epoch` moved to this store, or from it.
+  // The keys whose tickets a block has lately moved to this store, or from it, while they had no ranks.
+  struct Move {
+    PublicKey key;
+    Epoch made_in;
+  };
   struct Moves {
-    Epoch epoch;
-    std::vector<PublicKey> taken;  // Both are sorted.
-    std::vector<PublicKey> lost;
+    Epoch epoch;              // In which they hold.
+    std::vector<Move> taken;  // Both are sorted by key.
+    std::vector<Move> lost;
 
-    bool has_taken(const PublicKey& key) const { return std::ranges::binary_search(taken, key); }
-    bool has_lost(const PublicKey& key) const { return std::ranges::binary_search(lost, key); }
+    bool has_taken(const PublicKey& key) const { return std::ranges::binary_search(taken, key, {}, &Move::key); }
+    bool has_lost(const PublicKey& key) const { return std::ranges::binary_search(lost, key, {}, &Move::key); }
   };
 
   void hold_every_key_back() override;
