@@ -3,7 +3,10 @@
 Status: open
 
 - **Found by** the model that mended [single runs' lists](single-list-outlives-its-verdict.md).
-- **Cause.** A file cannot expire by itself, and Tor has no option that does. SIGKILL or a power cut ends `--follow` until it is restarted. The process that a single run leaves is also ended by any reboot, and by systemd when a timer's command has finished.
-- **Also,** as another model found: a single run leaves no process if its own hook edits the list, since it cannot tell that from a newer run's list.
-- **Tried.** That process is the attempt. It does not refuse at SIGTERM, since every list that a systemd timer writes would then be withdrawn at once. To refuse a torrc without `--follow` would close the second case, but break every such timer and cron job.
-- **Tests.** `faults.choice.a_list_is_withdrawn_though_no_process_is_left_to_do_it` and `…though_its_own_hook_has_edited_it`, which are expected to fail.
+- **Cause.** A file cannot expire by itself, and Tor has no option that does. SIGKILL or a power cut ends `--follow` until it is restarted. The process that a single run leaves is also ended by any reboot, and by systemd when a timer's command has finished. The list then stays until the next run.
+- **Tried.** That process, which is kept. And on a real Tor, a fragment that has the refusal, and includes the list from its keeper's `/proc/PID/fd`.
+  With the keeper killed, a Tor that started anew had the refusal. But one that ran on kept the list, and the file no longer showed the list to any other reader. It is not kept.
+- **No mend exists for a Tor that runs on.** It has the list in its memory, and only some process can make it read the file again.
+- **Other designs.** To refuse at SIGTERM would withdraw each list that a systemd timer writes, at once. To demand `--follow` would break the manual's own example, and every cron job. To leave no process brings the whole bug back.
+- **What the process breaks.** Ids or a torrc that `--out` wrote as a record are replaced at the expiry, and a hook can run a second time. A job that renews its list in time sees no change.
+- **Tests.** `faults.choice.a_list_is_withdrawn_though_no_process_is_left_to_do_it`, which is expected to fail.
