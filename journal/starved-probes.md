@@ -130,6 +130,9 @@ Compilers shared those cores too, so the load differed between runs. Figures are
 Epochs of 40 s here need half as much again of each core as 9,000 relays do of 32 cores in 60 s. They are too short for extra turns, which were measured only on a fake clock:
 where 85% of the answers wait, 12 turns leave 14% of the pairs long by calculation, and the extra ones under 2%.
 
+A network in which only some nodes are starved was run too, in epochs of 50 s. Three honest nodes of 12 were stopped by signals for about 45 ms in every 50, and one of them called itself starved.
+It verified 95.9 and 95.7%, accepted no false claim, and no node lost more than two relays against a run in which only one honest node was stopped, and less.
+
 Two designs were dropped without being built.
 
 - **Answer in the kernel,** with eBPF. A volunteer would have to give the node `CAP_BPF` and `CAP_NET_ADMIN`, and it would not help a virtual machine that is kept waiting.

@@ -48,9 +48,22 @@ class SealSearch {
   void follow_handovers() {
     for (std::optional<Epoch> asked; asked != term_.start;) {
       asked = term_.start;
-      const auto page = get(fmt::format("/v1/handovers?from={}", asked->value));
-      if (page) format_.follow(term_, bytes_of(*page), std::bind_front(&NewestSeal::note, &found_));
+      follow_page(fmt::format("/v1/handovers?from={}", asked->value));
     }
+  }
+
+  // A static mirror ignores the query, and has each page as a file that is named for its first term.
+  void follow_copied_handovers(Epoch up_to) {
+    const std::uint64_t epochs_a_page = std::uint64_t{kHandoversAPage} * term_.epochs;
+    for (std::optional<Epoch> asked; asked != term_.start && up_to >= term_.end();) {
+      asked = term_.start;
+      follow_page(fmt::format("/v1/handovers-from/{}", asked->value / epochs_a_page * epochs_a_page));
+    }
+  }
+
+  void follow_page(const std::string& path) {
+    if (const auto page = get(path))
+      format_.follow(term_, bytes_of(*page), std::bind_front(&NewestSeal::note, &found_));
   }
 
   // Returns whether the source has that file.
@@ -73,6 +86,7 @@ class SealSearch {
     if (!file) return;
     const AggregateSeal seal = decode<client::RefreshFile>(bytes_of(*file)).seal;
     if (seal.statement.epoch < term_.start) return;
+    follow_copied_handovers(seal.statement.epoch);
     seal.check(term_.network, term_.committee);
     found_.note(term_, seal.statement);
   }

@@ -157,7 +157,7 @@ class WatchRun {
       const WallTime fresh_until{Milliseconds{seen.fresh_until_ms}};
       missed_.between({seen.epoch}, newest, std::bind_front(&watch::Watcher::infer_losses_before, &watcher_),
                       [&](const Verdict& verdict) {
-                        watcher_.see(verdict, fresh_until, now);
+                        watcher_.see(verdict, fresh_until, now, true);
                         save();
                         deliver();
                       });

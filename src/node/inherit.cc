@@ -42,8 +42,9 @@ LogPlace place_of(const Archive& store, const Network& network, const Archive& o
     if (!predecessor) predecessor = predecessor_in(old, old_network, *sought);
     if (!predecessor) {
       throw Error(
-          "the old folder lacks the block that this node's genesis continues. If it is the right folder, try again "
-          "once the node has run for an epoch, and has had that block from another");
+          "the old folder lacks the block that this node's genesis continues. First inherit the newest of the folders "
+          "that were published for the relaunch. Or once another operator has, let this node run for an epoch, and try "
+          "again");
     }
     if (predecessor->network == id_of(old_network)) return {generation, std::move(predecessor)};
     sought = predecessor->before;

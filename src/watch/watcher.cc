@@ -53,12 +53,14 @@ std::string Watcher::saved() const { return nlohmann::json(memory_).dump() + "\n
 
 // A relay is expected to be verified, so one that is new to the watch and is not makes a change, which is due at once.
 // So are the changes of a machine whose relays now all stand alike, unless it has just lost them for several reasons.
-std::vector<Change> Watcher::note_changes(const Verdict& verdict, bool is_news, std::set<std::string>& due_machines) {
+std::vector<Change> Watcher::note_changes(const Verdict& verdict, bool is_news, bool is_past,
+                                          std::set<std::string>& due_machines) {
   const std::string closed_at = utc_text(verdict.closed_at);
   std::vector<Change> changes;
   std::map<std::string, std::set<std::string>> events_by_machine;
   std::map<std::string, std::set<std::string>> reasons_by_machine;
   for (const auto& [id, machine] : settings_.relays) {
+    if (is_past && !memory_.relays.contains(id)) continue;
     const Condition present = condition_in(verdict, id);
     const std::string event = event_towards(present);
     events_by_machine[machine].insert(event);
@@ -86,7 +88,7 @@ void Watcher::infer_losses_before(const Verdict& verdict) {
   }
 }
 
-void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
+void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now, bool is_past) {
   const bool is_relaunched = memory_.network != to_hex(verdict.network);  // Its epochs count from 0 again.
   if (!verdict.complete || (!is_relaunched && verdict.epoch.value < memory_.epoch)) return;
   std::set<std::string> due_machines;
@@ -99,7 +101,7 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now) {
   memory_.closed_at_ms = verdict.closed_at.time_since_epoch().count();
   memory_.fresh_until_ms = fresh_until.time_since_epoch().count();
 
-  std::ranges::move(note_changes(verdict, is_news, due_machines), std::back_inserter(memory_.waiting));
+  std::ranges::move(note_changes(verdict, is_news, is_past, due_machines), std::back_inserter(memory_.waiting));
   std::vector<Change> due;
   for (Change& change : std::exchange(memory_.waiting, {})) {
     // The reason in a whole epoch is the better one: a machine that died midway is first only inconclusive.

@@ -50,7 +50,8 @@ class Watcher {
   const Watched& relays() const { return settings_.relays; }
 
   // Takes a checked verdict. One that was seen before tells only of relays that were not watched then.
-  void see(const Verdict& verdict, WallTime fresh_until, WallTime now);
+  // One that `is_past` tells nothing of those.
+  void see(const Verdict& verdict, WallTime fresh_until, WallTime now, bool is_past = false);
   // Before `see`, if some verdicts since the last one cannot be had. A relay's unbroken run shows a loss in those.
   void infer_losses_before(const Verdict& verdict);
   // To follow each try for a verdict, whatever came of it. `cause` is why there is none, if so.
@@ -63,7 +64,8 @@ class Watcher {
   std::size_t undelivered() const;  // To the channels of this run. One that is left out keeps its messages.
 
  private:
-  std::vector<Change> note_changes(const Verdict& verdict, bool is_news, std::set<std::string>& due_machines);
+  std::vector<Change> note_changes(const Verdict& verdict, bool is_news, bool is_past,
+                                   std::set<std::string>& due_machines);
   std::string newest_in_words() const;
   void post_changes(std::vector<Change> changes, WallTime now);
   void post(std::string event, WallTime now, std::string note, std::vector<Change> changes = {});

@@ -66,6 +66,10 @@ class RelaunchTest(NetworkTest):
         files = functools.partial(http.server.SimpleHTTPRequestHandler, directory=self.folder / "mirror")
         threading.Thread(target=http.server.HTTPServer(("127.0.0.1", 80), files).serve_forever, daemon=True).start()
         promise(is_refused("--from", "http://127.0.0.1"), "a static mirror has a later seal")
+        (self.folder / "mirror/v1/handovers-from").mkdir()
+        page = (self.folder / "mirror/v1/handovers").rename(self.folder / "mirror/v1/handovers-from/0")
+        promise(is_refused("--from", "http://127.0.0.1"), "its further pages of handovers lead to a later seal")
+        page.rename(self.folder / "mirror/v1/handovers")
         for file in (self.folder / "mirror/v1/handovers", self.folder / "mirror/v1/epochs/latest/refresh/1"):
             file.write_bytes(re.sub(b"|".join(map(re.escape, blocks)), bytes(32), file.read_bytes()))
         promise(self.relaunch(stale, "--from", "http://127.0.0.1").returncode == 0, "a forgery holds up the relaunch")
@@ -168,6 +172,17 @@ class RelaunchTest(NetworkTest):
         need(lambda: nodes[0].latest() >= 1, "the new network's verdict")
         done = attempt(*once)
         promise(done.returncode == 0 and "of the 1 watched" in done.stderr, done.stderr)
+
+    def test_a_departed_members_folder_supplies_the_last_block(self):
+        behind, departed, *_ = nodes = self.launch(4, epoch_seconds=3)
+        behind.stop()
+        stopped_in = departed.epoch()
+        need(lambda: departed.epoch() > stopped_in + 1, "epochs that it lacks")
+        inherit = ["inherit", "--genesis", self.move_over(nodes, "first"), "--data"]
+        promise("published" in behind.tool(*inherit, behind.folder / "first").stderr, "no way out is named")
+        for node in (departed, behind):
+            done = behind.tool(*inherit, node.folder / "first")
+            promise(done.returncode == 0, done.stderr)
 
     def test_old_blocks_outlive_two_relaunches_and_every_folder_that_held_them(self):
         def verdict_in(node, genesis):

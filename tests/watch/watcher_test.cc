@@ -71,6 +71,12 @@ TEST_F(WatcherTest, ARunThatBeganAmongVerdictsThatCannotBeHadShowsALoss) {
   EXPECT_THAT(last.text(), HasSubstr("up to epoch 4\n  \"a2\""));
 }
 
+TEST_F(WatcherTest, APastVerdictTellsNothingOfARelayThatWasNotWatchedThen) {
+  watcher.see({.network = network, .epoch = {1}, .complete = true}, {}, {}, true);
+  see(2, well);
+  EXPECT_THAT(told(), IsEmpty());
+}
+
 TEST_F(WatcherTest, AMachineThatGoesAndReturnsWithinEpochsMakesOneMessageEachWay) {
   see(1, well);
   see(2, {kInconclusive, kSupported, kSupported, kSupported});
