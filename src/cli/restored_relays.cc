@@ -80,10 +80,10 @@ void add_listed_changes(std::vector<RelayConfig>& relays, KeyFiles& keys, const 
 // A machine that stays dead for a day has its relays evicted. One that left beside others that stay did so on purpose,
 // unless it is listed.
 void add_evicted(std::vector<RelayConfig>& relays, KeyFiles& keys, const State& state, const Directory& directory,
-                 std::uint16_t port) {
+                 const InitOptions& options) {
   const bool have_all_left = relays.empty();
   const Description sibling =
-      have_all_left ? Description{.probe_port = port, .peer_port = port} : relays.front().description;
+      have_all_left ? Description{.probe_port = options.port, .peer_port = options.port} : relays.front().description;
   std::set<std::string> ids;
   for (const FormerRelay& former : std::views::reverse(state.former)) {
     if (find_relay(state.roster, former.id) || !ids.insert(former.id).second) continue;
@@ -94,6 +94,9 @@ void add_evicted(std::vector<RelayConfig>& relays, KeyFiles& keys, const State& 
       tell("relay {:?} has left the roster. It joins again, with its standing, once the directory lists it", former.id);
     }
   }
+  // The log has forgotten its ports.
+  if (have_all_left && !relays.empty())
+    relays.front().description.mirror_port = options.public_http_port.value_or(kUsualPublicHttpPort);
 }
 
 // A key that has left the roster keeps its seat until the term ends, and the committee needs its votes.
@@ -117,7 +120,7 @@ std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state, const Di
   const std::set<std::string> moved = take_out_moved(relays, options.force);
   // A node names its mirror by its first relay.
   std::ranges::stable_partition(relays, [](const RelayConfig& relay) { return relay.description.mirror_port != 0; });
-  add_evicted(relays, keys, state, directory, options.port);
+  add_evicted(relays, keys, state, directory, options);
   // A key with a seat is older than the roster's, whatever a stale directory says.
   for (const Entry& seat : state.committee) {
     if (moved.contains(seat.description.id)) continue;

@@ -132,7 +132,8 @@ class RestoreTest(NetworkTest):
         node.start()
         need(lambda: other.status().get("roster_size") == 3, "it to leave")
         node.stop()
-        self.assertEqual(self.restore(node, "--from", other.url)["relay"], before)
+        after = self.restore(node, "--from", other.url)
+        self.assertEqual((after["relay"], after.get("mirror_port", 7401)), (before, 7401))
 
     def test_no_key_is_made_beside_one_of_another_name(self):
         init = [PROGRAM, "init", "--dir", self.folder / "node"]
