@@ -16,6 +16,9 @@
 #define D 1
 #define FAULTY 0
 #endif
+#ifndef RECKONED
+#define RECKONED FAULTY  /* The seats that a node takes the colluders to hold, at most. */
+#endif
 #define SEATS (A + B + C + D + FAULTY)
 #define QUORUM ((SEATS + (SEATS - 1) / 3) / 2 + 1)
 #define NODES ((A > 0) | (B > 0) << 1 | (C > 0) << 2 | (D > 0) << 3)
@@ -35,7 +38,7 @@ byte named[4];   /* In each node's fullest answer. One that names fewer permits 
 #ifdef COLLUDERS_NOT_COUNTED
 #define ARE_FEW(held) (SEATS_OF(held) < QUORUM)
 #else
-#define ARE_FEW(held) (SEATS_OF(held) + FAULTY < QUORUM)
+#define ARE_FEW(held) (SEATS_OF(held) + RECKONED < QUORUM)
 #endif
 #if defined(NO_CENSUS)
 #define ANSWERED(node, held) true

@@ -273,6 +273,18 @@ bool goes_on_after_three_of_seven_are(Loss loss) {
   return scene.open_epoch() > Epoch{2};
 }
 
+// Why the next test cannot pass: the side with the new disks sees just what it does there.
+TEST(LostTickets, OfThreeSeatsOfSevenMayStillSealElsewhereWithFColluders) {
+  Scene scene(five_and_two_colluders());
+  scene.run_epochs(2);
+  scene.simulation.run_for(Seconds{10});
+  scene.faults.partition({{{0, 1}, {1, 1}, {2, 1}}}, kUntilHealed);
+  for (const Host host : {0, 1, 2}) empty_disk(scene, scene.simulation.add_machine(scene.node(host).installation).host);
+  scene.run_to_close(kTimeToHeal);
+  EXPECT_EQ(scene.node(0).head().epoch, Epoch{3});
+  EXPECT_THAT(scene.node(3).view().waits_because, testing::HasSubstr("3 of the 7 seats lack their tickets"));
+}
+
 TEST(LostTickets, OfThreeSeatsOfSevenStopNothing) {
   KNOWN_BUG("lost-tickets-pause-small-networks", goes_on_after_three_of_seven_are(Loss::kEmptied));
 }

@@ -106,5 +106,30 @@ TEST(ThinLines, BringTheOpenEpochsReportsLittleMoreThanOnce) {
   EXPECT_LT(bytes, 5 * encode(scene.record({1}).block.value().body[Section::kReports]).size() / 4);
 }
 
+TEST(ThinLines, CostNoLeaderItsViewWhenReportsWereSignedTwice) {
+  Scene scene(crowd(), {{Trick::kTwoReports}}, 5);
+  scene.run_epochs(1);
+  for (Machine& node : scene.simulation.machines) thin(node, scene, kBytesPerMsInAMbit / 2);
+  scene.run_epochs(2);
+  for (const Epoch epoch : {Epoch{1}, Epoch{2}}) {
+    EXPECT_LE(scene.decided_in(epoch).value, scene.views_led_by_colluders(epoch));
+  }
+}
+
+// After a stall every dealing is still to be made and fetched, and colluders offer them all.
+TEST(ThinLines, RecoverInTimeThoughDealingsAreWithheld) {
+  Scene scene({.honest_nodes = 9, .honest_relays = 54, .colluding_nodes = 3, .colluding_relays = 10, .seats = 64,
+               .epoch_length = Seconds{3600}},
+              {{Trick::kStall, Trick::kNeverDeliver}});
+  scene.run_epochs(1);
+  for (Machine& node : scene.simulation.machines) {
+    thin(node, scene, kBytesPerMsInAMbit / 8);
+    scene.faults.kill(node, kUntilHealed);
+  }
+  scene.run_to_close(Seconds{600});
+  scene.faults.heal();
+  EXPECT_TRUE(scene.simulation.run_until([&] { return scene.simulation.all_sealed({1}); }, kTimeToHeal / 2));
+}
+
 }  // namespace
 }  // namespace driftway::sim
