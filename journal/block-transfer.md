@@ -158,3 +158,20 @@ Figures are seconds from the close for members, at the median and at 99%.
 At 10 Mbit/s the median member took 1.2 s from proposal to block, against the simulator's 1.4. The 13 s from decided to sealed are 300 judgements on shared cores.
 The 7 to 9 s from sealed to served are shared cores and a shared disk too. In the 12 s after its seal, a node used 0.85 s of CPU and wrote 16 MB, and up to 26 of 30 sampled nodes were waiting for the disk.
 That epoch ends a term, so the work includes a new committee's handshakes, beside the next schedule and the history. None of it was put off.
+
+## What thin lines still cost
+
+All of these are in the simulator, in virtual time.
+
+Reports that were signed twice no longer cost a view. In the shape of `ThinLines.CarryABlockWhoseReportsWereSignedTwice`, seeds 1 to 6 all decided in the first.
+The slowest seal took 5.1 to 8.3 s with every line at 0.5 Mbit/s, and 1.8 to 3.1 s with only the leader's. `ThinLines.CostNoLeaderItsViewWhenReportsWereSignedTwice` keeps the worst seed.
+
+Withheld dealings cost most after a stall. Here every node restarts ten minutes after a close, and 15% of the seats collude and are silent. The figures are seconds until all have sealed.
+
+| Seats | Lines | Seeds | Colluders only stay silent | They also offer everything, and deliver nothing |
+|---|---|---|---|---|
+| 121 | 10 Mbit/s, and 200 ms each | 4 | 10 to 16 | 16 to 20 |
+| 121 | 0.5 Mbit/s | 4 | 16 to 19 | 21 to 32 |
+| 256 | 1 Mbit/s | 2 | | 44 and 45 |
+
+Each had 12 nodes. `ThinLines.RecoverInTimeThoughDealingsAreWithheld` holds a smaller case to a minute.

@@ -42,7 +42,21 @@ The rule above [could be wrong without end](bugs/half-of-the-seats-prove-no-late
 | Proof from the close on | Every node would call the roll at every close. |
 | c by the odds, say once in 10⁹ committees | It lowers the bar by about ten seats of 171, which few stalls would notice. |
 | A date in `Progress` | Released nodes close a link that brings a new field. |
-| **The roll call's signed answers, also from linked seats** | Kept. Released nodes answer them. Where the bar is a quorum they are not asked for, since such a stall has none. |
+| **The roll call's signed answers, also from linked seats** | Kept. Released nodes answer them. Where the bar is a quorum, only a node that hears from one asks. |
+
+## The narrower promises, judged again
+
+A model that wrote none of them judged each, and ran the simulator with the narrower checks.
+
+| What was eased | Judgement |
+|---|---|
+| `latest` in a large network's stall | It stands where no quorum is heard: those seats and f colluders could be sealing elsewhere, and the messages are the same. It was too wide where a quorum is up and slow, and is [restored for members](bugs/a-slow-decision-withdraws-latest.md). |
+| A timely verdict after slow clocks are put right | It stands. Those nodes read the same clocks as ones whose right clocks step forward, and only one of the two epochs can be both whole and timely. |
+| The simulator's late close | One slow clock excused it. Now it takes so many that the others are no quorum. |
+| Its excuse for outside senders' reports | It covered any such report, and hid [a bug](bugs/a-restart-beside-an-outside-prober-suspends-tickets.md). Now the node must have synced no report of that epoch. |
+| Its quarantine after a skip without tickets | It stands. The skipped blocks hold the only signs of another store. |
+| Its seeds that never switched to version 4 | All switch now. One is excused only if its colluders really got over f seats. |
+| Its pauses | They were excused by what nodes believed. Now a fault must have cost each of those stores its ticket. |
 
 ## A paused node that did not catch up
 

@@ -3,6 +3,16 @@
 Status: open
 
 - **Known** from the project's own records: [tickets.md](../tickets.md#what-remains-possible). About 4% of the simulator's seeds end so.
-- **Why no mend was built.** Say that L seats lack their tickets, of n = 3f + 1. Their old stores may run on behind a partition. If L > f, they and f faulty seats are a quorum with no other seat in it, and can finalize a block of which the rest know nothing. The rest see just what they would if the disks were gone, so whatever lets them go on can fork.
-- Version 2 went on by assuming that colluders have 15% of the seats, and not f. That is sound only under that narrower assumption, and `quarantine.pml` forks without it.
-- **Test.** `LostTickets.OfThreeSeatsOfSevenStopNothing`.
+- **Tried.** [Seats without tickets copy a vote](../tickets/copy-votes.patch) once every other seat has cast it, and has said that it remembers its votes. As under version 2, they do so only while they and 15% of the relays are no quorum.
+
+  | In the simulator, with three of seven on new disks | Today | With the patch |
+  |---|---|---|
+  | The old disks are gone. | Pauses | Goes on |
+  | They run on behind a partition, beside f colluders. | Pauses, while the old side seals | **Forks** |
+
+  The model agrees: `census.pml` forks with `FAULTY=2 RECKONED=1`, and never copies a vote if it reckons with f.
+- **Why nothing safe can do better.** Take 3f + 1 seats, of which fewer than a quorum are both heard and hold their tickets. Then at least f + 1 others may be running elsewhere on the stores that hold theirs. With f of the heard, who collude, those are a quorum, and must go on, since to them only f seats are dead.
+  The honest on this side see the same messages whether or not that happens. So whatever lets them decide can fork, within the assumptions of "no fork".
+  A mend must therefore give up either f faulty seats, for 15%, or the promise that a second machine is harmless.
+- The same argument covers keys that are moved without their folders in a stall, and an old disk that returns just after its seat has passed to the new one, beside f silent seats. The new disk may have voted since.
+- **Tests.** `LostTickets.OfThreeSeatsOfSevenStopNothing` is expected to fail. `LostTickets.OfThreeSeatsOfSevenMayStillSealElsewhereWithFColluders` is the other world.

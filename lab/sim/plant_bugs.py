@@ -69,8 +69,8 @@ BUGS = [
     Bug(
         "listed-reports-not-stored",
         "protocol/epoch/open_epoch.cc",
-        "journal_.keep_pooled(Section::kReports,",
-        "(void)(0,",
+        "journal_.keep_pooled(Section::kReports, list.reports);",
+        "",
     ),
     Bug(
         "quarantine-ends-without-nonce",
@@ -127,7 +127,7 @@ BUGS = [
 ]
 
 HELD, GUARD, NODE = "protocol/epoch/held_tickets.cc", "protocol/epoch/ticket_guard.cc", "protocol/protocol.cc"
-# Those of spec/tickets.pml that the code can have, and one that few seeds meet. tests/lab_sim must catch them.
+# Those of spec/tickets.pml that the code can have, and some that few seeds meet. tests/lab_sim must catch them.
 BUGS_FOR_SCENARIOS = [
     Bug("no-ticket-needed", "protocol/epoch/vote_guard.cc", "? free_ : held_back_", "|| true ? free_ : held_back_"),
     Bug(
@@ -142,18 +142,18 @@ BUGS_FOR_SCENARIOS = [
     Bug("stamp-erases", HELD, "held.is_suspended = is_suspended;", "held.is_suspended = true;"),
     Bug("recover-keeps-tickets", NODE, "erase_tickets(local_, outbox_);", "local_.head.quarantine.reset();"),
     Bug("own-signature-erases-nothing", GUARD, "erase_tickets(local_, outbox_);", ""),
-    Bug("no-renewal", GUARD, "return usual_if(renewal_is_due_);", "return std::nullopt;"),
+    Bug("no-renewal", GUARD, "return usual_if(turn_ >= Turn::kRenewals);", "return std::nullopt;"),
     Bug(
         "incoming-seats-do-not-draw",
         GUARD,
-        "return usual_if(renewal_is_due_);",
-        "return usual_if(renewal_is_due_ && ticket_slot_of(context_, key) < context_.keys.size());",
+        "return usual_if(turn_ >= Turn::kRenewals);",
+        "return usual_if(turn_ >= Turn::kRenewals && ticket_slot_of(context_, key) < context_.keys.size());",
     ),
-    Bug("only-seats-draw", GUARD, "renewal_is_due_ || moves_.has_lost(key)", "false"),
-    Bug("taker-defends", GUARD, "return moves_.has_taken(key) &&", "return false &&"),
+    Bug("only-seats-draw", GUARD, "turn_ >= Turn::kRenewals || moves_.has_lost(key)", "false"),
+    Bug("taker-defends", GUARD, "return moves_.has_taken(", "return false && moves_.has_taken("),
     Bug("reports-date-no-store", HELD, "outdated.insert(key);", ";"),
     Bug("leaver-has-no-slot", GUARD, "if (!ticket_slot_of(context_, key))", "if (!context_.relay_with(key))"),
-    Bug("no-replacement", GUARD, "? TicketRank::kReplacement", "? TicketRank::kUsual"),
+    Bug("no-replacement", GUARD, "std::optional(TicketRank::kReplacement)", "std::optional(TicketRank::kUsual)"),
     Bug("no-reclaim", GUARD, "return TicketRank::kReclaim;", ";"),
     Bug("leader-may-drop-reclaims", GUARD, "demanded_reclaims_ = reclaims;", ";"),
     Bug("switch-trusts-a-skip", "past/quarantine/door.cc", "{}, has_skipped}", "{}, false}"),
@@ -171,6 +171,9 @@ BUGS_FOR_SCENARIOS = [
         "if (drawn.empty()) return;",
         "if (drawn.empty()) return; local.tickets.emplace();",
     ),
+    Bug("any-epochs-far-close", "protocol/epoch/cutoff.cc", "(theirs.epoch == epoch && theirs.close", "(theirs.close"),
+    Bug("blocks-pile-up", "protocol/epoch/voter.cc", "    drop_old_blocks();", ""),
+    Bug("go-between-fetches-nothing", "protocol/epoch/open_epoch.cc", "follows_votes() && !guard_->votes()", "false"),
     Bug("no-carry-over", "log/tickets.cc", "latest = state.tickets;", "latest;"),
     Bug(
         "enrolment-has-no-ticket",
@@ -203,7 +206,8 @@ def build_with(bug: Bug, target: str, work: Path, jobs: int) -> None:
 
 def first_failed_scenario(bug: Bug, work: Path, jobs: int) -> str | None:
     build_with(bug, "lab_sim_test", work, jobs)
-    command = [str(work / "build/tests/lab_sim_test"), "--gtest_filter=*Tickets.*:*TakeIn*", "--gtest_fail_fast"]
+    scenarios = "*Tickets.*:*TakeIn*:Cutoff.*:Addresses.*:*PileUp*"
+    command = [str(work / "build/tests/lab_sim_test"), f"--gtest_filter={scenarios}", "--gtest_fail_fast"]
     failed = re.search(r"FAILED  \] (\S+)", subprocess.run(command, capture_output=True, text=True, check=False).stdout)
     return failed[1] if failed else None
 

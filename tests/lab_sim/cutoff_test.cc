@@ -427,5 +427,31 @@ TEST(Cutoff, IsNotGivenUpForAnotherEpochsFarClose) {
   EXPECT_EQ(stage_after_word_of({2}), Stage::kClosed);
 }
 
+TEST(Cutoff, ANodeThatRestartsOnASlowClockReportsWhenTheOthersDo) {
+  using std::chrono::minutes;
+  for (const int from : {10, 30}) {
+    Scene scene({.honest_nodes = 5, .honest_relays = 5, .epoch_length = Seconds{3600}});
+    scene.run_epochs(1);
+    scene.run_to_close(minutes{from - 60});
+    scene.faults.kill(scene.node(0), Seconds{10});
+    scene.faults.step_clock(scene.node(0), minutes{-10}, kUntilHealed);
+    scene.run_epochs(1);
+    EXPECT_EQ(scene.last_sealed().block->header.reports, 5) << "from minute " << from;
+  }
+}
+
+TEST(Cutoff, ANodeThatSkipsStillSaysWhatBecameOfItsLastReport) {
+  for (const bool is_in_time : {false, true}) {
+    Scene scene({.recent_epochs = 2});
+    scene.run_epochs(1);
+    scene.run_to_close(Seconds{is_in_time ? -5 : -60});
+    scene.faults.partition({{{0, 1}}}, 6 * scene.simulation.shape.epoch_length);
+    scene.simulation.run_for(3 * scene.simulation.shape.epoch_length);
+    scene.drop_block_everywhere({1});
+    ASSERT_TRUE(scene.simulation.run_until([&] { return scene.node(0).head().epoch > Epoch{2}; }, Seconds{600}));
+    EXPECT_EQ(scene.node(0).view().counters[is_in_time ? "own_reports_saved" : "own_reports_refused"], 1);
+  }
+}
+
 }  // namespace
 }  // namespace driftway::sim

@@ -166,6 +166,29 @@ TEST(Retention, ANodeThatBecomesAnArchiveGetsTheVerdictsOfWhatItHadDropped) {
   EXPECT_EQ(node.disk.get({Table::kVerdict, {1}}), scene.node(0).disk.get({Table::kVerdict, {1}}));
 }
 
+TEST(Retention, AnArchiveRunsOnThoughAnEpochThatItHoldsDoesNotRecompute) {
+  Scene scene({});
+  Machine& node = scene.node(0);
+  scene.run_epochs(4);
+  node.kill();
+  node.disk.commit(std::array{Write{{Table::kVerdict, {1}}}, Write{{Table::kVerdict, {2}}},
+                              Write{{Table::kOpenings, {1}}, node.disk.get({Table::kOpenings, {2}})}});
+  node.installation.settings.archive = true;
+  node.start();
+  scene.run_epochs(2);
+  EXPECT_FALSE(node.disk.has(Table::kVerdict, {1}));
+  EXPECT_TRUE(node.disk.has(Table::kVerdict, {2}));
+}
+
+TEST(Retention, ANodeThatSkipsFetchesAllOfItsRecentEpochs) {
+  Scene scene({.recent_epochs = 4});
+  scene.run_epochs(12);
+  Machine& late = scene.simulation.add_machine(scene.simulation.population.empty_node());
+  late.start();
+  scene.simulation.run_for(Seconds{60});
+  for (Epoch epoch{8}; epoch < Epoch{12}; epoch = epoch + 1) EXPECT_TRUE(late.disk.has(Table::kBlock, epoch));
+}
+
 TEST(Retention, ANodeThatBecomesAnArchiveJudgesWhatItHadSkippedButHolds) {
   Scene scene(with_follower(4));
   Machine& node = scene.node(3);

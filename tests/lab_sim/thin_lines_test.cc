@@ -118,7 +118,11 @@ TEST(ThinLines, CostNoLeaderItsViewWhenReportsWereSignedTwice) {
 
 // After a stall every dealing is still to be made and fetched, and colluders offer them all.
 TEST(ThinLines, RecoverInTimeThoughDealingsAreWithheld) {
-  Scene scene({.honest_nodes = 9, .honest_relays = 54, .colluding_nodes = 3, .colluding_relays = 10, .seats = 64,
+  Scene scene({.honest_nodes = 9,
+               .honest_relays = 54,
+               .colluding_nodes = 3,
+               .colluding_relays = 10,
+               .seats = 64,
                .epoch_length = Seconds{3600}},
               {{Trick::kStall, Trick::kNeverDeliver}});
   scene.run_epochs(1);

@@ -227,6 +227,18 @@ void OpenEpoch::advance() {
   }
 }
 
+void OpenEpoch::abandon(const Context& later) {
+  journal_.erase();
+  Bitmap saved;
+  Bitmap unknown;
+  for (const auto& [relay, key] : roles_.relays) {
+    const std::optional<RelayIndex> then = later.relay_with(key->public_key());
+    const std::optional<Epoch> last = then ? later.state.roster[then->value].last_report : later.epoch();
+    if (last >= context_->epoch()) (last == context_->epoch() ? saved : unknown).add(relay.value);
+  }
+  reporter_.report_fates(saved, unknown);
+}
+
 void OpenEpoch::dispatch_arrivals() {
   for (std::vector<PoolArrival> arrivals; !(arrivals = pool_.take_arrivals()).empty();) {
     for (const auto& [topic, slot] : arrivals) {
@@ -272,7 +284,7 @@ void OpenEpoch::advance_until_decided() {
   stage_ = cutoff_.has_closed() || has_listed ? Stage::kClosed : Stage::kOpen;
   if (stage_ == Stage::kClosed) outbox_.note_step("closed");
   if (stage_ == Stage::kClosed && !roles_.is_member()) subscriptions_.subscribe();
-  reporter_.advance();
+  reporter_.advance(local_.caught_up_at && local_.caught_up_in < epoch);
   if (reporter_.has_planned()) local_.last_measured = epoch;
   dealer_.advance(stage_ == Stage::kClosed, gossip_.dealings_on_their_way());
   const Bitmap unlisted = guard_->acting_seats() - pool_.held({Kind::kList});
@@ -352,7 +364,7 @@ void OpenEpoch::commit_seal() {
   journal_.erase();
 
   local_.incomplete_because = statement.complete ? "" : shortfall_of(*context_, final_block_->body);
-  reporter_.report_fates(final_block_->body);
+  reporter_.report_fates(slots_of(final_block_->body[Section::kReports]));
   changes_->carry_over(final_block_->body);
   outbox_.count("epochs_sealed");
   outbox_.notice(fmt::format("epoch {}: sealed {} ms after its close, {}", epoch.value,

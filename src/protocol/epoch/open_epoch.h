@@ -27,7 +27,7 @@ class OpenEpoch {
   void on_directory_changed() { changes_requested_ = false; }
   void submit(const Part& report);  // Throws Invalid.
   void advance();
-  void abandon() { journal_.erase(); }  // A later epoch is known to be final.
+  void abandon(const Context& later);  // Which is known to be final.
 
   // By the final block of an earlier epoch, which the node has skipped.
   bool may_free_keys() const { return stage_ < Stage::kDecided; }

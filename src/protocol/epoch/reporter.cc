@@ -42,7 +42,10 @@ RuleVersion rules_to_signal(const Context& context) {
 
 }  // namespace
 
-SteadyTime Reporter::reports_due() const { return cutoff_.expected_close() - outbox_.timeouts.report_slack; }
+SteadyTime Reporter::reports_due() const {
+  const SteadyTime due = cutoff_.expected_close() - outbox_.timeouts.report_slack;
+  return std::min(due, hurried_at_.value_or(due));
+}
 
 SteadyTime Reporter::end_of_ample_window() const {
   return outbox_.now.steady + outbox_.timeouts.before_probing + outbox_.timeouts.ample_probing;
@@ -51,6 +54,13 @@ SteadyTime Reporter::end_of_ample_window() const {
 // A node that starts late would rather release its reports all at once than have nothing in them.
 SteadyTime Reporter::probing_ends() const {
   return std::clamp(end_of_ample_window(), reports_due() - outbox_.timeouts.report_release, reports_due());
+}
+
+// A node that did not see the epoch begin has no other way to tell.
+void Reporter::hurry_if_the_clock_is_slow() {
+  const SteadyTime now = outbox_.now.steady;
+  if (hurried_at_ || reports_due() < now + outbox_.timeouts.probing_ends_before_close) return;
+  if (now - planned_->starts > planned_->ends - now && others_are_reporting()) hurried_at_ = now;
 }
 
 // The clock may have been wrong before the step or after it. A plan that ends too soon is the safer mistake, because
@@ -136,8 +146,9 @@ void Reporter::watch(RelayIndex relay) {
   gossip_.originate(kReports, relay.value);
 }
 
-void Reporter::advance() {
+void Reporter::advance(bool saw_the_epoch_begin) {
   if (planned_) {
+    if (!saw_the_epoch_begin) hurry_if_the_clock_is_slow();
     plan_again_if_the_clock_stepped();
   } else if (context_.takes_reports() && outbox_.now.steady < cutoff_.expected_close()) {
     plan(probing_ends());
@@ -159,13 +170,13 @@ void Reporter::advance() {
   outbox_.due(check_at_);
 }
 
-void Reporter::report_fates(const Body& final_body) {
+void Reporter::report_fates(const Bitmap& saved, const Bitmap& unknown) {
   Bitmap own = signed_;
   for (const auto& [relay, key] : roles_.relays) {
     if (pool_.held(kReports).has(relay.value)) own.add(relay.value);
   }
-  const Bitmap refused = own - slots_of(final_body[Section::kReports]);
-  outbox_.count("own_reports_saved", own.count() - refused.count());
+  const Bitmap refused = own - saved - unknown;
+  outbox_.count("own_reports_saved", (own & saved).count());
   outbox_.count("own_reports_refused", refused.count());
   if (refused.empty()) return;
   outbox_.warn(fmt::format("epoch {}: {} of this node's reports missed the cutoff and were refused, first that of {:?}",

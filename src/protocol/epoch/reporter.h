@@ -22,11 +22,11 @@ class Reporter {
 
   void on_results(const ProbeResults& results);
   void watch(RelayIndex relay);  // Its report has just entered the pool here.
-  void advance();
+  void advance(bool saw_the_epoch_begin);
   bool has_planned() const { return planned_.has_value(); }
   bool others_are_reporting() const;  // Honest relays are among them.
 
-  void report_fates(const Body& final_body);  // To the operator.
+  void report_fates(const Bitmap& saved, const Bitmap& unknown = {});  // To the operator.
 
  private:
   // These two go by the wall clock as it now stands.
@@ -39,6 +39,7 @@ class Reporter {
   void plan(SteadyTime ends);
   void shorten_plan();
   ProbePlan plan_of(SteadyTime starts, SteadyTime ends) const;
+  void hurry_if_the_clock_is_slow();
   void plan_again_if_the_clock_stepped();
 
   const Context& context_;
@@ -62,6 +63,7 @@ class Reporter {
   Bitmap watched_;   // Released since the last check on progress.
   Bitmap checking_;  // Released before it.
   SteadyTime check_at_;
+  std::optional<SteadyTime> hurried_at_;  // By the others' reports.
 };
 
 }  // namespace driftway

@@ -132,7 +132,7 @@ std::shared_ptr<const Context> CatchUp::skip_if_far_behind(OpenEpoch& open) {
   }
 
   outbox_.notice(fmt::format("catching up: skipped from epoch {} to {}", head.epoch.value, destination->epoch().value));
-  open.abandon();
+  open.abandon(*destination);
   backfill_.reset();
   head.skipped = {head.skipped ? head.skipped->first : head.epoch, destination->epoch()};
   head.epoch = destination->epoch();

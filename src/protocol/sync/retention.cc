@@ -171,7 +171,7 @@ void Retention::hear(LinkId link, const Listening& listening) {
 }
 
 bool Retention::wants(Epoch epoch) const {
-  return epoch + local_.settings.recent_epochs > local_.head.epoch + 1 || custody_.is_to_keep(epoch);
+  return epoch + local_.settings.recent_epochs >= local_.head.epoch || custody_.is_to_keep(epoch);
 }
 
 void Retention::store(const Backfill& finished) { store(finished.epoch(), finished.is_whole(), finished.writes()); }
