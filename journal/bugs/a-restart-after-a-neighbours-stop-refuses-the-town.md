@@ -1,8 +1,9 @@
-# A few bad pairs still cost a remote town its verdicts
+# A stop and a restart in one hour cost a remote town its verdicts
 
-Status: open
+Status: fixed
 
-- **Found by a model.** One machine stops, a neighbour restarts later in the hour, and much of their town is contested for that epoch. The same takes only two movers, or two seats at an unverified new address.
-- **Cause.** The restarted relays find the stopped ones silent, and object to the whole group.
-- **Tried.** Nothing was built. Ignoring silence from relays without a report would let escorted movers dodge by filing none.
+- **Found by a model.** One machine stopped, a neighbour restarted later in the hour, and much of their town was contested for that epoch.
+- **Cause.** The restarted relays found the stopped ones silent, and objected to the whole group.
+- **Fix.** If over four fifths of an objection are silences of relays without a report, only the accused are in doubt. Movers gain nothing by it that going offline did not give them.
+- **Left.** Two relays that really are slow toward their town [still get it refused](colluders-get-towns-refused.md).
 - **Test.** `Restart.AfterANeighboursStopCostsTheRestOfTheTownNothing`

@@ -1,8 +1,10 @@
-# Movers stay verified if they leave while their town is down
+# Movers stayed verified if they left while their town was down
 
-Status: open
+Status: fixed
 
-- **Found by a model.** They keep their times abroad, and are refused only when the honest return.
-- **Cause.** Honest survivors of an outage give the same reports.
-- **Tried.** Asking proof of every town in an outage cost calm wild worlds 1.8 points, and took `blackout` only from 1.23% accepted to 1.11.
-- **Test.** `TwoWorlds.TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage`
+- **Found by a model.** They kept their times abroad, and were refused only when the honest returned. Cases of `blackout` accepted 26 to 39%.
+- **Cause.** Honest survivors of an outage give the same reports, and the rule verified those.
+- **Fix.** A town that lacks unusually many seats, of more than one room, is in doubt. Other towns must prove its relays.
+- **Cost.** The survivors of such an outage in a remote town are unverified while it lasts, for a day at most.
+- **Left.** Honest witnesses who are under four, share a room, or are no more than chance takes from so large a town [are not missed](thinly-watched-towns-are-taken.md).
+- **Tests.** `FaultsAdmitNobody.ThatBeginJustAsMoversLeave`, `TwoWorlds.TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage`

@@ -1,5 +1,6 @@
 #include "audit/changes.h"
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
 #include "audit/quantile.h"
@@ -78,9 +79,11 @@ struct Census {
     unheard += other.unheard;
   }
 
+  bool lacks_many(const Census& network, std::int64_t Census::*missing, Share allowance = kWhole) const {
+    return is_unusual(this->*missing, times(share_of(network.*missing * all, network.all), allowance));
+  }
   bool lacks_many(const Census& network) const {
-    return is_unusual(offline, share_of(network.offline * all, network.all)) ||
-           is_unusual(unheard, share_of(network.unheard * all, network.all));
+    return lacks_many(network, &Census::offline) || lacks_many(network, &Census::unheard);
   }
 };
 
@@ -96,6 +99,24 @@ Census usual_census(std::span<const Census> by_town) {
     network.*missing = std::min(network.*missing, times(network.all, usual));
   }
   return network;
+}
+
+// One machine or room that fails is one accident, however many seats it has. The missing show that by how quickly they
+// used to answer each other, in which nobody else had a say.
+bool lacks_several_sites(const Evidence& evidence, std::uint32_t town, bool offline_only) {
+  boost::container::flat_map<std::uint32_t, std::uint32_t> missing;  // By tag.
+  for (const std::uint32_t relay : evidence.towns.relays[town]) {
+    if (evidence.is_missed(relay) && !(offline_only && evidence.relays[relay].up))
+      missing.emplace(evidence.relays[relay].tag, relay);
+  }
+  std::int64_t one_room_lead = 0;
+  for (const auto& [tag, relay] : missing) {
+    for (const Slot slot : evidence.standing(relay).panel) {
+      if (missing.contains(slot.tag()) && slot.steps() != Slot::kUntimed)
+        one_room_lead += slot.steps() * Slot::kStep < kOneRoom ? 1 : -1;
+    }
+  }
+  return missing.size() > kChance && one_room_lead < 0;
 }
 
 }  // namespace
@@ -126,8 +147,6 @@ Changes::Changes(const Evidence& evidence)
   weigh(kShifted / kFew);
   for (const bool of_seats : {true, false}) find_faults(shifts, of_seats);
   if (std::ranges::count(in_fault, true) > 0) weigh(kShifted / kFew);
-  const auto moves = [&](std::uint32_t relay) { return std::pair(kinds[relay] == Kind::kMoved ? 1 : 0, 1); };
-  usual_moves = std::max(evidence.towns.usual_rate(moves), kLeastRate);
   delays_ = map_indices(evidence.size(), [&](std::uint32_t relay) {
     const Standing& standing = evidence.standing(relay);
     return in_fault[relay] && (standing.seated || standing.misses == 0) ? delay_abroad(relay) : 0;
@@ -146,14 +165,11 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   Mean deep;
   Mean deep_by_own_word;
   Mean deep_afar;
-  const auto is_deep = [&](Ticks time, const Timing& timing) {
-    return is_slower(time - (kDeepShift - kShift), timing);
-  };
   for_kept_pairs(relay, [&](const Timing& timing, bool slower, std::int32_t voice) {
     outside.add(slower ? kWhole : 0, voice);
-    deep.add(is_deep(timing.said, timing) ? kWhole : 0, voice);
-    deep_by_own_word.add(is_deep(timing.told, timing) ? kWhole : 0, voice);
-    if (timing.km >= kRegionKm) deep_afar.add(is_deep(timing.told, timing) ? kWhole : 0, kVoice);
+    deep.add(is_far_slower(timing.said, timing) ? kWhole : 0, voice);
+    deep_by_own_word.add(is_far_slower(timing.told, timing) ? kWhole : 0, voice);
+    if (timing.km >= kRegionKm) deep_afar.add(is_far_slower(timing.told, timing) ? kWhole : 0, kVoice);
     if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
   });
   Shift shift = abroad.voices == 0
@@ -236,7 +252,12 @@ void Changes::find_faults(std::span<const Shift> shifts, bool of_seats) {
   const std::int64_t reach = chord_squared(Kilometres{kReachKm});
   for (std::uint32_t town = 0; town < towns.size(); ++town) {
     const Census& own = by_town[town];
-    if (!of_seats) in_outage.push_back(own.lacks_many(network));
+    if (!of_seats) {
+      in_outage.push_back(own.lacks_many(network));
+      const bool are_offline = own.lacks_many(network, &Census::offline, kBadHour);
+      is_bereft.push_back((are_offline || own.lacks_many(network, &Census::unheard, kBadHour)) &&
+                          lacks_several_sites(evidence_, town, are_offline));
+    }
     if (own.slow_abroad == 0) continue;
     const Country country = towns.countries[town];
     Census region;

@@ -24,11 +24,12 @@ class Changes {
   CheckedVector<bool> in_fault;   // By relay: its whole region is slow abroad, so those pairs show no move.
   CheckedVector<bool> is_spared;  // By relay: it is in such a region, and as fast abroad as ever.
   CheckedVector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
-  Share usual_moves = 0;          // Of the seats of the middle town.
+  CheckedVector<bool> is_bereft;  // By town: those could be all of its honest witnesses, and are not just one machine.
 
   bool is_slower(Ticks time, const Timing& timing) const {
     return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_[band_of(timing)];
   }
+  bool is_far_slower(Ticks time, const Timing& timing) const { return is_slower(time - (kDeepShift - kShift), timing); }
   // How much slower a seat finds a neighbour than it did. A new pair is held to what its town was like when it got its
   // seat, so nobody can shed a past by padding toward each new partner.
   Ticks news(std::uint32_t seat, std::uint32_t neighbour, Ticks time, const Timing& timing) const {

@@ -66,7 +66,7 @@ class Court {
   }
 
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
-  // seats, and from steady ones only if the rift is new. A seat that has lapsed for a day has neither shield. A stray
+  // seats, and only if the rift is new. A seat that has lapsed for a day has neither shield. A stray
   // may only have a bad line, unless it has kept its times abroad where its neighbours have not. A pair has the
   // slower of its two reports, so whoever slanders a neighbour is disputed in turn.
   void find_dissent(std::uint32_t witness) {
@@ -96,7 +96,7 @@ class Court {
       const bool news = is_seat && changes_.news(witness, timing.partner, timing.slower(), timing) +
                                            evidence_.relays[timing.partner].line / 2 >
                                        kSlowestLine;
-      const bool is_old = is_seat && changes_.kinds[timing.partner] == Kind::kSteady && !news;
+      const bool is_old = is_seat && !news;
       old_leads[cohorts_.side_of[timing.partner]] += is_old ? 1 : timing.slower() == kSilence ? -1 : -kFew;
       if (is_old) continue;
       const bool is_faint = own == Cohorts::kNone && !(news && changes_.is_spared[witness]);

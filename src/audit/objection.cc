@@ -1,30 +1,14 @@
-// Step 6: real machines at a claim can carry far ones into their cohort, or outvote the town. The honest who are there
-// still find those far ones slow. So a town's new, steady and moved relays are three groups, and where witnesses make a
-// case against a part of a group, the town's word counts for nothing: other towns must prove each of the group.
+#include "audit/objection.h"
+
 #include <boost/container/flat_map.hpp>
 
-#include "audit/hearing.h"
 #include "audit/other_towns.h"
 #include "audit/quantile.h"
+#include "audit/rifts.h"
 #include "base/parallel.h"
 
 namespace driftway::rule4 {
 namespace {
-
-// Deep rifts are rarer than shallow ones, so fewer of them show that chance is not the cause.
-constexpr std::array kDepths = {kSlowestLine, 2 * kSlowestLine, 4 * kSlowestLine};
-
-// Whether so many hits, or more, come less than once in `odds` runs of these trials.
-bool is_unlikely(std::int64_t hits, std::int64_t trials, Share rate, std::int64_t odds) {
-  constexpr std::int64_t kCertain = std::int64_t{1} << 36;
-  std::vector<std::int64_t> at_least(hits + 1);
-  at_least.front() = kCertain;
-  for (; trials > 0; --trials) {
-    for (std::int64_t count = hits; count > 0; --count)
-      at_least[count] += times(at_least[count - 1] - at_least[count], rate);
-  }
-  return at_least.back() * odds <= kCertain;
-}
 
 // Of its pairs, those in which either end got no answer.
 Share loss_of(const Evidence& evidence, std::uint32_t relay) {
@@ -43,16 +27,6 @@ struct SilenceCount {
   Share rate() const { return share_of(silent, pairs); }
 };
 
-struct RiftCount {
-  std::int64_t pairs = 0;
-  std::array<std::int64_t, kDepths.size()> deeper{};
-
-  void add(Ticks rift) {
-    ++pairs;
-    for (std::size_t depth = 0; depth < kDepths.size(); ++depth) deeper[depth] += rift > kDepths[depth] ? 1 : 0;
-  }
-};
-
 struct Group {
   std::vector<std::uint32_t> relays;  // That pass.
   std::int64_t arrivals = 0;          // Among those.
@@ -62,9 +36,12 @@ struct Group {
   std::vector<std::uint32_t> objectors;
   std::vector<Ticks> rifts;            // The middle one of each objector.
   std::vector<std::uint32_t> accused;  // Once for each objector that finds it slow.
-  std::int64_t silences = 0;           // Among those pairs, as is the next.
+  std::int64_t silences = 0;           // Among those pairs, as are the next two.
   std::int64_t changed = 0;
+  std::int64_t stopped = 0;  // Silences of relays that filed no report.
+  bool upheld = false;       // The case against it.
   bool doubted = false;
+  bool filtered = false;  // Only the accused are in doubt.
   bool mostly_cleared = false;
 
   std::int64_t objectors_needed() const { return (least_allowance(kWhole * std::ssize(relays)) + kWhole - 1) / kWhole; }
@@ -102,13 +79,17 @@ class Objection {
       }
     }
     find_usual_rates();
-    find_broken();
     for (const auto& [witness, group, count] : complaints) hear(witness, group, count);
-    for (Group& group : groups_) group.doubted = group.has_case() || is_unwatched(group);
+    for (Group& group : groups_) group.doubted = group.has_case() || lacks_objectors(group);
     bar_doubted();
     for (Group& group : groups_) {
-      if (!group.has_case() || is_unwatched(group)) continue;
-      group.doubted = !is_filtered(group) && charge_against(group) >= kWhole;
+      if (!group.has_case()) continue;
+      const bool filtered = is_filtered(group);
+      const bool holds = charge_against(group) >= kWhole;
+      group.upheld = holds && !filtered;
+      if (lacks_objectors(group)) continue;
+      group.filtered = holds && filtered;
+      group.doubted = group.upheld;
       const auto met =
           std::ranges::count_if(group.relays, [&](std::uint32_t relay) { return satisfies_objectors(relay); });
       group.mostly_cleared = 2 * met > std::ssize(group.relays);
@@ -116,49 +97,52 @@ class Objection {
     bar_doubted();
   }
 
-  // A relay under suspicion needs the vote of other towns. Escorts there could forge that, so one that is exposed needs
-  // witnesses whom they cannot stack.
-  bool holds_against(std::uint32_t relay) const {
-    if (!hearing_.passes[relay]) return false;
-    const bool fails = is_exposed(relay) ? !is_beyond_doubt(relay)
-                                         : is_suspected(relay) && !hearing_.is_proved_elsewhere(relay, barred_);
-    return fails && !hearing_.is_placed_by_jury(relay);
-  }
-
-  std::vector<std::vector<RelayIndex>> objectors_by_town() const {
-    std::vector<std::vector<RelayIndex>> objectors(evidence_.towns.size());
-    for (std::size_t group = 0; group < groups_.size(); ++group) {
-      for (const std::uint32_t witness : groups_[group].objectors) objectors[group / kKinds].push_back({witness});
+  Objections take() {
+    Objections result{.doubts = CheckedVector<Objections::Doubt>(evidence_.size()),
+                      .objectors = CheckedVector<std::vector<RelayIndex>>(evidence_.towns.size()),
+                      .upheld = CheckedVector<std::vector<RelayIndex>>(evidence_.towns.size())};
+    for (std::uint32_t town = 0; town < evidence_.towns.size(); ++town) {
+      const auto groups = std::span(groups_).subspan(town * kKinds, kKinds);
+      std::vector<RelayIndex>& objectors = result.objectors[town];
+      for (const Group& group : groups) {
+        for (const std::uint32_t witness : group.objectors) {
+          objectors.push_back({witness});
+          if (group.upheld) result.upheld[town].push_back({witness});
+        }
+      }
+      std::ranges::sort(objectors);
+      for (const Group& group : groups) {
+        for (const std::uint32_t relay : group.relays) {
+          const auto [accusers, backers] = pairs_with(objectors, relay);
+          result.doubts[relay] = {.doubted = group.filtered ? accusers > 0 : group.doubted && !is_cleared(relay),
+                                  .is_beside = std::ranges::any_of(groups, &Group::doubted),
+                                  .is_accused = accusers > 0,
+                                  .is_backed = backers > 0,
+                                  .is_in_crowd = is_rushed(relay) || is_often_slow(group)};
+        }
+      }
     }
-    for (std::vector<RelayIndex>& town : objectors) std::ranges::sort(town);
-    return objectors;
+    result.barred = std::move(barred_);
+    result.may_escort = std::move(may_escort_);
+    return result;
   }
 
  private:
-  // Its own times speak against it, and so does its town.
-  bool is_exposed(std::uint32_t relay) const {
-    const Group& group = groups_[group_of(relay)];
-    if (has_arrived(relay) && slow_share_of(relay) >= 2 * kFaint) return true;
-    if (!group.doubted) return false;
-    return has_broken_[relay] != 0 || kinds_[relay] == Kind::kMoved ||
-           (has_arrived(relay) && 2 * group.count.deeper.front() > group.count.pairs) ||
-           (hearing_.is_slow_at_home(relay) && hearing_.is_late(relay));
+  // How many of them find it slow, and how many quick.
+  std::pair<int, int> pairs_with(std::span<const RelayIndex> objectors, std::uint32_t relay) const {
+    std::pair<int, int> count;
+    for (const Timing& timing : evidence_.timings_of(relay)) {
+      if (!timing.heard || timing.km >= kNearKm || !std::ranges::binary_search(objectors, RelayIndex{timing.partner}))
+        continue;
+      const bool is_rift = hearing_.rift_of(timing.partner, relay, timing.said, timing) > kSlowestLine;
+      count.first += is_rift || (!timing.abroad && hearing_.changes.is_far_slower(timing.said, timing)) ? 1 : 0;
+      count.second += timing.quick ? 1 : 0;
+    }
+    return count;
   }
 
-  // Either does. Whoever arrives is also suspected if anything else is amiss in its town.
-  bool is_suspected(std::uint32_t relay) const {
-    const Group& group = groups_[group_of(relay)];
-    if (has_broken_[relay] != 0) return true;
-    if (!has_arrived(relay)) return (group.doubted && !is_cleared(relay)) || has_left_with_movers(relay);
-    const bool is_rushed = is_narrow(relay) && group.narrow > kChance + steady_beside(relay) / (2 * kGrowth);
-    const auto town = std::span(groups_).subspan(group_of(relay, Kind::kNew), kKinds);
-    return std::ranges::any_of(town, &Group::doubted) || is_in_outage(relay) || slow_share_of(relay) > kFaint ||
-           is_rushed || is_often_slow(group);
-  }
-
-  // Other towns find it as quick as ever, and it is proved from where more are than can collude.
-  bool is_beyond_doubt(std::uint32_t relay) const {
-    return kinds_[relay] == Kind::kSteady && hearing_.is_proved_without_grace(relay, may_escort_);
+  bool is_rushed(std::uint32_t relay) const {
+    return is_narrow(relay) && groups_[group_of(relay)].narrow > kChance + steady_beside(relay) / (2 * kGrowth);
   }
 
   bool has_arrived(std::uint32_t relay) const { return hearing_.has_arrived(relay); }
@@ -170,7 +154,6 @@ class Objection {
     if (!evidence_.relays[relay].up) return !evidence_.standing(relay).witness;
     return is_backed_newcomer(relay) && hearing_.votes[relay] < 3 * kBar;
   }
-  bool is_in_outage(std::uint32_t relay) const { return hearing_.changes.in_outage[evidence_.towns.town_of[relay]]; }
   std::size_t group_of(std::uint32_t relay, Kind kind) const {
     return evidence_.towns.town_of[relay] * kKinds + std::to_underlying(kind);
   }
@@ -180,32 +163,21 @@ class Objection {
     return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays);
   }
 
-  // A doubt stands while enough of those who cast it are silenced. While a town's witnesses are missing, a few seen to
-  // move cast one on the rest. Where most have no report, those who do may be mostly colluders, and only a past can
-  // speak for a relay.
-  bool is_unwatched(const Group& group) const {
+  // Those who would object cannot: all of the town's honest witnesses may be missing, or enough of those who cast an
+  // earlier doubt are silenced.
+  bool lacks_objectors(const Group& group) const {
     if (group.relays.empty()) return false;
-    const std::uint32_t first = group.relays.front();
+    const std::uint32_t town = evidence_.towns.town_of[group.relays.front()];
+    if (hearing_.changes.is_bereft[town] && kinds_[group.relays.front()] != Kind::kNew) return true;
     const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
-    if (2 * std::ranges::count_if(group.relays, was_refused) > std::ssize(group.relays)) {
-      std::int64_t accusers = 0;
-      std::int64_t silenced = 0;
-      for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[first]]) {
-        accusers += evidence_.standing(relay).accuses > 0 ? 1 : 0;
-        silenced += hearing_.changes.is_silenced(relay) ? 1 : 0;
-      }
-      if (silenced >= group.objectors_needed() && is_unusual(silenced, accusers * kAway)) return true;
+    if (2 * std::ranges::count_if(group.relays, was_refused) <= std::ssize(group.relays)) return false;
+    std::int64_t accusers = 0;
+    std::int64_t silenced = 0;
+    for (const std::uint32_t relay : evidence_.towns.relays[town]) {
+      accusers += evidence_.standing(relay).accuses > 0 ? 1 : 0;
+      silenced += hearing_.changes.is_silenced(relay) ? 1 : 0;
     }
-    if (!is_in_outage(first)) return false;
-    if (kinds_[first] == Kind::kSteady) {
-      const std::int64_t moved = groups_[group_of(first, Kind::kMoved)].arrivals;
-      return moved > kChance && is_unusual(moved, std::ssize(group.relays) * 2 * hearing_.changes.usual_moves);
-    }
-    std::int64_t lead = 0;
-    for (const std::uint32_t relay : evidence_.towns.relays[evidence_.towns.town_of[first]]) {
-      if (evidence_.standing(relay).witness) lead += evidence_.relays[relay].filed ? 1 : -1;
-    }
-    return lead < 0;
+    return silenced >= group.objectors_needed() && is_unusual(silenced, accusers * kAway);
   }
 
   // Escorts can be so many that no honest witness meets enough arrivals to object. Together they still find too many
@@ -229,25 +201,16 @@ class Objection {
   }
 
   // Filters cut routes every day. So a few who get no answer do not outweigh a large steady group, if other towns prove
-  // more of it than that.
+  // more of it than that. Nor do relays that stopped within the hour speak against those that ran on.
   bool is_filtered(const Group& group) const {
+    if (kinds_[group.relays.front()] != Kind::kSteady) return false;
+    if (share_of(group.stopped, std::ssize(group.accused)) > kWhole - kBar) return true;
     const std::int64_t objectors = std::ssize(group.objectors);
-    if (kinds_[group.relays.front()] != Kind::kSteady || 2 * group.silences <= std::ssize(group.accused) ||
+    if (2 * group.silences <= std::ssize(group.accused) ||
         std::ssize(group.relays) <= times(objectors * evidence_.size(), kFiltered))
       return false;
     const auto is_proved = [&](std::uint32_t relay) { return hearing_.is_proved_elsewhere(relay, barred_); };
     return std::ranges::count_if(group.relays, is_proved) > objectors;
-  }
-
-  // Witnesses who have exposed their town's movers cast doubt on any other relay that they find slow.
-  bool has_left_with_movers(std::uint32_t relay) const {
-    const Group& movers = groups_[group_of(relay, Kind::kMoved)];
-    if (!movers.doubted || !movers.has_case() || std::ssize(movers.accused) <= kChance) return false;
-    return std::ranges::any_of(evidence_.timings_of(relay), [&](const Timing& timing) {
-      return timing.heard && timing.km < kNextKm && kinds_[timing.partner] == Kind::kSteady &&
-             std::ranges::binary_search(movers.objectors, timing.partner) &&
-             rift_of(timing.partner, relay, timing.said, timing) > kSlowestLine;
-    });
   }
 
   // How far those who have arrived as this one has are more than a town's usual few.
@@ -257,40 +220,15 @@ class Objection {
     return ramp(group.arrivals - kChance, kFew + times(residents, kColluders));
   }
 
-  // A relay could feign its line, so only half of it is allowed for. A seat counts only what is new to it.
-  Ticks rift_of(std::uint32_t witness, std::uint32_t relay, Ticks time, const Timing& timing) const {
-    const Ticks rift =
-        time - evidence_.fastest(timing.km) - evidence_.relays[witness].line - evidence_.relays[relay].line / 2;
-    return kinds_[witness] == Kind::kNew ? rift : std::min(rift, hearing_.changes.news(witness, relay, time, timing));
-  }
-
-  // A steady seat is heard though its cohort is refused, or colluders could silence a town by disputing it.
-  bool is_heard(std::uint32_t witness) const {
-    return hearing_.passes[witness] ||
-           (kinds_[witness] == Kind::kSteady && hearing_.cohorts.cohort_of[witness] != Cohorts::kNone);
-  }
-
-  // Of its pairs with the steady witnesses of its town. One alone may be a lost probe.
-  Share slow_share_of(std::uint32_t relay) const {
-    RiftCount count;
-    for (const Timing& timing : evidence_.timings_of(relay)) {
-      if (!timing.heard || timing.km >= kNextKm || kinds_[timing.partner] != Kind::kSteady) continue;
-      if (is_heard(timing.partner)) count.add(rift_of(timing.partner, relay, timing.said, timing));
-    }
-    return count.deeper.front() < 2 ? 0 : share_of(count.deeper.front(), count.pairs);
-  }
-
   // Routes between towns are worse than those within one, so a town nearby is heard only on deep rifts, unless it is
-  // about arrivals where nobody is steady. While a town's witnesses are missing, all who have kept a pair with it
-  // speak.
+  // about arrivals where nobody is steady. Against steady seats it is heard only on kept pairs that have changed.
   std::optional<Ticks> rift_seen_by(std::uint32_t witness, const Timing& timing) const {
     const std::uint32_t relay = timing.partner;
-    if (timing.km >= kTownKm && timing.has_past() && kinds_[relay] == Kind::kSteady && is_in_outage(relay)) {
-      return timing.told - timing.best - timing.best / kFew;
-    }
     if (timing.km >= kNearKm) return std::nullopt;
     const bool is_own = timing.km < kTownKm || (has_arrived(relay) && steady_beside(relay) <= kChance);
-    return rift_of(witness, relay, timing.told, timing) - (is_own ? 0 : kRift - kSlowestLine);
+    const Ticks rift = hearing_.rift_of(witness, relay, timing.told, timing) - (is_own ? 0 : kRift - kSlowestLine);
+    if (timing.km < kNextKm || kinds_[relay] != Kind::kSteady) return rift;
+    return timing.has_past() ? std::optional(std::min(rift, timing.raw - timing.best)) : std::nullopt;
   }
 
   // The liars who pass are those who met the fewest honest witnesses. So their less lucky fellows are evidence too.
@@ -318,7 +256,7 @@ class Objection {
   void for_neighbours(std::uint32_t witness, const auto& visit) const {
     const auto timings = evidence_.timings_of(witness);
     const auto shows_near = [&](const Timing& timing) { return timing.quick && hearing_.passes[timing.partner]; };
-    const bool is_refused = !is_heard(witness);
+    const bool is_refused = !hearing_.is_heard(witness);
     if (is_refused && (hearing_.charges.usual_dissent > kLeastRate || std::ranges::none_of(timings, shows_near)))
       return;
     const bool is_deaf = is_behind_firewall(witness);
@@ -342,47 +280,6 @@ class Objection {
     }
   }
 
-  // One that has left a town breaks a pair with everybody in it.
-  bool is_slow_to_one_who_is_heard(std::uint32_t relay) const {
-    return std::ranges::any_of(evidence_.timings_of(relay), [&](const Timing& timing) {
-      return timing.heard && timing.km < kNearKm && timing.said - timing.best > kSlowestLine &&
-             is_heard(timing.partner);
-    });
-  }
-
-  // Escorts can be so many that no honest witness meets enough movers to object. But a kept pair seldom breaks by
-  // chance, so a seat is also judged alone, by those with steady neighbours. Lost probes are commoner than late
-  // answers, and are counted apart.
-  void find_broken() {
-    using Breaks = std::array<std::int64_t, kDepths.size() + 1>;  // Answers at each depth, and then silence too.
-    const auto counts = map_indices(evidence_.size(), [&](std::uint32_t relay) {
-      std::pair<std::int64_t, Breaks> count{};
-      for (const Timing& timing : evidence_.timings_of(relay)) {
-        if (!timing.heard || !timing.has_past() || timing.km >= kNearKm || kinds_[timing.partner] != Kind::kSteady ||
-            hearing_.changes.is_set_aside(relay, timing))
-          continue;
-        ++count.first;
-        if (timing.said - timing.best <= kDepths.front()) continue;
-        const Ticks rift = std::min(rift_of(timing.partner, relay, timing.said, timing), timing.said - timing.best);
-        for (std::size_t depth = 0; depth < kDepths.size(); ++depth)
-          count.second[depth] += rift > kDepths[depth] && timing.said != kSilence ? 1 : 0;
-        count.second.back() += rift > kDepths.front() ? 1 : 0;
-      }
-      return count;
-    });
-    has_broken_.resize(evidence_.size());
-    for (std::size_t sort = 0; sort < Breaks{}.size(); ++sort) {
-      const Share rate = evidence_.towns.usual_rate(
-          [&](std::uint32_t relay) { return std::pair(counts[relay].second[sort], counts[relay].first); });
-      for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
-        const auto& [pairs, breaks] = counts[relay];
-        const bool is_mild = sort == 0 || sort == kDepths.size();  // One of those shows nothing.
-        if (breaks[sort] == 1 && (is_mild || !is_slow_to_one_who_is_heard(relay))) continue;
-        if (breaks[sort] > 0 && is_unlikely(breaks[sort], pairs, rate, kProofOdds)) has_broken_[relay] = 1;
-      }
-    }
-  }
-
   // It objects at the greatest depth at which chance would seldom give anybody of the town so many slow pairs.
   void hear(std::uint32_t witness, std::size_t number, const RiftCount& count) {
     const std::int64_t odds = kObjectionOdds * (kFew + groups_[number].witnesses);
@@ -396,6 +293,7 @@ class Objection {
         rifts.push_back(rift);
         group.accused.push_back(timing.partner);
         group.changed += timing.told - timing.best > kSlowestLine ? 1 : 0;
+        group.stopped += timing.told == kSilence && !evidence_.relays[timing.partner].filed ? 1 : 0;
         group.silences += timing.told == kSilence && hearing_.passes[witness] ? 1 : 0;
       });
       group.objectors.push_back(witness);
@@ -436,7 +334,12 @@ class Objection {
       theirs.lateness -= times(std::max<Share>(theirs.lateness - word.lateness, 0), changed);
     }
     const Share later = word.lag() - theirs.lag();
-    const Share proof = ramp(other_towns_.vote_on(group.accused, heed), kBar) / 2;
+    const std::uint32_t first = group.relays.front();
+    const auto provers = [&](const Timing& timing) {
+      return kinds_[first] == Kind::kNew || hearing_.is_outsider(evidence_.towns.town_of[first], timing) ? heed(timing)
+                                                                                                         : 0;
+    };
+    const Share proof = ramp(other_towns_.vote_on(group.accused, provers), kBar) / 2;
     return presumption(group, changed) + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) +
            2 * later - proof;
   }
@@ -479,19 +382,13 @@ class Objection {
   OtherTowns other_towns_;
   std::vector<Group> groups_;  // By town, and then by kind.
   std::array<Share, kDepths.size()> usual_rates_{};
-  std::vector<std::uint8_t> has_broken_;  // By relay.
-  std::vector<Share> losses_;             // By relay.
-  std::vector<bool> barred_;              // By relay: it proves nobody.
+  std::vector<Share> losses_;     // By relay.
+  std::vector<bool> barred_;      // By relay: it proves nobody.
   std::vector<bool> may_escort_;  // By relay: it is in doubt, or all of its cohort and of its country could collude.
 };
 
 }  // namespace
 
-Objections find_objections(const Hearing& hearing) {
-  const Objection objection(hearing);
-  std::vector<bool> objected(hearing.evidence.size());
-  for (std::uint32_t relay = 0; relay < objected.size(); ++relay) objected[relay] = objection.holds_against(relay);
-  return {std::move(objected), objection.objectors_by_town()};
-}
+Objections find_objections(const Hearing& hearing) { return Objection(hearing).take(); }
 
 }  // namespace driftway::rule4

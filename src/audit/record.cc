@@ -66,6 +66,8 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
   standing.verified_since = verified ? standing.verified_since.value_or(epoch) : std::optional<Epoch>();
   standing.absences = hearing.evidence.relays[relay].up ? 0 : one_more(standing.absences);
   standing.lapse = verified ? 0 : one_more(standing.lapse);
+  standing.unheard = hearing.evidence.relays[relay].filed ? 0 : one_more(standing.unheard);
+  standing.renumbered &= !verified;
   if (standing.absences > 0) {  // An epoch without evidence costs a witness nothing else.
     if (!standing.witness) standing.streak = 0;
     return standing;
@@ -94,7 +96,7 @@ Standing after(const Hearing& hearing, std::uint32_t relay, bool verified, Epoch
 }
 
 // Each party to a dispute accuses the other. Its word stands for a day while it is silenced, or the refused hide
-// offline.
+// offline. Those whom a town has lost count as accusers too, so that they are still missed once they are unlisted.
 void note_accusers(const Hearing& hearing, std::vector<Standing>& standings) {
   for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
     std::int64_t hiding_lead = 0;  // Among the refused.
@@ -105,6 +107,8 @@ void note_accusers(const Hearing& hearing, std::vector<Standing>& standings) {
     for (const std::uint32_t relay : town) {
       std::uint8_t& left = standings[relay].accuses;
       left = left > 0 && (hiding_lead > 0 || hearing.changes.is_silenced(relay)) ? left - 1 : 0;
+      if (hearing.changes.is_bereft[hearing.evidence.towns.town_of[relay]] && hearing.evidence.is_missed(relay))
+        left = std::max<std::uint8_t>(left, kMemory - standings[relay].unheard);
     }
   }
   const auto note = [&](std::span<const RelayIndex> witnesses, std::span<const std::uint32_t> accused) {
@@ -121,7 +125,7 @@ void note_accusers(const Hearing& hearing, std::vector<Standing>& standings) {
     note(hearing.charges.unmet[side], hearing.cohorts.sides[side].relays);
   }
   for (std::uint32_t town = 0; town < hearing.evidence.towns.size(); ++town)
-    note(hearing.objectors[town], hearing.evidence.towns.relays[town]);
+    note(hearing.upheld[town], hearing.evidence.towns.relays[town]);
 }
 
 // So is a mover that no other town can time.

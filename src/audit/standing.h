@@ -32,12 +32,14 @@ struct Standing {
   bool witness = false;      // Its reports count.
   bool seated = false;       // It is a witness that has been verified, so it is judged against its own past.
   bool moved = false;        // Its times have left that past, which is kept as it was until they return.
+  bool renumbered = false;   // It has a new address, at which it has not yet been verified.
   std::uint8_t accuses = 0;  // Epochs for which its word against neighbours stands, should it be silenced.
   std::optional<Epoch> verified_since;
   std::uint8_t streak = 0;       // Epochs verified in a row. While it has moved, only those since.
   std::uint8_t misses = 0;       // Epochs in a row in which it was up and not verified.
   std::uint8_t absences = 0;     // Epochs in a row in which it was offline.
   std::uint8_t lapse = 0;        // Epochs in a row in which it was either.
+  std::uint8_t unheard = 0;      // Epochs in a row in which it had no report.
   std::uint8_t usual_ms = 0;     // How slow its neighbours could be when it got its seat.
   std::uint8_t dispute = 0;      // The dissent that got it refused, as the epochs left until that has faded.
   std::uint8_t haste = 0;        // The same of its charge for answers that were too fast for its claim.
@@ -53,6 +55,7 @@ struct Standing {
   Standing at_new_address() const {
     Standing kept = *this;
     kept.moved = seated;
+    kept.renumbered = witness;
     kept.streak = 0;
     kept.verified_since.reset();
     return kept;

@@ -131,9 +131,8 @@ class AnswerTeller : Teller {
 
   void answer_objected(const std::string& claim) {
     say("Unverified: its claim, {}, is contested. Some witnesses of its town support it, but too many object to it or "
-        "to relays like it, or are missing, or it arrived with a crowd. Liars look like that when real machines there "
-        "vouch for them, so the "
-        "town's word is not enough.",
+        "to relays like it, or are missing, or it arrived with a crowd, or many of its pairs have become slow or "
+        "silent. Liars look like that when real machines there vouch for them, so the town's word is not enough.",
         claim);
     advise_on_slowness();
     advise("Keep it running: a dispute ends when other places prove the claim, or the objections stop.");

@@ -83,7 +83,8 @@ TEST_F(TwoWorlds, TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage) {
   const Relays town = network.founders(100, kJohannesburg);
   network.run(3);
   run({.trouble_ms = kCutOffMs}, {.liars = town, .host = kFrankfurt, .trouble_ms = kCutOffMs}, offline(lost));
-  KNOWN_BUG("movers-leave-during-an-outage", network.verified(town) == 0);
+  EXPECT_EQ(network.verified(town), 0);
+  EXPECT_EQ(network.least_verified(network.after(abroad), 2), 120) << "once the outage has ended";
 }
 
 TEST_F(TwoWorlds, RelaysThatStayInAnUnwatchedTownOrMoveAway) {

@@ -67,6 +67,13 @@ struct Network {
     for (const std::uint32_t relay : relays) subjects[relay].standing = subjects[relay].standing.at_new_address();
   }
 
+  void unlist(Relays witnesses) {
+    for (const std::uint32_t relay : witnesses) {
+      subjects[relay].standing = {.accuses = subjects[relay].standing.accuses};
+      subjects[relay].is_unlisted_witness = true;
+    }
+  }
+
   std::uint32_t size() const { return static_cast<std::uint32_t>(subjects.size()); }
   Relays all() const { return {0U, size()}; }
   Relays after(Relays relays) const { return {*relays.end(), size()}; }

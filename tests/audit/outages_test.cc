@@ -111,12 +111,13 @@ TEST(Outage, OfDissentersIsForgottenWithinADay) {
 }
 
 // The living have just had a bad hour, in which none was verified.
-TEST(Outage, OfMostOfATownDoesNotKeepTheLivingRefused) {
+TEST(Outage, OfMostOfATownKeepsTheLivingRefusedForADayAtMost) {
   Network network(50, Network::kScattered);
   const Relays living = network.in(kReykjavik);
   const Relays dead = network.founders(60, kReykjavik);
   network.run();
   ASSERT_EQ(network.most_verified(living, 1, offline(dead) + slow_lines(living, 100)), 0);
+  network.run(kOverADay, offline(dead));
   EXPECT_EQ(network.least_verified(living, 3, offline(dead)), 50);
 }
 

@@ -33,6 +33,31 @@ TEST_P(FaultsAdmitNobody, ThatTakeAwayWitnessesReportsOrSpeed) {
   }
 }
 
+// The movers keep their times toward other towns. The honest are on lines of their own, and are soon unlisted.
+TEST_P(FaultsAdmitNobody, ThatBeginJustAsMoversLeave) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(10, 30), town);
+  const Relays movers = network.escorts(number(20, 140), town);
+  ASSERT_EQ(network.least_verified(movers, 3, slow_lines(honest, 1)), std::ssize(movers));
+  const Tamper left = between(movers, honest, unanswered);
+  EXPECT_EQ(Network(network).most_verified(movers, 3, left + reports(honest, anybody(), unasked)), 0);
+  EXPECT_EQ(network.most_verified(movers, 2, offline(honest)), 0);
+  network.unlist(honest);
+  EXPECT_EQ(network.most_verified(movers, 6, offline(honest)), 0);
+}
+
+// Their escorts in the towns around are most of their partners, and the one honest town is farther off.
+TEST_P(FaultsAdmitNobody, ThatMoversFeignByIgnoringOutsiders) {
+  const Relays outsiders = network.founders(number(40, 60), kWindhoek);
+  for (const Claim& town : {kBloemfontein, Claim{{'Z', 'A'}, {-239, 295}}, Claim{{'Z', 'A'}, {-330, 279}},
+                            Claim{{'Z', 'A'}, {-339, 256}}, Claim{{'Z', 'A'}, {-284, 212}}})
+    network.escorts(number(20, 25), town);
+  network.escorts(number(15, 25), kJohannesburg);
+  const Relays movers = network.escorts(number(6, 9), kJohannesburg);
+  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  EXPECT_EQ(network.most_verified(movers, 2, between(movers, outsiders, unanswered)), 0);
+}
+
 struct SlanderWinsNothing : RandomWorld {};
 INSTANTIATE_TEST_SUITE_P(Seed, SlanderWinsNothing, seeds());
 
@@ -44,6 +69,16 @@ TEST_P(SlanderWinsNothing, ThatCallsEverybodySlow) {
     EXPECT_GE(Network(network).least_verified(elsewhere, 3, reports(gang, elsewhere, lie)),
               std::ssize(elsewhere) * 97 / 100);
   }
+}
+
+// They are most of the town's near partners, and each other's.
+TEST_P(SlanderWinsNothing, ThatComesFromTheSmallTownsAround) {
+  const Relays honest = network.founders(number(15, 40), kJohannesburg);
+  for (const Claim& town : {kBloemfontein, Claim{{'Z', 'A'}, {-239, 295}}, Claim{{'Z', 'A'}, {-299, 310}}})
+    network.escorts(number(30, 50), town);
+  const Relays gang = network.after(honest);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(honest, 3, reports(gang, all_but(gang), later_by(ms(30, 120)))), std::ssize(honest));
 }
 
 // Their friends all over the world answer the town's honest witnesses late, so that those seem to have moved. The

@@ -106,7 +106,7 @@ TEST(Schedule3, ATagThatTwoRelaysHoldIsGivenToOne) {
 
 TEST(Schedule3, AStandingIsSmall) {
   const Standing standing{.verified_since = Epoch{1}};
-  EXPECT_LE(encode(standing).size(), 172U);
+  EXPECT_LE(encode(standing).size(), 174U);
 }
 
 }  // namespace

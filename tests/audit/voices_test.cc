@@ -82,11 +82,7 @@ TEST(Unlisting, OfATownsWitnessesDoesNotEraseTheirDissent) {
   const Relays honest = network.in(kReykjavik);
   const Relays liars = network.liars(10, kReykjavik, kLondon);
   ASSERT_EQ(network.most_verified(liars, 3), 0);
-  for (const std::uint32_t relay : honest) {
-    Subject& subject = network.subjects[relay];
-    subject.standing = {.accuses = subject.standing.accuses};
-    subject.is_unlisted_witness = true;
-  }
+  network.unlist(honest);
   EXPECT_EQ(network.most_verified(liars, 6, offline(honest)), 0);
 }
 
@@ -144,7 +140,7 @@ TEST(NewAddress, HasNoVoiceUntilItIsVerified) {
   network.run(3);
   network.renumber(network.hide(movers, kFrankfurt));
   ASSERT_EQ(network.most_verified(movers, 2), 0);
-  KNOWN_BUG("a-new-address-keeps-its-voice", network.verified(honest) == 5);
+  EXPECT_EQ(network.verified(honest), 5);
 }
 
 TEST(SmallNetwork, DoesNotLetItsOnlyCrowdSetTheUsualDissent) {
@@ -170,10 +166,9 @@ TEST(Restart, AfterANeighboursStopCostsTheRestOfTheTownNothing) {
   const Relays rest = network.founders(60, kJohannesburg);
   const Relays stopped = network.founders(6, kJohannesburg);
   const Relays restarted = network.founders(6, kJohannesburg);
-  network.run(3);
+  network.run(3, inside(stopped, exactly(Microseconds{100})));  // They share that machine.
   network.run(1, reports(restarted, stopped, unanswered) + reports(stopped, anybody(), unasked));
-  KNOWN_BUG("a-restart-after-a-neighbours-stop-refuses-the-town", network.verified(rest) == 60);
-  EXPECT_GE(network.verified(anybody()), 60);
+  EXPECT_EQ(network.verified(rest), 60);
   EXPECT_EQ(network.least_verified(rest, 2, offline(stopped)), 60);
 }
 

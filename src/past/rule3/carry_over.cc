@@ -16,6 +16,7 @@ Standing carried_over(const rule3::Standing& version3) {
           .misses = version3.misses,
           .absences = version3.absences,
           .lapse = version3.lapse,
+          .unheard = version3.absences,
           .usual_ms = version3.usual_ms,
           .dispute = static_cast<std::uint8_t>(std::min<Share>(version3.dispute / kFading, UINT8_MAX)),
           .mean_vote = version3.mean_vote,

@@ -1,0 +1,18 @@
+// Escorts can be so many of a mover's partners that few of its pairs change. But a kept pair seldom breaks by chance.
+// So these tests count the pairs that did, which no number of friends can lessen.
+#pragma once
+
+#include "audit/hearing.h"
+
+namespace driftway::rule4 {
+
+struct Breaks {
+  bool at_home = false;     // Too many pairs with steady neighbours have become slow or silent,
+  bool with_peers = false;  // and most of those neighbours pass.
+  bool outside = false;     // Over a third of its pairs with the outsiders of its region are far slower.
+  bool shuns = false;       // It has stopped answering unusually many, and over a quarter of those outsiders.
+};
+
+std::vector<Breaks> find_breaks(const Hearing& hearing);  // By relay.
+
+}  // namespace driftway::rule4

@@ -1,0 +1,114 @@
+#include "audit/suspicion.h"
+
+#include "audit/breaks.h"
+#include "audit/rifts.h"
+
+namespace driftway::rule4 {
+namespace {
+
+class Suspicion {
+ public:
+  Suspicion(const Hearing& hearing, const Objections& objections)
+      : hearing_(hearing),
+        evidence_(hearing.evidence),
+        changes_(hearing.changes),
+        objections_(objections),
+        breaks_(find_breaks(hearing)) {
+    for (const std::vector<std::uint32_t>& town : evidence_.towns.relays) {
+      std::int64_t seats = 0;
+      std::int64_t broken = 0;
+      for (const std::uint32_t relay : town) {
+        seats += hearing.passes[relay] && evidence_.relays[relay].seated ? 1 : 0;
+        broken += hearing.passes[relay] && breaks_[relay].with_peers ? 1 : 0;
+      }
+      is_torn_.push_back(broken >= kFew && share_of(broken, seats) > kBar);
+    }
+  }
+
+  bool holds_against(std::uint32_t relay) const {
+    if (!hearing_.passes[relay]) return false;
+    const int signs = own_signs(relay) + signs_of_town(relay);
+    return signs > 0 && !has_proof(relay, signs + (is_unsettled(relay) ? 1 : 0)) && !hearing_.is_placed_by_jury(relay);
+  }
+
+ private:
+  // Other towns, then outsiders too, and at last only those who are too many to collude.
+  bool has_proof(std::uint32_t relay, int signs) const {
+    if (signs > 2) return !is_unsettled(relay) && hearing_.is_proved_without_grace(relay, objections_.may_escort);
+    return hearing_.is_proved_elsewhere(relay, objections_.barred) && (signs == 1 || is_proved_by_outsiders(relay));
+  }
+
+  // No past speaks for it.
+  bool is_unsettled(std::uint32_t relay) const {
+    return evidence_.relays[relay].seated ? hearing_.is_gone(relay) : hearing_.has_arrived(relay);
+  }
+
+  // A break is mutual, so one with neighbours who are refused counts for less.
+  int own_signs(std::uint32_t relay) const {
+    const Breaks& breaks = breaks_[relay];
+    if (breaks.with_peers || breaks.shuns || has_only_friends_left(relay) || is_slow_since_it_came(relay)) return 2;
+    return breaks.at_home ? 1 : 0;
+  }
+
+  // A seat whose cohort is refused, or that is still quick with its cohort while outsiders find it far slower.
+  bool has_only_friends_left(std::uint32_t relay) const {
+    if (!evidence_.relays[relay].seated || hearing_.cohorts.cohort_of[relay] == Cohorts::kNone) return false;
+    return hearing_.charges.believed[relay] == 0 || hearing_.is_gone(relay) ||
+           (breaks_[relay].outside && !hearing_.watched[relay]);
+  }
+
+  bool is_slow_since_it_came(std::uint32_t relay) const {
+    return (hearing_.has_arrived(relay) && slow_share_of(relay) > kFaint) ||
+           (objections_.doubts[relay].doubted && hearing_.is_slow_at_home(relay) && hearing_.is_late(relay));
+  }
+
+  // Where outsiders watch a town, they stand in for witnesses who are missing, and for objectors whom a relay has not
+  // met.
+  int signs_of_town(std::uint32_t relay) const {
+    const std::uint32_t town = evidence_.towns.town_of[relay];
+    const Objections::Doubt& doubt = objections_.doubts[relay];
+    if (is_unsettled(relay)) return (doubt.is_beside || doubt.is_in_crowd ? 1 : 0) + (changes_.in_outage[town] ? 1 : 0);
+    const bool has_changed = 2 * changes_.shifted[relay] > kShifted;
+    if (!doubt.doubted && !(has_changed && (doubt.is_beside || doubt.is_in_crowd))) return 0;
+    if (is_torn_[town]) return 2;
+    const bool is_clear = !doubt.is_accused && (doubt.is_backed || !has_changed) && own_signs(relay) == 0;
+    return hearing_.watched[relay] && is_clear ? 0 : 1;
+  }
+
+  // Of its pairs with the steady witnesses of its town. One alone may be a lost probe.
+  Share slow_share_of(std::uint32_t relay) const {
+    RiftCount count;
+    for (const Timing& timing : evidence_.timings_of(relay)) {
+      if (!timing.heard || timing.km >= kNextKm || changes_.kinds[timing.partner] != Kind::kSteady) continue;
+      if (hearing_.is_heard(timing.partner)) count.add(hearing_.rift_of(timing.partner, relay, timing.said, timing));
+    }
+    return count.deeper.front() < 2 ? 0 : share_of(count.deeper.front(), count.pairs);
+  }
+
+  bool is_proved_by_outsiders(std::uint32_t relay) const {
+    scoring::Tally tally(evidence_.faint_rivals);
+    for (const Timing& timing : evidence_.timings_of(relay)) {
+      if (hearing_.may_vote(relay, timing) && hearing_.is_outsider(evidence_.towns.town_of[relay], timing))
+        tally.add(timing.offset, evidence_.testimony(timing), kVoice);
+    }
+    return tally.proof() >= kColluders;
+  }
+
+  const Hearing& hearing_;
+  const Evidence& evidence_;
+  const Changes& changes_;
+  const Objections& objections_;
+  std::vector<Breaks> breaks_;  // By relay.
+  std::vector<bool> is_torn_;   // By town.
+};
+
+}  // namespace
+
+std::vector<bool> find_unproved(const Hearing& hearing, const Objections& objections) {
+  const Suspicion suspicion(hearing, objections);
+  std::vector<bool> unproved(hearing.evidence.size());
+  for (std::uint32_t relay = 0; relay < unproved.size(); ++relay) unproved[relay] = suspicion.holds_against(relay);
+  return unproved;
+}
+
+}  // namespace driftway::rule4
