@@ -22,6 +22,7 @@ struct KeptPairs {
   std::array<BreakCount, kDepths.size() + 1> at_home;  // Answers at each depth, and then silence too.
   std::int64_t peers_lead = 0;                         // Among the broken of those, of the neighbours who pass.
   BreakCount silent;
+  BreakCount silent_in_reach;
   BreakCount silent_outside;
   BreakCount outside;
 };
@@ -33,12 +34,13 @@ KeptPairs kept_pairs_of(const Hearing& hearing, std::uint32_t relay) {
     const bool is_set_aside = hearing.changes.is_set_aside(relay, timing);
     if (hearing.is_heard(timing.partner)) {
       kept.silent.add(timing.said == kSilence);
+      if (timing.km >= kTownKm && timing.km < kReachKm) kept.silent_in_reach.add(timing.said == kSilence);
       if (timing.km < kRegionKm && hearing.is_outsider(hearing.evidence.towns.town_of[relay], timing)) {
         kept.silent_outside.add(timing.said == kSilence);
         if (!is_set_aside) kept.outside.add(hearing.changes.is_far_slower(timing.said, timing));
       }
     }
-    if (is_set_aside || timing.km >= kNearKm || hearing.changes.kinds[timing.partner] != Kind::kSteady) continue;
+    if (is_set_aside || timing.km >= kNearKm || !hearing.changes.has_stayed(timing.partner)) continue;
     const Ticks rift = std::min(hearing.rift_of(timing.partner, relay, timing.said, timing), timing.said - timing.best);
     for (std::size_t depth = 0; depth < kDepths.size(); ++depth)
       kept.at_home[depth].add(rift > kDepths[depth] && timing.said != kSilence);
@@ -83,7 +85,8 @@ std::vector<Breaks> find_breaks(const Hearing& hearing) {
     breaks[relay].with_peers = breaks[relay].at_home && own.peers_lead > 0;
     breaks[relay].outside = own.outside.exceeds(kFaint);
     breaks[relay].shuns = is_unusual(own.silent.broken, own.silent.pairs * std::max(loss, kLeastRate)) &&
-                          kWhole * own.silent_outside.broken >= kShifted * own.silent_outside.pairs;
+                          (own.silent_in_reach.exceeds(kBar) ||
+                           kWhole * own.silent_outside.broken >= kShifted * own.silent_outside.pairs);
   }
   return breaks;
 }

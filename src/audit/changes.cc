@@ -79,7 +79,7 @@ struct Census {
     unheard += other.unheard;
   }
 
-  bool lacks_many(const Census& network, std::int64_t Census::*missing, Share allowance = kWhole) const {
+  bool lacks_many(const Census& network, std::int64_t Census::* missing, Share allowance = kWhole) const {
     return is_unusual(this->*missing, times(share_of(network.*missing * all, network.all), allowance));
   }
   bool lacks_many(const Census& network) const {
@@ -156,7 +156,8 @@ Changes::Changes(const Evidence& evidence)
 // It has moved if many of its pairs with other towns are slower, or twice as many of those that told against any one
 // rival. It is back only when little more than the colluders' share are, and not for lack of such pairs. Whoever calls
 // many of its partners much slower has left by its own word, so slander falls on its author. Far partners must be
-// among them, since a crowd nearby may really have left.
+// among them, since a crowd nearby may really have left. But far pairs alone show no move, where its own country and
+// the next find it as quick as ever.
 Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const Standing& standing = evidence_.standing(relay);
   if (!standing.seated) return borders_of(relay);
@@ -165,11 +166,16 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   Mean deep;
   Mean deep_by_own_word;
   Mean deep_afar;
+  Mean in_region;
+  Mean next_door;  // Those of them that its own country cannot stack.
   for_kept_pairs(relay, [&](const Timing& timing, bool slower, std::int32_t voice) {
     outside.add(slower ? kWhole : 0, voice);
     deep.add(is_far_slower(timing.said, timing) ? kWhole : 0, voice);
     deep_by_own_word.add(is_far_slower(timing.told, timing) ? kWhole : 0, voice);
+    if (timing.km < kRegionKm) in_region.add(slower ? kWhole : 0, kVoice);
     if (timing.km >= kRegionKm) deep_afar.add(is_far_slower(timing.told, timing) ? kWhole : 0, kVoice);
+    if (timing.km < kRegionKm && (timing.abroad || evidence_.relays[relay].in_large_country))
+      next_door.add(slower ? kWhole : 0, kVoice);
     if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
   });
   Shift shift = abroad.voices == 0
@@ -182,6 +188,11 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   const bool is_untested =
       standing.moved && std::ranges::none_of(timings, is_kept) &&
       std::ranges::count_if(standing.panel, is_timed) > 2 * std::ranges::count_if(timings, &Timing::has_past);
+  if (in_region.voices >= kFew * kVoice && 2 * in_region.sum < kColluders * in_region.voices &&
+      next_door.sum < kBar * next_door.voices) {
+    shift.shifted = in_region.share();
+    return shift;
+  }
   const bool says_so = std::min(deep_by_own_word.share(), deep_afar.share()) > kShifted;
   shift.shifted = std::max(outside.share(), says_so ? deep_by_own_word.share() : 0);
   shift.deep = deep.sum > times(outside.sum, kDeepShare) || is_untested || says_so;

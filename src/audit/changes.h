@@ -26,19 +26,23 @@ class Changes {
   CheckedVector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
   CheckedVector<bool> is_bereft;  // By town: those could be all of its honest witnesses, and are not just one machine.
 
+  bool has_stayed(std::uint32_t relay) const { return kinds[relay] != Kind::kNew && !has_left[relay]; }
   bool is_slower(Ticks time, const Timing& timing) const {
     return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_[band_of(timing)];
   }
   bool is_far_slower(Ticks time, const Timing& timing) const { return is_slower(time - (kDeepShift - kShift), timing); }
   // How much slower a seat finds a neighbour than it did. A new pair is held to what its town was like when it got its
-  // seat, so nobody can shed a past by padding toward each new partner.
+  // seat, so nobody can shed a past by padding toward each new partner. Colluders may have delayed their answers just
+  // then, so that excuses no newcomer who is kRift away.
   Ticks news(std::uint32_t seat, std::uint32_t neighbour, Ticks time, const Timing& timing) const {
-    const Ticks usual =
-        evidence_.standing(seat).usual_ms * kMs + evidence_.fastest(timing.km) + evidence_.relays[neighbour].line / 2;
+    const Ticks remembered = evidence_.standing(seat).usual_ms * kMs;
+    const Ticks usual = (evidence_.relays[neighbour].seated ? remembered : std::min(remembered, kRift - kSlowestLine)) +
+                        evidence_.fastest(timing.km) + evidence_.relays[neighbour].line / 2;
     return time - std::min<Ticks>(timing.best, usual) - queues_[seat];
   }
+  // Never within a town, or liars could silence it by claiming the country next door.
   bool is_set_aside(std::uint32_t relay, const Timing& timing) const {
-    return timing.abroad && (in_fault[relay] || in_fault[timing.partner]);
+    return timing.abroad && timing.km >= kTownKm && (in_fault[relay] || in_fault[timing.partner]);
   }
 
   bool has_queue(std::uint32_t witness) const { return queues_[witness] > kShift; }  // It finds everybody slower.

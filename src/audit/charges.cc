@@ -85,7 +85,8 @@ class Court {
         good.insert(cohorts_.cohort_of[timing.partner]);
     }
     boost::container::flat_map<std::uint32_t, Dissenter> by_side;
-    boost::container::flat_map<std::uint32_t, std::int32_t> old_leads;  // A lost probe does not make an old rift new.
+    // Neither a lost probe nor a new pair makes an old rift new.
+    boost::container::flat_map<std::uint32_t, std::int32_t> old_leads;
     for (const Timing& timing : evidence_.timings_of(witness)) {
       if (!is_other(timing) || good.contains(cohorts_.cohort_of[timing.partner]) ||
           changes_.is_set_aside(witness, timing))
@@ -93,11 +94,14 @@ class Court {
       const bool is_seat =
           changes_.kinds[timing.partner] != Kind::kNew && evidence_.standing(timing.partner).lapse < kMemory;
       if (is_seat && changes_.kinds[witness] == Kind::kNew) continue;
-      const bool news = is_seat && changes_.news(witness, timing.partner, timing.slower(), timing) +
-                                           evidence_.relays[timing.partner].line / 2 >
-                                       kSlowestLine;
+      const bool news =
+          changes_.kinds[timing.partner] != Kind::kNew && changes_.kinds[witness] != Kind::kNew &&
+          changes_.news(witness, timing.partner, timing.slower(), timing) + evidence_.relays[timing.partner].line / 2 >
+              kSlowestLine;
       const bool is_old = is_seat && !news;
-      old_leads[cohorts_.side_of[timing.partner]] += is_old ? 1 : timing.slower() == kSilence ? -1 : -kFew;
+      old_leads[cohorts_.side_of[timing.partner]] += is_old                                              ? 1
+                                                     : timing.slower() == kSilence || !timing.has_past() ? -1
+                                                                                                         : -kFew;
       if (is_old) continue;
       const bool is_faint = own == Cohorts::kNone && !(news && changes_.is_spared[witness]);
       const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);

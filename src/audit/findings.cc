@@ -151,11 +151,26 @@ void leave_claim_open(const Hearing& hearing, std::uint32_t relay, Finding& find
     finding.countries.insert(std::ranges::lower_bound(finding.countries, claim.country), claim.country);
 }
 
-void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::Tally& tally, Finding& finding) {
+// By relay: other towns prove no witness of its town. Such a town cannot give a claim beside it a better basis than it
+// has itself.
+std::vector<bool> in_unproved_towns(const Hearing& hearing) {
+  const auto is_proved = [&](std::uint32_t relay) {
+    return hearing.charges.believed[relay] != 0 && hearing.is_proved_elsewhere(relay);
+  };
+  std::vector<bool> unproved(hearing.evidence.size());
+  for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
+    if (std::ranges::any_of(town, is_proved)) continue;
+    for (const std::uint32_t relay : town) unproved[relay] = true;
+  }
+  return unproved;
+}
+
+void state_support(const Hearing& hearing, std::uint32_t relay, const scoring::Tally& tally,
+                   const std::vector<bool>& unproved, Finding& finding) {
   finding.within_km = within_km(tally, !hearing.evidence.standing(relay).witness);
   if (finding.estimate) reconcile(hearing.evidence.subjects[relay].claim, finding);
   if (finding.within_km > kFalseKm) return;  // It only stands with its cohort.
-  finding.basis = hearing.is_proved_elsewhere(relay) ? Basis::kOtherPlaces : Basis::kOwnTown;
+  finding.basis = hearing.is_proved_elsewhere(relay, unproved) ? Basis::kOtherPlaces : Basis::kOwnTown;
   finding.margin = margin_of(hearing, relay);
 }
 
@@ -186,6 +201,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
   const PositionEstimator estimator(model);
   const RegionFinder finder(model, RegionFinder::Search::kTownsAndOutskirts);
   std::vector<Finding> findings(hearing.evidence.size());
+  const std::vector<bool> unproved = in_unproved_towns(hearing);
   in_batches(findings.size(), [&](std::uint32_t first, std::uint32_t end) {
     std::vector<std::uint32_t> crowds(hearing.evidence.towns.size());
     for (std::uint32_t relay = first; relay < end; ++relay) {
@@ -204,7 +220,7 @@ std::vector<Finding> findings_of(const LatencyModel& model, const Hearing& heari
         finding.reason = Reason::kOtherCountry;
       }
       finding.status = status_of(finding.reason);
-      if (finding.status == Status::kVerified) state_support(hearing, relay, tally, finding);
+      if (finding.status == Status::kVerified) state_support(hearing, relay, tally, unproved, finding);
       if (finding.status == Status::kUnverified && finding.reason != Reason::kOtherCountry)
         leave_claim_open(hearing, relay, finding);
     }

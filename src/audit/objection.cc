@@ -118,7 +118,7 @@ class Objection {
                                   .is_beside = std::ranges::any_of(groups, &Group::doubted),
                                   .is_accused = accusers > 0,
                                   .is_backed = backers > 0,
-                                  .is_in_crowd = is_rushed(relay) || is_often_slow(group)};
+                                  .is_in_crowd = is_rushed(relay) || is_often_slow(group) || has_met_too_few(relay)};
         }
       }
     }
@@ -142,7 +142,21 @@ class Objection {
   }
 
   bool is_rushed(std::uint32_t relay) const {
-    return is_narrow(relay) && groups_[group_of(relay)].narrow > kChance + steady_beside(relay) / (2 * kGrowth);
+    return is_narrow(relay) && groups_[group_of(relay)].narrow > kChance + stayers_beside(relay) / (2 * kGrowth);
+  }
+
+  // A flood uses up a town's witnesses, and leaves some of its members to meet only their friends.
+  bool has_met_too_few(std::uint32_t relay) const {
+    if (evidence_.relays[relay].witness) return false;
+    const auto timings = evidence_.timings_of(relay);
+    const auto met =
+        std::ranges::count_if(timings, [](const Timing& timing) { return timing.heard && timing.km < kNextKm; });
+    const auto could_meet = [&](std::uint32_t witness) {
+      return evidence_.relays[witness].filed &&
+             (evidence_.subjects[witness].families & evidence_.subjects[relay].families) != 0;
+    };
+    return met < kLeastMet &&
+           2 * met < std::ranges::count_if(groups_[group_of(relay, Kind::kSteady)].relays, could_meet);
   }
 
   bool has_arrived(std::uint32_t relay) const { return hearing_.has_arrived(relay); }
@@ -159,8 +173,17 @@ class Objection {
   }
   std::size_t group_of(std::uint32_t relay) const { return group_of(relay, kinds_[relay]); }
 
-  std::int64_t steady_beside(std::uint32_t relay) const {
-    return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays);
+  std::int64_t stayers_beside(std::uint32_t relay) const {
+    const Group& moved = groups_[group_of(relay, Kind::kMoved)];
+    return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays) + std::ssize(moved.relays) - moved.arrivals;
+  }
+
+  bool lacks_most(std::uint32_t town) const {
+    std::int64_t lead = 0;
+    for (const std::uint32_t relay : evidence_.towns.relays[town]) {
+      if (evidence_.relays[relay].witness) lead += evidence_.relays[relay].filed ? 1 : -1;
+    }
+    return lead < 0 && hearing_.changes.in_outage[town];
   }
 
   // Those who would object cannot: all of the town's honest witnesses may be missing, or enough of those who cast an
@@ -168,7 +191,7 @@ class Objection {
   bool lacks_objectors(const Group& group) const {
     if (group.relays.empty()) return false;
     const std::uint32_t town = evidence_.towns.town_of[group.relays.front()];
-    if (hearing_.changes.is_bereft[town] && kinds_[group.relays.front()] != Kind::kNew) return true;
+    if (kinds_[group.relays.front()] == Kind::kNew ? lacks_most(town) : hearing_.changes.is_bereft[town]) return true;
     const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
     if (2 * std::ranges::count_if(group.relays, was_refused) <= std::ssize(group.relays)) return false;
     std::int64_t accusers = 0;
@@ -216,18 +239,20 @@ class Objection {
   // How far those who have arrived as this one has are more than a town's usual few.
   Share rush_with(std::uint32_t relay) const {
     const Group& group = groups_[group_of(relay)];
-    const std::int64_t residents = steady_beside(relay) + std::ssize(group.relays) - group.arrivals;
+    const std::int64_t residents = stayers_beside(relay) + std::ssize(group.relays) - group.arrivals;
     return ramp(group.arrivals - kChance, kFew + times(residents, kColluders));
   }
 
   // Routes between towns are worse than those within one, so a town nearby is heard only on deep rifts, unless it is
-  // about arrivals where nobody is steady. Against steady seats it is heard only on kept pairs that have changed.
+  // about arrivals where nobody is steady. Against seats that have not left it is heard only on kept pairs that have
+  // changed.
   std::optional<Ticks> rift_seen_by(std::uint32_t witness, const Timing& timing) const {
     const std::uint32_t relay = timing.partner;
     if (timing.km >= kNearKm) return std::nullopt;
-    const bool is_own = timing.km < kTownKm || (has_arrived(relay) && steady_beside(relay) <= kChance);
+    const bool is_own =
+        timing.km < kTownKm || (has_arrived(relay) && !hearing_.watched[relay] && stayers_beside(relay) <= kChance);
     const Ticks rift = hearing_.rift_of(witness, relay, timing.told, timing) - (is_own ? 0 : kRift - kSlowestLine);
-    if (timing.km < kNextKm || kinds_[relay] != Kind::kSteady) return rift;
+    if (timing.km < kNextKm || kinds_[relay] == Kind::kNew || hearing_.is_gone(relay)) return rift;
     return timing.has_past() ? std::optional(std::min(rift, timing.raw - timing.best)) : std::nullopt;
   }
 
@@ -306,10 +331,12 @@ class Objection {
   // movers, and against a rush into a settled town.
   Share presumption(const Group& group, Share changed) const {
     const std::uint32_t first = group.relays.front();
-    if (kinds_[first] == Kind::kMoved) return 2 * kDoubt;
-    if (kinds_[first] == Kind::kSteady) return times(2 * kDoubt, changed - kWhole);
+    if (kinds_[first] != Kind::kNew) {
+      const Share left = ramp(2 * group.arrivals, std::ssize(group.relays));
+      return times(2 * kDoubt, left + times(changed - kWhole, kWhole - left));
+    }
     if (2 * group.arrivals <= std::ssize(group.relays)) return times(kFaint, changed) - kDoubt;
-    return steady_beside(first) > kChance ? times(2 * kDoubt, rush_with(first)) : 0;
+    return stayers_beside(first) > kChance ? times(2 * kDoubt, rush_with(first)) : 0;
   }
 
   // Two providers that peer badly make objectors too, and that is presumed. But they answer, their rift is seldom deep,
@@ -334,12 +361,7 @@ class Objection {
       theirs.lateness -= times(std::max<Share>(theirs.lateness - word.lateness, 0), changed);
     }
     const Share later = word.lag() - theirs.lag();
-    const std::uint32_t first = group.relays.front();
-    const auto provers = [&](const Timing& timing) {
-      return kinds_[first] == Kind::kNew || hearing_.is_outsider(evidence_.towns.town_of[first], timing) ? heed(timing)
-                                                                                                         : 0;
-    };
-    const Share proof = ramp(other_towns_.vote_on(group.accused, provers), kBar) / 2;
+    const Share proof = ramp(other_towns_.vote_on(group.accused, heed), kBar) / 2;
     return presumption(group, changed) + deep + 3 * silent / 2 + 2 * crowded / 3 + std::max<Share>(word.lateness, 0) +
            2 * later - proof;
   }

@@ -35,6 +35,7 @@ void give_tags(std::vector<Standing>& standings) {
 }
 
 // What all but a twentieth of its verified neighbours answer within, beyond the fastest curve and half of their lines.
+// It is at most kRift over the middle one, so that a few late answers cannot blind it.
 std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
   const Evidence& evidence = hearing.evidence;
   std::vector<Ticks> leads;
@@ -44,7 +45,8 @@ std::uint8_t usual_ms_of(const Hearing& hearing, std::uint32_t relay) {
       continue;
     leads.push_back(evidence.fastest(timing.km) + evidence.relays[timing.partner].line / 2 - timing.told);
   }
-  return std::clamp(-scoring::quantile(leads, 2 * kFew).value_or(0) / kMs, 0, UINT8_MAX);
+  const Ticks most = kRift - scoring::quantile(leads, 2).value_or(0);
+  return std::clamp(std::min(-scoring::quantile(leads, 2 * kFew).value_or(0), most) / kMs, 0, UINT8_MAX);
 }
 
 // Its cohort is refused only for having been refused, in an epoch that would have shown any other cause.
@@ -149,14 +151,18 @@ bool has_own_trouble(const Hearing& hearing, std::uint32_t relay) {
 
 // A witness that has long been refused is a newcomer again, if another seat has held its town meanwhile. But no seat
 // is lost on its town's word alone, or slanderers could outlast it: the trouble must be its own, or an anchor
-// must prove a holder. If every seat has lapsed, nobody could verify it, so it is tried as a founder. But it keeps its
-// past for as long as other towns find it late.
+// must prove a holder. If every seat has lapsed, nobody could verify it, so it is tried as a founder. All wait for the
+// last that is due, or it would have a seat against founders. And each keeps its past for as long as other towns find
+// it late.
 void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings) {
   const std::vector<bool> all_barred(standings.size(), true);
   const auto is_due = [&](std::uint32_t relay) {
     return standings[relay].witness && standings[relay].misses >= kMemory && standings[relay].absences == 0;
   };
-  const auto sits = [&](std::uint32_t relay) { return standings[relay].seated && standings[relay].lapse < kMemory; };
+  const auto sits = [&](std::uint32_t relay) {
+    const Standing& standing = standings[relay];
+    return standing.seated && (standing.lapse < kMemory || (standing.absences < kMemory && !is_due(relay)));
+  };
   const auto holds = [&](std::uint32_t relay) {
     return standings[relay].seated && standings[relay].verified_since && standings[relay].streak >= kProbation;
   };

@@ -25,6 +25,16 @@ std::vector<std::size_t> rings_of(const std::array<std::size_t, kRings>& picks) 
   return rings;
 }
 
+// A flood can use up a town's witnesses. So witnesses pick first, then newcomers who have had votes, then other
+// newcomers, and last those who were offline or keep failing.
+constexpr std::size_t kTurns = 4;
+std::size_t turn_of(const Standing& standing) {
+  if (standing.witness) return 0;
+  if (standing.absences > 0) return 3;
+  if (standing.verified_since || standing.mean_vote >= kColluders) return 1;
+  return standing.misses < kProbation ? 2 : 3;
+}
+
 // Towns, each with its odds.
 class Urn {
  public:
@@ -62,12 +72,9 @@ class Drawing {
         picked_(subjects.size()) {
     survey();
     result_.panels.resize(subjects.size());
-    std::array<std::vector<std::uint32_t>, 3>
-        order;  // Witnesses, newcomers, and those who were offline or keep failing.
-    for (const std::uint32_t relay : random_.permutation(subjects.size())) {
-      const Standing& standing = subjects[relay].standing;
-      order[standing.witness ? 0 : standing.absences == 0 && standing.misses < kProbation ? 1 : 2].push_back(relay);
-    }
+    std::array<std::vector<std::uint32_t>, kTurns> order;
+    for (const std::uint32_t relay : random_.permutation(subjects.size()))
+      order[turn_of(subjects[relay].standing)].push_back(relay);
     for (const std::vector<std::uint32_t>& relays : order) {
       for (const std::uint32_t relay : relays) keep_panel(relay);
       pick_in_rounds(relays);

@@ -6,6 +6,17 @@
 namespace driftway::rule4 {
 namespace {
 
+struct TownCount {
+  std::int64_t seats = 0;  // That pass, as do the next three.
+  std::int64_t broken = 0;
+  std::int64_t gone = 0;
+  std::int64_t newcomers = 0;
+  std::int64_t unheard = 0;  // Seats that are up, and have lost their say.
+
+  bool is_torn() const { return broken >= kFew && share_of(broken, seats) > kBar; }
+  bool is_muted() const { return unheard > std::max<std::int64_t>(seats / 2, kChance); }
+};
+
 class Suspicion {
  public:
   Suspicion(const Hearing& hearing, const Objections& objections)
@@ -13,28 +24,31 @@ class Suspicion {
         evidence_(hearing.evidence),
         changes_(hearing.changes),
         objections_(objections),
-        breaks_(find_breaks(hearing)) {
-    for (const std::vector<std::uint32_t>& town : evidence_.towns.relays) {
-      std::int64_t seats = 0;
-      std::int64_t broken = 0;
-      for (const std::uint32_t relay : town) {
-        seats += hearing.passes[relay] && evidence_.relays[relay].seated ? 1 : 0;
-        broken += hearing.passes[relay] && breaks_[relay].with_peers ? 1 : 0;
-      }
-      is_torn_.push_back(broken >= kFew && share_of(broken, seats) > kBar);
+        breaks_(find_breaks(hearing)),
+        towns_(evidence_.towns.size()) {
+    for (std::uint32_t relay = 0; relay < evidence_.size(); ++relay) {
+      TownCount& town = towns_[evidence_.towns.town_of[relay]];
+      const Evidence::Relay& seen = evidence_.relays[relay];
+      town.unheard += seen.seated && seen.up && !hearing.is_heard(relay) ? 1 : 0;
+      if (!hearing.passes[relay]) continue;
+      town.seats += seen.seated ? 1 : 0;
+      town.broken += breaks_[relay].with_peers ? 1 : 0;
+      (seen.seated ? town.gone : town.newcomers) += is_unsettled(relay) ? 1 : 0;
     }
   }
 
   bool holds_against(std::uint32_t relay) const {
     if (!hearing_.passes[relay]) return false;
     const int signs = own_signs(relay) + signs_of_town(relay);
-    return signs > 0 && !has_proof(relay, signs + (is_unsettled(relay) ? 1 : 0)) && !hearing_.is_placed_by_jury(relay);
+    return signs > 0 && !has_proof(relay, signs) && !hearing_.is_placed_by_jury(relay);
   }
 
  private:
   // Other towns, then outsiders too, and at last only those who are too many to collude.
   bool has_proof(std::uint32_t relay, int signs) const {
-    if (signs > 2) return !is_unsettled(relay) && hearing_.is_proved_without_grace(relay, objections_.may_escort);
+    if (signs > 2)
+      return evidence_.relays[relay].seated && !hearing_.is_gone(relay) &&
+             hearing_.is_proved_without_grace(relay, objections_.may_escort);
     return hearing_.is_proved_elsewhere(relay, objections_.barred) && (signs == 1 || is_proved_by_outsiders(relay));
   }
 
@@ -46,20 +60,23 @@ class Suspicion {
   // A break is mutual, so one with neighbours who are refused counts for less.
   int own_signs(std::uint32_t relay) const {
     const Breaks& breaks = breaks_[relay];
-    if (breaks.with_peers || breaks.shuns || has_only_friends_left(relay) || is_slow_since_it_came(relay)) return 2;
-    return breaks.at_home ? 1 : 0;
+    const Share slow = hearing_.has_arrived(relay) || changes_.kinds[relay] == Kind::kMoved ? slow_share_of(relay) : 0;
+    if (slow >= 2 * kFaint) return 3;
+    if (breaks.shuns || has_only_friends_left(relay) || is_slow_to_all(relay)) return 2;
+    return breaks.at_home || slow > kFaint ? 1 : 0;
   }
 
-  // A seat whose cohort is refused, or that is still quick with its cohort while outsiders find it far slower.
+  // A seat whose cohort is refused, or that is still quick with its cohort while others find it far slower.
   bool has_only_friends_left(std::uint32_t relay) const {
     if (!evidence_.relays[relay].seated || hearing_.cohorts.cohort_of[relay] == Cohorts::kNone) return false;
-    return hearing_.charges.believed[relay] == 0 || hearing_.is_gone(relay) ||
-           (breaks_[relay].outside && !hearing_.watched[relay]);
+    if (hearing_.charges.believed[relay] == 0 || breaks_[relay].with_peers) return true;
+    const bool may_be_congested =
+        evidence_.relays[relay].line > kShift && towns_[evidence_.towns.town_of[relay]].gone <= kChance;
+    return (changes_.has_left[relay] || breaks_[relay].outside) && !hearing_.watched[relay] && !may_be_congested;
   }
 
-  bool is_slow_since_it_came(std::uint32_t relay) const {
-    return (hearing_.has_arrived(relay) && slow_share_of(relay) > kFaint) ||
-           (objections_.doubts[relay].doubted && hearing_.is_slow_at_home(relay) && hearing_.is_late(relay));
+  bool is_slow_to_all(std::uint32_t relay) const {
+    return objections_.doubts[relay].doubted && hearing_.is_slow_at_home(relay) && hearing_.is_late(relay);
   }
 
   // Where outsiders watch a town, they stand in for witnesses who are missing, and for objectors whom a relay has not
@@ -67,19 +84,22 @@ class Suspicion {
   int signs_of_town(std::uint32_t relay) const {
     const std::uint32_t town = evidence_.towns.town_of[relay];
     const Objections::Doubt& doubt = objections_.doubts[relay];
-    if (is_unsettled(relay)) return (doubt.is_beside || doubt.is_in_crowd ? 1 : 0) + (changes_.in_outage[town] ? 1 : 0);
+    if (is_unsettled(relay)) {
+      if (doubt.doubted && (evidence_.relays[relay].seated || towns_[town].newcomers > kChance)) return 2;
+      return doubt.is_beside || doubt.is_in_crowd || changes_.in_outage[town] || towns_[town].is_muted() ? 1 : 0;
+    }
     const bool has_changed = 2 * changes_.shifted[relay] > kShifted;
     if (!doubt.doubted && !(has_changed && (doubt.is_beside || doubt.is_in_crowd))) return 0;
-    if (is_torn_[town]) return 2;
+    if (towns_[town].is_torn()) return 2;
     const bool is_clear = !doubt.is_accused && (doubt.is_backed || !has_changed) && own_signs(relay) == 0;
-    return hearing_.watched[relay] && is_clear ? 0 : 1;
+    return evidence_.relays[relay].seated && hearing_.watched[relay] && is_clear ? 0 : 1;
   }
 
   // Of its pairs with the steady witnesses of its town. One alone may be a lost probe.
   Share slow_share_of(std::uint32_t relay) const {
     RiftCount count;
     for (const Timing& timing : evidence_.timings_of(relay)) {
-      if (!timing.heard || timing.km >= kNextKm || changes_.kinds[timing.partner] != Kind::kSteady) continue;
+      if (!timing.heard || timing.km >= kNextKm || !changes_.has_stayed(timing.partner)) continue;
       if (hearing_.is_heard(timing.partner)) count.add(hearing_.rift_of(timing.partner, relay, timing.said, timing));
     }
     return count.deeper.front() < 2 ? 0 : share_of(count.deeper.front(), count.pairs);
@@ -99,7 +119,7 @@ class Suspicion {
   const Changes& changes_;
   const Objections& objections_;
   std::vector<Breaks> breaks_;  // By relay.
-  std::vector<bool> is_torn_;   // By town.
+  std::vector<TownCount> towns_;
 };
 
 }  // namespace
