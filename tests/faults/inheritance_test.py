@@ -84,8 +84,8 @@ class InheritanceTest(NetworkTest):
         inherit = ["inherit", "--genesis", self.move_over(nodes, "old"), "--data", node.folder / "old"]
         shutil.copytree(node.data, node.folder / "elsewhere")
         node.set("data", "elsewhere")
-        promise("--moved" in node.tool(*inherit).stderr, "the doubt is not named")
-        promise(node.tool("node", "--moved", "--prepare-only").returncode == 0, "the move is refused")
+        promise("--never-restored" in node.tool(*inherit).stderr, "the doubt is not named")
+        promise(node.tool("node", "--never-restored", "--prepare-only").returncode == 0, "the move is refused")
         promise(node.tool(*inherit).returncode == 0, "the moved store is refused")
         node.start()
         promise(until(lambda: node.status().get("voting")), "its only seat stays in quarantine")
