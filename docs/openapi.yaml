@@ -567,6 +567,7 @@ components:
         network: *hash
         epoch: *whole
         closed_at: *utcTime
+        behind: *behind
         rows:
           type: array
           items:

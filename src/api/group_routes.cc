@@ -66,8 +66,7 @@ Sheet groups_sheet(const Call& call) {
   const std::set<Country> countries = countries_asked(call);
   const Epoch epoch = call.epoch();
   const bool is_complete = decode<Seal>(call.stored(Table::kSeal, epoch, "seal")).statement.complete;
-  const bool is_behind = call.text("epoch") == "held" && !call.view.caught_up && end_of_any_log(call) > call.view.epoch;
-  Sheet sheet{{{"epoch", epoch}, {"complete", is_complete}, {"behind", is_behind}, {"pages", 1}},
+  Sheet sheet{{{"epoch", epoch}, {"complete", is_complete}, {"behind", asks_for_outdated_held(call)}, {"pages", 1}},
               {"group", "size", "outcome", "charges", "role", "id", "claimed_country", "claimed_lat", "claimed_lon",
                "status", "reason", "basis"}};
   if (!is_complete) return sheet;

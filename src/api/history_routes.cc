@@ -134,7 +134,7 @@ Epoch examined_epoch(const Call& call) {
   const Epoch epoch = call.epoch();
   if (call.text("epoch") != "latest" || epoch == Epoch{0}) return epoch;
   std::vector<EpochNote> last_two = call.sources.history->notes({epoch - 1, epoch + 1});
-  std::erase_if(last_two, [](const EpochNote& note) { return !note.alarms; });
+  std::erase_if(last_two, [](const EpochNote& note) { return !note.alarms || !note.complete; });
   return last_two.empty() ? epoch : last_two.back().epoch;
 }
 
@@ -150,8 +150,9 @@ Sheet alarmed_relays_sheet(const Call& call) {
                     epoch.value, kAlarmEpochs - 1);
   }
   if (note && note->alarms && alarms.size() < note->alarms->size()) call.missing(epoch, "alarms' relays");
-  Sheet sheet{{{"epoch", epoch}, {"closed_at", utc_text(statement.closed_at)}},
-              {"epoch", "id", "claimed_country", "claimed_lat", "claimed_lon", "signs"}};
+  Sheet sheet{
+      {{"epoch", epoch}, {"closed_at", utc_text(statement.closed_at)}, {"behind", asks_for_outdated_held(call)}},
+      {"epoch", "id", "claimed_country", "claimed_lat", "claimed_lon", "signs"}};
   for (const Alarm& alarm : alarms) {
     if (!is_among(countries, alarm.country)) continue;
     for (const auto& [id, claimed, signs] : alarm.relays) {

@@ -33,6 +33,10 @@ Epoch end_of_any_log(const Call& call) {
   return view.epoch + static_cast<std::uint32_t>(1 + std::min(overdue / call.genesis().epoch_length, kMostEpochsDue));
 }
 
+bool asks_for_outdated_held(const Call& call) {
+  return call.text("epoch") == "held" && !call.view.caught_up && end_of_any_log(call) > call.view.epoch;
+}
+
 Period::Period(const Call& call)
     : from_(bound_of(call, "from")),
       to_(bound_of(call, "to")),

@@ -8,6 +8,8 @@ namespace driftway {
 // The first epoch that no node can have sealed. One that is not level with its peers must go by the clock.
 Epoch end_of_any_log(const Call& call);
 
+bool asks_for_outdated_held(const Call& call);  // Its epoch is `held`, and a later one may be sealed.
+
 // Every method throws HttpError.
 class Period {
  public:

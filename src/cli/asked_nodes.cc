@@ -70,9 +70,19 @@ void AskedNodes::ask_in_turn(const std::function<void(const Url&, WhenBusy)>& as
   throw Error("no mirror that {} names has the answer. Name a node with --node", checkpoint.string());
 }
 
-std::string file_of_epoch(HttpClient& node, std::string_view epoch, std::string_view file) {
-  if (epoch == "latest") return download_newest(node, file, [](const std::string& notice) { tell("{}", notice); });
-  return node.get(fmt::format("/v1/epochs/{}/{}", url_escaped(epoch), file)).required();
+std::string AskedNodes::file_of_epoch(HttpClient& node, std::string_view epoch, std::string_view file) const {
+  std::string body = epoch == "latest"
+                         ? download_newest(node, file, [](const std::string& notice) { tell("{}", notice); })
+                         : node.get(fmt::format("/v1/epochs/{}/{}", url_escaped(epoch), file)).required();
+  check_network_of(Json::parse(body, nullptr, false));
+  return body;
+}
+
+// After a relaunch, the same mirrors count another log's epochs from 0.
+void AskedNodes::check_network_of(const Json& answer) const {
+  if (checkpoint.empty() || !answer.contains("network")) return;
+  require(answer["network"] == to_hex(client::read_client_file(checkpoint).checkpoint().network),
+          "a mirror's answer is not of the checkpoint's network");
 }
 
 }  // namespace driftway

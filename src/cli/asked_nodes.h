@@ -10,6 +10,7 @@
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
+#include "http/json.h"
 
 namespace driftway {
 
@@ -27,9 +28,11 @@ struct AskedNodes {
   // Calls `ask` with one node after another, until it throws no Error. The first that was busy is then waited for.
   // Throws Error if none answers.
   void ask_in_turn(const std::function<void(const Url&, WhenBusy)>& ask) const;
-};
 
-std::string file_of_epoch(HttpClient& node, std::string_view epoch,
-                          std::string_view file);  // `epoch` is as in --epoch.
+  // The JSON of an epoch, which is as in --epoch.
+  std::string file_of_epoch(HttpClient& node, std::string_view epoch, std::string_view file) const;
+  void check_network_of(
+      const Json& answer) const;  // Throws Error unless it is that of the checkpoint, if one is given.
+};
 
 }  // namespace driftway

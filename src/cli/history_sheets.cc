@@ -45,11 +45,13 @@ NodesSheet sheet_from(const Url& node, const std::string& target) {
   return {node, std::move(sheet), missing, is_behind, may_be_behind};
 }
 
-NodesSheet fullest_sheet(const std::vector<Url>& nodes, const std::string& target) {
+NodesSheet fullest_sheet(const AskedNodes& asked, const std::string& target) {
+  const std::vector<Url> nodes = asked.urls();
   std::optional<NodesSheet> best;
   for (const Url& node : nodes) {
     try {
       NodesSheet found = sheet_from(node, target);
+      asked.check_network_of(found.sheet);
       if (!best || found.lack() < best->lack()) best = std::move(found);
       if (!best->may_be_behind && best->epochs_missing == 0) break;
     } catch (const Error& failure) {
@@ -122,7 +124,7 @@ std::string scope_of(const NodesSheet& found) {
 }  // namespace
 
 void print_sheet(const HistoryOptions& options, const std::string& path) {
-  NodesSheet found = fullest_sheet(options.asked.urls(), path + ".json" + query_text(options));
+  NodesSheet found = fullest_sheet(options.asked, path + ".json" + query_text(options));
   for (const std::string& target : pages_of(found, options, path + ".json") | std::views::drop(1)) {
     Json& rows = found.sheet["rows"];
     for (NodesSheet page = sheet_from(found.node, target); Json & row : page.sheet["rows"]) {

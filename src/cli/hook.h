@@ -23,6 +23,7 @@ class Hook {
   // Starts, reaps or kills as is due, and returns at once. A run that fails is told of, and repeated after a pause.
   void tend();
 
+  bool exists() const { return !command_.empty(); }
   bool is_running() const { return child_ != 0; }
   bool has_failed() const { return has_failed_; }  // And waits to be repeated.
 

@@ -51,7 +51,9 @@ RelayList in_place_of(const std::string& list, std::string edited, RelayList ref
 void KeptList::keep(const RelayList& listing) {
   if (listing.text == written_) return;
   try {
+    const ListClaim replaced(path_);
     write_file_atomically(path_, listing.text);
+    if (listing.epoch || hook_.exists()) replaced.relieve_others();  // Or their hook must tell of this refusal.
   } catch (const std::exception& cause) {
     refuse_in_place(options_.refusal(cause.what()));
     throw;
@@ -97,6 +99,8 @@ bool KeptList::claim_file() {
 // A script may add to the list after the run, or rewrite a torrc, whose first line names its verdict.
 bool KeptList::still_holds_list() {
   if (version() == written_as_) return true;
+  std::this_thread::sleep_for(kBetweenLooksAtExpiry);  // For the writer to finish.
+  if (!claim_ || claim_->is_relieved()) return false;
   try {
     const UpdateLock lock(path_, {}, kListLockSuffix);  // A run holds it until it has claimed what it wrote.
     if (version().first == 0) return false;
@@ -108,6 +112,12 @@ bool KeptList::still_holds_list() {
   } catch (const Error&) {
     return false;
   }
+}
+
+bool KeptList::holds_refusal() const try {
+  return version().first != 0 && read_file(path_).contains(client::nobody().relays.back().id);
+} catch (const Error&) {
+  return false;
 }
 
 void KeptList::announce(const RelayList& listing) {
@@ -153,8 +163,8 @@ void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending
   closefrom(claimed + 1);
   ending.reset();
   const RelayList refusal = options_.refusal(fmt::format("the list expired at {}", utc_text(expiry)));
-  for (const std::string list = written_; written_ == list && still_holds_list();
-       std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
+  const std::string list = written_;
+  for (; written_ == list && still_holds_list(); std::this_thread::sleep_for(kBetweenLooksAtExpiry)) {
     if (SystemClock().now().wall <= expiry) continue;
     if (list == refusal.text) break;  // The hook has made it so.
     try {
@@ -164,8 +174,11 @@ void KeptList::withdraw_at(WallTime expiry, std::optional<EndingSignals>& ending
       if (version() == written_as_) refuse_in_place(refusal);
     }
   }
+  if (written_ == list && claim_ && !claim_->is_relieved() && holds_refusal()) {
+    announce(options_.refusal("another run has withdrawn the list"));
+  }
   // Nobody sees this hook fail, so it is repeated as under --follow.
-  for (Seconds left = kLongestRepeating; left > Seconds{} && !finish() && version() == written_as_;
+  for (Seconds left = kLongestRepeating; left > Seconds{} && !finish() && (version() == written_as_ || holds_refusal());
        left -= kBetweenLooksAtExpiry) {
     std::this_thread::sleep_for(kBetweenLooksAtExpiry);
   }

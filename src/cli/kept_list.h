@@ -44,6 +44,7 @@ class KeptList {
   Version version() const;
   bool claim_file();
   bool still_holds_list();
+  bool holds_refusal() const;
   void announce(const RelayList& listing);
   void refuse_in_place(const RelayList& refusal);
   bool was_changed_by_another();

@@ -1,12 +1,16 @@
 #include "cli/list_claim.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <limits>
 
 namespace driftway {
 namespace {
+
+constexpr timespec kDateOfRelief{.tv_sec = 1};
 
 struct flock claim_lock(short type) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = std::numeric_limits<off_t>::max() - 1, .l_len = 1};
@@ -28,6 +32,17 @@ ListClaim::~ListClaim() {
 bool ListClaim::is_shared() const {
   struct flock lock = claim_lock(F_WRLCK);
   return fcntl(descriptor_, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_RDLCK && lock.l_len == 1;
+}
+
+void ListClaim::relieve_others() const {
+  struct stat status{};
+  if (fstat(descriptor_, &status) != 0 || status.st_nlink != 0) return;
+  futimens(descriptor_, std::array{kDateOfRelief, kDateOfRelief}.data());
+}
+
+bool ListClaim::is_relieved() const {
+  struct stat status{};
+  return fstat(descriptor_, &status) == 0 && status.st_nlink == 0 && status.st_mtime == kDateOfRelief.tv_sec;
 }
 
 }  // namespace driftway

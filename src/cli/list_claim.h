@@ -14,6 +14,11 @@ class ListClaim {
   ~ListClaim();
 
   bool is_shared() const;  // With another claim.
+
+  // A run that has replaced the file says so on the old one, where an earlier claim still sees it.
+  void relieve_others() const;
+  bool is_relieved() const;
+
   int descriptor() const { return descriptor_; }
 
  private:

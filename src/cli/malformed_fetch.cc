@@ -49,7 +49,7 @@ class MalformedFetch {
 
   void refuse() {
     const std::vector<LooseValue> outs = of("--out");
-    for (const LooseValue& path : outs.empty() ? of("") : outs) {
+    for (const LooseValue& path : outs.empty() && names_fetch_ ? of("") : outs) {
       try {
         withdraw(path);
       } catch (const std::runtime_error& failure) {
@@ -109,6 +109,7 @@ class MalformedFetch {
     for (const LooseValue& consensus : of("--consensus")) list.consensus = consensus.text;
     const std::vector<LooseValue> hooks = of("--hook");
     KeptList(list, path.text, !hooks.empty() && hooks.front().is_whole ? hooks.front().text : "").refuse(kCause);
+    tell("{} now allows no relay, since {}", path.text, kCause);
   }
 
   std::vector<LooseValue> values_;

@@ -77,7 +77,7 @@ void run_preview(const PreviewOptions& options) {
   std::string text;
   options.asked.ask_in_turn([&](const Url& url, WhenBusy when_busy) {
     HttpClient node(url, kPreviewPatience, when_busy);
-    const std::string body = file_of_epoch(node, options.epoch, file);
+    const std::string body = options.asked.file_of_epoch(node, options.epoch, file);
     try {
       const Json answer = Json::parse(body);
       text = options.format == "json"  ? answer.dump(2, ' ', true) + "\n"

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cerrno>
 
+#include "client/tor.h"
 #include "http/client/url_text.h"
 
 namespace driftway {
@@ -62,7 +63,8 @@ std::string TorGate::shutting_lines() {
 }
 
 std::string TorGate::opening_lines() {
-  return fmt::format("{}SocksTimeout {}\n/ExitNodes\n", shutting_lines(), kOldestWaitingStream.count());
+  return fmt::format("{}{}SocksTimeout {}\n/ExitNodes\n", client::kWithoutConflux, shutting_lines(),
+                     kOldestWaitingStream.count());
 }
 
 void TorGate::shut() {

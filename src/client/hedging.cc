@@ -191,7 +191,7 @@ class Hedging {
     const std::size_t source = reply.id;
     if (!errand_.has_fallback()) last_without_fallback_ = transport_.now();
     const bool is_behind = reply.failure.contains(kNotCaughtUp);
-    if (is_behind || reply.cause_is_lost) queue_held(source);
+    if (is_behind || reply.cause_is_lost) queue_held(source, is_behind && errand_.expects_stall);
     // That says nothing of any line, so there is no need to back off. But one such source is tried at a time.
     if (reply.retry_after && is_behind) {
       return pass_over(source, reply.failure, *reply.retry_after * std::ssize(sources_));
@@ -211,10 +211,10 @@ class Hedging {
   }
 
   // Not last, or each slow source in the queue would keep it back.
-  void queue_held(std::size_t source) {
+  void queue_held(std::size_t source, bool comes_first) {
     if (!errand_.takes_held || is_held(source) || !maybe_behind_.insert(source).second) return;
     auto place = queue_.begin();
-    for (int ahead = 0; place != queue_.upper_bound(began_at_); ++place) {
+    for (int ahead = 0; !comes_first && place != queue_.upper_bound(began_at_); ++place) {
       if (!is_held(place->second) && ++ahead > kSourcesBeforeHeld) break;
     }
     queue_.emplace_hint(place, began_at_, sources_.size() + source);

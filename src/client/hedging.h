@@ -20,6 +20,7 @@ struct Errand {
   // After a restart in a stall no mirror can tell which verdict is the latest, but each serves the one that it holds.
   // With this, a source that may be such a one gets a second turn, with its `held` files in place of `latest`.
   bool takes_held = false;
+  bool expects_stall = false;  // That second turn then comes at once.
   SteadyTime deadline = SteadyTime::max();
   // Whether there is now an outcome to fall back on, so that the last slow sources are not worth a long wait.
   std::function<bool()> has_fallback = [] { return false; };

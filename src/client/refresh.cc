@@ -26,6 +26,7 @@ class Search {
                             },
                         .waits = waits_for_file(),
                         .takes_held = true,
+                        .expects_stall = is_brief,
                         .deadline = transport_.deadline(),
                         .has_fallback =
                             [this] {

@@ -148,7 +148,7 @@ std::string torrc_for(Hop hop, std::span<const Audited> relays, std::span<const 
     }
   }
   if (names.empty()) return torrc_for(hop, nobody().relays);
-  if (hop == Hop::kExit) return allowing_only("ExitNodes", std::views::keys(names));
+  if (hop == Hop::kExit) return kWithoutConflux + allowing_only("ExitNodes", std::views::keys(names));
   if (hop == Hop::kMiddle) {  // In onion circuits, the two layers of vanguards override MiddleNodes.
     return "/HSLayer3Nodes\n" + allowing_only("HSLayer2Nodes", vanguards_among(names, draw)) +
            allowing_only("MiddleNodes", std::views::keys(names));

@@ -31,6 +31,9 @@ struct VanguardDraw {
   WallTime time;
 };
 
+// A conflux set that is half built at a reload goes on to its old exit, and then takes new streams.
+inline constexpr const char* kWithoutConflux = "ConfluxEnabled 0\n";
+
 // Lines for a torrc that allow only these relays at the hop, and void any earlier lines for it. A relay is named by its
 // router, if `routers` are given, or by its id if that is a fingerprint, or else by its addresses. No other text of a
 // relay's gets in, since Tor would take it for a nickname that anybody may have, or for a whole country.

@@ -86,8 +86,7 @@ class BlockingTransport : public Transport {
     try {
       reply_ = {.id = id, .file = get_(source, path)};
     } catch (const Error& cause) {
-      // A source that was silent for long would be so for each other file too, and use up the others' time.
-      const bool may_be_refusal = now() - began < patience_ / 4;
+      const bool may_be_refusal = !counts_as_silence(now() - began);
       reply_ = {.id = id, .failure = cause.what(), .cause_is_lost = may_be_refusal, .may_lack_file = may_be_refusal};
     }
   }
@@ -99,9 +98,20 @@ class BlockingTransport : public Transport {
   Milliseconds patience() const override { return patience_; }
 
  private:
+  // A silent source would be so for each other file too, and use up the others' time. But a refusal over a slow circuit
+  // looks the same. So the first slow failures pass for refusals, and so does any that is well under the slowest.
+  bool counts_as_silence(Milliseconds taken) {
+    if (taken < patience_ / 4) return false;
+    slowest_failure_ = std::max(slowest_failure_, taken);
+    in_slow_failures_ += taken;
+    return in_slow_failures_ > 3 * patience_ / 2 && taken >= 3 * slowest_failure_ / 4;
+  }
+
   Get get_;
   Milliseconds patience_;
   std::optional<Reply> reply_;
+  Milliseconds slowest_failure_{};
+  Milliseconds in_slow_failures_{};
 };
 
 }  // namespace driftway::client

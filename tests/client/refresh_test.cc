@@ -315,6 +315,7 @@ TEST_F(RefreshTest, AfterOneWholeRoundOfAStallItAsksTwoMirrorsForTheirStatements
   EXPECT_EQ(requests_to({stalled}), 2U);
   EXPECT_EQ(std::ranges::count(*stalled.asked, "/v1/epochs/latest/statement"), 48);
   EXPECT_EQ(requests_to({.busy_until = 1h}), 2U);
+  EXPECT_EQ(requests_to({.mirror = at(6), .has_caught_up = false}), 4U);
   EXPECT_EQ(requests_to({}), 48U);  // Those that it cannot reach cost no mirror anything.
   EXPECT_EQ(requests_to({at(7)}), 2U);
   EXPECT_EQ(held(), 7U);
@@ -394,18 +395,34 @@ TEST_F(RefreshTest, EndsAtOneDeadlineHoweverManyFilesItsSourcesDrawOut) {
   }
 }
 
-TEST_F(RefreshTest, WithTheCallersOwnDownloadsASilentSourceCostsOneWait) {
-  struct Timed : client::BlockingTransport {
-    using BlockingTransport::BlockingTransport;
-    SteadyTime now() const override { return time; }
-    SteadyTime time;
-  };
+struct Timed : client::BlockingTransport {
+  using BlockingTransport::BlockingTransport;
+  SteadyTime now() const override { return time; }
+  SteadyTime time;
+};
+
+TEST_F(RefreshTest, WithTheCallersOwnDownloadsASlowRefusalStillLeadsToWhatIsHeld) {
+  for (const auto& [silent, slow] : {std::pair(0, 1), {0, 48}, {2, 48}}) {
+    client = Client::open(encode(chain.network->genesis));
+    Timed own([&](const std::string& source, const std::string& path) {
+      own.time += source == "silent" ? kPatience : 6s;
+      if (source == "silent" || path.contains("/latest/")) throw Error("it failed");
+      return at(7)(path);
+    });
+    std::vector<std::string> sources(silent, "silent");
+    sources.insert(sources.end(), slow, "slow");
+    client::refresh(client, sources, own, now);
+    EXPECT_TRUE(client.is_current(now)) << silent << " and " << slow;
+  }
+}
+
+TEST_F(RefreshTest, WithTheCallersOwnDownloadsEachSilentSourceAfterTheFirstCostsOneWait) {
   Timed own([&](const std::string& source, const std::string& path) {
     if (source == "sound") return at(7)(path);
     own.time += kPatience;
     throw Error("it timed out");
   });
-  std::vector<std::string> sources(client::kStallsARefresh - 1, "silent");
+  std::vector<std::string> sources(client::kStallsARefresh - 3, "silent");
   sources.emplace_back("sound");
   client::refresh(client, sources, own, now);
   EXPECT_EQ(held(), 7U);

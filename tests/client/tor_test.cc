@@ -80,7 +80,7 @@ TEST_F(TorChoice, PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList) {
   add_relay("{ru},nick \\", "192.0.2.1 2001:db8::1");
   add_relay("$" + fingerprint('a'), "192.0.2.2");
   EXPECT_EQ(torrc_for(Hop::kExit, verdict.relays),
-            fmt::format("/ExitNodes\nExitNodes ${},192.0.2.1,[2001:db8::1]\n", fingerprint('A')));
+            fmt::format("ConfluxEnabled 0\n/ExitNodes\nExitNodes ${},192.0.2.1,[2001:db8::1]\n", fingerprint('A')));
 }
 
 TEST_F(TorChoice, NamesMiddlesForOnionCircuitsTooAndNeverALoneEntry) {

@@ -380,6 +380,30 @@ class ChoiceTest(MirrorsTest):
             self.assertEqual(("F" * 40 in text, text.count("StrictNodes")), (True, case.count(appends)), case)
             self.assertNotRegex(text.rpartition("/ExitNodes")[2], r"relay-|127\.")
 
+    def test_an_earlier_run_does_not_take_over_a_list_that_is_rewritten_at_once(self):
+        paths = [self.folder / f"list{place}" for place in range(5)]
+        for path in paths:
+            self.fetch("--format", "torrc", "--out", path)
+            self.fetch("--format", "torrc", "--out", path, "--hop", "entry")
+            run("sed", "-i", "1a #", path)
+        self.set_clock(DAY_S)
+        need(lambda: not running_fetches(), "the end of what fetch left running")
+        for path in paths:
+            self.assertIn(f"EntryNodes {NOBODY}", path.read_text())
+
+    def test_a_hook_that_edits_the_refusal_is_repeated_if_it_fails(self):
+        fails_once = f'echo >>"$DRIFTWAY_FILE"; [ "$DRIFTWAY_REFUSAL" ] && mkdir {self.folder}/first && exit 1'
+        self.fetch("--format", "torrc", "--out", self.out, "--hook", f"{fails_once}; {self.hook[1]}")
+        self.set_clock(DAY_S)
+        self.await_call(" 0 the list expired")
+
+    def test_an_unknown_command_spares_a_list_and_a_refusal_without_a_hook_gets_the_lists(self):
+        self.fetch("--format", "torrc", "--out", self.out, *self.hook)
+        self.audit("verify", self.out)
+        self.assertNotIn(NOBODY, self.out.read_text())
+        self.assertIn("now allows no relay", self.fetch("--out", self.out, "--typo").stderr)
+        self.await_call(" 0 another run")
+
     def test_only_the_last_run_keeps_a_list(self):
         for kind, hook in (("ids", "true"), ("torrc", "true"), ("torrc", 'echo >>"$DRIFTWAY_FILE"')):
             for _ in range(3):

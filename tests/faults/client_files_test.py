@@ -300,6 +300,15 @@ class ClientFilesTest(MirrorsTest):
         self.assertTrue(first.result() and second.result())
         promise((at_once / "state").read_bytes() == (in_turn / "state").read_bytes(), "one run's epoch was lost")
 
+    def test_no_answer_of_another_network_passes_for_the_checkpoints(self):
+        other = self.folder / "other-genesis"
+        other.write_bytes(self.genesis.read_bytes().replace(b"lab", b"bal", 1))
+        need(lambda: self.file("/v1/history/epochs.json"), "the history")
+        for words in (["history", "epochs"], ["explain", "relay-00000", "--epoch", self.last]):
+            done = self.audit(*words, "--checkpoint", other)
+            self.assertEqual((done.returncode, done.stdout), (1, ""))
+            self.assertIn("not of the checkpoint's network", done.stderr)
+
 
 if __name__ == "__main__":
     unittest.main()

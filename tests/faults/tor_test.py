@@ -70,6 +70,7 @@ class TorTest(MirrorsTest):
             circuits |= tor.circuits()
         self.assertLessEqual(ONION_PURPOSES, {purpose for purpose, _ in circuits})
         for purpose, path in circuits:
+            self.assertFalse(hop == "exit" and purpose.startswith("CONFLUX"), "its exit could outlive a reload")
             self.assertLessEqual(set(restricted(hop, purpose, path)), listed, f"{name}: {purpose} over {path}")
 
         self.write_fragment(name, hop, "--country", "SG")
@@ -139,6 +140,7 @@ class TorTest(MirrorsTest):
         need(lambda: tor_has("SocksTimeout"), "Tor's exits to return")
         leave_streams_waiting()
         time.sleep(3)
+        self.assertTrue(tor_has("ConfluxEnabled 0"))
 
         latest[0] = self.last
         need(lambda: f"Epoch {self.last}," in out.read_text() and tor_has("ExitNodes 127."), "the next list", 240)

@@ -212,6 +212,15 @@ TEST_F(HistoryRoutes, ANodeThatIsCutOffCountsTheEpochsThatWereDueAsMissing) {
   EXPECT_EQ(api.answer({.target = "/v1/history/alarms.csv"}).headers.get("Driftway-Behind"), "true");
 }
 
+TEST_F(HistoryRoutes, NeitherAnIncompleteEpochNorAnOldOnePassesForTheLatestAlarms) {
+  serve({{"ada", "viv"}});
+  EXPECT_THAT(refusal("epochs/latest/alarms.json"), HasSubstr("has not examined epoch 3"));
+  index->add_alarms({3}, {});
+  node.view.caught_up = false;
+  node.view.closes_at = node.clock.time.wall - Seconds{1};
+  EXPECT_EQ(json("epochs/held/alarms.json")["behind"], true);
+}
+
 TEST_F(HistoryRoutes, NoCacheCanGoOnSayingThatTheNodeIsLevel) {
   serve({{"ada", "vvv"}});
   const HttpResponse level = api.answer({.target = "/v1/history/alarms.csv"});
