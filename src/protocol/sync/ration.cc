@@ -24,9 +24,17 @@ bool Ration::is_resting() const {
          rested < outbox_.timeouts.epoch * kRestPercent / 100;
 }
 
+bool Ration::is_turned_away(LinkId link) const {
+  const auto peer = peers_.all().find(link);
+  if (peer == peers_.all().end()) return true;
+  const bool is_relay = !peer->second.is_guest() || peer->second.is_relay;
+  return is_resting() && !(is_relay && reserved_.available(outbox_.now.steady));
+}
+
 void Ration::spend(std::size_t bytes) {
   const SteadyTime now = outbox_.now.steady;
   allowance_.spend(now, bytes);
+  if (is_resting()) reserved_.spend(now, bytes);
   if (at_rest_.available(now)) at_rest_.spend(now, bytes);
   const State& open = peers_.overlay().context().state;
   if (at_rest_.available(now) || std::exchange(rest_drawn_in_, open.epoch) == open.epoch) return;
@@ -36,7 +44,7 @@ void Ration::spend(std::size_t bytes) {
 }
 
 bool Ration::hold(LinkId link, const Message& request) {
-  if (is_resting()) return false;
+  if (is_turned_away(link)) return false;
   Bytes bytes = encode(request);
   if (bytes.size() > kLargestWaitingBytes) return false;
   std::deque<Bytes>& queue = waiting_[link];
@@ -48,11 +56,11 @@ bool Ration::hold(LinkId link, const Message& request) {
 // Each kind of peer has an equal chance, so a crowd of one kind takes nothing from the others.
 std::optional<std::pair<LinkId, Message>> Ration::next() {
   if (waiting_.empty()) return std::nullopt;
-  if (applies() && !has_allowance()) {
+  if (applies() && !allowance_.available(outbox_.now.steady)) {
     outbox_.due(outbox_.now.steady + kBetweenTurns);
     return std::nullopt;
   }
-  std::erase_if(waiting_, [this](const auto& queue) { return !peers_.all().contains(queue.first); });
+  std::erase_if(waiting_, [this](const auto& queue) { return is_turned_away(queue.first); });
   std::map<std::pair<bool, bool>, std::vector<LinkId>> kinds;
   for (const auto& [link, queue] : waiting_) {
     const Peer& peer = peers_.all().at(link);

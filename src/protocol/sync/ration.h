@@ -19,7 +19,7 @@ class Ration {
 
   // `for_deciding`: the request is for the open epoch's block or certificates.
   bool applies(bool for_deciding = false) const;
-  bool has_room() const { return waiting_.empty() && has_allowance(); }
+  bool has_room() const { return waiting_.empty() && allowance_.available(outbox_.now.steady) && !is_resting(); }
   void spend(std::size_t bytes);
 
   bool hold(LinkId link, const Message& request);    // False if there is no room for it.
@@ -30,14 +30,17 @@ class Ration {
   static constexpr Seconds kBurst{20};                     // A few epochs, for a node that is catching up.
   static constexpr std::size_t kBytesPerSecondAtRest = 20'000;
   static constexpr Seconds kBurstAtRest{3200};  // As much as the links can queue.
+  // Beyond that, for relays alone, so that a keyless crowd cannot keep one from catching up.
+  static constexpr std::size_t kReservedBytesPerSecond = 7'500;
 
-  bool has_allowance() const { return allowance_.available(outbox_.now.steady) && !is_resting(); }
+  bool is_turned_away(LinkId link) const;
   bool is_resting() const;
 
   Outbox& outbox_;
   const Peers& peers_;
   Allowance allowance_{kBytesPerSecond, kBurst};
   Allowance at_rest_{kBytesPerSecondAtRest, kBurstAtRest};
+  Allowance reserved_{kReservedBytesPerSecond, kBurstAtRest};
   std::optional<Epoch> rest_drawn_in_;
   WallTime rests_from_;
   std::map<LinkId, std::deque<Bytes>> waiting_;

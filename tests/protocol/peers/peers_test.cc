@@ -341,6 +341,32 @@ TEST_F(PeersTest, PeersThatKeepAskingLeaveEvenAThinLineFreeForSomeOfEachPairsTur
   EXPECT_GT(quarters_with_a_free_line.size(), 1);
 }
 
+TEST_F(PeersTest, ARestNeverFallsInAStallAndAKeylessCrowdTurnsNoRelayAway) {
+  State state = context->state;
+  state.epoch = {1};
+  state.closes_at = WallTime{} + std::chrono::hours{1};
+  peers.enter(std::make_shared<const Context>(network, std::move(state)));
+  dial_in({0}, key_of(kHosted));
+  dial_in({1}, {});
+  Ration ration(outbox, peers);
+  int last_rested = 0;
+  std::size_t to_relay = 0;
+  for (int second = 1; second < 7200; ++second) {
+    outbox.begin({outbox.now.wall + Seconds{1}, outbox.now.steady + Seconds{1}});
+    if (!ration.hold({1}, GetState{})) {
+      last_rested = second;
+      ration.hold({0}, GetState{});
+    }
+    while (const auto turn = ration.next()) {
+      if (ration.applies()) ration.spend(kPageBytes);
+      to_relay += turn->first == LinkId{0} ? kPageBytes : 0;
+    }
+  }
+  EXPECT_GT(to_relay, 24'000'000);  // The most that a node replays.
+  EXPECT_LT(to_relay, 35'000'000);
+  EXPECT_LT(last_rested, 48 * 60);
+}
+
 TEST_F(PeersTest, IdleGuestsTakeNothingFromOneThatIsCatchingUp) {
   constexpr std::size_t kPage = 20'000;
   constexpr std::size_t kSeconds = 300;
