@@ -139,8 +139,36 @@ class Raised {
   std::map<std::pair<Country, std::string>, Alarm::Listed> listed_;
 };
 
-// Liars whom the rule refuses add up, however slowly they come to one country, or however thinly they spread over all.
-// Either is raised only if it held in no earlier epoch of the window.
+// By relay of the first roll: it is doubted there, and verified in none of the others.
+std::vector<bool> doubted_throughout(std::span<const Roll* const> rolls) {
+  std::vector<bool> doubted = doubted_in(*rolls.front());
+  for (const Roll* earlier : rolls.subspan(1)) {
+    for (std::size_t row = 0; const std::optional<RelayIndex> place : places_in(*earlier, *rolls.front())) {
+      if (place && (*earlier)[place->value].mark.is_verified()) doubted[row] = false;
+      ++row;
+    }
+  }
+  return doubted;
+}
+
+// Liars whom the rule refuses add up, however slowly they come. A country's bad hour or two do not count.
+void raise_where_most_stay_doubted(Raised& raised, std::span<const Roll* const> rolls) {
+  const auto countries_taken = [](const Roll& roll, const std::vector<bool>& doubted) {
+    const std::map<Area, std::int64_t> sizes = count_by_area(roll, std::vector(roll.size(), true));
+    std::map<Area, std::int64_t> taken = count_by_area(roll, doubted);
+    std::erase_if(taken, [&](const auto& each) {
+      return each.first.second || !kTakeoverBar.is_met(each.second, sizes.at(each.first));
+    });
+    return taken;
+  };
+  const std::vector<bool> doubted = doubted_throughout(rolls.first(std::min(rolls.size(), kAlarmEpochs - 1)));
+  const auto now = countries_taken(*rolls.front(), doubted);
+  const auto before = countries_taken(*rolls[1], doubted_throughout(rolls.subspan(1)));
+  raised.list(Sign::kDoubted, *rolls.front(), doubted,
+              [&](const Area& area) { return now.contains(area) && !before.contains(area); });
+}
+
+// They also add up however thinly they spread. That is raised only if it held in no earlier epoch of the window.
 class Doubts {
  public:
   explicit Doubts(std::span<const Roll* const> rolls) : rolls_(rolls) {
@@ -148,35 +176,20 @@ class Doubts {
       totals_.push_back(std::ranges::count(doubted_.emplace_back(doubted_in(*roll)), true));
       ByCountry& counts = counts_.emplace_back();
       for (std::size_t row = 0; row < roll->size(); ++row) {
-        Count& count = counts[(*roll)[row].mark.claim.country];
-        ++count.relays;
-        count.doubted += doubted_.back()[row] ? 1 : 0;
+        counts[(*roll)[row].mark.claim.country] += doubted_.back()[row] ? 1 : 0;
       }
     }
-  }
-
-  void raise_in_countries(Raised& raised) {
-    raised.list(Sign::kDoubted, *rolls_.front(), doubted_.front(), [&](const Area& area) {
-      const auto holds = [&](ByCountry& counts) {
-        return kTakeoverBar.is_met(counts[area.first].doubted, counts[area.first].relays);
-      };
-      return holds(counts_.front()) && std::ranges::count_if(counts_, holds) == 1;
-    });
   }
 
   // It names only the countries with at least the mean rise, or each would have an alarm for a relay or two.
   void raise_in_network(Raised& raised) {
     for (std::size_t back = 0; back + 1 < rolls_.size(); ++back) {
-      const bool has_risen =
-          kNetworkDoubtBar.is_met(totals_[back] - totals_[calmest_before(back)], std::ssize(*rolls_[back]));
-      if (has_risen != (back == 0)) return;
+      if (has_risen_widely(back) != (back == 0)) return;
     }
     const std::size_t calmest = calmest_before(0);
-    std::map<Country, std::int64_t> rises;
+    std::map<Country, std::int64_t> rises = rises_until(0);
     std::int64_t sum = 0;
-    for (const auto& [country, count] : counts_.front()) {
-      if (const auto rise = count.doubted - counts_[calmest][country].doubted; rise > 0) sum += rises[country] = rise;
-    }
+    for (const auto& [country, rise] : rises) sum += rise;
     std::vector<bool> newly = doubted_.front();
     for (std::size_t row = 0; const std::optional<RelayIndex> place : places_in(*rolls_[calmest], *rolls_.front())) {
       if (place && doubted_[calmest][place->value]) newly[row] = false;
@@ -188,15 +201,27 @@ class Doubts {
   }
 
  private:
-  struct Count {
-    std::int64_t relays = 0;
-    std::int64_t doubted = 0;
-  };
-  using ByCountry = std::map<Country, Count>;
+  using ByCountry = std::map<Country, std::int64_t>;
 
   std::size_t calmest_before(std::size_t back) const {
     const auto earlier = std::span(totals_).subspan(back + 1);
     return back + 1 + (std::ranges::min_element(earlier) - earlier.begin());
+  }
+
+  std::map<Country, std::int64_t> rises_until(std::size_t back) {
+    ByCountry& before = counts_[calmest_before(back)];
+    std::map<Country, std::int64_t> rises;
+    for (const auto& [country, count] : counts_[back]) {
+      if (const std::int64_t rise = count - before[country]; rise > 0) rises[country] = rise;
+    }
+    return rises;
+  }
+
+  // Without the country of the largest rise, since one large country's bad hour is common.
+  bool has_risen_widely(std::size_t back) {
+    std::int64_t largest = 0;
+    for (const auto& [country, rise] : rises_until(back)) largest = std::max(largest, rise);
+    return kNetworkDoubtBar.is_met(totals_[back] - totals_[calmest_before(back)] - largest, std::ssize(*rolls_[back]));
   }
 
   std::span<const Roll* const> rolls_;  // The rest are in step with these.
@@ -219,9 +244,8 @@ Raised signs_in_rolls(std::span<const Roll* const> rolls) {
                       verified_in(earlier),
                       count_by_area(earlier, have_gone_dark(earlier, rolls.subspan(1, kDarkEpochs))));
   }
-  Doubts doubts(rolls);
-  doubts.raise_in_countries(raised);
-  doubts.raise_in_network(raised);
+  raise_where_most_stay_doubted(raised, rolls);
+  Doubts(rolls).raise_in_network(raised);
   return raised;
 }
 

@@ -151,7 +151,7 @@ TEST_F(AlarmsTest, RefusedLiarsWhoArriveAFewAtATimeRaiseOneOnceTheyAreMostOfThei
 TEST_F(AlarmsTest, RefusedLiarsWhoSpreadOverManyCountriesAndHoursRaiseThemOnce) {
   for (std::size_t hour = 0; hour < 3; ++hour) {
     expect_quiet(1);
-    for (const Place& town : places(Spacing::k960Km).subspan(10 * hour, 10))
+    for (const Place& town : places(Spacing::k960Km).subspan(13 * hour, 13))
       add("liar", 1, {town.country, town.position});
     find("liar", Reason::kInconclusive);
   }
@@ -213,22 +213,15 @@ TEST(Alarms, InALargeNetworkARackOfJoinsRaisesOneOnlyIfItTakesOverItsCountry) {
   EXPECT_EQ(alarms_when_joining(kReykjavik), 1);
 }
 
-// `doubted` tells what the rule found, which its own tests judge.
-std::vector<PlayedAlarm> play_for_other_signs(const Case& which, Epoch last) {
-  std::vector<PlayedAlarm> played = play_for_alarms(which, last);
-  std::erase_if(played, [](const PlayedAlarm& each) { return each.alarm.signs().text() == "doubted"; });
-  return played;
-}
-
 // journal/history.md has the same case on real nodes.
 TEST(PlayedAlarms, NinetyMoversWhoClaimIcelandAreOneAlarmInTheEpochOfTheirMove) {
   const std::vector<std::string> settings{"aim=flood", "countries=IS", "calm=4", "start=movers"};
-  const std::vector<PlayedAlarm> played = play_for_other_signs({.family = "late",
-                                                                .relays = 600,
-                                                                .colluding_share = 0.15,
-                                                                .settings = parse_settings(settings),
-                                                                .fixed_roster = true},
-                                                               Epoch{8});
+  const std::vector<PlayedAlarm> played = play_for_alarms({.family = "late",
+                                                           .relays = 600,
+                                                           .colluding_share = 0.15,
+                                                           .settings = parse_settings(settings),
+                                                           .fixed_roster = true},
+                                                          Epoch{8});
   ASSERT_EQ(played.size(), 1);
   EXPECT_EQ(played[0].epoch.value, 5);
   EXPECT_EQ(played[0].alarm.relays.size(), 90);
@@ -237,8 +230,8 @@ TEST(PlayedAlarms, NinetyMoversWhoClaimIcelandAreOneAlarmInTheEpochOfTheirMove) 
 
 TEST(PlayedAlarms, AWeekOfAWildWorldWithNoAttackerRaisesAtMostOne) {
   const std::vector<std::string> settings{"world=wild", "routes=drawn"};
-  EXPECT_LE(play_for_other_signs({.family = "calm", .seed = 7000, .relays = 600, .settings = parse_settings(settings)},
-                                 Epoch{7 * 24})
+  EXPECT_LE(play_for_alarms({.family = "calm", .seed = 7000, .relays = 600, .settings = parse_settings(settings)},
+                            Epoch{7 * 24})
                 .size(),
             1);
 }
