@@ -155,12 +155,12 @@ class WatchRun {
     const watch::Watcher::Memory& seen = watcher_.memory();
     if (seen.network == to_hex(newest.verdict.network)) {
       const WallTime fresh_until{Milliseconds{seen.fresh_until_ms}};
-      missed_.between({seen.epoch}, newest, std::bind_front(&watch::Watcher::infer_losses_before, &watcher_),
-                      [&](const Verdict& verdict) {
-                        watcher_.see(verdict, fresh_until, now, true);
-                        save();
-                        deliver();
-                      });
+      const auto infer = [&](const Verdict& verdict) { watcher_.infer_changes_before(verdict, now); };
+      missed_.between({seen.epoch}, newest, infer, [&](const Verdict& verdict) {
+        watcher_.see(verdict, fresh_until, now, true);
+        save();
+        deliver();
+      });
     }
   }
 

@@ -70,7 +70,7 @@ std::string Message::text() const {
     named += shown;
     const std::string finding = first->status + (first->reason == first->status ? "" : " (" + first->reason + ")");
     const std::string when = first->reason == kMissed
-                                 ? fmt::format("up to epoch {}", first->epoch)
+                                 ? fmt::format("{} epoch {}", first->event == kLost ? "up to" : "from", first->epoch)
                                  : fmt::format("from epoch {}, which closed at {}", first->epoch, first->time);
     text += fmt::format("\n{}{}{}: {} {}\n  {:?}\n", first->machine, first->machine.empty() ? "" : ", ",
                         relays_counted(ids.size()), finding, when, fmt::join(std::span(ids).first(shown), ", "));

@@ -12,7 +12,7 @@ inline constexpr const char* kRegained = "regained";
 inline constexpr const char* kNoVerdict = "no-verdict";
 inline constexpr const char* kVerdictAgain = "verdict-again";
 inline constexpr const char* kTest = "test";
-// The reason of a loss that only a later verdict shows. Its epoch is then its last, and its time that verdict's.
+// The reason of a change that only a later verdict shows, whose time it has. A loss then has its last epoch.
 inline constexpr const char* kMissed = "in-a-missed-verdict";
 
 // One relay has lost or regained its verification.

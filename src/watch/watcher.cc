@@ -77,15 +77,24 @@ std::vector<Change> Watcher::note_changes(const Verdict& verdict, bool is_news, 
   return changes;
 }
 
-void Watcher::infer_losses_before(const Verdict& verdict) {
-  const Condition lost{"unverified", kMissed};
+void Watcher::infer_changes_before(const Verdict& verdict, WallTime now) {
+  const std::string closed_at = utc_text(verdict.closed_at);
+  std::vector<Change> returns;
   for (auto& [id, known] : memory_.relays) {
     const Finding* finding = finding_in(verdict, id);
-    if (known.status != "verified" || finding == nullptr || finding->since <= Epoch{memory_.epoch + 1}) continue;
-    known = lost;
-    memory_.waiting.push_back({id, settings_.relays.at(id), kLost, lost.status, lost.reason, finding->since->value - 1,
-                               utc_text(verdict.closed_at)});
+    if (finding == nullptr || finding->since <= Epoch{memory_.epoch}) continue;
+    const std::string& machine = settings_.relays.at(id);
+    const std::uint32_t since = finding->since->value;
+    if (known.status == "verified" && since > memory_.epoch + 1) {
+      known = {"unverified", kMissed};
+      memory_.waiting.push_back({id, machine, kLost, known.status, kMissed, since - 1, closed_at});
+    }
+    if (known.status != "verified" && since < verdict.epoch.value) {
+      known = {"verified", kMissed};
+      returns.push_back({id, machine, kRegained, known.status, kMissed, since, closed_at});
+    }
   }
+  post_changes(std::exchange(memory_.waiting, std::move(returns)), now);
 }
 
 void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now, bool is_past) {
@@ -106,7 +115,7 @@ void Watcher::see(const Verdict& verdict, WallTime fresh_until, WallTime now, bo
   for (Change& change : std::exchange(memory_.waiting, {})) {
     // The reason in a whole epoch is the better one: a machine that died midway is first only inconclusive.
     const Condition& present = memory_.relays.at(change.id);
-    if (event_towards(present) == change.event && present.reason != change.reason) {
+    if (event_towards(present) == change.event && present.reason != change.reason && change.reason != kMissed) {
       change = {change.id,
                 change.machine,
                 change.event,

@@ -53,7 +53,7 @@ class Watcher {
   // One that `is_past` tells nothing of those.
   void see(const Verdict& verdict, WallTime fresh_until, WallTime now, bool is_past = false);
   // Before `see`, if some verdicts since the last one cannot be had. A relay's unbroken run shows a loss in those.
-  void infer_losses_before(const Verdict& verdict);
+  void infer_changes_before(const Verdict& verdict, WallTime now);
   // To follow each try for a verdict, whatever came of it. `cause` is why there is none, if so.
   void check_freshness(client::Cause cause, WallTime now);
   bool has_gone_stale(WallTime now) const;  // And that has yet to be told.

@@ -64,11 +64,12 @@ TEST_F(WatcherTest, ARunThatBeganAmongVerdictsThatCannotBeHadShowsALoss) {
     verdict.relays.push_back({.id = id});
     verdict.findings.push_back({.status = Status::kVerified, .reason = kSupported, .since = Epoch{since}});
   }
-  watcher.infer_losses_before(verdict);
+  watcher.infer_changes_before(verdict, {});
   watcher.see(verdict, {}, {});
+  EXPECT_THAT(watcher.next_for("hook")->text(), HasSubstr("up to epoch 4\n  \"a2\""));
   EXPECT_THAT(told(),
-              ElementsAre("1 relay of a lost verification (in-a-missed-verdict), and 3 relays regained verification"));
-  EXPECT_THAT(last.text(), HasSubstr("up to epoch 4\n  \"a2\""));
+              ElementsAre("1 relay of a lost verification (in-a-missed-verdict)", "3 relays regained verification"));
+  EXPECT_THAT(last.text(), HasSubstr("from epoch 5\n  \"a2\""));
 }
 
 TEST_F(WatcherTest, APastVerdictTellsNothingOfARelayThatWasNotWatchedThen) {
