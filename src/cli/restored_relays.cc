@@ -46,10 +46,14 @@ std::set<std::string> take_out_moved(std::vector<RelayConfig>& relays, bool forc
   for (const RelayConfig& relay : relays) {
     if (!is_at_this_machine(relay)) files.push_back(relay.key_file.string());
   }
-  if (!files.empty() && files.size() < relays.size()) {
+  const auto shares_no_address = [&](const RelayConfig& relay) {
+    const std::set<Endpoint> own = peer_endpoints_of(relay);
+    return std::ranges::find_first_of(own, peer_endpoints_of(relays.front())) == own.end();
+  };
+  if (!files.empty() && std::ranges::any_of(relays, shares_no_address)) {
     doubts.add(
-        fmt::format("this machine has some relays' addresses, but not those of {}. Remove the keys of any that have "
-                    "gone to another machine",
+        fmt::format("the relays are at several addresses, and this machine lacks those of {}. Remove the keys of any "
+                    "that have gone to another machine",
                     short_list(files)));
   }
   doubts.settle(force);
@@ -77,26 +81,25 @@ void add_listed_changes(std::vector<RelayConfig>& relays, KeyFiles& keys, const 
   std::ranges::move(replaced, std::back_inserter(relays));
 }
 
-// A machine that stays dead for a day has its relays evicted. One that left beside others that stay did so on purpose,
-// unless it is listed.
-void add_evicted(std::vector<RelayConfig>& relays, KeyFiles& keys, const State& state, const Directory& directory,
-                 const InitOptions& options) {
-  const bool have_all_left = relays.empty();
-  const Description sibling =
-      have_all_left ? Description{.probe_port = options.port, .peer_port = options.port} : relays.front().description;
+// A machine that stays dead for a day has its relays evicted, and the log forgets their ports.
+std::vector<RelayConfig> evicted_relays(KeyFiles& keys, const State& state, const InitOptions& options) {
+  std::vector<RelayConfig> relays;
   std::set<std::string> ids;
   for (const FormerRelay& former : std::views::reverse(state.former)) {
     if (find_relay(state.roster, former.id) || !ids.insert(former.id).second) continue;
-    const Description description{former.id, former.addresses, sibling.probe_port, sibling.peer_port, former.claim};
-    if (!have_all_left && !directory.lists({description, former.key})) continue;
     if (const auto key = keys.extract(former.key)) {
-      relays.push_back({description, key.mapped()});
-      tell("relay {:?} has left the roster. It joins again, with its standing, once the directory lists it", former.id);
+      relays.push_back({{former.id, former.addresses, options.port, options.port, former.claim}, key.mapped()});
     }
   }
-  // The log has forgotten its ports.
-  if (have_all_left && !relays.empty())
-    relays.front().description.mirror_port = options.public_http_port.value_or(kUsualPublicHttpPort);
+  take_out_moved(relays, options.force);
+  for (const RelayConfig& relay : relays) {
+    tell(
+        "relay {:?} has left the roster. Unless you mark it `leaving`, it joins again with its standing once it is "
+        "listed",
+        relay.description.id);
+  }
+  if (!relays.empty()) relays.front().description.mirror_port = options.public_http_port.value_or(kUsualPublicHttpPort);
+  return relays;
 }
 
 // A key that has left the roster keeps its seat until the term ends, and the committee needs its votes.
@@ -120,13 +123,14 @@ std::vector<RelayConfig> relays_with(KeyFiles keys, const State& state, const Di
   const std::set<std::string> moved = take_out_moved(relays, options.force);
   // A node names its mirror by its first relay.
   std::ranges::stable_partition(relays, [](const RelayConfig& relay) { return relay.description.mirror_port != 0; });
-  add_evicted(relays, keys, state, directory, options);
   // A key with a seat is older than the roster's, whatever a stale directory says.
   for (const Entry& seat : state.committee) {
     if (moved.contains(seat.description.id)) continue;
     if (const auto key = keys.extract(seat.key)) add_seat(relays, seat, key.mapped());
   }
   add_listed_changes(relays, keys, directory);
+  // The log does not say who left on purpose. But a machine with no relay and no seat is rebuilt only to come back.
+  if (relays.empty()) relays = evicted_relays(keys, state, options);
   if (relays.empty()) {
     throw Error(
         "the roster of epoch {} has none of these keys. Give --id and --key in place of --restore, or name each file "

@@ -103,7 +103,9 @@ class RestoreTest(NetworkTest):
         self.assertIn('still answers for "n2r0"', refusal())
         own.rename(node.folder / "keys/n4r0.key")
         other.stop()
-        self.assertIn('not those of "keys/n2r0.key"', refusal())
+        self.assertIn('lacks those of "keys/n2r0.key"', refusal())
+        elsewhere = attempt(PROGRAM, "init", "--restore", "--dir", node.folder, "--checkpoint", self.genesis)
+        self.assertEqual((elsewhere.returncode, "several addresses" in elsewhere.stderr), (1, True))
 
     def test_a_relay_stays_listed_when_the_directory_has_an_address_that_the_roster_had_lost(self):
         node = self.machine(addresses=["10.0.{k}.1 fd00:{k}::1"])
@@ -125,15 +127,28 @@ class RestoreTest(NetworkTest):
         self.assertEqual(self.restore(node, "--from", other.url)["relay"][0]["address"], "10.0.1.1 fd00:1::1")
 
     def test_a_relay_that_was_evicted_is_restored_with_its_key(self):
-        other, *_, node = self.launch(4, "--term-epochs", 1000, epoch_seconds=3)
+        other, *_, node = self.launch(4, "--term-epochs", 2, epoch_seconds=3)
         node.stop()
         before = self.restore(node, "--from", other.url)["relay"]
         node.edit("leaving = false", "leaving = true")  # The log keeps the same of it, a day sooner.
         node.start()
         need(lambda: other.status().get("roster_size") == 3, "it to leave")
+        left_by = need(lambda: max(other.epoch(), 0), "an answer")
+        need(lambda: other.epoch() > left_by + 2, "its seat's term to end")
         node.stop()
         after = self.restore(node, "--from", other.url)
         self.assertEqual((after["relay"], after.get("mirror_port", 7401)), (before, 7401))
+
+    def test_a_relay_that_left_on_purpose_is_not_enrolled_again(self):
+        node = self.machine(2)
+        _, other, *_ = self.launch(3, "--term-epochs", 1000, epoch_seconds=3)
+        node.stop()
+        node.config.write_text(node.config.read_text().replace("leaving = false", "leaving = true", 1))
+        node.start()
+        need(lambda: other.status().get("roster_size") == 4, "it to leave")
+        node.stop()
+        relays = self.restore(node, "--from", other.url)["relay"]
+        self.assertEqual({each["id"]: each["leaving"] for each in relays}, {"n1r0": True, "n1r1": False})
 
     def test_no_key_is_made_beside_one_of_another_name(self):
         init = [PROGRAM, "init", "--dir", self.folder / "node"]
