@@ -4,7 +4,8 @@ Status: fixed
 
 - **Found by** a model, on real nodes. A fifth of 40 relays had not upgraded, and a third died during the notice, in two terms. The log went on until the switch, and then stopped for good.
 - **Cause.** That committee is drawn from the relays whose last report signalled the new rules, and a signal outlives its relay.
-- **Fix.** The draw is among version 3's sealed bytes, so it stays. But in the last reports before it, nodes take their signals back if its pool would have a greater share of dead relays than the usual one. The notice then begins again.
-- **Cost.** The switch waits, a notice at a time, until three quarters of the steady relays are both alive and upgraded, or all the living are upgraded.
-- **What remains.** Relays that die in those last two epochs are seated, as at any handover.
-- **Test.** `NewRules.WaitWhileTheirCommitteeWouldHaveTheDeadInPlaceOfTheLiving`.
+- **Fix.** The draw is among version 3's sealed bytes, so it stays. But in the notice's last six epochs, nodes take their signals back if over 10% of its pool would be dead, and 5 points more than of the usual one. The notice then begins again. Version 4's draw has that test itself.
+- **The first mend** acted in one epoch, and on any excess. A model showed that a stall got round it, and that one straggler could then block the switch.
+- **Cost.** The switch waits, a notice at a time, until about two thirds of the steady relays are both alive and upgraded, or nearly all the living are upgraded.
+- **What remains.** Relays that die in those last two epochs are seated, as at any handover. See also [going back late](going-back-late-seats-the-dead.md).
+- **Tests.** `NewRules`.

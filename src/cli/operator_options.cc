@@ -112,7 +112,7 @@ void add_node(CLI::App& program) {
           ->excludes(is_new);
   node.app
       ->add_flag("--moved", node.options->moved,
-                 "The folder of a stopped node was copied here, and the original deleted")
+                 "The folder on which the node last ran, and no backup, was copied here and then deleted")
       ->excludes(is_new, recover);
   node.app
       ->add_flag("--never-restored", node.options->never_restored,

@@ -62,6 +62,10 @@ std::optional<Committee> committee_for_new_rules(const Network& network, const S
   const Rules* rules = network.rules.find(state.rules);
   if (rules == nullptr || !rules->draws_for_new_rules || !state.upgrade || state.upgrade->starts != state.epoch + 1)
     return std::nullopt;
+  if (state.rules > RuleVersion{3} &&
+      would_seat_more_dead(state.upgrade->version, state.roster, state.epoch, network.genesis.seats)) {
+    return std::nullopt;
+  }
   return draw_committee_that_knows(state.upgrade->version, state.roster, state.epoch, network.genesis.seats,
                                    state.beacon);
 }

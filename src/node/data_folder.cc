@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "base/random.h"
 #include "config/node_files.h"
 #include "log/memory_archive.h"
@@ -63,17 +65,22 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
   if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy(), keys));
 
   const bool recovers = existed && origin == Origin::kRecovered;
+  const std::filesystem::path unrecorded_doubt = folder / "doubted";
+  if (origin.value_or(Origin::kMoved) == Origin::kMoved && exists(unrecorded_doubt)) origin = Origin::kDoubted;
   std::unique_ptr<Store> store;
   try {
     store = open_store(folder, recovers ? LostWrites::kAccept : LostWrites::kRefuse,
                        origin ? Copies::kAccept : Copies::kRefuse);
   } catch (const Copied& doubt) {
     if (!keys.empty()) spdlog::warn("{}. {}", doubt.what(), kWhatADoubtCosts);
+    // This start may fail before its commit, and the folder then be moved. An empty file fits even a full disk.
+    std::ofstream(unrecorded_doubt).close();
     origin = Origin::kDoubted;
     store = open_store(folder, LostWrites::kRefuse, Copies::kAccept);
   }
   check_resumption_of(*store, folder, network);
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
+  std::filesystem::remove(unrecorded_doubt);
   return store;
 } catch (const Error& cause) {
   if (origin != Origin::kRecovered || keys.empty()) throw;

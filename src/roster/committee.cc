@@ -86,13 +86,17 @@ std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Ro
 }
 
 bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats) {
+  constexpr int kBearableDeadPercent = 10;  // Of a least pool, of which colluders may be a fifth.
   std::vector<const Relay*> usual = usual_pool(roster, epoch, seats, {});
   const std::vector<const Relay*> knowing = pool_that_knows(version, roster, epoch, {});
   std::ranges::sort(usual, {}, &Relay::last_report);
   // By the median, since nobody reports in the epoch after a stall.
   const auto is_dead = [&](const Relay* relay) { return relay->last_report < usual[usual.size() / 2]->last_report; };
-  return std::ranges::count_if(knowing, is_dead) * std::int64_t{std::ssize(usual)} >
-         std::ranges::count_if(usual, is_dead) * std::int64_t{std::ssize(knowing)};
+  const auto percent_dead = [&](const std::vector<const Relay*>& pool) {
+    return pool.empty() ? 0 : 100 * std::ranges::count_if(pool, is_dead) / std::ssize(pool);
+  };
+  return percent_dead(knowing) > kBearableDeadPercent &&
+         percent_dead(knowing) > percent_dead(usual) + kBearableDeadPercent / 2;
 }
 
 }  // namespace driftway

@@ -38,7 +38,8 @@ Committee draw_committee(const Roster& roster, Epoch epoch, std::uint32_t seats,
 std::optional<Committee> draw_committee_that_knows(RuleVersion version, const Roster& roster, Epoch epoch,
                                                    std::uint32_t seats, const Digest& beacon);
 
-// Whether that draw would have a greater share of dead relays than draw_committee's. A relay's signal outlives it.
+// Whether that draw would have so many dead relays that silent colluders could stall it, and clearly more than
+// draw_committee's. A relay's signal outlives it.
 bool would_seat_more_dead(RuleVersion version, const Roster& roster, Epoch epoch, std::uint32_t seats);
 
 }  // namespace driftway

@@ -153,5 +153,19 @@ TEST(Upgrade, FromVersion2IsNotStartedWithoutAQuorumByFalseSignals) {
   KNOWN_BUG("false-signals-start-version-3", network.chain.context->state.rules == kSecond);
 }
 
+// Six die after they have signalled, and four go back in the last reports before the draw.
+bool waits_for_the_living(RuleVersion from) {
+  Upgrading network(from);
+  network.close(kRelays);
+  network.close(14, 14);
+  network.close(10, 14);
+  return network.close(10, 14).rules == from;
+}
+
+TEST(Upgrade, SeatsNoDeadInPlaceOfRelaysThatGoBackAtTheLastMoment) {
+  EXPECT_TRUE(waits_for_the_living(kNewestRules));
+  KNOWN_BUG("going-back-late-seats-the-dead", waits_for_the_living({3}));
+}
+
 }  // namespace
 }  // namespace driftway::testing

@@ -82,6 +82,23 @@ TEST(DataFolder, ACopyStartsButVotesOnlyOnItsOperatorsWord) {
   EXPECT_THAT(revived.hosted.value(), testing::ElementsAreArray(keys));
 }
 
+TEST(DataFolder, ADoubtOutlastsAStartThatFailsAndAMove) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const std::set keys{small.genesis.founders.front().entry.key};
+  const fs::path restored = small.config.data.parent_path() / "restored";
+  const fs::path moved = small.config.data.parent_path() / "moved";
+  open_data_folder(small.config.data, network, Origin::kNew, keys);
+  fs::copy(small.config.data, restored, fs::copy_options::recursive);
+  Genesis other = small.genesis;
+  other.name = "other";
+  EXPECT_THROW(open_data_folder(restored, Network(other), {}, keys), Error);
+  fs::copy(restored, moved, fs::copy_options::recursive);
+  EXPECT_TRUE(open_data_folder(moved, network, Origin::kMoved, keys)->load<Head>(Table::kHead)->quarantine);
+  open_data_folder(moved, network, Origin::kVouched, keys);
+  EXPECT_FALSE(open_data_folder(moved, network, {}, keys)->load<Head>(Table::kHead)->quarantine);
+}
+
 TEST(DataFolder, ARecoveryThatFailsSaysThatItIsStillOwed) {
   const SmallNetwork small(1);
   const Network network(small.genesis);

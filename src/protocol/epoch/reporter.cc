@@ -30,14 +30,13 @@ bool is_meagre(const Context& context, const ProbeResults& results) {
   return 100 * asked < bars.least_asked_percent * partners || 100 * answered < bars.least_answered_percent * partners;
 }
 
-// These reports are the last before the draw for new rules. If that would seat the dead in place of living relays that
-// have yet to upgrade, it could stall the log for good. So the node takes its signal back, and the notice begins again.
-RuleVersion rules_to_signal(const Context& context) {
+// Version 3 draws the committee for new rules even if that seats the dead in place of living relays that have yet to
+// upgrade, which could stall the log for good. So nodes take their signals back, and the notice begins again.
+bool must_put_new_rules_off(const Context& context) {
+  constexpr std::uint32_t kEpochsAhead = 6;  // Any of them may take no reports, after a stall.
   const State& state = context.state;
-  const bool is_rash = context.rules->draws_for_new_rules && state.upgrade &&
-                       state.upgrade->starts == state.epoch + 2 &&
-                       would_seat_more_dead(state.upgrade->version, state.roster, state.epoch, context.genesis().seats);
-  return is_rash ? state.rules : context.network->rules.newest();
+  return state.rules == RuleVersion{3} && state.upgrade && state.upgrade->starts <= state.epoch + kEpochsAhead &&
+         would_seat_more_dead(state.upgrade->version, state.roster, state.epoch, context.genesis().seats);
 }
 
 }  // namespace
@@ -128,7 +127,14 @@ void Reporter::on_results(const ProbeResults& results) {
 bool Reporter::others_are_reporting() const { return 3 * pool_.held(kReports).count() > context_.state.roster.size(); }
 
 void Reporter::sign(const ProbeResults& results) {
-  const RuleVersion signal = rules_to_signal(context_);
+  RuleVersion signal = context_.network->rules.newest();
+  if (must_put_new_rules_off(context_)) {
+    signal = context_.state.rules;
+    outbox_.warn(
+        fmt::format("epoch {}: putting the new rules off, since too many of the relays that have upgraded are dead. "
+                    "It takes more upgrades, or a directory without those relays.",
+                    results.epoch.value));
+  }
   std::vector<Part> reports;
   for (const auto& [relay, round_trips] : results.relays) {
     if (pool_.held(kReports).has(relay.value) || signed_.has(relay.value)) continue;
