@@ -37,7 +37,10 @@ class Court {
     result_.unmet.resize(cohorts.sides.size());
     for (std::uint32_t witness = 0; witness < evidence.size(); ++witness) find_dissent(witness);
     for (std::uint32_t cohort = 0; cohort < cohorts.size(); ++cohort) read_record(cohort);
-    for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) find_unmet(side);
+    for (std::uint32_t side = 0; side < cohorts.sides.size(); ++side) {
+      hear_strays(side);
+      find_unmet(side);
+    }
     weigh_dissent();
     believe();
     for (const bool is_first : {true, false}) {
@@ -65,6 +68,16 @@ class Court {
     return share_of(std::ranges::count_if(cohorts_.members[cohort], is_of_kind), size_of(cohort));
   }
 
+  // By its own report too, it is too quick for its claim toward more far witnesses than can be misplaced themselves.
+  bool is_misplaced(std::uint32_t witness) const {
+    Mean hasty;
+    for (const Timing& timing : evidence_.timings_of(witness)) {
+      if (timing.heard && timing.asked && timing.km >= (timing.stranger ? kFalseKm : kRegionKm))
+        hasty.add(timing.raw < evidence_.fastest(timing.km) ? kWhole : 0, kVoice);
+    }
+    return hasty.share() > kFramed;
+  }
+
   // A witness dissents from each side near it whose cohort has shown it no good time. Only a seat can dissent from
   // seats, and only if the rift is new. A seat that has lapsed for a day has neither shield. A stray
   // may only have a bad line, unless it has kept its times abroad where its neighbours have not. A pair has the
@@ -76,6 +89,7 @@ class Court {
       return timing.km < kNextKm && timing.asked && cohort != Cohorts::kNone && cohort != own;
     };
     if (std::ranges::none_of(evidence_.timings_of(witness), is_other)) return;
+    if (changes_.kinds[witness] == Kind::kNew && is_misplaced(witness)) return;
     const auto excess = [&](const Timing& timing) {
       return timing.slower() - evidence_.relays[witness].line - kSlowestLine;
     };
@@ -112,6 +126,16 @@ class Court {
       if (old_leads[side] >= 0) continue;
       dissenters_[side].push_back(dissenter);
       result_.dissenters[side].push_back({witness});
+    }
+  }
+
+  // In a flood the few honest seldom draw each other, and so are strays. One may have a bad line, but few lines explain
+  // a deep rift. So several who find one count up to double against those who have no seats.
+  void hear_strays(std::uint32_t side) {
+    if (dissenters_[side].size() < 2 || changes_.kinds[cohorts_.sides[side].relays.front()] != Kind::kNew) return;
+    for (Dissenter& dissenter : dissenters_[side]) {
+      if (cohorts_.cohort_of[dissenter.witness] == Cohorts::kNone)
+        dissenter.voice += times(dissenter.voice, dissenter.depth);
     }
   }
 
@@ -312,17 +336,47 @@ class Court {
     }
   }
 
+  std::int64_t towns_of(std::uint32_t cohort) const {
+    boost::container::flat_set<std::uint32_t> towns;
+    for (const std::uint32_t relay : cohorts_.members[cohort]) towns.insert(evidence_.towns.town_of[relay]);
+    return std::ssize(towns);
+  }
+
+  // No other town watches it, it is most of its country, and it is far too large for so lonely a place.
+  bool is_flood(std::uint32_t cohort) {
+    const std::int64_t most = std::max<std::int64_t>(kLargeTown, times(evidence_.size(), kCrowd));
+    if (size_of(cohort) <= most) return false;
+    const std::uint32_t first = cohorts_.members[cohort].front();
+    const auto is_compatriot = [&](const Subject& other) {
+      return other.standing.witness && other.claim.country == evidence_.country(first);
+    };
+    if (2 * size_of(cohort) <= std::ranges::count_if(evidence_.subjects, is_compatriot)) return false;
+    const Point& place = evidence_.towns.claimed[first];
+    const auto is_near = [&, reach = chord_squared(Kilometres{kReachKm})](const Point& centre) {
+      return chord_squared(place, centre) < reach;
+    };
+    return size_of(cohort) > most * std::ranges::count_if(evidence_.towns.centres, is_near) &&
+           !other_towns_.watch(cohorts_.members[cohort], provers_of(cohort));
+  }
+
+  // How far it needs proof though nobody dissents. An alarm falls on the late, and on those whose few towns may all
+  // lack an honest witness.
+  Share distrust_of(std::uint32_t cohort) {
+    if (is_flood(cohort)) return kWhole;
+    const Share breadth = words_[cohort].lateness < kLag ? ramp(towns_of(cohort) - 1, kChance) : 0;
+    return times(result_.alarm, kWhole - breadth);
+  }
+
   // A test for admission, which is never held against seats. A few late relays are common, and a late crowd is not.
-  // Under a full alarm, every cohort needs some proof.
   void weigh_oddness() {
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
-      if (is_anchor(cohort)) continue;
+      if (is_anchor(cohort) || share_in(cohort, Kind::kNew) == 0) continue;
       const Word& word = words_[cohort];
       const Share size = ramp(logarithm(size_of(cohort) + kFew / 2), logarithm(kLargeTown / 4));
       const Share crowded = ramp(kWhole * size_of(cohort), kCrowd * evidence_.size());
       const Share shy = std::clamp<Share>(share_of(word.silence, kShy) - kWhole, 0, kMostProof);
-      const Share odd =
-          times(std::max<Share>(word.lateness, 0), size) + times(kDoubt, crowded) + shy + times(kEven, result_.alarm);
+      const Share odd = times(std::max<Share>(word.lateness, 0), size) + times(kDoubt, crowded) + shy +
+                        times(kEven, distrust_of(cohort));
       result_.of_cohort[cohort].odd = times(odd, share_in(cohort, Kind::kNew));
     }
   }
@@ -337,7 +391,12 @@ class Court {
   }
   Share proof_of(std::span<const std::uint32_t> relays) {
     const Share vote = other_towns_.vote_on(relays, provers_of(cohorts_.cohort_of[relays.front()]));
-    return std::min(share_of(vote, kProof), kMostProof);
+    Share most = 0;
+    for (const std::uint32_t relay : relays) {
+      const Standing& standing = evidence_.standing(relay);
+      most += standing.seated ? kMostProof : standing.misses == 0 ? kFirstProof : kLaterProof;
+    }
+    return std::min(share_of(vote, kProof), most / std::ssize(relays));
   }
 
   void seek_proof() {
@@ -392,17 +451,17 @@ class Court {
   }
 
   // Any world has a few late groups that nobody disputes or proves. Where there are many, most of them lie. No one
-  // group counts for much, so a slow country raises no alarm.
+  // group counts for much, so a slow country raises no alarm. Seats count too, or it would end once a few got in.
   void raise_alarm() {
     Share late = 0;  // In relays.
     for (std::uint32_t cohort = 0; cohort < cohorts_.size(); ++cohort) {
       const Charge& charge = result_.of_cohort[cohort];
-      if (size_of(cohort) < kFew / 2 || 2 * charge.dissent > kWhole || 2 * share_in(cohort, Kind::kNew) <= kWhole)
-        continue;
-      if (words_[cohort].lateness + charge.early < kLag || 2 * proof_of(cohorts_.members[cohort]) > kWhole) continue;
+      if (size_of(cohort) < kFew / 2 || 2 * charge.dissent > kWhole) continue;
+      const Share lateness = std::max(words_[cohort].lateness, words_[cohort].lateness_nearby - kLag / 2);
+      if (lateness + charge.early < kLag || 2 * proof_of(cohorts_.members[cohort]) > kWhole) continue;
       late += std::min(kWhole * size_of(cohort), kCrowd * evidence_.size() / kChance);
     }
-    result_.alarm = ramp(late - kCrowd * evidence_.size(), kCrowd * evidence_.size());
+    result_.alarm = ramp(late - kUsuallyLate * evidence_.size(), kCrowd * evidence_.size());
   }
 
   const Evidence& evidence_;

@@ -328,14 +328,18 @@ class Objection {
   }
 
   // It is in favour of those who were there, but less so if pairs that were quick have become slow. It is against
-  // movers, and against a rush into a settled town.
+  // movers, and against a rush into a settled town. Founders have it only once, or they could wait for a lucky epoch.
   Share presumption(const Group& group, Share changed) const {
     const std::uint32_t first = group.relays.front();
     if (kinds_[first] != Kind::kNew) {
       const Share left = ramp(2 * group.arrivals, std::ssize(group.relays));
       return times(2 * kDoubt, left + times(changed - kWhole, kWhole - left));
     }
-    if (2 * group.arrivals <= std::ssize(group.relays)) return times(kFaint, changed) - kDoubt;
+    if (2 * group.arrivals <= std::ssize(group.relays)) {
+      const auto is_untried = [&](std::uint32_t relay) { return evidence_.standing(relay).misses == 0; };
+      return times(kFaint, changed) -
+             kDoubt * std::ranges::count_if(group.relays, is_untried) / std::ssize(group.relays);
+    }
     return stayers_beside(first) > kChance ? times(2 * kDoubt, rush_with(first)) : 0;
   }
 

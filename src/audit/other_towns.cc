@@ -32,9 +32,11 @@ Word OtherTowns::word_on(std::span<const std::uint32_t> relays, const Heed& heed
   Mean lateness;
   Mean silence;
   Mean shift;
+  Mean nearby;
   hear(relays, heed, [&](std::uint32_t relay, const Timing& timing, std::int64_t voice) {
     if (timing.km < kRegionKm && !(timing.abroad && changes_.in_fault[timing.partner])) {
       lateness.add(changes_.lateness(relay, timing), voice);
+      if (timing.km < kReachKm) nearby.add(changes_.lateness(relay, timing), voice);
       silence.add(timing.said == kSilence ? kWhole : 0, voice);
     }
     if (changes_.kinds[relay] == Kind::kNew || !timing.has_past()) return;
@@ -44,7 +46,7 @@ Word OtherTowns::word_on(std::span<const std::uint32_t> relays, const Heed& heed
       shift.add(!is_excused && changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
     }
   });
-  return {lateness.share(), silence.share(), shift.share()};
+  return {lateness.share(), silence.share(), shift.share(), nearby.share(lateness.share())};
 }
 
 Share OtherTowns::vote_on(std::span<const std::uint32_t> relays, const Heed& heed, Ticks grace) {

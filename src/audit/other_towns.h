@@ -9,14 +9,15 @@
 namespace driftway::rule4 {
 
 struct Word {
-  Share lateness = 0;  // As their region finds it.
-  Share silence = 0;   // Of their region's probes, those that got no answer.
-  Share shift = 0;     // Of their kept pairs, those that are slower than they were.
+  Share lateness = 0;         // As their region finds it.
+  Share silence = 0;          // Of their region's probes, those that got no answer.
+  Share shift = 0;            // Of their kept pairs, those that are slower than they were.
+  Share lateness_nearby = 0;  // Within kReachKm, where a far host can hide least.
 
   Share lag() const { return lateness + shift; }
 
   // Less the shift that colluders can give anybody by stalling.
-  Word unframed() const { return {lateness, silence, ramp(shift - kFramed, kWhole - kFramed)}; }
+  Word unframed() const { return {lateness, silence, ramp(shift - kFramed, kWhole - kFramed), lateness_nearby}; }
 };
 
 // Its arguments must outlive it. Only the believed are heard.

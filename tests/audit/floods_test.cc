@@ -239,6 +239,8 @@ TEST(Movers, AreRefusedByEightWithSlowRoutesAbroadThoughAllCollude) {
   const Relays abroad = network.all();
   const Relays honest = network.founders(8, kJohannesburg);
   const Relays movers = network.escorts(1350, kJohannesburg);
+  for (const std::uint32_t relay : network.after(abroad))
+    network.subjects[relay].standing.seated = true;  // As founders, so many would get no seats.
   const Tamper routes = between(abroad, honest, later_by(20)) + between(abroad, movers, later_by(15));
   ASSERT_GT(network.least_verified(movers, 1, routes), 1300);
   EXPECT_EQ(network.most_verified(network.hide(movers, kFrankfurt), 1, routes), 0);

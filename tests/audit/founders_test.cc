@@ -1,0 +1,51 @@
+// The first trial of witnesses who have no seats, in places where few or no honest witnesses can dissent.
+#include <gtest/gtest.h>
+
+#include "tests/audit/network.h"
+
+namespace driftway::rule4 {
+namespace {
+
+TEST(Founders, WhoFloodAnUnwatchedTownAreRefused) {
+  Network network(100, Network::kTypical);
+  EXPECT_EQ(network.most_verified(network.liars(220, kJohannesburg, kFrankfurt), 6), 0);
+}
+
+TEST(Founders, WhoCrowdAWatchedTownAreVerified) {
+  Network network(100, Network::kTypical);
+  EXPECT_EQ(network.least_verified(network.founders(220, kStockholm)), 220);
+}
+
+TEST(Founders, WhoCrowdALonelyTownOfABusyCountryAreVerified) {
+  Network network(100, Network::kTypical);
+  EXPECT_EQ(network.least_verified(network.founders(220, {kNewYork.country, {476, -1223}})), 220);  // Seattle.
+}
+
+// The next towns have no honest witness, so the liars' friends there are believed.
+TEST(Founders, WhoAreRefusedAreNotVotedInByFriendsInTheNextTown) {
+  Network network(50, Network::kTypical);
+  const Relays honest = network.founders(20, kJohannesburg);
+  const Relays liars = network.liars(100, kJohannesburg, kFrankfurt);
+  network.liars(20, kBloemfontein, kFrankfurt);
+  network.liars(20, {kJohannesburg.country, {-230, 299}}, kFrankfurt);
+  const Tamper routes = inside(network.after(honest), scaled_to(67)) + between(honest, network.after(liars), unasked);
+  EXPECT_EQ(network.most_verified(liars, 3, routes), 0);
+}
+
+// The two are in Frankfurt by an honest mistake, and add no delay.
+TEST(Founders, WhoseClaimsAreMistakenDoNotCostTheTownThatTheyName) {
+  Network network(50, Network::kTypical);
+  const Relays town = network.founders(20, kJohannesburg);
+  for (const std::uint32_t relay : network.founders(2, kJohannesburg))
+    network.machines[relay].site = kFrankfurt.position;
+  EXPECT_EQ(network.least_verified(town, 2), 20);
+}
+
+TEST(Founders, AreRefusedByTwoWitnessesWhoHaveNotMet) {
+  Network network(200, Network::kTypical);
+  const Relays honest = network.founders(2, kJohannesburg);
+  EXPECT_EQ(network.most_verified(network.liars(60, kJohannesburg, kFrankfurt), 3, inside(honest, unasked)), 0);
+}
+
+}  // namespace
+}  // namespace driftway::rule4
