@@ -44,6 +44,9 @@ class MalformedFetch {
         if (*option != '\0' || ListOptions{.format = value.text}.is_bare()) asked_.format = value.text;
       }
     }
+    for (const char* bare : {"torrc", "ids"}) {  // No other format has their first letters.
+      if (CLI::ignore_case(asked_.format).starts_with(*bare)) asked_.format = bare;
+    }
     add_hops("--hop");
   }
 

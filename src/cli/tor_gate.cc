@@ -16,6 +16,7 @@ namespace {
 constexpr Seconds kOldestWaitingStream{20};  // Tor gives an older one no circuit.
 constexpr Seconds kShutBeforeOpening = kOldestWaitingStream + Seconds{5};
 constexpr Seconds kBetweenLooksAtProxy{5};
+constexpr int kMostLooksAtBarredProxy = 5;  // A forwarder also hangs up while Tor restarts.
 constexpr std::uint16_t kDefaultSocksPort = 1080;
 
 enum class Greeted : std::uint8_t { kAnswers, kHangsUp, kUnknown };
@@ -69,13 +70,21 @@ std::string TorGate::opening_lines() {
 
 void TorGate::shut() {
   is_open_ = false;
+  looks_at_barred_proxy_ = 0;
   shut_since_.reset();
 }
 
 bool TorGate::opens(SteadyTime now) {
   if (is_open_ || now < next_look_) return false;
   next_look_ = now + kBetweenLooksAtProxy;
-  if (greet(proxy_, "127.0.0.1") != Greeted::kHangsUp || greet(proxy_, kOwnAddress) != Greeted::kAnswers) {
+  const Greeted own = greet(proxy_, "127.0.0.1") == Greeted::kHangsUp ? greet(proxy_, kOwnAddress) : Greeted::kUnknown;
+  looks_at_barred_proxy_ = own == Greeted::kHangsUp ? looks_at_barred_proxy_ + 1 : 0;
+  if (looks_at_barred_proxy_ > kMostLooksAtBarredProxy) {
+    throw Error(
+        "the proxy turns fetch away too, so this refusal could never end. If Tor's port is forwarded here, as from a "
+        "container, Tor cannot see who connects. Run fetch beside Tor, or use a second Tor with --separate-proxy");
+  }
+  if (own != Greeted::kAnswers) {
     shut_since_.reset();
     return false;
   }

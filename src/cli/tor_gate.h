@@ -29,12 +29,15 @@ class TorGate {
 
   bool is_open() const { return is_open_; }  // Any thread may ask.
   void shut();                               // For when there is a list.
-  bool opens(SteadyTime now);                // Call it often while there is none. It may take two seconds.
+
+  // Call it often while there is none. It may take two seconds. Throws Error if the proxy keeps the follower out too.
+  bool opens(SteadyTime now);
 
  private:
   Endpoint proxy_;
   SteadyTime next_look_{};
   std::optional<SteadyTime> shut_since_;
+  int looks_at_barred_proxy_ = 0;  // In a row.
   std::atomic<bool> is_open_ = false;
 };
 

@@ -291,6 +291,7 @@ class ChoiceTest(MirrorsTest):
             ("--format torrc --hop Middle", ["Middle"]),
             ("--fromat torrc -hop entry", ["Entry"]),
             ("--format torrc -hook true", ["Exit"]),
+            ("--format Torc --hop entry", ["Entry"]),
             ("--format torrc --hpo entry", ["Entry", "Exit"]),
         ):
             printed = self.fetch(*words.split()).stdout

@@ -94,6 +94,19 @@ class ProxiesTest(MirrorsTest):
         self.audit(*fetch, "--proxy", proxy, "--separate-proxy")
         self.assertTrue(requests)
 
+    def test_a_follower_that_its_tor_turns_away_too_ends_with_the_cause(self):
+        server, out = socket.create_server(("127.0.0.1", 9050)), self.folder / "out"
+
+        def hang_up():
+            while True:
+                server.accept()[0].close()
+
+        threading.Thread(target=hang_up, daemon=True).start()
+        follow = ["--follow", "--format", "torrc", "--out", out, "--proxy", "127.0.0.1:9050"]
+        done = self.audit("fetch", "--checkpoint", self.genesis, "--from", "mirror.test", *follow)
+        self.assertEqual((done.returncode, "is forwarded" in done.stderr), (1, True))
+        self.assertIn("F" * 40, out.read_text())
+
 
 if __name__ == "__main__":
     unittest.main()
