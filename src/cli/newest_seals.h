@@ -15,7 +15,8 @@ struct NewestSeal {
   std::optional<Statement> sealed;  // Checked, and of the trusted term or a later one.
   Digest committee;                 // The hash of the one that signed it.
   std::optional<Header> decided;    // A final block after that, which has no seal yet. Also checked.
-  bool serves_network = false;      // Only its own word.
+  bool serves_network = false;      // Only its own word,
+  Epoch claimed_open;               // as is this, at a peer port.
   std::string problem;              // Why it has shown no more.
 
   void note(const Term& signers, const Statement& checked);

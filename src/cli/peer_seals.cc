@@ -20,6 +20,7 @@ class PeerSealSearch {
 
   void run() {
     const Progress claimed = greet();
+    found_.claimed_open = claimed.epoch;
     if (claimed.epoch > term_.start) follow_handovers();
     if (claimed.epoch > term_.start) take_seal(std::min(claimed.epoch, term_.end()) - 1);
     if (claimed.stage >= Stage::kDecided && claimed.epoch >= term_.start && claimed.epoch < term_.end()) {

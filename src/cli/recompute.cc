@@ -152,17 +152,20 @@ void recompute_format1(const LogOptions& options, const format1::Network& networ
 }
 
 std::optional<TrustedCommittee> checkpoint_of(const LogOptions& options, const Genesis& genesis) {
+  std::optional<TrustedCommittee> trusted;
   if (!options.checkpoint.empty()) {
     if (!options.file.empty() && options.via.empty()) throw Error("--checkpoint with --file needs --via");
-    return parse_option("--checkpoint", [&] {
-      return parse_trusted_committee(options.checkpoint.substr(0, options.checkpoint.find(' ')));
-    });
+    const std::string undated = options.checkpoint.substr(0, options.checkpoint.find(' '));
+    trusted = parse_option("--checkpoint", [&] { return parse_trusted_committee(undated); });
   }
-  if (SystemClock().now().wall > genesis.first_close + client::kLongestTrust) {
-    tell("this trusts committees of over {} days ago, whose keys may have leaked. To rule that out, give --checkpoint",
-         client::kLongestTrust.count());
+  const std::int64_t epochs = trusted ? trusted->epoch.value : 0;
+  if (SystemClock().now().wall > genesis.first_close + epochs * genesis.epoch_length + client::kLongestTrust) {
+    tell(
+        "by the count of epochs, this trusts a committee of over {} days ago, whose keys may have leaked. To rule that "
+        "out, give a recent --checkpoint",
+        client::kLongestTrust.count());
   }
-  return std::nullopt;
+  return trusted;
 }
 
 // Each returns the summary of the file that it has written.

@@ -82,6 +82,11 @@ void note_peers(const std::map<std::string, KeysByPeerEndpoint>& nodes, const Te
   for (std::size_t each = 0; each < peers.size(); ++each) {
     if (!found[each].serves_network) continue;
     note_final_blocks(found[each], "the node at " + found[each].source, survey);
+    if (const Epoch claimed = found[each].claimed_open;
+        claimed > (found[each].sealed ? found[each].sealed->epoch + 1 : term.start)) {
+      tell("the node at {} says that it has sealed epoch {}, but has not shown that. If it is only busy, try again",
+           found[each].source, claimed.value - 1);
+    }
     for (const PublicKey& key : keys_at.at(peers[each])) survey.running_keys.emplace(key, peers[each]);
   }
   tell("{} of {} peer ports still answer for it", std::ranges::count_if(found, &NewestSeal::serves_network),

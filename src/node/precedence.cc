@@ -40,14 +40,18 @@ bool PrecedenceBudget::allows(Nanoseconds passed, Nanoseconds used) {
   return allows_ = saved_ > (allows_ ? Nanoseconds{} : kMostSaved / 2);
 }
 
-Precedence::Precedence() : checked_at_(std::chrono::steady_clock::now()), used_(thread_cpu_time()) {
+Precedence::Precedence()
+    : was_given_(sched_get_priority_max(sched_getscheduler(0)) > 0),
+      checked_at_(std::chrono::steady_clock::now()),
+      used_(thread_cpu_time()) {
+  if (was_given_) return;
   setpriority(PRIO_PROCESS, 0, kProbeNiceness);
   ask_to_run_first(false);  // This stays if the next is refused.
   ask_to_run_first(true);
 }
 
 void Precedence::keep_to_budget(FineTime now) {
-  if (now < checked_at_ + kBetweenBudgetChecks) return;
+  if (was_given_ || now < checked_at_ + kBetweenBudgetChecks) return;
   const Nanoseconds used = thread_cpu_time();
   const bool first = budget_.allows(now - std::exchange(checked_at_, now), used - std::exchange(used_, used));
   if (std::exchange(runs_first_, first) != first) ask_to_run_first(first);

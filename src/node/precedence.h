@@ -29,6 +29,7 @@ class Precedence {
   void keep_to_budget(FineTime now);  // For each time that the thread goes round.
 
  private:
+  bool was_given_;  // By the operator, to the whole process. It is then left as it is.
   PrecedenceBudget budget_;
   bool runs_first_ = true;
   FineTime checked_at_;

@@ -115,6 +115,7 @@ bool Timetable::wants_extra_turn(const PairRecord& record, int asked) const {
 }
 
 void Timetable::book_extra(Turn turn, int asked, FineTime now) {
+  turn.is_extra = true;
   turn.round = extra_round_;
   turn.round_ends = std::max(turn.round_ends, now) + turn.round;
   if (turn.round_ends > window_.ends) return;
@@ -133,7 +134,7 @@ Timetable::Turn Timetable::draw_next() {
   std::vector<Turn>& together = turns_.begin()->second;
   const Turn turn = std::exchange(together[random_.below(together.size())], together.back());
   together.pop_back();
-  if (turn.due == turns_.begin()->first) ++due_turns_;
+  if (turn.is_sampled_at(turns_.begin()->first)) ++due_turns_;
   if (together.empty()) turns_.erase(turns_.begin());
   return turn;
 }
@@ -142,7 +143,7 @@ Timetable::Turn Timetable::draw_next() {
 void Timetable::count_held_turns(FineTime now) {
   const FineTime since = std::max(std::exchange(looked_at_, now), resumes_at_);
   for (auto at = turns_.upper_bound(since); at != turns_.end() && now - at->first > kLongestHold; ++at) {
-    held_turns_ += std::ranges::count(at->second, at->first, &Turn::due);
+    held_turns_ += std::ranges::count_if(at->second, [&](const Turn& turn) { return turn.is_sampled_at(at->first); });
   }
 }
 

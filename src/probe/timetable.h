@@ -84,6 +84,10 @@ class Timetable {
     std::uint32_t pair = 0;
     std::uint32_t task = 0;
     std::uint32_t questions = 0;
+    bool is_extra = false;
+
+    // Partners can bring extra turns about, and those fall close together, so they do not show starving.
+    bool is_sampled_at(FineTime at) const { return due == at && !is_extra; }
   };
 
   Nanoseconds round_for(int lacking, FineTime starts, FineTime limit) const;

@@ -88,6 +88,18 @@ TEST(Asker, APartnerWhoseAnswersNeverAgreeGetsOnlySoManyTurnsAndTakesNoneFromOth
   EXPECT_EQ(turns[1001], kLeastSamples + kExtraTurns);
 }
 
+TEST(Asker, IsNotStarvedByABusySpellThatCoversItsExtraTurns) {
+  Exchange exchange = hourly_exchange(20);
+  std::map<std::uint32_t, int> turns;
+  exchange.round_trip = [&](const Probe& probe) { return Milliseconds{30 + 2 * turns[probe.answerer.value]++}; };
+  exchange.run(kStart + Seconds{2000});
+  while (!exchange.results) {
+    exchange.run(exchange.now + Milliseconds{1});
+    exchange.now += Milliseconds{199};
+  }
+  EXPECT_EQ(exchange.count(kTrue), 20);
+}
+
 TEST(Asker, CallsAPartnerSilentAfterAskingInEveryRound) {
   Exchange exchange(1, 10);
   exchange.round_trip = Exchange::only_first_answers;
