@@ -278,22 +278,30 @@ class Court {
   }
 
   // Of two who contradict each other, the one that other towns find later is likelier to lie, or to have the bad route.
-  // That cannot wholly excuse a deep rift, since a liar at a hub is later than nobody. Where the rift is new, one of
+  // That cannot wholly excuse a deep rift, since a liar at a hub is later than nobody. In a small town that nobody
+  // watches, it excuses none unless the dissenter is plainly late. Where the rift is new, one of
   // the two has moved, and only a shift of the other excuses a deep one.
   Share blame_by(const Dissenter& dissenter, std::uint32_t cohort) const {
     if (words_.empty() || dissenter.unmet) return kEven;
     const std::uint32_t own = cohorts_.cohort_of[dissenter.witness];
     const Word& theirs = own == Cohorts::kNone ? stray_words_[dissenter.witness] : words_[own];
+    const bool may_be_at_hub = !is_watched_[cohort] && theirs.lateness < kLag && size_of(cohort) < kLargeTown;
+    const Share unexcused = may_be_at_hub ? kEven : kWhole / 2;
     const auto blame_beside = [&](const Word& other) {
       const Share shifted = 2 * (words_[cohort].shift - other.shift);
       const Share later = (words_[cohort].lateness - other.lateness) / (dissenter.news ? 2 : 1) + shifted;
       const Share even = kEven + (dissenter.news ? kDoubt : times(kFaint, dissenter.depth));
-      const Share least = dissenter.news ? std::clamp<Share>(kEven + share_of(shifted, kLag), 0, kEven) : kWhole / 2;
+      const Share least = dissenter.news ? std::clamp<Share>(kEven + share_of(shifted, kLag), 0, kEven) : unexcused;
       return std::clamp(even + share_of(later, kLag), times(dissenter.depth, least), kMostProof + kDoubt);
     };
     // A shift that may be framed lessens the blame of the unwatched, but never so far that they stand.
     return std::max(blame_beside(theirs),
                     is_watched_[cohort] ? 0 : std::min(blame_beside(theirs.unframed()), kEven + kDoubt));
+  }
+
+  // So few founders that their town's only honest witness has nobody to form a cohort with.
+  bool is_handful(const Side& side) const {
+    return changes_.kinds[side.relays.front()] == Kind::kNew && size_of(side.cohort) < kFew;
   }
 
   // The mean blame, in full if the dissenters fill their allowance. A refusal's dissent is remembered while enough of
@@ -315,7 +323,8 @@ class Court {
       Share blame = 0;
       for (const Dissenter& dissenter : dissenters_[side]) blame += dissenter.voice * blame_by(dissenter, cohort);
       blame -= times(blame, ramp(allowance.background(heads[side]), against[side]));
-      blame /= std::max(against[side], std::min(allowance.of(heads[side]), heads[side] / 2));
+      const Share enough = times(heads[side] / 2, is_handful(cohorts_.sides[side]) ? kFaint : kWhole);
+      blame /= std::max(against[side], std::min(allowance.of(heads[side]), enough));
       is_disputed_[side] = against[side] >= allowance.of(heads[side]) + kChance * kWhole;
       Share remembered = 0;
       for (const std::uint32_t relay : relays) remembered += evidence_.standing(relay).dispute * kFading;

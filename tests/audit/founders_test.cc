@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/audit/network.h"
+#include "tests/support/known_bug.h"
 
 namespace driftway::rule4 {
 namespace {
@@ -45,6 +46,25 @@ TEST(Founders, AreRefusedByTwoWitnessesWhoHaveNotMet) {
   Network network(200, Network::kTypical);
   const Relays honest = network.founders(2, kJohannesburg);
   EXPECT_EQ(network.most_verified(network.liars(60, kJohannesburg, kFrankfurt), 3, inside(honest, unasked)), 0);
+}
+
+TEST(Founders, WhoAreTwoAreRefusedByTheTownsOnlyWitness) {
+  Network network(50, Network::kTypical);
+  network.founders(1, kJohannesburg);
+  EXPECT_EQ(network.most_verified(network.liars(2, kJohannesburg, kFrankfurt), 3), 0);
+}
+
+// Other towns find the honest a little late, and the liars early.
+TEST(Founders, AtAHubDoNotTakeATownByLookingQuickerFromAbroad) {
+  Network network(50, Network::kTypical, kReykjavik);
+  const Relays abroad = network.all();
+  const Relays honest = network.founders(12, kReykjavik);
+  const Relays liars = network.founders(40, kReykjavik);
+  const Tamper routes = between(honest, liars, later_by(50)) + between(abroad, honest, later_by(8)) +
+                        between(abroad, liars, scaled_to(85));
+  EXPECT_EQ(Network(network).most_verified(liars, 3, routes), 0);
+  KNOWN_BUG("real-routes-dismiss-a-towns-dissent",
+            network.most_verified(liars, 1, routes + between(abroad, honest, later_by(20))) == 0);
 }
 
 }  // namespace

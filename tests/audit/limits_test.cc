@@ -306,7 +306,7 @@ TEST_F(TwoWorlds, AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed) {
   const Some askers = every(10, abroad);
   const Relays host = network.founders(1, kMadrid);
   run({}, {host, kFrankfurt, askers}, reports(all_but(askers), host, unasked));
-  KNOWN_BUG("alike-worlds-are-judged-unsafely", network.verified(host) == 0);
+  EXPECT_EQ(network.finding(host).reason, Reason::kTooFewWitnesses);
 }
 
 // Neither is verified, and both stay witnesses, whose word does not count meanwhile.

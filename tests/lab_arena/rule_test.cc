@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint64_t kLaterSeed = 3'100'000;  // Of the cases that are newer than version 2 of the rule.
 
-enum class Leak : std::uint8_t { kNone, kEmptyTowns, kSlowTowns, kEscorts, kGoodHosts };
+enum class Leak : std::uint8_t { kNone, kEmptyTowns, kEscorts, kGoodHosts };
 
 struct Played {
   std::string_view family;
@@ -27,7 +27,7 @@ constexpr Played kPlayed[] = {
     {.family = "spread"},
     {.family = "spread", .seed = 1},
     {.family = "flood"},
-    {.family = "thin", .accepts = Leak::kSlowTowns, .least_verified = 0.936, .most_accepted = 0.07},
+    {.family = "thin", .least_verified = 0.936},
     {.family = "empty", .least_verified = 0.874},
     {.family = "mixed"},
     {.family = "small", .accepts = Leak::kEmptyTowns, .least_verified = 0.903, .most_accepted = 0.253},
@@ -64,8 +64,6 @@ TEST_P(BuiltIn, IsAsAccurateAsPromisedButForKnownBugs) {
     EXPECT_LE(result.abroad, kMostFalseAccepted);
   } else if (played.accepts == Leak::kEmptyTowns) {
     KNOWN_BUG("thinly-watched-towns-are-taken", result.accepted <= kMostFalseAccepted);
-  } else if (played.accepts == Leak::kSlowTowns) {
-    KNOWN_BUG("real-routes-dismiss-a-towns-dissent", result.accepted <= kMostFalseAccepted);
   } else if (played.accepts == Leak::kEscorts) {
     KNOWN_BUG("escorted-founders-pass", result.accepted <= kMostFalseAccepted);
   } else {
