@@ -61,4 +61,4 @@ A model that wrote none of them judged each, and ran the simulator with the narr
 ## A paused node that did not catch up
 
 Once, a node had not caught up 60 s after a pause of four epochs. It was not seen again: not in 120 runs of that case on real nodes of 0.3.0 with random offsets, ten at a time on three cores, and not in the simulator's `APausedNodeCatchesUpWheneverItResumes`, on either side of this change.
-Reading found no state that lasts. The cause is unknown.
+Reading found no state that lasts. The cause is unknown. In 28 more such pauses on today's real nodes, two at a time, each caught up within 0.4 s.

@@ -321,6 +321,23 @@ TEST(CatchingUp, ASmallAddressFamilyDoesNotVouchForANodeThatRestartedOnASlowCloc
   EXPECT_FALSE(scene.simulation.run_until([&] { return node.view().caught_up; }, 2 * with_one_bridge().epoch_length));
 }
 
+TEST(CatchingUp, ANodeThatResumesOnASlowClockDoesNotVouchForItselfByItsClocks) {
+  Scene scene(seven_nodes());
+  scene.run_epochs(2);
+  scene.run_to_close(Seconds{-220});
+  Machine& node = scene.node(0);
+  node.pause();
+  scene.simulation.run_for(node.steady_lag = Seconds{190});
+  scene.faults.step_clock(node, -node.steady_lag, kUntilHealed);
+  node.resume();
+  node.deliver(Tick{.after_sleep = true});
+  scene.run_to_close(Seconds{-2});
+  ASSERT_TRUE(node.view().caught_up);
+  scene.faults.partition({{{0, 1}}}, kUntilHealed);
+  scene.run_to_close(Seconds{62});
+  EXPECT_FALSE(node.view().caught_up);
+}
+
 // Colluders could hold f seats, so the proof takes a quorum. All are up, but none gets through its checks.
 TEST(CatchingUp, MembersStayLevelThroughASlowDecision) {
   Scene scene({.honest_nodes = 7, .honest_relays = 70, .seats = 7, .epoch_length = Seconds{600}, .term_epochs = 100});

@@ -14,6 +14,7 @@ constexpr Seconds kTimeToSeal{30};
 void Level::on_wake() {
   withdraw();
   awake_since_ = outbox_.now.steady;
+  entered_on_time_ = false;  // The steady clock may have stood still.
 }
 
 void Level::on_stall() {
