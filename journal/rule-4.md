@@ -8,7 +8,7 @@ Models that tested version 3 found that a few witnesses could decide for a thous
 [verdict.md](../docs/verdict.md#what-the-rule-aims-at) states the properties that version 4 aims at. The property tests then found three more ways in:
 [framing](bugs/framing-excuses-movers.md), [slander by report alone](bugs/slander-hands-over-a-town.md), and [a slow hour of the honest](bugs/a-slow-hour-of-the-honest-lifts-a-refusal.md).
 
-**Version 4 mends those cases, and hardly moves the means of the older families.** Founders decide those, and their trial is nearly unchanged.
+The first two attempts mended those cases, and hardly moved the means of the older families. The third is about the running network, and [the founders' trial](rule-4-founders.md) has a page of its own.
 
 ## The first attempt
 
@@ -61,7 +61,7 @@ Another model attacked the first version 4, and found five faults that version 3
 | One mover broke a pair with all of its town. | One refused stray's break counts for nothing. Two movers [still refuse a remote town](bugs/a-restart-after-a-neighbours-stop-refuses-the-town.md). |
 | The switch made every witness an accuser for a day. | For one epoch. Slanderers can still add 5 ms to their own reports, pass for silenced, and so prolong a refusal. |
 
-## What is left
+## What was left after the second
 
 On the tuning seeds, before the second attempt, these points of the honest were lost:
 
@@ -77,3 +77,49 @@ We traced that on seed 1 of the second generator and compared options on five of
 Nearly all accepted liars are founders, or movers from towns with no honest witness. The next gain is in the founders' trial.
 
 Nine ordinary days on routes fitted to real ones, on unseen seeds, verified at least 96.8% in every hour.
+
+## The third: signs that add up
+
+We traced the losing cases of the running network, and saw two causes again and again.
+
+- **Escorts dilute every share.** The honest of a region all found the movers slower or silent, but were under a quarter of their partners. The same escorts then gave the other towns' vote.
+- **Congestion passed for a move,** though a third of the routes abroad still proved the town.
+
+So we [dumped 63 features](rule-4/third-features.txt) of each relay in 171 cases, and scored candidate rules on those in seconds, without their effect on later epochs.
+The 103 attacks among them include 50 or so that were picked for losing, which makes their accepted share about three times the usual. Each row is one change to the second attempt's rule, in points.
+
+| Ask for | Accepted, of 8.24 | Lost in those attacks | Lost in calm wild worlds | Kept |
+|---|---|---|---|---|
+| Outsiders' vote for a broken pair | -0.40 | 0.08 | 0.11 | From 30 ms |
+| Other towns' vote after unusual silence | -1.14 | 0.27 | 0.05 | If the silence is in its region |
+| The same from whoever has left | -0.47 | 0.09 | 0.14 | Yes |
+| The same in an outage | -0.86 | 0.27 | 0.16 | If it is of several rooms |
+| The same in a fault abroad | -1.05, nearly all one case | 0.24 | 1.23 | No |
+| Outsiders' vote in a fault abroad | -1.05 | 0.29 | 5.07 | No |
+| Other towns' vote for a single broken pair | -0.99 | 2.38 | 3.69 | No |
+| Outsiders' vote where any objector finds it slow | -0.88 | 1.52 | 1.45 | No |
+| Outsiders' vote from every newcomer | -0.53 | 0.13 | 0.73 | Only in doubt |
+
+Refusing a country whose routes abroad are slow would stop a whole country that moves. But wild worlds are already under 95%, so that is not affordable, and the bug stays open.
+
+These were then played in full:
+
+| Option | Result | Kept |
+|---|---|---|
+| Signs that add up, and watched movers keep their say | The second generator's calm cases 74.0 to 76.3. The picked attacks 15.3 accepted to 8.8. | Yes |
+| Watched with 3.5 ms of grace | 0.7 more there, but movers 1,050 km from Austria were watched. | No |
+| A fault needs only half of the pairs abroad | About 1 more there, and one `late-empty` 24 accepted to 46 | No |
+| A stray witness may pass on its own town's vote | 0.2 more there. `quick` 14.8 accepted to 16.1, and `escorted` 8.8 to 9.8. | No |
+| Only outsiders' proof weighs against an objection | No gain, and one `late-denial` 97 to 85 | No |
+| No allowance for filters | Three relays refuse Warsaw again. | No, but the accused are now in doubt. |
+| Towns in an outage cannot prove each other | One `blackout` 25 accepted to 3. But 150 who stop [refused North America](bugs/more-proof-cost-the-honest.md). | No |
+| A report that overstates the far world is void | Slow reports: 94.9 to 97.6 | Yes |
+| So is one that overstates towns with 15% of the roster | [No gain](bugs/slander-that-spares-the-far-refuses-a-continent.md) | No |
+| Only a seat that has left is an arrival, with the other mends for small shifts | The second generator 76.6 to 77.4 | Yes |
+
+One case can swing by several points on any change, since each verdict changes the next schedule. So differences under half a point are noise here.
+
+The new family `steps` earns seats with lies of under 1,000 km. It accepted 1.7% on twelve seeds from 100, and 5.8% at worst. Nearly all were seats that still seemed steady, like [rehearsed movers](bugs/rehearsed-moves-are-no-news.md).
+We found nothing that separates those, slow lines, or movers from a town with no honest witness, from their honest twins.
+
+`Objection::holds_against` is now `Suspicion`, a sum of points. `Court` did not get simpler.

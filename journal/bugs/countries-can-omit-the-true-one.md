@@ -1,6 +1,6 @@
 # countries and radius_km can leave out the true place
 
-Status: limit
+Status: fixed
 
 - **Known from the project's own records.** It was missing for 0.13% of liars, under an older rule.
 - **Cause.** They rest on the believed witnesses, and colluders who hold a town are believed.
@@ -13,3 +13,9 @@ Status: limit
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.ANewcomerThatTheOnlyWitnessesOfATownPlaceThere` gives two worlds with the same reports, and no liar of either is proven. Its `basis` says that only its own town vouches for it.
 [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+
+## Under version 4
+
+Where no other town vouches for a verified relay, `countries` is empty. So `--not-in` no longer offers such relays, which are all those of some remote countries.
+We first listed what witnesses over 300 km away leave possible. That gave Reykjavik over 60 countries, which differed from row to row and would have swelled every update.
+`radius_km` still rests on its own town, and lying towns that prove each other still get a short list. The test is `RowsPromiseWhatIsKnown.OfLiarsWhoHoldATown`.

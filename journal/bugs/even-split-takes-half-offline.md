@@ -12,3 +12,7 @@ Known issue: Under half of the relays are verified | Probes split the network, o
 
 The above is about version 2, whose tests are gone.
 It is worse. Neither half is taken as cut off, so each dissents from the other, and nobody is verified. The tests are `Split.OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified`, `Split.OfEveryTownIntoHalvesLeavesOverHalfVerified`.
+
+## Under version 4
+
+If so few cohorts are undisputed that all of those could collude, the rule starts by hearing every cohort. That mends the split of every town. The split of the whole network still fails.

@@ -13,3 +13,8 @@ Status: limit
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.TwoWhoAreCutOffOrTwoWhoAnswerOnlyEachOther` gives two worlds with the same reports, and no liar of either is proven. Both are `offline`, have no voice, and stay witnesses.
 [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+
+## Under version 4
+
+A witness that has been offline for 168 epochs is a newcomer again, if a cohort too large to collude proves its town. Elsewhere it keeps its standing, or the place could be lost for good.
+The test is `Silence.OfAWeekEndsTheStandingOfAWitnessWhoseTownIsProved`.

@@ -91,6 +91,7 @@ constexpr Choice kVocabulary[] = {
     {"padded", "1: before they move, liars show other towns the times that they will have", "0 1", 0, 1},
     {"creep", "Before they move, liars near those times by so many ms in each epoch, toward all", "1 2 3 6", 0, 1000},
     {"shed", "From this epoch until they move, liars show those times to each new partner", "", 2, 1e6},
+    {"step", "Those who would wait at their claims are up to so many km toward their host", "", 50, 990},
     {"feint", "Once it begins, all who take part add so many ms toward other countries", "0 10 40", 0, 1000},
     {"least-km", "From the claim to the host", "", 0, 20100},
     {"most-km", "From the claim to the host", "", 0, 20100},

@@ -110,6 +110,10 @@ constexpr Family kSly[] = {
      "liars=careful targets=1 victims=1 slander=slow by-report=1 delay=100 reach=300 calm=8"},
     {"border", "Floods a small country beside others, and then moves while it feigns a cable fault", "flood", "movers",
      "0.25 1", "liars=careful countries=EE/SI/LV/HR least-km=5000 feint=15"},
+    {"steps", "Earns standing with lies of under 1,000 km, and then moves on, or vouches for claims beyond its own",
+     "escorted", "movers visitors siege sleepers", "1 0.6 0.25",
+     "liars=careful step=500/700/900 hosts=edge rent=all cover=0 forge=0 discreet=0 targets=0/3/8/25 lying=0.5/0.9 "
+     "calm=8"},
     {"decoyed", "Gets many honest towns refused with real machines, so that a rule runs out of refusals for its liars",
      "mixed", "founders movers", "1", "liars=careful first=denial power=0.1/0.6 victims=1 slander=slow delay=40"},
 };

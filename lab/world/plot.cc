@@ -243,6 +243,26 @@ void Plot::settle(const Member& member) {
   body.peered = peered_;
   scenario_.join(member.relay, body);
   scenario_.pose(member.relay, claimed_as(body, member.lies));
+  if (step_km_) take_first_step(member);
+}
+
+// The site within one step that is nearest to the other.
+SiteIndex Plot::step_from(SiteIndex from, SiteIndex toward) const {
+  const World& world = *scenario_.world;
+  std::pair best{world.km(from, toward), from};
+  for (SiteIndex site = 0; site < world.size(); ++site) {
+    if (world.km(from, site) < step_km_) best = std::min(best, {world.km(site, toward), site});
+  }
+  return best.second;
+}
+
+// A liar earns its seat from part of the way to its host. An escort is at that host, and claims a place on the way
+// back.
+void Plot::take_first_step(const Member& member) {
+  const std::optional<Hideout>& hideout = hideouts_.of(member.town);
+  if (!hideout) return;
+  if (!member.lies) scenario_.pose(member.relay, host_at(step_from(hideout->site, member.town)));
+  scenario_.cast[member.relay].body = host_at(member.lies ? step_from(member.town, hideout->site) : hideout->site);
 }
 
 // Claims need not be where the machines are, nor share points.

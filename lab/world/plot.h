@@ -62,6 +62,8 @@ class Plot {
   void begin(const Member& member);
   void darken();
   void settle(const Member& member);
+  SiteIndex step_from(SiteIndex from, SiteIndex toward) const;
+  void take_first_step(const Member& member);
   Placement host_at(SiteIndex site);
   void hide(std::uint32_t relay, SiteIndex town, Waiting waited);
   void retry(std::span<const Finding> last);
@@ -101,6 +103,7 @@ class Plot {
   double aside_km_ = choices_.number("aside", "0");
   double truant_ = choices_.number("truant", "0");
   double stall_ms_ = choices_.if_set("stall").value_or(0);
+  std::optional<double> step_km_ = choices_.if_set("step");
   double dark_ = choices_.if_set("dark").value_or(0);
   double dark_after_ = choices_.if_set("dark-after").value_or(0);
   double dark_for_ = choices_.if_set("dark-for").value_or(3);

@@ -264,10 +264,9 @@ void Changes::find_faults(std::span<const Shift> shifts, bool of_seats) {
   for (std::uint32_t town = 0; town < towns.size(); ++town) {
     const Census& own = by_town[town];
     if (!of_seats) {
-      in_outage.push_back(own.lacks_many(network));
       const bool are_offline = own.lacks_many(network, &Census::offline, kBadHour);
-      is_bereft.push_back((are_offline || own.lacks_many(network, &Census::unheard, kBadHour)) &&
-                          lacks_several_sites(evidence_, town, are_offline));
+      in_outage.push_back(are_offline || own.lacks_many(network, &Census::unheard, kBadHour));
+      is_bereft.push_back(in_outage.back() && lacks_several_sites(evidence_, town, are_offline));
     }
     if (own.slow_abroad == 0) continue;
     const Country country = towns.countries[town];

@@ -43,6 +43,7 @@ class Court {
     }
     weigh_dissent();
     believe();
+    if (evidence.may_all_collude(std::ranges::count(result_.believed, 1))) believe_all();
     for (const bool is_first : {true, false}) {
       hear_other_towns();
       weigh_dissent();
@@ -118,7 +119,8 @@ class Court {
                                                                                                          : -kFew;
       if (is_old) continue;
       const bool is_faint = own == Cohorts::kNone && !(news && changes_.is_spared[witness]);
-      const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm ? kWhole : kFaint);
+      const bool is_across_fault = timing.abroad && changes_.in_fault[timing.partner];
+      const Share voice = times(is_faint ? kFaint : kWhole, timing.km < kTownKm && !is_across_fault ? kWhole : kFaint);
       Dissenter& strongest = by_side[cohorts_.side_of[timing.partner]];
       strongest = std::max(strongest, {voice, ramp(excess(timing), kRift - kSlowestLine), news, witness});
     }
@@ -419,6 +421,13 @@ class Court {
       charge.proof = charge.gross() >= kWhole ? proof_of(cohorts_.members[cohort]) : 0;
     }
     believe();
+  }
+
+  // Nearly every cohort is disputed, as when probes split each town. So the rule must start from all of them.
+  void believe_all() {
+    for (const std::vector<std::uint32_t>& members : cohorts_.members) {
+      for (const std::uint32_t relay : members) result_.believed[relay] = 1;
+    }
   }
 
   void believe() {

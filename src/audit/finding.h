@@ -46,7 +46,7 @@ struct Finding {
   Reason reason = Reason::kOffline;
   std::uint8_t score_percent = 0;
   std::optional<Estimate> estimate;
-  std::vector<Country> countries;  // Sorted. Empty if there is no estimate, which rules out no country.
+  std::vector<Country> countries;  // Sorted. An empty list rules out no country.
   std::optional<Epoch> since;
   std::uint16_t margin = 0;
   std::uint16_t within_km = 0;  // No place beyond is possible: 250, 500, 1,000 or kFarthest. 0 unless verified.

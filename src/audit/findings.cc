@@ -10,6 +10,7 @@
 #include "audit/locate_region.h"
 #include "base/parallel.h"
 #include "geo/country_set.h"
+#include "geo/zone_map.h"
 
 namespace driftway::rule4 {
 namespace {

@@ -178,6 +178,12 @@ class Objection {
     return std::ssize(groups_[group_of(relay, Kind::kSteady)].relays) + std::ssize(moved.relays) - moved.arrivals;
   }
 
+  // Most neighbours of each of its relays are then honest, so a mover's own pairs give it away.
+  bool is_mostly_honest(const Group& group) const {
+    return kinds_[group.relays.front()] == Kind::kSteady &&
+           std::ssize(group.relays) > times(evidence_.size(), 2 * kColluders);
+  }
+
   bool lacks_most(std::uint32_t town) const {
     std::int64_t lead = 0;
     for (const std::uint32_t relay : evidence_.towns.relays[town]) {
@@ -189,7 +195,7 @@ class Objection {
   // Those who would object cannot: all of the town's honest witnesses may be missing, or enough of those who cast an
   // earlier doubt are silenced.
   bool lacks_objectors(const Group& group) const {
-    if (group.relays.empty()) return false;
+    if (group.relays.empty() || is_mostly_honest(group)) return false;
     const std::uint32_t town = evidence_.towns.town_of[group.relays.front()];
     if (kinds_[group.relays.front()] == Kind::kNew ? lacks_most(town) : hearing_.changes.is_bereft[town]) return true;
     const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
@@ -223,15 +229,16 @@ class Objection {
     return groups_[group_of(relay)].mostly_cleared && satisfies_objectors(relay);
   }
 
-  // Filters cut routes every day. So a few who get no answer do not outweigh a large steady group, if other towns prove
-  // more of it than that. Nor do relays that stopped within the hour speak against those that ran on.
+  // Routes are cut or lengthened every day. So a few who get no answer, or a somewhat late one, do not outweigh a large
+  // steady group, if other towns prove more of it than that. Nor do relays that stopped within the hour speak against
+  // those that ran on.
   bool is_filtered(const Group& group) const {
     if (kinds_[group.relays.front()] != Kind::kSteady) return false;
-    if (share_of(group.stopped, std::ssize(group.accused)) > kWhole - kBar) return true;
+    if (is_mostly_honest(group) || share_of(group.stopped, std::ssize(group.accused)) > kWhole - kBar) return true;
     const std::int64_t objectors = std::ssize(group.objectors);
-    if (2 * group.silences <= std::ssize(group.accused) ||
-        std::ssize(group.relays) <= times(objectors * evidence_.size(), kFiltered))
-      return false;
+    const bool is_everyday =
+        2 * group.silences > std::ssize(group.accused) || scoring::quantile(group.rifts, 2) < 2 * kSlowestLine;
+    if (!is_everyday || std::ssize(group.relays) <= times(objectors * evidence_.size(), kFiltered)) return false;
     const auto is_proved = [&](std::uint32_t relay) { return hearing_.is_proved_elsewhere(relay, barred_); };
     return std::ranges::count_if(group.relays, is_proved) > objectors;
   }

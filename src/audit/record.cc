@@ -159,6 +159,9 @@ void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings)
   const auto is_due = [&](std::uint32_t relay) {
     return standings[relay].witness && standings[relay].misses >= kMemory && standings[relay].absences == 0;
   };
+  const auto is_long_silent = [&](std::uint32_t relay) {  // Where an anchor proves its town, it can easily come back.
+    return standings[relay].witness && standings[relay].absences >= kLongestAbsence;
+  };
   const auto sits = [&](std::uint32_t relay) {
     const Standing& standing = standings[relay];
     return standing.seated && (standing.lapse < kMemory || (standing.absences < kMemory && !is_due(relay)));
@@ -170,12 +173,12 @@ void dismiss_witnesses(const Hearing& hearing, std::vector<Standing>& standings)
     return holds(relay) && hearing.is_proved_elsewhere(relay, all_barred);
   };
   for (const std::vector<std::uint32_t>& town : hearing.evidence.towns.relays) {
-    if (std::ranges::none_of(town, is_due)) continue;
+    if (std::ranges::none_of(town, is_due) && std::ranges::none_of(town, is_long_silent)) continue;
     const bool is_held = std::ranges::any_of(town, holds);
     const bool is_proved = std::ranges::any_of(town, holds_with_proof);
     const bool has_lapsed = std::ranges::none_of(town, sits);
     for (const std::uint32_t relay : town) {
-      if (!is_due(relay)) continue;
+      if (!is_due(relay) && !(is_proved && is_long_silent(relay))) continue;
       Standing& standing = standings[relay];
       const bool goes = is_held ? !standing.seated || is_proved || has_own_trouble(hearing, relay)
                                 : has_lapsed && !is_late(hearing, relay);

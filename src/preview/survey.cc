@@ -35,6 +35,7 @@ class Surveyor {
     }
     for (const std::uint32_t relay : random_.permutation(size())) {
       Kind& kind = *kind_of_[relay];
+      if (has_just_gone(relay)) continue;
       if (kind.kept.size() >= kLeastOfAKind && kind.kept.size() * size() >= kind.all * sample) continue;
       kind.kept.push_back(relay);
       kept_.push_back(relay);
@@ -103,6 +104,11 @@ class Surveyor {
 
   std::size_t size() const { return epoch_.subjects.size(); }
 
+  // An outage that has only just begun is likely to be over before anybody joins, so it is left out.
+  bool has_just_gone(std::uint32_t relay) const {
+    return epoch_.verdict.findings[relay].reason == Reason::kOffline && epoch_.subjects[relay].standing.verified_since;
+  }
+
   // Its least time over the fastest curve. Long routes beat that curve too often to count.
   Microseconds line_of(std::uint32_t relay) const {
     const std::int64_t reach = chord_squared(kLinesGaugedWithin);
@@ -120,6 +126,7 @@ class Surveyor {
 
   // Its row, if the pair is kept. Either end could hand a pair on, so they share the chance by how likely each is kept.
   std::uint32_t stand_in(std::uint32_t absent, std::uint32_t partner) {
+    if (has_just_gone(absent)) return Draw::kNobody;
     const Kind& kind = *kind_of_[absent];
     const std::size_t odds = kind_of_[partner]->kept.size() * kind.all;
     if (random_.below(odds + kind.kept.size() * kind_of_[partner]->all) >= odds) return Draw::kNobody;

@@ -1,4 +1,4 @@
-// An epoch, shrunk to a few thousand relays so that it is cheap to keep and to judge again. A small one stays whole.
+// An epoch, shrunk to a few thousand relays so that it is cheap to keep and to judge again. A small one is not sampled.
 //
 // Busy places are sampled, and quiet ones kept. A relay that is left out hands some of its pairs to a *stand-in*: one
 // that was kept, at its place, with its finding and a similar line. So every time is still one that was measured, and a

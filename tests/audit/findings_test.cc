@@ -96,7 +96,7 @@ TEST(Findings3, AVerifiedRowNeverContradictsItself) {
     EXPECT_LE(apart, finding.within_km);
     EXPECT_LE(apart, finding.estimate.value().radius_km);
     EXPECT_LE(finding.estimate.value().radius_km, apart + finding.within_km);
-    EXPECT_EQ(std::ranges::count(finding.countries, claim.country), 1);
+    EXPECT_EQ(std::ranges::count(finding.countries, claim.country), finding.basis < Basis::kOtherPlaces ? 0 : 1);
   }
 }
 

@@ -3,6 +3,7 @@
 // Where it verifies, and a safer choice may well be affordable, that is a known bug.
 #include <gtest/gtest.h>
 
+#include "audit/locate_region.h"
 #include "tests/audit/network.h"
 #include "tests/support/known_bug.h"
 
@@ -94,12 +95,13 @@ TEST_F(TwoWorlds, RelaysThatStayInAnUnwatchedTownOrMoveAway) {
   EXPECT_EQ(network.verified(town), 100);
 }
 
-// So in the second world its `countries` omits the true one.
+// So its `countries` must hold the true one of either world.
 TEST_F(TwoWorlds, ANewcomerThatTheOnlyWitnessesOfATownPlaceThere) {
   network.founders(20, kJohannesburg);
   const Relays newcomer = network.add(1, kJohannesburg);
   run({}, {network.after(abroad), kFrankfurt});
-  EXPECT_EQ(std::ranges::count(network.finding(newcomer).countries, kFrankfurt.country), 0);
+  for (const Claim& place : {kJohannesburg, kFrankfurt})
+    EXPECT_TRUE(leaves_possible(network.finding(newcomer).countries, place.country));
   EXPECT_EQ(network.finding(newcomer).basis, Basis::kOwnTown);
 }
 

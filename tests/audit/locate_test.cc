@@ -15,6 +15,8 @@ struct Locate : testing::Test {
     const Finding& finding = network.last.findings[relay];
     const Estimate estimate = finding.estimate.value();
     EXPECT_LE(distance(estimate.position, truth.position).value, estimate.radius_km);
+    const bool may_be_anywhere = finding.status == Status::kVerified && finding.basis < Basis::kOtherPlaces;
+    if (may_be_anywhere && finding.countries.empty()) return;
     EXPECT_THAT(finding.countries, Contains(truth.country));
   }
 
@@ -27,9 +29,10 @@ TEST_F(Locate, FindsHonestRelaysWithShortLists) {
     const Finding& finding = network.last.findings[relay];
     expect_covered(relay, network.subjects[relay].claim);
     EXPECT_LE(distance(finding.estimate.value().position, network.machines[relay].site).value, 25);
-    EXPECT_LE(finding.countries.size(), 6);
+    EXPECT_TRUE(finding.basis < Basis::kOtherPlaces || finding.countries.size() <= 6);
   }
-  EXPECT_EQ(network.finding(network.in(kReykjavik)).countries, std::vector{kReykjavik.country});
+  EXPECT_GE(network.finding(network.in(kFrankfurt)).basis, Basis::kOtherPlaces);
+  EXPECT_THAT(network.finding(network.in(kReykjavik)).countries, testing::IsEmpty());
 }
 
 TEST_F(Locate, DoesNotFollowAFalseClaim) {

@@ -1,4 +1,5 @@
 // What docs/verdict.md says must hold, in worlds, places and sizes that a seed draws.
+#include "audit/locate_region.h"
 #include "tests/audit/random_world.h"
 
 namespace driftway::rule4 {
@@ -56,6 +57,52 @@ TEST_P(FaultsAdmitNobody, ThatMoversFeignByIgnoringOutsiders) {
   const Relays movers = network.escorts(number(6, 9), kJohannesburg);
   ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
   EXPECT_EQ(network.most_verified(movers, 2, between(movers, outsiders, unanswered)), 0);
+}
+
+TEST_P(FaultsAdmitNobody, ThatSlowTheHonestWitnessesOfATown) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(15, 30), town);
+  network.escorts(number(5, 6), town);
+  network.run(3);
+  const Relays liars = network.hide(network.add(number(20, 40), town), kFrankfurt);
+  EXPECT_EQ(network.most_verified(liars, 3, out_of(honest, later_by(ms(20, 60)))), 0);
+}
+
+TEST_P(FaultsAdmitNobody, ThatSlowThoseWitnessesALittle) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(18, 24), town);
+  const Relays movers = first_of(network.escorts(number(60, 80), town), number(2, 3));
+  network.run(3);
+  const Tamper uplink = out_of(honest, later_by(12));
+  EXPECT_EQ(network.most_verified(movers, 2, uplink + between(honest, movers, later_by(ms(60, 150)))), 0);
+}
+
+TEST_P(FaultsAdmitNobody, ThatMoversFeignUnderTheFlagOfTheCountryNextDoor) {
+  constexpr Position kRome{419, 125};
+  network.founders(number(8, 14), {{'I', 'T'}, kRome});
+  const Relays movers = network.escorts(number(30, 60), {{'V', 'A'}, kRome});
+  ASSERT_EQ(network.least_verified(movers, 3), std::ssize(movers));
+  EXPECT_EQ(network.most_verified(network.hide(movers, kNewYork), 3, out_of(movers, later_by(ms(20, 40)))), 0);
+}
+
+// Each newcomer can then meet only a witness or two.
+TEST_P(FaultsAdmitNobody, ThatAFloodCausesByUsingUpTheWitnesses) {
+  network = Network(number(170, 200), network.routes);
+  const Claim town = one_of(kRemoteTowns);
+  network.founders(number(5, 7), town);
+  network.escorts(1, town);
+  network.run();
+  EXPECT_EQ(network.most_verified(network.hide(network.add(number(500, 590), town), kFrankfurt)), 0);
+}
+
+TEST_P(FaultsAdmitNobody, ThatEscortsFeignInTheHourWhenTheHonestGetSeats) {
+  const Claim town = one_of(kRemoteTowns);
+  const Relays honest = network.founders(number(15, 25), town);
+  network.escorts(number(50, 70), town);
+  network.run(3);
+  for (const std::uint32_t relay : honest) network.subjects[relay].standing.usual_ms = UINT8_MAX;
+  const Relays liars = network.hide(network.add(number(30, 60), town), kFrankfurt);
+  EXPECT_EQ(network.most_verified(liars, 2), 0);
 }
 
 struct SlanderWinsNothing : RandomWorld {};
@@ -158,6 +205,23 @@ TEST_P(SmallChangesAreNoMove, OfAProvidersUplink) {
   EXPECT_EQ(network.least_verified(provider, 3, out_of(provider, later_by(ms(5, 8)))), std::ssize(provider));
 }
 
+// A town nearby has always had a bad route to it.
+TEST_P(SmallChangesAreNoMove, OfAllOfATownsRoutes) {
+  const Relays beside = network.founders(number(20, 40), {kJohannesburg.country, {-262, 296}});
+  const Relays town = network.founders(number(80, 140), kJohannesburg);
+  const Tamper detour = between(first_of(beside, 12), town, later_by(ms(24, 32)));
+  ASSERT_EQ(network.least_verified(town, 3, detour), std::ssize(town));
+  EXPECT_EQ(network.least_verified(town, 4, detour + out_of(town, later_by(ms(6, 8)))), std::ssize(town));
+}
+
+TEST_P(SmallChangesAreNoMove, OfTheRoutesAcrossAnOcean) {
+  const Some america(
+      [&](std::uint32_t relay) { return network.subjects[relay].claim.position.longitude_tenths < -500; });
+  const Relays town = network.in(kNewYork);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(town, 4, out_of(america, later_by(ms(15, 30)))), std::ssize(town));
+}
+
 struct RefusalsEnd : RandomWorld {};
 INSTANTIATE_TEST_SUITE_P(Seed, RefusalsEnd, seeds());
 
@@ -172,6 +236,25 @@ TEST_P(RefusalsEnd, WithinThreeEpochsOfAQuarrelAtTheLaunch) {
   ASSERT_EQ(network.most_verified(town, 1, late + between(town, few, later_by(60))), 0);
   network.run(3, late);
   EXPECT_EQ(network.least_verified(town, 2, late), std::ssize(town));
+}
+
+struct RowsPromiseWhatIsKnown : RandomWorld {};
+INSTANTIATE_TEST_SUITE_P(Seed, RowsPromiseWhatIsKnown, seeds());
+
+TEST_P(RowsPromiseWhatIsKnown, OfLiarsWhoHoldATown) {
+  const Claim host = one_of(std::array{kFrankfurt, kLondon, kParis, kAmsterdam});
+  const Relays liars = network.liars(number(5, 20), kJohannesburg, host);
+  network.run(2);
+  for (const std::uint32_t liar : liars)
+    EXPECT_TRUE(leaves_possible(network.last.findings[liar].countries, host.country));
+}
+
+TEST_P(RowsPromiseWhatIsKnown, OfAClaimBesideATownThatNobodyElseProves) {
+  network.founders(number(10, 40), kJohannesburg);
+  network.run();
+  const Relays beside = network.add(1, {kJohannesburg.country, {-262, 292}});
+  ASSERT_EQ(network.least_verified(beside), 1);
+  EXPECT_EQ(network.finding(beside).basis, Basis::kOwnTown);
 }
 
 }  // namespace

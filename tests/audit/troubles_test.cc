@@ -147,8 +147,7 @@ TEST(Split, OfEveryTownIntoHalvesLeavesOverHalfVerified) {
   network.run(1, [](std::uint32_t from, std::uint32_t to, RoundTrip& time) {
     if (from / 50 == to / 50 && from % 2 != to % 2) unanswered(time);
   });
-  EXPECT_GE(network.verified(anybody()), 400);
-  KNOWN_BUG("even-split-takes-half-offline", network.verified(anybody()) >= 520);
+  EXPECT_GE(network.verified(anybody()), 520);
 }
 
 TEST(Split, OfTheWholeNetworkIntoHalvesLeavesOverHalfVerified) {

@@ -143,6 +143,65 @@ TEST(NewAddress, HasNoVoiceUntilItIsVerified) {
   EXPECT_EQ(network.verified(honest), 5);
 }
 
+TEST(Movers, WhoHideOfflineDoNotOutlastTheSeatsOfTheHonest) {
+  Network network(20, Network::kTypical);
+  const Relays honest = network.founders(20, kJohannesburg);
+  const Relays movers = network.escorts(30, kJohannesburg);
+  const Tamper left = between(movers, honest, later_by(160));
+  network.run(3);
+  network.run(6, left);
+  network.run(10, offline(movers) + slow_lines(honest, 100));
+  for (int epoch = 0; epoch < kOverADay; ++epoch) {
+    ASSERT_EQ(network.most_verified(movers, 1, left), 0);
+    ASSERT_GE(network.subjects[honest.front()].standing.seated, network.subjects[movers.front()].standing.seated);
+  }
+}
+
+TEST(Silence, OfAWeekEndsTheStandingOfAWitnessWhoseTownIsProved) {
+  Network network(2, Network::kTypical);
+  network.founders(20, kFrankfurt);
+  network.founders(10, kLuxembourg);
+  const Relays two = network.founders(2, kLuxembourg);
+  const Relays remote = network.founders(2, kJohannesburg);
+  network.run(3);
+  network.run(7 * 24, out_of(two, unanswered) + offline(remote));
+  EXPECT_FALSE(network.subjects[two.front()].standing.witness);
+  EXPECT_TRUE(network.subjects[remote.front()].standing.witness);
+}
+
+TEST(Restart, OfTwoMachinesOfTheLargestHubCostsOnlyTheirOwnRelays) {
+  Network network(0, Network::kTypical);
+  const Relays rest = network.founders(300, kFrankfurt);
+  const Relays first = network.founders(50, kFrankfurt);
+  const Relays second = network.founders(50, kFrankfurt);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(rest, 1, between(first, second, unanswered)), 300);
+}
+
+// Honest witnesses would report the same if all of their region had left.
+TEST(Slander, ThatSparesTheFarWorldDoesNotRefuseARegion) {
+  Network network(50, Network::kTypical);
+  const Some region = either(network.in(kNewYork), network.in(kMontreal));
+  const Relays honest = network.all();
+  for (const Claim& town : {kNewYork, kMontreal}) network.escorts(5, town);
+  network.run(3);
+  const auto verified = network.least_verified(region, 2, reports(network.after(honest), region, later_by(50)));
+  KNOWN_BUG("slander-that-spares-the-far-refuses-a-continent", verified >= 90);
+}
+
+// That is how a witness that version 2 refused is carried over.
+TEST(Founders, WhomAnOlderRuleRefusedAreVerifiedIfNewOnesWouldBe) {
+  Network network(20, Network::kTypical);
+  const Relays others = network.founders(60, kJohannesburg);
+  const Relays provider = network.founders(25, kJohannesburg);
+  const Tamper peering = between(first_of(others, 40), provider, later_by(18));
+  ASSERT_EQ(Network(network).least_verified(provider, 2, peering), 25);
+  for (const std::uint32_t relay : others) network.subjects[relay].standing.seated = true;
+  for (const std::uint32_t relay : provider) network.subjects[relay].standing.moved = true;
+  network.run(5, peering);
+  KNOWN_BUG("an-older-rules-refusal-lasts", network.verified(provider) == 25);
+}
+
 TEST(SmallNetwork, DoesNotLetItsOnlyCrowdSetTheUsualDissent) {
   Network network(9, Network::kTypical);
   network.founders(5, kJohannesburg);

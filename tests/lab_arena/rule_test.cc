@@ -114,7 +114,7 @@ TEST(Arena, ListsNoCountryBeyondWithinKm) {
   score({.family = "calm", .seed = 3'900'000, .relays = 2000}, {}, 0, [&](const Round& round) {
     for (const std::uint32_t relay : round.scenario.listed()) {
       const Finding& finding = round.findings[relay];
-      if (finding.basis == Basis::kNone) continue;
+      if (finding.basis < Basis::kOtherPlaces) continue;
       for (const Country country : finding.countries)
         beyond += reaches(round.scenario.claim(relay), {finding.within_km}, country) ? 0 : 1;
     }
