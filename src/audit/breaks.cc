@@ -21,6 +21,7 @@ struct BreakCount {
 struct KeptPairs {
   std::array<BreakCount, kDepths.size() + 1> at_home;  // Answers at each depth, and then silence too.
   std::int64_t peers_lead = 0;                         // Among the broken of those, of the neighbours who pass.
+  std::int64_t deep_lead = 0;                          // And of the deep or silent.
   BreakCount silent;
   BreakCount silent_in_reach;
   BreakCount silent_outside;
@@ -45,7 +46,11 @@ KeptPairs kept_pairs_of(const Hearing& hearing, std::uint32_t relay) {
     for (std::size_t depth = 0; depth < kDepths.size(); ++depth)
       kept.at_home[depth].add(rift > kDepths[depth] && timing.said != kSilence);
     kept.at_home.back().add(rift > kDepths.front());
-    if (rift > kDepths.front()) kept.peers_lead += hearing.passes[timing.partner] ? 1 : -1;
+    if (rift > kDepths.front()) {
+      const bool is_framed = hearing.changes.has_left[timing.partner];
+      kept.peers_lead += hearing.passes[timing.partner] || is_framed ? 1 : -1;
+      kept.deep_lead += rift > kDepths[1] ? 1 : -1;
+    }
   }
   return kept;
 }
@@ -82,7 +87,7 @@ std::vector<Breaks> find_breaks(const Hearing& hearing) {
   const Share loss = usual_rate([](const KeptPairs& own) { return own.silent; });
   for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
     const KeptPairs& own = kept[relay];
-    breaks[relay].with_peers = breaks[relay].at_home && own.peers_lead > 0;
+    breaks[relay].gravely = breaks[relay].at_home && own.peers_lead > 0 && own.deep_lead >= 0;
     breaks[relay].outside = own.outside.exceeds(kFaint);
     breaks[relay].shuns = is_unusual(own.silent.broken, own.silent.pairs * std::max(loss, kLeastRate)) &&
                           (own.silent_in_reach.exceeds(kBar) ||

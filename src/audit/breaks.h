@@ -7,10 +7,10 @@
 namespace driftway::rule4 {
 
 struct Breaks {
-  bool at_home = false;     // Too many pairs with steady neighbours have become slow or silent,
-  bool with_peers = false;  // and most of those neighbours pass.
-  bool outside = false;     // Over a third of its pairs with the outsiders of its region are far slower.
-  bool shuns = false;       // It has stopped answering unusually many of those, or of the towns around.
+  bool at_home = false;  // Too many pairs with steady neighbours have become slow or silent,
+  bool gravely = false;  // by over 30 ms, and most of those neighbours pass.
+  bool outside = false;  // Over a third of its pairs with the outsiders of its region are far slower.
+  bool shuns = false;    // It has stopped answering unusually many of those, or of the towns around.
 };
 
 std::vector<Breaks> find_breaks(const Hearing& hearing);  // By relay.

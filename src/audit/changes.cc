@@ -45,7 +45,7 @@ Ticks queue_of(const Evidence& evidence, std::uint32_t relay) {
     least = std::min(least, timing.told - timing.best);
     far += timing.km >= kFalseKm ? 1 : 0;
     if (timing.km >= kNextKm)
-      (timing.km < kRegionKm ? in_region : beyond).push_back(timing.told - std::max(timing.said, timing.best));
+      (timing.km < kFarKm ? in_region : beyond).push_back(timing.told - std::max(timing.said, timing.best));
   }
   const Ticks afar = beyond.size() < kChance ? 0 : scoring::quantile(std::move(beyond), 2).value();
   const Ticks mostly = std::min(afar, scoring::quantile(std::move(in_region), 2).value_or(afar));
@@ -140,6 +140,7 @@ Changes::Changes(const Evidence& evidence)
     for (std::uint32_t relay = 0; relay < evidence.size(); ++relay) {
       if (evidence.standing(relay).seated) kinds[relay] = shifts[relay].moved ? Kind::kMoved : Kind::kSteady;
       has_left[relay] = shifts[relay].moved && shifts[relay].deep;
+      denies_[relay] = shifts[relay].denies;
       shifted[relay] = shifts[relay].shifted;
     }
   };
@@ -173,7 +174,7 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
     deep.add(is_far_slower(timing.said, timing) ? kWhole : 0, voice);
     deep_by_own_word.add(is_far_slower(timing.told, timing) ? kWhole : 0, voice);
     if (timing.km < kRegionKm) in_region.add(slower ? kWhole : 0, kVoice);
-    if (timing.km >= kRegionKm) deep_afar.add(is_far_slower(timing.told, timing) ? kWhole : 0, kVoice);
+    if (timing.km >= kFarKm) deep_afar.add(is_far_slower(timing.told, timing) ? kWhole : 0, kVoice);
     if (timing.km < kRegionKm && (timing.abroad || evidence_.relays[relay].in_large_country))
       next_door.add(slower ? kWhole : 0, kVoice);
     if (timing.abroad) abroad.add(slower && timing.said != kSilence ? kWhole : 0, voice);
@@ -195,6 +196,7 @@ Changes::Shift Changes::shift_of(std::uint32_t relay) const {
   }
   const bool says_so = std::min(deep_by_own_word.share(), deep_afar.share()) > kShifted;
   shift.shifted = std::max(outside.share(), says_so ? deep_by_own_word.share() : 0);
+  shift.denies = kFew * deep_by_own_word.sum < deep.sum * kChance;
   shift.deep = deep.sum > times(outside.sum, kDeepShare) || is_untested || says_so;
   shift.moved = shift.shifted > (standing.moved ? kBar : kShifted) || is_untested ||
                 (outside.sum > 2 * kWhole * kVoice && shift_toward_a_rival(relay) > 2 * kShifted);

@@ -26,7 +26,10 @@ class Changes {
   CheckedVector<bool> in_outage;  // By town: more of its witnesses are offline than chance explains.
   CheckedVector<bool> is_bereft;  // By town: those could be all of its honest witnesses, and are not just one machine.
 
-  bool has_stayed(std::uint32_t relay) const { return kinds[relay] != Kind::kNew && !has_left[relay]; }
+  // A seat whose word on its neighbours counts. Others' reports alone cannot take that from it.
+  bool has_stayed(std::uint32_t relay) const {
+    return kinds[relay] != Kind::kNew && (!has_left[relay] || denies_[relay]);
+  }
   bool is_slower(Ticks time, const Timing& timing) const {
     return timing.has_past() && time > timing.best + timing.best / 32 + kShift + noise_[band_of(timing)];
   }
@@ -64,6 +67,7 @@ class Changes {
     Share shifted = 0;  // Of its kept pairs with other towns.
     bool moved = false;
     bool deep = false;
+    bool denies = false;  // Its own report shows hardly any of that.
     bool slow_abroad = false;
     bool same_abroad = false;
   };
@@ -78,6 +82,7 @@ class Changes {
   void find_faults(std::span<const Shift> shifts, bool of_seats);
 
   const Evidence& evidence_;
+  CheckedVector<bool> denies_ = CheckedVector<bool>(evidence_.size());
   CheckedVector<Ticks> queues_;  // By relay.
   CheckedVector<Ticks> delays_;  // By relay: what its fault adds, at most. It excuses no refused founder.
   Noise noise_;                  // What this epoch's congestion adds to most pairs.

@@ -184,6 +184,12 @@ class Objection {
            std::ssize(group.relays) > times(evidence_.size(), 2 * kColluders);
   }
 
+  // Towns that vouch for each other stand together, or a few who stop in each would cost a whole country.
+  bool is_left_alone(const Group& group, std::uint32_t town) {
+    const auto heed = [&](const Timing& timing) { return hearing_.heed_elsewhere(timing, {}); };
+    return hearing_.changes.is_bereft[town] && !other_towns_.watch(group.relays, heed);
+  }
+
   bool lacks_most(std::uint32_t town) const {
     std::int64_t lead = 0;
     for (const std::uint32_t relay : evidence_.towns.relays[town]) {
@@ -194,10 +200,10 @@ class Objection {
 
   // Those who would object cannot: all of the town's honest witnesses may be missing, or enough of those who cast an
   // earlier doubt are silenced.
-  bool lacks_objectors(const Group& group) const {
+  bool lacks_objectors(const Group& group) {
     if (group.relays.empty() || is_mostly_honest(group)) return false;
     const std::uint32_t town = evidence_.towns.town_of[group.relays.front()];
-    if (kinds_[group.relays.front()] == Kind::kNew ? lacks_most(town) : hearing_.changes.is_bereft[town]) return true;
+    if (kinds_[group.relays.front()] == Kind::kNew ? lacks_most(town) : is_left_alone(group, town)) return true;
     const auto was_refused = [&](std::uint32_t relay) { return evidence_.standing(relay).misses > 0; };
     if (2 * std::ranges::count_if(group.relays, was_refused) <= std::ssize(group.relays)) return false;
     std::int64_t accusers = 0;

@@ -42,7 +42,7 @@ Word OtherTowns::word_on(std::span<const std::uint32_t> relays, const Heed& heed
     if (changes_.kinds[relay] == Kind::kNew || !timing.has_past()) return;
     const bool is_excused = changes_.in_fault[relay];  // It still counts, or the few who are not would speak for all.
     if (!is_excused && changes_.is_set_aside(relay, timing)) return;
-    if (timing.km >= kRegionKm || cohorts_.is_anchor(cohorts_.cohort_of[timing.partner])) {
+    if (timing.km >= kFarKm || cohorts_.is_anchor(cohorts_.cohort_of[timing.partner])) {
       shift.add(!is_excused && changes_.is_slower(timing.said, timing) ? kWhole : 0, voice);
     }
   });

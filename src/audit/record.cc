@@ -143,7 +143,7 @@ bool has_own_trouble(const Hearing& hearing, std::uint32_t relay) {
     return true;
   Mean slower;
   for (const Timing& timing : hearing.evidence.timings_of(relay)) {
-    if (timing.heard && timing.has_past() && timing.km >= kRegionKm)
+    if (timing.heard && timing.has_past() && timing.km >= kFarKm)
       slower.add(hearing.changes.is_slower(timing.slower(), timing) ? kWhole : 0, kVoice);
   }
   return 2 * slower.share() > kWhole;

@@ -32,7 +32,7 @@ class Suspicion {
       town.unheard += seen.seated && seen.up && !hearing.is_heard(relay) ? 1 : 0;
       if (!hearing.passes[relay]) continue;
       town.seats += seen.seated ? 1 : 0;
-      town.broken += breaks_[relay].with_peers ? 1 : 0;
+      town.broken += breaks_[relay].gravely ? 1 : 0;
       (seen.seated ? town.gone : town.newcomers) += is_unsettled(relay) ? 1 : 0;
     }
   }
@@ -60,16 +60,17 @@ class Suspicion {
   // A break is mutual, so one with neighbours who are refused counts for less.
   int own_signs(std::uint32_t relay) const {
     const Breaks& breaks = breaks_[relay];
-    const Share slow = hearing_.has_arrived(relay) || changes_.kinds[relay] == Kind::kMoved ? slow_share_of(relay) : 0;
+    const bool has_changed = hearing_.has_arrived(relay) || changes_.kinds[relay] == Kind::kMoved || breaks.gravely;
+    const Share slow = has_changed ? slow_share_of(relay) : 0;
     if (slow >= 2 * kFaint) return 3;
-    if (breaks.shuns || has_only_friends_left(relay) || is_slow_to_all(relay)) return 2;
+    if (breaks.gravely || breaks.shuns || has_only_friends_left(relay) || is_slow_to_all(relay)) return 2;
     return breaks.at_home || slow > kFaint ? 1 : 0;
   }
 
   // A seat whose cohort is refused, or that is still quick with its cohort while others find it far slower.
   bool has_only_friends_left(std::uint32_t relay) const {
     if (!evidence_.relays[relay].seated || hearing_.cohorts.cohort_of[relay] == Cohorts::kNone) return false;
-    if (hearing_.charges.believed[relay] == 0 || breaks_[relay].with_peers) return true;
+    if (hearing_.charges.believed[relay] == 0) return true;
     const bool may_be_congested =
         evidence_.relays[relay].line > kShift && towns_[evidence_.towns.town_of[relay]].gone <= kChance;
     return (changes_.has_left[relay] || breaks_[relay].outside) && !hearing_.watched[relay] && !may_be_congested;
@@ -89,7 +90,8 @@ class Suspicion {
       return doubt.is_beside || doubt.is_in_crowd || changes_.in_outage[town] || towns_[town].is_muted() ? 1 : 0;
     }
     const bool has_changed = 2 * changes_.shifted[relay] > kShifted;
-    if (!doubt.doubted && !(has_changed && (doubt.is_beside || doubt.is_in_crowd))) return 0;
+    if (!doubt.doubted && !(has_changed && (doubt.is_beside || doubt.is_in_crowd || changes_.is_bereft[town])))
+      return 0;
     if (towns_[town].is_torn()) return 2;
     const bool is_clear = !doubt.is_accused && (doubt.is_backed || !has_changed) && own_signs(relay) == 0;
     return evidence_.relays[relay].seated && hearing_.watched[relay] && is_clear ? 0 : 1;

@@ -156,6 +156,8 @@ TEST(Countries, IncludeOneThatHasNoTownInTheRegion) {
     const Relays mistaken = network.founders(1, next_door);
     network.machines.back().site = place.position;
     EXPECT_EQ(network.least_verified(there), 3) << place.country.text();
+    network.drawn.panels.clear();  // As in a study, where a lone town's word gives a list too.
+    network.last = judge(network.model, network.subjects, network.drawn, network.measure(), network.epoch);
     EXPECT_EQ(std::ranges::count(network.finding(mistaken).countries, place.country), 1) << place.country.text();
   }
 }

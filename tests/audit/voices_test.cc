@@ -202,6 +202,49 @@ TEST(Founders, WhomAnOlderRuleRefusedAreVerifiedIfNewOnesWouldBe) {
   KNOWN_BUG("an-older-rules-refusal-lasts", network.verified(provider) == 25);
 }
 
+TEST(Outage, OfAFewInTownsThatVouchForEachOtherCostsTheRestNothing) {
+  Network network(40, {0, 50});
+  const Relays abroad = network.all();
+  for (const Claim& town : {kJohannesburg, Claim{{'Z', 'A'}, {-262, 296}}}) network.founders(60, town);
+  const Relays country = network.after(abroad);
+  network.run(3, slow_lines(country, 1));
+  EXPECT_EQ(network.least_verified(country, 2, slow_lines(country, 1) + offline(every(6, country))), 100);
+}
+
+TEST(Peering, ThatOneProviderLosesCostsNothingWhereTheNextTownVouches) {
+  Network network(80, {0, 50});
+  network.founders(60, {{'Z', 'A'}, {-262, 296}});
+  const Relays town = network.founders(80, kJohannesburg);
+  network.run(3);
+  EXPECT_EQ(network.least_verified(town, 2, between(first_of(town, 20), last_of(town, 60), later_by(20))), 80);
+}
+
+// They are just over 2,500 km from the town, and their own town's centre is just under.
+TEST(Boasters, AtTheEdgeOfItsRegionDoNotVoidATownsReports) {
+  Network network(80, Network::kTypical);
+  const Relays town = network.founders(10, kJohannesburg);
+  network.escorts(60, {{'C', 'D'}, {-39, 280}});
+  const Relays first = network.all();
+  for (const std::int16_t east : {279, 280, 281}) network.escorts(55, {{'C', 'D'}, {-36, east}});
+  network.run(3);
+  EXPECT_EQ(network.least_verified(town, 2, reports(network.after(first), town, scaled_to(65))), 10);
+}
+
+// Their friends are in other countries.
+TEST(Movers, AreRefusedThoughTheyFileNothingOrTheHonestAreFramed) {
+  Network network(60, {0, 30});
+  const Relays honest = network.founders(12, kJohannesburg);
+  const Relays movers = network.escorts(3, kJohannesburg);
+  for (const Claim& town : {Claim{{'M', 'Z'}, {-259, 326}}, Claim{{'B', 'W'}, {-250, 250}},
+                            Claim{{'L', 'S'}, {-293, 275}}, Claim{{'B', 'W'}, {-226, 271}}})
+    network.escorts(15, town);
+  const Relays friends = network.after(movers);
+  network.run(3);
+  const Tamper left = between(movers, honest, later_by(150));
+  EXPECT_EQ(Network(network).most_verified(movers, 2, left + reports(movers, anybody(), unasked)), 0);
+  EXPECT_EQ(network.most_verified(movers, 2, left + reports(friends, honest, later_by(30))), 0);
+}
+
 TEST(SmallNetwork, DoesNotLetItsOnlyCrowdSetTheUsualDissent) {
   Network network(9, Network::kTypical);
   network.founders(5, kJohannesburg);

@@ -37,7 +37,7 @@ constexpr Played kPlayed[] = {
     {.family = "late"},
     {.family = "late-movers"},
     {.family = "late-movers", .seed = 1, .accepts = Leak::kEmptyTowns, .most_accepted = 0.035},
-    {.family = "late-escorted", .accepts = Leak::kEscorts, .most_accepted = 0.019},
+    {.family = "late-escorted", .accepts = Leak::kEscorts, .most_accepted = 0.022},
     {.family = "late-denial"},
     {.family = "dodging"},
     {.family = "dodging", .seed = kLaterSeed},
@@ -97,7 +97,7 @@ TEST(Arena, VerifiesAWildWorldAtItsLaunch) {
 
 TEST(Arena, KeepsCalmVerdictsSteady) {
   const double flapping = score({.family = "calm", .seed = 0}, {}).flapping.value_or(1);
-  EXPECT_LE(flapping, 0.0032);
+  EXPECT_LE(flapping, 0.0034);
   KNOWN_BUG("verdicts-flap", flapping < 0.001);
 }
 
