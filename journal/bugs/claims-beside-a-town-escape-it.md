@@ -10,3 +10,7 @@ Status: limit
 
 The same reports come from an honest town whose route to its only neighbour takes 22 ms. Of the anchors' pairs that are 100 to 220 km apart, 6% are that slow.
 `TwoWorlds.ATownOnADetourFromItsOnlyNeighbourOrFarFounders` gives both worlds, and [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+
+## Under version 4
+
+Letting nearby towns object to shallower rifts was tried. It helped against this attack, and admitted more in the usual families. [The attempts](../rule-4-founders.md) have the figures.

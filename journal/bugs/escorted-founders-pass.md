@@ -7,3 +7,7 @@ Known issue: Far liars are verified | They are founders, and colluders also have
 - **How it shows.** `escorted` accepts up to 68% of the false claims.
 - **Why it is no limit.** For a host just over 1,000 km from a remote town [no rule can tell](escorts-vouch-for-far-machines.md). That has not been shown for farther hosts.
 - **Test.** `Arena/BuiltIn.IsAsAccurateAsPromisedButForKnownBugs`.
+
+## Under version 4
+
+Five ways to hold escorted founders to more were tried. Each cost about as many of the honest as it refused liars, or more. [The attempts](../rule-4-founders.md) have the figures.

@@ -12,3 +12,7 @@ Status: limit
 The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.SixLiarsOrTwoTownsThatProveEachOther` gives two worlds with the same reports, and no liar of either is proven. The two towns are verified.
 [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+
+## Under version 4
+
+Asking for a chain of proof from the middle of the network was tried. It cost four points of the honest with no attacker. [The attempts](../rule-4-founders.md) have the figures.

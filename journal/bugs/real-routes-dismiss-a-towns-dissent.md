@@ -16,3 +16,7 @@ Where the rift is deep, both parties are now refused (`TwoWorlds.FarDissentersOr
 In the first epoch that is a limit, since a provider with a slow uplink gives the same reports (`TwoWorlds.AProviderWithASlowUplinkOrATownThatFoundersAtAHubClaim`).
 A flood that sleeps until a fault can no longer refute that fault, since only seats count for seats (`LongFault.ThatSparesOneWitnessDoesNotLeaveTheTownToAFlood`).
 It has not been shown to be a limit for the arena's `thin` on seed 0, where nine liars in Ohio take Costa Rica from twelve honest witnesses. Refusing both would have cost no more.
+
+## Under version 4
+
+That case of `thin` is now safe. In a town of under 200 that nobody watches, only dissenters who are plainly late excuse a deep rift. Liars still win against those. `Founders.AtAHubDoNotTakeATownByLookingQuickerFromAbroad` shows both. [The attempts](../rule-4-founders.md) have the figures.

@@ -14,3 +14,7 @@ The above is about version 2, whose tests are gone.
 No rule can tell: `TwoWorlds.AFewWhoDisputeEveryTownOrAFloodBehindThem` gives two worlds with the same reports, and no liar of either is proven. The flood is verified.
 At 92df7b7e, among 8,700 relays, 600 such helpers let 700 liars take Johannesburg from 30 honest witnesses, though not from 50.
 [accuracy.md](../../docs/accuracy.md#what-no-rule-can-tell) states the limit.
+
+## Under version 4
+
+Taking the allowance from small unwatched towns was tried. It helped on the second generator, and did harm in wild worlds and thin launches. [The attempts](../rule-4-founders.md) have the figures.

@@ -7,3 +7,7 @@ Known issue: Far liars are verified | They have several hosts, or one with a ver
 - **How it shows.** `anycast` accepts up to 18% of the false claims, `quick` 16% and `poison` 2%. None of them is proven.
 - **Why it is no limit.** For a host that beats the fastest curve [no rule can tell](lucky-hosts-beat-the-model.md). It has not been shown that all of these do.
 - **Test.** `Arena/BuiltIn.IsAsAccurateAsPromisedButForKnownBugs`.
+
+## Under version 4
+
+Other towns' proof counts for less for founders, and less again after a refusal. That gains little, and `anycast` founders still pass. [The attempts](../rule-4-founders.md) have the figures.
