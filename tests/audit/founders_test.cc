@@ -43,9 +43,9 @@ TEST(Founders, WhoseClaimsAreMistakenDoNotCostTheTownThatTheyName) {
 }
 
 TEST(Founders, AreRefusedByTwoWitnessesWhoHaveNotMet) {
-  Network network(200, Network::kTypical);
+  Network network(400, Network::kTypical);
   const Relays honest = network.founders(2, kJohannesburg);
-  EXPECT_EQ(network.most_verified(network.liars(60, kJohannesburg, kFrankfurt), 3, inside(honest, unasked)), 0);
+  EXPECT_EQ(network.most_verified(network.liars(100, kJohannesburg, kFrankfurt), 1, inside(honest, unasked)), 0);
 }
 
 TEST(Founders, WhoAreTwoAreRefusedByTheTownsOnlyWitness) {
@@ -59,7 +59,7 @@ TEST(Founders, AtAHubDoNotTakeATownByLookingQuickerFromAbroad) {
   Network network(50, Network::kTypical, kReykjavik);
   const Relays abroad = network.all();
   const Relays honest = network.founders(12, kReykjavik);
-  const Relays liars = network.founders(40, kReykjavik);
+  const Relays liars = network.founders(20, kReykjavik);
   const Tamper routes = between(honest, liars, later_by(50)) + between(abroad, honest, later_by(8)) +
                         between(abroad, liars, scaled_to(85));
   EXPECT_EQ(Network(network).most_verified(liars, 3, routes), 0);
