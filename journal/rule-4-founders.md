@@ -5,7 +5,14 @@ A model did this. Pairs are % verified / % accepted. [accuracy.md](../docs/accur
 ## The problem
 
 Nearly all accepted liars were founders. The goal was 96 / 1.5 in the usual families, and 93.5 / 2 in wild worlds.
-**The changes here cut the accepted founders by a third or more, and verify hardly more of the honest.** Most options only traded one error for the other.
+**That goal is missed. On unseen seeds the changes here accept a fifth to a quarter fewer false claims, and verify slightly fewer of the honest.** Most options only traded one error for the other.
+
+| All usual families, ten seeds from 4200000 | Kind | Wild |
+|---|---|---|
+| Just before these changes | 95.5 / 1.1 | 91.4 / 1.8 |
+| Just after | 95.4 / 0.8 | 91.0 / 1.4 |
+
+Those seeds have few bad cases, so the accepted share was within the goal before. The tuning seeds had shown a small gain in verified relays, which did not carry over.
 
 We tagged each wrong verdict of the first epoch with its step, on up to 36 seeds from 100. *Kind* and *wild* are the seven usual families with lying founders.
 *Second* is fourteen attacks of the second generator, on its seeds 1 to 4. We compared options on those, so they are no longer unseen.
