@@ -225,7 +225,8 @@ TEST(Boasters, AtTheEdgeOfItsRegionDoNotVoidATownsReports) {
   const Relays town = network.founders(10, kJohannesburg);
   network.escorts(60, {{'C', 'D'}, {-39, 280}});
   const Relays first = network.all();
-  for (const std::int16_t east : {279, 280, 281}) network.escorts(55, {{'C', 'D'}, {-36, east}});
+  for (const std::int16_t east : std::to_array<std::int16_t>({279, 280, 281}))
+    network.escorts(55, {{'C', 'D'}, {-36, east}});
   network.run(3);
   EXPECT_EQ(network.least_verified(town, 2, reports(network.after(first), town, scaled_to(65))), 10);
 }
