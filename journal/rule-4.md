@@ -123,3 +123,6 @@ The new family `steps` earns seats with lies of under 1,000 km. It accepted 1.7%
 We found nothing that separates those, slow lines, or movers from a town with no honest witness, from their honest twins.
 
 `Objection::holds_against` is now `Suspicion`, a sum of points. `Court` did not get simpler.
+
+On ten unseen seeds, with the founders' new trial, the usual families went from version 3's 95.5 / 1.8 to 95.5 / 0.8. The running network went from 95.3 / 5.0 to 94.8 / 3.5, and wild worlds from 92.4 / 2.1 to 91.3 / 1.4.
+So `blackout` (11.0 accepted), `trickle` (7.2) and `stay-behind` (2.4) still miss the promise, and we did not trace those cases.

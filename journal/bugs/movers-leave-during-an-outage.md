@@ -7,4 +7,5 @@ Status: fixed
 - **Fix.** A town that lacks unusually many seats, of more than one room, is in doubt. Other towns must prove its relays.
 - **Cost.** The survivors of such an outage in a remote town are unverified while it lasts, for a day at most.
 - **Left.** Honest witnesses who are under four, share a room, or are no more than chance takes from so large a town [are not missed](thinly-watched-towns-are-taken.md).
+- **Also left.** Movers whose towns vouch for each other. On unseen seeds `blackout` still accepts 11.0%, where version 3 has 14.8%.
 - **Tests.** `FaultsAdmitNobody.ThatBeginJustAsMoversLeave`, `TwoWorlds.TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage`
