@@ -34,3 +34,91 @@ Each is the cost of a fix, and not a wrong test put right.
 | The simulator's check of outside senders' reports | Its author calls it looser. Nobody else has judged it. |
 | The simulator's sweep | A switch to version 4 where colluders could hold over f seats of its committee, which is outside the promises. Five seeds of 400 passed only after this change and that to `close_is_due_at`. |
 | `Following.AWriterThatNeverEndsItsLastLineCanBan` | That such a writer can ban its last rows, which is what a cut looks like |
+
+## With the second set of fixes
+
+These are the changes from 34a1c93e to 2a11a71a. A model that wrote none of them judged them by reading, and ran nothing. Tests that are new in that range are not judged, though some were changed again within it.
+
+### As strict, or stricter
+
+| Test | Change, and why it is no looser |
+|---|---|
+| `NewAddress.HasNoVoiceUntilItIsVerified` | An expected failure is now an assertion, on the same input. |
+| `Split.OfEveryTownIntoHalvesLeavesOverHalfVerified` | Likewise. It demands 520 verified, where it demanded 400. |
+| `TwoWorlds.TheSurvivorsOfATownOrMoversWhoLeaveDuringItsOutage` | Likewise. All 120 must also be verified after the outage. |
+| `TwoWorlds.AHostThatMostPartnersSkippedOrOneThatOnlyItsFriendsTimed` | Likewise. It names the reason for the refusal. |
+| `CatchingUp.ASmallAddressFamilyDoesNotVouchForANodeThatRestartedOnASlowClock` | Likewise. It checks throughout two epochs, not at two moments. |
+| `Tickets.StayWithARunningNodeBesideTwoOtherMachines` | Likewise, on six seeds in place of one. |
+| `faults.addresses.all_move_to_different_ports_without_a_seed` | Likewise. The former port must also be given up. |
+| `faults.choice.a_list_is_withdrawn_though_its_hook_or_a_script_has_edited_it` | Likewise, with nine kinds of edit in place of one. For its time limit, see below. |
+| `RefreshTest.OnASlowLineJunkThatLeadsDoesNotCrowdOutTheOnlyHonestSource` | It demands a valid verdict within the default time, not 15 minutes. That was the demand of `OnASlowLineJunkDoesNotUseUpTheDefaultTime`, which is gone. The bug's expected failure has a harder input. |
+| The arena's `thin` | At most 1% accepted, where it was 7%. It is no longer an expected failure for that figure. |
+| The arena's `small`, accepted | At most 25.3%, where it was 55.3%. For its verified share, see below. |
+| `BeaconSizes.AllWork` | It was disabled. It now runs every size. |
+| `FalseOffers.DoNotKeepMembersFromAskingTheLeader`, `Wait.WithheldDealingsHoldUpNoHonestLeader` | Honest leaders keep their 3 s and 2 s. Colluders' epochs were skipped, and are now bounded too. |
+| The simulator's excuse for a pause | With tickets, a seat counts only if a fault really took its ticket. |
+| The simulator's `close_is_due_at` | One slow clock excused a late close. Now a quorum must be impossible without a slow clock. |
+| The simulator's excuse for an outside sender's report | It holds only if the node synced no report in that epoch or later. |
+| The simulator's attackers | They moved to `lab/tricks`. The 22 tricks and their draws are the same. |
+| `lab/sim/plant_bugs.py` | Six patterns follow the code. Three bugs are added, and none is removed. |
+| Tests that ended a doubt with `--moved`, in `lab_sim`, `faults.store`, `faults.inheritance`, `DataFolder` and `outside/upkeep.py` | They use `--never-restored`, with the same assertions. New checks demand that `--moved` ends no doubt. |
+| `Movers.AreRefusedByEightWithSlowRoutesAbroadThoughAllCollude` | The town starts with seats, since so many founders are now refused. Over 1,300 movers must still pass before they move, and none after. |
+| `faults.fleet.a_loss_that_ends_while_watch_is_stopped_is_told_unless_it_is_forged` | With forged files it demanded silence. It now demands exactly a loss with the reason `in-a-missed-verdict`, and a return. The forged file must still be refused. |
+| `faults.directory_feed.a_request_from_a_fast_clock_does_not_come_due` | The record has a new name. The ban must also hold for a new output file. |
+| `TorChoice.PutsNoTextOfARelaysIntoATorrcAndNeverAnEmptyList` | It is still an exact match, with one more line. |
+| `Forms.AListHasEachSetAsRunsOrBitsWhicheverIsShorter`, `tests/log/chain.h` | The same bytes are pinned as version 3's form. A new test pins version 4's. |
+| `largest_messages_test.cc` | The longest list has the costliest slots. The limits are the same. |
+| `Pairs.RememberSecretsButTakeEachEpochsOwnKeys`, `Pairs.RememberOnlySoMany`, the `probes` fuzzer, `RenewalTest`, `Unlisting.OfATownsWitnessesDoesNotEraseTheirDissent` | Only calls or fixtures changed. |
+| `Directory.ListsAnEntryOnlyWithItsKeyAndAddress`, `operator/history_test.py`, `operator/install_test.py` | Each has one more case or assertion. |
+
+### Looser
+
+| Test | What it no longer demands, with old and new figures |
+|---|---|
+| `Outage.OfMostOfATownKeepsTheLivingRefusedForADayAtMost` | The 50 survivors had to be verified in the next epoch. They may now be refused for 27 epochs first. The old test passed, so this is a regression that the test now accepts. |
+| `Restart.AfterANeighboursStopCostsTheRestOfTheTownNothing` | Its input was eased as it became an assertion. The six that stop had a town's usual times, and are now 0.1 ms apart. The new outage rule exempts just such relays, under 0.8 ms. Its last check passed on the old input, and no longer covers it. |
+| The arena's `small`, verified | At least 95% became 90.3%. A promise that held is now an expected failure. |
+| The arena's `late-escorted` | At most 1.1% accepted became 2.2%. |
+| The arena's `shunning` | At least 89.7% verified became 89.5%. |
+| `Arena.KeepsCalmVerdictsSteady` | At most 0.31% flapping became 0.34%. |
+| The simulator's seeds, `run_trial` | Every violation failed a seed. Now none does, of any kind, once a switch of rules has given over f seats to colluders with over 15% of the roster. It is only counted. Such shapes stopped at version 3 before, and were fully checked. In return they now reach version 4. |
+| The simulator's `has_lost_sight_of` | The excuse for holding back a key came from the reference log. It now comes from the node's own disk, and also covers a node ahead of the reference. |
+| `Tickets.StayWithANodeWithoutSeatsBesideItsFreshImage` | The expected failure asked that no original lack its ticket after six epochs. An original may now lack it in every second epoch of 12. A new test demands that no seat is lost. |
+| `PeersTest.WhileItProbesANodeServesLessThanAThinLineCarriesAndACrowdStarvesNoRelay` | The expected failure of under 250 KB/s is deleted, and 650 KB/s remains. Its replacement asks that a modelled line of 2 Mbit/s be free for over 480 s of 3,600. |
+| `Unlisted.IdsThatWereDroppedLeaveTheRosterAfterADay` | The expected failure asked for 17 relays after 12 epochs. The test now asserts 20, the figure that was the bug. `ReplacedIds.*` bound the operator's share of the draws instead, from 35% to 15%. |
+| `LostTickets.OfSoundFoldersThatPassForCopiesStopNothing` | This expected failure is deleted. Three doubted folders of seven still pause the log. `RenumberedStore.*` demand that a remount raises no doubt on two of three kinds of file system. The test for `chown` skips where inodes have no generations. |
+| `Locate.*`, `Findings3.AVerifiedRowNeverContradictsItself` | Every verified relay needed its true country in its list, and an honest one at most six countries. Under `other-places` the list is now empty. Reykjavik's was exactly Iceland. |
+| `TwoWorlds.ANewcomerThatTheOnlyWitnessesOfATownPlaceThere` | It pinned a list that omits the true country. It now asks that both countries stay possible, which an empty list meets. |
+| `Countries.IncludeOneThatHasNoTownInTheRegion` | It checked a network's verdict. It now checks only a study's, without panels. |
+| `Arena.ListsNoCountryBeyondWithinKm` | It skips rows under `other-places`, where it skipped only those without a basis. Nothing is lost while their lists are empty. |
+| `faults.choice.a_list_is_withdrawn_though_its_hook_or_a_script_has_edited_it` | The expected failure allowed 3 s for the withdrawal. The test now waits up to 120 s. |
+| `faults.proxies.a_torrc_is_not_fetched_through_what_may_be_the_tor_that_reads_it` | `--follow` for exits through 127.0.0.1 had to be refused, and is now allowed. Two other cases must be refused, and a new test with real Tors covers the allowed one. |
+| `operator/fetch_test.py`, the renewal | The proxy was asked for the three named hosts alone. It is now asked for the founders' mirrors too. It is still an exact match. |
+| `outside/route_promises.py` | All nodes had to tell the same alarms. Now only nodes of one release must. |
+| `outside/client_promises.py` | `watch` had to give the verdict's reason. It may now give `in-a-missed-verdict` for an epoch that it says it missed. The status must still match. |
+| `Schedule3.AStandingIsSmall` | At most 172 bytes became 174. |
+
+### The accuracy figures
+
+No change to the lab makes them easier. `lab/arena`, `lab/holdout`, `lab/history`, the `Makefile` and `.ci` are unchanged.
+`lab/world` gains one attack family, `steps`, and the other families draw the same cases as before. It joins the group `sly`, so that group's averages cannot be compared with earlier ones.
+The table in docs/accuracy.md moved from seed 4100000 to 4200000. Its usual families fell from 3.0% accepted to 0.8%, but version 3 also fell, from 3.0% to 1.8%. So about half of that gain is the seeds'. For attacks on a running network the new seeds are harder.
+
+### Statuses in journal/bugs
+
+| Record | Change | Judgement |
+|---|---|---|
+| `countries-can-omit-the-true-one` | `limit` to `fixed` | Wrong. Its own text says that `radius_km` still rests on the town, and that lying towns which prove each other still get a short list. Only one case is mended, by giving no list. |
+| `short-epochs-fill-a-large-nodes-line` | New `limit` | Not shown impossible. It names a mend that was not built. It should be `open`. |
+| `requests-fill-the-thinnest-lines` | `open` to `fixed` | Only eased. A line of 2 Mbit/s can still be full for most of the hour, and one under 1.5 Mbit/s for all of it. No real line was tried. |
+| `a-restart-after-a-neighbours-stop-refuses-the-town` | `open` to `fixed` | Fixed for one machine, as the record words it, but shown only on the eased input. If the stopped relays share no room, the town can now be refused for up to a day. |
+| `movers-leave-during-an-outage` | `open` to `fixed` | Wrong. Its test passes, but on unseen seeds `blackout` still accepts 11.0%, and 61% at worst. Version 3 accepts 14.8%. docs/accuracy.md lists this attack as one that breaks the promise. It should be `open`. |
+| `dropped-ids-swell-the-roster` | `open` to `fixed` | The harms that it lists are mended under version 4. The roster still swells, as its title says. |
+| `two-extra-machines-take-seats` | `open` to `fixed` | Fixed in part. By its own text the same race remains after a stall, and that is not shown impossible. |
+| `clone-of-a-seatless-node-takes-its-seat`, `sound-folders-pass-for-copies` | `open` to `fixed` | Fair, though neither old test passes. Each has a real mend, and the node cannot tell the remaining cases apart. |
+| `a-new-address-keeps-its-voice`, `different-new-ports-need-a-seed`, `slow-clock-on-an-ipv6-island-serves-old-latest` | `open` to `fixed` | Right. Each expected failure became an assertion on the same input. |
+
+### What was done about that
+
+The restart test's old input is back beside the new, and passes. The outage test has its old demand back, as [an open bug](bugs/an-outage-refuses-the-survivors.md). `requests-fill-the-thinnest-lines` is open again with its old expected failure, and `countries-can-omit-the-true-one` is a limit again.
+`movers-leave-during-an-outage` is open again too, with a case of `blackout`. The arena's four looser bounds stand, as do the other statuses.

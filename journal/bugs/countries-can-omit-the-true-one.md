@@ -1,6 +1,6 @@
 # countries and radius_km can leave out the true place
 
-Status: fixed
+Status: limit
 
 - **Known from the project's own records.** It was missing for 0.13% of liars, under an older rule.
 - **Cause.** They rest on the believed witnesses, and colluders who hold a town are believed.

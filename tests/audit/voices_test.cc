@@ -264,6 +264,17 @@ TEST(Probation, BeginsAgainAfterAnEpochOffline) {
 }
 
 // The restarted machine has forgotten its answers from the one that stopped.
+TEST(Restart, AfterSixSeparateMachinesHaveStoppedCostsTheRestOfTheTownNothing) {
+  Network network(3, Network::kTypical);
+  const Relays rest = network.founders(60, kJohannesburg);
+  const Relays stopped = network.founders(6, kJohannesburg);
+  const Relays restarted = network.founders(6, kJohannesburg);
+  network.run(3);
+  network.run(1, reports(restarted, stopped, unanswered) + reports(stopped, anybody(), unasked));
+  EXPECT_EQ(network.verified(rest), 60);
+  EXPECT_EQ(network.least_verified(rest, 2, offline(stopped)), 60);
+}
+
 TEST(Restart, AfterANeighboursStopCostsTheRestOfTheTownNothing) {
   Network network(3, Network::kTypical);
   const Relays rest = network.founders(60, kJohannesburg);

@@ -88,6 +88,12 @@ TEST(Arena, KeepsALongSiegeOut) {
   KNOWN_BUG("escorts-carry-newcomers-in", result.accepted <= kMostFalseAccepted);
 }
 
+TEST(Arena, KeepsLiarsOutOfATownWhoseWitnessesAreDown) {
+  const Score result = score({.family = "blackout", .seed = 10}, {});
+  EXPECT_LE(result.accepted, 0.108);
+  KNOWN_BUG("movers-leave-during-an-outage", result.accepted <= kMostFalseAccepted);
+}
+
 TEST(Arena, VerifiesAWildWorldAtItsLaunch) {
   const Settings wild{{"world", "wild"}, {"routes", "drawn"}};
   const Score result = score({.family = "calm", .seed = 0, .settings = wild}, {});

@@ -310,6 +310,7 @@ TEST_F(PeersTest, WhileItProbesANodeServesLessThanAThinLineCarriesAndACrowdStarv
   }
   EXPECT_LT(served / kSeconds, 650'000);
   EXPECT_GT(to_relay, served / 3);
+  KNOWN_BUG("requests-fill-the-thinnest-lines", served / kSeconds < 250'000);  // A line of 2 Mbit/s.
 }
 
 // Each pair has a turn in every four minutes. The line has 2 Mbit/s, of which a flood of gossip takes its ration.
