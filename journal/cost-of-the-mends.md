@@ -17,3 +17,17 @@ driftway-lab run --relays 3000 --nodes 16 --epochs 1 --epoch-seconds 30 --warm-u
 | | CPU | | 7% more |
 
 The second run was short of CPU, and five of its six runs missed the promise. [Late probes](bugs/busy-machines-report-nothing.md) are the likely cause. Its waits were not kept.
+
+## With the second set of mends, at 6a7f4dfe
+
+The larger run had epochs of 60 s, so that it was not short of CPU.
+
+| Run | Figure | 6fb40cba | With the mends |
+|---|---|---|---|
+| 9,000 relays, 100 nodes | The slowest node served after | 1.62 to 1.83 s | 1.63 to 1.72 s |
+| | CPU for a node | | 16% more |
+| | Verified | 97.5 to 97.7% | 96.9 to 97.1% |
+| | Accepted | 0.3% | 0.3 to 0.6% |
+| 3,000 relays, 16 nodes | The wait | | The same |
+| | Verified | 96.9 to 97.1% | 95.4% |
+| | Accepted | 0.4 to 0.9% | None |

@@ -3,18 +3,28 @@
 import math
 import struct
 from collections import Counter, defaultdict
+from itertools import accumulate
 
 import verify
 from route_promises import answers, times_in
 from sealed import Sealed, parsed
 
 STAGES = {"open": 0, "closed": 1, "decided": 2}
+LONG_TAGS = b"\x81\0"
 
 
 def shortest(r: verify.Reader) -> list[int]:
     if r.unsigned(1) == 0:
         return r.runs()
     return [8 * at + bit for at, byte in enumerate(r.counted()) for bit in range(8) if byte >> bit & 1]
+
+
+def change_names(r: verify.Reader, has_long_tags: bool) -> list[tuple[int, bytes]]:
+    """Each is a slot and a tag. Beside version 4's long tags, a slot is written as the step from the last."""
+    if not has_long_tags:
+        return r.many(lambda r: (r.unsigned(), r.raw(8)))
+    names = r.many(lambda r: (r.count(), r.raw(16)))
+    return list(zip(accumulate(step for step, _ in names), (tag for _, tag in names), strict=True))
 
 
 def partners_in(report: bytes) -> int:
@@ -50,7 +60,7 @@ def blocks(log: Sealed) -> None:
         for part in block.lists.values():
             r = verify.Reader(part[10:])
             tickets.update([shortest(r) for _ in range(3)][2])
-            changes.update(r.many(lambda r: (r.unsigned(), r.unsigned(8))))
+            changes.update(change_names(r, has_long_tags=part[8:10] == LONG_TAGS))
         named = {slot for slot, count in tickets.items() if count > (seats - 1) // 3}
         reclaims = {slot for slot, part in block.nonces.items() if part[0] % 4 == 3}
         expect(
