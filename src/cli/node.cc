@@ -9,6 +9,7 @@
 #include "cli/free_ports.h"
 #include "cli/operator_commands.h"
 #include "config/node_files.h"
+#include "node/data_folder.h"
 #include "node/descriptors.h"
 #include "node/directory_thread.h"
 #include "node/logging.h"
@@ -64,6 +65,8 @@ void run_node_command(const NodeOptions& options) {
   log_to_standard_error();
 
   const NodeConfig config = read_config(options.config);
+  // Whatever stops this start, the service's next one must not vote on a snapshot.
+  if (options.recover) note_recovery(config.data);
   // A slip in a key file would otherwise show only after --new has been used up.
   read_keys_of(config);
   for (const RelayConfig& relay : config.relays) {

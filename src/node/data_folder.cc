@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <fstream>
-
 #include "base/random.h"
 #include "config/node_files.h"
 #include "log/memory_archive.h"
@@ -12,6 +10,8 @@
 
 namespace driftway {
 namespace {
+
+constexpr std::string_view kRecoveryIsStillOwed = "The recovery has not begun, so the next start needs --recover too";
 
 void check_resumption_of(const Archive& archive, const std::filesystem::path& folder, const Network& network) try {
   check_network_of(archive, folder, network);
@@ -47,10 +47,22 @@ void check_network_of(const Archive& archive, const std::filesystem::path& folde
   }
 }
 
+void note_recovery(const std::filesystem::path& folder) try {
+  if (store_exists(folder)) note_doubt(folder);
+} catch (const Error& cause) {
+  throw Error("{}. {}", cause.what(), kRecoveryIsStillOwed);
+}
+
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys) try {
-  if (origin == Origin::kRecovered && store_exists(folder)) set_aside_if_damaged(folder, network);
+  if (origin == Origin::kRecovered && store_exists(folder)) {
+    note_doubt(folder);
+    set_aside_if_damaged(folder, network);
+  }
   const bool existed = store_exists(folder);
+  if (!existed && origin != Origin::kRecovered && has_note_of_doubt(folder)) {
+    throw Error("the recovery of {} was interrupted: start the node once more with --recover", folder.string());
+  }
   if (!existed && origin != Origin::kNew && origin != Origin::kRecovered) {
     throw Error(
         "{} holds no store. If this node's keys have never run on this genesis, as after a relaunch, start it once "
@@ -63,28 +75,36 @@ std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, con
     throw Error("{} already holds a store: start the node without --new", folder.string());
   }
   if (!existed) create_store(folder, prepare_store(network, MemoryArchive(), *origin, system_entropy(), keys));
+  if (origin == Origin::kNew) {  // A main file that counts no commit would pass for whole if it were copied alone.
+    const std::unique_ptr<Store> fresh = open_store(folder);
+    fresh->commit(std::array{Write{{Table::kHead}, fresh->get({Table::kHead})}});
+  }
 
+  if (origin.value_or(Origin::kMoved) == Origin::kMoved && has_note_of_doubt(folder)) origin = Origin::kDoubted;
   const bool recovers = existed && origin == Origin::kRecovered;
-  const std::filesystem::path unrecorded_doubt = folder / "doubted";
-  if (origin.value_or(Origin::kMoved) == Origin::kMoved && exists(unrecorded_doubt)) origin = Origin::kDoubted;
   std::unique_ptr<Store> store;
   try {
     store = open_store(folder, recovers ? LostWrites::kAccept : LostWrites::kRefuse,
                        origin ? Copies::kAccept : Copies::kRefuse);
-  } catch (const Copied& doubt) {
-    if (!keys.empty()) spdlog::warn("{}. {}", doubt.what(), kWhatADoubtCosts);
-    // This start may fail before its commit, and the folder then be moved. An empty file fits even a full disk.
-    std::ofstream(unrecorded_doubt).close();
+  } catch (const Copied&) {
+    note_doubt(folder);
     origin = Origin::kDoubted;
     store = open_store(folder, LostWrites::kRefuse, Copies::kAccept);
   }
   check_resumption_of(*store, folder, network);
+  if (origin && origin != Origin::kRecovered && was_rolled_back(folder)) {
+    spdlog::warn("{} is a restored backup, since its stamp counts more commits. The node goes on as with --recover",
+                 folder.string());
+    origin = Origin::kRecovered;
+  } else if (origin == Origin::kDoubted && !keys.empty()) {
+    spdlog::warn("{} may be a copy or a restored backup. {}", folder.string(), kWhatADoubtCosts);
+  }
   if (existed && origin) store->commit(prepare_store(network, *store, *origin, system_entropy()));
-  std::filesystem::remove(unrecorded_doubt);
+  remove_note_of_doubt(folder);
   return store;
 } catch (const Error& cause) {
   if (origin != Origin::kRecovered || keys.empty()) throw;
-  throw Error("{}. The recovery has not begun, so the next start needs --recover too", cause.what());
+  throw Error("{}. {}", cause.what(), kRecoveryIsStillOwed);
 }
 
 std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network,

@@ -17,11 +17,14 @@ inline constexpr std::string_view kWhatADoubtCosts =
 // its votes. kNew makes one for `keys`, and refuses if there is one. kRecovered makes one or takes what is there,
 // setting a damaged one aside, and the node then abstains until its lost votes cannot matter. kMoved takes a copy
 // as it is, and kVouched also ends every doubt. A folder that may be a copy, and has no `origin`, is opened as
-// kDoubted.
+// kDoubted. One that is proven to be a backup is opened as kRecovered, whatever `origin` says.
 std::unique_ptr<Store> open_data_folder(const std::filesystem::path& folder, const Network& network,
                                         std::optional<Origin> origin, const std::set<PublicKey>& keys = {});
 
-// The same for a node's settings.
+// Keeps any store in `folder` from voting, until a start has committed its recovery or a doubt.
+void note_recovery(const std::filesystem::path& folder);
+
+// Like open_data_folder above, for a node's settings.
 std::unique_ptr<Store> open_data_folder(const NodeConfig& config, const Network& network, std::optional<Origin> origin);
 
 // Throws Error unless the store in `folder` is of this network.

@@ -87,6 +87,12 @@ void check_store(const fs::path& folder, LostWrites lost_writes) {
   store::check_every_value(*store::connect(folder, SQLITE_OPEN_READONLY));
 }
 
+bool was_rolled_back(const fs::path& folder) {
+  const auto connection = store::connect(folder, SQLITE_OPEN_READONLY);
+  const std::uint32_t commits = store::counted_commits(*connection);
+  return store::read_stamp(*connection, folder, commits).is_ahead_of(commits);
+}
+
 // A running node renames the stamp just after it sets the mark, so one look can miss it, or find it ahead.
 bool may_be_a_copy(const fs::path& folder) {
   constexpr int kLooks = 5;

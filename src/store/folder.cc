@@ -10,6 +10,7 @@ namespace fs = std::filesystem;
 
 namespace store {
 
+constexpr const char* kDoubtFile = "doubted";  // Empty, so it fits even a full disk.
 constexpr std::array kFiles{kFile, kLogFile, kIndexFile, kMarkFile};
 
 Folder::Folder(fs::path path)
@@ -44,6 +45,17 @@ bool store_exists(const fs::path& folder) {
   // SQLite would apply a lost store's write-ahead log to a new one.
   return std::ranges::any_of(store::kFiles, [&](const char* name) { return fs::exists(folder / name); });
 }
+
+void note_doubt(const fs::path& folder) {
+  const store::Folder held(folder);
+  held.lock();
+  if (!has_note_of_doubt(folder)) open_path(folder / store::kDoubtFile, O_WRONLY | O_CREAT);
+  held.sync();
+}
+
+bool has_note_of_doubt(const fs::path& folder) { return fs::exists(folder / store::kDoubtFile); }
+
+void remove_note_of_doubt(const fs::path& folder) { fs::remove(folder / store::kDoubtFile); }
 
 fs::path set_store_aside(const fs::path& folder) {
   const store::Folder held(folder);

@@ -24,6 +24,13 @@ std::vector<fs::path> files_in(const fs::path& folder) {
   return fs::exists(folder) ? std::vector<fs::path>(fs::directory_iterator(folder), {}) : std::vector<fs::path>{};
 }
 
+std::optional<std::uint64_t> count_in_name_of(const fs::path& file) {
+  const std::string name = file.filename();
+  std::uint64_t count = 0;
+  const bool has_one = std::from_chars(name.data(), name.data() + name.size(), count).ec == std::errc{};
+  return has_one ? std::optional(count) : std::nullopt;
+}
+
 void open_and_sync(const fs::path& path, int flags) { expect(fsync(open_path(path, flags)) == 0, "sync", path); }
 
 }  // namespace
@@ -35,13 +42,20 @@ void FolderStamp::find(std::uint64_t commits) {
   }
   for (const fs::path& file : files) {
     const std::string name = file.filename();
-    std::uint64_t stamped = 0;
-    if (std::from_chars(name.data(), name.data() + name.size(), stamped).ec != std::errc{}) continue;
+    const std::optional<std::uint64_t> stamped = count_in_name_of(file);
+    if (!stamped) continue;
     // Release 0.3.0 named more files, before the store and after it.
-    const bool fits = name.starts_with(name_for(file, stamped)) && name.contains(end_of_name());
-    if (stamped > commits || !(fits || is_noted(file, stamped))) return own_.reset();
+    const bool fits = name.starts_with(name_for(file, *stamped)) && name.contains(end_of_name());
+    if (stamped > commits || !(fits || is_noted(file, *stamped))) return own_.reset();
     own_ = file;
   }
+}
+
+bool FolderStamp::is_ahead_of(std::uint64_t commits) const {
+  return std::ranges::any_of(files_in(subfolder_), [&](const fs::path& file) {
+    const std::optional<std::uint64_t> stamped = count_in_name_of(file);
+    return stamped > commits && file.filename().native().starts_with(fmt::format("{}-{}-", *stamped, store_.id));
+  });
 }
 
 void FolderStamp::set(std::uint64_t commits) {

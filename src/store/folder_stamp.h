@@ -31,6 +31,7 @@ class FolderStamp {
 
   void find(std::uint64_t commits);  // Looks for the stamp of a store that has made so many.
   bool vouches() const { return own_.has_value(); }
+  bool is_ahead_of(std::uint64_t commits) const;  // Whether any stamp there shows that this store once had more.
 
   // Makes the folder the node's own, if it was not. Only the first call syncs: a stamp that a power cut leaves behind
   // the store is still good. Throws Error.

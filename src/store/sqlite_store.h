@@ -64,6 +64,15 @@ void check_store(const std::filesystem::path& folder, LostWrites lost_writes = L
 // Whether open_store would throw Copied. Safe beside a running node.
 bool may_be_a_copy(const std::filesystem::path& folder);
 
+// Whether the stamp proves that, as when a backup was written over the folder. Only for whoever has the store open.
+bool was_rolled_back(const std::filesystem::path& folder);
+
+// A note that the store may lack votes. It outlasts a start that fails or is killed before it has committed that doubt,
+// and goes with the folder if that is moved. Throws Error if a node has the folder.
+void note_doubt(const std::filesystem::path& folder);
+bool has_note_of_doubt(const std::filesystem::path& folder);
+void remove_note_of_doubt(const std::filesystem::path& folder);
+
 // Moves the store into a new subfolder, which it returns. Nothing is deleted.
 std::filesystem::path set_store_aside(const std::filesystem::path& folder);
 

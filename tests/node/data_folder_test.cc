@@ -99,6 +99,17 @@ TEST(DataFolder, ADoubtOutlastsAStartThatFailsAndAMove) {
   EXPECT_FALSE(open_data_folder(moved, network, {}, keys)->load<Head>(Table::kHead)->quarantine);
 }
 
+TEST(DataFolder, AYoungStoreThatIsMovedWithoutItsOtherFilesIsDamaged) {
+  const SmallNetwork small(1);
+  const Network network(small.genesis);
+  const fs::path copy = small.config.data.parent_path() / "copy";
+  const auto running = open_data_folder(small.config.data, network, Origin::kNew);
+  running->commit(std::array{Write{{Table::kVerdict, {7}}, Bytes{7}}});
+  fs::create_directory(copy);
+  fs::copy(small.config.data / "log.sqlite", copy);
+  EXPECT_THROW(open_data_folder(copy, network, Origin::kMoved), Damaged);
+}
+
 TEST(DataFolder, ARecoveryThatFailsSaysThatItIsStillOwed) {
   const SmallNetwork small(1);
   const Network network(small.genesis);
