@@ -144,10 +144,18 @@ class WatchRun {
   watch::Watcher restored(watch::Watcher::Settings settings) const {
     for (const auto& [channel, courier] : couriers_) settings.channels.insert(channel);
     try {
-      return {std::move(settings), std::filesystem::exists(file_) ? read_file(file_) : ""};
-    } catch (const Invalid& cause) {
-      throw Error("cannot use {}: {}. Remove it to start afresh", file_.string(), cause.what());
+      if (!std::filesystem::exists(file_)) return {settings, ""};
+      const std::string saved = read_file(file_);
+      require(!saved.empty(), "it is empty");
+      return {settings, saved};
+    } catch (const std::runtime_error& cause) {  // To stop here would be a silence that nobody is told of.
+      tell("starting afresh, since {} cannot be used: {}", file_.string(), cause.what());
     }
+    std::error_code unmoved;
+    std::filesystem::rename(file_, folder_ / "watch.json.damaged", unmoved);
+    watch::Watcher afresh(std::move(settings), "");
+    afresh.tell_of_lost_record(clock_.now().wall);
+    return afresh;
   }
 
   // They make nothing fresh.

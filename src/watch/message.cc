@@ -54,6 +54,7 @@ std::vector<Paragraph> paragraphs_of(const std::vector<Change>& changes) {
 std::string Message::subject() const {
   if (event == kNoVerdict) return "No fresh verdict can be had";
   if (event == kVerdictAgain) return "Fresh verdicts are back";
+  if (event == kForgot) return "driftway-audit watch has lost its record";
   if (event == kTest) return "A test of driftway-audit watch";
   const std::string lost = headline(relays, kLost);
   const std::string regained = headline(relays, kRegained);

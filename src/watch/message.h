@@ -11,6 +11,7 @@ inline constexpr const char* kLost = "lost";
 inline constexpr const char* kRegained = "regained";
 inline constexpr const char* kNoVerdict = "no-verdict";
 inline constexpr const char* kVerdictAgain = "verdict-again";
+inline constexpr const char* kForgot = "forgot";
 inline constexpr const char* kTest = "test";
 // The reason of a change that only a later verdict shows, whose time it has. A loss then has its last epoch.
 inline constexpr const char* kMissed = "in-a-missed-verdict";

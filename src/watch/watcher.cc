@@ -153,6 +153,13 @@ void Watcher::check_freshness(client::Cause cause, WallTime now) {
 
 void Watcher::test(WallTime now) { post(kTest, now, "Messages about your relays will come this way."); }
 
+void Watcher::tell_of_lost_record(WallTime now) {
+  post(
+      kForgot, now,
+      "Its file watch.json could not be read, so it starts afresh, and will name each relay that is not verified now.\n"
+      "Messages that it still owed are lost, as are changes that ended meanwhile. Its log has the details.");
+}
+
 void Watcher::post_changes(std::vector<Change> changes, WallTime now) {
   const bool has_loss = std::ranges::count(changes, std::string_view(kLost), &Change::event) != 0;
   if (!changes.empty()) post(has_loss ? kLost : kRegained, now, "", std::move(changes));

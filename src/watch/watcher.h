@@ -43,7 +43,7 @@ class Watcher {
     std::vector<Owed> owed;
   };
 
-  // `saved` is empty at first. Throws Invalid if it is not what the method of that name gave.
+  // `saved` is empty at first. Throws Invalid if it is not what this release's method of that name gave.
   Watcher(Settings settings, std::string_view saved);
   std::string saved() const;
   const Memory& memory() const { return memory_; }
@@ -58,6 +58,7 @@ class Watcher {
   void check_freshness(client::Cause cause, WallTime now);
   bool has_gone_stale(WallTime now) const;  // And that has yet to be told.
   void test(WallTime now);
+  void tell_of_lost_record(WallTime now);
 
   const Message* next_for(const std::string& channel) const;  // Null if it has had them all.
   void delivered(const std::string& channel);                 // That message.

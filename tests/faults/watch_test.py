@@ -3,7 +3,9 @@
 import contextlib
 import http.server
 import json
+import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -39,6 +41,21 @@ class WatchTest(NetworkTest):
         victim.start()
         self.await_finding("verified")
         return node
+
+    def test_a_loss_is_told_whichever_of_its_own_files_is_damaged(self):
+        *_, victim = [self.machine(relays=2) for _ in range(5)]
+        self.launch(0, epoch_seconds=4)
+        self.await_finding("verified")
+        self.assertEqual(self.events("--state", self.folder / "sound"), [])
+        victim.stop(signal.SIGKILL)
+        self.await_finding("offline")
+        for name in ("client.state", "seen.checkpoint", "watch.json"):
+            for kept in (20, 0):
+                state = shutil.copytree(self.folder / "sound", self.folder / f"{name}-{kept}")
+                os.truncate(state / name, kept)
+                with self.subTest(name=name, kept=kept):
+                    self.assertEqual(self.events("--state", state), ["forgot"] * (name == "watch.json") + ["lost"])
+                    self.assertEqual(self.events("--state", state), [])
 
     def test_a_loss_is_told_from_a_full_disk_and_keeps_its_id(self):
         *_, victim = [self.machine(relays=2) for _ in range(5)]
