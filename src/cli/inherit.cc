@@ -17,6 +17,7 @@ struct InheritOptions {
   std::filesystem::path config = kDefaultConfig;
   std::filesystem::path genesis;
   std::filesystem::path data;
+  std::filesystem::path ending;
 };
 
 // Takes a damaged value for a missing one. No node may start on this folder again, so --recover is no advice here.
@@ -55,6 +56,9 @@ void inherit_from(const InheritOptions& options, const auto& old_network, const 
   const InheritedStore old(options.data, format);
   check_network_of(old, options.data, old_id);
   const std::unique_ptr<Store> store = open_data_folder(config, *network, std::nullopt);
+  if (!options.ending.empty()) {
+    parse_option("--ending", [&] { inherit_ending(*store, *network, bytes_of(read_file(options.ending))); });
+  }
   write_output(
       fmt::format("copied {} epochs into {}\n", inherit(*store, *network, old, old_network), config.data.string()));
   check_nothing_is_left_behind(*store, *network, old, old_network);
@@ -78,6 +82,8 @@ void add_inherit_command(CLI::App& program) {
   command.add_option("--config", options->config, "The node's settings")->capture_default_str()->type_name("FILE");
   command.add_option("--genesis", options->genesis, "The old network's genesis file")->required()->type_name("FILE");
   command.add_option("--data", options->data, "The old data folder")->required()->type_name("DIR");
+  command.add_option("--ending", options->ending, "What relaunch wrote beside the new genesis: the old last block")
+      ->type_name("FILE");
   command.callback([options] { run_inherit(*options); });
 }
 

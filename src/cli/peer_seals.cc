@@ -86,6 +86,22 @@ class PeerSealSearch {
   NewestSeal& found_;
 };
 
+// A node hangs up on a source that has many links to it, and is asked at all of its addresses at once.
+void search_peer(const Endpoint& peer, const Term& trusted, NewestSeal& found) {
+  const auto last_try = std::chrono::steady_clock::now() + kSealSourcePatience;
+  for (Random random(system_entropy(), "redials");;) {
+    PeerSealSearch search(peer, trusted, found);
+    try {
+      return search.run();
+    } catch (const Invalid&) {
+      throw;
+    } catch (const Error&) {
+      if (found.serves_network || std::chrono::steady_clock::now() >= last_try) throw;
+    }
+    std::this_thread::sleep_for(Milliseconds{random.below(kBetweenTriesOfAPeer.count())});
+  }
+}
+
 }  // namespace
 
 std::vector<NewestSeal> newest_seals_of_peers(std::span<const Endpoint> peers, const Term& trusted) {
@@ -93,7 +109,7 @@ std::vector<NewestSeal> newest_seals_of_peers(std::span<const Endpoint> peers, c
   in_parallel(peers.size(), kMostSealSearchesAtOnce, [&](std::size_t each) {
     found[each].source = to_string(peers[each]);
     try {
-      PeerSealSearch(peers[each], trusted, found[each]).run();
+      search_peer(peers[each], trusted, found[each]);
     } catch (const Error& cause) {
       found[each].problem = cause.what();
     }

@@ -12,6 +12,7 @@
 #include "node/data_folder.h"
 #include "node/descriptors.h"
 #include "node/folder_owners.h"
+#include "node/inherit.h"
 #include "past/format1_tools/door.h"
 #include "store/sqlite_store.h"
 
@@ -51,13 +52,34 @@ class OldStore final : public Archive {
 
 bool has_lost_commits(const std::string& folder, std::uint8_t format) try {
   check_commits(folder, format);
-  return false;
+  return has_note_of_doubt(folder);
 } catch (const Damaged&) {
   return true;
 }
 
-// The old network's settings as a genesis of today's format, and what its stores hold.
-std::pair<Genesis, Salvage> salvage_folders(const RelaunchOptions& options, const Directory& directory) {
+struct SalvagedNetwork {
+  Genesis settings;  // In today's format.
+  Salvage found;
+  std::optional<Predecessor> ending;
+};
+
+// A network that decided nothing passes on the ending of the one before it.
+SalvagedNetwork with_ending(Genesis settings, Salvage found, const std::list<OldStore>& stores, const auto& network) {
+  std::optional<Predecessor> ending;
+  for (const OldStore& store : stores) {
+    if (ending || !found.last_block) break;
+    try {
+      const bool is_inherited = found.epoch == Epoch{0} && !found.kept;
+      ending = is_inherited ? load_predecessor(store, 1) : predecessor_in(store, network, *found.last_block);
+      if (ending && ending->last_block != found.last_block) ending.reset();
+    } catch (const Error& cause) {
+      tell("{}", cause.what());
+    }
+  }
+  return {std::move(settings), std::move(found), std::move(ending)};
+}
+
+SalvagedNetwork salvage_folders(const RelaunchOptions& options, const Directory& directory) {
   const auto old = read_format1_genesis_file(options.genesis);
   const std::shared_ptr<const Network> network = old ? nullptr : read_genesis_file(options.genesis);
   const std::uint8_t format = old ? format1::kFormat : kFormatVersion;
@@ -74,8 +96,8 @@ std::pair<Genesis, Salvage> salvage_folders(const RelaunchOptions& options, cons
   if (options.accept_loss_through) terms.accept_loss_through = Epoch{*options.accept_loss_through};
   terms.survey = std::bind_front(survey_network, options.survey,
                                  old ? format1::seal_format() : SealFormat::of<Handover>(), std::cref(directory));
-  if (old) return {format1::next_genesis(*old), format1::salvage(*old, folders, terms)};
-  return {network->genesis, salvage(network, folders, terms)};
+  if (old) return with_ending(format1::next_genesis(*old), format1::salvage(*old, folders, terms), stores, *old);
+  return with_ending(network->genesis, salvage(network, folders, terms), stores, *network);
 }
 
 std::string last_block_text(const Salvage& found) {
@@ -88,7 +110,10 @@ std::string last_block_text(const Salvage& found) {
 void run_relaunch(const RelaunchOptions& options) {
   if (std::filesystem::exists(options.out)) throw Error("{} exists already", options.out.string());
   const Directory directory = read_directory_file(options.directory);
-  auto [settings, found] = salvage_folders(options, directory);
+  auto [settings, found, ending] = salvage_folders(options, directory);
+  if (found.last_block && !ending) {
+    tell("no folder holds the last block. Add one that does, or the new network can inherit no old epoch without it");
+  }
   const std::map<std::string, std::string> left_out = remove_unfit(found, directory);
   for (const auto& [id, cause] : left_out) tell("leaving out {:?}: {}", id, cause);
   const auto witnesses =
@@ -108,6 +133,7 @@ void run_relaunch(const RelaunchOptions& options) {
     doubts.check_first_close(genesis.first_close);
     doubts.settle(options.force);
     if (found.kept) write_file_atomically(options.out.string() + ".kept-block", text_of(*found.kept));
+    if (ending) write_file_atomically(options.out.string() + ".ending", text_of(ending->encoded()));
     write_file_atomically(options.out, text_of(encode(genesis)));
     summary += fmt::format("network      {}\n", to_hex(genesis.network()));
   }

@@ -3,26 +3,11 @@
 #include "log/replay.h"
 #include "past/format1_tools/door.h"
 #include "protocol/epoch/journal.h"
-#include "protocol/sync/predecessor.h"
 
 namespace driftway {
 namespace {
 
 constexpr std::size_t kCommitBytes = 16 << 20;
-
-std::optional<Predecessor> predecessor_in(const Archive& old, const Network& network, const Digest& last_block) {
-  const Epoch open = start_of_head(old).epoch;
-  return find_last_block(old, open, read_journal(old, open).blocks, last_block).transform([&](const Block& last) {
-    return Predecessor(last, network.genesis);
-  });
-}
-
-std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network,
-                                          const Digest& last_block) {
-  return ending_in(network, old, start_of_head(old).epoch, last_block).transform([](ByteView ending) {
-    return Predecessor(ending);
-  });
-}
 
 NetworkId id_of(const Network& network) { return network.id; }
 std::optional<Digest> predecessor_of(const Network& network) { return network.genesis.predecessor; }
@@ -42,9 +27,8 @@ LogPlace place_of(const Archive& store, const Network& network, const Archive& o
     if (!predecessor) predecessor = predecessor_in(old, old_network, *sought);
     if (!predecessor) {
       throw Error(
-          "the old folder lacks the block that this node's genesis continues. First inherit the newest of the folders "
-          "that were published for the relaunch. Or once another operator has, let this node run for an epoch, and try "
-          "again");
+          "the old folder lacks the block that this node's genesis continues. Give the file that `relaunch` wrote "
+          "beside that genesis as --ending, or first inherit the newest of the folders that were published for it");
     }
     if (predecessor->network == id_of(old_network)) return {generation, std::move(predecessor)};
     sought = predecessor->before;
@@ -118,6 +102,26 @@ void check_nothing_is_left_behind(const LogPlace& place, const Archive& old) {
 }
 
 }  // namespace
+
+std::optional<Predecessor> predecessor_in(const Archive& old, const Network& network, const Digest& last_block) {
+  const Epoch open = start_of_head(old).epoch;
+  return find_last_block(old, open, read_journal(old, open).blocks, last_block).transform([&](const Block& last) {
+    return Predecessor(last, network.genesis);
+  });
+}
+
+std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network,
+                                          const Digest& last_block) {
+  return ending_in(network, old, start_of_head(old).epoch, last_block).transform([](ByteView ending) {
+    return Predecessor(ending);
+  });
+}
+
+void inherit_ending(Store& store, const Network& network, ByteView ending) {
+  const Predecessor predecessor(ending);
+  require(predecessor.last_block == network.genesis.predecessor, "this node's genesis continues another block");
+  if (!load_predecessor(store, 1)) store.commit(predecessor.writes(1));
+}
 
 std::size_t inherit(Store& store, const Network& network, const Archive& old, const Network& old_network) {
   return copy_logs(store, network.genesis, place_of(store, network, old, old_network), old);

@@ -3,8 +3,17 @@
 #include "log/context.h"
 #include "log/earlier_logs.h"
 #include "past/format1/door.h"
+#include "protocol/sync/predecessor.h"
 
 namespace driftway {
+
+// The ending of an old log, which is its genesis and last block. Empty if the store lacks that block.
+std::optional<Predecessor> predecessor_in(const Archive& old, const Network& network, const Digest& last_block);
+std::optional<Predecessor> predecessor_in(const Archive& old, const format1::Network& network,
+                                          const Digest& last_block);
+
+// After this, a folder that lacks the ending can be inherited. Throws Invalid unless `network` continues it.
+void inherit_ending(Store& store, const Network& network, ByteView ending);
 
 // Copies into a node's store what its folder from before a relaunch holds whole, with what that had inherited itself,
 // and returns the number of epochs. It may be repeated. Throws Error unless `network` continues `old_network`,

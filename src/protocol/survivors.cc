@@ -113,6 +113,7 @@ void Survivors::note_roster(const Roster& roster) {
     if (options_.directory == nullptr || options_.directory->lists(relay.entry)) continue;
     const auto listed = options_.directory->by_id.find(relay.id());
     if (listed == options_.directory->by_id.end() || listed->second.key != relay.entry.key) continue;
+    if (is_part_of(listed->second.addresses, relay.entry.description.addresses)) continue;  // It has not moved.
     for (Survivor& survivor : all_) take(survivor, relay.entry.key, "the directory lists at another address");
   }
 }

@@ -123,6 +123,35 @@ class RelaunchTest(NetworkTest):
         done = self.relaunch([copy])
         promise(done.returncode == 1 and "is still running" in done.stderr, done.stderr)
 
+    def test_a_node_with_many_addresses_is_seen_to_run_for_all_its_keys(self):
+        node = self.machine(120, [f"10.0.{{k}}.{host}" for host in range(1, 121)])
+        self.make_genesis("--seats", 120, epoch_seconds=600, first_close_in=600)
+        shutil.copy(self.genesis, node.folder)
+        node.tool("node", "--new", "--prepare-only")
+        copy = shutil.copytree(node.data, self.folder / "copy")
+        node.start()
+        need(node.status, "the node to answer")
+        node.process.send_signal(signal.SIGSTOP)  # So that the questions overlap, as they do over a long way.
+        threading.Timer(1, node.process.send_signal, [signal.SIGCONT]).start()
+        done = self.relaunch([copy])
+        promise(done.stderr.count("is still running") == 120, f"{done.stderr.count('is still running')} keys run")
+
+    def test_a_relay_whose_second_address_the_directory_dropped_in_the_stall_is_kept(self):
+        nodes = [self.machine(1, ["10.0.{k}.1 fd00:{k}::1"]) for _ in range(4)]
+        self.launch(0, epoch_seconds=3)
+        for node in nodes:
+            node.stop()
+        for node in nodes[:2]:
+            node.directory_rows = [re.sub(r" fd00:\S+", "", row) for row in node.directory_rows]
+        self.publish_directory()
+        done = self.relaunch([node.data for node in nodes])
+        promise("founders     4, leaving out 0" in done.stdout, done.stdout + done.stderr)
+        promise("with 4 seats heard from" in done.stdout, done.stderr)
+        self.move_over(nodes, "first")
+        for node in nodes:
+            node.start()
+        promise(until(lambda: nodes[0].get("/v1/epochs/latest").get("reports") == 4), "not all of them report")
+
     def test_a_network_with_a_quorum_in_quarantine_goes_on_once_the_loss_is_named(self):
         survivor, *lost = nodes = self.launch(4, epoch_seconds=3)
         for node in nodes:
@@ -183,6 +212,21 @@ class RelaunchTest(NetworkTest):
         for node in (departed, behind):
             done = behind.tool(*inherit, node.folder / "first")
             promise(done.returncode == 0, done.stderr)
+
+    def test_the_old_epochs_are_handed_on_though_every_folder_with_the_last_block_is_gone(self):
+        behind, *others = nodes = self.launch(4, epoch_seconds=3)
+        behind.stop()
+        stopped_in = others[0].epoch()
+        need(lambda: others[0].epoch() > stopped_in + 1, "epochs that it lacks")
+        first = self.move_over(nodes, "first")
+        inherit = ["inherit", "--genesis", first, "--data", behind.folder / "first", "--ending"]
+        promise(behind.tool(*inherit, first).returncode == 1, "another file is taken for the ending")
+        done = behind.tool(*inherit, self.folder / "successor.bin.ending")
+        promise(done.returncode == 0, done.stderr)
+        for node in nodes:
+            node.start()
+        check = [PROGRAM, "recompute", "--genesis", first, "--data", others[0].data, "--epoch", 1]
+        promise(until(lambda: attempt(*check).returncode == 0), "the epoch is not copied")
 
     def test_old_blocks_outlive_two_relaunches_and_every_folder_that_held_them(self):
         def verdict_in(node, genesis):

@@ -17,6 +17,8 @@ class Predecessor {
     return key_of_filed(Table::kState, filed_under(generation, {kEpochsAGeneration - 1}));
   }
 
+  const Bytes& encoded() const { return encoded_; }
+
   // These two are only for one whose `last_block` is the one that was sought.
   CommitteeKeys first_committee() const;
   std::vector<Write> writes(Generation generation) const;
