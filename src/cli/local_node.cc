@@ -121,8 +121,13 @@ std::string local_url(const NodeConfig& config) {
   return "http://" + to_string(listeners.front());
 }
 
+std::string condition_of(const Json& relay) {
+  const bool is_unknown = !relay.value("assessed", true) && relay.at("health") == "pending";
+  return is_unknown ? "not known until the node has caught up" : relay.at("summary").get<std::string>();
+}
+
 std::string describe(const Json& relay) {
-  auto summary = relay.at("summary").get<std::string>();
+  std::string summary = condition_of(relay);
   if (relay.at("since").is_null()) return summary;
   return fmt::format("{} since epoch {}, margin {}", summary, relay.at("since").dump(), relay.at("margin").dump());
 }

@@ -27,6 +27,7 @@ struct LocalNode {
 };
 
 std::string local_url(const NodeConfig& config);  // Throws Error if it has neither local_http nor monitor_http.
-std::string describe(const Json& relay);          // One of `relays`.
+std::string condition_of(const Json& relay);
+std::string describe(const Json& relay);  // One of `relays`.
 
 }  // namespace driftway

@@ -58,7 +58,7 @@ std::string summary_of(const LocalNode& node) {
 std::string relay_lines(const Json& relays) {
   std::map<std::pair<bool, std::string>, std::vector<const Json*>> groups;
   for (const Json& relay : relays) {
-    groups[{relay.at("failing").get<bool>(), relay.at("summary").get<std::string>()}].push_back(&relay);
+    groups[{relay.at("failing").get<bool>(), condition_of(relay)}].push_back(&relay);
   }
   std::string text;
   for (const auto& [condition, members] : groups) {

@@ -63,7 +63,12 @@ DirectoryThread::~DirectoryThread() {
 DirectoryThread::Reading DirectoryThread::latest() const {
   if (ended_.wait_for(Seconds{}) == std::future_status::ready) ended_.get();  // Throws what ended it.
   const std::scoped_lock lock(shared_->mutex);
-  if (SystemClock().now().steady < shared_->late_at) return shared_->reading;
+  const SteadyTime now = SystemClock().now().steady;
+  // The caller asks every second or so. If it has not, the whole process was paused, and the source has had no chance.
+  const SteadyTime last = std::exchange(shared_->asked_at, now);
+  if (last != SteadyTime{} && last < shared_->late_at && now > last + kHungAfter / 2)
+    shared_->late_at = std::max(shared_->late_at, now + kHungAfter);
+  if (now < shared_->late_at) return shared_->reading;
   return {shared_->reading.directory, when_late_, shared_->reading.edition};
 }
 

@@ -28,6 +28,7 @@ class DirectoryThread {
     std::mutex mutex;
     Reading reading;
     SteadyTime late_at;  // Unless another poll has ended by then.
+    SteadyTime asked_at;
   };
 
   std::string when_late_;  // The problem.

@@ -238,6 +238,18 @@ class DirectoryFeedTest(NetworkTest):
         self.assertTrue(until(lambda: node.status()["directory_published_ms"] > held))
         self.assertTrue(until(lambda: "last good directory" not in " ".join(node.status()["troubles"])))
 
+    def test_a_pause_of_the_node_is_not_blamed_on_the_server(self):
+        node = self.tor_relay()
+        self.make_genesis(epoch_seconds=3, first_close_in=3600)
+        self.publish("--valid-epochs", 1000)
+        self.serve().trickles = True
+        node.start("--new")
+        need(lambda: node.status().get("directory_published_ms"), "the start")
+        for sent, seconds in ((signal.SIGSTOP, 11), (signal.SIGCONT, 2)):
+            node.process.send_signal(sent)
+            time.sleep(seconds)
+        self.assertNotIn("no whole answer", node.log.read_text())
+
     def test_a_first_start_that_fails_can_be_repeated_as_it_was(self):
         node = self.tor_relay()
         self.make_genesis()

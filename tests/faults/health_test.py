@@ -36,6 +36,15 @@ class HealthTest(NetworkTest):
         promise(gauge(nodes[0], "verdict_age_seconds") >= 9, "the age is not counted")
         promise(gauge(nodes[0], "troubles") == 1, "the alert does not fire")
 
+    def test_a_node_that_restarts_in_a_stall_does_not_say_that_its_relay_was_never_judged(self):
+        node, *_ = nodes = self.launch(4, "--valid-epochs", 1000, epoch_seconds=3)
+        for each in nodes:
+            each.stop()
+        node.start()
+        need(node.status, "an answer")
+        shown = node.tool("status").stdout
+        promise('"n1r0": not known until the node has caught up' in shown, shown)
+
     def test_a_node_that_is_cut_off(self):
         *_, victim = self.launch(5, "--valid-epochs", 1000, epoch_seconds=4)
         need(lambda: victim.tool("status").returncode == 0, "good health")
